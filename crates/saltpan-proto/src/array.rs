@@ -1,0 +1,182 @@
+//! Arrays, who may use them, and changes to the catalog of their names.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ArrayId, Error, Result, Version};
+
+const MAX_NAME_BYTES: usize = 512;
+const MAX_AXES: usize = 32;
+const MAX_ATTRS_BYTES: usize = 1 << 20;
+const MAX_DTYPE_BYTES: usize = 4096;
+/// Leaves room to add offsets and lengths without overflow.
+const MAX_ARRAY_BYTES: u64 = 1 << 60;
+
+/// Who is calling, as the kernel reported it on the program's socket.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct User {
+    /// The user id.
+    pub uid: u32,
+    /// The primary group first, then the others.
+    pub gids: Vec<u32>,
+    /// Root, or the user that runs the node: may do anything.
+    pub operator: bool,
+}
+
+/// An array's owner, group and mode, with their Unix meaning.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    /// The owner's user id.
+    pub owner: u32,
+    /// The group id.
+    pub group: u32,
+    /// Read and write bits, such as `0o640`.
+    pub mode: u16,
+}
+
+impl Access {
+    /// Whether `user` may read the array.
+    pub fn may_read(self, user: &User) -> bool {
+        self.bits_for(user) & 0o4 != 0
+    }
+
+    /// Whether `user` may write the array.
+    pub fn may_write(self, user: &User) -> bool {
+        self.bits_for(user) & 0o2 != 0
+    }
+
+    /// Whether `user` may delete or rename the array, or change who may use it.
+    pub fn may_manage(self, user: &User) -> bool {
+        user.operator || user.uid == self.owner
+    }
+
+    fn bits_for(self, user: &User) -> u16 {
+        if user.operator {
+            0o7
+        } else if user.uid == self.owner {
+            self.mode >> 6
+        } else if user.gids.contains(&self.group) {
+            self.mode >> 3
+        } else {
+            self.mode
+        }
+    }
+}
+
+/// What an array is. Bytes are laid out in C order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArraySpec {
+    /// Parts separated by `/`.
+    pub name: String,
+    /// Appends grow axis 0.
+    pub shape: Vec<u64>,
+    /// NumPy's description of an element, such as `<f4`. The pool does not interpret it.
+    pub dtype: String,
+    /// The size of an element.
+    pub item_bytes: u64,
+    /// Keep one copy only: for data that can be recomputed.
+    pub scratch: bool,
+    /// A JSON object. The pool does not interpret it.
+    pub attrs: String,
+}
+
+impl ArraySpec {
+    /// Turns down a description that no array may have. The other methods assume that it passed.
+    pub fn check(&self) -> Result<()> {
+        check_name(&self.name)?;
+        let row_bytes = self.shape.iter().skip(1).try_fold(self.item_bytes, |bytes, &length| {
+            bytes.checked_mul(length.max(1)).filter(|&bytes| bytes <= MAX_ARRAY_BYTES)
+        });
+        let bytes = row_bytes.and_then(|row| row.checked_mul(self.rows().max(1)));
+        let problem = if self.shape.len() > MAX_AXES {
+            format!("an array has at most {MAX_AXES} axes")
+        } else if self.item_bytes == 0
+            || self.dtype.is_empty()
+            || self.dtype.len() > MAX_DTYPE_BYTES
+        {
+            "its dtype must have a name and a size".into()
+        } else if bytes.is_none_or(|bytes| bytes > MAX_ARRAY_BYTES) {
+            format!("shape {:?} is too large: an array has at most 1 EiB", self.shape)
+        } else if self.attrs.len() > MAX_ATTRS_BYTES {
+            "its attributes are over 1 MiB; store large values as arrays".into()
+        } else {
+            return Ok(());
+        };
+        Err(Error::BadValue(format!("bad array {:?}: {problem}", self.name)))
+    }
+
+    /// The length of axis 0, or 1 for an array with no axes.
+    pub fn rows(&self) -> u64 {
+        self.shape.first().copied().unwrap_or(1)
+    }
+
+    /// The size of one step along axis 0.
+    pub fn row_bytes(&self) -> u64 {
+        self.shape.iter().skip(1).product::<u64>() * self.item_bytes
+    }
+
+    /// The size of the whole array.
+    pub fn bytes(&self) -> u64 {
+        self.rows() * self.row_bytes()
+    }
+}
+
+/// Turns down a name that an array or a snapshot may not have.
+pub fn check_name(name: &str) -> Result<()> {
+    let problem = if name.len() > MAX_NAME_BYTES {
+        "it is longer than 512 bytes"
+    } else if name.chars().any(char::is_control) {
+        "it has a control character"
+    } else if name.split('/').any(|part| matches!(part, "" | "." | "..")) {
+        "no part of it may be empty, \".\" or \"..\""
+    } else {
+        return Ok(());
+    };
+    let shown: String = name.chars().take(80).collect();
+    Err(Error::BadValue(format!("bad name {shown:?}: {problem}; use one like \"ocean/temp\"")))
+}
+
+/// An array at one version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArrayInfo {
+    /// Its identity.
+    pub id: ArrayId,
+    /// What it is, with the length of axis 0 at that version.
+    pub spec: ArraySpec,
+    /// Who may use it.
+    pub access: Access,
+}
+
+/// A named version of every array under a prefix, kept until it is deleted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotInfo {
+    /// Its name.
+    pub name: String,
+    /// Who made it.
+    pub owner: u32,
+    /// Begin at this version to read it.
+    pub version: Version,
+    /// The arrays as they were then. They stay readable even if they are deleted later.
+    pub arrays: Vec<ArrayInfo>,
+}
+
+/// A change to the catalog. Each happens whole or not at all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants explain their fields")]
+pub enum CatalogChange {
+    /// Makes an array of zeros, owned by the caller.
+    Create { spec: ArraySpec, mode: u16 },
+    /// Deletes an array. Readers that have it open keep their version.
+    Delete { name: String },
+    /// Renames arrays together, each `(from, to)`: how an import becomes visible at once.
+    Rename { names: Vec<(String, String)> },
+    /// Replaces an array's attributes.
+    SetAttrs { name: String, attrs: String },
+    /// Changes who may use an array. Only an operator may give it away.
+    SetAccess { name: String, owner: Option<u32>, group: Option<u32>, mode: Option<u16> },
+    /// Keeps the newest version of the array `prefix` and of the readable arrays under it.
+    CreateSnapshot { name: String, prefix: String },
+    /// Lets a snapshot's version go.
+    DeleteSnapshot { name: String },
+    /// Limits the written bytes of the arrays that a user owns. For operators.
+    SetQuota { uid: u32, bytes: Option<u64> },
+}

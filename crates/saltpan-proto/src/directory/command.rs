@@ -1,0 +1,134 @@
+//! Changes to the directory. Applying one twice does no harm, so any of them may be sent again.
+#![allow(missing_docs, reason = "the variants explain their fields")]
+
+use serde::{Deserialize, Serialize};
+
+use super::Pin;
+use crate::{
+    ArrayId, CatalogChange, Committed, Declared, Extent, Life, NodeId, Outcome, Piece, ShardKey,
+    TxnId, User, Version,
+};
+
+/// One entry of the directory's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Ends the node's last life and starts a new one, as `Joining`. A repeat of the same `nonce`
+    /// gives the same life, and a Join whose `after` is not the node's last life (0 for none) is
+    /// turned down, so a delayed one cannot end a later life. Answers `Joined`.
+    Join {
+        node: NodeId,
+        after: Life,
+        nonce: u64,
+        address: String,
+        domain: String,
+        capacity_bytes: u64,
+    },
+    /// The node no longer has these shards, or they are damaged.
+    Missing { node: NodeId, shards: Vec<ShardKey> },
+    /// The node has reported every missing shard, and counts from now on. If a drain was under way
+    /// when its last life ended, the drain goes on.
+    Ready { node: NodeId, life: Life },
+    /// Starts a drain, unless it would leave too few nodes or too little flash.
+    Drain { node: NodeId, user: User },
+    /// Calls a drain off, or puts a drained node that is still running back in service.
+    Undrain { node: NodeId, user: User },
+    /// Changes the catalog. `fresh_id` is the id of the array that it creates, if any.
+    Catalog { txn: TxnId, user: User, change: CatalogChange, fresh_id: ArrayId },
+    /// Takes all of a transaction's locks at once, or queues for them. Answers `Granted` or `Queued`.
+    Lock(LockRequest),
+    /// Publishes a transaction and frees its locks. Answers `Committed` or `StaleHolders`; any error
+    /// is a final refusal.
+    Commit(Commit),
+    /// Refuses a transaction unless it has committed, and frees its locks. Answers `Outcome`. Its
+    /// shards stay until it is closed or its node's life ends, for views that outlive it.
+    Refuse { txn: TxnId },
+    /// `Refuse`, and whatever it placed without publishing is garbage. Only its own node says this.
+    /// A transaction that committed is closed already.
+    Close { txn: TxnId },
+    /// Replaces an extent's layout and holders, if its generation is still `extent.generation`.
+    /// Holders placed by `txn` are vouched for by `lives`; the others must be present holders.
+    /// Answers as `Commit` does.
+    Relocate { txn: TxnId, extent: Extent, lives: Vec<(NodeId, Life)> },
+    /// Points `pieces` of an array at compacted `extents`, but only the bytes that have not been
+    /// written or remapped since `read_at`. Answers as `Commit` does.
+    Remap {
+        txn: TxnId,
+        array: ArrayId,
+        read_at: Version,
+        pieces: Vec<Piece>,
+        extents: Vec<Extent>,
+        lives: Vec<(NodeId, Life)>,
+    },
+    /// What the leader decides by its clock and the heartbeats.
+    Upkeep(Upkeep),
+}
+
+/// Decisions that need a clock. The leader makes them and logs them, so the state machine has none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Upkeep {
+    /// Ends a life: its locks are freed and its open transactions refused.
+    Expire { node: NodeId, life: Life },
+    /// No node reads a version older than `horizon`, except through `pins`.
+    Collect { horizon: Version, pins: Vec<Pin> },
+    /// Grants a request that has long been blocked only by other waiters.
+    Overtake { txn: TxnId },
+    /// Ends a drain, if the node holds no shard and no lock.
+    Drained { node: NodeId, life: Life },
+    /// At least this long has passed since the last tick. Ages the record of outcomes.
+    Tick { elapsed_s: u32 },
+}
+
+/// The thread that waits for or holds a lock. A cycle of owners is a deadlock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LockOwner {
+    pub pid: u32,
+    /// Unique among the threads attached to the node in this life.
+    pub thread: u64,
+}
+
+/// A request for the locks of every range whose intent takes one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockRequest {
+    pub txn: TxnId,
+    pub user: User,
+    pub owner: LockOwner,
+    /// All the ranges, so that a bad one is turned down before anything is locked.
+    pub ranges: Vec<Declared>,
+}
+
+/// The record of one transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub txn: TxnId,
+    pub user: User,
+    pub writes: Vec<ArrayWrite>,
+    /// The new extents that `writes` point at, each already synced on all its holders.
+    pub extents: Vec<Extent>,
+    /// The life in which each holder acknowledged its shards.
+    pub lives: Vec<(NodeId, Life)>,
+}
+
+/// What a transaction wrote to one of its ranges.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArrayWrite {
+    pub array: ArrayId,
+    /// For an append, how many rows. The offsets of `pieces` then count from the array's old end.
+    pub appended_rows: Option<u64>,
+    /// Ascending and disjoint.
+    pub pieces: Vec<Piece>,
+}
+
+/// What a command did.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Applied {
+    Done,
+    Joined(Life),
+    /// The locks have been held since this version.
+    Granted(Version),
+    Queued,
+    Committed(Committed),
+    /// These holders are gone, or not in the life given. The transaction is still undecided:
+    /// replace them and send it again.
+    StaleHolders(Vec<NodeId>),
+    Outcome(Outcome),
+}

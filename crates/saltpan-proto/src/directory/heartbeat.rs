@@ -1,0 +1,68 @@
+//! The regular exchange between each node and the leader. None of it is logged.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::Membership;
+use crate::{ArrayId, Extent, Life, NodeId, ShardKey, Version};
+
+/// A version of an array that something is reading.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Pin {
+    /// The array.
+    pub array: ArrayId,
+    /// The version.
+    pub version: Version,
+}
+
+/// Renews a node's lease.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The sender.
+    pub node: NodeId,
+    /// The life that it believes it is in.
+    pub life: Life,
+    /// Counts up in each life, so that a delayed report never replaces a later one.
+    pub sequence: u64,
+    /// The node will never read a version older than this, except through `pins`.
+    pub horizon: Version,
+    /// What it is reading, each with the process id of one reader.
+    pub pins: Vec<(Pin, u32)>,
+    /// How many transactions that can commit are open on it. A drain waits for them.
+    pub open_writers: u32,
+    /// The [`Membership::changed`] that it knows.
+    pub membership: Version,
+    /// How many more chores it would take now.
+    pub chores_wanted: u32,
+    /// The numbers of the chores that it has finished or given up since its last answered heartbeat.
+    pub chores_done: Vec<u64>,
+}
+
+/// The leader's answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeartbeatReply {
+    /// False if that life has certainly ended: the node must join again.
+    pub alive: bool,
+    /// A version that is committed.
+    pub version: Version,
+    /// Garbage or chores are waiting on reports, so send the next one soon.
+    pub hurry: bool,
+    /// The membership, if it is newer than the node's.
+    pub membership: Option<Membership>,
+    /// Shards that the node may delete. Best effort: nodes also ask.
+    pub garbage: Vec<ShardKey>,
+    /// Background work, each with a number.
+    pub chores: Vec<(u64, Chore)>,
+}
+
+/// Background work that the leader hands to a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants explain their fields")]
+pub enum Chore {
+    /// Give the extent a full set of holders that are `Up`, other than `vacate`. Place new shards
+    /// on `prefer` if possible. This is repair, drain and rebalancing.
+    Reprotect { extent: Extent, vacate: Option<NodeId>, prefer: Option<NodeId> },
+    /// Rewrite the written bytes of this window of an array as few extents.
+    Compact { array: ArrayId, bytes: Range<u64> },
+}

@@ -1,0 +1,54 @@
+//! Who is in the pool.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Life, NodeId, Version};
+
+/// A node's standing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    /// It has a lease, but has not yet reported what it holds, so it does not count as a copy.
+    Joining,
+    /// In service.
+    Up,
+    /// It takes no new shards or transactions, and what it holds is moving away.
+    Draining,
+    /// It holds nothing and may be switched off. It stays so when its lease ends.
+    Drained,
+    /// Its lease has ended.
+    Down,
+}
+
+impl NodeState {
+    /// Whether the node's shards count as copies.
+    pub fn serves(self) -> bool {
+        matches!(self, Self::Up | Self::Draining)
+    }
+}
+
+/// One node, as the directory knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// `host:port`, as other nodes reach it.
+    pub address: String,
+    /// Nodes that may fail together share a domain.
+    pub domain: String,
+    /// Its present or last life.
+    pub life: Life,
+    /// Its standing.
+    pub state: NodeState,
+    /// The flash that it offers.
+    pub capacity_bytes: u64,
+}
+
+/// Every node that has ever joined.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// The version of the last change to it.
+    pub changed: Version,
+    /// The nodes.
+    pub members: BTreeMap<NodeId, Member>,
+}

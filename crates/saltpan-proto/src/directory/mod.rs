@@ -1,0 +1,14 @@
+//! What nodes and the directory say to each other.
+//!
+//! [`Command`]s go through the log, [`Query`]s read the result, and [`Heartbeat`]s carry what is
+//! too frequent to log: leases, pins and chores.
+
+mod command;
+mod heartbeat;
+mod membership;
+mod query;
+
+pub use command::{Applied, ArrayWrite, Command, Commit, LockOwner, LockRequest, Upkeep};
+pub use heartbeat::{Chore, Heartbeat, HeartbeatReply, Pin};
+pub use membership::{Member, Membership, NodeState};
+pub use query::{Answer, BeginQuery, Begun, MapPage, Query, Verdict};

@@ -1,0 +1,108 @@
+//! Questions to the directory.
+#![allow(missing_docs, reason = "the variants explain their fields")]
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::Membership;
+use crate::status::DirectoryStatus;
+use crate::{
+    ArrayId, ArrayInfo, Declared, Extent, ExtentId, Index, NodeId, Opened, Piece, Result, ShardKey,
+    SnapshotInfo, TxnId, User, Version,
+};
+
+/// A question. Each is answered by the [`Answer`] of the same name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    /// One array, by name.
+    Array { name: String },
+    /// The array `prefix` and the arrays under it, by name; all of them for an empty prefix.
+    Arrays { prefix: String },
+    /// Every named snapshot.
+    Snapshots,
+    /// All the begins that are waiting on one node.
+    Begin(Vec<BeginQuery>),
+    /// The version at which a transaction got its locks. *Pending* while it is queued.
+    Granted { txn: TxnId },
+    /// The map of `bytes` at `version`, or as much of it as fits in a page. `Unavailable` if that
+    /// version has been collected.
+    Map { array: ArrayId, version: Version, bytes: Range<u64> },
+    /// The present descriptors of those extents that still exist.
+    Extents(Vec<ExtentId>),
+    /// The newest version, once a commit later than `since` has written to the range or appended to
+    /// the array. *Pending* until then. Compaction is not a change.
+    Changed { user: User, array: ArrayId, index: Index, since: Version },
+    /// A page of the shards that a node should have, in order, from after `after`. Empty at the end.
+    Holdings { node: NodeId, after: Option<ShardKey> },
+    /// Whether a node may delete these shards.
+    Verdicts { node: NodeId, shards: Vec<ShardKey> },
+    /// Who is in the pool.
+    Membership,
+    /// The pool's health.
+    Status,
+}
+
+/// The answer to a [`Query`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// Not yet: ask again, or let the voter hold the question until the answer changes.
+    Pending,
+    Array(ArrayInfo),
+    Arrays(Vec<ArrayInfo>),
+    Snapshots(Vec<SnapshotInfo>),
+    Begin(Vec<Result<Begun>>),
+    Granted(Version),
+    Map(MapPage),
+    Extents(Vec<Extent>),
+    Changed(Version),
+    Holdings(Vec<ShardKey>),
+    Verdicts(Vec<Verdict>),
+    Membership(Membership),
+    Status(DirectoryStatus),
+}
+
+/// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if
+/// a range that will be read has bytes that are known to be unreachable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BeginQuery {
+    pub user: User,
+    /// Each with the [`Begun::map_versions`] entry for which the node has its map cached, if any.
+    pub ranges: Vec<(Declared, Option<Version>)>,
+    /// A version that something still pins; the newest if `None`.
+    pub at: Option<Version>,
+}
+
+/// A transaction's view of the directory. The lists have one entry for each declared range.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Begun {
+    pub version: Version,
+    pub ranges: Vec<Opened>,
+    /// When the array's map last changed, at or before `version`. Equal versions mean equal maps.
+    pub map_versions: Vec<Version>,
+    /// The start of the map, for a range that will be read and that the node has not cached.
+    pub first_pages: Vec<Option<MapPage>>,
+}
+
+/// A slice of an array's map at one version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapPage {
+    /// The bytes that it speaks for: never empty, and starting where the question did. Outside
+    /// them it says nothing.
+    pub covers: Range<u64>,
+    /// Ascending, and clipped to `covers`. Bytes in no piece are zeros.
+    pub pieces: Vec<Piece>,
+    /// The descriptor of every extent that `pieces` name.
+    pub extents: Vec<Extent>,
+}
+
+/// Whether a shard is needed. `Garbage` is final, so even a voter that lags may say it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// An extent lists it.
+    Listed,
+    /// Whoever placed it may yet publish it, or this voter has not heard of its life.
+    Undecided,
+    /// No extent lists it, and none ever will.
+    Garbage,
+}

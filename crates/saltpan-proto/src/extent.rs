@@ -1,0 +1,157 @@
+//! Extents: where the bytes are. An extent never changes; only the list of its holders does.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ExtentId, NodeId, PAGE_BYTES, TxnId};
+
+/// How an extent is cut into shards, one for each holder. Any `data` of them give all its bytes.
+///
+/// With one data shard, every shard is a full copy. Otherwise shard `i < data` is the `i`th slice
+/// of the bytes as they are, and the spare shards are Reed–Solomon parity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// How many shards it takes to read everything. At least 1.
+    pub data: u8,
+    /// How many may be lost.
+    pub spare: u8,
+}
+
+impl Layout {
+    /// `count` full copies.
+    pub fn copies(count: u8) -> Self {
+        Self { data: 1, spare: count - 1 }
+    }
+
+    /// How many holders it has.
+    pub fn width(self) -> usize {
+        usize::from(self.data) + usize::from(self.spare)
+    }
+
+    /// The size of every shard of an extent of `extent_bytes`. Coded shards are padded with zeros.
+    pub fn shard_bytes(self, extent_bytes: u64) -> u64 {
+        match self.data {
+            1 => extent_bytes,
+            data => extent_bytes.div_ceil(data.into()).next_multiple_of(PAGE_BYTES),
+        }
+    }
+
+    /// The name of the shard that the holder at `position` keeps.
+    pub fn shard_name(self, extent: ExtentId, position: usize) -> ShardName {
+        let index = if self.data == 1 { 0 } else { position as u8 };
+        ShardName { extent, data: self.data, index }
+    }
+}
+
+/// Names a shard's contents. Two shards of one name hold the same bytes, for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShardName {
+    /// The extent.
+    pub extent: ExtentId,
+    /// [`Layout::data`]: an extent may be cut anew when the pool shrinks.
+    pub data: u8,
+    /// Which shard of that cut.
+    pub index: u8,
+}
+
+/// Names one placement of a shard on a node. Deletes name a key, so a late one cannot remove a
+/// shard that a repair has since put back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShardKey {
+    /// What it holds.
+    pub name: ShardName,
+    /// The transaction or repair that put it there.
+    pub placed_by: TxnId,
+}
+
+/// A node that keeps a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// The node.
+    pub node: NodeId,
+    /// See [`ShardKey::placed_by`].
+    pub placed_by: TxnId,
+}
+
+/// An extent's descriptor.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// Its identity.
+    pub id: ExtentId,
+    /// Its size in bytes.
+    pub len: u64,
+    /// How it is cut.
+    pub layout: Layout,
+    /// One for each shard; `None` where the holder reported that it no longer has it.
+    pub holders: Vec<Option<Holder>>,
+    /// Goes up whenever the layout or the holders change.
+    pub generation: u32,
+}
+
+impl Extent {
+    /// The size of each of its shards.
+    pub fn shard_bytes(&self) -> u64 {
+        self.layout.shard_bytes(self.len)
+    }
+
+    /// Each holder's node and what it keeps.
+    pub fn shards(&self) -> impl Iterator<Item = (NodeId, ShardKey)> + '_ {
+        self.holders.iter().enumerate().filter_map(|(position, holder)| {
+            let name = self.layout.shard_name(self.id, position);
+            holder.map(|Holder { node, placed_by }| (node, ShardKey { name, placed_by }))
+        })
+    }
+
+    /// The offsets in this extent that cannot be read from the nodes that are `reachable`.
+    pub fn unreadable(&self, reachable: impl Fn(NodeId) -> bool) -> Vec<Range<u64>> {
+        let present = |holder: &Option<Holder>| holder.is_some_and(|holder| reachable(holder.node));
+        let data = usize::from(self.layout.data);
+        if self.holders.iter().filter(|holder| present(holder)).count() >= data {
+            return Vec::new();
+        }
+        let shard_bytes = self.shard_bytes();
+        (0u64..)
+            .zip(&self.holders[..data])
+            .filter(|(_, holder)| !present(holder))
+            .map(|(index, _)| index * shard_bytes..((index + 1) * shard_bytes).min(self.len))
+            .filter(|bytes| !bytes.is_empty())
+            .collect()
+    }
+}
+
+/// Where a run of an array's bytes comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the variants explain their fields")]
+pub enum Source {
+    /// Zeros, which take no flash.
+    Zeros,
+    /// An extent's bytes from `offset` on.
+    Extent { id: ExtentId, offset: u64 },
+}
+
+/// A run of an array's bytes and where they come from.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Piece {
+    /// Offsets in the array.
+    pub bytes: Range<u64>,
+    /// Where the first of them comes from.
+    pub source: Source,
+}
+
+impl Piece {
+    /// The part of this piece within `bytes`, if any.
+    pub fn clip(&self, bytes: &Range<u64>) -> Option<Self> {
+        let clipped = self.bytes.start.max(bytes.start)..self.bytes.end.min(bytes.end);
+        if clipped.is_empty() {
+            return None;
+        }
+        let source = match self.source {
+            Source::Zeros => Source::Zeros,
+            Source::Extent { id, offset } => {
+                Source::Extent { id, offset: offset + (clipped.start - self.bytes.start) }
+            }
+        };
+        Some(Self { bytes: clipped, source })
+    }
+}

@@ -1,0 +1,102 @@
+//! Names for things. None of them is ever reused.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
+        $(#[$doc])*
+        #[derive(
+            Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+        )]
+        #[serde(transparent)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, $format, self.0)
+            }
+        }
+    };
+}
+
+id! {
+    /// A pool. Drawn at random when the pool is created, which happens once.
+    PoolId(u64), "{:016x}"
+}
+id! {
+    /// A node, as its operator numbers it. It stays the same across restarts and new disks.
+    NodeId(u32), "{}"
+}
+id! {
+    /// One stay of a node in the pool, from a join until its lease ends: the version of that join.
+    Life(u64), "{}"
+}
+id! {
+    /// A point in the directory's history. Every log entry makes a higher one.
+    Version(u64), "{}"
+}
+id! {
+    /// An array, whatever it is called now. Drawn at random by the node that creates it.
+    ArrayId(u64), "{:016x}"
+}
+id! {
+    /// A run of immutable bytes. Drawn at random by the node that writes it.
+    ExtentId(u128), "{:032x}"
+}
+
+/// A transaction, or any other job that changes the directory once: a catalog change, a repair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TxnId {
+    /// The node that runs it.
+    pub node: NodeId,
+    /// That node's life. The transaction cannot commit in any other.
+    pub life: Life,
+    /// Counts from 1 in each life. Read-only transactions count from [`TxnId::FIRST_READ_ONLY`].
+    pub sequence: u64,
+}
+
+impl TxnId {
+    /// Read-only transactions never reach the log, so they are numbered apart. That keeps the
+    /// directory's record of outcomes in long runs.
+    pub const FIRST_READ_ONLY: u64 = 1 << 63;
+
+    /// Whether this names a transaction with nothing to commit.
+    pub fn is_read_only(self) -> bool {
+        self.sequence >= Self::FIRST_READ_ONLY
+    }
+}
+
+impl fmt::Display for TxnId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.sequence.checked_sub(Self::FIRST_READ_ONLY) {
+            Some(sequence) => write!(f, "{}.{}.r{sequence}", self.node, self.life),
+            None => write!(f, "{}.{}.{}", self.node, self.life, self.sequence),
+        }
+    }
+}
+
+impl FromStr for TxnId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let parse = || {
+            let (node, rest) = text.split_once('.')?;
+            let (life, sequence) = rest.split_once('.')?;
+            let sequence = match sequence.strip_prefix('r') {
+                Some(digits) => digits.parse::<u64>().ok()?.checked_add(Self::FIRST_READ_ONLY)?,
+                None => sequence.parse().ok()?,
+            };
+            Some(Self {
+                node: NodeId(node.parse().ok()?),
+                life: Life(life.parse().ok()?),
+                sequence,
+            })
+        };
+        parse().ok_or_else(|| Error::BadValue(format!("{text:?} is not a transaction id")))
+    }
+}

@@ -1,0 +1,33 @@
+//! The vocabulary of saltpan: ids, ranges, messages and errors. No I/O and no clock.
+
+mod array;
+pub mod codec;
+pub mod directory;
+mod error;
+mod extent;
+mod ids;
+mod index;
+pub mod local;
+mod selection;
+pub mod status;
+mod transaction;
+
+pub use array::{Access, ArrayInfo, ArraySpec, CatalogChange, SnapshotInfo, User, check_name};
+pub use error::{Error, Result};
+pub use extent::{Extent, Holder, Layout, Piece, ShardKey, ShardName, Source};
+pub use ids::{ArrayId, ExtentId, Life, NodeId, PoolId, TxnId, Version};
+pub use index::{Axis, Index};
+pub use selection::Selection;
+pub use transaction::{Committed, Declared, Intent, Opened, Outcome};
+
+/// The unit of direct I/O and of memory mapping.
+pub const PAGE_BYTES: u64 = 4096;
+
+/// The unit in which flat views are fetched, cached and mapped.
+pub const BLOCK_BYTES: u64 = 1 << 20;
+
+/// How many simultaneous node losses saved data survives.
+pub const TOLERATED_LOSSES: u8 = 2;
+
+/// The most separate runs that one write range may have.
+pub const MAX_WRITE_RUNS: u64 = 65_536;

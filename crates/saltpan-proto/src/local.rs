@@ -1,0 +1,204 @@
+//! What a program and its own node say to each other over a Unix socket.
+//!
+//! A frame is a little-endian `u32` length and then one encoded [`ToNode`] or [`ToProgram`]. Bulk
+//! bytes travel through two pieces of shared memory, both cut into [`BLOCK_BYTES`] slots, whose
+//! descriptors come with [`Reply::Welcome`]:
+//!
+//! - The **cache** is the user's part of the node's cache. The program can only read it. A slot
+//!   that was lent to a program is not reused until it gives it back or disconnects.
+//! - The **workspace** belongs to this connection, and both sides can write it. The program picks
+//!   its slots, and frees their memory by punching holes. The node copies bytes out of it before
+//!   it checksums them, so a late store can never make a saved copy disagree with its checksum.
+//!
+//! A range's bytes are addressed by *packed* offset: see [`Selection`]. Memory is the node's to
+//! share out: a program holds no more slots, of both kinds together, than its allowance.
+#![allow(missing_docs, reason = "the variants explain their fields")]
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::status::{Counters, PoolStatus};
+use crate::{
+    ArrayId, ArrayInfo, BLOCK_BYTES, CatalogChange, Committed, Declared, Index, NodeId, Opened,
+    Outcome, PoolId, Result, Selection, SnapshotInfo, TxnId, Version,
+};
+
+/// The version of this protocol.
+pub const PROTOCOL: u32 = 1;
+
+/// The largest frame that either side accepts.
+pub const MAX_FRAME_BYTES: usize = 16 << 20;
+
+/// The size of the cache's and the workspace's address space. Only slots in use take memory.
+pub const ARENA_BYTES: u64 = 1 << 40;
+
+/// A transaction, as its connection numbers it. The program picks it, and never reuses one.
+pub type Handle = u64;
+
+/// One range of an open transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RangeRef {
+    pub txn: Handle,
+    /// Its position among the declared ranges.
+    pub range: u32,
+}
+
+/// How a range is cut into blocks.
+///
+/// The blocks of a contiguous range lie on the array's own grid, so that different transactions
+/// share cached blocks. Its first byte then sits `lead` bytes into its first block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlockGrid {
+    pub lead: u64,
+    pub len: u64,
+}
+
+impl BlockGrid {
+    /// The grid of a range's view.
+    pub fn of(selection: &Selection) -> Self {
+        let lead = if selection.is_contiguous() { selection.span().start % BLOCK_BYTES } else { 0 };
+        Self { lead, len: selection.len() }
+    }
+
+    /// How many blocks there are.
+    pub fn blocks(self) -> u64 {
+        if self.len == 0 { 0 } else { (self.lead + self.len).div_ceil(BLOCK_BYTES) }
+    }
+
+    /// The packed offsets in a block.
+    pub fn packed(self, block: u64) -> Range<u64> {
+        let at =
+            |block: u64| block.saturating_mul(BLOCK_BYTES).saturating_sub(self.lead).min(self.len);
+        at(block)..at(block.saturating_add(1))
+    }
+
+    /// The block that holds a packed offset, and the offset within that block's slot.
+    pub fn locate(self, packed: u64) -> (u64, u64) {
+        ((self.lead + packed) / BLOCK_BYTES, (self.lead + packed) % BLOCK_BYTES)
+    }
+}
+
+/// How a program expects to walk a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hints {
+    /// How many times it will pass over the range.
+    pub sweeps: u32,
+    /// In no order, so nothing is worth fetching ahead.
+    pub random: bool,
+}
+
+impl Default for Hints {
+    fn default() -> Self {
+        Self { sweeps: 1, random: false }
+    }
+}
+
+/// From a program to its node. The node starts on messages in the order sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToNode {
+    /// Answered by one [`ToProgram::Reply`] with the same `id`, in any order.
+    Call { id: u64, call: Call },
+    /// Gives up on a call that waits (`Begin`, `WaitForChange`, `Drain`). It is still answered.
+    Cancel { id: u64 },
+    /// These cache slots are no longer mapped. One for each [`Reply::Lent`].
+    GiveBack { slots: Vec<u32> },
+    /// How many slots the program must have to make progress, and how many it could use. Answered,
+    /// and revised at any time, by [`ToProgram::Allowance`].
+    Want { least: u32, most: u32 },
+    /// Forgets a transaction and its pins, aborting it if it is open. So does disconnecting.
+    Forget { txn: Handle },
+}
+
+/// A request that has an answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Call {
+    /// The first message. Answers `Welcome`.
+    Hello { protocol: u32 },
+    /// Answers `Done`.
+    Catalog(CatalogChange),
+    /// Answers `Array`.
+    Array { name: String },
+    /// Answers `Arrays`.
+    Arrays { prefix: String },
+    /// Answers `Snapshots`.
+    Snapshots,
+    /// Answers `Begun`. `thread` names the calling thread, for finding deadlocks.
+    Begin {
+        txn: Handle,
+        ranges: Vec<(Declared, Hints)>,
+        at: Option<Version>,
+        timeout_ms: Option<u64>,
+        thread: u64,
+    },
+    /// Begins a transaction over one nameless range of zeros that spills to this node's flash and
+    /// is never committed: room for a temporary. Answers `Begun`.
+    BeginSpill { txn: Handle, bytes: u64 },
+    /// Borrows a block, with the transaction's own stores in it. Answers `Lent` or `Zeros`; a block
+    /// that is wanted `ahead` of need may instead be `Declined`.
+    Borrow { range: RangeRef, block: u64, ahead: bool },
+    /// Copies bytes of one block into a workspace slot, at their place in the block. Answers `Done`.
+    Load { range: RangeRef, packed: Range<u64>, slot: u32 },
+    /// Takes runs of one block from their places in a workspace slot. Answers `Done` once the slot
+    /// may be reused, which is how pressure slows a writer. Later loads and borrows see the bytes.
+    Store { range: RangeRef, packed: Vec<Range<u64>>, slot: u32 },
+    /// Writes zeros over all of a write-only range that has not been stored to. Answers `Done`.
+    Clear { range: RangeRef },
+    /// Answers `Committed`, once every store has been answered. The transaction stays readable.
+    Commit { txn: Handle, within_ms: u64 },
+    /// Answers `Done` once its locks are free. The transaction stays readable.
+    Abort { txn: Handle },
+    /// Answers `Outcome`.
+    Outcome { id: TxnId },
+    /// Answers `Version`, or `Unavailable` after the timeout.
+    WaitForChange { array: ArrayId, index: Index, since: Version, timeout_ms: Option<u64> },
+    /// This connection's hits by tier, and the like. Answers `Account`.
+    Account,
+    /// Answers `Status`.
+    Status,
+    /// Starts draining a node. Answers `Done`; watch the status for progress.
+    Drain { node: NodeId },
+    /// Puts a draining or drained node back in service. Answers `Done`.
+    Undrain { node: NodeId },
+}
+
+/// From a node to a program.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToProgram {
+    /// The answer to a call.
+    Reply { id: u64, reply: Result<Reply> },
+    /// How many slots the program may hold from now on. It should shrink to this promptly.
+    Allowance { slots: u32 },
+}
+
+/// The answer to a [`Call`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// Comes with two descriptors: the cache, then the workspace.
+    Welcome {
+        pool: PoolId,
+        node: NodeId,
+        memory_bytes: u64,
+        allowance: u32,
+    },
+    Done,
+    Array(ArrayInfo),
+    Arrays(Vec<ArrayInfo>),
+    Snapshots(Vec<SnapshotInfo>),
+    Begun {
+        id: TxnId,
+        version: Version,
+        ranges: Vec<Opened>,
+    },
+    /// The block is in this cache slot. Bytes of the slot outside the range mean nothing.
+    Lent {
+        slot: u32,
+    },
+    Zeros,
+    Declined,
+    Committed(Committed),
+    Outcome(Outcome),
+    Version(Version),
+    Account(Counters),
+    Status(PoolStatus),
+}

@@ -1,0 +1,131 @@
+//! The exact bytes of a range: equal runs on a regular grid.
+//!
+//! A view holds these bytes and no others, packed end to end. So there are two kinds of offset:
+//! *array* offsets, and *packed* offsets into the view.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// A set of bytes of an array, in ascending order.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Selection {
+    offset: u64,
+    run_bytes: u64,
+    /// `(count, stride_bytes)`, innermost first. Every count is at least 2.
+    repeats: Vec<(u64, u64)>,
+}
+
+impl Selection {
+    /// One run.
+    pub fn contiguous(bytes: Range<u64>) -> Self {
+        Self { offset: bytes.start, run_bytes: bytes.end - bytes.start, repeats: Vec::new() }
+    }
+
+    /// An element at `offset`, repeated by each `(count, stride_bytes)` of `steps`, innermost first.
+    pub(crate) fn strided(offset: u64, item_bytes: u64, steps: &[(u64, u64)]) -> Self {
+        let mut selection = Self::contiguous(offset..offset + item_bytes);
+        for &(count, stride) in steps {
+            match count {
+                0 => return Self::contiguous(0..0),
+                1 => {}
+                _ if selection.is_contiguous() && stride == selection.run_bytes => {
+                    selection.run_bytes *= count;
+                }
+                _ => selection.repeats.push((count, stride)),
+            }
+        }
+        selection
+    }
+
+    /// How many bytes are selected.
+    pub fn len(&self) -> u64 {
+        self.run_bytes * self.run_count()
+    }
+
+    /// Whether no byte is selected.
+    pub fn is_empty(&self) -> bool {
+        self.run_bytes == 0
+    }
+
+    /// Whether the bytes are one run.
+    pub fn is_contiguous(&self) -> bool {
+        self.repeats.is_empty()
+    }
+
+    /// How many runs there are.
+    pub fn run_count(&self) -> u64 {
+        self.repeats.iter().map(|&(count, _)| count).product()
+    }
+
+    /// The array offsets from the first selected byte to just past the last.
+    pub fn span(&self) -> Range<u64> {
+        self.span_of(0..self.len())
+    }
+
+    /// The array offsets from the first of the `packed` bytes to just past the last.
+    pub fn span_of(&self, packed: Range<u64>) -> Range<u64> {
+        if packed.is_empty() {
+            return self.offset..self.offset;
+        }
+        self.array_offset(packed.start)..self.array_offset(packed.end - 1) + 1
+    }
+
+    /// Where the byte at a packed offset lies in the array.
+    pub fn array_offset(&self, packed: u64) -> u64 {
+        let mut run = packed / self.run_bytes;
+        let mut offset = self.offset + packed % self.run_bytes;
+        for &(count, stride) in &self.repeats {
+            offset += run % count * stride;
+            run /= count;
+        }
+        offset
+    }
+
+    /// The packed offsets of the selected bytes that lie within `bytes` of the array.
+    pub fn packed_within(&self, bytes: Range<u64>) -> Range<u64> {
+        self.selected_before(bytes.start)..self.selected_before(bytes.end)
+    }
+
+    fn selected_before(&self, array_offset: u64) -> u64 {
+        let mut rest = array_offset.saturating_sub(self.offset);
+        let (mut selected, mut inner_bytes) = (0, self.len());
+        for &(count, stride) in self.repeats.iter().rev() {
+            inner_bytes /= count;
+            let whole = (rest / stride).min(count - 1);
+            selected += whole * inner_bytes;
+            rest -= whole * stride;
+        }
+        selected + rest.min(self.run_bytes)
+    }
+
+    /// The array offsets of the `packed` bytes, run by run.
+    pub fn runs_of(&self, packed: Range<u64>) -> impl Iterator<Item = Range<u64>> + '_ {
+        let mut next = packed.start;
+        std::iter::from_fn(move || {
+            (next < packed.end).then(|| {
+                let len = (self.run_bytes - next % self.run_bytes).min(packed.end - next);
+                let start = self.array_offset(next);
+                next += len;
+                start..start + len
+            })
+        })
+    }
+
+    /// The array offsets of all the bytes, run by run.
+    pub fn runs(&self) -> impl Iterator<Item = Range<u64>> + '_ {
+        self.runs_of(0..self.len())
+    }
+
+    /// Whether any selected byte lies within `bytes`.
+    pub fn touches(&self, bytes: Range<u64>) -> bool {
+        !self.packed_within(bytes).is_empty()
+    }
+
+    /// Whether the two share a byte. Takes time in proportion to the fewer runs.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        let (few, many) =
+            if self.run_count() <= other.run_count() { (self, other) } else { (other, self) };
+        few.runs_of(few.packed_within(many.span())).any(|run| many.touches(run))
+    }
+}

@@ -1,0 +1,110 @@
+//! What the pool says about itself. `saltpan status --json` prints a [`PoolStatus`].
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::directory::NodeState;
+use crate::{NodeId, TxnId, Version};
+
+/// Named figures of one node, from its start: `flash_read_bytes`, `data_sent_bytes` and so on.
+pub type Counters = BTreeMap<String, u64>;
+
+/// The whole pool, as one node can see it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PoolStatus {
+    /// The directory's account, or why it cannot be had and what to do about that.
+    pub directory: Result<DirectoryStatus, String>,
+    /// Every node that is known.
+    pub nodes: Vec<NodeStatus>,
+}
+
+/// One node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// Its number.
+    pub id: NodeId,
+    /// Its standing, as last heard from the directory.
+    pub state: NodeState,
+    /// Where other nodes reach it.
+    pub address: String,
+    /// Its failure domain.
+    pub domain: String,
+    /// What it says of itself, if it answered.
+    pub report: Option<NodeReport>,
+}
+
+/// What a running node says of itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// Its one process.
+    pub pid: u32,
+    /// The directory that holds all that it keeps on flash.
+    pub dir: String,
+    /// Whether it votes in the directory.
+    pub voter: bool,
+    /// Whether it leads the directory.
+    pub leader: bool,
+    /// Its figures.
+    pub counters: Counters,
+}
+
+/// The directory's account of the pool. Long lists are cut short; the totals are exact.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryStatus {
+    /// The newest version.
+    pub version: Version,
+    /// How many arrays there are.
+    pub arrays: u64,
+    /// How many entries their maps have, old versions included.
+    pub map_entries: u64,
+    /// How many extents there are.
+    pub extents: u64,
+    /// The written bytes of the newest version of every array.
+    pub stored_bytes: u64,
+    /// Bytes of extents that can be read, but would not survive the promised losses.
+    pub under_protected_bytes: u64,
+    /// Bytes of the newest versions that cannot be read.
+    pub lost_bytes: u64,
+    /// Which they are, by array name.
+    pub lost: Vec<(String, Range<u64>)>,
+    /// The shard bytes that the directory lists on each node. A drain counts this down.
+    pub held_bytes: BTreeMap<NodeId, u64>,
+    /// Who holds or waits for which range.
+    pub locks: Vec<LockStatus>,
+    /// Who keeps old versions, and at what cost.
+    pub old_versions: Vec<OldVersion>,
+    /// Each user's written bytes, and quota if there is one.
+    pub users: BTreeMap<u32, (u64, Option<u64>)>,
+}
+
+/// One range that is locked or waited for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockStatus {
+    /// The transaction, which names its node.
+    pub txn: TxnId,
+    /// The user.
+    pub uid: u32,
+    /// The process.
+    pub pid: u32,
+    /// The array's name.
+    pub array: String,
+    /// From its first byte to past its last.
+    pub bytes: Range<u64>,
+    /// False while it waits.
+    pub held: bool,
+}
+
+/// A superseded version that is kept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OldVersion {
+    /// The array's name.
+    pub array: String,
+    /// The version.
+    pub version: Version,
+    /// Who keeps it, in words: a process on a node, or a snapshot.
+    pub held_by: String,
+    /// The flash that only old versions use, and this one among them.
+    pub flash_bytes: u64,
+}

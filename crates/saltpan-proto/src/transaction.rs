@@ -1,0 +1,74 @@
+//! What a transaction declares, and what it is told in return.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ArrayId, ArrayInfo, Index, Selection, Version};
+
+/// What a transaction will do with a range.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Intent {
+    /// Read a snapshot. Takes no lock.
+    Read(Index),
+    /// Write without reading: the old bytes are never fetched, and unwritten ones read as zeros
+    /// inside the transaction.
+    Write(Index),
+    /// Read and write.
+    Update(Index),
+    /// Add this many rows along axis 0, zeros until written. The commit picks their place.
+    Append(u64),
+}
+
+impl Intent {
+    /// Whether the range is held exclusively from begin to end.
+    pub fn locks(&self) -> bool {
+        matches!(self, Self::Write(_) | Self::Update(_))
+    }
+
+    /// Whether the array's committed bytes show through.
+    pub fn reads(&self) -> bool {
+        matches!(self, Self::Read(_) | Self::Update(_))
+    }
+
+    /// Whether there will be something to commit.
+    pub fn writes(&self) -> bool {
+        !matches!(self, Self::Read(_))
+    }
+}
+
+/// One range of a transaction, as the program declares it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Declared {
+    /// The array.
+    pub array: ArrayId,
+    /// Which part, and what for.
+    pub intent: Intent,
+}
+
+/// One range of a transaction, resolved at the transaction's version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opened {
+    /// The array at that version, without its attributes.
+    pub array: ArrayInfo,
+    /// The bytes. An append's count from 0, since its place is not chosen yet.
+    pub selection: Selection,
+    /// The shape of its view.
+    pub shape: Vec<u64>,
+}
+
+/// A commit that happened.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Committed {
+    /// The first version that has its writes.
+    pub version: Version,
+    /// The first row of each of its appends, in the order declared.
+    pub appended_at: Vec<u64>,
+}
+
+/// The final word on a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// All of it happened.
+    Committed,
+    /// None of it happened, and none ever will.
+    Refused,
+}

@@ -1,0 +1,46 @@
+//! One flat directory of files, read and written past the kernel's page cache.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// A directory. Creating, renaming and removing are durable once [`Disk::sync`] returns.
+#[async_trait]
+pub trait Disk: Send + Sync + 'static {
+    /// Opens a file, creating it empty if there is none.
+    async fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// The names of the files, in order.
+    async fn list(&self) -> io::Result<Vec<String>>;
+    /// Renames a file, atomically replacing any other of that name.
+    async fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Removes a file.
+    async fn remove(&self, name: &str) -> io::Result<()>;
+    /// Makes the list of files durable.
+    async fn sync(&self) -> io::Result<()>;
+    /// How much more the file system would take.
+    async fn free_bytes(&self) -> io::Result<u64>;
+}
+
+/// A file. Every offset is a multiple of the page size.
+///
+/// Until a [`File::sync`] that began after it, a write may be lost in a power cut, whole or page by
+/// page. Dropping a call's future does not stop the call.
+#[async_trait]
+pub trait File: Send + Sync + 'static {
+    /// Reads `len` bytes, or fewer at the end of the file.
+    async fn read_at(&self, offset: u64, len: usize) -> io::Result<Bytes>;
+    /// Writes `parts` one after another, each padded with zeros to whole pages. Parts that are
+    /// page-aligned in memory, as a frozen [`Buffer`](crate::Buffer) is, are not copied.
+    async fn write_at(&self, offset: u64, parts: Vec<Bytes>) -> io::Result<()>;
+    /// Makes finished writes durable. After an error, nothing written before it can be trusted.
+    async fn sync(&self) -> io::Result<()>;
+    /// The file's length.
+    async fn size(&self) -> io::Result<u64>;
+    /// Sets flash aside for these bytes, growing the file with zeros if need be.
+    async fn allocate(&self, bytes: Range<u64>) -> io::Result<()>;
+    /// Gives these bytes' flash back to the file system. They then read as zeros.
+    async fn punch(&self, bytes: Range<u64>) -> io::Result<()>;
+}

@@ -1,0 +1,77 @@
+//! Tasks, time and chance for one node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use tokio::time::Instant;
+
+use crate::Metrics;
+
+/// What stands behind a [`Host`]: a real machine, or a simulated one.
+pub trait Platform: Send + Sync + 'static {
+    /// Runs a task until it ends or the node dies.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// 64 random bits.
+    fn random(&self) -> u64;
+    /// The time since some moment. It never goes back, but may jump ahead.
+    fn now(&self) -> Duration;
+}
+
+/// One node's tasks, clock, chance and counters.
+#[derive(Clone)]
+pub struct Host {
+    platform: Arc<dyn Platform>,
+    metrics: Metrics,
+}
+
+impl Host {
+    /// A host on any platform.
+    pub fn new(platform: Arc<dyn Platform>, metrics: Metrics) -> Self {
+        Self { platform, metrics }
+    }
+
+    /// A host whose tasks run on `runtime`.
+    pub fn real(runtime: tokio::runtime::Handle, metrics: Metrics) -> Self {
+        Self::new(Arc::new(Machine { runtime, started: Instant::now() }), metrics)
+    }
+
+    /// Runs a task until it ends or the node dies.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.platform.spawn(Box::pin(task));
+    }
+
+    /// 64 random bits.
+    pub fn random(&self) -> u64 {
+        self.platform.random()
+    }
+
+    /// The time since some moment. It never goes back, but may jump ahead.
+    pub fn now(&self) -> Duration {
+        self.platform.now()
+    }
+
+    /// The node's counters.
+    pub fn metrics(&self) -> &Metrics {
+        &self.metrics
+    }
+}
+
+struct Machine {
+    runtime: tokio::runtime::Handle,
+    started: Instant,
+}
+
+impl Platform for Machine {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.runtime.spawn(task);
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+}

@@ -1,0 +1,17 @@
+//! What a node needs from the world: tasks, time, chance, buffers, a network and a disk.
+//!
+//! Everything that the simulation replays reaches the world through this crate alone. Such code
+//! spawns with [`Host::spawn`], draws with [`Host::random`], waits with `tokio::time`, writes
+//! `biased;` in every `select!`, and never iterates over a `HashMap`.
+
+mod buffer;
+mod disk;
+mod host;
+mod metrics;
+mod network;
+
+pub use buffer::Buffer;
+pub use disk::{Disk, File};
+pub use host::{Host, Platform};
+pub use metrics::{Counter, Metrics};
+pub use network::{Handler, Lane, Message, Network, Service, Unreachable};

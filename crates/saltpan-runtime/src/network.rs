@@ -1,0 +1,103 @@
+//! Calls between nodes.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use saltpan_proto::codec;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// Which part of a node a message is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Service {
+    /// Raft, and the directory that it replicates.
+    Directory,
+    /// Shards on flash, and the node's report on itself.
+    Engine,
+    /// Blocks in a peer's memory.
+    Cache,
+}
+
+/// Each lane has its own connection, so that nothing urgent queues behind bulk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Lane {
+    /// The directory's traffic, and small requests about shards.
+    Control,
+    /// Small transfers that a program is waiting for.
+    Urgent,
+    /// Large reads.
+    Read,
+    /// Large writes.
+    Write,
+}
+
+/// A request or a reply.
+#[derive(Clone, Debug, Default)]
+pub struct Message {
+    /// An encoded value.
+    pub head: Bytes,
+    /// Array data, if any. It counts as `data_sent_bytes`, and a large one arrives page-aligned.
+    pub body: Bytes,
+}
+
+impl Message {
+    /// The most that a head or a body may hold.
+    pub const MAX_PART_BYTES: usize = 64 << 20;
+
+    /// A message with no body.
+    pub fn new(head: &impl Serialize) -> Self {
+        Self::with_body(head, Bytes::new())
+    }
+
+    /// A message with a body.
+    pub fn with_body(head: &impl Serialize, body: Bytes) -> Self {
+        Self { head: codec::encode(head), body }
+    }
+
+    /// Decodes the head.
+    pub fn decode<T: DeserializeOwned>(&self) -> saltpan_proto::Result<T> {
+        codec::decode(&self.head)
+    }
+}
+
+/// Why a call got no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unreachable {
+    /// No connection could be made, so the request was certainly not delivered.
+    #[error("the node cannot be reached")]
+    NotSent,
+    /// The connection broke or fell silent. The request may have been carried out, or may yet be.
+    #[error("contact with the node was lost")]
+    Lost,
+}
+
+/// Answers one service's requests.
+pub trait Handler: Send + Sync + 'static {
+    /// Called in the order in which one lane's messages arrive; the futures then run side by side,
+    /// each to its end even if the caller has gone. A garbled request gets an empty reply.
+    fn handle(self: Arc<Self>, request: Message) -> BoxFuture<'static, Message>;
+}
+
+/// One node's connections to the others. Only holders of the pool's key are on it.
+#[async_trait]
+pub trait Network: Send + Sync + 'static {
+    /// Starts answering a service. Until then its callers get [`Unreachable::Lost`].
+    fn serve(&self, service: Service, handler: Arc<dyn Handler>);
+
+    /// Sends a request and waits for the reply, for as long as the peer shows signs of life: a busy
+    /// peer is waited for, a dead, frozen or cut-off one fails the call within about two seconds.
+    /// The node's own address works, without a socket. Dropping the future abandons the reply.
+    async fn call(
+        &self,
+        to: &str,
+        lane: Lane,
+        service: Service,
+        request: Message,
+    ) -> Result<Message, Unreachable>;
+
+    /// Sends a message on the control lane and wants no reply. Messages to one peer arrive in
+    /// order, but any may be dropped.
+    fn send(&self, to: &str, service: Service, message: Message);
+}
