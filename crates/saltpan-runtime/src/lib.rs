@@ -6,6 +6,8 @@
 
 mod buffer;
 mod disk;
+#[cfg(feature = "fake")]
+pub mod fake;
 mod host;
 mod metrics;
 mod network;

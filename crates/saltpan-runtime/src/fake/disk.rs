@@ -1,0 +1,308 @@
+//! A simulated disk that is as unkind as the [`Disk`] contract allows.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::io::Errno;
+use saltpan_proto::PAGE_BYTES;
+use tokio::sync::oneshot;
+
+use super::medium::{Change, Contents, InodeId, Medium, Relink};
+use super::{Chance, DiskImage, FakeHost, World};
+use crate::{Disk, File};
+
+/// One node's flash, which outlives its hosts. Clones share it.
+#[derive(Clone)]
+pub struct FakeDisk {
+    world: World,
+    chance: Chance,
+    state: Arc<Mutex<State>>,
+}
+
+struct State {
+    medium: Medium,
+    latency_ms: Range<u64>,
+    capacity_bytes: u64,
+    full: bool,
+    failing_syncs: bool,
+}
+
+impl FakeDisk {
+    /// An empty disk of 1 TiB whose calls take 0 to 2 ms.
+    pub fn new(world: &World) -> Self {
+        let state = State {
+            medium: Medium::default(),
+            latency_ms: 0..3,
+            capacity_bytes: 1 << 40,
+            full: false,
+            failing_syncs: false,
+        };
+        Self { world: world.clone(), chance: world.chance(), state: Arc::new(Mutex::new(state)) }
+    }
+
+    /// The disk as `host` sees it. Once that is killed, its calls fail and change nothing.
+    pub fn mount(&self, host: &FakeHost) -> Arc<dyn Disk> {
+        Arc::new(Mount { disk: self.clone(), host: host.clone() })
+    }
+
+    /// Loses some, all or none of what is not synced, page by page and name by name. Kill the host first.
+    pub fn cut_power(&self) {
+        self.state.lock().medium.cut_power(&self.chance);
+    }
+
+    /// Copies every file.
+    pub fn copy(&self) -> DiskImage {
+        self.state.lock().medium.image()
+    }
+
+    /// Puts a copy back in place of every file. Kill the host first.
+    pub fn roll_back(&self, image: &DiskImage) {
+        self.state.lock().medium.restore(image.clone());
+    }
+
+    /// Removes every file. Kill the host first.
+    pub fn wipe(&self) {
+        self.roll_back(&DiskImage::default());
+    }
+
+    /// Each file's name and length.
+    pub fn files(&self) -> Vec<(String, u64)> {
+        let medium = &self.state.lock().medium;
+        medium
+            .names
+            .iter()
+            .map(|(name, inode)| (name.clone(), medium.inodes[inode].visible.size))
+            .collect()
+    }
+
+    /// Flips one bit in a written page of a file that is `chosen`. Returns the file and the offset.
+    pub fn flip_bit(&self, chosen: impl Fn(&str) -> bool) -> Option<(String, u64)> {
+        let (name, page) = {
+            let medium = &self.state.lock().medium;
+            let files = medium.names.iter().filter(|(name, _)| chosen(name));
+            let pages: Vec<_> = files
+                .flat_map(|(name, inode)| {
+                    medium.inodes[inode].visible.pages.keys().map(move |&page| (name, page))
+                })
+                .collect();
+            self.chance.pick(&pages).map(|&(name, page)| (name.clone(), page))?
+        };
+        // Headers sit at the start of a page, and would otherwise seldom be hit.
+        let offset =
+            page + self.chance.within(0..if self.chance.percent(50) { 128 } else { PAGE_BYTES });
+        self.flip_bit_at(&name, offset);
+        Some((name, offset))
+    }
+
+    /// Flips one bit of the byte at `offset`.
+    pub fn flip_bit_at(&self, name: &str, offset: u64) {
+        let bit = self.chance.index(8) as u8;
+        self.damage(name, |contents| contents.flip_bit(offset, bit));
+    }
+
+    /// Shortens a file behind its user's back.
+    pub fn truncate(&self, name: &str, size: u64) {
+        self.damage(name, |contents| contents.truncate(size));
+    }
+
+    /// Sets how long each call takes.
+    pub fn set_latency_ms(&self, latency_ms: Range<u64>) {
+        self.state.lock().latency_ms = latency_ms;
+    }
+
+    /// Sets the size of the file system.
+    pub fn set_capacity_bytes(&self, capacity_bytes: u64) {
+        self.state.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// While full, whatever needs more flash fails with ENOSPC. Overwriting still works.
+    pub fn set_full(&self, full: bool) {
+        self.state.lock().full = full;
+    }
+
+    /// While they fail, a sync gives EIO, and some of what it covered stays readable but never
+    /// becomes durable, whatever later syncs say.
+    pub fn set_failing_syncs(&self, failing: bool) {
+        self.state.lock().failing_syncs = failing;
+    }
+
+    /// What `du` would say.
+    pub fn used_bytes(&self) -> u64 {
+        self.state.lock().medium.used_bytes()
+    }
+
+    fn damage(&self, name: &str, damage: impl Fn(&mut Contents)) {
+        let medium = &mut self.state.lock().medium;
+        if let Some(&inode) = medium.names.get(name) {
+            damage(&mut medium.inode(inode).visible);
+            damage(&mut medium.inode(inode).durable);
+        }
+    }
+}
+
+impl State {
+    fn free_bytes(&self) -> u64 {
+        if self.full { 0 } else { self.capacity_bytes.saturating_sub(self.medium.used_bytes()) }
+    }
+
+    fn check_room(&mut self, inode: InodeId, bytes: &Range<u64>) -> io::Result<()> {
+        let allocated = &self.medium.inode(inode).visible.allocated;
+        let needed: u64 = allocated.gaps(bytes).map(|gap| gap.end - gap.start).sum();
+        if needed > 0 && needed > self.free_bytes() { Err(Errno::NOSPC.into()) } else { Ok(()) }
+    }
+}
+
+#[derive(Clone)]
+struct Mount {
+    disk: FakeDisk,
+    host: FakeHost,
+}
+
+impl Mount {
+    /// Carries out `call` after the disk's latency, even if the caller has stopped waiting.
+    async fn perform<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut State) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let Self { disk, host } = self.clone();
+        let latency = disk.chance.millis(disk.state.lock().latency_ms.clone());
+        let (done, result) = oneshot::channel();
+        self.disk.world.spawn(async move {
+            if !latency.is_zero() {
+                tokio::time::sleep(latency).await;
+            }
+            if !host.is_dead() {
+                let _ = done.send(call(&mut disk.state.lock()));
+            }
+        });
+        result.await.unwrap_or_else(|_| Err(io::Error::other("the host was killed")))
+    }
+
+    /// Syncs one file, or else the list of files.
+    async fn settle(&self, inode: Option<InodeId>) -> io::Result<()> {
+        let (tick, chance) = (self.disk.state.lock().medium.tick, self.disk.chance.clone());
+        self.perform(move |state| {
+            match (inode, state.failing_syncs) {
+                (Some(inode), false) => state.medium.inode(inode).settle(tick, 100, &chance),
+                (Some(inode), true) => state.medium.inode(inode).settle(tick, 50, &chance),
+                (None, false) => state.medium.settle_names(tick, 100, &chance),
+                (None, true) => {}
+            }
+            if state.failing_syncs { Err(Errno::IO.into()) } else { Ok(()) }
+        })
+        .await
+    }
+
+    async fn relink(&self, from: &str, to: Option<&str>) -> io::Result<()> {
+        let (from, to) = (from.to_owned(), to.map(str::to_owned));
+        self.perform(move |state| {
+            let inode = *state.medium.names.get(&from).ok_or(Errno::NOENT)?;
+            state.medium.relink(Relink { remove: Some(from), add: to.map(|to| (to, inode)) });
+            Ok(())
+        })
+        .await
+    }
+}
+
+#[async_trait]
+impl Disk for Mount {
+    async fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let name = name.to_owned();
+        let inode = self.perform(move |state| Ok(state.medium.open(name))).await?;
+        Ok(Arc::new(FakeFile { mount: self.clone(), inode }))
+    }
+
+    async fn list(&self) -> io::Result<Vec<String>> {
+        self.perform(|state| Ok(state.medium.names.keys().cloned().collect())).await
+    }
+
+    async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.relink(from, Some(to)).await
+    }
+
+    async fn remove(&self, name: &str) -> io::Result<()> {
+        self.relink(name, None).await
+    }
+
+    async fn sync(&self) -> io::Result<()> {
+        self.settle(None).await
+    }
+
+    async fn free_bytes(&self) -> io::Result<u64> {
+        self.perform(|state| Ok(state.free_bytes())).await
+    }
+}
+
+struct FakeFile {
+    mount: Mount,
+    inode: InodeId,
+}
+
+fn assert_aligned(offset: u64) {
+    assert!(offset.is_multiple_of(PAGE_BYTES), "offset {offset} is not on a page boundary");
+}
+
+#[async_trait]
+impl File for FakeFile {
+    async fn read_at(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        assert_aligned(offset);
+        let inode = self.inode;
+        self.mount
+            .perform(move |state| Ok(state.medium.inode(inode).visible.read(offset, len)))
+            .await
+    }
+
+    async fn write_at(&self, offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
+        assert_aligned(offset);
+        let (inode, page_bytes) = (self.inode, PAGE_BYTES as usize);
+        let mut padded = Vec::new();
+        for part in parts {
+            padded.extend_from_slice(&part);
+            padded.resize(padded.len().next_multiple_of(page_bytes), 0);
+        }
+        let padded = Bytes::from(padded);
+        let write = move |state: &mut State| {
+            state.check_room(inode, &(offset..offset + padded.len() as u64))?;
+            for at in (0..padded.len()).step_by(page_bytes) {
+                let page = padded.slice(at..at + page_bytes);
+                state.medium.change(inode, Change::Page(offset + at as u64, page));
+            }
+            Ok(())
+        };
+        self.mount.perform(write).await
+    }
+
+    async fn sync(&self) -> io::Result<()> {
+        self.mount.settle(Some(self.inode)).await
+    }
+
+    async fn size(&self) -> io::Result<u64> {
+        let inode = self.inode;
+        self.mount.perform(move |state| Ok(state.medium.inode(inode).visible.size)).await
+    }
+
+    async fn allocate(&self, bytes: Range<u64>) -> io::Result<()> {
+        assert_aligned(bytes.start);
+        let inode = self.inode;
+        let allocate = move |state: &mut State| {
+            state.check_room(inode, &bytes)?;
+            state.medium.change(inode, Change::Allocate(bytes));
+            Ok(())
+        };
+        self.mount.perform(allocate).await
+    }
+
+    async fn punch(&self, bytes: Range<u64>) -> io::Result<()> {
+        assert_aligned(bytes.start);
+        let inode = self.inode;
+        let punch = move |state: &mut State| {
+            state.medium.change(inode, Change::Punch(bytes));
+            Ok(())
+        };
+        self.mount.perform(punch).await
+    }
+}

@@ -1,0 +1,29 @@
+//! A simulated world, replayable from a seed: hosts, a network and disks that fail on command.
+//!
+//! ```
+//! use saltpan_runtime::fake::{FakeDisk, FakeNetwork, World};
+//!
+//! World::run(7, async |world| {
+//!     let (network, disk) = (FakeNetwork::new(&world), FakeDisk::new(&world));
+//!     let node = world.boot();
+//!     let (_host, _network, files) = (node.host(), network.attach(&node, "a"), disk.mount(&node));
+//!     files.open("log").await.unwrap();
+//!     node.kill();
+//!     disk.cut_power();
+//!     let _restarted = disk.mount(&world.boot());
+//! });
+//! ```
+
+mod chance;
+mod disk;
+mod host;
+mod medium;
+mod network;
+mod world;
+
+pub use chance::Chance;
+pub use disk::FakeDisk;
+pub use host::FakeHost;
+pub use medium::DiskImage;
+pub use network::{Conditions, FakeNetwork};
+pub use world::World;

@@ -1,0 +1,305 @@
+//! A simulated network that is as unkind as the [`Network`] contract allows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::pending;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::{Chance, FakeHost, World};
+use crate::{Handler, Lane, Message, Network, Platform, Service, Unreachable};
+
+/// How long a peer may show no sign of life before calls to it fail.
+const SILENCE_LIMIT: Duration = Duration::from_secs(2);
+/// How often a blocked message or a waiting caller looks again.
+const RECHECK: Duration = Duration::from_millis(200);
+/// What a lost packet costs its connection.
+const STALL_MS: Range<u64> = 200..1000;
+/// How long a request may linger in some buffer after its caller gave up.
+const LINGER_MS: Range<u64> = 0..30_000;
+
+/// How well the wires work. Chances are for each message.
+#[derive(Clone, Debug)]
+pub struct Conditions {
+    /// The time one way.
+    pub delay_ms: Range<u64>,
+    /// The chance of a lost packet, which holds up the message and those behind it.
+    pub stall_percent: u64,
+    /// The chance that the connection breaks under the message.
+    pub break_percent: u64,
+}
+
+impl Default for Conditions {
+    fn default() -> Self {
+        Self { delay_ms: 0..3, stall_percent: 0, break_percent: 0 }
+    }
+}
+
+/// The wires between simulated hosts. Clones share them.
+#[derive(Clone)]
+pub struct FakeNetwork {
+    world: World,
+    chance: Chance,
+    wires: Arc<Mutex<Wires>>,
+}
+
+#[derive(Default)]
+struct Wires {
+    ports: BTreeMap<String, Arc<Port>>,
+    /// For each sender, those that cannot hear it.
+    cuts: BTreeMap<String, BTreeSet<String>>,
+    conditions: Conditions,
+    conditions_at: BTreeMap<String, Conditions>,
+}
+
+/// Where one host listens.
+struct Port {
+    address: String,
+    host: FakeHost,
+    handlers: Mutex<BTreeMap<Service, Arc<dyn Handler>>>,
+}
+
+impl FakeNetwork {
+    /// A network in good order.
+    pub fn new(world: &World) -> Self {
+        Self { world: world.clone(), chance: world.chance(), wires: Arc::default() }
+    }
+
+    /// Gives `host` this address, in place of any earlier host.
+    pub fn attach(&self, host: &FakeHost, address: &str) -> Arc<dyn Network> {
+        let port = Arc::new(Port {
+            address: address.into(),
+            host: host.clone(),
+            handlers: Mutex::default(),
+        });
+        self.wires.lock().ports.insert(address.into(), port.clone());
+        let listening = Listening(port.clone());
+        host.spawn(Box::pin(async move {
+            let _until_killed = listening;
+            pending().await
+        }));
+        Arc::new(Endpoint { network: self.clone(), port, last_sent: Mutex::default() })
+    }
+
+    /// Loses everything that `from` sends to `to`.
+    pub fn cut_one_way(&self, from: &str, to: &str) {
+        self.wires.lock().cuts.entry(from.into()).or_default().insert(to.into());
+    }
+
+    /// Loses everything between `a` and `b`.
+    pub fn cut(&self, a: &str, b: &str) {
+        self.cut_one_way(a, b);
+        self.cut_one_way(b, a);
+    }
+
+    /// Cuts `address` off from every other that has been attached.
+    pub fn isolate(&self, address: &str) {
+        let all: Vec<_> = self.wires.lock().ports.keys().cloned().collect();
+        all.iter().for_each(|other| self.cut(address, other));
+    }
+
+    /// Mends every cut.
+    pub fn heal(&self) {
+        self.wires.lock().cuts.clear();
+    }
+
+    /// Sets the conditions everywhere.
+    pub fn set_conditions(&self, conditions: Conditions) {
+        self.wires.lock().conditions = conditions;
+    }
+
+    /// Sets other conditions for traffic to and from `address`, or ends them.
+    pub fn set_conditions_at(&self, address: &str, conditions: Option<Conditions>) {
+        let special = &mut self.wires.lock().conditions_at;
+        match conditions {
+            Some(conditions) => special.insert(address.into(), conditions),
+            None => special.remove(address),
+        };
+    }
+
+    fn is_cut(&self, from: &str, to: &str) -> bool {
+        from != to && self.wires.lock().cuts.get(from).is_some_and(|deaf| deaf.contains(to))
+    }
+
+    /// How long a message takes, or `None` if the connection breaks under it.
+    fn draw_transit(&self, from: &str, to: &str) -> Option<Duration> {
+        if from == to {
+            return Some(Duration::ZERO);
+        }
+        let wires = self.wires.lock();
+        let special = wires.conditions_at.get(from).or_else(|| wires.conditions_at.get(to));
+        let conditions = special.unwrap_or(&wires.conditions);
+        let stall_ms = if self.chance.percent(conditions.stall_percent) { STALL_MS } else { 0..0 };
+        let transit =
+            self.chance.millis(conditions.delay_ms.clone()) + self.chance.millis(stall_ms);
+        (!self.chance.percent(conditions.break_percent)).then_some(transit)
+    }
+
+    /// Waits for a way from `from` to `to`, and says whether one opened within `patience`.
+    async fn await_way(&self, from: &Port, to: &Port, patience: Duration) -> bool {
+        let deadline = Instant::now() + patience;
+        while self.is_cut(&from.address, &to.address) || to.host.is_paused() {
+            if Instant::now() >= deadline || to.host.is_dead() {
+                return false;
+            }
+            sleep(RECHECK).await;
+        }
+        true
+    }
+}
+
+/// Handlers refer to the network, so a port must let go of them when its host dies.
+struct Listening(Arc<Port>);
+
+impl Drop for Listening {
+    fn drop(&mut self) {
+        let handlers = std::mem::take(&mut *self.0.handlers.lock());
+        drop(handlers);
+    }
+}
+
+/// A message on its way.
+struct Parcel {
+    from: Arc<Port>,
+    to: Arc<Port>,
+    service: Service,
+    message: Message,
+    /// Dropping it tells the caller that the connection broke.
+    reply: Option<oneshot::Sender<Message>>,
+}
+
+impl Parcel {
+    /// `ahead` ends when the lane's previous message has left the wire, and dropping `behind` says
+    /// the same of this one.
+    async fn travel(
+        mut self,
+        network: FakeNetwork,
+        ahead: Option<oneshot::Receiver<()>>,
+        behind: oneshot::Sender<()>,
+    ) {
+        let sent = Instant::now();
+        let transit = network.draw_transit(&self.from.address, &self.to.address);
+        if let Some(ahead) = ahead {
+            let _ = ahead.await;
+        }
+        let Some(transit) = transit else { return };
+        if sent + transit > Instant::now() {
+            sleep_until(sent + transit).await;
+        }
+        let patience = SILENCE_LIMIT.saturating_sub(sent.elapsed());
+        if network.await_way(&self.from, &self.to, patience).await {
+            return self.deliver(Some(behind));
+        }
+        // The connection is given up. A request on it may yet arrive, after later ones.
+        drop(behind);
+        let is_request = self.reply.take().is_some();
+        if is_request
+            && network.await_way(&self.from, &self.to, network.chance.millis(LINGER_MS)).await
+        {
+            sleep(network.chance.millis(0..1000)).await;
+            self.deliver(None);
+        }
+    }
+
+    fn deliver(self, behind: Option<oneshot::Sender<()>>) {
+        let Self { to, service, message, reply, .. } = self;
+        to.host.clone().spawn(Box::pin(async move {
+            let Some(handler) = to.handlers.lock().get(&service).cloned() else { return };
+            let answering = handler.handle(message);
+            drop(behind);
+            let answer = answering.await;
+            if let Some(reply) = reply {
+                let _ = reply.send(answer);
+            }
+        }));
+    }
+}
+
+struct Endpoint {
+    network: FakeNetwork,
+    port: Arc<Port>,
+    last_sent: Mutex<BTreeMap<(String, Lane), oneshot::Receiver<()>>>,
+}
+
+impl Endpoint {
+    fn find(&self, address: &str) -> Option<Arc<Port>> {
+        self.network.wires.lock().ports.get(address).filter(|port| !port.host.is_dead()).cloned()
+    }
+
+    fn post(&self, lane: Lane, parcel: Parcel) {
+        let (behind, next_ahead) = oneshot::channel();
+        let ahead = self.last_sent.lock().insert((parcel.to.address.clone(), lane), next_ahead);
+        self.network.world.spawn(parcel.travel(self.network.clone(), ahead, behind));
+    }
+
+    fn is_cut_from(&self, peer: &str) -> bool {
+        self.network.is_cut(&self.port.address, peer)
+            || self.network.is_cut(peer, &self.port.address)
+    }
+
+    async fn await_reply(
+        &self,
+        peer: &Port,
+        mut reply: oneshot::Receiver<Message>,
+    ) -> Option<Message> {
+        let mut heard = Instant::now();
+        let answer = loop {
+            if let Ok(answer) = timeout(RECHECK, &mut reply).await {
+                break answer.ok();
+            }
+            if !self.is_cut_from(&peer.address) && !peer.host.is_paused() {
+                heard = Instant::now();
+            } else if heard.elapsed() >= SILENCE_LIMIT {
+                return None;
+            }
+        };
+        let transit = self.network.draw_transit(&peer.address, &self.port.address)?;
+        if !transit.is_zero() {
+            sleep(transit).await;
+        }
+        let patience = SILENCE_LIMIT.saturating_sub(heard.elapsed());
+        let arrived = self.network.await_way(peer, &self.port, patience).await;
+        answer.filter(|_| arrived)
+    }
+}
+
+#[async_trait]
+impl Network for Endpoint {
+    fn serve(&self, service: Service, handler: Arc<dyn Handler>) {
+        if !self.port.host.is_dead() {
+            self.port.handlers.lock().insert(service, handler);
+        }
+    }
+
+    async fn call(
+        &self,
+        to: &str,
+        lane: Lane,
+        service: Service,
+        message: Message,
+    ) -> Result<Message, Unreachable> {
+        let fits = message.head.len().max(message.body.len()) <= Message::MAX_PART_BYTES;
+        assert!(fits, "a message is larger than the network carries");
+        let Some(peer) = self.find(to).filter(|_| !self.port.host.is_dead()) else {
+            sleep(if self.is_cut_from(to) { SILENCE_LIMIT } else { Duration::from_millis(1) })
+                .await;
+            return Err(Unreachable::NotSent);
+        };
+        let (reply, replied) = oneshot::channel();
+        let (from, reply) = (self.port.clone(), Some(reply));
+        self.post(lane, Parcel { from, to: peer.clone(), service, message, reply });
+        self.await_reply(&peer, replied).await.ok_or(Unreachable::Lost)
+    }
+
+    fn send(&self, to: &str, service: Service, message: Message) {
+        if let Some(to) = self.find(to).filter(|_| !self.port.host.is_dead()) {
+            let from = self.port.clone();
+            self.post(Lane::Control, Parcel { from, to, service, message, reply: None });
+        }
+    }
+}
