@@ -1,0 +1,100 @@
+//! Both ends prove that they hold the pool's key, in three messages of fixed size.
+//!
+//! Noise NNpsk0 needs two, but its first can be recorded and played again. The third is sealed with
+//! keys that depend on the listener's fresh one, so only a live holder of the key can make it.
+
+use std::io;
+use std::time::Duration;
+
+use saltpan_runtime::Lane;
+use snow::{Builder, HandshakeState};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::PoolKey;
+use crate::frame::{Frame, HEADER_BYTES, Header, Kind, violation};
+use crate::sealed::{Cipher, Session, TAG_BYTES};
+
+const PATTERN: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
+/// Names the format of everything that nodes say to each other. Ends that differ cannot connect.
+const PROLOGUE: &[u8] = b"saltpan node protocol 1";
+const GREETING_BYTES: usize = 32 + TAG_BYTES;
+/// Pings watch over a peer. This is the kernel's watch over one connection that dies alone.
+const DEAD_CONNECTION: Duration = Duration::from_secs(8);
+/// Keeps data that the network cannot take yet out of the kernel, where no budget counts it.
+const MAX_UNSENT_BYTES: u32 = 256 << 10;
+
+/// Checks that a node of this pool answers at `address`, and says why not otherwise.
+pub async fn probe(address: &str, key: &PoolKey) -> io::Result<()> {
+    dial(address, key, Lane::Control).await.map(drop)
+}
+
+pub async fn dial(address: &str, key: &PoolKey, lane: Lane) -> io::Result<Session> {
+    let mut stream = TcpStream::connect(address).await?;
+    tune(&stream)?;
+    let mut noise = builder(key).build_initiator().map_err(io::Error::other)?;
+    send_greeting(&mut stream, &mut noise).await?;
+    let mut greeting = [0; GREETING_BYTES];
+    stream.read_exact(&mut greeting).await.map_err(|_| stranger())?;
+    noise.read_message(&greeting, &mut []).map_err(|_| stranger())?;
+    let mut session = finish(stream, noise)?;
+    let mut hello = [0; HEADER_BYTES + TAG_BYTES];
+    session.sending.seal(&Header::of(&Frame::bare(Kind::Hello(lane))).encode(), &mut hello);
+    session.stream.write_all(&hello).await?;
+    Ok(session)
+}
+
+pub async fn accept(mut stream: TcpStream, key: &PoolKey) -> io::Result<(Session, Lane)> {
+    tune(&stream)?;
+    let mut greeting = [0; GREETING_BYTES];
+    stream.read_exact(&mut greeting).await?;
+    let mut noise = builder(key).build_responder().map_err(io::Error::other)?;
+    noise.read_message(&greeting, &mut []).map_err(|_| stranger())?;
+    send_greeting(&mut stream, &mut noise).await?;
+    let mut session = finish(stream, noise)?;
+    let mut hello = [0; HEADER_BYTES + TAG_BYTES];
+    session.stream.read_exact(&mut hello).await?;
+    let mut plain = hello;
+    session.receiving.open(&hello, &mut plain)?;
+    match Header::decode(&plain)?.kind {
+        Kind::Hello(lane) => Ok((session, lane)),
+        _ => Err(violation("a first frame that names no lane")),
+    }
+}
+
+fn builder(key: &PoolKey) -> Builder<'_> {
+    Builder::new(PATTERN.parse().expect("a valid pattern"))
+        .psk(0, &key.0)
+        .and_then(|builder| builder.prologue(PROLOGUE))
+        .expect("each is set once")
+}
+
+async fn send_greeting(stream: &mut TcpStream, noise: &mut HandshakeState) -> io::Result<()> {
+    let mut greeting = [0; GREETING_BYTES];
+    noise.write_message(&[], &mut greeting).map_err(io::Error::other)?;
+    stream.write_all(&greeting).await
+}
+
+fn finish(stream: TcpStream, noise: HandshakeState) -> io::Result<Session> {
+    let keys = noise.into_stateless_transport_mode().map_err(io::Error::other)?;
+    let (sending, receiving) = Cipher::pair(keys);
+    Ok(Session { stream, sending, receiving })
+}
+
+fn stranger() -> io::Error {
+    io::Error::new(
+        io::ErrorKind::PermissionDenied,
+        "it did not prove the pool's key: it has another key, or speaks another protocol version",
+    )
+}
+
+fn tune(stream: &TcpStream) -> io::Result<()> {
+    let socket = SockRef::from(stream);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    socket.set_tcp_user_timeout(Some(DEAD_CONNECTION))?;
+    let keepalive =
+        TcpKeepalive::new().with_time(DEAD_CONNECTION / 2).with_interval(Duration::from_secs(1));
+    socket.set_tcp_keepalive(&keepalive)
+}

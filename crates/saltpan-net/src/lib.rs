@@ -1,0 +1,20 @@
+//! Calls between nodes over TCP, for holders of the pool's key only.
+//!
+//! A node dials one connection (a `link`) for each `peer` and lane that it uses, and answers on the
+//! connections that others dial (`inbound`). Each starts with a Noise `handshake`, and then carries
+//! `frame`s cut into `sealed` records. `liveness` decides when a peer has fallen silent.
+
+mod frame;
+mod handshake;
+mod inbound;
+mod key;
+mod link;
+mod liveness;
+mod network;
+mod peer;
+mod sealed;
+mod shared;
+
+pub use handshake::probe;
+pub use key::PoolKey;
+pub use network::{NetConfig, TcpNetwork};

@@ -1,0 +1,150 @@
+//! One connection that this node dialled, and the calls that share it.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use saltpan_runtime::{Lane, Message, Service, Unreachable};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
+
+use crate::frame::{Frame, Kind, violation};
+use crate::handshake;
+use crate::sealed::Reader;
+use crate::shared::{MAX_CALLS, MAX_QUEUED_FRAMES, Shared};
+
+pub struct Link {
+    queue: mpsc::Sender<Frame>,
+    turns: Arc<Semaphore>,
+    calls: Mutex<Calls>,
+    heard: AtomicBool,
+    closed: CancellationToken,
+}
+
+#[derive(Default)]
+struct Calls {
+    /// Until it is, nothing has been sent.
+    connected: bool,
+    next_id: u64,
+    /// A call keeps its turn until it is answered, also if its caller has gone.
+    waiting: HashMap<u64, (oneshot::Sender<Result<Message, Unreachable>>, OwnedSemaphorePermit)>,
+}
+
+impl Link {
+    /// Starts dialling. The link takes frames at once.
+    pub fn open(shared: &Arc<Shared>, address: &str, lane: Lane) -> Arc<Self> {
+        let (queue, mut queued) = mpsc::channel(MAX_QUEUED_FRAMES);
+        let link = Arc::new(Self {
+            queue,
+            turns: Arc::new(Semaphore::new(MAX_CALLS)),
+            calls: Mutex::default(),
+            heard: AtomicBool::new(false),
+            closed: shared.stopped.child_token(),
+        });
+        let (this, task_shared, address) = (link.clone(), shared.clone(), address.to_owned());
+        shared.runtime(lane).spawn(async move {
+            let carry = this.carry(&task_shared, &address, lane, &mut queued);
+            if let Some(Err(error)) = this.closed.run_until_cancelled(carry).await {
+                tracing::debug!(peer = address, ?lane, %error, "connection ended");
+            }
+            this.close();
+        });
+        link
+    }
+
+    pub async fn call(&self, service: Service, message: Message) -> Result<Message, Unreachable> {
+        let turn = self.turns.clone().acquire_owned().await.map_err(|_| Unreachable::NotSent)?;
+        let place = self.queue.reserve().await.map_err(|_| Unreachable::NotSent)?;
+        let (answer, answered) = oneshot::channel();
+        {
+            let mut calls = self.calls.lock();
+            if self.is_closed() {
+                return Err(Unreachable::NotSent);
+            }
+            calls.next_id += 1;
+            let id = calls.next_id;
+            calls.waiting.insert(id, (answer, turn));
+            place.send(Frame { kind: Kind::Request(service), id, message });
+        }
+        answered.await.unwrap_or(Err(Unreachable::Lost))
+    }
+
+    /// Sends a frame that has no reply, unless the queue is full.
+    pub fn offer(&self, frame: Frame) {
+        let _ = self.queue.try_send(frame);
+    }
+
+    /// Hangs up, and fails every call.
+    pub fn close(&self) {
+        let mut calls = self.calls.lock();
+        self.closed.cancel();
+        self.turns.close();
+        let why = if calls.connected { Unreachable::Lost } else { Unreachable::NotSent };
+        for (_, (answer, _)) in calls.waiting.drain() {
+            let _ = answer.send(Err(why));
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed.is_cancelled()
+    }
+
+    pub fn has_calls(&self) -> bool {
+        self.turns.available_permits() < MAX_CALLS
+    }
+
+    /// Whether the peer has shown life on this link since the last time that this was asked.
+    pub fn take_heard(&self) -> bool {
+        self.heard.swap(false, Ordering::Relaxed)
+    }
+
+    async fn carry(
+        &self,
+        shared: &Shared,
+        address: &str,
+        lane: Lane,
+        queued: &mut mpsc::Receiver<Frame>,
+    ) -> io::Result<()> {
+        let session = handshake::dial(address, &shared.key, lane).await?;
+        {
+            // Under the lock, so that no call is told `NotSent` and then sent.
+            let mut calls = self.calls.lock();
+            if self.is_closed() {
+                return Ok(());
+            }
+            calls.connected = true;
+        }
+        self.note_heard();
+        let _counted = shared.count_connection();
+        // A peer that reads nothing is left to the pings.
+        let (reader, writer) = session.split(Duration::MAX);
+        tokio::select! {
+            ended = self.read_replies(shared, reader) => ended,
+            ended = shared.write_frames(writer, queued) => ended,
+        }
+    }
+
+    async fn read_replies(&self, shared: &Shared, mut reader: Reader) -> io::Result<()> {
+        loop {
+            let Frame { kind, id, message } = reader.read(|| self.note_heard()).await?;
+            self.note_heard();
+            shared.data_received_bytes.add(message.body.len() as u64);
+            let reply = match kind {
+                Kind::Pong => continue,
+                Kind::Reply => Ok(message),
+                Kind::Unserved => Err(Unreachable::Lost),
+                _ => return Err(violation("a frame that only a dialler may send")),
+            };
+            if let Some((answer, _)) = self.calls.lock().waiting.remove(&id) {
+                let _ = answer.send(reply);
+            }
+        }
+    }
+
+    fn note_heard(&self) {
+        self.heard.store(true, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,139 @@
+//! The node's [`Network`].
+
+use std::collections::HashMap;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::{Arc, Weak};
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use saltpan_runtime::{Handler, Lane, Message, Metrics, Network, Service, Unreachable};
+use tokio::net::TcpSocket;
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+
+use crate::frame::{Frame, Kind, fits};
+use crate::link::Link;
+use crate::peer::Peer;
+use crate::shared::Shared;
+use crate::{PoolKey, inbound, liveness};
+
+const BACKLOG: u32 = 4096;
+
+/// Where a node listens, and whom it lets in.
+pub struct NetConfig {
+    /// The `host:port` to bind.
+    pub listen: String,
+    /// The `host:port` by which other nodes know this one. Calls to it use no socket.
+    pub address: String,
+    /// The pool's key.
+    pub key: PoolKey,
+}
+
+/// A node's connections. Dropping it closes them all.
+pub struct TcpNetwork {
+    address: String,
+    bound: SocketAddr,
+    shared: Arc<Shared>,
+    peers: Mutex<HashMap<String, Peer>>,
+}
+
+impl TcpNetwork {
+    /// Starts listening. Handshakes, pings and the control lane, its handlers included, run on
+    /// `control`, which nothing may keep busy for long. The other lanes run on `data`.
+    pub fn bind(
+        config: NetConfig,
+        control: Handle,
+        data: Handle,
+        metrics: Metrics,
+    ) -> io::Result<Arc<Self>> {
+        let _inside = control.enter();
+        let listen =
+            config.listen.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(listen)?;
+        let listener = socket.listen(BACKLOG)?;
+        let shared = Arc::new(Shared::new(config.key, control.clone(), data, &metrics));
+        let network = Arc::new(Self {
+            address: config.address,
+            bound: listener.local_addr()?,
+            shared: shared.clone(),
+            peers: Mutex::default(),
+        });
+        shared.spawn(Lane::Control, inbound::listen(shared.clone(), listener));
+        shared.spawn(Lane::Control, watch_peers(Arc::downgrade(&network)));
+        Ok(network)
+    }
+
+    /// The address that was bound.
+    pub fn local_address(&self) -> SocketAddr {
+        self.bound
+    }
+
+    fn link(&self, to: &str, lane: Lane) -> Option<Arc<Link>> {
+        let mut peers = self.peers.lock();
+        match peers.get_mut(to) {
+            Some(peer) => peer.link(&self.shared, lane),
+            None => peers.entry(to.to_owned()).or_insert(Peer::new(to)).link(&self.shared, lane),
+        }
+    }
+
+    fn deliver_here(
+        &self,
+        lane: Lane,
+        service: Service,
+        message: Message,
+    ) -> Option<JoinHandle<Message>> {
+        let runtime = self.shared.runtime(lane);
+        let _inside = runtime.enter();
+        Some(runtime.spawn(self.shared.handler(service)?.handle(message)))
+    }
+}
+
+async fn watch_peers(network: Weak<TcpNetwork>) {
+    loop {
+        tokio::time::sleep(liveness::TICK).await;
+        let Some(network) = network.upgrade() else { return };
+        network.peers.lock().retain(|_, peer| peer.tick(&network.shared));
+    }
+}
+
+#[async_trait]
+impl Network for TcpNetwork {
+    fn serve(&self, service: Service, handler: Arc<dyn Handler>) {
+        self.shared.set_handler(service, handler);
+    }
+
+    async fn call(
+        &self,
+        to: &str,
+        lane: Lane,
+        service: Service,
+        request: Message,
+    ) -> Result<Message, Unreachable> {
+        if to == self.address {
+            let reply = self.deliver_here(lane, service, request).ok_or(Unreachable::Lost)?;
+            return reply.await.map_err(|_| Unreachable::Lost);
+        }
+        if !fits(&request) {
+            tracing::error!(?service, "a request is too large to send");
+            return Err(Unreachable::NotSent);
+        }
+        self.link(to, lane).ok_or(Unreachable::NotSent)?.call(service, request).await
+    }
+
+    fn send(&self, to: &str, service: Service, message: Message) {
+        if to == self.address {
+            self.deliver_here(Lane::Control, service, message);
+        } else if let Some(link) = self.link(to, Lane::Control).filter(|_| fits(&message)) {
+            link.offer(Frame { kind: Kind::Notice(service), id: 0, message });
+        }
+    }
+}
+
+impl Drop for TcpNetwork {
+    fn drop(&mut self) {
+        self.shared.stopped.cancel();
+    }
+}
