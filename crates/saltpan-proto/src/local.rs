@@ -103,9 +103,13 @@ pub enum ToNode {
     Cancel { id: u64 },
     /// These cache slots are no longer mapped. One for each [`Reply::Lent`].
     GiveBack { slots: Vec<u32> },
-    /// How many slots the program must have to make progress, and how many it could use. Answered,
-    /// and revised at any time, by [`ToProgram::Allowance`].
-    Want { least: u32, most: u32 },
+    /// Like `GiveBack`, for blocks that were borrowed ahead and that the program never reached.
+    GiveBackUnused { slots: Vec<u32> },
+    /// How many slots the program must have to make progress, how many let it stream at full speed,
+    /// and how many would keep its views wholly mapped. The step from `flowing` to `most` is granted
+    /// whole or not at all, because a long window only takes from the cache what the next sweep
+    /// would have hit. Answered, and revised at any time, by [`ToProgram::Allowance`].
+    Want { least: u32, flowing: u32, most: u32 },
     /// Forgets a transaction and its pins, aborting it if it is open. So does disconnecting.
     Forget { txn: Handle },
 }
