@@ -62,7 +62,7 @@ pub struct HeartbeatReply {
 pub enum Chore {
     /// Give the extent a full set of holders that are `Up`, other than `vacate`. Place new shards
     /// on `prefer` if possible. This is repair, drain and rebalancing.
-    Reprotect { extent: Extent, vacate: Option<NodeId>, prefer: Option<NodeId> },
+    Reprotect { extent: Extent, scratch: bool, vacate: Option<NodeId>, prefer: Option<NodeId> },
     /// Rewrite the written bytes of this window of an array as few extents.
-    Compact { array: ArrayId, bytes: Range<u64> },
+    Compact { array: ArrayId, scratch: bool, bytes: Range<u64> },
 }
