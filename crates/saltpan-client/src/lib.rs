@@ -1,0 +1,55 @@
+//! A program's side of a saltpan pool: transactions, copy calls and flat views.
+//!
+//! Every call blocks, and every object may be shared between threads.
+//!
+//! ```no_run
+//! use saltpan_client::{BeginOptions, Declared, Hints, Index, Intent, Pool};
+//!
+//! let pool = Pool::connect()?;
+//! let array = pool.open("ocean/mask")?;
+//! let whole = Declared { array: array.id, intent: Intent::Read(Index::default()) };
+//! let txn = pool.begin(&[(whole, Hints::default())], BeginOptions::default())?;
+//! let view = txn.view(0)?;
+//! // SAFETY: a view's bytes can be read for as long as it lives, and nobody writes these.
+//! let bytes = unsafe { std::slice::from_raw_parts(view.as_ptr(), view.len()) };
+//! println!("{} wet cells", bytes.iter().filter(|&&cell| cell != 0).count());
+//! txn.commit()?;
+//! # Ok::<(), saltpan_client::Error>(())
+//! ```
+
+mod copy;
+mod fork;
+mod interrupt;
+mod link;
+mod locate;
+mod mapping;
+mod memory;
+mod pool;
+mod session;
+mod transaction;
+mod view;
+mod wire;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+pub use interrupt::set_interrupt_check;
+pub use pool::{BeginOptions, Pool};
+pub use saltpan_proto::local::Hints;
+pub use saltpan_proto::status::{self, Counters, PoolStatus};
+pub use saltpan_proto::{
+    Access, ArrayId, ArrayInfo, ArraySpec, Axis, BLOCK_BYTES, CatalogChange, Committed, Declared,
+    Error, Index, Intent, NodeId, Opened, Outcome, PoolId, Result, Selection, SnapshotInfo, TxnId,
+    Version,
+};
+pub use transaction::Transaction;
+pub use view::{PinnedSpan, View};
+
+/// Locks whether or not a holder panicked: no critical section here is left half done.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// The error for a system call that failed on this machine.
+fn system_error(doing: &str, error: impl Into<std::io::Error>) -> Error {
+    Error::Unavailable(format!("cannot {doing}: {}", error.into()))
+}

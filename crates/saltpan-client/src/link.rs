@@ -1,0 +1,272 @@
+//! Calls and their answers on one connection.
+//!
+//! Sending never blocks, so a frozen node cannot hold a caller past its deadline. A caller that
+//! waits reads the socket itself if nobody else is, which saves a thread hand-off on each call. A
+//! background thread reads it at all other times.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
+
+use rustix::event::Timespec;
+use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use rustix::io::Errno;
+use rustix::net::{self, SendFlags, Shutdown};
+use saltpan_proto::local::{Call, Reply, ToNode, ToProgram};
+
+use crate::fork::PrivateFd;
+use crate::interrupt::Patience;
+use crate::memory::Memory;
+use crate::wire::{self, Inbox};
+use crate::{Error, NodeId, Result, lock, system_error};
+
+/// How often unused memory is handed back.
+const TIDY_EVERY: Duration = Duration::from_millis(200);
+
+type Callback = Box<dyn FnOnce(Result<Reply>) + Send>;
+
+/// One connection to a node.
+pub(crate) struct Link {
+    pub(crate) node: NodeId,
+    pub(crate) memory: Arc<Memory>,
+    socket: PrivateFd,
+    /// What the background thread waits on.
+    epoll: PrivateFd,
+    /// Whoever holds this is the socket's reader.
+    inbox: Mutex<Inbox>,
+    outbox: Mutex<Outbox>,
+    next_id: AtomicU64,
+    /// Set with the outbox locked, so that no call is left unanswered.
+    broken: OnceLock<Error>,
+}
+
+struct Outbox {
+    unsent: Vec<u8>,
+    unanswered: HashMap<u64, Callback>,
+    caller_reads: bool,
+    watched: EventFlags,
+}
+
+impl Link {
+    pub(crate) fn start(
+        socket: PrivateFd,
+        inbox: Inbox,
+        node: NodeId,
+        memory: Arc<Memory>,
+    ) -> Result<Arc<Self>> {
+        let failed = |error| system_error("watch the node's socket", error);
+        let epoll = PrivateFd::open(|| epoll::create(CreateFlags::CLOEXEC)).map_err(failed)?;
+        let watched = EventFlags::IN;
+        epoll::add(&epoll, &socket, EventData::new_u64(0), watched).map_err(failed)?;
+        let outbox =
+            Outbox { unsent: Vec::new(), unanswered: HashMap::new(), caller_reads: false, watched };
+        let link = Arc::new(Self {
+            node,
+            memory,
+            socket,
+            epoll,
+            inbox: Mutex::new(inbox),
+            outbox: Mutex::new(outbox),
+            next_id: AtomicU64::new(1),
+            broken: OnceLock::new(),
+        });
+        let served = Arc::clone(&link);
+        spawn("saltpan-link", move || served.serve())?;
+        Ok(link)
+    }
+
+    /// A number that this connection has not used before, for a call or a transaction.
+    pub(crate) fn fresh_id(&self) -> u64 {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// Why the connection is no use any more, if so.
+    pub(crate) fn check(&self) -> Result<()> {
+        self.broken.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Sends a message that has no answer.
+    pub(crate) fn tell(&self, message: &ToNode) {
+        let mut outbox = lock(&self.outbox);
+        if self.check().is_ok() && wire::put_frame(&mut outbox.unsent, message).is_ok() {
+            self.send_unsent(&mut outbox);
+        }
+    }
+
+    /// Queues a call, which goes out with the next [`Self::flush`] or other message. `answered`
+    /// runs exactly once, on any thread, and must not block.
+    pub(crate) fn queue(
+        &self,
+        call: Call,
+        answered: impl FnOnce(Result<Reply>) + Send + 'static,
+    ) -> u64 {
+        let id = self.fresh_id();
+        let mut outbox = lock(&self.outbox);
+        let message = ToNode::Call { id, call };
+        match self.check().and_then(|()| wire::put_frame(&mut outbox.unsent, &message)) {
+            Ok(()) => drop(outbox.unanswered.insert(id, Box::new(answered))),
+            Err(error) => {
+                drop(outbox);
+                answered(Err(error));
+            }
+        }
+        id
+    }
+
+    /// Sends the calls that are queued.
+    pub(crate) fn flush(&self) {
+        self.send_unsent(&mut lock(&self.outbox));
+    }
+
+    /// Makes a call and waits for its answer. If patience runs out, the call is cancelled.
+    pub(crate) fn call(&self, call: Call, patience: Patience) -> Result<Reply> {
+        let (id, answer) = self.ask(call);
+        self.wait(&answer, patience).inspect_err(|_| self.tell(&ToNode::Cancel { id }))?
+    }
+
+    /// Queues a call whose answer will be waited for.
+    pub(crate) fn ask(&self, call: Call) -> (u64, Receiver<Result<Reply>>) {
+        let (sender, answer) = mpsc::sync_channel(1);
+        (self.queue(call, move |reply| drop(sender.send(reply))), answer)
+    }
+
+    /// Sends what is queued, and waits until a call's callback has put something in `answers`.
+    pub(crate) fn wait<T>(&self, answers: &Receiver<T>, mut patience: Patience) -> Result<T> {
+        loop {
+            if let Ok(answer) = answers.try_recv() {
+                self.flush();
+                return Ok(answer);
+            }
+            let nap = patience.next_nap().inspect_err(|_| self.flush())?;
+            let Ok(mut inbox) = self.inbox.try_lock() else {
+                self.flush();
+                match answers.recv_timeout(nap) {
+                    Ok(answer) => return Ok(answer),
+                    Err(_) => continue,
+                }
+            };
+            self.set_caller_reads(true);
+            // The last reader may have delivered the answer just before it let go.
+            let answer = answers.try_recv().or_else(|_| {
+                wire::await_readable(&self.socket, nap);
+                self.deliver(&mut inbox);
+                answers.try_recv()
+            });
+            self.set_caller_reads(false);
+            if let Ok(answer) = answer {
+                return Ok(answer);
+            }
+        }
+    }
+
+    /// Hangs up, after which the node may reuse every slot that it lent.
+    pub(crate) fn close(&self) {
+        self.flush();
+        let _ = net::shutdown(&self.socket, Shutdown::Both);
+    }
+
+    fn set_caller_reads(&self, caller_reads: bool) {
+        let mut outbox = lock(&self.outbox);
+        outbox.caller_reads = caller_reads;
+        self.send_unsent(&mut outbox);
+    }
+
+    fn send_unsent(&self, outbox: &mut Outbox) {
+        while !outbox.unsent.is_empty() {
+            match net::send(&self.socket, &outbox.unsent, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)
+            {
+                Ok(sent) => drop(outbox.unsent.drain(..sent)),
+                Err(Errno::INTR) => {}
+                Err(Errno::AGAIN | Errno::NOBUFS | Errno::NOMEM) => break,
+                // The node is gone. The reader finds that out, after any last answers.
+                Err(_) => outbox.unsent.clear(),
+            }
+        }
+        let mut wanted = EventFlags::empty();
+        wanted.set(EventFlags::IN, !outbox.caller_reads);
+        wanted.set(EventFlags::OUT, !outbox.unsent.is_empty());
+        if wanted != outbox.watched
+            && epoll::modify(&self.epoll, &self.socket, EventData::new_u64(0), wanted).is_ok()
+        {
+            outbox.watched = wanted;
+        }
+    }
+
+    fn serve(&self) {
+        let nap = Timespec::try_from(TIDY_EVERY).unwrap_or_default();
+        let mut events = Vec::with_capacity(1);
+        let mut tidied = Instant::now();
+        while self.check().is_ok() {
+            self.flush();
+            if let Ok(mut inbox) = self.inbox.try_lock() {
+                self.deliver(&mut inbox);
+            } else {
+                std::thread::yield_now();
+            }
+            if tidied.elapsed() >= TIDY_EVERY {
+                tidied = Instant::now();
+                self.memory.tidy(self);
+            }
+            events.clear();
+            let _ =
+                epoll::wait(&self.epoll, rustix::buffer::spare_capacity(&mut events), Some(&nap));
+        }
+    }
+
+    fn deliver(&self, inbox: &mut Inbox) {
+        let filled = inbox.fill(&self.socket);
+        let ended = loop {
+            match inbox.next() {
+                Ok(Some(ToProgram::Reply { id, reply })) => {
+                    let callback = lock(&self.outbox).unanswered.remove(&id);
+                    if let Some(answered) = callback {
+                        answered(reply);
+                    }
+                }
+                Ok(Some(ToProgram::Allowance { slots })) => self.memory.handle_allowance(slots),
+                Ok(None) => break filled,
+                Err(error) => break Err(error),
+            }
+        };
+        if let Err(why) = ended {
+            self.fail(&why);
+        }
+    }
+
+    fn fail(&self, why: &std::io::Error) {
+        let mut outbox = lock(&self.outbox);
+        let error = self.broken.get_or_init(|| {
+            let node = self.node;
+            Error::Unavailable(format!(
+                "this program's node, {node}, is gone ({why}); start it, or use another node"
+            ))
+        });
+        let unanswered = std::mem::take(&mut outbox.unanswered);
+        drop(outbox);
+        unanswered.into_values().for_each(|answered| answered(Err(error.clone())));
+    }
+}
+
+/// The error for an answer that does not go with its call.
+pub(crate) fn unexpected(reply: &Reply) -> Error {
+    let shown: String = format!("{reply:?}").chars().take(40).collect();
+    Error::Unavailable(format!("the node answered {shown}; install matching versions of saltpan"))
+}
+
+/// Starts a background thread. It takes none of the program's signals, whose handlers might touch
+/// a view.
+pub(crate) fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> Result<()> {
+    // SAFETY: a zeroed signal set is valid, and the calls only change this thread's mask.
+    let before = unsafe {
+        let (mut all, mut before) = (std::mem::zeroed(), std::mem::zeroed());
+        libc::sigfillset(&mut all);
+        libc::pthread_sigmask(libc::SIG_SETMASK, &all, &mut before);
+        before
+    };
+    let spawned = std::thread::Builder::new().name(name.into()).spawn(body);
+    // SAFETY: this puts back the mask that the thread had.
+    unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &before, std::ptr::null_mut()) };
+    spawned.map(drop).map_err(|error| system_error("start a thread", error))
+}

@@ -1,0 +1,133 @@
+//! The system calls that change the page tables, on ranges of addresses.
+
+use std::ffi::c_void;
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
+
+use rustix::io::Result;
+use rustix::mm::{self, Advice, MapFlags, MprotectFlags, MremapFlags, ProtFlags};
+
+/// What a program may do with some addresses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Rights {
+    None,
+    Read,
+    ReadWrite,
+}
+
+impl Rights {
+    fn flags(self) -> ProtFlags {
+        match self {
+            Self::None => ProtFlags::empty(),
+            Self::Read => ProtFlags::READ,
+            Self::ReadWrite => ProtFlags::READ | ProtFlags::WRITE,
+        }
+    }
+}
+
+const UNRESERVED: MapFlags = MapFlags::PRIVATE.union(MapFlags::NORESERVE);
+
+pub(crate) fn pointer(address: usize) -> *mut c_void {
+    std::ptr::with_exposed_provenance_mut(address)
+}
+
+/// Addresses that are unmapped when this is dropped.
+pub(crate) struct Mapping(Range<usize>);
+
+impl Mapping {
+    /// Zeros, which take no memory until they are written.
+    pub(crate) fn anonymous(bytes: usize, rights: Rights) -> Result<Self> {
+        // SAFETY: the kernel picks unused addresses.
+        let start = unsafe { mm::mmap_anonymous(pointer(0), bytes, rights.flags(), UNRESERVED) }?;
+        Ok(Self::at(start, bytes))
+    }
+
+    /// The start of a file, writable.
+    pub(crate) fn shared(file: BorrowedFd<'_>, bytes: usize) -> Result<Self> {
+        let (rights, flags) = (Rights::ReadWrite.flags(), MapFlags::SHARED | MapFlags::NORESERVE);
+        // SAFETY: the kernel picks unused addresses.
+        let start = unsafe { mm::mmap(pointer(0), bytes, rights, flags, file, 0) }?;
+        let mapping = Self::at(start, bytes);
+        hide_from_children(mapping.addresses())?;
+        Ok(mapping)
+    }
+
+    fn at(start: *mut c_void, bytes: usize) -> Self {
+        Self(start.expose_provenance()..start.addr() + bytes)
+    }
+
+    pub(crate) fn addresses(&self) -> Range<usize> {
+        self.0.clone()
+    }
+
+    /// Moves this mapping over others in one step: no thread sees anything in between.
+    ///
+    /// # Safety
+    /// The caller must own as many addresses from `start` on.
+    pub(crate) unsafe fn move_to(self, start: usize) -> Result<()> {
+        let (from, bytes) = (pointer(self.0.start), self.0.len());
+        // SAFETY: the source is ours, and the target is the caller's.
+        unsafe { mm::mremap_fixed(from, bytes, bytes, MremapFlags::MAYMOVE, pointer(start)) }?;
+        std::mem::forget(self);
+        Ok(())
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: the addresses are ours, and whoever lent them out has outlived the borrowers.
+        let _ = unsafe { mm::munmap(pointer(self.0.start), self.0.len()) };
+    }
+}
+
+/// Leaves addresses out of forked children and of core dumps, which would walk all of a view.
+pub(crate) fn hide_from_children(addresses: Range<usize>) -> Result<()> {
+    [Advice::LinuxDontFork, Advice::LinuxDontDump].into_iter().try_for_each(|advice| {
+        // SAFETY: neither piece of advice changes what this process sees.
+        unsafe { mm::madvise(pointer(addresses.start), addresses.len(), advice) }
+    })
+}
+
+/// Changes the rights to addresses. Once it returns, no thread has the old ones.
+///
+/// # Safety
+/// The caller must own the addresses.
+pub(crate) unsafe fn protect(addresses: Range<usize>, rights: Rights) -> Result<()> {
+    let flags = MprotectFlags::from_bits_retain(rights.flags().bits());
+    // SAFETY: the caller's promise.
+    unsafe { mm::mprotect(pointer(addresses.start), addresses.len(), flags) }
+}
+
+/// Replaces what is at some addresses with a mapping that no access gets through.
+///
+/// # Safety
+/// The caller must own the addresses.
+pub(crate) unsafe fn forbid(addresses: Range<usize>) -> Result<()> {
+    let (start, flags) = (pointer(addresses.start), UNRESERVED | MapFlags::FIXED);
+    // SAFETY: the caller's promise.
+    unsafe { mm::mmap_anonymous(start, addresses.len(), Rights::None.flags(), flags) }.map(drop)
+}
+
+/// Replaces what is at some addresses with a part of a file, or with zeros, and fills in the page
+/// tables so that the program takes no faults there.
+///
+/// # Safety
+/// The caller must own the addresses.
+pub(crate) unsafe fn place(
+    addresses: Range<usize>,
+    source: Option<(BorrowedFd<'_>, u64)>,
+    rights: Rights,
+) -> Result<()> {
+    let (start, bytes) = (pointer(addresses.start), addresses.len());
+    let flags = MapFlags::FIXED | MapFlags::POPULATE;
+    // SAFETY: the caller's promise.
+    unsafe {
+        match source {
+            Some((file, offset)) => {
+                mm::mmap(start, bytes, rights.flags(), flags | MapFlags::SHARED, file, offset)
+            }
+            None => mm::mmap_anonymous(start, bytes, rights.flags(), flags | UNRESERVED),
+        }
+    }?;
+    hide_from_children(addresses)
+}

@@ -1,0 +1,249 @@
+//! The pool, as a program sees it through its own node.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use saltpan_proto::local::{BlockGrid, Call, Reply};
+
+use crate::fork::Parental;
+use crate::interrupt::Patience;
+use crate::link::unexpected;
+use crate::session::{Remote, RemoteRange, Session};
+use crate::{
+    ArrayId, ArrayInfo, ArraySpec, CatalogChange, Counters, Declared, Error, Hints, Index, NodeId,
+    Outcome, PoolId, PoolStatus, Result, SnapshotInfo, Transaction, TxnId, Version, View, locate,
+    lock,
+};
+
+/// A running node answers well within this, if only to say that it has no quorum.
+const ANSWER_LIMIT: Duration = Duration::from_secs(30);
+/// How long after a call's own timeout its node is taken to be frozen.
+const TIMEOUT_GRACE: Duration = Duration::from_secs(10);
+
+/// Makes a call and takes its answer apart.
+macro_rules! ask {
+    ($pool:expr, $call:expr, $answer:pat => $value:expr) => {
+        match $pool.call($call)? {
+            $answer => Ok($value),
+            other => Err(unexpected(&other)),
+        }
+    };
+}
+
+/// How to begin a transaction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BeginOptions {
+    /// Read this version, which something must still hold, instead of the newest.
+    pub at: Option<Version>,
+    /// How long to wait for locks. The default is for ever.
+    pub timeout: Option<Duration>,
+}
+
+/// A connection to a pool through one of its nodes. Clones share it.
+///
+/// If the node restarts, open transactions fail, and the next new call connects again. A forked
+/// child cannot use its parent's `Pool`, and connects for itself.
+#[derive(Clone)]
+pub struct Pool {
+    id: PoolId,
+    node: NodeId,
+    socket: Arc<Path>,
+    session: Arc<Parental<Mutex<Arc<Session>>>>,
+}
+
+impl Pool {
+    /// Connects to the node that this program is attached to: `$SALTPAN_SOCKET`; else the node
+    /// `$SALTPAN_NODE`, or any that answers, of `$SALTPAN_POOL`; else this machine's own node.
+    pub fn connect() -> Result<Self> {
+        Self::connect_any(&locate::from_environment()?)
+    }
+
+    /// Connects to a node of the stand-in pool in `dir`: the one given, or the first that answers.
+    pub fn connect_to(dir: impl AsRef<Path>, node: Option<NodeId>) -> Result<Self> {
+        Self::connect_any(&locate::in_pool(dir.as_ref(), node)?)
+    }
+
+    /// Connects to the node that listens on a socket.
+    pub fn connect_socket(path: impl AsRef<Path>) -> Result<Self> {
+        // Absolute, so that it can be found again after the program changes directory.
+        let socket = std::path::absolute(&path).unwrap_or_else(|_| path.as_ref().into());
+        let session = Session::connect(&socket)?;
+        Ok(Self {
+            id: session.pool,
+            node: session.link.node,
+            socket: socket.into(),
+            session: Arc::new(Parental::new(Mutex::new(session))),
+        })
+    }
+
+    fn connect_any(sockets: &[PathBuf]) -> Result<Self> {
+        let mut first_error = None;
+        for socket in sockets {
+            match Self::connect_socket(socket) {
+                Ok(pool) => return Ok(pool),
+                Err(error) => first_error.get_or_insert(error),
+            };
+        }
+        Err(first_error.unwrap_or_else(|| Error::Unavailable("no node to connect to".into())))
+    }
+
+    /// The pool's identity.
+    pub fn id(&self) -> PoolId {
+        self.id
+    }
+
+    /// The node that this program talks to.
+    pub fn node(&self) -> NodeId {
+        self.node
+    }
+
+    /// Where that node listens.
+    pub fn socket(&self) -> &Path {
+        &self.socket
+    }
+
+    /// Makes an array of zeros, with a Unix mode such as `0o644`.
+    pub fn create(&self, spec: ArraySpec, mode: u16) -> Result<ArrayInfo> {
+        spec.check()?;
+        let name = spec.name.clone();
+        self.change(CatalogChange::Create { spec, mode })?;
+        self.open(&name)
+    }
+
+    /// Looks an array up, at the newest version.
+    pub fn open(&self, name: &str) -> Result<ArrayInfo> {
+        ask!(self, Call::Array { name: name.into() }, Reply::Array(array) => array)
+    }
+
+    /// The arrays under a prefix; all of them for `""`.
+    pub fn list(&self, prefix: &str) -> Result<Vec<ArrayInfo>> {
+        ask!(self, Call::Arrays { prefix: prefix.into() }, Reply::Arrays(arrays) => arrays)
+    }
+
+    /// Changes the catalog. If the node is lost meanwhile, the change may or may not have happened.
+    pub fn change(&self, change: CatalogChange) -> Result<()> {
+        ask!(self, Call::Catalog(change), Reply::Done => ())
+    }
+
+    /// The named snapshots.
+    pub fn snapshots(&self) -> Result<Vec<SnapshotInfo>> {
+        ask!(self, Call::Snapshots, Reply::Snapshots(snapshots) => snapshots)
+    }
+
+    /// The final word on a transaction. One that is still undecided is refused by asking.
+    pub fn outcome(&self, id: TxnId) -> Result<Outcome> {
+        ask!(self, Call::Outcome { id }, Reply::Outcome(outcome) => outcome)
+    }
+
+    /// The pool's health.
+    pub fn status(&self) -> Result<PoolStatus> {
+        ask!(self, Call::Status, Reply::Status(status) => status)
+    }
+
+    /// Starts draining a node. [`Self::status`] shows the progress.
+    pub fn drain(&self, node: NodeId) -> Result<()> {
+        ask!(self, Call::Drain { node }, Reply::Done => ())
+    }
+
+    /// Puts a draining or drained node back in service.
+    pub fn undrain(&self, node: NodeId) -> Result<()> {
+        ask!(self, Call::Undrain { node }, Reply::Done => ())
+    }
+
+    /// This connection's figures: the node's, such as hits by tier, and those of its views.
+    pub fn account(&self) -> Result<Counters> {
+        ask!(self, Call::Account, Reply::Account(counters) => counters)
+    }
+
+    /// Waits until a range has changed after the version `since`, and returns a version that has
+    /// the change. Fails with [`Error::Unavailable`] after the timeout.
+    pub fn wait_for_change(
+        &self,
+        array: ArrayId,
+        index: Index,
+        since: Version,
+        timeout: Option<Duration>,
+    ) -> Result<Version> {
+        let call = Call::WaitForChange { array, index, since, timeout_ms: milliseconds(timeout) };
+        match self.session()?.link.call(call, patience_for(timeout))? {
+            Reply::Version(version) => Ok(version),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// Begins a transaction: takes all of its locks at once, and pins one version for all ranges.
+    pub fn begin(
+        &self,
+        ranges: &[(Declared, Hints)],
+        options: BeginOptions,
+    ) -> Result<Transaction> {
+        let session = self.session()?;
+        let remote = Remote::new(&session.link);
+        let call = Call::Begin {
+            txn: remote.handle,
+            ranges: ranges.to_vec(),
+            at: options.at,
+            timeout_ms: milliseconds(options.timeout),
+            thread: rustix::thread::gettid().as_raw_nonzero().get().unsigned_abs().into(),
+        };
+        match session.link.call(call, patience_for(options.timeout))? {
+            Reply::Begun { id, version, ranges: opened } if opened.len() == ranges.len() => {
+                Ok(Transaction::new(session, remote, (id, version), ranges, opened))
+            }
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// Room for a temporary: a writable view of `bytes` zeros, aligned to a page, that spills to
+    /// the node's flash when memory is short. It is gone when its last clone is dropped.
+    pub fn spill(&self, bytes: u64) -> Result<View> {
+        let session = self.session()?;
+        let txn = Remote::new(&session.link);
+        let call = Call::BeginSpill { txn: txn.handle, bytes };
+        session.link.call(call, Patience::interruptible(Some(ANSWER_LIMIT)))?;
+        View::temporary(
+            &session,
+            RemoteRange { txn, position: 0, grid: BlockGrid { lead: 0, len: bytes } },
+        )
+    }
+
+    fn call(&self, call: Call) -> Result<Reply> {
+        self.session()?.link.call(call, Patience::interruptible(Some(ANSWER_LIMIT)))
+    }
+
+    /// A connection that works, as far as is known.
+    fn session(&self) -> Result<Arc<Session>> {
+        let current = self.session.get()?;
+        let session = Arc::clone(&lock(current));
+        if session.link.check().is_ok() {
+            return Ok(session);
+        }
+        let fresh = Session::connect(&self.socket)?;
+        if fresh.pool != self.id {
+            return Err(Error::Unavailable(format!(
+                "another pool now runs at {}; connect again to use it",
+                self.socket.display()
+            )));
+        }
+        let mut current = lock(current);
+        if Arc::ptr_eq(&current, &session) {
+            *current = fresh;
+        }
+        Ok(Arc::clone(&current))
+    }
+}
+
+impl std::fmt::Debug for Pool {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Pool({} through node {})", self.id, self.node)
+    }
+}
+
+fn milliseconds(timeout: Option<Duration>) -> Option<u64> {
+    timeout.and_then(|timeout| timeout.as_micros().div_ceil(1000).try_into().ok())
+}
+
+fn patience_for(timeout: Option<Duration>) -> Patience {
+    Patience::interruptible(timeout.and_then(|timeout| timeout.checked_add(TIMEOUT_GRACE)))
+}

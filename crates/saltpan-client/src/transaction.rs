@@ -1,0 +1,292 @@
+//! A transaction, from begin to end.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard};
+use std::time::{Duration, Instant};
+
+use saltpan_proto::local::{BlockGrid, Call, Reply};
+
+use crate::fork::Parental;
+use crate::interrupt::Patience;
+use crate::link::unexpected;
+use crate::session::{Remote, RemoteRange, Session};
+use crate::view::{Backdrop, ViewSpec};
+use crate::{
+    Committed, Declared, Error, Hints, Intent, Opened, Result, TxnId, Version, View, copy, lock,
+};
+
+/// An end call is promised to take under 10 s. The rest is for a busy machine to wake the caller.
+const END_LIMIT: Duration = Duration::from_millis(9_600);
+/// What is kept of that for the commit itself, once the views are flushed.
+const COMMIT_RESERVE: Duration = Duration::from_millis(1_500);
+/// The node must answer this much sooner, so that a sure refusal is not taken for a lost contact.
+const ANSWER_MARGIN: Duration = Duration::from_millis(300);
+/// How long an abort holds on to its locks to save what surviving views hold.
+const ABORT_FLUSH_LIMIT: Duration = Duration::from_secs(2);
+
+/// Some ranges, seen at one version and changed together or not at all.
+///
+/// Ranges are numbered in the order declared, and their bytes by *packed* offset: as they lie in
+/// the range's view. Dropping an open transaction aborts it.
+pub struct Transaction {
+    id: TxnId,
+    version: Version,
+    opened: Vec<Opened>,
+    open: Parental<Mutex<Option<Arc<Open>>>>,
+}
+
+/// What the end call lets go of. The node's transaction is dropped before the connection.
+struct Open {
+    ranges: Vec<OpenRange>,
+    remote: Arc<Remote>,
+    session: Arc<Session>,
+}
+
+struct OpenRange {
+    remote: RemoteRange,
+    intent: Intent,
+    hints: Hints,
+    /// Copy calls hold this shared, so that a view is never made halfway through one.
+    view: RwLock<Option<View>>,
+    copied_to: AtomicBool,
+}
+
+impl OpenRange {
+    fn view(&self) -> RwLockReadGuard<'_, Option<View>> {
+        self.view.read().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Transaction {
+    pub(crate) fn new(
+        session: Arc<Session>,
+        remote: Arc<Remote>,
+        (id, version): (TxnId, Version),
+        declared: &[(Declared, Hints)],
+        opened: Vec<Opened>,
+    ) -> Self {
+        let range = |(position, ((declared, hints), opened)): (u32, (&(Declared, _), &Opened))| {
+            let grid = BlockGrid::of(&opened.selection);
+            OpenRange {
+                remote: RemoteRange { txn: Arc::clone(&remote), position, grid },
+                intent: declared.intent.clone(),
+                hints: *hints,
+                view: RwLock::default(),
+                copied_to: AtomicBool::new(false),
+            }
+        };
+        let ranges = (0..).zip(declared.iter().zip(&opened)).map(range).collect();
+        let open = Arc::new(Open { ranges, remote, session });
+        Self { id, version, opened, open: Parental::new(Mutex::new(Some(open))) }
+    }
+
+    /// Its name in the pool, for [`Pool::outcome`](crate::Pool::outcome).
+    pub fn id(&self) -> TxnId {
+        self.id
+    }
+
+    /// The version that it sees.
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    /// Its ranges, resolved at that version.
+    pub fn ranges(&self) -> &[Opened] {
+        &self.opened
+    }
+
+    /// Copies bytes of a range out, the transaction's own writes included.
+    pub fn read_into(&self, range: usize, packed_offset: u64, out: &mut [u8]) -> Result<()> {
+        let open = self.open()?;
+        let range = open.range(range, packed_offset, out.len())?;
+        match &*range.view() {
+            Some(view) if range.intent.writes() => view.read(packed_offset, out),
+            _ => copy::read(&range.remote, packed_offset, out),
+        }
+    }
+
+    /// Copies bytes into a range. The range's other bytes keep their value.
+    pub fn write_from(&self, range: usize, packed_offset: u64, bytes: &[u8]) -> Result<()> {
+        let open = self.open()?;
+        let range = open.range(range, packed_offset, bytes.len())?;
+        if !range.intent.writes() {
+            let problem = "this range was declared for reading; declare it with write or update";
+            return Err(Error::BadValue(problem.into()));
+        }
+        let view = range.view();
+        // Now that the lock is held, an end call that has not started will notice this one.
+        self.open()?;
+        match &*view {
+            Some(view) => {
+                view.write(packed_offset, bytes).inspect_err(|error| open.remote.fail(error))
+            }
+            None => {
+                range.copied_to.store(true, Ordering::Relaxed);
+                copy::write(&range.remote, packed_offset, bytes)
+            }
+        }
+    }
+
+    /// The flat view of a range; the same one each time. Taking the view of a write-only range
+    /// writes all of it: whatever is not stored to becomes zeros.
+    pub fn view(&self, range: usize) -> Result<View> {
+        let open = self.open()?;
+        let (opened, range) = (self.opened.get(range), open.range(range, 0, 0)?);
+        if let Some(view) = &*range.view() {
+            return Ok(view.clone());
+        }
+        let mut place = range.view.write().unwrap_or_else(PoisonError::into_inner);
+        self.open()?;
+        if let Some(view) = &*place {
+            return Ok(view.clone());
+        }
+        let untouched = !range.intent.reads() && !range.copied_to.load(Ordering::Relaxed);
+        let spec = ViewSpec {
+            range: range.remote.clone(),
+            opened: opened.cloned(),
+            writable: range.intent.writes(),
+            backdrop: if untouched { Backdrop::Zeros } else { Backdrop::Node },
+            hints: range.hints,
+        };
+        let view = View::open(&open.session, spec)?;
+        if matches!(range.intent, Intent::Write(_)) {
+            open.remote.write_behind(Call::Clear { range: range.remote.name() }, ());
+        }
+        Ok(place.insert(view).clone())
+    }
+
+    /// Ends the transaction and saves its writes, or fails, within 10 s. Only
+    /// [`Error::OutcomeUnknown`] leaves it open whether they were saved. Views that are kept stay
+    /// readable, and can no longer be written.
+    pub fn commit(&self) -> Result<Committed> {
+        let deadline = Instant::now() + END_LIMIT;
+        let open = self.end()?.ok_or_else(ended)?;
+        let txn = open.remote.handle;
+        if !open.writes() {
+            open.end_reading();
+            return Ok(Committed { version: self.version, appended_at: Vec::new() });
+        }
+        let link = &open.session.link;
+        let flushed = open.freeze_views(deadline - COMMIT_RESERVE, |_| true);
+        if let Err(error) = flushed.and_then(|()| open.remote.check()) {
+            link.queue(Call::Abort { txn }, drop);
+            link.flush();
+            return Err(as_refusal(error));
+        }
+        let within = deadline.saturating_duration_since(Instant::now() + ANSWER_MARGIN);
+        let (_, answer) = link.ask(Call::Commit { txn, within_ms: within.as_millis() as u64 });
+        match link.wait(&answer, Patience::until(deadline)) {
+            Ok(Ok(Reply::Committed(committed))) => Ok(committed),
+            Ok(Err(error)) if link.check().err().as_ref() != Some(&error) => Err(error),
+            _ => Err(Error::OutcomeUnknown(self.id)),
+        }
+    }
+
+    /// Ends the transaction and discards its writes. Views that are kept stay readable, with what
+    /// they held. Aborting a transaction that has ended does nothing.
+    pub fn abort(&self) -> Result<()> {
+        let start = Instant::now();
+        let Some(open) = self.end()? else { return Ok(()) };
+        if !open.writes() {
+            open.end_reading();
+            return Ok(());
+        }
+        // A view that cannot be flushed keeps what it can in memory, and is loud about the rest.
+        let _ = open.freeze_views(start + ABORT_FLUSH_LIMIT, View::is_shared);
+        let link = &open.session.link;
+        let (_, answer) = link.ask(Call::Abort { txn: open.remote.handle });
+        match link.wait(&answer, Patience::until(start + END_LIMIT)) {
+            Ok(Ok(reply)) if reply != Reply::Done => Err(unexpected(&reply)),
+            // With or without an answer it can never commit, and a lost node's locks are freed.
+            _ => Ok(()),
+        }
+    }
+
+    fn open(&self) -> Result<Arc<Open>> {
+        lock(self.open.get()?).clone().ok_or_else(ended)
+    }
+
+    fn end(&self) -> Result<Option<Arc<Open>>> {
+        Ok(lock(self.open.get()?).take())
+    }
+}
+
+impl Open {
+    fn range(&self, position: usize, packed_offset: u64, bytes: usize) -> Result<&OpenRange> {
+        let range = self.ranges.get(position).ok_or_else(|| {
+            let count = self.ranges.len();
+            Error::BadIndex(format!("there is no range {position}: the transaction has {count}"))
+        })?;
+        let len = range.remote.grid.len;
+        match packed_offset.checked_add(bytes as u64) {
+            Some(end) if end <= len => Ok(range),
+            _ => Err(Error::BadIndex(format!(
+                "{bytes} bytes at offset {packed_offset} do not fit in a range of {len} bytes"
+            ))),
+        }
+    }
+
+    fn writes(&self) -> bool {
+        self.ranges.iter().any(|range| range.intent.writes())
+    }
+
+    /// There is nothing to save and nothing to wait for. Unless a view lives on, the node hears of
+    /// the end by being told to forget the transaction.
+    fn end_reading(&self) {
+        let mut outlived = false;
+        for range in &self.ranges {
+            if let Ok(view) = range.view.try_read()
+                && let Some(view) = view.as_ref().filter(|view| view.is_shared())
+            {
+                drop(view.freeze());
+                outlived = true;
+            }
+        }
+        if outlived {
+            let within_ms = END_LIMIT.as_millis() as u64;
+            self.session.link.queue(Call::Commit { txn: self.remote.handle, within_ms }, drop);
+            self.session.link.flush();
+        }
+    }
+
+    /// Makes the chosen views read-only, all at once, and waits until the node has their writes.
+    fn freeze_views(&self, deadline: Instant, chosen: impl Fn(&View) -> bool) -> Result<()> {
+        let mut outcome = Ok(());
+        let mut flushes = Vec::new();
+        for range in &self.ranges {
+            let busy = range.intent.writes() && range.view.try_write().is_err();
+            if busy {
+                let problem = "another thread was still using the transaction when it ended";
+                outcome = Err(Error::Refused(problem.into()));
+            }
+            if let Ok(view) = range.view.try_read() {
+                flushes.extend(view.iter().filter(|view| chosen(view)).map(View::freeze));
+            }
+        }
+        flushes.into_iter().try_for_each(|flush| flush?.wait(deadline)).and(outcome)
+    }
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        let _ = self.abort();
+    }
+}
+
+impl std::fmt::Debug for Transaction {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Transaction({} at version {})", self.id, self.version)
+    }
+}
+
+fn ended() -> Error {
+    Error::BadValue("the transaction has ended; begin another".into())
+}
+
+/// The error for a commit that was never sent.
+fn as_refusal(error: Error) -> Error {
+    match error {
+        Error::Refused(_) | Error::NoSpace(_) | Error::Unavailable(_) => error,
+        other => Error::Refused(other.to_string()),
+    }
+}

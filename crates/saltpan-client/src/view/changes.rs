@@ -1,0 +1,94 @@
+//! Finds the pages that a program changed, with no help from the page tables.
+//!
+//! Shared memory cannot be write-protected through userfaultfd on older kernels, and a fault for
+//! each page would cost far more than hashing it. So pages are hashed before the program gets them
+//! and again once it has lost them.
+
+use std::hash::{BuildHasher, RandomState};
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use saltpan_proto::PAGE_BYTES;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+const PAGE: usize = PAGE_BYTES as usize;
+
+/// Each run costs an entry in the directory, so more than this many in a block are stored as one.
+const MAX_RUNS: usize = 32;
+
+/// Random, so that no data can be prepared to collide.
+static SEED: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(0));
+
+/// What the node has for some bytes.
+pub(crate) enum Baseline {
+    Zeros,
+    Hashes(Box<[u128]>),
+}
+
+impl Baseline {
+    pub(crate) fn of(bytes: &[u8]) -> Self {
+        Self::Hashes(bytes.chunks(PAGE).map(hash).collect())
+    }
+
+    /// The runs of `bytes` to store, as offsets that count from `start`.
+    pub(crate) fn changes(&self, bytes: &[u8], start: u64) -> Vec<Range<u64>> {
+        let mut runs: Vec<Range<u64>> = Vec::new();
+        let end = start + bytes.len() as u64;
+        match self {
+            Self::Zeros if bytes.chunks(PAGE).all(|page| *page == [0; PAGE][..page.len()]) => {}
+            Self::Zeros => runs.push(start..end),
+            Self::Hashes(before) => {
+                let offsets = (start..).step_by(PAGE);
+                for ((page, &before), at) in bytes.chunks(PAGE).zip(before).zip(offsets) {
+                    match runs.last_mut() {
+                        _ if hash(page) == before => {}
+                        Some(run) if run.end == at => run.end += page.len() as u64,
+                        _ => runs.push(at..at + page.len() as u64),
+                    }
+                }
+            }
+        }
+        if runs.len() > MAX_RUNS {
+            runs[0].end = runs[runs.len() - 1].end;
+            runs.truncate(1);
+        }
+        runs
+    }
+}
+
+fn hash(page: &[u8]) -> u128 {
+    xxh3_128_with_seed(page, *SEED)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_changed_pages_are_stored() {
+        let mut bytes = vec![7; 5 * PAGE + 10];
+        let baseline = Baseline::of(&bytes);
+        assert!(baseline.changes(&bytes, 100).is_empty());
+        for at in [0, 2 * PAGE - 1, 5 * PAGE + 9] {
+            bytes[at] = 8;
+        }
+        assert_eq!(baseline.changes(&bytes, 100), [100..8292, 20580..20590]);
+    }
+
+    #[test]
+    fn zeros_over_zeros_are_not_stored() {
+        let mut bytes = vec![0; 3 * PAGE + 1];
+        assert!(Baseline::Zeros.changes(&bytes, 0).is_empty());
+        bytes[3 * PAGE] = 1;
+        assert_eq!(Baseline::Zeros.changes(&bytes, 0).pop(), Some(0..bytes.len() as u64));
+    }
+
+    #[test]
+    fn scattered_changes_become_one_run() {
+        let mut bytes = vec![0; 256 * PAGE];
+        let baseline = Baseline::of(&bytes);
+        (1..200).step_by(2).for_each(|page| bytes[page * PAGE] = 1);
+        let runs = baseline.changes(&bytes, 0);
+        assert_eq!((runs.len(), &runs[0]), (1, &(PAGE_BYTES..200 * PAGE_BYTES)));
+    }
+}

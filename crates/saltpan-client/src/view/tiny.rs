@@ -1,0 +1,59 @@
+//! A view so small that it is simply a copy in the program's own memory. It takes no faults and no
+//! part of the allowance, and its writes travel in the same packet as the commit.
+
+use super::changes::Baseline;
+use super::{Backdrop, ViewSpec};
+use crate::mapping::{self, Mapping, Rights};
+use crate::session::RemoteRange;
+use crate::{Result, copy, system_error};
+
+pub(super) struct Tiny {
+    mapping: Mapping,
+    range: RemoteRange,
+    /// Only if it is writable.
+    baseline: Option<Baseline>,
+}
+
+impl Tiny {
+    pub(super) fn load(spec: ViewSpec) -> Result<Self> {
+        let len = spec.range.grid.len as usize;
+        let mapping = Mapping::anonymous(len.max(1), Rights::ReadWrite)
+            .map_err(|error| system_error("allocate a view", error))?;
+        let mut tiny = Self { mapping, range: spec.range, baseline: None };
+        // SAFETY: the mapping is this long, and nobody else knows of it yet.
+        let bytes = unsafe { std::slice::from_raw_parts_mut(tiny.start(), len) };
+        if spec.backdrop == Backdrop::Node {
+            copy::read(&tiny.range, 0, bytes)?;
+        }
+        match (spec.writable, spec.backdrop) {
+            (false, _) => tiny.protect()?,
+            (true, Backdrop::Zeros) => tiny.baseline = Some(Baseline::Zeros),
+            (true, Backdrop::Node) => tiny.baseline = Some(Baseline::of(bytes)),
+        }
+        Ok(tiny)
+    }
+
+    pub(super) fn address(&self) -> usize {
+        self.mapping.addresses().start
+    }
+
+    /// Takes away the right to write, and queues what has changed.
+    pub(super) fn freeze(&self) -> Result<()> {
+        let Some(baseline) = &self.baseline else { return Ok(()) };
+        self.protect()?;
+        // SAFETY: the mapping is this long, and can no longer change.
+        let bytes =
+            unsafe { std::slice::from_raw_parts(self.start(), self.range.grid.len as usize) };
+        copy::write_behind(&self.range, bytes, &baseline.changes(bytes, 0))
+    }
+
+    fn start(&self) -> *mut u8 {
+        mapping::pointer(self.address()).cast()
+    }
+
+    fn protect(&self) -> Result<()> {
+        // SAFETY: the addresses are this view's.
+        unsafe { mapping::protect(self.mapping.addresses(), Rights::Read) }
+            .map_err(|error| system_error("write-protect a view", error))
+    }
+}

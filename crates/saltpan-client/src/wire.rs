@@ -1,0 +1,158 @@
+//! Frames on the Unix socket, and the greeting that brings the shared memory.
+
+use std::io::{self, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::Path;
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+use rustix::net::{
+    self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags,
+    SocketAddrUnix, SocketFlags, SocketType, sockopt,
+};
+use saltpan_proto::codec;
+use saltpan_proto::local::{Call, MAX_FRAME_BYTES, PROTOCOL, Reply, ToNode, ToProgram};
+
+use crate::fork::PrivateFd;
+use crate::interrupt::Patience;
+use crate::{Error, Result};
+
+const READ_BYTES: usize = 64 << 10;
+const GREETING_LIMIT: Duration = Duration::from_secs(10);
+
+/// Adds one frame to `out`.
+pub(crate) fn put_frame(out: &mut Vec<u8>, message: &ToNode) -> Result<()> {
+    let body = codec::encode(message);
+    if body.len() > MAX_FRAME_BYTES {
+        return Err(Error::BadValue("the request is over 16 MiB; split it up".into()));
+    }
+    out.extend_from_slice(&(body.len() as u32).to_le_bytes());
+    out.extend_from_slice(&body);
+    Ok(())
+}
+
+/// Bytes that have arrived and are not yet messages.
+#[derive(Default)]
+pub(crate) struct Inbox {
+    bytes: Vec<u8>,
+    taken: usize,
+}
+
+impl Inbox {
+    /// Reads what the socket has, without waiting.
+    pub(crate) fn fill(&mut self, socket: &PrivateFd) -> io::Result<()> {
+        self.bytes.drain(..std::mem::take(&mut self.taken));
+        self.bytes.reserve(READ_BYTES);
+        let room = rustix::buffer::spare_capacity(&mut self.bytes);
+        arrived(net::recv(socket, room, RecvFlags::DONTWAIT).map(|(bytes, _)| bytes))
+    }
+
+    /// The next whole message.
+    pub(crate) fn next(&mut self) -> io::Result<Option<ToProgram>> {
+        let Some((length, rest)) = self.bytes[self.taken..].split_first_chunk() else {
+            return Ok(None);
+        };
+        let length = u32::from_le_bytes(*length) as usize;
+        if length > MAX_FRAME_BYTES {
+            return Err(io::Error::other("it sent an oversized frame"));
+        }
+        let Some(body) = rest.get(..length) else { return Ok(None) };
+        self.taken += size_of::<u32>() + length;
+        codec::decode(body).map(Some).map_err(io::Error::other)
+    }
+
+    fn fill_with_descriptors(
+        &mut self,
+        socket: &PrivateFd,
+        descriptors: &mut Vec<OwnedFd>,
+    ) -> io::Result<()> {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let mut chunk = [0; 256];
+        let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
+        let read = net::recvmsg(socket, &mut [IoSliceMut::new(&mut chunk)], &mut control, flags);
+        for message in control.drain() {
+            if let RecvAncillaryMessage::ScmRights(received) = message {
+                descriptors.extend(received);
+            }
+        }
+        let read = read.map(|message| message.bytes);
+        self.bytes.extend_from_slice(&chunk[..read.unwrap_or(0)]);
+        arrived(read)
+    }
+}
+
+fn arrived(read: rustix::io::Result<usize>) -> io::Result<()> {
+    match read {
+        Ok(0) => Err(io::Error::other("it closed the connection")),
+        Ok(_) | Err(Errno::AGAIN | Errno::INTR) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Sleeps until the socket has something to say, or for `nap`.
+pub(crate) fn await_readable(socket: &PrivateFd, nap: Duration) {
+    let nap = Timespec::try_from(nap).unwrap_or_default();
+    // Whatever went wrong, the read that follows finds out.
+    let _ = rustix::event::poll(&mut [PollFd::new(socket, PollFlags::IN)], Some(&nap));
+}
+
+/// A connection on which the node has answered `Hello`.
+pub(crate) struct Greeted {
+    pub(crate) socket: PrivateFd,
+    pub(crate) inbox: Inbox,
+    pub(crate) welcome: Reply,
+    pub(crate) descriptors: Vec<OwnedFd>,
+}
+
+/// Connects and says hello.
+pub(crate) fn greet(path: &Path) -> Result<Greeted> {
+    let unreachable = |error: io::Error| {
+        let problem = format!("cannot reach the node at {}: {error}", path.display());
+        match error.kind() {
+            io::ErrorKind::PermissionDenied => {
+                Error::PermissionDenied(format!("{problem}; ask the pool's operator for access"))
+            }
+            _ => Error::Unavailable(format!("{problem}; start it with `saltpan up`")),
+        }
+    };
+    let socket = connect(path).map_err(unreachable)?;
+    let mut hello = Vec::new();
+    put_frame(&mut hello, &ToNode::Call { id: 0, call: Call::Hello { protocol: PROTOCOL } })?;
+    net::send(&socket, &hello, SendFlags::NOSIGNAL).map_err(|error| unreachable(error.into()))?;
+
+    let (mut inbox, mut descriptors) = (Inbox::default(), Vec::new());
+    let mut patience = Patience::interruptible(Some(GREETING_LIMIT));
+    loop {
+        match inbox.next().map_err(unreachable)? {
+            Some(ToProgram::Reply { reply, .. }) => {
+                return Ok(Greeted { socket, inbox, welcome: reply?, descriptors });
+            }
+            Some(ToProgram::Allowance { .. }) => {}
+            None => {
+                await_readable(&socket, patience.next_nap()?);
+                inbox.fill_with_descriptors(&socket, &mut descriptors).map_err(unreachable)?;
+            }
+        }
+    }
+}
+
+fn connect(path: &Path) -> io::Result<PrivateFd> {
+    let socket = PrivateFd::open(|| {
+        net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)
+    })?;
+    sockopt::set_socket_timeout(&socket, sockopt::Timeout::Send, Some(GREETING_LIMIT))?;
+    // A socket's address holds 108 bytes, so a longer path is reached through a descriptor.
+    let (address, _keep_open) = match SocketAddrUnix::new(path) {
+        Ok(address) => (address, None),
+        Err(_) => {
+            let file = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+            (SocketAddrUnix::new(format!("/proc/self/fd/{}", file.as_raw_fd()))?, Some(file))
+        }
+    };
+    rustix::io::retry_on_intr(|| net::connect(&socket, &address))?;
+    Ok(socket)
+}
