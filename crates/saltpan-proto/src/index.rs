@@ -24,7 +24,7 @@ impl Axis {
     }
 
     /// The first position, how many there are, and the distance between them.
-    fn resolve(self, axis: usize, length: u64) -> Result<(u64, u64, u64)> {
+    pub fn resolve(self, axis: usize, length: u64) -> Result<(u64, u64, u64)> {
         let from_end = |at: i64| i128::from(at) + if at < 0 { i128::from(length) } else { 0 };
         match self {
             Self::At(at) => match u64::try_from(from_end(at)) {

@@ -1,0 +1,140 @@
+//! An array's map from bytes to extents, at every version that is kept.
+
+use std::ops::Range;
+
+use rangemap::RangeMap;
+use saltpan_proto::{ArrayId, Piece, Selection, Source, Version};
+use serde::{Deserialize, Serialize};
+
+use super::live::{LiveMap, Segment};
+use super::retired::Retired;
+use crate::extents::Extents;
+use crate::spans::length;
+
+/// The most pieces in a page.
+const PAGE_PIECES: usize = 1024;
+/// Beyond this many, the records of zeroed runs are merged in pairs.
+const MAX_ZEROED_RUNS: usize = 4096;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct VersionedMap {
+    pub live: LiveMap,
+    pub retired: Retired,
+    /// Zeros have no segment, so when they were written is kept here. May claim too much.
+    zeroed: RangeMap<u64, Version>,
+    /// The last version that retired a segment. From it on, `live` alone has the answer.
+    last_death: Version,
+}
+
+/// Who changes a map, and when.
+pub(crate) struct Edit<'a> {
+    pub array: ArrayId,
+    pub version: Version,
+    pub extents: &'a mut Extents,
+}
+
+impl VersionedMap {
+    /// Maps a piece whose bytes a program wrote at `written`. It must not overlap another piece of
+    /// the same version, and its extent must exist.
+    pub fn put(&mut self, edit: &mut Edit, piece: &Piece, written: Version) {
+        for segment in self.live.cut(&piece.bytes) {
+            edit.extents.retire(segment.extent, segment.len.into(), edit.version);
+            self.retired.insert(segment, edit.version);
+            self.last_death = edit.version;
+        }
+        match piece.source {
+            Source::Zeros => self.note_zeroed(piece.bytes.clone(), edit.version),
+            Source::Extent { id, offset } => {
+                edit.extents.refer(id, edit.array, &piece.bytes);
+                self.live.insert(Segment {
+                    start: piece.bytes.start,
+                    extent: id,
+                    offset: offset as u32,
+                    len: length(&piece.bytes) as u32,
+                    born: edit.version,
+                    written,
+                });
+            }
+        }
+    }
+
+    /// Moves the bytes of `piece` that are mapped as they were at `read_at`. Returns how many
+    /// others it covers that are not zeros.
+    pub fn remap(&mut self, edit: &mut Edit, piece: &Piece, read_at: Version) -> u64 {
+        let mut runs: Vec<(Range<u64>, Version)> = Vec::new();
+        let mut outdated_bytes = 0;
+        for segment in self.live.within(piece.bytes.clone()) {
+            match runs.last_mut() {
+                _ if segment.born > read_at => outdated_bytes += u64::from(segment.len),
+                Some((run, written)) if run.end == segment.start => {
+                    run.end = segment.bytes().end;
+                    *written = segment.written.max(*written);
+                }
+                _ => runs.push((segment.bytes(), segment.written)),
+            }
+        }
+        for (run, written) in runs {
+            piece.clip(&run).into_iter().for_each(|part| self.put(edit, &part, written));
+        }
+        self.live.compacted(piece.bytes.start);
+        outdated_bytes
+    }
+
+    fn note_zeroed(&mut self, bytes: Range<u64>, version: Version) {
+        self.zeroed.insert(bytes, version);
+        if self.zeroed.len() > MAX_ZEROED_RUNS {
+            let runs: Vec<_> = std::mem::take(&mut self.zeroed).into_iter().collect();
+            for pair in runs.chunks(2) {
+                let ((first, one), (last, other)) = (&pair[0], &pair[pair.len() - 1]);
+                self.zeroed.insert(first.start..last.end, *one.max(other));
+            }
+        }
+    }
+
+    /// Whether a selected byte was written after `since`. Once neighbours have been merged, a write
+    /// to one of them counts for all, so this may say yes wrongly, but never no.
+    pub fn written_since(&self, selection: &Selection, since: Version) -> bool {
+        let span = selection.span();
+        let mut zeroed = self.zeroed.overlapping(span.clone());
+        let mut live = self.live.within(span);
+        zeroed.any(|(bytes, &written)| written > since && selection.touches(bytes.clone()))
+            || live.any(|segment| segment.written > since && selection.touches(segment.bytes()))
+    }
+
+    /// The start of `bytes`, which is not empty, at a version that is kept: how far the answer
+    /// reaches, and its pieces. Neighbours are joined, so later splits do not show.
+    pub fn page(&self, version: Version, mut bytes: Range<u64>) -> (Range<u64>, Vec<Piece>) {
+        let mut found: Vec<_> = self.live.within(bytes.clone()).take(PAGE_PIECES + 1).collect();
+        if let Some(beyond) = found.get(PAGE_PIECES) {
+            bytes.end = beyond.start;
+        }
+        found.retain(|segment| segment.born <= version);
+        if version < self.last_death {
+            self.retired.find(version, &mut bytes, PAGE_PIECES, &mut found);
+            found.sort_unstable_by_key(|segment| segment.start);
+            if let Some(beyond) = found.get(PAGE_PIECES) {
+                bytes.end = bytes.end.min(beyond.start);
+            }
+        }
+        found.dedup_by(|next, last| {
+            let continues = (next.start, next.extent, next.offset)
+                == (last.bytes().end, last.extent, last.offset + last.len);
+            last.len += if continues { next.len } else { 0 };
+            continues
+        });
+        let pieces = found.iter().filter_map(|segment| segment.piece().clip(&bytes)).collect();
+        (bytes, pieces)
+    }
+
+    /// Every piece of `bytes` at a version that is kept.
+    pub fn pieces(&self, version: Version, mut bytes: Range<u64>) -> impl Iterator<Item = Piece> {
+        let pages = std::iter::from_fn(move || {
+            (!bytes.is_empty()).then(|| {
+                let (covers, pieces) = self.page(version, bytes.clone());
+                bytes.start = covers.end;
+                pieces
+            })
+        });
+        pages.flatten()
+    }
+}

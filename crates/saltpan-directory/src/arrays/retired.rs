@@ -1,0 +1,120 @@
+//! Segments that have been overwritten, kept for the readers of older versions.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+
+use saltpan_proto::Version;
+use serde::{Deserialize, Serialize};
+
+use super::live::Segment;
+use crate::extents::Extents;
+use crate::spans::{earliest_start, size_class};
+
+/// Size class (see [`crate::spans`]), start and birth. Segments with one start never live at the
+/// same time, so one descent finds the only one that a version can see.
+type Key = (u8, u64, Version);
+
+/// Segments that only pins keep.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Parked {
+    keys: Vec<Key>,
+    flash_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Retired {
+    /// Each with the first version that no longer has it.
+    segments: BTreeMap<Key, (Segment, Version)>,
+    /// Those that the horizon has not passed, in order of death.
+    recent: VecDeque<(Version, Key)>,
+    /// The others, by the first and last pin that see them. They are not looked at again until one
+    /// of those two goes, so a long reader costs each collection nothing.
+    parked: BTreeMap<(Version, Version), Parked>,
+}
+
+impl Retired {
+    pub fn entries(&self) -> usize {
+        self.segments.len()
+    }
+
+    pub fn insert(&mut self, segment: Segment, died: Version) {
+        let key = (size_class(&segment.bytes()), segment.start, segment.born);
+        self.recent.push_back((died, key));
+        self.segments.insert(key, (segment, died));
+    }
+
+    /// The earliest death that no collection has dealt with.
+    pub fn next_death(&self) -> Option<Version> {
+        self.recent.front().map(|&(died, _)| died)
+    }
+
+    /// Adds the segments that `version` sees in `bytes` to `found`, unsorted. Moves the end of
+    /// `bytes` down rather than look at more than `limit` starts of one class inside it.
+    pub fn find(
+        &self,
+        version: Version,
+        bytes: &mut Range<u64>,
+        limit: usize,
+        found: &mut Vec<Segment>,
+    ) {
+        let (mut from, mut visited) = ((0, 0), 0);
+        while let Some((&(class, start, _), _)) =
+            self.segments.range((from.0, from.1, Version(0))..).next()
+        {
+            let earliest = earliest_start(class, bytes.start);
+            if class != from.0 || start < earliest {
+                (from, visited) = ((class, earliest), 0);
+                continue;
+            }
+            if visited >= limit {
+                bytes.end = bytes.end.min(start);
+            }
+            if start >= bytes.end {
+                (from, visited) = ((class + 1, 0), 0);
+                continue;
+            }
+            let mut born =
+                self.segments.range((class, start, Version(0))..=(class, start, version));
+            if let Some((_, (segment, died))) = born.next_back()
+                && version < *died
+            {
+                found.extend(segment.clip(bytes));
+            }
+            visited += usize::from(start >= bytes.start);
+            from = (class, start + 1);
+        }
+    }
+
+    /// Frees each segment that died by `horizon` and that none of `pins` sees.
+    pub fn collect(&mut self, horizon: Version, pins: &BTreeSet<Version>, extents: &mut Extents) {
+        let passed = self.recent.partition_point(|&(died, _)| died <= horizon);
+        let mut keys: Vec<_> = self.recent.drain(..passed).map(|(_, key)| key).collect();
+        self.recent.shrink_to(2 * self.recent.len());
+        self.parked.retain(|(first, last), parked| {
+            let still_pinned = pins.contains(first) && pins.contains(last);
+            if !still_pinned {
+                keys.append(&mut parked.keys);
+            }
+            still_pinned
+        });
+        for key in keys {
+            let Some((segment, died)) = self.segments.get(&key) else { continue };
+            let mut seeing = pins.range(segment.born..*died);
+            if let Some(&first) = seeing.next() {
+                let last = seeing.next_back().map_or(first, |&last| last);
+                let parked = self.parked.entry((first, last)).or_default();
+                parked.keys.push(key);
+                parked.flash_bytes += extents.flash_bytes(segment.extent, segment.len.into());
+            } else {
+                extents.release(segment.extent, segment.len.into());
+                self.segments.remove(&key);
+            }
+        }
+    }
+
+    /// The flash that only pinned versions use, `pin` among them.
+    pub fn flash_bytes(&self, pin: Version) -> u64 {
+        let seen = self.parked.iter().filter(|&(&(first, last), _)| (first..=last).contains(&pin));
+        seen.map(|(_, parked)| parked.flash_bytes).sum()
+    }
+}

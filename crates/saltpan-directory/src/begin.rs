@@ -1,0 +1,152 @@
+//! Opening ranges at a version: their bytes, their maps, and whether they can be read.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use rangemap::RangeSet;
+use saltpan_proto::directory::{BeginQuery, Begun, MapPage, NodeState};
+use saltpan_proto::{
+    ArrayId, ArrayInfo, Error, Intent, NodeId, Opened, Piece, Result, Selection, Source, Version,
+};
+
+use crate::Directory;
+use crate::arrays::{Array, Epoch};
+use crate::spans::{intersection, length};
+
+impl Directory {
+    pub(crate) fn begin(&self, query: &BeginQuery) -> Result<Begun> {
+        let version = query.at.unwrap_or(self.version);
+        let mut begun = Begun {
+            version,
+            ranges: Vec::new(),
+            map_versions: Vec::new(),
+            first_pages: Vec::new(),
+        };
+        for (declared, cached) in &query.ranges {
+            if query.at.is_none() {
+                self.arrays.existing(declared.array)?;
+            }
+            let (array, epoch) = self.at(declared.array, version)?;
+            array.check_access(&query.user, &declared.intent)?;
+            let opened = open(array, epoch, &declared.intent)?;
+            let reads = declared.intent.reads() && !opened.selection.is_empty();
+            if reads {
+                self.check_readable(array, version, &opened.selection)?;
+            }
+            let needs_map = reads && *cached != Some(epoch.from);
+            let page = needs_map.then(|| self.page(array, version, opened.selection.span()));
+            begun.first_pages.push(page);
+            begun.map_versions.push(epoch.from);
+            begun.ranges.push(opened);
+        }
+        Ok(begun)
+    }
+
+    /// An array and its epoch at `version`, if every byte of that version is still mapped.
+    fn at(&self, id: ArrayId, version: Version) -> Result<(&Array, Epoch)> {
+        if version > self.version {
+            return Err(Error::Unavailable(format!("version {version} does not exist yet")));
+        }
+        let array = self.arrays.get(id).ok_or_else(|| self.arrays.not_found(id))?;
+        match array.epoch(version) {
+            Some(epoch) => Ok((array, epoch)),
+            None => Err(Error::Unavailable(format!(
+                "array {:?} has no version {version} any more; begin again, or keep versions with a snapshot",
+                array.spec.name
+            ))),
+        }
+    }
+
+    pub(crate) fn map(&self, id: ArrayId, version: Version, bytes: &Range<u64>) -> Result<MapPage> {
+        if bytes.is_empty() {
+            return Err(Error::BadValue("the map of no bytes was asked for".into()));
+        }
+        let (array, _) = self.at(id, version).map_err(|why| Error::Unavailable(why.to_string()))?;
+        Ok(self.page(array, version, bytes.clone()))
+    }
+
+    fn page(&self, array: &Array, version: Version, bytes: Range<u64>) -> MapPage {
+        let (covers, pieces) = array.map.page(version, bytes);
+        let ids = pieces.iter().filter_map(|piece| match piece.source {
+            Source::Extent { id, .. } => Some(id),
+            Source::Zeros => None,
+        });
+        let extents = self.descriptors(ids.collect::<BTreeSet<_>>());
+        MapPage { covers, pieces, extents }
+    }
+
+    fn check_readable(&self, array: &Array, version: Version, selection: &Selection) -> Result<()> {
+        let first_lost = |counts: fn(NodeState) -> bool| {
+            let reachable = move |node| self.nodes.state(node).is_some_and(counts);
+            let lost = self.unreadable(array, version, selection.span(), reachable);
+            let mut selected = lost.map(|bytes| selection.packed_within(bytes));
+            let mut packed = selected.find(|packed| !packed.is_empty())?;
+            for next in selected {
+                if next.start != packed.end {
+                    break;
+                }
+                packed.end = next.end;
+            }
+            selection.runs_of(packed).next()
+        };
+        if first_lost(NodeState::serves).is_none() {
+            return Ok(());
+        }
+        let name = array.spec.name.clone();
+        Err(match first_lost(|state| state.serves() || state == NodeState::Joining) {
+            Some(bytes) => Error::RangeLost { array: name, bytes },
+            None => Error::Unavailable(format!(
+                "the nodes that hold part of array {name:?} are still joining; try again"
+            )),
+        })
+    }
+
+    /// The runs within `bytes` that the `reachable` nodes cannot give, ascending. Every node that
+    /// serves must be `reachable`. Looks only where an unreadable extent is used.
+    pub(crate) fn unreadable<'a>(
+        &'a self,
+        array: &'a Array,
+        version: Version,
+        bytes: Range<u64>,
+        reachable: impl Fn(NodeId) -> bool + 'a,
+    ) -> impl Iterator<Item = Range<u64>> + 'a {
+        let index = self.extents.health().unreadable.get(&array.id).into_iter();
+        let near = index.flat_map(|index| index.touching(bytes.clone()));
+        let suspect: RangeSet<_> = near.map(|(span, _)| intersection(&span, &bytes)).collect();
+        let pieces = suspect.into_iter().flat_map(move |span| array.map.pieces(version, span));
+        pieces.flat_map(move |piece| self.unreadable_in(&piece, &reachable))
+    }
+
+    pub(crate) fn unreadable_in(
+        &self,
+        piece: &Piece,
+        reachable: impl Fn(NodeId) -> bool,
+    ) -> Vec<Range<u64>> {
+        let Source::Extent { id, offset } = piece.source else { return Vec::new() };
+        let used = offset..offset + length(&piece.bytes);
+        let in_array = |at| piece.bytes.start + (at - offset);
+        let lost = self.extents.get(id).map(|record| record.extent.unreadable(reachable));
+        let lost = lost.into_iter().flatten().map(|lost| intersection(&lost, &used));
+        lost.filter(|lost| !lost.is_empty())
+            .map(|lost| in_array(lost.start)..in_array(lost.end))
+            .collect()
+    }
+}
+
+fn open(array: &Array, epoch: Epoch, intent: &Intent) -> Result<Opened> {
+    let mut spec = array.spec.clone();
+    if let Some(rows) = spec.shape.first_mut() {
+        *rows = epoch.rows;
+    }
+    let (selection, shape) = match intent {
+        Intent::Read(index) | Intent::Write(index) | Intent::Update(index) => {
+            index.resolve(&spec.shape, spec.item_bytes)?
+        }
+        &Intent::Append(rows) => {
+            array.check_append(rows)?;
+            let shape = [&[rows], &spec.shape[1..]].concat();
+            (Selection::contiguous(0..rows * spec.row_bytes()), shape)
+        }
+    };
+    Ok(Opened { array: ArrayInfo { id: array.id, spec, access: array.access }, selection, shape })
+}

@@ -1,0 +1,211 @@
+//! Names, permissions, named snapshots and quotas.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use saltpan_proto::{
+    Access, ArrayId, ArraySpec, CatalogChange, Error, Piece, Result, SnapshotInfo, Source, User,
+    check_name,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Directory;
+use crate::arrays::{Array, Edit};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Catalog {
+    pub names: BTreeMap<String, ArrayId>,
+    pub snapshots: BTreeMap<String, SnapshotInfo>,
+    pub quotas: BTreeMap<u32, u64>,
+}
+
+impl Directory {
+    pub(crate) fn named(&self, name: &str) -> Result<&Array> {
+        check_name(name)?;
+        self.catalog.names.get(name).and_then(|&id| self.arrays.get(id)).ok_or_else(|| {
+            Error::NotFound(format!("there is no array {name:?}; `saltpan ls` lists the arrays"))
+        })
+    }
+
+    /// The array `prefix` and those under it, by name.
+    pub(crate) fn under(&self, prefix: &str) -> impl Iterator<Item = &Array> {
+        let prefix = prefix.trim_end_matches('/');
+        let folder = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
+        let inside = self.catalog.names.range(folder.clone()..);
+        let inside = inside.take_while(move |(name, _)| name.starts_with(&folder));
+        let ids = self.catalog.names.get(prefix).into_iter().chain(inside.map(|(_, id)| id));
+        ids.filter_map(|&id| self.arrays.get(id))
+    }
+
+    pub(crate) fn change_catalog(
+        &mut self,
+        user: &User,
+        change: CatalogChange,
+        fresh_id: ArrayId,
+    ) -> Result<()> {
+        match change {
+            CatalogChange::Create { spec, mode } => self.create(user, spec, mode, fresh_id),
+            CatalogChange::Delete { name } => self.delete(user, &name),
+            CatalogChange::Rename { names } => self.rename(user, names),
+            CatalogChange::SetAttrs { name, attrs } => self.set_attrs(user, &name, attrs),
+            CatalogChange::SetAccess { name, owner, group, mode } => {
+                let array = self.owned(user, &name)?;
+                let access = Access {
+                    owner: owner.unwrap_or(array.access.owner),
+                    group: group.unwrap_or(array.access.group),
+                    mode: mode.unwrap_or(array.access.mode),
+                };
+                check_handover(user, array.access, access)?;
+                self.arrays.update(array.id, |array| array.access = access);
+                Ok(())
+            }
+            CatalogChange::CreateSnapshot { name, prefix } => self.snapshot(user, name, &prefix),
+            CatalogChange::DeleteSnapshot { name } => self.delete_snapshot(user, &name),
+            CatalogChange::SetQuota { .. } if !user.operator => {
+                Err(Error::PermissionDenied("only an operator may set a quota".into()))
+            }
+            CatalogChange::SetQuota { uid, bytes } => {
+                self.catalog.quotas.remove(&uid);
+                self.catalog.quotas.extend(bytes.map(|bytes| (uid, bytes)));
+                Ok(())
+            }
+        }
+    }
+
+    fn owned(&self, user: &User, name: &str) -> Result<&Array> {
+        let array = self.named(name)?;
+        if !array.access.may_manage(user) {
+            return Err(Error::PermissionDenied(format!(
+                "array {name:?} belongs to user {}; ask them or an operator",
+                array.access.owner
+            )));
+        }
+        Ok(array)
+    }
+
+    fn create(&mut self, user: &User, spec: ArraySpec, mode: u16, id: ArrayId) -> Result<()> {
+        spec.check()?;
+        check_mode(mode)?;
+        if self.catalog.names.contains_key(&spec.name) {
+            return Err(taken(&spec.name));
+        }
+        if self.arrays.get(id).is_some() {
+            return Err(Error::Unavailable(format!("array id {id} is in use; try again")));
+        }
+        let group = user.gids.first().copied().unwrap_or(user.uid);
+        self.catalog.names.insert(spec.name.clone(), id);
+        self.arrays.insert(Array::new(
+            id,
+            spec,
+            Access { owner: user.uid, group, mode },
+            self.version,
+        ));
+        Ok(())
+    }
+
+    fn delete(&mut self, user: &User, name: &str) -> Result<()> {
+        let (id, version) = (self.owned(user, name)?.id, self.version);
+        self.catalog.names.remove(name);
+        let mut edit = Edit { array: id, version, extents: &mut self.extents };
+        self.arrays.update(id, |array| {
+            array.map.put(&mut edit, &Piece { bytes: 0..u64::MAX, source: Source::Zeros }, version);
+            array.close_epoch(version);
+        });
+        self.refresh_waiters(&[id]);
+        Ok(())
+    }
+
+    fn rename(&mut self, user: &User, names: Vec<(String, String)>) -> Result<()> {
+        let sources: BTreeSet<_> = names.iter().map(|(from, _)| from).collect();
+        let mut targets = BTreeMap::new();
+        for (from, to) in &names {
+            check_name(to)?;
+            let id = self.owned(user, from)?.id;
+            let stays_taken = self.catalog.names.contains_key(to) && !sources.contains(to);
+            if stays_taken || targets.insert(to, id).is_some() {
+                return Err(taken(to));
+            }
+        }
+        if sources.len() != names.len() {
+            return Err(Error::BadValue("an array is renamed twice; name each once".into()));
+        }
+        for from in sources {
+            self.catalog.names.remove(from);
+        }
+        for (to, id) in targets {
+            self.catalog.names.insert(to.clone(), id);
+            self.arrays.update(id, |array| array.spec.name.clone_from(to));
+        }
+        Ok(())
+    }
+
+    fn set_attrs(&mut self, user: &User, name: &str, attrs: String) -> Result<()> {
+        let array = self.named(name)?;
+        let array = if array.access.may_write(user) { array } else { self.owned(user, name)? };
+        let spec = ArraySpec { attrs, ..array.spec.clone() };
+        spec.check()?;
+        self.arrays.update(array.id, |array| array.attrs = spec.attrs);
+        Ok(())
+    }
+
+    fn snapshot(&mut self, user: &User, name: String, prefix: &str) -> Result<()> {
+        check_name(&name)?;
+        if self.catalog.snapshots.contains_key(&name) {
+            return Err(Error::AlreadyExists(format!(
+                "snapshot {name:?} already exists; delete it or choose another name"
+            )));
+        }
+        let readable = self.under(prefix).filter(|array| array.access.may_read(user));
+        let arrays: Vec<_> = readable.map(Array::info).collect();
+        if arrays.is_empty() {
+            return Err(Error::NotFound(format!(
+                "there is no readable array under {prefix:.80}; `saltpan ls` lists the arrays"
+            )));
+        }
+        let version = self.version;
+        for info in &arrays {
+            self.arrays.update(info.id, |array| _ = array.snapshots.insert(version));
+        }
+        let snapshot = SnapshotInfo { name: name.clone(), owner: user.uid, version, arrays };
+        self.catalog.snapshots.insert(name, snapshot);
+        Ok(())
+    }
+
+    fn delete_snapshot(&mut self, user: &User, name: &str) -> Result<()> {
+        check_name(name)?;
+        let Some(snapshot) = self.catalog.snapshots.get(name) else {
+            return Err(Error::NotFound(format!("there is no snapshot {name:?}")));
+        };
+        if !user.operator && user.uid != snapshot.owner {
+            return Err(Error::PermissionDenied(format!(
+                "snapshot {name:?} belongs to user {}; ask them or an operator",
+                snapshot.owner
+            )));
+        }
+        for info in &snapshot.arrays {
+            self.arrays.update(info.id, |array| _ = array.snapshots.remove(&snapshot.version));
+        }
+        self.catalog.snapshots.remove(name);
+        Ok(())
+    }
+}
+
+fn taken(name: &str) -> Error {
+    Error::AlreadyExists(format!("array {name:?} already exists; open it, or choose another name"))
+}
+
+fn check_mode(mode: u16) -> Result<()> {
+    if mode > 0o777 {
+        return Err(Error::BadValue(format!("bad mode {mode:#o}; use one like 0o640")));
+    }
+    Ok(())
+}
+
+fn check_handover(user: &User, old: Access, new: Access) -> Result<()> {
+    check_mode(new.mode)?;
+    let own_group = new.group == old.group || user.gids.contains(&new.group);
+    if user.operator || (new.owner == old.owner && own_group) {
+        return Ok(());
+    }
+    let advice = "only an operator may give an array to another user, or to a group of others";
+    Err(Error::PermissionDenied(advice.into()))
+}

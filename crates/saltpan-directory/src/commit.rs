@@ -1,0 +1,260 @@
+//! Publishing a transaction. Everything is checked before anything is changed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use saltpan_proto::directory::{ArrayWrite, Commit};
+use saltpan_proto::{
+    ArrayId, Error, Extent, ExtentId, Intent, Life, NodeId, Piece, Result, Selection, Source, TxnId,
+};
+
+use crate::Directory;
+use crate::arrays::{Array, Edit};
+use crate::directory::Attempt;
+use crate::spans::length;
+
+/// A record's new extents, each with its size and whether only scratch arrays use it.
+pub(crate) struct NewExtents(BTreeMap<ExtentId, (u64, bool)>);
+
+impl NewExtents {
+    /// Checks that `pieces` ascend, end by `limit`, and lie inside new extents.
+    pub fn check_pieces(&mut self, pieces: &[Piece], limit: u64, scratch: bool) -> Result<()> {
+        let mut floor = 0;
+        for Piece { bytes, source } in pieces {
+            if bytes.is_empty() || bytes.start < floor || bytes.end > limit {
+                return Err(malformed("its pieces are out of order or out of bounds"));
+            }
+            floor = bytes.end;
+            if let Source::Extent { id, offset } = *source {
+                let end = offset.saturating_add(length(bytes));
+                match self.0.get_mut(&id) {
+                    Some((len, only_scratch)) if end <= *len => *only_scratch &= scratch,
+                    _ => return Err(malformed("a piece lies outside its extents")),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn is_scratch(&self, id: ExtentId) -> bool {
+        self.0.get(&id).is_some_and(|&(_, scratch)| scratch)
+    }
+}
+
+pub(crate) fn malformed(problem: &str) -> Error {
+    Error::Refused(format!("its record is malformed: {problem}; this is a bug, please report it"))
+}
+
+/// Turns down a descriptor that no extent may have.
+pub(crate) fn check_shape(extent: &Extent) -> Result<()> {
+    let Extent { len, layout, holders, .. } = extent;
+    let mut nodes = BTreeSet::new();
+    if !(1..=u64::from(u32::MAX)).contains(len)
+        || layout.data == 0
+        || layout.width() != holders.len()
+        || holders.len() > usize::from(u8::MAX)
+    {
+        Err(malformed("an extent's size or layout is impossible"))
+    } else if !holders.iter().flatten().all(|holder| nodes.insert(holder.node)) {
+        Err(malformed("two shards of an extent are on one node"))
+    } else {
+        Ok(())
+    }
+}
+
+impl Directory {
+    pub(crate) fn commit(&mut self, commit: Commit) -> Result<Attempt> {
+        let mut new = self.check_new_extents(commit.txn, &commit.extents)?;
+        let mut by_array: BTreeMap<ArrayId, Vec<&ArrayWrite>> = BTreeMap::new();
+        for write in &commit.writes {
+            by_array.entry(write.array).or_default().push(write);
+        }
+        for (&array, writes) in &by_array {
+            self.check_writes(&commit, array, writes, &mut new)?;
+        }
+        self.check_quotas(&by_array)?;
+        if let Some(stale) = self.unprotected(&commit.extents, &new, &commit.lives) {
+            return Ok(Attempt::Stale(stale));
+        }
+
+        let ids = self.stage(commit.extents, &new);
+        let appended_at = commit.writes.iter().filter_map(|write| self.write(write)).collect();
+        ids.into_iter().for_each(|id| self.extents.publish(id, None));
+        let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some());
+        self.refresh_waiters(&appends.map(|write| write.array).collect::<Vec<_>>());
+        Ok(Attempt::Published(appended_at))
+    }
+
+    pub(crate) fn check_new_extents(&self, txn: TxnId, extents: &[Extent]) -> Result<NewExtents> {
+        let mut new = BTreeMap::new();
+        for extent in extents {
+            check_shape(extent)?;
+            // A shard that anyone else placed may have been called garbage already.
+            if extent.holders.iter().flatten().any(|holder| holder.placed_by != txn) {
+                return Err(malformed("a shard was placed by another transaction"));
+            }
+            let repeated = new.insert(extent.id, (extent.len, true)).is_some();
+            if repeated || self.extents.get(extent.id).is_some() {
+                return Err(malformed("an extent's id is in use"));
+            }
+        }
+        Ok(NewExtents(new))
+    }
+
+    fn check_writes(
+        &self,
+        commit: &Commit,
+        array: ArrayId,
+        writes: &[&ArrayWrite],
+        new: &mut NewExtents,
+    ) -> Result<()> {
+        let array = self.arrays.existing(array).map_err(|gone| Error::Refused(gone.to_string()))?;
+        array.check_access(&commit.user, &Intent::Append(0))?;
+        let (mut appended_rows, mut in_place) = (0u64, Vec::new());
+        for write in writes {
+            let limit = if let Some(rows) = write.appended_rows {
+                appended_rows = appended_rows.saturating_add(rows);
+                array.check_append(appended_rows)?;
+                rows * array.spec.row_bytes()
+            } else {
+                in_place.extend(write.pieces.iter().map(|piece| &piece.bytes));
+                array.spec.bytes()
+            };
+            new.check_pieces(&write.pieces, limit, array.spec.scratch)?;
+        }
+        self.check_fence(commit.txn, array, &in_place)?;
+        in_place.sort_by_key(|bytes| bytes.start);
+        if in_place.windows(2).any(|pair| pair[0].end > pair[1].start) {
+            return Err(malformed("two of its writes overlap"));
+        }
+        Ok(())
+    }
+
+    /// Checks that the transaction holds a lock on every byte of `runs`.
+    fn check_fence(&self, txn: TxnId, array: &Array, runs: &[&Range<u64>]) -> Result<()> {
+        let held = self.locks.get(txn).filter(|request| request.granted.is_some());
+        let claims = held.iter().flat_map(|request| &request.claims);
+        let locked: Vec<_> =
+            claims.filter(|claim| claim.array == array.id).map(|claim| &claim.selection).collect();
+        // A run is nearly always in the same range as the run before it.
+        let mut likely: Option<&Selection> = None;
+        for &run in runs {
+            let covered = |selection: &Selection| length(&selection.packed_within(run.clone()));
+            if likely.is_some_and(|selection| covered(selection) == length(run)) {
+                continue;
+            }
+            if locked.iter().map(|selection| covered(selection)).sum::<u64>() != length(run) {
+                return Err(Error::Refused(format!(
+                    "it does not hold the lock on bytes {run:?} of array {:?}; run it again",
+                    array.spec.name
+                )));
+            }
+            likely = locked.iter().copied().find(|selection| covered(selection) > 0);
+        }
+        Ok(())
+    }
+
+    /// A commit that does not add to an owner's written bytes passes even when they are over quota.
+    fn check_quotas(&self, by_array: &BTreeMap<ArrayId, Vec<&ArrayWrite>>) -> Result<()> {
+        let mut growth: BTreeMap<u32, i128> = BTreeMap::new();
+        for (&id, writes) in by_array {
+            let array = self.arrays.existing(id)?;
+            if self.catalog.quotas.contains_key(&array.access.owner) {
+                let added: i128 = writes.iter().map(|write| growth_bytes(array, write)).sum();
+                *growth.entry(array.access.owner).or_default() += added;
+            }
+        }
+        for (uid, added) in growth {
+            let used = self.arrays.written_bytes().get(&uid).copied().unwrap_or(0);
+            let quota = self.catalog.quotas[&uid];
+            if added > 0 && i128::from(used) + added > i128::from(quota) {
+                return Err(Error::NoSpace(format!(
+                    "user {uid} has written {used} bytes of a quota of {quota}, and this adds {added}; delete arrays, or ask an operator for more"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Of `nodes`, those that do not serve in the life that `lives` gives for them.
+    pub(crate) fn stale(
+        &self,
+        nodes: impl Iterator<Item = NodeId>,
+        lives: &[(NodeId, Life)],
+    ) -> Vec<NodeId> {
+        let mut good: BTreeMap<_, _> = nodes.map(|node| (node, None)).collect();
+        // A node may be listed in two lives, if it came back while the transaction was open.
+        for &(node, life) in lives {
+            if let Some(good) = good.get_mut(&node) {
+                let serves =
+                    self.nodes.is_alive(node, life) && self.extents.standing().serves(node);
+                *good = Some(serves && good.unwrap_or(true));
+            }
+        }
+        good.into_iter().filter(|&(_, good)| good != Some(true)).map(|(node, _)| node).collect()
+    }
+
+    /// The holders to replace, if the extents are not safe to publish. The list is empty when they
+    /// only need more holders, as when the pool has grown since they were placed.
+    pub(crate) fn unprotected(
+        &self,
+        extents: &[Extent],
+        new: &NewExtents,
+        lives: &[(NodeId, Life)],
+    ) -> Option<Vec<NodeId>> {
+        let stale =
+            self.stale(extents.iter().flat_map(Extent::shards).map(|(node, _)| node), lives);
+        let standing = self.extents.standing();
+        let too_few = |extent: &Extent| {
+            standing.spares_left(extent) < standing.wanted_spares(new.is_scratch(extent.id))
+        };
+        (!stale.is_empty() || extents.iter().any(too_few)).then_some(stale)
+    }
+
+    pub(crate) fn stage(&mut self, extents: Vec<Extent>, new: &NewExtents) -> Vec<ExtentId> {
+        let ids = extents.iter().map(|extent| extent.id).collect();
+        for extent in extents {
+            let scratch = new.is_scratch(extent.id);
+            self.extents.stage(extent, scratch, self.version);
+        }
+        ids
+    }
+
+    /// Maps one write that has been checked. Returns its first row if it is an append.
+    fn write(&mut self, write: &ArrayWrite) -> Option<u64> {
+        let (version, mut first_row) = (self.version, None);
+        let mut edit = Edit { array: write.array, version, extents: &mut self.extents };
+        self.arrays.update(write.array, |array| {
+            first_row = write.appended_rows.map(|_| array.spec.rows());
+            let base = first_row.map_or(0, |_| array.spec.bytes());
+            for Piece { bytes, source } in &write.pieces {
+                let piece = Piece { bytes: base + bytes.start..base + bytes.end, source: *source };
+                array.map.put(&mut edit, &piece, version);
+            }
+            if let Some(rows @ 1..) = write.appended_rows {
+                array.spec.shape[0] += rows;
+                array.last_append = version;
+            } else if write.pieces.is_empty() {
+                return;
+            }
+            array.last_write = version;
+            array.open_epoch(version);
+        });
+        first_row
+    }
+}
+
+/// How much a write adds to the array's written bytes.
+fn growth_bytes(array: &Array, write: &ArrayWrite) -> i128 {
+    let mut growth = 0;
+    for piece in &write.pieces {
+        if piece.source != Source::Zeros {
+            growth += i128::from(length(&piece.bytes));
+        }
+        if write.appended_rows.is_none() {
+            let replaced = array.map.live.within(piece.bytes.clone());
+            growth -= replaced.map(|segment| i128::from(segment.len)).sum::<i128>();
+        }
+    }
+    growth
+}

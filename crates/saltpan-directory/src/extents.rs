@@ -1,0 +1,297 @@
+//! Every extent: who holds it, how much of it is still mapped, and whether it needs attention.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, Range};
+
+use saltpan_proto::{ArrayId, Extent, ExtentId, NodeId, ShardKey, Version};
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::arrays::set_member;
+use crate::nodes::Standing;
+use crate::spans::{SpanIndex, hull, length};
+
+/// Fewer dead bytes than this are not worth rewriting an extent for.
+const MIN_WASTE_BYTES: u64 = 64 << 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub extent: Extent,
+    /// Only scratch arrays use it.
+    pub scratch: bool,
+    /// For each array that it was written for, a span that holds all the bytes mapped to it.
+    pub uses: Vec<(ArrayId, Range<u64>)>,
+    pub born: Version,
+    /// When bytes of it were last mapped or overwritten.
+    pub touched: Version,
+    /// When it was last given new holders.
+    pub moved: Version,
+    /// Its bytes that the newest versions map.
+    pub live_bytes: u64,
+    /// Its bytes that any kept version maps: the reference count, which splitting leaves alone.
+    pub kept_bytes: u64,
+    /// What waste is measured against.
+    pub useful_bytes: u64,
+}
+
+impl Record {
+    fn is_wasteful(&self) -> bool {
+        let dead_bytes = self.useful_bytes.saturating_sub(self.kept_bytes);
+        // While an old version is kept, a rewrite would free nothing.
+        self.live_bytes == self.kept_bytes && dead_bytes > self.kept_bytes.max(MIN_WASTE_BYTES)
+    }
+}
+
+/// What one node should have. It holds at most one shard of an extent.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Holdings {
+    extents: BTreeSet<ExtentId>,
+    bytes: u64,
+}
+
+/// What follows from each record and the nodes' standing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Health {
+    /// Readable extents that need other holders, by how many more losses they can take.
+    pub needing_repair: BTreeSet<(i16, ExtentId)>,
+    pub under_protected_bytes: u64,
+    /// Extents with too few shards to read every byte, by where arrays use them.
+    pub unreadable: BTreeMap<ArrayId, SpanIndex<ExtentId>>,
+    /// Those of them that still have a readable data shard.
+    pub partly_readable: BTreeSet<ExtentId>,
+}
+
+impl Health {
+    /// Adds or removes what `record` contributes.
+    fn count(&mut self, record: &Record, standing: &Standing, add: bool) {
+        let extent = &record.extent;
+        let left = standing.spares_left(extent);
+        let wanted = standing.wanted_spares(record.scratch);
+        let mut exposed_bytes = if left < wanted { extent.len } else { 0 };
+        if left < 0 {
+            let lost = extent.unreadable(|node| standing.serves(node));
+            exposed_bytes -= lost.iter().map(length).sum::<u64>();
+            set_member(&mut self.partly_readable, extent.id, add && exposed_bytes > 0);
+            record.uses.iter().for_each(|used| self.count_unreadable(extent.id, used, add));
+        } else if left < wanted || standing.leaving_holder(extent).is_some() {
+            set_member(&mut self.needing_repair, (left, extent.id), add);
+        }
+        if add {
+            self.under_protected_bytes += exposed_bytes;
+        } else {
+            self.under_protected_bytes -= exposed_bytes;
+        }
+    }
+
+    fn count_unreadable(&mut self, id: ExtentId, used: &(ArrayId, Range<u64>), add: bool) {
+        let (array, span) = used;
+        let index = self.unreadable.entry(*array).or_default();
+        if add {
+            index.insert(span, id);
+        } else {
+            index.remove(span, id);
+        }
+        if index.is_empty() {
+            self.unreadable.remove(array);
+        }
+    }
+}
+
+/// A snapshot holds the records and the standing; the indexes are built anew from them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub(crate) struct Extents {
+    records: BTreeMap<ExtentId, Box<Record>>,
+    standing: Standing,
+    #[serde(skip)]
+    holdings: BTreeMap<NodeId, Holdings>,
+    #[serde(skip)]
+    health: Health,
+    #[serde(skip)]
+    wasteful: BTreeSet<ExtentId>,
+    /// Shards that the command being applied has unlisted.
+    #[serde(skip)]
+    freed: Vec<(NodeId, ShardKey)>,
+}
+
+impl<'de> Deserialize<'de> for Extents {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        struct Stored {
+            records: BTreeMap<ExtentId, Box<Record>>,
+            standing: Standing,
+        }
+        let Stored { records, standing } = Stored::deserialize(deserializer)?;
+        let mut extents = Self { standing, ..Self::default() };
+        for record in records.values() {
+            crate::commit::check_shape(&record.extent).map_err(serde::de::Error::custom)?;
+            extents.index(record, true);
+        }
+        Ok(Self { records, ..extents })
+    }
+}
+
+impl Extents {
+    pub fn get(&self, id: ExtentId) -> Option<&Record> {
+        self.records.get(&id).map(Box::as_ref)
+    }
+
+    pub fn count(&self) -> u64 {
+        self.records.len() as u64
+    }
+
+    pub fn standing(&self) -> &Standing {
+        &self.standing
+    }
+
+    pub fn health(&self) -> &Health {
+        &self.health
+    }
+
+    /// Extents that are mostly dead.
+    pub fn wasteful(&self) -> &BTreeSet<ExtentId> {
+        &self.wasteful
+    }
+
+    pub fn held_bytes(&self, node: NodeId) -> u64 {
+        self.holdings.get(&node).map_or(0, |holdings| holdings.bytes)
+    }
+
+    /// The extents of which `node` holds a shard, in order.
+    pub fn held_by(&self, node: NodeId, from: Bound<ExtentId>) -> impl Iterator<Item = &Record> {
+        let holdings = self.holdings.get(&node).into_iter();
+        let ids = holdings.flat_map(move |held| held.extents.range((from, Bound::Unbounded)));
+        ids.filter_map(|&id| self.get(id))
+    }
+
+    pub fn is_listed(&self, node: NodeId, key: ShardKey) -> bool {
+        let record = self.get(key.name.extent);
+        record.is_some_and(|record| record.extent.shards().any(|shard| shard == (node, key)))
+    }
+
+    /// The flash that `bytes` of an extent take, spare shards included.
+    pub fn flash_bytes(&self, id: ExtentId, bytes: u64) -> u64 {
+        let layout = self.get(id).map(|record| record.extent.layout);
+        layout.map_or(0, |layout| bytes * layout.width() as u64 / u64::from(layout.data))
+    }
+
+    pub fn take_freed(&mut self) -> Vec<(NodeId, ShardKey)> {
+        std::mem::take(&mut self.freed)
+    }
+
+    /// Adds an extent that [`refer`](Self::refer) will be told about. [`publish`](Self::publish)
+    /// must follow in the same command.
+    pub fn stage(&mut self, extent: Extent, scratch: bool, version: Version) {
+        let record = Record {
+            useful_bytes: extent.len,
+            extent,
+            scratch,
+            uses: Vec::with_capacity(1),
+            born: version,
+            touched: version,
+            moved: version,
+            live_bytes: 0,
+            kept_bytes: 0,
+        };
+        self.records.insert(record.extent.id, Box::new(record));
+    }
+
+    /// Notes that `bytes` of `array` are now mapped to a staged extent.
+    pub fn refer(&mut self, id: ExtentId, array: ArrayId, bytes: &Range<u64>) {
+        let Some(record) = self.records.get_mut(&id) else { return };
+        record.live_bytes += length(bytes);
+        record.kept_bytes += length(bytes);
+        match record.uses.iter_mut().find(|(user, _)| *user == array) {
+            Some((_, span)) => *span = hull(span, bytes),
+            None => record.uses.push((array, bytes.clone())),
+        }
+    }
+
+    /// Indexes a staged extent, or frees it if nothing refers to it. The output of compaction
+    /// gives `outdated_bytes`, and only those count as waste: padding would be there again after
+    /// another rewrite.
+    pub fn publish(&mut self, id: ExtentId, outdated_bytes: Option<u64>) {
+        let Some(mut record) = self.records.remove(&id) else { return };
+        if record.kept_bytes == 0 {
+            return self.freed.extend(record.extent.shards());
+        }
+        if let Some(outdated_bytes) = outdated_bytes {
+            record.useful_bytes = record.live_bytes + outdated_bytes;
+        }
+        self.index(&record, true);
+        self.records.insert(id, record);
+    }
+
+    /// Notes that only older versions map `bytes` of an extent.
+    pub fn retire(&mut self, id: ExtentId, bytes: u64, version: Version) {
+        let Some(record) = self.records.get_mut(&id) else { return };
+        record.live_bytes -= bytes;
+        record.touched = version;
+        self.wasteful.remove(&id);
+    }
+
+    /// Notes that no version maps those retired bytes any more.
+    pub fn release(&mut self, id: ExtentId, bytes: u64) {
+        let Some(record) = self.records.get_mut(&id) else { return };
+        record.kept_bytes -= bytes;
+        if record.kept_bytes > 0 {
+            set_member(&mut self.wasteful, id, record.is_wasteful());
+        } else if let Some(record) = self.records.remove(&id) {
+            self.index(&record, false);
+            self.freed.extend(record.extent.shards());
+        }
+    }
+
+    /// Gives an extent the layout and holders of `new`, and frees the shards that it drops.
+    pub fn replace(&mut self, new: Extent, moved: Option<Version>) {
+        let Some(mut record) = self.records.remove(&new.id) else { return };
+        self.index(&record, false);
+        let dropped = record.extent.shards().filter(|&old| new.shards().all(|kept| kept != old));
+        self.freed.extend(dropped);
+        record.moved = moved.unwrap_or(record.moved);
+        record.extent = Extent { generation: record.extent.generation.wrapping_add(1), ..new };
+        self.index(&record, true);
+        self.records.insert(record.extent.id, record);
+    }
+
+    /// Unlists a shard that its holder no longer has.
+    pub fn forget_shard(&mut self, node: NodeId, key: ShardKey) {
+        if let Some(record) = self.get(key.name.extent).filter(|_| self.is_listed(node, key)) {
+            let mut extent = record.extent.clone();
+            for holder in &mut extent.holders {
+                holder.take_if(|holder| holder.node == node);
+            }
+            self.replace(extent, None);
+        }
+    }
+
+    /// Judges anew the extents of the nodes whose standing has changed. All extents are judged only
+    /// when the number of copies wanted changes, which takes a pool of under three nodes.
+    pub fn set_standing(&mut self, new: Standing) {
+        let old = std::mem::replace(&mut self.standing, new);
+        let affected: BTreeSet<_> =
+            if old.wanted_spares(false) == self.standing.wanted_spares(false) {
+                let changed =
+                    self.holdings.iter().filter(|&(&node, _)| old.differs(&self.standing, node));
+                changed.flat_map(|(_, held)| &held.extents).collect()
+            } else {
+                self.records.keys().collect()
+            };
+        for record in affected.into_iter().filter_map(|id| self.records.get(id)) {
+            self.health.count(record, &old, false);
+            self.health.count(record, &self.standing, true);
+        }
+    }
+
+    fn index(&mut self, record: &Record, add: bool) {
+        let (id, shard_bytes) = (record.extent.id, record.extent.shard_bytes());
+        for holder in record.extent.holders.iter().flatten() {
+            let held = self.holdings.entry(holder.node).or_default();
+            set_member(&mut held.extents, id, add);
+            held.bytes = if add { held.bytes + shard_bytes } else { held.bytes - shard_bytes };
+            if held.extents.is_empty() {
+                self.holdings.remove(&holder.node);
+            }
+        }
+        self.health.count(record, &self.standing, add);
+        set_member(&mut self.wasteful, id, add && record.is_wasteful());
+    }
+}

@@ -1,0 +1,126 @@
+//! What became of each transaction, kept as runs of each life's sequence numbers.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rangemap::RangeInclusiveSet;
+use saltpan_proto::{Committed, Life, NodeId, Result, TxnId};
+use serde::{Deserialize, Serialize};
+
+/// An outcome is remembered for at least this long, and at most twice as long.
+const REMEMBER_S: u64 = 48 * 3600;
+/// Repeats come within seconds, so full answers are kept only for each life's latest decisions,
+const MAX_ANSWERS: usize = 2048;
+/// and only this long after its end.
+const ANSWERS_AFTER_END_S: u64 = 600;
+
+/// Where a transaction stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Undecided,
+    Committed,
+    Refused,
+    /// Forgotten, or of a life that the directory has not seen.
+    Unknown,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Ledger {
+    decided: RangeInclusiveSet<u64>,
+    /// The one set that aborts break into many runs, so the one that is trimmed.
+    committed: RangeInclusiveSet<u64>,
+    closed: RangeInclusiveSet<u64>,
+    forgotten: RangeInclusiveSet<u64>,
+    /// What had been decided by `marked_s`: the next to be forgotten.
+    marked: RangeInclusiveSet<u64>,
+    marked_s: u64,
+    ended_s: Option<u64>,
+    answers: VecDeque<(u64, Result<Committed>)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Outcomes {
+    ledgers: BTreeMap<(NodeId, Life), Ledger>,
+    /// The sum of all ticks. It runs no faster than real time.
+    clock_s: u64,
+}
+
+impl Outcomes {
+    pub fn start_life(&mut self, node: NodeId, life: Life) {
+        self.ledgers.insert((node, life), Ledger { marked_s: self.clock_s, ..Ledger::default() });
+    }
+
+    pub fn end_life(&mut self, node: NodeId, life: Life) {
+        if let Some(ledger) = self.ledgers.get_mut(&(node, life)) {
+            ledger.ended_s.get_or_insert(self.clock_s);
+        }
+    }
+
+    fn ledger(&self, txn: TxnId) -> Option<&Ledger> {
+        self.ledgers.get(&(txn.node, txn.life))
+    }
+
+    pub fn fate(&self, txn: TxnId) -> Fate {
+        match self.ledger(txn) {
+            None => Fate::Unknown,
+            Some(ledger) if ledger.forgotten.contains(&txn.sequence) => Fate::Unknown,
+            Some(ledger) if ledger.committed.contains(&txn.sequence) => Fate::Committed,
+            Some(ledger) if ledger.ended_s.is_some() => Fate::Refused,
+            Some(ledger) if ledger.decided.contains(&txn.sequence) => Fate::Refused,
+            Some(_) => Fate::Undecided,
+        }
+    }
+
+    /// What a transaction was told when it was decided, if that was recent.
+    pub fn answer(&self, txn: TxnId) -> Option<Result<Committed>> {
+        let mut answers = self.ledger(txn)?.answers.iter().rev();
+        answers.find(|(sequence, _)| *sequence == txn.sequence).map(|(_, answer)| answer.clone())
+    }
+
+    /// Records the fate of a transaction that is undecided.
+    pub fn decide(&mut self, txn: TxnId, answer: Result<Committed>) {
+        let Some(ledger) = self.ledgers.get_mut(&(txn.node, txn.life)) else { return };
+        let run = txn.sequence..=txn.sequence;
+        ledger.decided.insert(run.clone());
+        if answer.is_ok() {
+            ledger.committed.insert(run.clone());
+            ledger.closed.insert(run);
+        }
+        if ledger.answers.len() == MAX_ANSWERS {
+            ledger.answers.pop_front();
+        }
+        ledger.answers.push_back((txn.sequence, answer));
+    }
+
+    /// Notes that a decided transaction needs none of the shards that it did not publish.
+    pub fn close(&mut self, txn: TxnId) {
+        if let Some(ledger) = self.ledgers.get_mut(&(txn.node, txn.life)) {
+            ledger.closed.insert(txn.sequence..=txn.sequence);
+        }
+    }
+
+    pub fn is_closed(&self, txn: TxnId) -> bool {
+        self.ledger(txn).is_some_and(|ledger| ledger.closed.contains(&txn.sequence))
+    }
+
+    pub fn tick(&mut self, elapsed_s: u32) {
+        self.clock_s = self.clock_s.saturating_add(elapsed_s.into());
+        let now_s = self.clock_s;
+        self.ledgers.retain(|_, ledger| match ledger.ended_s {
+            Some(ended_s) => {
+                if now_s - ended_s > ANSWERS_AFTER_END_S {
+                    ledger.answers = VecDeque::new();
+                }
+                now_s - ended_s <= REMEMBER_S
+            }
+            None => {
+                if now_s - ledger.marked_s > REMEMBER_S {
+                    ledger.forgotten =
+                        std::mem::replace(&mut ledger.marked, ledger.decided.clone());
+                    ledger.forgotten.iter().for_each(|run| ledger.committed.remove(run.clone()));
+                    ledger.marked_s = now_s;
+                }
+                true
+            }
+        });
+    }
+}

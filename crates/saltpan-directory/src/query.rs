@@ -1,0 +1,79 @@
+//! Answers to questions. None of them changes anything.
+
+use std::ops::Bound;
+
+use saltpan_proto::directory::{Answer, Query, Verdict};
+use saltpan_proto::{
+    ArrayId, Extent, ExtentId, Index, Intent, NodeId, Result, ShardKey, User, Version,
+};
+
+use crate::Directory;
+use crate::arrays::Array;
+
+const HOLDINGS_PAGE: usize = 4096;
+
+impl Directory {
+    /// Answers as of [`version`](Self::version). Whether that is recent enough is for the caller.
+    pub fn query(&self, query: &Query) -> Result<Answer> {
+        Ok(match query {
+            Query::Array { name } => Answer::Array(self.named(name)?.info()),
+            Query::Arrays { prefix } => {
+                Answer::Arrays(self.under(prefix).map(Array::info).collect())
+            }
+            Query::Snapshots => {
+                Answer::Snapshots(self.catalog.snapshots.values().cloned().collect())
+            }
+            Query::Begin(begins) => {
+                Answer::Begin(begins.iter().map(|begin| self.begin(begin)).collect())
+            }
+            Query::Granted { txn } => self.granted(*txn)?,
+            Query::Map { array, version, bytes } => Answer::Map(self.map(*array, *version, bytes)?),
+            Query::Extents(ids) => Answer::Extents(self.descriptors(ids.iter().copied())),
+            Query::Changed { user, array, index, since } => {
+                self.changed(user, *array, index, *since)?
+            }
+            Query::Holdings { node, after } => Answer::Holdings(self.holdings(*node, *after)),
+            Query::Verdicts { node, shards } => {
+                Answer::Verdicts(shards.iter().map(|&key| self.verdict(*node, key)).collect())
+            }
+            Query::Membership => Answer::Membership(self.membership().clone()),
+            Query::Status => Answer::Status(self.status()),
+        })
+    }
+
+    pub(crate) fn descriptors(&self, ids: impl IntoIterator<Item = ExtentId>) -> Vec<Extent> {
+        let records = ids.into_iter().filter_map(|id| self.extents.get(id));
+        records.map(|record| record.extent.clone()).collect()
+    }
+
+    fn changed(&self, user: &User, id: ArrayId, index: &Index, since: Version) -> Result<Answer> {
+        let array = self.arrays.existing(id)?;
+        array.check_access(user, &Intent::Read(Index::default()))?;
+        let (selection, _) = index.resolve(&array.spec.shape, array.spec.item_bytes)?;
+        let changed = array.last_append > since
+            || (array.last_write > since && array.map.written_since(&selection, since));
+        Ok(if changed { Answer::Changed(self.version) } else { Answer::Pending })
+    }
+
+    fn holdings(&self, node: NodeId, after: Option<ShardKey>) -> Vec<ShardKey> {
+        let from = after.map_or(Bound::Unbounded, |key| Bound::Included(key.name.extent));
+        let shards = self.extents.held_by(node, from).flat_map(|record| record.extent.shards());
+        let keys = shards.filter(|&(holder, _)| holder == node).map(|(_, key)| key);
+        keys.filter(|&key| Some(key) > after).take(HOLDINGS_PAGE).collect()
+    }
+
+    /// A shard becomes listed only by the command that commits whoever placed it. So once that can
+    /// no longer happen, a shard that is not listed never will be.
+    fn verdict(&self, node: NodeId, key: ShardKey) -> Verdict {
+        let txn = key.placed_by;
+        let life_ended =
+            txn.life <= self.nodes.last_life(txn.node) && !self.nodes.is_alive(txn.node, txn.life);
+        if self.extents.is_listed(node, key) {
+            Verdict::Listed
+        } else if life_ended || self.outcomes.is_closed(txn) {
+            Verdict::Garbage
+        } else {
+            Verdict::Undecided
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! The results of chores: extents with other holders, and bytes in other extents.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use saltpan_proto::{ArrayId, Error, Extent, Life, NodeId, Piece, Result, Source, TxnId, Version};
+
+use crate::Directory;
+use crate::arrays::Edit;
+use crate::commit::{check_shape, malformed};
+use crate::directory::Attempt;
+
+impl Directory {
+    pub(crate) fn relocate(
+        &mut self,
+        txn: TxnId,
+        extent: Extent,
+        lives: &[(NodeId, Life)],
+    ) -> Result<Attempt> {
+        check_shape(&extent)?;
+        let record = self.extents.get(extent.id);
+        let Some(record) = record.filter(|record| record.extent.generation == extent.generation)
+        else {
+            return Err(Error::Refused(format!("extent {} has moved or gone since", extent.id)));
+        };
+        let present: BTreeSet<_> = record.extent.shards().collect();
+        let (placed, kept): (Vec<_>, Vec<_>) =
+            extent.shards().partition(|(_, key)| key.placed_by == txn);
+        if extent.len != record.extent.len || kept.iter().any(|shard| !present.contains(shard)) {
+            return Err(malformed(
+                "it changes an extent's size, or lists a shard that is not there",
+            ));
+        }
+        let mut stale = self.stale(placed.iter().map(|&(node, _)| node), lives);
+        // A move may leave an extent short of spares, but never shorter than it found it.
+        let standing = self.extents.standing();
+        let wanted = standing.wanted_spares(record.scratch);
+        let floor = standing.spares_left(&record.extent).clamp(0, wanted);
+        if stale.is_empty() && standing.spares_left(&extent) >= floor {
+            self.extents.replace(extent, Some(self.version));
+            return Ok(Attempt::Published(Vec::new()));
+        }
+        stale.extend(kept.iter().map(|&(node, _)| node).filter(|&node| !standing.serves(node)));
+        Ok(Attempt::Stale(stale))
+    }
+
+    pub(crate) fn remap(
+        &mut self,
+        txn: TxnId,
+        id: ArrayId,
+        read_at: Version,
+        pieces: &[Piece],
+        extents: Vec<Extent>,
+        lives: &[(NodeId, Life)],
+    ) -> Result<Attempt> {
+        let array = self.arrays.existing(id).map_err(|gone| Error::Refused(gone.to_string()))?;
+        let mut new = self.check_new_extents(txn, &extents)?;
+        new.check_pieces(pieces, array.spec.bytes(), array.spec.scratch)?;
+        if read_at >= self.version {
+            return Err(malformed("it read a version that does not exist"));
+        }
+        if let Some(stale) = self.unprotected(&extents, &new, lives) {
+            return Ok(Attempt::Stale(stale));
+        }
+
+        let mut outdated_bytes: BTreeMap<_, u64> =
+            self.stage(extents, &new).into_iter().map(|extent| (extent, 0)).collect();
+        let mut edit = Edit { array: id, version: self.version, extents: &mut self.extents };
+        self.arrays.update(id, |array| {
+            for piece in pieces {
+                let outdated = array.map.remap(&mut edit, piece, read_at);
+                if let Source::Extent { id, .. } = piece.source {
+                    *outdated_bytes.entry(id).or_default() += outdated;
+                }
+            }
+            array.open_epoch(edit.version);
+        });
+        for (extent, outdated) in outdated_bytes {
+            self.extents.publish(extent, Some(outdated));
+        }
+        Ok(Attempt::Published(Vec::new()))
+    }
+}

@@ -1,0 +1,66 @@
+//! Finds which of many overlapping spans touch a range.
+//!
+//! Spans are sorted by the power of two of their length, then by start. In each class, a span that
+//! touches a range starts less than one class length before it, so a plain B-tree can find it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+/// The class of a span that is not empty: its length is below `2 << class`.
+pub(crate) fn size_class(span: &Range<u64>) -> u8 {
+    (span.end - span.start).ilog2() as u8
+}
+
+/// The lowest start at which a span of `class` can reach `offset`.
+pub(crate) fn earliest_start(class: u8, offset: u64) -> u64 {
+    offset.saturating_sub(u64::MAX >> (63 - class))
+}
+
+pub(crate) fn intersection(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
+    a.start.max(b.start)..a.end.min(b.end)
+}
+
+pub(crate) fn hull(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {
+    a.start.min(b.start)..a.end.max(b.end)
+}
+
+pub(crate) fn length(bytes: &Range<u64>) -> u64 {
+    bytes.end.saturating_sub(bytes.start)
+}
+
+/// Spans that are not empty, each with a key. `K::default()` must be the least key.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SpanIndex<K: Ord> {
+    ends: BTreeMap<(u8, u64, K), u64>,
+}
+
+impl<K: Copy + Default + Ord> SpanIndex<K> {
+    pub fn insert(&mut self, span: &Range<u64>, key: K) {
+        self.ends.insert((size_class(span), span.start, key), span.end);
+    }
+
+    pub fn remove(&mut self, span: &Range<u64>, key: K) {
+        self.ends.remove(&(size_class(span), span.start, key));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+
+    /// The spans that share a byte with `bytes`, in no useful order.
+    pub fn touching(&self, bytes: Range<u64>) -> impl Iterator<Item = (Range<u64>, K)> + '_ {
+        let Range { start, end } = bytes;
+        let class_from =
+            |class| self.ends.range((class, 0, K::default())..).next().map(|(key, _)| key.0);
+        let first = class_from(0).filter(|_| start < end);
+        std::iter::successors(first, move |class| class_from(class + 1))
+            .flat_map(move |class| {
+                let from = (class, earliest_start(class, start), K::default());
+                self.ends.range(from..(class, end, K::default()))
+            })
+            .filter(move |&(_, &span_end)| span_end > start)
+            .map(|(&(_, span_start, key), &span_end)| (span_start..span_end, key))
+    }
+}

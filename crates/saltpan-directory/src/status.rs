@@ -1,0 +1,100 @@
+//! The directory's account of the pool, from totals that are kept as it changes.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use saltpan_proto::directory::Pin;
+use saltpan_proto::status::{DirectoryStatus, LockStatus, OldVersion};
+
+use crate::Directory;
+use crate::spans::length;
+
+/// Where the lists are cut short.
+pub(crate) const MAX_LISTED: usize = 1000;
+
+impl Directory {
+    pub(crate) fn status(&self) -> DirectoryStatus {
+        let written = self.arrays.written_bytes();
+        let with_data = written.iter().filter(|&(_, &bytes)| bytes > 0);
+        let mut users: BTreeMap<_, _> =
+            with_data.map(|(&uid, &bytes)| (uid, (bytes, None))).collect();
+        for (&uid, &quota) in &self.catalog.quotas {
+            users.entry(uid).or_default().1 = Some(quota);
+        }
+        let (lost_bytes, lost) = self.lost();
+        let members = self.membership().members.keys();
+        DirectoryStatus {
+            version: self.version,
+            arrays: self.catalog.names.len() as u64,
+            map_entries: self.arrays.map_entries(),
+            extents: self.extents.count(),
+            stored_bytes: written.values().sum(),
+            under_protected_bytes: self.extents.health().under_protected_bytes,
+            lost_bytes,
+            lost,
+            held_bytes: members.map(|&node| (node, self.extents.held_bytes(node))).collect(),
+            locks: self.lock_statuses().take(MAX_LISTED).collect(),
+            old_versions: self.kept_by_snapshots().take(MAX_LISTED).collect(),
+            users,
+        }
+    }
+
+    fn lost(&self) -> (u64, Vec<(String, Range<u64>)>) {
+        let (mut lost_bytes, mut lost) = (0, Vec::<(String, Range<u64>)>::new());
+        let damaged = self.extents.health().unreadable.keys();
+        for array in damaged.filter_map(|&id| self.arrays.existing(id).ok()) {
+            let serves = |node| self.extents.standing().serves(node);
+            for bytes in self.unreadable(array, self.version, 0..u64::MAX, serves) {
+                lost_bytes += length(&bytes);
+                let has_room = lost.len() < MAX_LISTED;
+                match lost.last_mut() {
+                    Some((name, run)) if run.end == bytes.start && *name == array.spec.name => {
+                        run.end = bytes.end;
+                    }
+                    _ if has_room => lost.push((array.spec.name.clone(), bytes)),
+                    _ => {}
+                }
+            }
+        }
+        lost.sort_by(|(a, _), (b, _)| a.cmp(b));
+        (lost_bytes, lost)
+    }
+
+    fn lock_statuses(&self) -> impl Iterator<Item = LockStatus> {
+        self.locks.all().flat_map(move |request| {
+            request.claims.iter().map(move |claim| LockStatus {
+                txn: request.asked.txn,
+                uid: request.asked.user.uid,
+                pid: request.asked.owner.pid,
+                array: self.arrays.name(claim.array),
+                bytes: claim.selection.span(),
+                held: request.granted.is_some(),
+            })
+        })
+    }
+
+    fn kept_by_snapshots(&self) -> impl Iterator<Item = OldVersion> {
+        self.catalog.snapshots.values().flat_map(move |snapshot| {
+            snapshot.arrays.iter().filter_map(move |info| {
+                let pin = Pin { array: info.id, version: snapshot.version };
+                self.old_version(pin, || format!("snapshot {:?}", snapshot.name))
+            })
+        })
+    }
+
+    /// Describes what a pin holds, if the array has changed since.
+    pub(crate) fn old_version(
+        &self,
+        pin: Pin,
+        held_by: impl FnOnce() -> String,
+    ) -> Option<OldVersion> {
+        let array = self.arrays.get(pin.array)?;
+        let epoch = array.epoch(pin.version).filter(|epoch| epoch.until <= self.version)?;
+        Some(OldVersion {
+            array: array.spec.name.clone(),
+            version: pin.version,
+            held_by: held_by(),
+            flash_bytes: array.map.retired.flash_bytes(epoch.from),
+        })
+    }
+}

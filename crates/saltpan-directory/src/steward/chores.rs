@@ -1,0 +1,166 @@
+//! Hands out background work: repair first, then compaction, then rebalancing.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use saltpan_proto::directory::{Chore, NodeState};
+use saltpan_proto::{NodeId, Version};
+
+use super::compaction::{self, Compaction};
+use super::jobs::{Job, Jobs};
+use super::rebalancing::Rebalancing;
+use super::repair::Repair;
+use crate::Directory;
+
+/// Data is compacted once it has been left alone for this long,
+const QUIET: Duration = Duration::from_secs(2);
+/// and moved for the sake of balance after this long.
+const SETTLED: Duration = Duration::from_secs(10);
+const SURVEY_EVERY: Duration = Duration::from_millis(250);
+/// Compaction and rebalancing go only to a node with fewer chores than this.
+const MAX_UNURGENT_PER_NODE: usize = 2;
+
+#[derive(Debug)]
+pub(super) struct Chores {
+    jobs: Jobs,
+    repair: Repair,
+    compaction: Compaction,
+    rebalancing: Rebalancing,
+    membership: Version,
+    /// The newest version at each recent survey: how versions are given an age.
+    history: VecDeque<(Duration, Version)>,
+}
+
+impl Chores {
+    pub fn new(directory: &Directory) -> Self {
+        Self {
+            jobs: Jobs::new(directory),
+            repair: Repair::default(),
+            compaction: Compaction::default(),
+            rebalancing: Rebalancing::default(),
+            membership: directory.membership().changed,
+            history: VecDeque::new(),
+        }
+    }
+
+    pub fn poll(&mut self, now: Duration, directory: &Directory) {
+        let membership = directory.membership().changed;
+        let changed = std::mem::replace(&mut self.membership, membership) != membership;
+        if changed || self.history.back().is_none_or(|&(last, _)| now >= last + SURVEY_EVERY) {
+            self.history.push_back((now, directory.version()));
+            while self.history.get(1).is_some_and(|&(then, _)| now >= then + SETTLED) {
+                self.history.pop_front();
+            }
+            self.jobs.reclaim(now, directory);
+            self.rebalancing.survey(directory);
+        }
+        if changed {
+            self.jobs.forgive();
+        }
+        self.repair.poll(now, directory, &self.jobs);
+        if self.compaction.queue.is_empty() {
+            let mut due = self.compaction.candidates(directory);
+            due.retain(|&job| self.jobs.is_open(now, job) && self.is_due(now, directory, job));
+            self.compaction.queue = due.into();
+        }
+    }
+
+    /// The newest version that is known to be at least `age` old.
+    fn version_aged(&self, now: Duration, age: Duration) -> Version {
+        let old_enough = self.history.iter().rev().find(|&&(then, _)| now >= then + age);
+        old_enough.map_or(Version(0), |&(_, version)| version)
+    }
+
+    fn is_due(&self, now: Duration, directory: &Directory, job: Job) -> bool {
+        let quiet = self.version_aged(now, QUIET);
+        match job {
+            Job::Move(id) => self.repair.due(now, directory, id).is_some(),
+            Job::Defragment(id, number) => compaction::is_window_due(directory, id, number, quiet),
+            Job::Evacuate(id) => directory.extents.get(id).is_some_and(|record| {
+                if directory.extents.standing().spares_left(&record.extent) < 0 {
+                    record.live_bytes > 0 && self.repair.is_given_up(now, record)
+                } else {
+                    record.touched <= quiet && directory.extents.wasteful().contains(&id)
+                }
+            }),
+        }
+    }
+
+    pub fn handle_done(
+        &mut self,
+        now: Duration,
+        directory: &Directory,
+        node: NodeId,
+        done: &[u64],
+    ) {
+        for &number in done {
+            self.jobs.finish(now, (node, number), |job, given_at| {
+                !has_progressed(directory, job, given_at)
+            });
+        }
+    }
+
+    pub fn has_work_for(&self, node: NodeId) -> bool {
+        !self.repair.is_idle() || !self.compaction.queue.is_empty() || self.jobs.out_on(node) > 0
+    }
+
+    pub fn hand_out(
+        &mut self,
+        now: Duration,
+        directory: &Directory,
+        node: NodeId,
+        wanted: u32,
+    ) -> Vec<(u64, Chore)> {
+        let mut chores = Vec::new();
+        if directory.nodes.state(node) != Some(NodeState::Up) {
+            return chores;
+        }
+        let count = self.jobs.room_on(node).min(wanted as usize).min(self.repair.share());
+        while chores.len() < count
+            && let Some((job, chore)) = self.next(now, directory, node)
+        {
+            chores.push((self.jobs.assign(now, directory, job, node), chore));
+        }
+        chores
+    }
+
+    fn next(&mut self, now: Duration, directory: &Directory, node: NodeId) -> Option<(Job, Chore)> {
+        let repair = self.repair.next(now, directory, &self.jobs);
+        if repair.is_some() || self.jobs.out_on(node) >= MAX_UNURGENT_PER_NODE {
+            return repair;
+        }
+        self.next_compaction(now, directory).or_else(|| {
+            let settled = self.version_aged(now, SETTLED);
+            self.rebalancing.next(now, directory, &self.jobs, node, settled)
+        })
+    }
+
+    fn next_compaction(&mut self, now: Duration, directory: &Directory) -> Option<(Job, Chore)> {
+        while let Some(job) = self.compaction.queue.pop_front() {
+            let chore = match job {
+                _ if !self.jobs.is_open(now, job) || !self.is_due(now, directory, job) => continue,
+                Job::Defragment(id, number) => compaction::defragment(directory, id, number),
+                Job::Evacuate(id) | Job::Move(id) => directory
+                    .extents
+                    .get(id)
+                    .and_then(|record| compaction::evacuate(directory, record)),
+            };
+            match chore {
+                Some(chore) => return Some((job, chore)),
+                None => self.jobs.back_off(now, job),
+            }
+        }
+        None
+    }
+}
+
+/// Whether what a job is about has changed for the better since its chore was given out.
+fn has_progressed(directory: &Directory, job: Job, given_at: Version) -> bool {
+    match job {
+        Job::Move(id) => directory.extents.get(id).is_none_or(|record| record.moved > given_at),
+        Job::Evacuate(id) => {
+            directory.extents.get(id).is_none_or(|record| record.touched > given_at)
+        }
+        Job::Defragment(id, number) => !compaction::is_window_due(directory, id, number, given_at),
+    }
+}

@@ -1,0 +1,116 @@
+//! Which chores are out, and which have failed lately: one node at a time works on each thing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use saltpan_proto::{ArrayId, ExtentId, Life, NodeId, Version};
+
+use crate::Directory;
+
+/// After this long a chore is taken to be lost. Should it finish after all, no harm is done.
+const TIMEOUT: Duration = Duration::from_secs(15);
+const FIRST_BACK_OFF: Duration = Duration::from_millis(250);
+const MAX_BACK_OFF: Duration = Duration::from_secs(30);
+const MAX_OUT_PER_NODE: usize = 64;
+const MAX_FAILURES_KEPT: usize = 16_384;
+
+/// What a chore is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Job {
+    /// Other holders for an extent: repair, drain or rebalancing.
+    Move(ExtentId),
+    /// Rewriting what is left of an extent that is mostly dead or partly lost.
+    Evacuate(ExtentId),
+    /// Rewriting the fragments of a window.
+    Defragment(ArrayId, u64),
+}
+
+#[derive(Debug)]
+struct Assignment {
+    job: Job,
+    life: Life,
+    given_at: Version,
+    deadline: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Jobs {
+    last_number: u64,
+    out: BTreeMap<(NodeId, u64), Assignment>,
+    workers: BTreeMap<Job, NodeId>,
+    /// The last wait, and when it ends.
+    failures: BTreeMap<Job, (Duration, Duration)>,
+}
+
+impl Jobs {
+    /// Numbers start from the version, so that an earlier leader's are not mistaken for these.
+    pub fn new(directory: &Directory) -> Self {
+        Self { last_number: directory.version().0 << 20, ..Self::default() }
+    }
+
+    pub fn is_open(&self, now: Duration, job: Job) -> bool {
+        !self.workers.contains_key(&job)
+            && self.failures.get(&job).is_none_or(|&(_, until)| now >= until)
+    }
+
+    pub fn out_on(&self, node: NodeId) -> usize {
+        self.out.range((node, 0)..=(node, u64::MAX)).count()
+    }
+
+    pub fn room_on(&self, node: NodeId) -> usize {
+        MAX_OUT_PER_NODE.saturating_sub(self.out_on(node))
+    }
+
+    pub fn assign(&mut self, now: Duration, directory: &Directory, job: Job, node: NodeId) -> u64 {
+        let (life, given_at) = (directory.nodes.last_life(node), directory.version());
+        self.last_number = self.last_number.wrapping_add(1);
+        self.workers.insert(job, node);
+        self.out.insert(
+            (node, self.last_number),
+            Assignment { job, life, given_at, deadline: now + TIMEOUT },
+        );
+        self.last_number
+    }
+
+    /// Ends a chore. `has_failed` is told its job, and the version at which it was given out.
+    pub fn finish(
+        &mut self,
+        now: Duration,
+        chore: (NodeId, u64),
+        has_failed: impl FnOnce(Job, Version) -> bool,
+    ) {
+        let Some(Assignment { job, given_at, .. }) = self.out.remove(&chore) else { return };
+        self.workers.remove(&job);
+        if has_failed(job, given_at) {
+            self.back_off(now, job);
+        } else {
+            self.failures.remove(&job);
+        }
+    }
+
+    /// Makes the next attempt at a job wait, longer each time.
+    pub fn back_off(&mut self, now: Duration, job: Job) {
+        let last = self.failures.remove(&job);
+        let wait = last.map_or(FIRST_BACK_OFF, |(wait, _)| (wait * 2).min(MAX_BACK_OFF));
+        if self.failures.len() == MAX_FAILURES_KEPT {
+            self.failures.pop_first();
+        }
+        self.failures.insert(job, (wait, now + wait));
+    }
+
+    /// Takes back the chores that are overdue, or whose node has gone.
+    pub fn reclaim(&mut self, now: Duration, directory: &Directory) {
+        let lost = self.out.iter().filter(|&(&(node, _), assignment)| {
+            now >= assignment.deadline || !directory.nodes.is_alive(node, assignment.life)
+        });
+        for chore in lost.map(|(&chore, _)| chore).collect::<Vec<_>>() {
+            self.finish(now, chore, |_, _| true);
+        }
+        self.failures.retain(|_, &mut (_, until)| now < until + MAX_BACK_OFF);
+    }
+
+    /// What failed may work now that the membership is different.
+    pub fn forgive(&mut self) {
+        self.failures.clear();
+    }
+}

@@ -1,0 +1,135 @@
+//! What the leader has heard from each node that has a lease.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use saltpan_proto::directory::{Heartbeat, Pin, Upkeep};
+use saltpan_proto::{Life, NodeId, ShardKey, Version};
+
+use crate::Directory;
+
+/// Eight of the slowest heartbeats. With an election on top, locks are still freed within 10 s.
+const LEASE: Duration = Duration::from_secs(4);
+const OVERDUE: Duration = Duration::from_millis(750);
+const PROPOSE_AGAIN: Duration = Duration::from_millis(500);
+/// A node finds what does not fit by asking for verdicts.
+const MAX_QUEUED_GARBAGE: usize = 32_768;
+const MAX_GARBAGE_IN_REPLY: usize = 4096;
+
+#[derive(Debug, Default)]
+struct Lease {
+    life: Life,
+    heard: Duration,
+    refused: bool,
+    report: Option<Heartbeat>,
+    garbage: VecDeque<ShardKey>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Leases {
+    leases: BTreeMap<NodeId, Lease>,
+    membership: Version,
+    /// Before when nothing more is to be proposed about a node.
+    quiet_until: BTreeMap<NodeId, Duration>,
+}
+
+impl Leases {
+    /// Keeps exactly one entry for each life that has a lease.
+    pub fn follow(&mut self, now: Duration, directory: &Directory) {
+        let membership = directory.membership();
+        if std::mem::replace(&mut self.membership, membership.changed) == membership.changed {
+            return;
+        }
+        self.leases.retain(|&node, lease| directory.nodes.is_alive(node, lease.life));
+        for (&node, member) in &membership.members {
+            if directory.nodes.is_alive(node, member.life) {
+                let lease = Lease { life: member.life, heard: now, ..Lease::default() };
+                self.leases.entry(node).or_insert(lease);
+            }
+        }
+    }
+
+    /// Returns whether the heartbeat is the latest from its node.
+    pub fn renew(&mut self, now: Duration, heartbeat: Heartbeat) -> bool {
+        let Some(lease) = self.leases.get_mut(&heartbeat.node) else { return false };
+        let is_latest =
+            lease.report.as_ref().is_none_or(|last| heartbeat.sequence >= last.sequence);
+        if is_latest {
+            (lease.heard, lease.refused, lease.report) = (now, false, Some(heartbeat));
+        }
+        is_latest
+    }
+
+    pub fn silent(&self, now: Duration) -> impl Iterator<Item = NodeId> {
+        let overdue = self.leases.iter().filter(move |(_, lease)| now >= lease.heard + OVERDUE);
+        overdue.map(|(&node, _)| node)
+    }
+
+    /// A refusal counts only while the node is silent: otherwise it may be from its last life.
+    pub fn refused(&mut self, now: Duration, node: NodeId) {
+        if let Some(lease) = self.leases.get_mut(&node) {
+            lease.refused = now >= lease.heard + OVERDUE;
+        }
+    }
+
+    /// The leases and drains that should end.
+    pub fn poll(&mut self, now: Duration, directory: &Directory) -> Vec<Upkeep> {
+        let mut upkeep = Vec::new();
+        for (&node, tenure) in &directory.nodes.tenures {
+            let (lease, life) = (self.leases.get(&node), directory.nodes.last_life(node));
+            // Only a node that knows of its drain has stopped taking transactions.
+            let is_idle = |report: &Heartbeat| {
+                report.open_writers == 0 && Some(report.membership) >= tenure.drain
+            };
+            let decision = if lease.is_some_and(|lease| lease.refused || now >= lease.heard + LEASE)
+            {
+                Upkeep::Expire { node, life }
+            } else if directory.is_emptied(node)
+                && lease.is_none_or(|lease| lease.report.as_ref().is_some_and(is_idle))
+            {
+                Upkeep::Drained { node, life }
+            } else {
+                continue;
+            };
+            if self.quiet_until.get(&node).is_none_or(|&until| now >= until) {
+                self.quiet_until.insert(node, now + PROPOSE_AGAIN);
+                upkeep.push(decision);
+            }
+        }
+        upkeep
+    }
+
+    /// Every pin that has been reported, with its node and process.
+    pub fn pins(&self) -> impl Iterator<Item = (NodeId, Pin, u32)> {
+        let reports = self.leases.values().filter_map(|lease| lease.report.as_ref());
+        reports.flat_map(|report| report.pins.iter().map(|&(pin, pid)| (report.node, pin, pid)))
+    }
+
+    /// The horizon, and the pins before it. Nothing until every node with a lease has reported.
+    pub fn needed_versions(&self, directory: &Directory) -> Option<(Version, BTreeSet<Pin>)> {
+        // A node that joins later reads nothing older than the present version.
+        let mut horizon = directory.version();
+        for lease in self.leases.values() {
+            horizon = horizon.min(lease.report.as_ref()?.horizon);
+        }
+        let pins = self.pins().map(|(_, pin, _)| pin).filter(|pin| pin.version < horizon);
+        Some((horizon, pins.collect()))
+    }
+
+    pub fn queue_garbage(&mut self, node: NodeId, key: ShardKey) {
+        if let Some(lease) = self.leases.get_mut(&node)
+            && lease.garbage.len() < MAX_QUEUED_GARBAGE
+        {
+            lease.garbage.push_back(key);
+        }
+    }
+
+    pub fn has_garbage(&self, node: NodeId) -> bool {
+        self.leases.get(&node).is_some_and(|lease| !lease.garbage.is_empty())
+    }
+
+    pub fn take_garbage(&mut self, node: NodeId) -> Vec<ShardKey> {
+        let Some(lease) = self.leases.get_mut(&node) else { return Vec::new() };
+        lease.garbage.drain(..lease.garbage.len().min(MAX_GARBAGE_IN_REPLY)).collect()
+    }
+}

@@ -1,0 +1,149 @@
+//! The leader's duties that need a clock or the heartbeats. Nothing here is logged, so a new leader
+//! starts with none of it, and nothing that is safe depends on it.
+
+mod chores;
+mod compaction;
+mod jobs;
+mod leases;
+mod overtaking;
+mod rebalancing;
+mod repair;
+
+use std::time::Duration;
+
+use saltpan_proto::NodeId;
+use saltpan_proto::directory::{Heartbeat, HeartbeatReply, Upkeep};
+use saltpan_proto::status::DirectoryStatus;
+
+use self::chores::Chores;
+use self::leases::Leases;
+use self::overtaking::Overtaking;
+use crate::status::MAX_LISTED;
+use crate::{Directory, Effects};
+
+/// The most that the steward's clock moves between two calls. After a longer gap it is the leader
+/// that was paused, or its clock that jumped, and the others' silence means nothing.
+const MAX_STEP: Duration = Duration::from_millis(500);
+const COLLECT_EVERY: Duration = Duration::from_millis(100);
+const TICK_EVERY: Duration = Duration::from_secs(60);
+
+/// Made anew for each leadership. Every `now` is from one clock with any origin.
+#[derive(Debug)]
+pub struct Steward {
+    last_now: Duration,
+    /// How long it has been running, pauses left out.
+    clock: Duration,
+    last_collect: Duration,
+    last_tick: Duration,
+    awaits_reports: bool,
+    leases: Leases,
+    overtaking: Overtaking,
+    chores: Chores,
+}
+
+impl Steward {
+    /// Starts every lease timer afresh.
+    pub fn new(now: Duration, directory: &Directory) -> Self {
+        let mut leases = Leases::default();
+        leases.follow(Duration::ZERO, directory);
+        Self {
+            last_now: now,
+            clock: Duration::ZERO,
+            last_collect: Duration::ZERO,
+            last_tick: Duration::ZERO,
+            awaits_reports: false,
+            leases,
+            overtaking: Overtaking::default(),
+            chores: Chores::new(directory),
+        }
+    }
+
+    fn clock_at(&self, now: Duration) -> Duration {
+        self.clock + now.saturating_sub(self.last_now).min(MAX_STEP)
+    }
+
+    fn advance(&mut self, now: Duration, directory: &Directory) -> Duration {
+        (self.clock, self.last_now) = (self.clock_at(now), now);
+        self.leases.follow(self.clock, directory);
+        self.clock
+    }
+
+    /// Renews a lease, takes in the node's report, and gives it garbage and chores.
+    pub fn handle_heartbeat(
+        &mut self,
+        now: Duration,
+        directory: &Directory,
+        heartbeat: Heartbeat,
+    ) -> HeartbeatReply {
+        let clock = self.advance(now, directory);
+        let Heartbeat { node, life, chores_wanted, .. } = heartbeat;
+        let (version, membership) = (directory.version(), directory.membership());
+        let leased = directory.nodes.is_alive(node, life);
+        let mut reply = HeartbeatReply {
+            // A later life began in an entry that this leader has yet to apply.
+            alive: leased || life.0 > version.0,
+            version,
+            hurry: false,
+            membership: (membership.changed > heartbeat.membership).then(|| membership.clone()),
+            garbage: Vec::new(),
+            chores: Vec::new(),
+        };
+        if leased {
+            self.chores.handle_done(clock, directory, node, &heartbeat.chores_done);
+            // Nobody is waiting for the answer to a heartbeat that has been overtaken.
+            if self.leases.renew(clock, heartbeat) {
+                reply.garbage = self.leases.take_garbage(node);
+                reply.chores = self.chores.hand_out(clock, directory, node, chores_wanted);
+            }
+            reply.hurry = self.awaits_reports
+                || self.leases.has_garbage(node)
+                || self.chores.has_work_for(node);
+        }
+        reply
+    }
+
+    /// Takes note of a command that `directory` has just applied.
+    pub fn handle_applied(&mut self, now: Duration, directory: &Directory, effects: &Effects) {
+        self.advance(now, directory);
+        effects.garbage.iter().for_each(|&(node, key)| self.leases.queue_garbage(node, key));
+    }
+
+    /// Nothing listens at the node's address, so its lease need not run its full length.
+    pub fn handle_refused_connection(&mut self, now: Duration, node: NodeId) {
+        self.leases.refused(self.clock_at(now), node);
+    }
+
+    /// The nodes whose heartbeats are overdue: worth trying to connect to.
+    pub fn silent_nodes(&self, now: Duration) -> Vec<NodeId> {
+        self.leases.silent(self.clock_at(now)).collect()
+    }
+
+    /// What to log now. Call it every 50 ms. A proposal that is lost is made again.
+    pub fn poll(&mut self, now: Duration, directory: &Directory) -> Vec<Upkeep> {
+        let clock = self.advance(now, directory);
+        let mut upkeep = self.leases.poll(clock, directory);
+        upkeep.extend(self.overtaking.poll(clock, &directory.locks));
+        self.chores.poll(clock, directory);
+        self.awaits_reports = directory.arrays.awaits_horizon();
+        if clock >= self.last_collect + COLLECT_EVERY
+            && let Some((horizon, pins)) = self.leases.needed_versions(directory)
+            && directory.arrays.would_collect(horizon, &pins)
+        {
+            self.last_collect = clock;
+            upkeep.push(Upkeep::Collect { horizon, pins: pins.into_iter().collect() });
+        }
+        if clock >= self.last_tick + TICK_EVERY {
+            self.last_tick = clock;
+            upkeep.push(Upkeep::Tick { elapsed_s: TICK_EVERY.as_secs() as u32 });
+        }
+        upkeep
+    }
+
+    /// Adds what only the leader knows: which processes hold old versions.
+    pub fn annotate(&self, directory: &Directory, status: &mut DirectoryStatus) {
+        let readers = self.leases.pins().filter_map(|(node, pin, pid)| {
+            directory.old_version(pin, || format!("process {pid} on node {node}"))
+        });
+        status.old_versions.extend(readers.take(MAX_LISTED));
+    }
+}
