@@ -1,0 +1,136 @@
+//! Group sync. A slab has one flush at a time, which serves everyone who came during the last.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use saltpan_runtime::File;
+use tokio::sync::oneshot;
+
+use crate::error::Result;
+use crate::slab::{Class, Slab, SlabId, SlotId};
+use crate::store::Shared;
+use crate::{Durability, StoreError};
+
+/// What a slab's next flush has to do, besides writing the table's dirty pages.
+#[derive(Default)]
+pub struct Batch {
+    /// Small shards, each with its offset.
+    pub shards: Vec<(u64, Vec<Bytes>)>,
+    /// Slots that are held until the flush has been synced.
+    pub erased: Vec<u16>,
+    waiters: Vec<oneshot::Sender<Result<()>>>,
+    wants_sync: bool,
+}
+
+/// Asks for a flush of all that the slab has now. Awaiting gives the result.
+pub fn request(
+    shared: &Arc<Shared>,
+    id: SlabId,
+    slab: &mut Slab,
+    durability: Durability,
+) -> impl Future<Output = Result<()>> + use<> {
+    let (done, result) = oneshot::channel();
+    slab.batch.waiters.push(done);
+    slab.batch.wants_sync |= durability == Durability::Synced;
+    if !std::mem::replace(&mut slab.is_flushing, true) {
+        shared.host.spawn(run(shared.clone(), id));
+    }
+    async { result.await.unwrap_or_else(|_| Err(StoreError::Io("the node is stopping".into()))) }
+}
+
+/// Flushes the erasures and mended slots that no put has taken along. What fails stays to be done.
+pub async fn flush_erasures(shared: &Arc<Shared>, class: Class) {
+    let flushes: Vec<_> = (shared.catalog.lock().slabs_of(class))
+        .filter(|(_, slab)| slab.table.is_dirty())
+        .map(|(id, slab)| request(shared, id, slab, Durability::Synced))
+        .collect();
+    for flush in flushes {
+        let _ = flush.await;
+    }
+}
+
+/// One flush.
+struct Flush {
+    file: Arc<dyn File>,
+    batch: Batch,
+    table_pages: Vec<(u64, Bytes)>,
+    is_linked: bool,
+}
+
+async fn run(shared: Arc<Shared>, id: SlabId) {
+    while let Some(mut flush) = next_flush(&shared, id) {
+        let result = perform(&shared, &mut flush).await;
+        finish(&shared, id, &flush, &result);
+        for waiter in flush.batch.waiters {
+            let _ = waiter.send(result.clone());
+        }
+    }
+}
+
+fn next_flush(shared: &Shared, id: SlabId) -> Option<Flush> {
+    let mut catalog = shared.catalog.lock();
+    let slab = catalog.slab(id);
+    slab.is_flushing = !slab.batch.waiters.is_empty();
+    slab.is_flushing.then(|| {
+        let mut batch = std::mem::take(&mut slab.batch);
+        batch.wants_sync |= !batch.erased.is_empty();
+        Flush {
+            file: slab.file.clone(),
+            batch,
+            table_pages: slab.table.take_dirty(),
+            is_linked: slab.is_linked,
+        }
+    })
+}
+
+async fn perform(shared: &Shared, flush: &mut Flush) -> Result<()> {
+    let mut writes = std::mem::take(&mut flush.batch.shards);
+    writes.extend(flush.table_pages.drain(..).map(|(offset, page)| (offset, vec![page])));
+    // All of them must end, even if one fails, before their pages may be given to anyone else.
+    let written = join_all(
+        merge_neighbours(writes).map(|(offset, parts)| flush.file.write_at(offset, parts)),
+    )
+    .await;
+    written.into_iter().collect::<std::io::Result<()>>()?;
+    if flush.batch.wants_sync {
+        flush.file.sync().await?;
+        if !flush.is_linked {
+            shared.disk.sync().await?;
+        }
+    }
+    Ok(())
+}
+
+/// Makes one write of those that follow one another in the file.
+fn merge_neighbours(mut writes: Vec<(u64, Vec<Bytes>)>) -> impl Iterator<Item = (u64, Vec<Bytes>)> {
+    writes.sort_by_key(|(offset, _)| *offset);
+    let (mut merged, mut end) = (Vec::<(u64, Vec<Bytes>)>::new(), 0);
+    for (offset, parts) in writes {
+        let padded = |part: &Bytes| (part.len() as u64).next_multiple_of(saltpan_proto::PAGE_BYTES);
+        let follows = offset == end;
+        end = offset + parts.iter().map(padded).sum::<u64>();
+        match merged.last_mut() {
+            Some((_, earlier)) if follows => earlier.extend(parts),
+            _ => merged.push((offset, parts)),
+        }
+    }
+    merged.into_iter()
+}
+
+fn finish(shared: &Shared, id: SlabId, flush: &Flush, result: &Result<()>) {
+    let mut catalog = shared.catalog.lock();
+    let slab = catalog.slab(id);
+    if let Err(error) = result {
+        tracing::warn!(slab = %id, %error, "a flush failed");
+        // The kernel reports a failure once and then forgets it, so write the whole table again.
+        slab.failed_flushes += 1;
+        slab.table.mark_all_dirty();
+        slab.batch.erased.extend(&flush.batch.erased);
+        return;
+    }
+    slab.is_linked |= flush.batch.wants_sync;
+    for &slot in &flush.batch.erased {
+        catalog.release(SlotId { slab: id, slot });
+    }
+}

@@ -1,0 +1,34 @@
+//! Checksummed shards on one node's flash.
+//!
+//! Shards live in *slabs*: a few large files whose space is reused in place. A slab starts with a
+//! table of fixed slots, each naming one shard and its pages, so there is no log to replay or
+//! compact, and one sync of one file makes both a shard and its name durable.
+//!
+//! ```text
+//! slab:   | header, slot, slot, ... (1 MiB) | shard | checksums | free | shard | checksums | ...
+//! ```
+//!
+//! Three rules make that safe:
+//!
+//! 1. Pages are reused only once the erasure of their slot is durable and their last reader is done.
+//! 2. A slot may reach the flash before its shard, so nothing is believed without its checksum.
+//! 3. A failed sync fails every put to that slab that was under way.
+
+mod catalog;
+mod checksum;
+mod direct;
+mod error;
+mod flusher;
+mod free_list;
+mod reader;
+mod reclaimer;
+mod record;
+mod recover;
+mod slab;
+mod store;
+mod table;
+mod writer;
+
+pub use direct::DirectDisk;
+pub use error::StoreError;
+pub use store::{Durability, MAX_SHARD_BYTES, ShardStore, StoreConfig};

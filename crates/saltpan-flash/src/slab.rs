@@ -1,0 +1,106 @@
+//! One slab: its name, its size, and which of its pages are free.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use saltpan_proto::{PAGE_BYTES, PoolId};
+use saltpan_runtime::File;
+
+use crate::flusher::Batch;
+use crate::free_list::FreeList;
+use crate::table::{TABLE_PAGES, Table};
+
+pub const PAGES_PER_MIB: u32 = (1 << 20) / PAGE_BYTES as u32;
+const MAX_SMALL_SHARD_BYTES: usize = 64 << 10;
+
+/// Small and bulk shards have slabs of their own, so that a small put never waits for a bulk put's
+/// sync, and small shards never splinter the long runs that bulk needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    Small,
+    Bulk,
+}
+
+impl Class {
+    pub const ALL: [Self; 2] = [Self::Small, Self::Bulk];
+
+    pub fn of(shard_bytes: usize) -> Self {
+        if shard_bytes <= MAX_SMALL_SHARD_BYTES { Self::Small } else { Self::Bulk }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SlabId {
+    pub class: Class,
+    pub number: u16,
+}
+
+impl SlabId {
+    pub fn parse(file: &str) -> Option<Self> {
+        let number = file.strip_suffix(".slab")?.split_once('-')?.1.parse().ok()?;
+        Class::ALL.map(|class| Self { class, number }).into_iter().find(|id| id.to_string() == file)
+    }
+
+    /// The pages that may hold shards. The first slabs are short, so that a small pool's files come
+    /// and go whole; later ones are long, so that a full node needs few descriptors.
+    pub fn data_pages(self) -> Range<u32> {
+        let mib = if self.number < 64 { 128 } else { 2048 };
+        TABLE_PAGES..TABLE_PAGES + mib * PAGES_PER_MIB
+    }
+}
+
+/// The name of its file.
+impl fmt::Display for SlabId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let class = match self.class {
+            Class::Small => "small",
+            Class::Bulk => "bulk",
+        };
+        write!(f, "{class}-{:05}.slab", self.number)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SlotId {
+    pub slab: SlabId,
+    pub slot: u16,
+}
+
+pub struct Slab {
+    pub file: Arc<dyn File>,
+    pub table: Table,
+    /// Free pages that have flash behind them. Shards go only here.
+    pub warm: FreeList,
+    /// Free pages that are holes in the file, or beyond its end.
+    pub cold: FreeList,
+    /// Pages found free at start-up, which may be either.
+    pub inherited: FreeList,
+    /// What the next flush will write.
+    pub batch: Batch,
+    pub is_flushing: bool,
+    /// Whether the file's name is known to be durable.
+    pub is_linked: bool,
+    pub failed_flushes: u64,
+}
+
+impl Slab {
+    /// A slab with no page in any list yet.
+    pub fn new(file: Arc<dyn File>, pool: PoolId) -> Self {
+        Self {
+            file,
+            table: Table::new(pool),
+            warm: FreeList::default(),
+            cold: FreeList::default(),
+            inherited: FreeList::default(),
+            batch: Batch::default(),
+            is_flushing: false,
+            is_linked: false,
+            failed_flushes: 0,
+        }
+    }
+}
+
+pub fn bytes_of(pages: &Range<u32>) -> Range<u64> {
+    u64::from(pages.start) * PAGE_BYTES..u64::from(pages.end) * PAGE_BYTES
+}

@@ -1,0 +1,134 @@
+//! The store's public face.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use saltpan_proto::{PoolId, ShardKey, ShardName};
+use saltpan_runtime::{Disk, Host};
+use tokio::sync::oneshot;
+
+use crate::catalog::Catalog;
+use crate::error::Result;
+use crate::reclaimer::{self, Demand};
+use crate::slab::Class;
+use crate::{StoreError, reader, recover, writer};
+
+/// The largest shard.
+pub const MAX_SHARD_BYTES: usize = 64 << 20;
+
+/// What a store must be told.
+#[derive(Clone, Copy, Debug)]
+pub struct StoreConfig {
+    /// Another pool's files are refused, and its bytes fail every checksum.
+    pub pool: PoolId,
+    /// The most that shards and their checksums may take.
+    pub capacity_bytes: u64,
+}
+
+/// What a put has survived by the time it returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Durability {
+    /// A power cut.
+    Synced,
+    /// The death of the process. After a power cut the shard may be absent or damaged.
+    Unsynced,
+}
+
+/// The shards on one node's flash. Clones share it. Dropping any call's future is safe.
+#[derive(Clone)]
+pub struct ShardStore(Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub host: Host,
+    pub disk: Arc<dyn Disk>,
+    pub config: StoreConfig,
+    pub catalog: Mutex<Catalog>,
+    classes: [ClassState; 2],
+}
+
+#[derive(Default)]
+pub(crate) struct ClassState {
+    /// Held while a slab is made, grown, punched or removed.
+    pub resizing: tokio::sync::Mutex<()>,
+    pub demand: Demand,
+}
+
+impl Shared {
+    pub fn class(&self, class: Class) -> &ClassState {
+        &self.classes[class as usize]
+    }
+}
+
+impl ShardStore {
+    /// Opens the store in `disk`'s `*.slab` files, leaving any others alone. Damage costs the shards
+    /// that it touches; only another pool's or a newer format's files are an error.
+    pub async fn open(host: Host, disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Self> {
+        let used = host.metrics().counter("flash_used_bytes");
+        let (catalog, twins) = recover::recover(&*disk, config.pool, used).await?;
+        let catalog = Mutex::new(catalog);
+        let shared = Arc::new(Shared { host, disk, config, catalog, classes: Default::default() });
+        for twin in twins {
+            if let Err(error) = recover::drop_twin(&shared, twin).await {
+                tracing::warn!(%error, "keeping two copies of a shard until the next start");
+            }
+        }
+        shared.host.spawn(reclaimer::run(Arc::downgrade(&shared)));
+        Ok(Self(shared))
+    }
+
+    /// Stores a shard of 1 byte to [`MAX_SHARD_BYTES`]. Putting a key again is harmless, and mends
+    /// its copy. Bytes that are page-aligned in memory are not copied.
+    pub async fn put(&self, key: ShardKey, shard: Bytes, durability: Durability) -> Result<()> {
+        if !(1..=MAX_SHARD_BYTES).contains(&shard.len()) {
+            return Err(StoreError::Io(format!("a shard cannot have {} bytes", shard.len())));
+        }
+        // A write cannot be called back, so the put must reach its end whatever the caller does.
+        let (shared, (done, result)) = (self.0.clone(), oneshot::channel());
+        self.0.host.spawn(async move {
+            drop(done.send(writer::put(&shared, key, shard, durability).await))
+        });
+        result.await.unwrap_or_else(|_| Err(StoreError::Io("the node is stopping".into())))
+    }
+
+    /// Reads and checks some bytes of any placement of `name`. A damaged one is dropped.
+    pub async fn read(&self, name: ShardName, bytes: Range<u64>) -> Result<Bytes> {
+        reader::read(&self.0, name, bytes).await
+    }
+
+    /// Forgets a shard, if it is here. A crash within the next second may bring it back, whole.
+    pub async fn delete(&self, key: ShardKey) {
+        self.0.catalog.lock().unlist(key);
+    }
+
+    /// Checks all of a shard against the flash, and returns its length. A damaged one is dropped.
+    pub async fn verify(&self, key: ShardKey) -> Result<u64> {
+        reader::verify(&self.0, key).await
+    }
+
+    /// Whether this placement is here.
+    pub fn contains(&self, key: &ShardKey) -> bool {
+        self.0.catalog.lock().find(*key).is_some()
+    }
+
+    /// Every placement that is here, in order.
+    pub fn keys(&self) -> Vec<ShardKey> {
+        self.0.catalog.lock().keys()
+    }
+
+    /// What the shards take, with those that are being put.
+    pub fn used_bytes(&self) -> u64 {
+        self.0.catalog.lock().used_bytes()
+    }
+
+    /// See [`StoreConfig::capacity_bytes`].
+    pub fn capacity_bytes(&self) -> u64 {
+        self.0.config.capacity_bytes
+    }
+
+    /// The shards that were found damaged, and dropped, since the last call.
+    pub fn take_damaged(&self) -> Vec<ShardKey> {
+        self.0.catalog.lock().take_damaged()
+    }
+}

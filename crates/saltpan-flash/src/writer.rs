@@ -1,0 +1,196 @@
+//! Puts: finding room, growing a slab if there is none, and writing the shard.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use saltpan_proto::{PAGE_BYTES, ShardKey};
+use saltpan_runtime::Buffer;
+
+use crate::catalog::{Catalog, Room};
+use crate::checksum::{SUM_BYTES, Summer};
+use crate::error::Result;
+use crate::record::Record;
+use crate::slab::{Class, PAGES_PER_MIB, Slab, SlabId, SlotId, bytes_of};
+use crate::store::Shared;
+use crate::table::TABLE_BYTES;
+use crate::{Durability, StoreError, flusher};
+
+/// Bounds the index's memory, which is about 140 bytes a shard.
+const MAX_SHARDS: usize = 1 << 22;
+/// Left free in the file system for the directory's log, plus a hundredth of what the store holds.
+const MIN_SPARE_BYTES: u64 = 32 << 20;
+
+pub async fn put(
+    shared: &Arc<Shared>,
+    key: ShardKey,
+    shard: Bytes,
+    durability: Durability,
+) -> Result<()> {
+    let (class, pages) = (Class::of(shard.len()), Record::pages_for(shard.len()));
+    // A listed copy may have been torn by a crash, so it is replaced rather than trusted, and what
+    // replaces it must be no less durable.
+    let is_listed = admit(shared, key, pages)?;
+    let durability = if is_listed { Durability::Synced } else { durability };
+    let room = find_room(shared, class, pages)
+        .await
+        .inspect_err(|_| shared.catalog.lock().refund(pages))?;
+    let written = write(shared, &room, key, shard, durability).await;
+    let mut catalog = shared.catalog.lock();
+    let lost_a_race = durability == Durability::Unsynced && catalog.find(key).is_some();
+    if written.is_err() || lost_a_race {
+        catalog.retire(room);
+    } else if let Some(displaced) = catalog.list(key, room.id) {
+        catalog.retire_shard(displaced);
+    }
+    written
+}
+
+/// Charges for `pages`, and says whether `key` is listed already.
+fn admit(shared: &Shared, key: ShardKey, pages: u32) -> Result<bool> {
+    let mut catalog = shared.catalog.lock();
+    let is_listed = catalog.find(key).is_some();
+    let fits = catalog.used_bytes() + u64::from(pages) * PAGE_BYTES <= shared.config.capacity_bytes
+        && catalog.shard_count() < MAX_SHARDS;
+    if !fits && !is_listed {
+        return Err(StoreError::Full);
+    }
+    catalog.charge(pages);
+    Ok(is_listed)
+}
+
+async fn write(
+    shared: &Arc<Shared>,
+    room: &Room,
+    key: ShardKey,
+    shard: Bytes,
+    durability: Durability,
+) -> Result<()> {
+    let (pool, SlotId { slab: id, slot }) = (shared.config.pool, room.id);
+    let sums = Summer::new(pool, key.name).sum_all(&shard);
+    let first_sum = *sums.first_chunk::<SUM_BYTES>().expect("a shard is never empty");
+    let record = Record { key, first_page: room.pages.start, len: shard.len() as u32, first_sum };
+    let mut parts = vec![shard];
+    let (file, failed_before) = {
+        let mut catalog = shared.catalog.lock();
+        if !record.trailer().is_empty() {
+            parts.push(sums.clone());
+            catalog.sums.insert(room.id, sums);
+        }
+        let slab = catalog.slab(id);
+        (slab.file.clone(), slab.failed_flushes)
+    };
+    if id.class == Class::Bulk {
+        file.write_at(record.offset(), std::mem::take(&mut parts)).await?;
+    }
+    let flushed = {
+        let mut catalog = shared.catalog.lock();
+        let slab = catalog.slab(id);
+        slab.table.set(slot, record.encode(pool));
+        if id.class == Class::Small {
+            // It goes out beside its slot instead of before it.
+            slab.batch.shards.push((record.offset(), parts));
+        }
+        flusher::request(shared, id, slab, durability)
+    };
+    flushed.await?;
+    if shared.catalog.lock().slab(id).failed_flushes != failed_before {
+        return Err(StoreError::Io("a sync failed while the shard was being written".into()));
+    }
+    Ok(())
+}
+
+async fn find_room(shared: &Arc<Shared>, class: Class, pages: u32) -> Result<Room> {
+    let state = shared.class(class);
+    let reserve = || {
+        let mut catalog = shared.catalog.lock();
+        let room = catalog.reserve(class, pages);
+        state.demand.note_put(catalog.warm_pages(class));
+        room
+    };
+    if let Some(room) = reserve() {
+        return Ok(room);
+    }
+    let _resizing = state.resizing.lock().await;
+    if let Some(room) = reserve() {
+        return Ok(room);
+    }
+    flusher::flush_erasures(shared, class).await;
+    loop {
+        match reserve() {
+            Some(room) => return Ok(room),
+            None => grow(shared, class, pages).await?,
+        }
+    }
+}
+
+/// Warms a run of at least `pages`.
+async fn grow(shared: &Shared, class: Class, pages: u32) -> Result<()> {
+    let step = growth_step(shared, class, pages).await?;
+    let (id, run) = loop {
+        let found = take_unwarmed(&mut shared.catalog.lock(), class, pages, step);
+        match found {
+            Some(found) => break found,
+            None => add_slab(shared, class).await?,
+        }
+    };
+    let (file, bytes) = (shared.catalog.lock().slab(id).file.clone(), bytes_of(&run));
+    let warmed = match class {
+        Class::Bulk => file.allocate(bytes).await,
+        // The first write to a page that is merely allocated also changes the file system's own
+        // records, which a small put's sync would have to wait for.
+        Class::Small => {
+            let mut zeros = Buffer::new((bytes.end - bytes.start) as usize);
+            zeros.fill(0);
+            file.write_at(bytes.start, vec![zeros.freeze()]).await
+        }
+    };
+    let mut catalog = shared.catalog.lock();
+    let slab = catalog.slab(id);
+    if warmed.is_ok() { &mut slab.warm } else { &mut slab.inherited }.give(run);
+    Ok(warmed?)
+}
+
+/// How many pages to warm at once: more as the store grows, and fewer as it nears a limit.
+async fn growth_step(shared: &Shared, class: Class, pages: u32) -> Result<u32> {
+    let free_bytes = shared.disk.free_bytes().await?;
+    let used_bytes = shared.catalog.lock().used_bytes();
+    let available = free_bytes.saturating_sub(MIN_SPARE_BYTES + used_bytes / 100) / PAGE_BYTES;
+    if available < pages.into() {
+        return Err(StoreError::Full);
+    }
+    let (least, most) = match class {
+        Class::Small => (16, PAGES_PER_MIB),
+        Class::Bulk => (4 * PAGES_PER_MIB, 64 * PAGES_PER_MIB),
+    };
+    let wished = (used_bytes / PAGE_BYTES / 2).clamp(least.into(), most.into());
+    let allowed = shared.config.capacity_bytes.saturating_sub(used_bytes) / PAGE_BYTES;
+    Ok(pages.max(wished.min(allowed).min(available) as u32))
+}
+
+fn take_unwarmed(
+    catalog: &mut Catalog,
+    class: Class,
+    least: u32,
+    most: u32,
+) -> Option<(SlabId, Range<u32>)> {
+    catalog.slabs_of(class).filter(|(_, slab)| slab.table.has_room()).find_map(|(id, slab)| {
+        Some((id, slab.inherited.take(least, most).or_else(|| slab.cold.take(least, most))?))
+    })
+}
+
+async fn add_slab(shared: &Shared, class: Class) -> Result<()> {
+    let id = {
+        let catalog = shared.catalog.lock();
+        let mut ids = (0..=u16::MAX).map(|number| SlabId { class, number });
+        ids.find(|id| !catalog.slabs.contains_key(id) && !catalog.unusable.contains(id))
+    };
+    let id = id.ok_or(StoreError::Full)?;
+    let file = shared.disk.open(&id.to_string()).await?;
+    // With all of the table set aside, a full file system cannot stop a delete.
+    file.allocate(0..TABLE_BYTES).await?;
+    let mut slab = Slab::new(file, shared.config.pool);
+    slab.cold.give(id.data_pages());
+    shared.catalog.lock().slabs.insert(id, slab);
+    Ok(())
+}
