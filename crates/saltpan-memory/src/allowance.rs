@@ -1,0 +1,61 @@
+//! Shares a node's slots among its programs.
+
+/// Every program gets this many, however tight memory is, so that none is stuck for ever.
+const FLOOR_SLOTS: u32 = 4;
+
+/// What one program asks for, in slots.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Want {
+    /// To make progress at all.
+    pub least: u32,
+    /// To stream at full speed.
+    pub flowing: u32,
+    /// To keep its views wholly mapped. Of no use in part.
+    pub most: u32,
+}
+
+/// Shares `room` slots. Each program comes with what it wants and its allowance so far.
+///
+/// First comes everyone's `least`, then equal shares up to `flowing`. Then whole views are made
+/// resident while they fit: those that already are, and then the smallest.
+pub fn allowances(room: u32, programs: &[(Want, u32)]) -> Vec<u32> {
+    let mut granted = vec![FLOOR_SLOTS; programs.len()];
+    let wants = || programs.iter().map(|(want, _)| want);
+    raise_evenly(&mut granted, &wants().map(|want| want.least).collect::<Vec<_>>(), room);
+    // A window cannot be taken back from a program that is frozen, and holds nothing that the next
+    // sweep will hit. So windows get only part of the room.
+    let flowing: Vec<_> = wants().map(|want| want.flowing).collect();
+    raise_evenly(&mut granted, &flowing, room - room / 3);
+
+    let is_resident = |at: usize| programs[at].1 >= programs[at].0.most;
+    let mut order: Vec<_> = (0..programs.len()).collect();
+    order.sort_by_key(|&at| (!is_resident(at), programs[at].0.most));
+    for at in order {
+        // The gap between the two limits stops a view at the edge from being mapped and unmapped
+        // with every measurement. What neither reaches is for a newcomer's least.
+        let limit = room - if is_resident(at) { room / 16 } else { room / 8 };
+        let extra = programs[at].0.most.saturating_sub(granted[at]);
+        if total(&granted) + u64::from(extra) <= u64::from(limit) {
+            granted[at] += extra;
+        }
+    }
+    granted
+}
+
+/// Raises each grant towards its goal, the lowest first, while the total is within `room`.
+fn raise_evenly(granted: &mut [u32], goals: &[u32], room: u32) {
+    let raised = |level: u32| {
+        granted.iter().zip(goals).map(|(&has, &goal)| has.max(goal.min(level))).collect::<Vec<_>>()
+    };
+    let (mut fits, mut too_high) = (0, room.saturating_add(1));
+    while too_high - fits > 1 {
+        let level = fits + (too_high - fits) / 2;
+        if total(&raised(level)) <= u64::from(room) { fits = level } else { too_high = level }
+    }
+    let raised = raised(fits);
+    granted.copy_from_slice(&raised);
+}
+
+fn total(granted: &[u32]) -> u64 {
+    granted.iter().map(|&slots| u64::from(slots)).sum()
+}

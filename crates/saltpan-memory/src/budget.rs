@@ -1,0 +1,116 @@
+//! The cache gets what the node and its programs leave of the one budget.
+
+use std::time::Duration;
+
+const MIB: u64 = 1 << 20;
+/// How fast programs are assumed able to take memory. It sets how often to look.
+const FASTEST_GROWTH_BYTES_PER_MS: u64 = 10 * MIB;
+/// Use that comes and goes is reckoned at its peak, which fades at this pace. A cache that grew
+/// into every dip would only fault pages in to punch them out again.
+const PEAK_HALF_LIFE: Duration = Duration::from_secs(1);
+/// Growth is expected to go on for about this long, so the cache gets out of its way in advance.
+const TREND_HALF_LIFE: Duration = Duration::from_millis(50);
+
+/// One measurement.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// All that the node and its programs use and the kernel cannot simply drop.
+    pub used_bytes: u64,
+    /// The cache's part of that.
+    pub cache_bytes: u64,
+    /// The workspaces' part of that.
+    pub workspace_bytes: u64,
+    /// Pages of files. The kernel can drop them, but programs crawl if their code is among them.
+    pub file_bytes: u64,
+}
+
+/// Follows measurements, and says how large the cache may be.
+#[derive(Clone, Debug)]
+pub struct Budget {
+    memory_bytes: u64,
+    usage: Usage,
+    measured_at: Duration,
+    /// The fading peak of everything but the cache.
+    outside_cache_bytes: u64,
+    /// The fading peak of everything but the cache and the workspaces.
+    outside_slots_bytes: u64,
+    /// By how much use has lately passed its peak.
+    trend_bytes: u64,
+}
+
+impl Budget {
+    /// A budget of `memory_bytes`, first measured at `now`.
+    pub fn new(memory_bytes: u64, now: Duration, usage: Usage) -> Self {
+        let mut budget = Self {
+            memory_bytes,
+            usage,
+            measured_at: now,
+            outside_cache_bytes: 0,
+            outside_slots_bytes: 0,
+            trend_bytes: 0,
+        };
+        budget.handle_usage(now, usage);
+        budget.trend_bytes = 0;
+        budget
+    }
+
+    /// Takes in a measurement.
+    pub fn handle_usage(&mut self, now: Duration, usage: Usage) {
+        let elapsed = now.saturating_sub(self.measured_at);
+        let outside_cache = usage.used_bytes.saturating_sub(usage.cache_bytes);
+        let outside_slots = outside_cache.saturating_sub(usage.workspace_bytes);
+        let follow = |peak: u64, level: u64| {
+            level + fade(peak.saturating_sub(level), elapsed, PEAK_HALF_LIFE)
+        };
+        self.trend_bytes = fade(self.trend_bytes, elapsed, TREND_HALF_LIFE)
+            + outside_cache.saturating_sub(self.outside_cache_bytes);
+        self.outside_cache_bytes = follow(self.outside_cache_bytes, outside_cache);
+        self.outside_slots_bytes = follow(self.outside_slots_bytes, outside_slots);
+        (self.usage, self.measured_at) = (usage, now);
+    }
+
+    /// How large the cache may be, blocks that are lent included.
+    pub fn cache_bytes(&self) -> u64 {
+        self.spendable_bytes().saturating_sub(self.outside_cache_bytes + self.trend_bytes)
+    }
+
+    /// How much programs may hold in slots, of the cache and of their workspaces together.
+    pub fn slot_bytes(&self) -> u64 {
+        self.spendable_bytes().saturating_sub(self.outside_slots_bytes)
+    }
+
+    /// Whether use has eaten well into the slack, so that everything idle should be freed.
+    pub fn is_tight(&self) -> bool {
+        self.headroom_bytes() < self.slack_bytes() / 2
+    }
+
+    /// How soon to measure again: before programs could use up the headroom, if there is a cache
+    /// to take memory from.
+    pub fn next_measurement(&self) -> Duration {
+        let ms = if self.usage.cache_bytes < 4 * MIB {
+            20
+        } else {
+            self.headroom_bytes() / FASTEST_GROWTH_BYTES_PER_MS
+        };
+        Duration::from_millis(ms.clamp(1, 100))
+    }
+
+    fn headroom_bytes(&self) -> u64 {
+        self.memory_bytes.saturating_sub(self.usage.used_bytes)
+    }
+
+    /// Room for what programs take between a measurement and the cache's shrinking.
+    fn slack_bytes(&self) -> u64 {
+        (self.memory_bytes / 8).min(24 * MIB + self.memory_bytes / 32)
+    }
+
+    fn spendable_bytes(&self) -> u64 {
+        // Pages of files live in the slack until it is needed, so only a large share counts.
+        let files = self.usage.file_bytes.min(self.memory_bytes / 8);
+        self.memory_bytes - self.slack_bytes().max(files)
+    }
+}
+
+fn fade(bytes: u64, elapsed: Duration, half_life: Duration) -> u64 {
+    (bytes as f64 * 0.5f64.powf(elapsed.div_duration_f64(half_life))) as u64
+}

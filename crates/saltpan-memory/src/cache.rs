@@ -1,0 +1,364 @@
+//! The index of cached blocks, and the rules for admitting and evicting them.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::time::Duration;
+
+use saltpan_proto::{ArrayId, BLOCK_BYTES};
+
+use crate::course::{Course, Direction, TrackId};
+use crate::shelves::{Shelf, Shelves};
+use crate::track::Worth;
+
+/// Small and random reads may keep this fraction of the cache from sweeps.
+const LOOSE_SHARE: u64 = 32;
+
+/// Names immutable bytes in one user's slot. Nothing is ever invalidated: new bytes, new key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Key {
+    /// Whose memory it is in. None for a block that is kept for a peer.
+    pub uid: Option<u32>,
+    /// Which bytes.
+    pub content: u128,
+    /// Where in the slot they start.
+    pub lead: u32,
+}
+
+/// A whole block of an array, in one user's memory, at whatever version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Place {
+    /// The user.
+    pub uid: u32,
+    /// The array.
+    pub array: ArrayId,
+    /// Counted from the array's start.
+    pub block: u64,
+}
+
+/// One stay of a block in the cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct EntryId(u64);
+
+impl EntryId {
+    pub(crate) const FIRST: Self = Self(0);
+}
+
+/// What a block is used for, which foretells its next use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// A step of a pass over a range, as [`Cache::visit`] numbered it.
+    #[allow(missing_docs, reason = "the variant explains its fields")]
+    Pass { track: TrackId, tick: u64 },
+    /// A small or random read.
+    Loose,
+    /// A peer wants it kept for this long.
+    Guest(Duration),
+}
+
+/// How strong a new block's claim to memory is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Claim {
+    /// A program cannot go on without it, and is within its allowance: admitted even if every
+    /// block is held, since whoever holds them may be waiting for this program.
+    Owed,
+    /// Wanted now. Displaces any idle block.
+    Demand,
+    /// Wanted after this many more ticks of its track. Displaces only what is wanted later.
+    Ahead(u64),
+    /// May be wanted later. Displaces only blocks with no foreseen use.
+    Spare,
+}
+
+struct Entry<T> {
+    key: Key,
+    place: Option<Place>,
+    bytes: u64,
+    holders: u32,
+    shelf: Shelf,
+    value: T,
+}
+
+/// Blocks by key, each with a value that stands for its memory. A held block is never evicted.
+pub struct Cache<T> {
+    capacity_bytes: u64,
+    bytes: u64,
+    entries: HashMap<EntryId, Entry<T>>,
+    by_key: HashMap<Key, EntryId>,
+    by_place: HashMap<Place, EntryId>,
+    shelves: Shelves,
+    next_entry: u64,
+}
+
+impl<T> Cache<T> {
+    /// An empty cache.
+    pub fn new(capacity_bytes: u64) -> Self {
+        Self {
+            capacity_bytes,
+            bytes: 0,
+            entries: HashMap::new(),
+            by_key: HashMap::new(),
+            by_place: HashMap::new(),
+            shelves: Shelves::default(),
+            next_entry: 0,
+        }
+    }
+
+    /// The memory of all its blocks.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Changes its size. Call [`poll_surplus`](Self::poll_surplus) until it is within it.
+    pub fn set_capacity(&mut self, capacity_bytes: u64) {
+        self.capacity_bytes = capacity_bytes;
+    }
+
+    /// Evicts one block if the cache is over its size.
+    pub fn poll_surplus(&mut self, now: Duration) -> Option<T> {
+        let (worth, id) = (self.bytes > self.capacity_bytes).then(|| self.victim(now))??;
+        Some(self.evict(worth, id))
+    }
+
+    /// Starts following a range of `blocks` blocks. What was learnt from earlier ranges of the same
+    /// `identity` carries over.
+    pub fn open_track(
+        &mut self,
+        now: Duration,
+        identity: u64,
+        direction: Direction,
+        blocks: u64,
+        sweeps: u32,
+    ) -> TrackId {
+        let id = self.shelves.find_track(identity, direction, blocks);
+        if let Some(track) = self.shelves.track_mut(id) {
+            track.course.open(now, sweeps);
+            track.overflowed = false;
+        }
+        id
+    }
+
+    /// The range's transaction is over.
+    pub fn close_track(&mut self, now: Duration, track: TrackId) {
+        if let Some(track) = self.shelves.track_mut(track) {
+            track.course.close(now);
+        }
+        if let Some(surplus) = self.shelves.surplus_track() {
+            self.shelves.dissolve(surplus);
+        }
+    }
+
+    /// The range's bytes can never be read again: a temporary, or writes that were aborted.
+    pub fn discard_track(&mut self, track: TrackId) {
+        self.shelves.dissolve(track);
+    }
+
+    /// What is known of a range's walk.
+    pub fn course(&self, track: TrackId) -> Option<&Course> {
+        self.shelves.track(track).map(|track| &track.course)
+    }
+
+    /// Whether the range has lost a block that it was expected to use.
+    pub fn has_overflowed(&self, track: TrackId) -> bool {
+        self.shelves.track(track).is_none_or(|track| track.overflowed)
+    }
+
+    /// Notes that a program reached a block of a range, cached or not.
+    pub fn visit(&mut self, now: Duration, track: TrackId, block: u64, content: u128) -> Purpose {
+        match self.shelves.track_mut(track) {
+            Some(found) => Purpose::Pass { track, tick: found.course.visit(now, block, content) },
+            None => Purpose::Loose,
+        }
+    }
+
+    /// Holds a block until [`release`](Self::release), if it is cached.
+    pub fn hold(&mut self, now: Duration, key: &Key, purpose: Purpose) -> Option<(EntryId, &T)> {
+        let id = *self.by_key.get(key)?;
+        let shelf = self.next_shelf(now, self.entries.get(&id)?.shelf, purpose);
+        let entry = self.entries.get_mut(&id)?;
+        if entry.holders == 0 {
+            self.shelves.take(id, entry.shelf, entry.bytes);
+        }
+        entry.holders += 1;
+        entry.shelf = shelf;
+        Some((id, &entry.value))
+    }
+
+    /// The newest block that was cached at a place.
+    pub fn at_place(&self, place: &Place) -> Option<(&Key, &T)> {
+        let entry = self.entries.get(self.by_place.get(place)?)?;
+        Some((&entry.key, &entry.value))
+    }
+
+    /// Evicts what a new block of `bytes` is entitled to displace, into `evicted`. Returns whether
+    /// the block may now be inserted.
+    pub fn make_room(
+        &mut self,
+        now: Duration,
+        bytes: u64,
+        (purpose, claim): (Purpose, Claim),
+        evicted: &mut Vec<T>,
+    ) -> bool {
+        while self.bytes + bytes > self.capacity_bytes {
+            let victim = match purpose {
+                Purpose::Guest(_) => {
+                    let id = self.shelves.victim_for_guest(now, self.loose_share_bytes());
+                    id.map(|id| (Worth::Dead, id))
+                }
+                _ => self.victim(now).filter(|&(worth, _)| self.outranks(purpose, claim, worth)),
+            };
+            let Some((worth, id)) = victim else { return claim == Claim::Owed };
+            evicted.push(self.evict(worth, id));
+        }
+        true
+    }
+
+    /// Adds a block whose key is not cached, held once.
+    pub fn insert(
+        &mut self,
+        now: Duration,
+        (key, place): (Key, Option<Place>),
+        bytes: u64,
+        purpose: Purpose,
+        value: T,
+    ) -> EntryId {
+        let id = EntryId(self.next_entry);
+        self.next_entry += 1;
+        if let Some(place) = place {
+            self.supersede(&place, None);
+            self.by_place.insert(place, id);
+        }
+        let shelf = self.next_shelf(now, Shelf::Dead, purpose);
+        self.entries.insert(id, Entry { key, place, bytes, holders: 1, shelf, value });
+        self.by_key.insert(key, id);
+        self.bytes += bytes;
+        id
+    }
+
+    /// Undoes one hold. If that was the last and `keep` is false, the block is removed.
+    pub fn release(&mut self, id: EntryId, keep: bool) -> Option<T> {
+        let entry = self.entries.get_mut(&id)?;
+        entry.holders -= 1;
+        match entry.holders {
+            0 if keep => self.shelves.put(id, entry.shelf, entry.bytes),
+            0 => return Some(self.remove(id).value),
+            _ => {}
+        }
+        None
+    }
+
+    /// The block at this place was overwritten, so it goes first, unless a range other than
+    /// `writer` is still reading that version.
+    pub fn supersede(&mut self, place: &Place, writer: Option<TrackId>) {
+        let Some(&id) = self.by_place.get(place) else { return };
+        let still_read = match self.entries.get(&id).map(|entry| entry.shelf) {
+            Some(Shelf::Track { track, .. }) if Some(track) != writer => self.is_reading(track),
+            _ => false,
+        };
+        if !still_read {
+            self.reshelve(id, |_| Shelf::Dead);
+        }
+    }
+
+    /// A nearer tier now has this block, which makes it cheaper to lose than its neighbours.
+    pub fn mark_copied(&mut self, id: EntryId) {
+        self.reshelve(id, |shelf| match shelf {
+            Shelf::Track { track, tick, .. } => Shelf::Track { track, tick, copied: true },
+            other => other,
+        });
+    }
+
+    /// Whether what is expected to be used again comes near to filling the cache, or beyond.
+    pub fn is_oversubscribed(&self, now: Duration) -> bool {
+        self.shelves.working_set_bytes(now) > self.capacity_bytes - self.capacity_bytes / 8
+    }
+
+    /// How many more blocks it could keep for peers.
+    pub fn spare_blocks(&self, now: Duration) -> u64 {
+        let wanted =
+            self.shelves.working_set_bytes(now).saturating_add(self.shelves.guest_bytes(now));
+        (self.capacity_bytes - self.loose_share_bytes()).saturating_sub(wanted) / BLOCK_BYTES
+    }
+
+    fn loose_share_bytes(&self) -> u64 {
+        self.capacity_bytes / LOOSE_SHARE
+    }
+
+    fn victim(&self, now: Duration) -> Option<(Worth, EntryId)> {
+        self.shelves.victim(now, self.loose_share_bytes())
+    }
+
+    fn outranks(&self, purpose: Purpose, claim: Claim, worth: Worth) -> bool {
+        match (claim, worth) {
+            (Claim::Owed | Claim::Demand, _) => true,
+            (_, Worth::Dead | Worth::Guest(_) | Worth::Spent(_)) => true,
+            (
+                Claim::Ahead(ticks),
+                Worth::Copied(Reverse(wait)) | Worth::Expected(Reverse(wait)),
+            ) => match purpose {
+                Purpose::Pass { track, .. } => {
+                    self.course(track).is_none_or(|course| course.duration_of(ticks) <= wait)
+                }
+                _ => false,
+            },
+            _ => false,
+        }
+    }
+
+    fn is_reading(&self, track: TrackId) -> bool {
+        self.course(track)
+            .is_some_and(|course| course.is_open() && course.direction() == Direction::Reading)
+    }
+
+    /// Where a block belongs after a use. A passer-by does not take it from a range that sweeps it.
+    fn next_shelf(&self, now: Duration, old: Shelf, purpose: Purpose) -> Shelf {
+        let (copied, swept) = match old {
+            Shelf::Track { track, tick, copied } => {
+                let expected = |course: &Course| course.expected(now).contains(&tick);
+                (copied, self.is_reading(track) && self.course(track).is_some_and(expected))
+            }
+            _ => (false, false),
+        };
+        match purpose {
+            Purpose::Guest(stay) => Shelf::Guest { until: now.saturating_add(stay) },
+            Purpose::Loose if swept => old,
+            Purpose::Loose => Shelf::Loose { used_at: now },
+            Purpose::Pass { track, tick } => {
+                let own = matches!(old, Shelf::Track { track: owner, .. } if owner == track);
+                let takes_over = own || !swept || self.course(track).is_some_and(Course::repeats);
+                if takes_over { Shelf::Track { track, tick, copied } } else { old }
+            }
+        }
+    }
+
+    fn reshelve(&mut self, id: EntryId, change: impl FnOnce(Shelf) -> Shelf) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        let shelf = change(entry.shelf);
+        if entry.holders == 0 {
+            self.shelves.take(id, entry.shelf, entry.bytes);
+            self.shelves.put(id, shelf, entry.bytes);
+        }
+        entry.shelf = shelf;
+    }
+
+    fn evict(&mut self, worth: Worth, id: EntryId) -> T {
+        let entry = self.remove(id);
+        self.shelves.take(id, entry.shelf, entry.bytes);
+        if let Shelf::Track { track, .. } = entry.shelf
+            && !matches!(worth, Worth::Dead | Worth::Spent(_))
+            && let Some(track) = self.shelves.track_mut(track)
+        {
+            track.overflowed = true;
+        }
+        entry.value
+    }
+
+    fn remove(&mut self, id: EntryId) -> Entry<T> {
+        let entry = self.entries.remove(&id).expect("shelves and holders name only live entries");
+        self.by_key.remove(&entry.key);
+        if let Some(place) = entry.place.filter(|place| self.by_place.get(place) == Some(&id)) {
+            self.by_place.remove(&place);
+        }
+        self.bytes -= entry.bytes;
+        entry
+    }
+}

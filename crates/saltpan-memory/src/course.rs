@@ -1,0 +1,201 @@
+//! Predicts when a program will next want a block of a range.
+//!
+//! Time is counted in *ticks*: the blocks of the range that were visited so far. A program that
+//! repeats a pass in any fixed order wants a block again one period after it last did. That holds
+//! also for several threads, and from one transaction to the next.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+/// A visit at most this many ticks after the last is a trailing stream, not a new pass.
+const MAX_TRAIL_TICKS: u64 = 128;
+/// A closed range is expected back within twice its usual cycle, and this much more.
+const GRACE: Duration = Duration::from_secs(1);
+
+/// Names one range's [`Course`] in a [`Cache`](crate::Cache).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TrackId(pub(crate) u64);
+
+/// Whether blocks come from the pool or from the program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// The program reads them.
+    Reading,
+    /// The program wrote them, and is expected to read them once, in the same order.
+    Writing,
+}
+
+/// The block by which passes are counted.
+#[derive(Clone, Copy, Debug)]
+struct Landmark {
+    block: u64,
+    content: u128,
+    tick: u64,
+}
+
+/// What is known of the way a program walks one range.
+#[derive(Clone, Debug)]
+pub struct Course {
+    direction: Direction,
+    blocks: u64,
+    clock: u64,
+    period_ticks: u64,
+    /// How far behind the leading stream the last one follows, as a stencil's planes do.
+    trail_ticks: u64,
+    recent: VecDeque<(u64, u64)>,
+    landmark: Option<Landmark>,
+    declared_sweeps: u32,
+    passes: u32,
+    /// It has come back to the same bytes more often than it declared, so it may well again.
+    habitual: bool,
+    /// Blocks visited before this tick have been overwritten since.
+    current_from: u64,
+    opened: (Duration, u64),
+    visited_at: Duration,
+    closed_at: Option<Duration>,
+    /// From one opening to the next.
+    cycle: Duration,
+}
+
+impl Course {
+    pub(crate) fn new(direction: Direction, blocks: u64) -> Self {
+        Self {
+            direction,
+            blocks,
+            clock: 0,
+            period_ticks: blocks,
+            trail_ticks: 0,
+            recent: VecDeque::new(),
+            landmark: None,
+            declared_sweeps: 1,
+            passes: 0,
+            habitual: false,
+            current_from: 0,
+            opened: (Duration::ZERO, 0),
+            visited_at: Duration::ZERO,
+            closed_at: None,
+            cycle: Duration::ZERO,
+        }
+    }
+
+    pub(crate) fn open(&mut self, now: Duration, sweeps: u32) {
+        if self.closed_at.take().is_some() {
+            self.cycle = now.saturating_sub(self.opened.0);
+        }
+        if self.direction == Direction::Writing {
+            self.current_from = self.clock;
+        }
+        (self.declared_sweeps, self.passes) = (sweeps, 0);
+        (self.opened, self.visited_at) = ((now, self.clock), now);
+        self.recent.clear();
+    }
+
+    pub(crate) fn close(&mut self, now: Duration) {
+        self.closed_at = Some(now);
+        self.cycle = self.cycle.max(now.saturating_sub(self.opened.0));
+    }
+
+    /// Notes a visit, and returns the tick at which this pass first reached the block.
+    pub(crate) fn visit(&mut self, now: Duration, block: u64, content: u128) -> u64 {
+        self.visited_at = now;
+        if let Some(&(_, tick)) = self.recent.iter().rev().find(|&&(seen, _)| seen == block) {
+            self.trail_ticks = self.trail_ticks.max(self.clock - tick);
+            return tick;
+        }
+        let tick = self.clock;
+        self.clock += 1;
+        self.recent.push_back((block, tick));
+        if self.recent.len() as u64 > MAX_TRAIL_TICKS.min(self.blocks / 3) {
+            self.recent.pop_front();
+        }
+        self.count_passes(Landmark { block, content, tick });
+        tick
+    }
+
+    fn count_passes(&mut self, here: Landmark) {
+        match self.landmark {
+            Some(last) if last.block == here.block => {
+                self.period_ticks = here.tick - last.tick;
+                if last.content == here.content {
+                    self.habitual |= self.passes == 0 || self.passes >= self.declared_sweeps;
+                } else {
+                    (self.habitual, self.current_from) = (false, here.tick);
+                }
+                self.passes += 1;
+            }
+            Some(last) if here.tick - last.tick <= self.blocks + self.blocks / 8 => return,
+            // The landmark was not on the program's round, or there is no round.
+            _ => self.passes = self.passes.saturating_add(1),
+        }
+        self.landmark = Some(here);
+    }
+
+    /// Whether a transaction has the range open.
+    pub fn is_open(&self) -> bool {
+        self.closed_at.is_none()
+    }
+
+    /// How many more passes are declared after this one.
+    pub fn sweeps_left(&self) -> u32 {
+        self.declared_sweeps.saturating_sub(self.passes.max(1))
+    }
+
+    /// Whether the blocks of this pass will be wanted again.
+    pub fn repeats(&self) -> bool {
+        self.habitual
+            || self.direction == Direction::Writing
+            || (self.is_open() && self.sweeps_left() > 0)
+    }
+
+    /// How long a pass takes, at the pace so far.
+    pub fn period(&self) -> Duration {
+        self.duration_of(self.period_ticks)
+    }
+
+    pub(crate) fn direction(&self) -> Direction {
+        self.direction
+    }
+
+    /// How many blocks it would like cached.
+    pub(crate) fn working_set_blocks(&self, now: Duration) -> u64 {
+        if self.expected(now).is_empty() { 0 } else { self.period_ticks.min(self.blocks) }
+    }
+
+    /// The ticks whose blocks will be wanted in a later pass.
+    pub(crate) fn expected(&self, now: Duration) -> Range<u64> {
+        if self.closed_at.is_some_and(|closed| now > closed + 2 * self.cycle + GRACE) {
+            return 0..0;
+        }
+        // A block that was passed over when its turn came is not on the round after all.
+        let overdue = self.clock.saturating_sub(self.period_ticks + self.period_ticks / 2);
+        let start = overdue.max(self.current_from);
+        let end = match self.landmark {
+            _ if self.repeats() => u64::MAX,
+            Some(pass_start) if self.is_open() && self.passes > 0 => pass_start.tick,
+            _ => 0,
+        };
+        start..end.max(start)
+    }
+
+    /// The first tick whose block a trailing stream has yet to pass.
+    pub(crate) fn trailing_from(&self) -> u64 {
+        if self.is_open() { self.clock.saturating_sub(self.trail_ticks) } else { self.clock }
+    }
+
+    /// How long until the block of an expected tick is wanted.
+    pub(crate) fn wait_for(&self, tick: u64) -> Duration {
+        self.duration_of((tick + self.period_ticks).saturating_sub(self.clock))
+    }
+
+    pub(crate) fn visited_at(&self) -> Duration {
+        self.visited_at
+    }
+
+    pub(crate) fn duration_of(&self, ticks: u64) -> Duration {
+        let (opened_at, opened_tick) = self.opened;
+        let elapsed = self.visited_at.saturating_sub(opened_at);
+        let share = ticks as f64 / (self.clock - opened_tick).max(1) as f64;
+        Duration::try_from_secs_f64(elapsed.as_secs_f64() * share).unwrap_or(Duration::MAX)
+    }
+}

@@ -1,0 +1,147 @@
+//! Where idle blocks wait, ordered so that the one to evict is found quickly.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use saltpan_proto::BLOCK_BYTES;
+
+use crate::cache::EntryId;
+use crate::course::{Course, Direction, TrackId};
+use crate::track::{Track, Worth};
+
+/// How many closed ranges are remembered, so that a repeated transaction is recognised.
+const MAX_CLOSED_TRACKS: usize = 128;
+
+/// Where a block waits while nobody holds it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Shelf {
+    Dead,
+    Guest {
+        until: Duration,
+    },
+    /// Small and random reads, which foretell nothing: least recently used.
+    Loose {
+        used_at: Duration,
+    },
+    Track {
+        track: TrackId,
+        tick: u64,
+        copied: bool,
+    },
+}
+
+#[derive(Default)]
+pub(crate) struct Shelves {
+    dead: BTreeSet<EntryId>,
+    guests: BTreeSet<(Duration, EntryId)>,
+    loose: BTreeSet<(Duration, EntryId)>,
+    loose_bytes: u64,
+    tracks: BTreeMap<TrackId, Track>,
+    next_track: u64,
+}
+
+impl Shelves {
+    pub fn put(&mut self, id: EntryId, shelf: Shelf, bytes: u64) {
+        match shelf {
+            Shelf::Dead => self.dead.insert(id),
+            Shelf::Guest { until } => self.guests.insert((until, id)),
+            Shelf::Loose { used_at } => {
+                self.loose_bytes += bytes;
+                self.loose.insert((used_at, id))
+            }
+            Shelf::Track { track, tick, copied } => match self.tracks.get_mut(&track) {
+                Some(track) => track.idle_set(copied).insert((tick, id)),
+                None => self.dead.insert(id),
+            },
+        };
+    }
+
+    /// Undoes a `put` with the same arguments.
+    pub fn take(&mut self, id: EntryId, shelf: Shelf, bytes: u64) {
+        match shelf {
+            Shelf::Dead => self.dead.remove(&id),
+            Shelf::Guest { until } => self.guests.remove(&(until, id)),
+            Shelf::Loose { used_at } => {
+                self.loose_bytes -= bytes;
+                self.loose.remove(&(used_at, id))
+            }
+            Shelf::Track { track, tick, copied } => match self.tracks.get_mut(&track) {
+                Some(track) => track.idle_set(copied).remove(&(tick, id)),
+                None => self.dead.remove(&id),
+            },
+        };
+    }
+
+    /// The least valuable block. Loose blocks are safe from sweeps up to `loose_share_bytes`.
+    pub fn victim(&self, now: Duration, loose_share_bytes: u64) -> Option<(Worth, EntryId)> {
+        let dead = self.dead.first().map(|&id| (Worth::Dead, id));
+        let guest = || self.guests.first().map(|&(until, id)| (Worth::Guest(until), id));
+        dead.or_else(guest).or_else(|| self.own_victim(now, loose_share_bytes))
+    }
+
+    /// The block that a new guest would displace: never one that somebody expects to use.
+    pub fn victim_for_guest(&self, now: Duration, loose_share_bytes: u64) -> Option<EntryId> {
+        match self.victim(now, loose_share_bytes)? {
+            (Worth::Dead, id) => Some(id),
+            (Worth::Guest(until), id) if until <= now => Some(id),
+            _ => match self.own_victim(now, loose_share_bytes)? {
+                (Worth::Spent(_), id) => Some(id),
+                _ => None,
+            },
+        }
+    }
+
+    fn own_victim(&self, now: Duration, loose_share_bytes: u64) -> Option<(Worth, EntryId)> {
+        let loose = self.loose.first().map(|&(used_at, id)| {
+            let over_share = self.loose_bytes > loose_share_bytes;
+            (if over_share { Worth::Spent(used_at) } else { Worth::Imminent }, id)
+        });
+        self.tracks.values().filter_map(|track| track.victim(now)).chain(loose).min()
+    }
+
+    /// The memory of the guests that are still wanted.
+    pub fn guest_bytes(&self, now: Duration) -> u64 {
+        self.guests.range((now, EntryId::FIRST)..).count() as u64 * BLOCK_BYTES
+    }
+
+    /// The memory that would hold everything that is expected to be used again.
+    pub fn working_set_bytes(&self, now: Duration) -> u64 {
+        let blocks = self.tracks.values().map(|track| track.course.working_set_blocks(now));
+        blocks.fold(0, u64::saturating_add).saturating_mul(BLOCK_BYTES)
+    }
+
+    pub fn track(&self, track: TrackId) -> Option<&Track> {
+        self.tracks.get(&track)
+    }
+
+    pub fn track_mut(&mut self, track: TrackId) -> Option<&mut Track> {
+        self.tracks.get_mut(&track)
+    }
+
+    /// Takes up the closed track of this identity, or makes a new one. The caller opens it.
+    pub fn find_track(&mut self, identity: u64, direction: Direction, blocks: u64) -> TrackId {
+        let resumed = self.tracks.iter().find(|(_, track)| {
+            let course = &track.course;
+            track.identity == identity && course.direction() == direction && !course.is_open()
+        });
+        if let Some((&id, _)) = resumed {
+            return id;
+        }
+        let id = TrackId(self.next_track);
+        self.next_track += 1;
+        self.tracks.insert(id, Track::new(identity, Course::new(direction, blocks)));
+        id
+    }
+
+    /// The closed track that was idle longest, if too many are remembered.
+    pub fn surplus_track(&self) -> Option<TrackId> {
+        let closed = || self.tracks.iter().filter(|(_, track)| !track.course.is_open());
+        let oldest = || closed().min_by_key(|(_, track)| track.course.visited_at());
+        (closed().count() > MAX_CLOSED_TRACKS).then(oldest).flatten().map(|(&id, _)| id)
+    }
+
+    /// Forgets a track. Its blocks stay cached, first in line to go.
+    pub fn dissolve(&mut self, track: TrackId) {
+        self.dead.extend(self.tracks.remove(&track).into_iter().flat_map(Track::into_idle));
+    }
+}

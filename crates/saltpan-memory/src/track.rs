@@ -1,0 +1,81 @@
+//! The idle blocks of one range, and which of them the cache could best do without.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use crate::cache::EntryId;
+use crate::course::Course;
+
+/// What evicting a block would cost. The least goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Worth {
+    /// Overwritten, or of a range that is forgotten.
+    Dead,
+    /// Kept for a peer, until this time.
+    Guest(Duration),
+    /// No use is foreseen. It was last used at this time.
+    Spent(Duration),
+    /// Wanted after this long, but a nearer tier than its holder's flash has a copy.
+    Copied(Reverse<Duration>),
+    /// Wanted after this long.
+    Expected(Reverse<Duration>),
+    /// Wanted within this pass, or in the share that is kept for small reads.
+    Imminent,
+}
+
+pub(crate) struct Track {
+    /// Equal for transactions that declare the same thing.
+    pub identity: u64,
+    pub course: Course,
+    /// A block that it expected to use was evicted since it was opened.
+    pub overflowed: bool,
+    /// By tick: those with no copy elsewhere, then those with one.
+    idle: [BTreeSet<(u64, EntryId)>; 2],
+}
+
+impl Track {
+    pub fn new(identity: u64, course: Course) -> Self {
+        Self { identity, course, overflowed: false, idle: Default::default() }
+    }
+
+    pub fn idle_set(&mut self, copied: bool) -> &mut BTreeSet<(u64, EntryId)> {
+        &mut self.idle[usize::from(copied)]
+    }
+
+    pub fn into_idle(self) -> impl Iterator<Item = EntryId> {
+        self.idle.into_iter().flatten().map(|(_, id)| id)
+    }
+
+    /// Its least valuable idle block.
+    pub fn victim(&self, now: Duration) -> Option<(Worth, EntryId)> {
+        let expected = self.course.expected(now);
+        let trailing_from = self.course.trailing_from();
+        let within = |copied: bool, ticks: Range<u64>| {
+            let end = ticks.end.min(trailing_from);
+            self.idle[usize::from(copied)]
+                .range((ticks.start.min(end), EntryId::FIRST)..(end, EntryId::FIRST))
+        };
+        let spent = || {
+            let (_, id) = [0..expected.start, expected.end..u64::MAX]
+                .into_iter()
+                .flat_map(|ticks| [within(true, ticks.clone()).next(), within(false, ticks).next()])
+                .flatten()
+                .min()?;
+            Some((Worth::Spent(self.course.visited_at()), *id))
+        };
+        let furthest = |copied: bool, worth: fn(Reverse<Duration>) -> Worth| {
+            let &(tick, id) = within(copied, expected.clone()).next_back()?;
+            Some((worth(Reverse(self.course.wait_for(tick))), id))
+        };
+        let trailing = || {
+            let (_, id) = self.idle.iter().filter_map(BTreeSet::last).max()?;
+            Some((Worth::Imminent, *id))
+        };
+        spent()
+            .or_else(|| furthest(true, Worth::Copied))
+            .or_else(|| furthest(false, Worth::Expected))
+            .or_else(trailing)
+    }
+}
