@@ -1,0 +1,395 @@
+! saltpan for Fortran 2018: arrays far larger than memory, behind ordinary array pointers.
+!
+! Everything is in Fortran's own terms. Dimensions are in Fortran order, the reverse of what C and
+! Python see for the same array; indices and range numbers count from 1; `first` and `last` are
+! inclusive. A failure stops the program with a message, unless the call has a `stat`.
+! saltpan.h describes each call in full.
+module saltpan
+  use, intrinsic :: iso_c_binding
+  use, intrinsic :: iso_fortran_env, only: int8, int32, int64, real32, real64
+  use saltpan_c
+  implicit none
+  private
+
+  public :: saltpan_connect, saltpan_disconnect, saltpan_last_error
+  public :: saltpan_create, saltpan_open, saltpan_close, saltpan_delete, saltpan_shape
+  public :: saltpan_read, saltpan_write, saltpan_update, saltpan_append, saltpan_narrow
+  public :: saltpan_begin, saltpan_view, saltpan_end, saltpan_commit, saltpan_release
+  public :: saltpan_copy_out, saltpan_copy_in, saltpan_pin, saltpan_unpin
+  public :: saltpan_version, saltpan_id, saltpan_outcome, saltpan_wait_for_change
+
+  integer, parameter, public :: saltpan_ok = 0, saltpan_range_lost = 1, saltpan_unavailable = 2, &
+    saltpan_refused = 3, saltpan_no_space = 4, saltpan_outcome_unknown = 5, &
+    saltpan_not_found = 6, saltpan_already_exists = 7, saltpan_permission_denied = 8, &
+    saltpan_deadlock = 9, saltpan_bad_index = 10, saltpan_bad_value = 11
+
+  type, public :: saltpan_pool
+    type(c_ptr) :: handle = c_null_ptr
+  end type
+
+  type, public :: saltpan_array
+    type(c_ptr) :: handle = c_null_ptr
+  end type
+
+  type, public :: saltpan_span
+    type(c_ptr) :: handle = c_null_ptr
+  end type
+
+  type, public :: saltpan_range
+    private
+    type(c_range) :: c
+  end type
+
+  type, public :: saltpan_txn
+    type(c_ptr) :: handle = c_null_ptr
+    character(8), allocatable, private :: dtypes(:)
+    integer, private :: appends = 0
+  end type
+
+  ! Points `x` at a range. Its type and rank must be the array's, and its bounds start at 1.
+  interface saltpan_view
+    module procedure view_real32, view_real64, view_int8, view_int32, view_int64
+  end interface
+
+  integer, parameter :: reading = 0, writing = 1, updating = 2, appending = 3
+
+  ! Why the last call that had a `stat` failed, on any thread.
+  character(1024) :: last_message = ""
+
+contains
+
+  function saltpan_last_error() result(message)
+    character(:), allocatable :: message
+    message = trim(last_message)
+  end function
+
+  subroutine fail(message, stat, code)
+    character(*), intent(in) :: message
+    integer, intent(out), optional :: stat
+    integer, intent(in), optional :: code
+    if (.not. present(stat)) error stop "saltpan: "//message
+    last_message = message
+    stat = saltpan_bad_value
+    if (present(code)) stat = code
+  end subroutine
+
+  subroutine check(code, stat)
+    integer(c_int), intent(in) :: code
+    integer, intent(out), optional :: stat
+    if (present(stat)) stat = saltpan_ok
+    if (code /= saltpan_ok) call fail(from_c(c_last_error()), stat, code)
+  end subroutine
+
+  logical function is_set(flag)
+    logical, intent(in), optional :: flag
+    is_set = .false.
+    if (present(flag)) is_set = flag
+  end function
+
+  ! Connects to the node that this program is attached to, or to a stand-in of the pool in `dir`.
+  subroutine saltpan_connect(pool, dir, node, stat)
+    type(saltpan_pool), intent(out) :: pool
+    character(*), intent(in), optional :: dir
+    integer, intent(in), optional :: node
+    integer, intent(out), optional :: stat
+    if (.not. present(dir)) then
+      call check(c_connect(pool%handle), stat)
+    else if (present(node)) then
+      call check(c_connect_to(to_c(dir), node, pool%handle), stat)
+    else
+      call check(c_connect_to(to_c(dir), -1, pool%handle), stat)
+    end if
+  end subroutine
+
+  subroutine saltpan_disconnect(pool)
+    type(saltpan_pool), intent(inout) :: pool
+    call c_disconnect(pool%handle)
+    pool%handle = c_null_ptr
+  end subroutine
+
+  ! Makes an array of zeros. `dtype` is "f4", "f8", "i1", "i4" or "i8". Appends grow the last dimension.
+  subroutine saltpan_create(pool, name, dtype, extents, array, scratch, exist_ok, stat)
+    type(saltpan_pool), intent(in) :: pool
+    character(*), intent(in) :: name, dtype
+    integer(int64), intent(in) :: extents(:)
+    type(saltpan_array), intent(out) :: array
+    logical, intent(in), optional :: scratch, exist_ok
+    integer, intent(out), optional :: stat
+    integer(c_int64_t) :: c_order(size(extents))
+    c_order = extents(size(extents):1:-1)
+    call check(c_create(pool%handle, to_c(name), to_c(dtype), size(extents), c_order, &
+                        merge(1, 0, is_set(scratch)) + merge(2, 0, is_set(exist_ok)), &
+                        array%handle), stat)
+  end subroutine
+
+  subroutine saltpan_open(pool, name, array, stat)
+    type(saltpan_pool), intent(in) :: pool
+    character(*), intent(in) :: name
+    type(saltpan_array), intent(out) :: array
+    integer, intent(out), optional :: stat
+    call check(c_open(pool%handle, to_c(name), array%handle), stat)
+  end subroutine
+
+  subroutine saltpan_close(array)
+    type(saltpan_array), intent(inout) :: array
+    call c_close(array%handle)
+    array%handle = c_null_ptr
+  end subroutine
+
+  subroutine saltpan_delete(pool, name, stat)
+    type(saltpan_pool), intent(in) :: pool
+    character(*), intent(in) :: name
+    integer, intent(out), optional :: stat
+    call check(c_delete(pool%handle, to_c(name)), stat)
+  end subroutine
+
+  ! The extents when the array was opened.
+  function saltpan_shape(array) result(extents)
+    type(saltpan_array), intent(in) :: array
+    integer(int64), allocatable :: extents(:)
+    integer(c_int64_t) :: c_order(max_axes)
+    integer(c_int) :: axes
+    call check(c_shape(array%handle, axes, c_order))
+    extents = c_order(axes:1:-1)
+  end function
+
+  ! An index below 1 is clipped, as one beyond the end is: a halo may be asked for at either edge.
+  type(c_slice) function slice_of(first, last, step) result(slice)
+    integer(int64), intent(in), optional :: first, last, step
+    slice = c_slice(0, huge(0_int64), 1)
+    if (present(first)) slice%start = max(first, 1_int64) - 1
+    if (present(last)) slice%stop = max(last, 0_int64)
+    if (present(step)) slice%step = step
+  end function
+
+  type(saltpan_range) function range_of(array, purpose, first, last, sweeps, random) result(range)
+    type(saltpan_array), intent(in) :: array
+    integer, intent(in) :: purpose
+    integer(int64), intent(in), optional :: first, last
+    integer, intent(in), optional :: sweeps
+    logical, intent(in), optional :: random
+    range%c%array = array%handle
+    range%c%intent = purpose
+    range%c%index(1) = slice_of(first, last)
+    range%c%random = merge(1, 0, is_set(random))
+    if (present(sweeps)) range%c%sweeps = sweeps
+  end function
+
+  ! These three declare (:, ..., first:last) of an array. `sweeps` and `random` are hints.
+  type(saltpan_range) function saltpan_read(array, first, last, sweeps, random)
+    type(saltpan_array), intent(in) :: array
+    integer(int64), intent(in), optional :: first, last
+    integer, intent(in), optional :: sweeps
+    logical, intent(in), optional :: random
+    saltpan_read = range_of(array, reading, first, last, sweeps, random)
+  end function
+
+  type(saltpan_range) function saltpan_write(array, first, last)
+    type(saltpan_array), intent(in) :: array
+    integer(int64), intent(in), optional :: first, last
+    saltpan_write = range_of(array, writing, first, last)
+  end function
+
+  type(saltpan_range) function saltpan_update(array, first, last, sweeps, random)
+    type(saltpan_array), intent(in) :: array
+    integer(int64), intent(in), optional :: first, last
+    integer, intent(in), optional :: sweeps
+    logical, intent(in), optional :: random
+    saltpan_update = range_of(array, updating, first, last, sweeps, random)
+  end function
+
+  ! Declares `count` new positions of the last dimension, which the commit places.
+  type(saltpan_range) function saltpan_append(array, count)
+    type(saltpan_array), intent(in) :: array
+    integer(int64), intent(in) :: count
+    saltpan_append = range_of(array, appending)
+    saltpan_append%c%rows = count
+  end function
+
+  ! A range with dimension `dim` cut down to first:last:step.
+  type(saltpan_range) function saltpan_narrow(range, dim, first, last, step) result(narrowed)
+    type(saltpan_range), intent(in) :: range
+    integer, intent(in) :: dim
+    integer(int64), intent(in), optional :: first, last, step
+    integer :: axis
+    axis = size(saltpan_shape(saltpan_array(range%c%array))) + 1 - dim
+    if (dim < 1 .or. axis < 1 .or. axis > indexed_axes) &
+      call fail("only one of an array's last 8 dimensions can be narrowed")
+    narrowed = range
+    narrowed%c%index(axis) = slice_of(first, last, step)
+  end function
+
+  subroutine saltpan_begin(pool, ranges, txn, timeout_s, version, stat)
+    type(saltpan_pool), intent(in) :: pool
+    type(saltpan_range), intent(in) :: ranges(:)
+    type(saltpan_txn), intent(out) :: txn
+    real(real64), intent(in), optional :: timeout_s
+    integer(int64), intent(in), optional :: version
+    integer, intent(out), optional :: stat
+    type(c_range) :: declared(size(ranges))
+    type(c_options) :: options
+    integer :: i
+    if (present(timeout_s)) options%timeout_s = timeout_s
+    if (present(version)) options%version = version
+    allocate (txn%dtypes(size(ranges)))
+    do i = 1, size(ranges)
+      declared(i) = ranges(i)%c
+      txn%dtypes(i) = from_c(c_dtype(declared(i)%array))
+      if (declared(i)%intent == appending) txn%appends = txn%appends + 1
+    end do
+    call check(c_begin(pool%handle, declared, size(ranges), options, txn%handle), stat)
+  end subroutine
+
+  ! Makes a view, if a pointer of this type and rank suits the range.
+  logical function viewed(txn, range, dtype, dimensions, data, extents, stat)
+    type(saltpan_txn), intent(in) :: txn
+    integer, intent(in) :: range, dimensions
+    character(*), intent(in) :: dtype
+    type(c_ptr), intent(out) :: data
+    integer(int64), intent(out) :: extents(max_axes)
+    integer, intent(out), optional :: stat
+    character(*), parameter :: native = merge("<", ">", transfer(1_int32, 0_int8) == 1)
+    character(100) :: message
+    integer(c_int) :: code, axes
+    viewed = .false.
+    code = c_view_shape(txn%handle, range - 1, axes, extents)
+    if (code == saltpan_ok) then
+      if (axes /= dimensions .or. all(txn%dtypes(range) /= [native//dtype, "|"//dtype])) then
+        write (message, "(2(a, i0, 2a))") "the array has rank ", axes, " and dtype ", &
+          trim(txn%dtypes(range)), ", but the pointer has rank ", dimensions, " and dtype ", dtype
+        call fail(trim(message), stat)
+        return
+      end if
+      extents(:axes) = extents(axes:1:-1)
+      code = c_view(txn%handle, range - 1, data)
+    end if
+    call check(code, stat)
+    viewed = code == saltpan_ok
+  end function
+
+  subroutine view_real32(txn, range, x, stat)
+    real(real32), pointer, intent(out) :: x(..)
+    character(*), parameter :: dtype = "f4"
+    include "saltpan_view.inc"
+  end subroutine
+
+  subroutine view_real64(txn, range, x, stat)
+    real(real64), pointer, intent(out) :: x(..)
+    character(*), parameter :: dtype = "f8"
+    include "saltpan_view.inc"
+  end subroutine
+
+  subroutine view_int8(txn, range, x, stat)
+    integer(int8), pointer, intent(out) :: x(..)
+    character(*), parameter :: dtype = "i1"
+    include "saltpan_view.inc"
+  end subroutine
+
+  subroutine view_int32(txn, range, x, stat)
+    integer(int32), pointer, intent(out) :: x(..)
+    character(*), parameter :: dtype = "i4"
+    include "saltpan_view.inc"
+  end subroutine
+
+  subroutine view_int64(txn, range, x, stat)
+    integer(int64), pointer, intent(out) :: x(..)
+    character(*), parameter :: dtype = "i8"
+    include "saltpan_view.inc"
+  end subroutine
+
+  ! Copies and pins take an offset and a length in bytes, within the packed range.
+  subroutine saltpan_copy_out(txn, range, offset, to, bytes, stat)
+    type(saltpan_txn), intent(in) :: txn
+    integer, intent(in) :: range
+    integer(int64), intent(in) :: offset, bytes
+    type(*), target, contiguous, intent(inout) :: to(..)
+    integer, intent(out), optional :: stat
+    call check(c_copy_out(txn%handle, range - 1, offset, c_loc(to), bytes), stat)
+  end subroutine
+
+  subroutine saltpan_copy_in(txn, range, offset, from, bytes, stat)
+    type(saltpan_txn), intent(in) :: txn
+    integer, intent(in) :: range
+    integer(int64), intent(in) :: offset, bytes
+    type(*), target, contiguous, intent(in) :: from(..)
+    integer, intent(out), optional :: stat
+    call check(c_copy_in(txn%handle, range - 1, offset, c_loc(from), bytes), stat)
+  end subroutine
+
+  subroutine saltpan_pin(txn, range, offset, bytes, span, stat)
+    type(saltpan_txn), intent(in) :: txn
+    integer, intent(in) :: range
+    integer(int64), intent(in) :: offset, bytes
+    type(saltpan_span), intent(out) :: span
+    integer, intent(out), optional :: stat
+    call check(c_pin(txn%handle, range - 1, offset, bytes, span%handle), stat)
+  end subroutine
+
+  subroutine saltpan_unpin(span)
+    type(saltpan_span), intent(inout) :: span
+    call c_unpin(span%handle)
+    span%handle = c_null_ptr
+  end subroutine
+
+  ! Commits, and leaves the views readable. `appended_at` gets the first index of each append.
+  subroutine saltpan_commit(txn, version, appended_at, stat)
+    type(saltpan_txn), intent(in) :: txn
+    integer(int64), intent(out), optional :: version
+    integer(int64), allocatable, intent(out), optional :: appended_at(:)
+    integer, intent(out), optional :: stat
+    integer(c_int64_t) :: rows(txn%appends)
+    integer(c_int) :: code
+    code = c_commit(txn%handle, version, rows)
+    if (code == saltpan_ok .and. present(appended_at)) appended_at = rows + 1
+    call check(code, stat)
+  end subroutine
+
+  ! Aborts the transaction if it has not committed. Its pointers must not be used again.
+  subroutine saltpan_release(txn)
+    type(saltpan_txn), intent(inout) :: txn
+    call c_release(txn%handle)
+    txn%handle = c_null_ptr
+  end subroutine
+
+  ! Commits and releases.
+  subroutine saltpan_end(txn, stat)
+    type(saltpan_txn), intent(inout) :: txn
+    integer, intent(out), optional :: stat
+    call saltpan_commit(txn, stat=stat)
+    call saltpan_release(txn)
+  end subroutine
+
+  integer(int64) function saltpan_version(txn)
+    type(saltpan_txn), intent(in) :: txn
+    saltpan_version = c_version(txn%handle)
+  end function
+
+  function saltpan_id(txn) result(id)
+    type(saltpan_txn), intent(in) :: txn
+    character(:), allocatable :: id
+    id = from_c(c_id(txn%handle))
+  end function
+
+  subroutine saltpan_outcome(pool, id, committed, stat)
+    type(saltpan_pool), intent(in) :: pool
+    character(*), intent(in) :: id
+    logical, intent(out) :: committed
+    integer, intent(out), optional :: stat
+    integer(c_int) :: answer
+    answer = 0
+    call check(c_outcome(pool%handle, to_c(id), answer), stat)
+    committed = answer /= 0
+  end subroutine
+
+  subroutine saltpan_wait_for_change(pool, range, since, version, timeout_s, stat)
+    type(saltpan_pool), intent(in) :: pool
+    type(saltpan_range), intent(in) :: range
+    integer(int64), intent(in) :: since
+    integer(int64), intent(out), optional :: version
+    real(real64), intent(in), optional :: timeout_s
+    integer, intent(out), optional :: stat
+    type(c_options) :: options
+    if (present(timeout_s)) options%timeout_s = timeout_s
+    call check(c_wait_for_change(pool%handle, range%c, since, options%timeout_s, version), stat)
+  end subroutine
+end module

@@ -1,0 +1,226 @@
+! saltpan.h, as Fortran sees it. Programs use the module `saltpan` instead.
+module saltpan_c
+  use, intrinsic :: iso_c_binding
+  implicit none
+
+  integer, parameter :: max_axes = 32, indexed_axes = 8
+
+  type, bind(c) :: c_slice
+    integer(c_int64_t) :: start = 0, stop = 0, step = 0
+  end type
+
+  type, bind(c) :: c_range
+    type(c_ptr) :: array = c_null_ptr
+    integer(c_int32_t) :: intent = 0, sweeps = 0, random = 0
+    integer(c_int64_t) :: rows = 0
+    type(c_slice) :: index(indexed_axes)
+  end type
+
+  type, bind(c) :: c_options
+    real(c_double) :: timeout_s = -1
+    integer(c_int64_t) :: version = 0
+  end type
+
+  interface
+    type(c_ptr) function c_last_error() &
+        bind(c, name="saltpan_last_error")
+      import
+    end function
+
+    integer(c_size_t) function c_strlen(text) &
+        bind(c, name="strlen")
+      import
+      type(c_ptr), value :: text
+    end function
+
+    integer(c_int) function c_connect(pool) &
+        bind(c, name="saltpan_connect")
+      import
+      type(c_ptr) :: pool
+    end function
+
+    integer(c_int) function c_connect_to(dir, node, pool) &
+        bind(c, name="saltpan_connect_to")
+      import
+      character(kind=c_char), intent(in) :: dir(*)
+      integer(c_int), value :: node
+      type(c_ptr) :: pool
+    end function
+
+    subroutine c_disconnect(pool) &
+        bind(c, name="saltpan_disconnect")
+      import
+      type(c_ptr), value :: pool
+    end subroutine
+
+    integer(c_int) function c_create(pool, name, dtype, axes, shape, flags, array) &
+        bind(c, name="saltpan_create")
+      import
+      type(c_ptr), value :: pool
+      character(kind=c_char), intent(in) :: name(*), dtype(*)
+      integer(c_int), value :: axes
+      integer(c_int64_t), intent(in) :: shape(*)
+      integer(c_int), value :: flags
+      type(c_ptr) :: array
+    end function
+
+    integer(c_int) function c_open(pool, name, array) &
+        bind(c, name="saltpan_open")
+      import
+      type(c_ptr), value :: pool
+      character(kind=c_char), intent(in) :: name(*)
+      type(c_ptr) :: array
+    end function
+
+    subroutine c_close(array) &
+        bind(c, name="saltpan_close")
+      import
+      type(c_ptr), value :: array
+    end subroutine
+
+    integer(c_int) function c_delete(pool, name) &
+        bind(c, name="saltpan_delete")
+      import
+      type(c_ptr), value :: pool
+      character(kind=c_char), intent(in) :: name(*)
+    end function
+
+    integer(c_int) function c_shape(array, axes, shape) &
+        bind(c, name="saltpan_shape")
+      import
+      type(c_ptr), value :: array
+      integer(c_int) :: axes
+      integer(c_int64_t) :: shape(*)
+    end function
+
+    type(c_ptr) function c_dtype(array) &
+        bind(c, name="saltpan_dtype")
+      import
+      type(c_ptr), value :: array
+    end function
+
+    integer(c_int) function c_wait_for_change(pool, range, since, timeout_s, version) &
+        bind(c, name="saltpan_wait_for_change")
+      import
+      type(c_ptr), value :: pool
+      type(c_range), intent(in) :: range
+      integer(c_int64_t), value :: since
+      real(c_double), value :: timeout_s
+      integer(c_int64_t), optional :: version
+    end function
+
+    integer(c_int) function c_begin(pool, ranges, count, options, txn) &
+        bind(c, name="saltpan_begin")
+      import
+      type(c_ptr), value :: pool
+      type(c_range), intent(in) :: ranges(*)
+      integer(c_int), value :: count
+      type(c_options), intent(in) :: options
+      type(c_ptr) :: txn
+    end function
+
+    integer(c_int) function c_view(txn, range, data, bytes) &
+        bind(c, name="saltpan_view")
+      import
+      type(c_ptr), value :: txn
+      integer(c_int), value :: range
+      type(c_ptr) :: data
+      integer(c_size_t), optional :: bytes
+    end function
+
+    integer(c_int) function c_view_shape(txn, range, axes, shape) &
+        bind(c, name="saltpan_view_shape")
+      import
+      type(c_ptr), value :: txn
+      integer(c_int), value :: range
+      integer(c_int) :: axes
+      integer(c_int64_t) :: shape(*)
+    end function
+
+    integer(c_int) function c_copy_out(txn, range, offset, to, bytes) &
+        bind(c, name="saltpan_copy_out")
+      import
+      type(c_ptr), value :: txn
+      integer(c_int), value :: range
+      integer(c_int64_t), value :: offset
+      type(c_ptr), value :: to
+      integer(c_size_t), value :: bytes
+    end function
+
+    integer(c_int) function c_copy_in(txn, range, offset, from, bytes) &
+        bind(c, name="saltpan_copy_in")
+      import
+      type(c_ptr), value :: txn
+      integer(c_int), value :: range
+      integer(c_int64_t), value :: offset
+      type(c_ptr), value :: from
+      integer(c_size_t), value :: bytes
+    end function
+
+    integer(c_int) function c_pin(txn, range, offset, bytes, span) &
+        bind(c, name="saltpan_pin")
+      import
+      type(c_ptr), value :: txn
+      integer(c_int), value :: range
+      integer(c_int64_t), value :: offset
+      integer(c_size_t), value :: bytes
+      type(c_ptr) :: span
+    end function
+
+    subroutine c_unpin(span) &
+        bind(c, name="saltpan_unpin")
+      import
+      type(c_ptr), value :: span
+    end subroutine
+
+    integer(c_int64_t) function c_version(txn) &
+        bind(c, name="saltpan_version")
+      import
+      type(c_ptr), value :: txn
+    end function
+
+    type(c_ptr) function c_id(txn) &
+        bind(c, name="saltpan_id")
+      import
+      type(c_ptr), value :: txn
+    end function
+
+    integer(c_int) function c_commit(txn, version, appended_at) &
+        bind(c, name="saltpan_commit")
+      import
+      type(c_ptr), value :: txn
+      integer(c_int64_t), optional :: version, appended_at(*)
+    end function
+
+    subroutine c_release(txn) &
+        bind(c, name="saltpan_release")
+      import
+      type(c_ptr), value :: txn
+    end subroutine
+
+    integer(c_int) function c_outcome(pool, id, committed) &
+        bind(c, name="saltpan_outcome")
+      import
+      type(c_ptr), value :: pool
+      character(kind=c_char), intent(in) :: id(*)
+      integer(c_int) :: committed
+    end function
+  end interface
+
+contains
+
+  function to_c(text)
+    character(*), intent(in) :: text
+    character(len_trim(text) + 1, c_char) :: to_c
+    to_c = trim(text)//c_null_char
+  end function
+
+  function from_c(text)
+    type(c_ptr), intent(in) :: text
+    character(:), allocatable :: from_c
+    character(kind=c_char), pointer :: letters(:)
+    call c_f_pointer(text, letters, [c_strlen(text)])
+    allocate (character(size(letters)) :: from_c)
+    from_c = transfer(letters, from_c)
+  end function
+end module

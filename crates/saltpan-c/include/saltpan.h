@@ -1,0 +1,200 @@
+/* libsaltpan: arrays far larger than memory, shared between nodes, behind plain pointers.
+ *
+ *     saltpan_range ranges[] = {saltpan_read(u, lo - 1, hi + 1), saltpan_write(v, lo, hi)};
+ *     saltpan_begin(pool, ranges, 2, NULL, &txn);
+ *     saltpan_view(txn, 0, &in, NULL);
+ *     saltpan_view(txn, 1, &out, NULL);
+ *     ... ordinary loops over in and out ...
+ *     saltpan_end(txn);
+ *
+ * Every call that can fail returns a saltpan_status, and saltpan_last_error() then says what
+ * happened and what to do. A failed call leaves its outputs alone. Any output pointer that does
+ * not receive a handle may be NULL. Handles may be shared between threads, but not across fork.
+ * Arrays are in C order, and a "row" is one step along axis 0.
+ */
+#ifndef SALTPAN_H
+#define SALTPAN_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* ---- Errors ---- */
+
+typedef enum {
+    SALTPAN_OK = 0,
+    SALTPAN_RANGE_LOST = 1,      /* No copy of some declared bytes can be reached. */
+    SALTPAN_UNAVAILABLE = 2,     /* Not now (no quorum, timeout). Nothing changed: try again. */
+    SALTPAN_REFUSED = 3,         /* The commit did not happen and never will: run it again. */
+    SALTPAN_NO_SPACE = 4,        /* Refused, for want of flash or quota. */
+    SALTPAN_OUTCOME_UNKNOWN = 5, /* Contact was lost mid-commit: ask saltpan_outcome. */
+    SALTPAN_NOT_FOUND = 6,
+    SALTPAN_ALREADY_EXISTS = 7,
+    SALTPAN_PERMISSION_DENIED = 8,
+    SALTPAN_DEADLOCK = 9,  /* Declare all the ranges in one transaction instead. */
+    SALTPAN_BAD_INDEX = 10, /* An index lies outside the array. */
+    SALTPAN_BAD_VALUE = 11  /* Any other bad argument. */
+} saltpan_status;
+
+/* One line about this thread's last failure. Valid until its next failure. */
+const char *saltpan_last_error(void);
+
+/* ---- The pool ---- */
+
+typedef struct saltpan_pool saltpan_pool;
+
+/* Connects to the node that this program is attached to: $SALTPAN_SOCKET, else the stand-in pool
+ * $SALTPAN_POOL, else this machine's node. */
+saltpan_status saltpan_connect(saltpan_pool **pool);
+
+/* Connects to a stand-in node of the pool in `dir`. A negative `node` takes any that answers. */
+saltpan_status saltpan_connect_to(const char *dir, int node, saltpan_pool **pool);
+
+/* Frees the handle. Transactions that are still open carry on. NULL is allowed. */
+void saltpan_disconnect(saltpan_pool *pool);
+
+/* ---- Arrays ---- */
+
+typedef struct saltpan_array saltpan_array;
+
+#define SALTPAN_MAX_AXES 32
+
+/* A flag of saltpan_create: keep one copy, for data that can be recomputed. Its loss is loud. */
+#define SALTPAN_SCRATCH 1u
+/* A flag of saltpan_create: if the array exists with this dtype, row shape and number of copies,
+ * open it. Lets every rank of a job make the same call. */
+#define SALTPAN_EXIST_OK 2u
+
+/* Makes an array of zeros. `dtype` is NumPy's code for a number: "f4", "f8", "i1" to "i8",
+ * "u1" to "u8", "c8" or "c16". Axis 0 may be empty, and grows by appends. */
+saltpan_status saltpan_create(saltpan_pool *pool, const char *name, const char *dtype, int axes,
+                              const int64_t *shape, unsigned flags, saltpan_array **array);
+
+saltpan_status saltpan_open(saltpan_pool *pool, const char *name, saltpan_array **array);
+
+/* Frees the handle; the array stays. NULL is allowed. */
+void saltpan_close(saltpan_array *array);
+
+/* Deletes an array. Open readers keep their version. */
+saltpan_status saltpan_delete(saltpan_pool *pool, const char *name);
+
+/* Sets an array's Unix mode, such as 0660. */
+saltpan_status saltpan_chmod(saltpan_pool *pool, const char *name, unsigned mode);
+
+/* The shape when the handle was made; `shape` needs room for every axis. After appends, open the
+ * array again, or ask saltpan_view_shape. */
+saltpan_status saltpan_shape(const saltpan_array *array, int *axes, int64_t *shape);
+
+/* NumPy's description of an element, such as "<f4". Valid until the handle is closed. */
+const char *saltpan_dtype(const saltpan_array *array);
+
+/* ---- Ranges ---- */
+
+/* How many leading axes a range can narrow. */
+#define SALTPAN_INDEXED_AXES 8
+/* As a `stop`: to the end of the axis, however long it is at the transaction's version. */
+#define SALTPAN_END INT64_MAX
+
+typedef enum {
+    SALTPAN_READ = 0,   /* A snapshot. Never waits for a writer, and never holds one up. */
+    SALTPAN_WRITE = 1,  /* Held exclusively. The old bytes are never fetched. */
+    SALTPAN_UPDATE = 2, /* Held exclusively. Read and write. */
+    SALTPAN_APPEND = 3  /* New rows, placed by the commit. Never waits. */
+} saltpan_intent;
+
+/* NumPy's start:stop:step. Negative numbers count from the end, and the slice is clipped to the
+ * axis. The step is positive; a slice that is all zeros stands for the whole axis. */
+typedef struct {
+    int64_t start, stop, step;
+} saltpan_slice;
+
+/* Some bytes of an array, and what they are wanted for. Make one with the four functions below,
+ * then narrow further axes or give hints by setting its fields. */
+typedef struct {
+    const saltpan_array *array;
+    int32_t intent; /* A saltpan_intent. */
+    int32_t sweeps; /* Hint: how many passes the program will make. 0 means 1. */
+    int32_t random; /* Hint: nonzero if access has no order, so that nothing is fetched ahead. */
+    int64_t rows;   /* For an append: how many. */
+    saltpan_slice index[SALTPAN_INDEXED_AXES];
+} saltpan_range;
+
+/* Rows start to stop - 1. */
+saltpan_range saltpan_read(const saltpan_array *array, int64_t start, int64_t stop);
+saltpan_range saltpan_write(const saltpan_array *array, int64_t start, int64_t stop);
+saltpan_range saltpan_update(const saltpan_array *array, int64_t start, int64_t stop);
+saltpan_range saltpan_append(const saltpan_array *array, int64_t rows);
+
+/* Waits, without polling, for a commit later than version `since` to touch the range, and gives a
+ * version that has it. After `timeout_s` it fails with SALTPAN_UNAVAILABLE; a negative one waits
+ * for ever. */
+saltpan_status saltpan_wait_for_change(saltpan_pool *pool, const saltpan_range *range,
+                                       uint64_t since, double timeout_s, uint64_t *version);
+
+/* ---- Transactions ---- */
+
+typedef struct saltpan_txn saltpan_txn;
+
+typedef struct {
+    double timeout_s; /* How long to wait for locks. Negative: for ever. */
+    uint64_t version; /* Read at this version, which something must still hold. 0: the newest. */
+} saltpan_options;
+
+/* Begins one atomic transaction over `count` ranges, all seen at one version. NULL options wait
+ * for ever, and see every commit that has returned. */
+saltpan_status saltpan_begin(saltpan_pool *pool, const saltpan_range *ranges, int count,
+                             const saltpan_options *options, saltpan_txn **txn);
+
+/* A flat view of the range numbered `range`: exactly its elements, packed in C order, whatever its
+ * size. The view of a write or an append starts as zeros and replaces the whole range. It is
+ * valid until the transaction is released, and writable until it commits.
+ *
+ * The kernel and network cards cannot fault a view's pages in: to give its bytes to a system call
+ * or to MPI, pin or copy them. If its bytes are lost, the program says so and dies of SIGBUS. */
+saltpan_status saltpan_view(saltpan_txn *txn, int range, void **data, size_t *bytes);
+
+/* The shape of a range at the transaction's version. Does not make a view. */
+saltpan_status saltpan_view_shape(const saltpan_txn *txn, int range, int *axes, int64_t *shape);
+
+/* Copy bytes out of and into a range, at an offset into its packed form. They need no view, and so
+ * no userfaultfd. Bytes of a write range that are not copied to keep their old value. */
+saltpan_status saltpan_copy_out(saltpan_txn *txn, int range, uint64_t offset, void *to,
+                                size_t bytes);
+saltpan_status saltpan_copy_in(saltpan_txn *txn, int range, uint64_t offset, const void *from,
+                               size_t bytes);
+
+typedef struct saltpan_span saltpan_span;
+
+/* Keeps part of a range's view in memory, so that system calls and MPI can use it, until it is
+ * unpinned. It counts against the node's memory. Unpin before the commit. */
+saltpan_status saltpan_pin(saltpan_txn *txn, int range, uint64_t offset, size_t bytes,
+                           saltpan_span **span);
+void saltpan_unpin(saltpan_span *span);
+
+/* The version that the transaction sees. */
+uint64_t saltpan_version(const saltpan_txn *txn);
+
+/* The transaction's id, for saltpan_outcome. Valid until the transaction is released. */
+const char *saltpan_id(const saltpan_txn *txn);
+
+/* Commits. On SALTPAN_OK the writes are saved, and survive any two node losses. `appended_at`
+ * receives the first row of each append, in the order declared. Views stay readable. */
+saltpan_status saltpan_commit(saltpan_txn *txn, uint64_t *version, int64_t *appended_at);
+
+/* Frees the transaction and its views, aborting it if it has not committed. NULL is allowed. */
+void saltpan_release(saltpan_txn *txn);
+
+/* Commits, and then releases the transaction whether or not that worked. */
+saltpan_status saltpan_end(saltpan_txn *txn);
+
+/* The final word on a transaction, from any node: `committed` becomes 1 or 0. */
+saltpan_status saltpan_outcome(saltpan_pool *pool, const char *id, int *committed);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

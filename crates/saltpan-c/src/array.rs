@@ -1,0 +1,160 @@
+//! Making, opening and describing arrays.
+
+use std::ffi::{CString, c_char, c_int, c_uint};
+
+use saltpan_client::Pool;
+use saltpan_proto::{ArrayInfo, ArraySpec, CatalogChange, Error, Result};
+
+use crate::argument::{Out, give_shape, items, required, text, unsigned};
+use crate::status::{c_string, status};
+
+const SCRATCH: c_uint = 1;
+const EXIST_OK: c_uint = 2;
+const DEFAULT_MODE: u16 = 0o644;
+
+/// A `saltpan_array`.
+pub struct Array {
+    pub info: ArrayInfo,
+    dtype: CString,
+}
+
+impl Array {
+    fn handle(info: ArrayInfo) -> Box<Self> {
+        Box::new(Self { dtype: c_string(&info.spec.dtype), info })
+    }
+}
+
+/// NumPy's full name for a number's code, and its size.
+fn parse_dtype(code: &str) -> Result<(String, u64)> {
+    let native = if cfg!(target_endian = "little") { '<' } else { '>' };
+    let bare = code.trim_start_matches([native, '|', '=']);
+    let (order, item_bytes) = match bare {
+        "i1" | "u1" => ('|', 1),
+        "i2" | "u2" => (native, 2),
+        "i4" | "u4" | "f4" => (native, 4),
+        "i8" | "u8" | "f8" | "c8" => (native, 8),
+        "c16" => (native, 16),
+        _ => {
+            return Err(Error::BadValue(format!(
+                "bad dtype {code:?}: use f4, f8, i1 to i8, u1 to u8, c8 or c16"
+            )));
+        }
+    };
+    Ok((format!("{order}{bare}"), item_bytes))
+}
+
+/// Opens the array that `spec` describes. Axis 0 may differ, since appends grow it.
+fn open_alike(pool: &Pool, spec: &ArraySpec) -> Result<ArrayInfo> {
+    let info = pool.open(&spec.name)?;
+    let found = &info.spec;
+    if (&found.dtype, found.scratch, found.shape.get(1..))
+        == (&spec.dtype, spec.scratch, spec.shape.get(1..))
+        && found.rows() >= spec.rows()
+    {
+        return Ok(info);
+    }
+    Err(Error::AlreadyExists(format!(
+        "array {:?} exists with shape {:?}, dtype {} and scratch {}; delete it or use another name",
+        found.name, found.shape, found.dtype, found.scratch
+    )))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_create(
+    pool: Option<&Pool>,
+    name: *const c_char,
+    dtype: *const c_char,
+    axes: c_int,
+    shape: *const i64,
+    flags: c_uint,
+    array: Out<Box<Array>>,
+) -> c_int {
+    status(|| {
+        let (pool, array) = (required(pool, "pool")?, required(array, "array")?);
+        let axes = unsigned(axes, "the number of axes")?;
+        // SAFETY: the header's contract.
+        let (name, dtype, shape) =
+            unsafe { (text(name, "name")?, text(dtype, "dtype")?, items(shape, axes, "shape")?) };
+        if flags & !(SCRATCH | EXIST_OK) != 0 {
+            return Err(Error::BadValue(format!("unknown flags {flags:#x}")));
+        }
+        let (dtype, item_bytes) = parse_dtype(dtype)?;
+        let shape = shape.iter().map(|&length| unsigned(length, "an axis's length"));
+        let spec = ArraySpec {
+            name: name.into(),
+            shape: shape.collect::<Result<_>>()?,
+            dtype,
+            item_bytes,
+            scratch: flags & SCRATCH != 0,
+            attrs: "{}".into(),
+        };
+        let info = match pool.create(spec.clone(), DEFAULT_MODE) {
+            Err(Error::AlreadyExists(_)) if flags & EXIST_OK != 0 => open_alike(pool, &spec),
+            created => created,
+        };
+        array.write(Array::handle(info?));
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_open(
+    pool: Option<&Pool>,
+    name: *const c_char,
+    array: Out<Box<Array>>,
+) -> c_int {
+    status(|| {
+        // SAFETY: the header's contract.
+        let name = unsafe { text(name, "name") }?;
+        required(array, "array")?.write(Array::handle(required(pool, "pool")?.open(name)?));
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_close(array: Option<Box<Array>>) {
+    drop(array);
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_delete(pool: Option<&Pool>, name: *const c_char) -> c_int {
+    status(|| {
+        // SAFETY: the header's contract.
+        let name = unsafe { text(name, "name") }?.into();
+        required(pool, "pool")?.change(CatalogChange::Delete { name })
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_chmod(
+    pool: Option<&Pool>,
+    name: *const c_char,
+    mode: c_uint,
+) -> c_int {
+    status(|| {
+        // SAFETY: the header's contract.
+        let name = unsafe { text(name, "name") }?.into();
+        let mode = Some(unsigned(mode, "a mode")?);
+        let change = CatalogChange::SetAccess { name, owner: None, group: None, mode };
+        required(pool, "pool")?.change(change)
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_shape(
+    array: Option<&Array>,
+    axes: Out<c_int>,
+    shape: *mut i64,
+) -> c_int {
+    status(|| {
+        let spec = &required(array, "array")?.info.spec;
+        // SAFETY: the header's contract.
+        unsafe { give_shape(axes, shape, &spec.shape) };
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_dtype(array: Option<&Array>) -> *const c_char {
+    array.map_or(c"", |array| &array.dtype).as_ptr()
+}

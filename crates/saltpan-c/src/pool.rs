@@ -1,0 +1,69 @@
+//! Connecting, and questions for the pool as a whole.
+
+use std::ffi::{c_char, c_int};
+use std::path::Path;
+
+use saltpan_client::Pool;
+use saltpan_proto::{NodeId, Outcome, Version};
+
+use crate::argument::{Out, give, required, text, timeout};
+use crate::range::Range;
+use crate::status::status;
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_connect(pool: Out<Box<Pool>>) -> c_int {
+    status(|| {
+        required(pool, "pool")?.write(Box::new(Pool::connect()?));
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_connect_to(
+    dir: *const c_char,
+    node: c_int,
+    pool: Out<Box<Pool>>,
+) -> c_int {
+    status(|| {
+        // SAFETY: the header's contract.
+        let dir = Path::new(unsafe { text(dir, "dir") }?);
+        let node = u32::try_from(node).ok().map(NodeId);
+        required(pool, "pool")?.write(Box::new(Pool::connect_to(dir, node)?));
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_disconnect(pool: Option<Box<Pool>>) {
+    drop(pool);
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_wait_for_change(
+    pool: Option<&Pool>,
+    range: Option<&Range>,
+    since: u64,
+    timeout_s: f64,
+    version: Out<u64>,
+) -> c_int {
+    status(|| {
+        let (pool, range) = (required(pool, "pool")?, required(range, "range")?);
+        let (array, index) = (range.array()?.info.id, range.index()?);
+        give(version, pool.wait_for_change(array, index, Version(since), timeout(timeout_s))?.0);
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_outcome(
+    pool: Option<&Pool>,
+    id: *const c_char,
+    committed: Out<c_int>,
+) -> c_int {
+    status(|| {
+        // SAFETY: the header's contract.
+        let id = unsafe { text(id, "id") }?.parse()?;
+        give(committed, (required(pool, "pool")?.outcome(id)? == Outcome::Committed).into());
+        Ok(())
+    })
+}

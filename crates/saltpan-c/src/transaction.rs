@@ -1,0 +1,189 @@
+//! Transactions, and the three ways to reach their bytes: views, pins and copies.
+
+use std::ffi::{CString, c_char, c_int, c_void};
+use std::sync::Mutex;
+
+use saltpan_client::{BeginOptions, PinnedSpan, Pool, Transaction, View};
+use saltpan_proto::{Error, Result, Version};
+
+use crate::argument::{Out, give, give_list, give_shape, items, required, timeout, unsigned};
+use crate::range::Range;
+use crate::status::{c_string, status};
+
+/// A `saltpan_txn`.
+struct Txn {
+    /// C holds bare pointers into these, so they live until the release.
+    views: Vec<Mutex<Option<View>>>,
+    inner: Transaction,
+    id: CString,
+}
+
+#[repr(C)]
+struct Options {
+    timeout_s: f64,
+    version: u64,
+}
+
+impl Txn {
+    fn position(&self, range: c_int) -> Result<usize> {
+        let count = self.views.len();
+        usize::try_from(range).ok().filter(|&range| range < count).ok_or_else(|| {
+            Error::BadValue(format!("no range {range}: the transaction has {count}, from 0"))
+        })
+    }
+
+    fn view(&self, range: c_int) -> Result<View> {
+        let range = self.position(range)?;
+        let mut kept = self.views[range].lock().unwrap_or_else(|poisoned| poisoned.into_inner());
+        match &*kept {
+            Some(view) => Ok(view.clone()),
+            None => Ok(kept.insert(self.inner.view(range)?).clone()),
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_begin(
+    pool: Option<&Pool>,
+    ranges: *const Range,
+    count: c_int,
+    options: Option<&Options>,
+    txn: Out<Box<Txn>>,
+) -> c_int {
+    status(|| {
+        let (pool, txn) = (required(pool, "pool")?, required(txn, "txn")?);
+        // SAFETY: the header's contract.
+        let ranges = unsafe { items(ranges, unsigned(count, "the number of ranges")?, "ranges") }?;
+        let declared = ranges.iter().map(Range::declare).collect::<Result<Vec<_>>>()?;
+        let options = BeginOptions {
+            at: options.map(|options| Version(options.version)).filter(|at| at.0 != 0),
+            timeout: options.and_then(|options| timeout(options.timeout_s)),
+        };
+        let inner = pool.begin(&declared, options)?;
+        let views = ranges.iter().map(|_| Mutex::default()).collect();
+        txn.write(Box::new(Txn { views, id: c_string(&inner.id().to_string()), inner }));
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_view(
+    txn: Option<&Txn>,
+    range: c_int,
+    data: Out<*mut c_void>,
+    bytes: Out<usize>,
+) -> c_int {
+    status(|| {
+        let view = required(txn, "txn")?.view(range)?;
+        give(data, view.as_ptr().cast());
+        give(bytes, view.len());
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_view_shape(
+    txn: Option<&Txn>,
+    range: c_int,
+    axes: Out<c_int>,
+    shape: *mut i64,
+) -> c_int {
+    status(|| {
+        let txn = required(txn, "txn")?;
+        let opened = &txn.inner.ranges()[txn.position(range)?];
+        // SAFETY: the header's contract.
+        unsafe { give_shape(axes, shape, &opened.shape) };
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_copy_out(
+    txn: Option<&Txn>,
+    range: c_int,
+    offset: u64,
+    to: *mut u8,
+    bytes: usize,
+) -> c_int {
+    status(|| {
+        let txn = required(txn, "txn")?;
+        let to = if bytes == 0 {
+            &mut []
+        } else {
+            required((!to.is_null()).then_some(()), "to")?;
+            // SAFETY: it is not null, and the caller promises room for `bytes`.
+            unsafe { std::slice::from_raw_parts_mut(to, bytes) }
+        };
+        txn.inner.read_into(txn.position(range)?, offset, to)
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_copy_in(
+    txn: Option<&Txn>,
+    range: c_int,
+    offset: u64,
+    from: *const u8,
+    bytes: usize,
+) -> c_int {
+    status(|| {
+        let txn = required(txn, "txn")?;
+        // SAFETY: the header's contract.
+        txn.inner.write_from(txn.position(range)?, offset, unsafe { items(from, bytes, "from") }?)
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_pin(
+    txn: Option<&Txn>,
+    range: c_int,
+    offset: u64,
+    bytes: usize,
+    span: Out<Box<PinnedSpan>>,
+) -> c_int {
+    status(|| {
+        let (txn, span) = (required(txn, "txn")?, required(span, "span")?);
+        span.write(Box::new(txn.view(range)?.pin(offset..offset.saturating_add(bytes as u64))?));
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_unpin(span: Option<Box<PinnedSpan>>) {
+    drop(span);
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_version(txn: Option<&Txn>) -> u64 {
+    txn.map_or(0, |txn| txn.inner.version().0)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_id(txn: Option<&Txn>) -> *const c_char {
+    txn.map_or(c"", |txn| &txn.id).as_ptr()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_commit(
+    txn: Option<&Txn>,
+    version: Out<u64>,
+    appended_at: *mut i64,
+) -> c_int {
+    status(|| {
+        let committed = required(txn, "txn")?.inner.commit()?;
+        give(version, committed.version.0);
+        // SAFETY: the header's contract.
+        unsafe { give_list(appended_at, &committed.appended_at) };
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_release(txn: Option<Box<Txn>>) {
+    drop(txn);
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_end(txn: Option<Box<Txn>>) -> c_int {
+    status(|| required(txn, "txn")?.inner.commit().map(drop))
+}
