@@ -48,6 +48,7 @@ pub struct BeginOptions {
 pub struct Pool {
     id: PoolId,
     node: NodeId,
+    memory_bytes: u64,
     socket: Arc<Path>,
     session: Arc<Parental<Mutex<Arc<Session>>>>,
 }
@@ -72,6 +73,7 @@ impl Pool {
         Ok(Self {
             id: session.pool,
             node: session.link.node,
+            memory_bytes: session.memory_bytes,
             socket: socket.into(),
             session: Arc::new(Parental::new(Mutex::new(session))),
         })
@@ -96,6 +98,11 @@ impl Pool {
     /// The node that this program talks to.
     pub fn node(&self) -> NodeId {
         self.node
+    }
+
+    /// The memory that the node shares with its programs.
+    pub fn memory_bytes(&self) -> u64 {
+        self.memory_bytes
     }
 
     /// Where that node listens.

@@ -13,6 +13,7 @@ use crate::{Error, PoolId, Result, lock, wire};
 /// A connection. Pools, transactions and views keep it, and the last of them hangs up.
 pub(crate) struct Session {
     pub(crate) pool: PoolId,
+    pub(crate) memory_bytes: u64,
     pub(crate) link: Arc<Link>,
 }
 
@@ -27,7 +28,7 @@ impl Session {
         })?;
         let memory = Memory::new(descriptors.map(PrivateFd::adopt), memory_bytes, allowance)?;
         let link = Link::start(greeted.socket, greeted.inbox, node, memory)?;
-        Ok(Arc::new(Self { pool, link }))
+        Ok(Arc::new(Self { pool, memory_bytes, link }))
     }
 }
 

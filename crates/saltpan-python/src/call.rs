@@ -1,0 +1,79 @@
+//! Calling into the pool: without the GIL, open to Ctrl-C, and with errors as exceptions.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use pyo3::exceptions::{PyIndexError, PyValueError};
+use pyo3::prelude::*;
+use saltpan_proto::{Error, Result};
+
+thread_local! {
+    /// Whether this thread is inside [`waiting`]. Signal handlers must not run anywhere else.
+    static INTERRUPTIBLE: Cell<bool> = const { Cell::new(false) };
+    /// What a signal handler raised during the present call.
+    static INTERRUPTION: RefCell<Option<PyErr>> = const { RefCell::new(None) };
+}
+
+/// Runs a call that a signal handler may cancel by raising.
+pub fn waiting<T: Send>(py: Python<'_>, call: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {
+    INTERRUPTIBLE.set(true);
+    let result = py.detach(call);
+    INTERRUPTIBLE.set(false);
+    match INTERRUPTION.take() {
+        Some(interruption) => Err(interruption),
+        None => result.map_err(|error| exception(py, error)),
+    }
+}
+
+/// Runs a call that ends within a bound, and whose answer must not be lost to a signal.
+pub fn finishing<T: Send>(py: Python<'_>, call: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {
+    py.detach(call).map_err(|error| exception(py, error))
+}
+
+/// Polled by the client while a call waits: runs Python's signal handlers.
+pub fn interrupted() -> bool {
+    // Cleared meanwhile, because a handler may itself call the pool.
+    if !INTERRUPTIBLE.replace(false) {
+        return false;
+    }
+    let raised = Python::try_attach(|py| py.check_signals().err()).flatten();
+    let cancel = raised.is_some();
+    INTERRUPTIBLE.set(!cancel);
+    INTERRUPTION.set(raised);
+    cancel
+}
+
+/// A timeout in seconds. `None` and infinity mean for ever.
+pub fn timeout(seconds: Option<f64>) -> PyResult<Option<Duration>> {
+    match seconds {
+        None => Ok(None),
+        Some(seconds) if seconds >= 0.0 => Ok(Duration::try_from_secs_f64(seconds).ok()),
+        Some(seconds) => {
+            Err(PyValueError::new_err(format!("a timeout is 0 or more seconds, not {seconds}")))
+        }
+    }
+}
+
+/// The exception, from `saltpan.errors`, that stands for an error.
+pub fn exception(py: Python<'_>, error: Error) -> PyErr {
+    let message = error.to_string();
+    let class = |name: &str| py.import("saltpan.errors")?.getattr(name);
+    let plain = |name: &str| class(name)?.call1((&message,));
+    let made = match error {
+        Error::BadIndex(_) => return PyIndexError::new_err(message),
+        Error::BadValue(_) => return PyValueError::new_err(message),
+        Error::RangeLost { array, bytes } => class("RangeLost")
+            .and_then(|class| class.call1((&message, array, bytes.start, bytes.end))),
+        Error::OutcomeUnknown(id) => {
+            class("OutcomeUnknown").and_then(|class| class.call1((&message, id.to_string())))
+        }
+        Error::Unavailable(_) => plain("Unavailable"),
+        Error::Refused(_) => plain("Refused"),
+        Error::NoSpace(_) => plain("NoSpace"),
+        Error::NotFound(_) => plain("NotFound"),
+        Error::AlreadyExists(_) => plain("AlreadyExists"),
+        Error::PermissionDenied(_) => plain("PermissionDenied"),
+        Error::Deadlock(_) => plain("Deadlock"),
+    };
+    made.map_or_else(|failure| failure, PyErr::from_value)
+}

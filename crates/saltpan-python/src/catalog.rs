@@ -1,0 +1,52 @@
+//! Descriptions of arrays and snapshots, as plain records.
+
+use pyo3::prelude::*;
+
+/// An array at one version.
+#[pyclass(frozen, get_all, module = "saltpan._native")]
+#[derive(Clone)]
+pub struct ArrayInfo {
+    pub id: u64,
+    pub name: String,
+    pub shape: Vec<u64>,
+    pub dtype: String,
+    pub item_bytes: u64,
+    pub scratch: bool,
+    pub attrs: String,
+    pub owner: u32,
+    pub group: u32,
+    pub mode: u16,
+}
+
+impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
+    fn from(saltpan_proto::ArrayInfo { id, spec, access }: saltpan_proto::ArrayInfo) -> Self {
+        Self {
+            id: id.0,
+            name: spec.name,
+            shape: spec.shape,
+            dtype: spec.dtype,
+            item_bytes: spec.item_bytes,
+            scratch: spec.scratch,
+            attrs: spec.attrs,
+            owner: access.owner,
+            group: access.group,
+            mode: access.mode,
+        }
+    }
+}
+
+/// A named snapshot.
+#[pyclass(frozen, get_all, module = "saltpan._native")]
+pub struct SnapshotInfo {
+    name: String,
+    owner: u32,
+    version: u64,
+    arrays: Vec<ArrayInfo>,
+}
+
+impl From<saltpan_proto::SnapshotInfo> for SnapshotInfo {
+    fn from(info: saltpan_proto::SnapshotInfo) -> Self {
+        let arrays = info.arrays.into_iter().map(Into::into).collect();
+        Self { name: info.name, owner: info.owner, version: info.version.0, arrays }
+    }
+}

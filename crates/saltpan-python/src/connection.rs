@@ -1,0 +1,111 @@
+//! One connection to a node.
+
+use std::path::PathBuf;
+
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use saltpan_client::{BeginOptions, Pool};
+use saltpan_proto::status::Counters;
+use saltpan_proto::{ArrayId, CatalogChange, NodeId, Outcome, Version};
+
+use crate::call::{self, waiting};
+use crate::catalog::{ArrayInfo, SnapshotInfo};
+use crate::transaction::{AxisArg, RangeArg, Transaction, index};
+
+/// A connection to a node. It does not survive a fork.
+#[pyclass(frozen, module = "saltpan._native")]
+pub struct Connection {
+    pub pool: Pool,
+}
+
+#[pymethods]
+impl Connection {
+    #[new]
+    fn new(py: Python<'_>, dir: Option<PathBuf>, node: Option<u32>) -> PyResult<Self> {
+        let pool = waiting(py, || match dir {
+            Some(dir) => Pool::connect_to(&dir, node.map(NodeId)),
+            None => Pool::connect(),
+        })?;
+        Ok(Self { pool })
+    }
+
+    #[getter]
+    fn pool_id(&self) -> String {
+        self.pool.id().to_string()
+    }
+
+    #[getter]
+    fn node(&self) -> u32 {
+        self.pool.node().0
+    }
+
+    #[getter]
+    fn memory_bytes(&self) -> u64 {
+        self.pool.memory_bytes()
+    }
+
+    /// `spec` is an `ArraySpec` in JSON.
+    fn create(&self, py: Python<'_>, spec: &str, mode: u16) -> PyResult<ArrayInfo> {
+        let spec = serde_json::from_str(spec).map_err(bad_value)?;
+        waiting(py, || self.pool.create(spec, mode)).map(Into::into)
+    }
+
+    /// `change` is a `CatalogChange` in JSON.
+    fn change(&self, py: Python<'_>, change: &str) -> PyResult<()> {
+        let change: CatalogChange = serde_json::from_str(change).map_err(bad_value)?;
+        waiting(py, || self.pool.change(change))
+    }
+
+    fn open(&self, py: Python<'_>, name: &str) -> PyResult<ArrayInfo> {
+        waiting(py, || self.pool.open(name)).map(Into::into)
+    }
+
+    fn list(&self, py: Python<'_>, prefix: &str) -> PyResult<Vec<ArrayInfo>> {
+        Ok(waiting(py, || self.pool.list(prefix))?.into_iter().map(Into::into).collect())
+    }
+
+    fn snapshots(&self, py: Python<'_>) -> PyResult<Vec<SnapshotInfo>> {
+        Ok(waiting(py, || self.pool.snapshots())?.into_iter().map(Into::into).collect())
+    }
+
+    fn outcome(&self, py: Python<'_>, id: &str) -> PyResult<&'static str> {
+        Ok(match waiting(py, || self.pool.outcome(id.parse()?))? {
+            Outcome::Committed => "committed",
+            Outcome::Refused => "refused",
+        })
+    }
+
+    fn account(&self, py: Python<'_>) -> PyResult<Counters> {
+        waiting(py, || self.pool.account())
+    }
+
+    fn wait_for_change(
+        &self,
+        py: Python<'_>,
+        array: u64,
+        axes: Vec<AxisArg>,
+        since: u64,
+        timeout: Option<f64>,
+    ) -> PyResult<u64> {
+        let timeout = call::timeout(timeout)?;
+        let wait =
+            || self.pool.wait_for_change(ArrayId(array), index(axes), Version(since), timeout);
+        Ok(waiting(py, wait)?.0)
+    }
+
+    fn begin(
+        &self,
+        py: Python<'_>,
+        ranges: Vec<RangeArg>,
+        at: Option<u64>,
+        timeout: Option<f64>,
+    ) -> PyResult<Transaction> {
+        let ranges = ranges.into_iter().map(RangeArg::declare).collect::<PyResult<Vec<_>>>()?;
+        let options = BeginOptions { at: at.map(Version), timeout: call::timeout(timeout)? };
+        waiting(py, || self.pool.begin(&ranges, options)).map(Transaction::new)
+    }
+}
+
+fn bad_value(error: serde_json::Error) -> PyErr {
+    PyValueError::new_err(format!("bad argument: {error}"))
+}

@@ -1,0 +1,29 @@
+//! `saltpan._native`: thin bindings over [`saltpan_client`].
+//!
+//! The documented classes, and all that knows about dtypes and indexing, are in `python/saltpan/`.
+//! `python/saltpan/_native.pyi` describes this module.
+
+mod allocator;
+mod call;
+mod catalog;
+mod connection;
+mod transaction;
+mod view;
+
+use pyo3::prelude::*;
+
+#[pymodule]
+fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    saltpan_client::set_interrupt_check(call::interrupted);
+    module.add("VERSION", env!("CARGO_PKG_VERSION"))?;
+    module.add_class::<allocator::Spilling>()?;
+    module.add_class::<catalog::ArrayInfo>()?;
+    module.add_class::<catalog::SnapshotInfo>()?;
+    module.add_class::<connection::Connection>()?;
+    module.add_class::<transaction::Transaction>()?;
+    module.add_class::<view::PinnedSpan>()?;
+    module.add_class::<view::View>()?;
+    module.add_function(wrap_pyfunction!(allocator::allocate_copy, module)?)?;
+    module.add_function(wrap_pyfunction!(allocator::is_spilling, module)?)?;
+    module.add_function(wrap_pyfunction!(allocator::spill_holding, module)?)
+}

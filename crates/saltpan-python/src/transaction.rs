@@ -1,0 +1,144 @@
+//! An open transaction, and the declarations that begin one.
+
+use pyo3::buffer::PyBuffer;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use saltpan_proto::local::Hints;
+use saltpan_proto::{ArrayId, Axis, Declared, Index, Intent, Opened};
+
+use crate::call::{finishing, waiting};
+use crate::catalog::ArrayInfo;
+use crate::view::View;
+
+/// An integer, or a slice as `(start, stop, step)`.
+#[derive(FromPyObject)]
+pub enum AxisArg {
+    Slice(Option<i64>, Option<i64>, u64),
+    At(i64),
+}
+
+/// The index that these axes make.
+pub fn index(axes: Vec<AxisArg>) -> Index {
+    let axis = |axis| match axis {
+        AxisArg::At(at) => Axis::At(at),
+        AxisArg::Slice(start, stop, step) => Axis::Slice { start, stop, step },
+    };
+    Index(axes.into_iter().map(axis).collect())
+}
+
+/// The attributes of a `saltpan.transaction.Range`.
+#[derive(FromPyObject)]
+pub struct RangeArg {
+    array_id: u64,
+    intent: String,
+    axes: Vec<AxisArg>,
+    rows: u64,
+    sweeps: u32,
+    random: bool,
+}
+
+impl RangeArg {
+    /// The declaration that it stands for.
+    pub fn declare(self) -> PyResult<(Declared, Hints)> {
+        let intent = match self.intent.as_str() {
+            "read" => Intent::Read(index(self.axes)),
+            "write" => Intent::Write(index(self.axes)),
+            "update" => Intent::Update(index(self.axes)),
+            "append" => Intent::Append(self.rows),
+            other => return Err(PyValueError::new_err(format!("{other:?} is not an intent"))),
+        };
+        let hints = Hints { sweeps: self.sweeps, random: self.random };
+        Ok((Declared { array: ArrayId(self.array_id), intent }, hints))
+    }
+}
+
+/// A transaction that has begun. Dropping an open one aborts it.
+#[pyclass(frozen, module = "saltpan._native")]
+pub struct Transaction {
+    inner: saltpan_client::Transaction,
+}
+
+impl Transaction {
+    /// Hands a transaction to Python.
+    pub fn new(inner: saltpan_client::Transaction) -> Self {
+        Self { inner }
+    }
+}
+
+#[pymethods]
+impl Transaction {
+    #[getter]
+    fn id(&self) -> String {
+        self.inner.id().to_string()
+    }
+
+    #[getter]
+    fn version(&self) -> u64 {
+        self.inner.version().0
+    }
+
+    /// The shape of each range's view.
+    #[getter]
+    fn shapes(&self) -> Vec<Vec<u64>> {
+        self.inner.ranges().iter().map(|range| range.shape.clone()).collect()
+    }
+
+    /// The array of each range at this version, with the attributes that it was `listed` with.
+    fn describe(&self, listed: Vec<PyRef<'_, ArrayInfo>>) -> Vec<ArrayInfo> {
+        let describe = |(range, listed): (&Opened, PyRef<'_, ArrayInfo>)| ArrayInfo {
+            attrs: listed.attrs.clone(),
+            ..range.array.clone().into()
+        };
+        self.inner.ranges().iter().zip(listed).map(describe).collect()
+    }
+
+    fn view(&self, py: Python<'_>, range: usize) -> PyResult<View> {
+        waiting(py, || self.inner.view(range)).map(View::new)
+    }
+
+    fn read_into(
+        &self,
+        py: Python<'_>,
+        range: usize,
+        offset: u64,
+        out: PyBuffer<u8>,
+    ) -> PyResult<()> {
+        if out.readonly() || !out.is_c_contiguous() {
+            return Err(PyValueError::new_err("read_into needs a writable, contiguous array"));
+        }
+        // SAFETY: the buffer is one writable run, kept alive by `out`. As with any call that
+        // releases the GIL, the caller must keep other threads away from it.
+        let bytes = unsafe { std::slice::from_raw_parts_mut(start(&out), out.len_bytes()) };
+        waiting(py, || self.inner.read_into(range, offset, bytes))
+    }
+
+    fn write_from(
+        &self,
+        py: Python<'_>,
+        range: usize,
+        offset: u64,
+        data: PyBuffer<u8>,
+    ) -> PyResult<()> {
+        if !data.is_c_contiguous() {
+            return Err(PyValueError::new_err("write_from needs a contiguous array"));
+        }
+        // SAFETY: as in `read_into`.
+        let bytes = unsafe { std::slice::from_raw_parts(start(&data), data.len_bytes()) };
+        waiting(py, || self.inner.write_from(range, offset, bytes))
+    }
+
+    /// Returns the commit's version, and the first row of each append.
+    fn commit(&self, py: Python<'_>) -> PyResult<(u64, Vec<u64>)> {
+        let committed = finishing(py, || self.inner.commit())?;
+        Ok((committed.version.0, committed.appended_at))
+    }
+
+    fn abort(&self, py: Python<'_>) -> PyResult<()> {
+        finishing(py, || self.inner.abort())
+    }
+}
+
+/// Where a buffer starts. An empty one may say null, which a slice may not.
+fn start(buffer: &PyBuffer<u8>) -> *mut u8 {
+    if buffer.len_bytes() == 0 { std::ptr::dangling_mut() } else { buffer.buf_ptr().cast() }
+}

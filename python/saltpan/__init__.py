@@ -1,0 +1,52 @@
+"""Shared arrays on a cluster's memory and flash, used through transactions.
+
+    pool = saltpan.connect()
+    temp = pool.open("ocean/temp")
+    with temp.read() as x:      # a real numpy.ndarray, whatever its size
+        print(x.mean())
+
+See docs/guide.md.
+"""
+
+from saltpan._native import VERSION as __version__  # noqa: N811
+from saltpan.account import Account
+from saltpan.array import Array
+from saltpan.attributes import Attributes
+from saltpan.errors import (
+    AlreadyExists,
+    Deadlock,
+    Error,
+    NoSpace,
+    NotFound,
+    OutcomeUnknown,
+    PermissionDenied,
+    RangeLost,
+    Refused,
+    Unavailable,
+)
+from saltpan.pool import Pool, connect
+from saltpan.snapshot import Snapshot
+from saltpan.transaction import Transaction
+from saltpan.views import pinned
+
+__all__ = [
+    "Account",
+    "AlreadyExists",
+    "Array",
+    "Attributes",
+    "Deadlock",
+    "Error",
+    "NoSpace",
+    "NotFound",
+    "OutcomeUnknown",
+    "PermissionDenied",
+    "Pool",
+    "RangeLost",
+    "Refused",
+    "Snapshot",
+    "Transaction",
+    "Unavailable",
+    "__version__",
+    "connect",
+    "pinned",
+]

@@ -1,0 +1,82 @@
+"""How dtypes and attributes are written in the catalog, which does not interpret them. No I/O."""
+
+import ast
+import json
+import math
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+from numpy.lib import format as npy
+
+_TAG = "$numpy"
+
+
+def encode_dtype(dtype: np.dtype[Any]) -> str:
+    """The description that a .npy file would have: `<f4`, or a list of fields."""
+    if dtype.hasobject or dtype.itemsize == 0:
+        raise TypeError(
+            f"dtype {dtype} does not hold its values in a fixed number of bytes; "
+            "use numbers, or strings of a set length such as 'U16'"
+        )
+    return dtype.str if dtype.names is None else repr(dtype.descr)
+
+
+def decode_dtype(text: str, item_bytes: int) -> np.dtype[Any]:
+    """The inverse of `encode_dtype`. What NumPy cannot safely take is shown as raw bytes."""
+    try:
+        descr: Any = ast.literal_eval(text) if text.startswith("[") else text
+        dtype = npy.descr_to_dtype(descr)
+    except (TypeError, ValueError, SyntaxError):
+        return np.dtype((np.void, item_bytes))
+    # Any program can write this text, and an object dtype would make pointers of its bytes.
+    if dtype.hasobject or dtype.shape or dtype.itemsize != item_bytes:
+        return np.dtype((np.void, item_bytes))
+    return dtype
+
+
+def encode_attrs(attrs: Mapping[str, Any]) -> str:
+    """Strict JSON, with what JSON lacks (NumPy's types, bytes, NaN) in tagged objects."""
+    return json.dumps(_tagged(attrs), allow_nan=False)
+
+
+def decode_attrs(text: str) -> dict[str, Any]:
+    """The inverse of `encode_attrs`."""
+    return dict(json.loads(text or "{}", object_hook=_untagged))
+
+
+def _tagged(value: Any) -> Any:
+    if isinstance(value, np.ndarray | np.generic):
+        array = np.asarray(value)
+        kind = "array" if isinstance(value, np.ndarray) else "scalar"
+        data = array.tobytes().hex()
+        return {_TAG: [kind, encode_dtype(array.dtype), array.itemsize, array.shape, data]}
+    if isinstance(value, float) and not math.isfinite(value):
+        return {_TAG: ["float", repr(value)]}
+    if isinstance(value, bytes):
+        return {_TAG: ["bytes", value.hex()]}
+    if isinstance(value, Mapping):
+        if not all(isinstance(key, str) and key != _TAG for key in value):
+            raise TypeError(f"the names of attributes must be strings other than {_TAG!r}")
+        return {key: _tagged(item) for key, item in value.items()}
+    if isinstance(value, list | tuple):
+        return [_tagged(item) for item in value]
+    if value is None or isinstance(value, str | int | float):
+        return value
+    raise TypeError(
+        f"an attribute cannot be a {type(value).__name__}; "
+        "use numbers, strings, NumPy values, and lists or dicts of those"
+    )
+
+
+def _untagged(value: dict[str, Any]) -> Any:
+    match value.get(_TAG):
+        case ["float", text]:
+            return float(text)
+        case ["bytes", data]:
+            return bytes.fromhex(data)
+        case [kind, dtype, item_bytes, shape, data]:
+            flat = np.frombuffer(bytearray.fromhex(data), decode_dtype(dtype, item_bytes))
+            return flat.reshape(shape) if kind == "array" else flat[0]
+        case _:
+            return value

@@ -1,0 +1,55 @@
+"""How much of the heap NumPy's large arrays may take before they spill."""
+
+import functools
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from saltpan import _native
+
+_MOST_FOR_TEMPORARIES_BYTES = 1 << 30
+_LIMIT_FILES = {"": "memory.max", "memory": "memory.limit_in_bytes"}
+
+
+def spill_temporaries(connection: _native.Connection) -> _native.Spilling:
+    """Let large temporaries spill for as long as the result is kept."""
+    # The ceiling is for large nodes, where many ranks would each take an eighth. A spill stays in
+    # memory there anyway, if the node has room.
+    share = min(connection.memory_bytes // 8, _MOST_FOR_TEMPORARIES_BYTES)
+    return _native.Spilling(connection, share)
+
+
+def empty_copy(
+    connection: _native.Connection, shape: tuple[int, ...], dtype: np.dtype[Any]
+) -> NDArray[Any]:
+    """Room for a copy out of the pool: ordinary memory, unless that would risk the cap."""
+    share = process_limit_bytes() * 3 // 8
+    return _native.allocate_copy(connection, share, lambda: np.empty(shape, dtype))
+
+
+@functools.cache
+def process_limit_bytes() -> int:
+    """The most memory that the kernel would let this process have."""
+    return min([os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *_cgroup_limits()])
+
+
+def _cgroup_limits() -> Iterator[int]:
+    for line in _read(Path("/proc/self/cgroup")).splitlines():
+        _, controller, group = line.split(":", 2)
+        if controller in _LIMIT_FILES:
+            own = Path(group.lstrip("/"))
+            for level in (own, *own.parents):
+                limit = _read(Path("/sys/fs/cgroup", controller, level, _LIMIT_FILES[controller]))
+                if limit.isdigit():
+                    yield int(limit)
+
+
+def _read(path: Path) -> str:
+    try:
+        return path.read_text().strip()
+    except OSError:
+        return ""

@@ -1,0 +1,319 @@
+"""A shared array."""
+
+from __future__ import annotations
+
+import math
+import operator
+import os
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any, Literal
+
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+from saltpan import _encoding, _indexing, _memory, _native, views
+from saltpan.account import format_bytes
+from saltpan.attributes import Attributes, Edit
+from saltpan.errors import Error, NotFound
+from saltpan.transaction import Intent, Range, Transaction
+
+if TYPE_CHECKING:
+    from saltpan.pool import Pool
+
+Pattern = Literal["sequential", "random"]
+
+DIMENSIONS_KEY = "_ARRAY_DIMENSIONS"
+"""The attribute that names an array's axes, as in Zarr."""
+
+_CONVERSION_BYTES = 1 << 19
+"""Assigned values are broadcast and cast in pieces of this size, too small to be spilled."""
+
+
+class Pin:
+    """A version that a snapshot's arrays share, and the transaction that keeps it, if any."""
+
+    def __init__(self, version: int, keeper: _native.Transaction | None = None) -> None:
+        self.version = version
+        self.keeper = keeper
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Pin, (self.version,)
+
+
+class Array:
+    """An array in the pool, from `Pool.create`, `Pool.open` or a `Snapshot`.
+
+    Work on it through `read`, `write`, `update` and `append`, or copy parts in and out by indexing.
+    A range is a basic NumPy index: integers, and slices with a positive step.
+
+    It can be shared between threads, and pickled: the copy attaches to its own process's node.
+
+    Attributes:
+        pool: The pool that it is in.
+        name: Its name when it was opened.
+        dtype: The type of its elements.
+        ndim: How many axes it has.
+        scratch: Whether the pool keeps only one copy of it.
+    """
+
+    def __init__(self, pool: Pool, info: _native.ArrayInfo, pin: Pin | None = None) -> None:
+        self.pool = pool
+        self.name = info.name
+        self.dtype = _encoding.decode_dtype(info.dtype, info.item_bytes)
+        self.ndim = len(info.shape)
+        self.scratch = info.scratch
+        self._id = info.id
+        self._pin = pin
+        self._frozen = None if pin is None else _Description(info)
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        """Its newest shape: appends grow axis 0. In a snapshot, the shape that it had then."""
+        return self._describe().shape
+
+    @property
+    def size(self) -> int:
+        """How many elements it has."""
+        return math.prod(self.shape)
+
+    @property
+    def nbytes(self) -> int:
+        """Its size in bytes, written or not."""
+        return self.size * self.dtype.itemsize
+
+    @property
+    def version(self) -> int | None:
+        """The version that it is fixed at, if it came from a snapshot."""
+        return None if self._pin is None else self._pin.version
+
+    @property
+    def attrs(self) -> Attributes:
+        """Its attributes: `temp.attrs["units"] = "K"` is saved at once, for everyone."""
+        return Attributes(_encoding.decode_attrs(self._describe().attrs), self._edit_attrs)
+
+    @attrs.setter
+    def attrs(self, values: Mapping[str, Any]) -> None:
+        def replace(old: dict[str, Any]) -> None:
+            old.clear()
+            old.update(values)
+
+        self._edit_attrs(replace)
+
+    @property
+    def dims(self) -> tuple[str, ...] | None:
+        """The names of its axes, if it has them."""
+        names = self.attrs.get(DIMENSIONS_KEY)
+        return tuple(names) if isinstance(names, list) and len(names) == self.ndim else None
+
+    @property
+    def owner(self) -> int:
+        """Its owner's user id."""
+        return self._describe().owner
+
+    @property
+    def group(self) -> int:
+        """Its group id."""
+        return self._describe().group
+
+    @property
+    def mode(self) -> int:
+        """Who may read and write it, as for a file: `0o640`."""
+        return self._describe().mode
+
+    def chmod(self, mode: int) -> None:
+        """Change who may read and write it."""
+        self._check_live()
+        self.pool.chmod(self.name, mode)
+
+    def chown(self, owner: int | str | None = None, group: int | str | None = None) -> None:
+        """Change its owner, which only an operator may do, or its group."""
+        self._check_live()
+        self.pool.chown(self.name, owner, group)
+
+    def read(
+        self,
+        index: Any = ...,
+        *,
+        sweeps: int = 1,
+        pattern: Pattern = "sequential",
+        timeout: float | None = None,
+    ) -> Transaction[NDArray[Any]]:
+        """Declare a range to read. It is a snapshot: it never waits for a writer, or holds one up.
+
+        Args:
+            index: The range, such as `np.s_[lo:hi]`.
+            sweeps: How many times the program will pass over it.
+            pattern: "random" if fetching ahead would be wasted.
+            timeout: Seconds that begin may take before it raises `Unavailable`.
+        """
+        return self._declare("read", index, sweeps, pattern, timeout)
+
+    def write(
+        self,
+        index: Any = ...,
+        *,
+        sweeps: int = 1,
+        pattern: Pattern = "sequential",
+        timeout: float | None = None,
+    ) -> Transaction[NDArray[Any]]:
+        """Declare a range to replace. Its view starts as zeros, and nothing is fetched.
+
+        The range is held exclusively from begin to end. The arguments are those of `read`.
+        """
+        return self._declare("write", index, sweeps, pattern, timeout)
+
+    def update(
+        self,
+        index: Any = ...,
+        *,
+        sweeps: int = 1,
+        pattern: Pattern = "sequential",
+        timeout: float | None = None,
+    ) -> Transaction[NDArray[Any]]:
+        """Declare a range to read and write. Only the blocks that change are written.
+
+        The range is held exclusively from begin to end. The arguments are those of `read`.
+        """
+        return self._declare("update", index, sweeps, pattern, timeout)
+
+    def append(self, rows: int, *, timeout: float | None = None) -> Transaction[NDArray[Any]]:
+        """Declare new rows at the end of axis 0. Appenders never wait for each other.
+
+        The commit picks their place, and puts it in the transaction's `appended_at`.
+        """
+        self._check_live()
+        if not 0 <= operator.index(rows) < 2**63:
+            raise ValueError(f"cannot append {rows} rows")
+        if self.ndim == 0:
+            raise ValueError(f"array {self.name!r} has no axis to append to")
+        declared = Range(self, "append", rows=operator.index(rows))
+        return Transaction(self.pool, [declared], timeout, single=True)
+
+    def wait_for_change(
+        self, index: Any = ..., *, since: int | None = None, timeout: float | None = None
+    ) -> int:
+        """Wait, without polling, until a commit writes to the range or appends to the array.
+
+        Args:
+            index: The range.
+            since: The last version seen, such as a transaction's `version`, so that no commit is
+                missed. Without it, only commits after this call count.
+            timeout: Seconds to wait before raising `Unavailable`.
+
+        Returns:
+            A version that has the change: the next call's `since`.
+        """
+        self._check_live()
+        axes = _indexing.parse(index, self.ndim).axes
+        connection = self.pool._connection()
+        if since is None:
+            since = connection.begin([self._nothing()], None, timeout).version
+        return connection.wait_for_change(self._id, axes, since, timeout)
+
+    def __getitem__(self, index: Any) -> Any:
+        """A copy of a range, made in a transaction of its own."""
+        with self.read(index).copying() as transaction:
+            copy = _memory.empty_copy(self.pool._connection(), transaction.shapes[0], self.dtype)
+            transaction.read_into(copy)
+        views.teach_numpy_to_save()
+        return copy[()] if transaction._ranges[0].index.is_element else copy
+
+    def __setitem__(self, index: Any, values: Any) -> None:
+        """Replace a range in a transaction of its own, broadcasting and casting as NumPy does."""
+        source = values if isinstance(values, np.ndarray) else np.asarray(values, self.dtype)
+        with self.write(index).copying() as transaction:
+            source = _broadcast(source, transaction.shapes[0])
+            if source.dtype == self.dtype and source.flags.c_contiguous:
+                transaction.write_from(source)
+                return
+            start = 0
+            for slab in _indexing.slabs(source.shape, self.dtype.itemsize, _CONVERSION_BYTES):
+                piece = source[slab]
+                transaction.write_from(piece, start=start)
+                start += piece.size
+
+    def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
+        if copy is False:
+            raise ValueError("this would copy the array; for a view, use `with array.read() as x`")
+        return np.asarray(self[...], dtype)
+
+    def __len__(self) -> int:
+        if self.ndim == 0:
+            raise TypeError("len() of unsized object")
+        return self.shape[0]
+
+    def __bool__(self) -> bool:
+        return True
+
+    def __dask_tokenize__(self) -> tuple[object, ...]:
+        # Dask reuses the results of equal tasks, which is only right for bytes that cannot change.
+        state = os.urandom(16) if self.version is None else self.version
+        return "saltpan.Array", self.pool.id, self._id, state
+
+    def __repr__(self) -> str:
+        notes = ", scratch" * self.scratch
+        if self.version is not None:
+            notes += f", at version {self.version}"
+        try:
+            shape = self.shape
+        except Error as error:
+            return f"<saltpan.Array {self.name!r} {self.dtype}{notes}: {error}>"
+        size = format_bytes(math.prod(shape) * self.dtype.itemsize)
+        return f"<saltpan.Array {self.name!r} {shape} {self.dtype}, {size}{notes}>"
+
+    def _declare(
+        self, intent: Intent, index: Any, sweeps: int, pattern: Pattern, timeout: float | None
+    ) -> Transaction[NDArray[Any]]:
+        if intent != "read":
+            self._check_live()
+        if not 1 <= operator.index(sweeps) < 2**32:
+            raise ValueError(f"sweeps must be 1 or more, not {sweeps}")
+        if pattern not in ("sequential", "random"):
+            raise ValueError(f"pattern must be 'sequential' or 'random', not {pattern!r}")
+        parsed = _indexing.parse(index, self.ndim)
+        declared = Range(self, intent, parsed, sweeps=sweeps, random=pattern == "random")
+        return Transaction(self.pool, [declared], timeout, single=True)
+
+    def _nothing(self) -> Range:
+        """A range that pins the array's version and covers as little as it can."""
+        return Range(self, "read", _indexing.Index(((0, 0, 1),) if self.ndim else ()))
+
+    def _describe(self) -> _Description:
+        if self._frozen is not None:
+            return self._frozen
+        info = self.pool._connection().open(self.name)
+        if info.id != self._id:
+            raise NotFound(f"array {self.name!r} was replaced by another; open it again")
+        return _Description(info)
+
+    def _edit_attrs(self, edit: Edit) -> dict[str, Any]:
+        self._check_live()
+        values = _encoding.decode_attrs(self._describe().attrs)
+        edit(values)
+        encoded = _encoding.encode_attrs(values)
+        self.pool._change("SetAttrs", name=self.name, attrs=encoded)
+        return _encoding.decode_attrs(encoded)
+
+    def _check_live(self) -> None:
+        if self._pin is not None:
+            raise ValueError(f"a snapshot never changes; use pool.open({self.name!r}) instead")
+
+
+class _Description:
+    """The parts of an array's description that can change. Unlike the native record, it pickles."""
+
+    def __init__(self, info: _native.ArrayInfo) -> None:
+        self.shape = tuple(info.shape)
+        self.attrs = info.attrs
+        self.owner, self.group, self.mode = info.owner, info.group, info.mode
+
+
+def _broadcast(source: NDArray[Any], shape: tuple[int, ...]) -> NDArray[Any]:
+    extra = source.ndim - len(shape)
+    trimmed = source[(0,) * extra + (...,)] if source.shape[:extra] == (1,) * extra else source
+    try:
+        return np.broadcast_to(trimmed, shape)
+    except ValueError:
+        raise ValueError(
+            f"could not broadcast input array from shape {source.shape} into shape {shape}"
+        ) from None

@@ -1,0 +1,48 @@
+"""An array's attributes."""
+
+from collections.abc import Callable, Iterator, MutableMapping
+from typing import Any
+
+Edit = Callable[[dict[str, Any]], object]
+
+
+class Attributes(MutableMapping[str, Any]):
+    """A dict whose every change is saved in the pool before the call returns.
+
+    It shows the attributes as they were when `.attrs` was read, or when it last changed them.
+    Values may be numbers, strings, bytes, NumPy scalars and arrays, and lists or dicts of those.
+    """
+
+    def __init__(self, values: dict[str, Any], save: Callable[[Edit], dict[str, Any]]) -> None:
+        self._values = values
+        self._save = save
+
+    def __getitem__(self, name: str) -> Any:
+        return self._values[name]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._values)
+
+    def __len__(self) -> int:
+        return len(self._values)
+
+    def __setitem__(self, name: str, value: Any) -> None:
+        self.update({name: value})
+
+    def __delitem__(self, name: str) -> None:
+        self._values = self._save(lambda values: values.pop(name))
+
+    def update(self, other: Any = (), /, **more: Any) -> None:
+        """Set several attributes in one atomic change."""
+        changes = dict(other, **more)
+        self._values = self._save(lambda values: values.update(changes))
+
+    def copy(self) -> dict[str, Any]:
+        """A plain dict, whose changes are not saved."""
+        return dict(self._values)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return dict, (self._values,)
+
+    def __repr__(self) -> str:
+        return repr(self._values)

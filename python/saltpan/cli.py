@@ -1,0 +1,84 @@
+"""`saltpan import` and `saltpan export`, which the native command hands to Python."""
+
+import argparse
+import os
+import signal
+import sys
+import time
+from collections.abc import Sequence
+from typing import NoReturn
+
+import saltpan
+from saltpan.account import format_bytes
+
+
+class _Parser(argparse.ArgumentParser):
+    def error(self, message: str) -> NoReturn:
+        self.exit(2, f"error: {message}; see `{self.prog} --help`\n")
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = _Parser(prog="saltpan")
+    commands = parser.add_subparsers(dest="command", required=True)
+    load = commands.add_parser("import", description="Load a netCDF file or a Zarr store.")
+    load.add_argument("file", metavar="FILE")
+    load.add_argument("name", metavar="NAME", help="each variable becomes the array NAME/variable")
+    save = commands.add_parser("export", description="Write the arrays under NAME, at one version.")
+    save.add_argument("name", metavar="NAME")
+    save.add_argument(
+        "file", metavar="FILE", help="a Zarr store if it ends in .zarr, else netCDF-4"
+    )
+    save.add_argument("--snapshot", help="export this named snapshot, not the newest version")
+    save.add_argument("--overwrite", action="store_true", help="replace FILE if it exists")
+    for command in (load, save):
+        command.add_argument("--pool", metavar="DIR", help="the default is $SALTPAN_POOL")
+        command.add_argument("--jobs", type=int, default=4, help="how many tiles to copy at once")
+        command.add_argument(
+            "--progress",
+            action=argparse.BooleanOptionalAction,
+            default=sys.stderr.isatty(),
+            help="show a progress bar; the default on a terminal",
+        )
+    return parser
+
+
+def _run(args: argparse.Namespace) -> str:
+    from saltpan import transfer
+
+    attached = os.environ.get("SALTPAN_POOL")
+    elsewhere = args.pool and not (attached and os.path.abspath(args.pool) == attached)
+    pool = saltpan.connect(args.pool if elsewhere else None)
+    options = {"jobs": args.jobs, "progress": args.progress}
+    started = time.monotonic()
+    if args.command == "import":
+        names = transfer.import_dataset(pool, args.file, args.name, **options)
+        size = format_bytes(sum(pool.open(name).nbytes for name in names))
+        done = f"imported {len(names)} arrays ({size}) under {args.name.rstrip('/')}/"
+    else:
+        options |= {"snapshot": args.snapshot, "overwrite": args.overwrite}
+        names = transfer.export_dataset(pool, args.name, args.file, **options)
+        done = f"exported {len(names)} arrays to {args.file}"
+    return f"{done} in {time.monotonic() - started:.1f} s"
+
+
+def main(argv: Sequence[str] | None = None) -> int:
+    """Run the command, and return its exit status."""
+    args = _parser().parse_args(argv)
+    # A scheduler ends a job with SIGTERM. Clean up as for Ctrl-C.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        print(_run(args))
+    except KeyboardInterrupt:
+        print(f"error: interrupted; run the {args.command} again", file=sys.stderr)
+        return 128 + signal.SIGINT
+    except ModuleNotFoundError as error:
+        print(f"error: {error}; run `pip install '.[all]'` in saltpan's source", file=sys.stderr)
+        return 1
+    except (saltpan.Error, OSError, RuntimeError, TypeError, ValueError) as error:
+        print("error:", *str(error).split(), file=sys.stderr)
+        return 1
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,66 @@
+"""The ways in which a call can fail. Each says what to do next, and all can be pickled.
+
+A bad range, shape or dtype raises `IndexError`, `ValueError` or `TypeError`, as in NumPy.
+"""
+
+
+class Error(Exception):
+    """The base of every error from the pool."""
+
+    def __str__(self) -> str:
+        # The other arguments are kept in `args` so that pickling restores them.
+        return str(self.args[0]) if self.args else ""
+
+
+class RangeLost(Error):
+    """No copy of some declared bytes can be reached. Reads work again if a copy returns.
+
+    Attributes:
+        array: The array's name.
+        bytes: The first lost run, as offsets from the start of the array.
+    """
+
+    def __init__(self, message: str = "", array: str = "", start: int = 0, stop: int = 0) -> None:
+        super().__init__(message, array, start, stop)
+        self.array = array
+        self.bytes = range(start, stop)
+
+
+class Unavailable(Error):
+    """The call could not be served now (no quorum, own node gone, timeout). It changed nothing."""
+
+
+class Refused(Error):
+    """The commit did not happen and never will. Run the transaction again."""
+
+
+class NoSpace(Refused):
+    """A refusal for want of flash or quota. Delete something, then run the transaction again."""
+
+
+class OutcomeUnknown(Error):
+    """Contact was lost after the commit was sent. Ask any node: `pool.outcome(error.id)`.
+
+    Attributes:
+        id: The transaction's id.
+    """
+
+    def __init__(self, message: str = "", id: str = "") -> None:
+        super().__init__(message, id)
+        self.id = id
+
+
+class NotFound(Error):
+    """There is no such array, snapshot or remembered transaction."""
+
+
+class AlreadyExists(Error):
+    """The name is taken."""
+
+
+class PermissionDenied(Error):
+    """The array's owner, group and mode do not let this user do that."""
+
+
+class Deadlock(Error):
+    """Waiting for these locks would never end. Declare all the ranges in one transaction."""

@@ -1,0 +1,283 @@
+"""The pool, as seen through one node."""
+
+from __future__ import annotations
+
+import builtins
+import contextlib
+import grp
+import json
+import operator
+import os
+import pwd
+import weakref
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, Literal, SupportsIndex
+
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+from saltpan import _encoding, _native
+from saltpan.account import Account
+from saltpan.array import DIMENSIONS_KEY, Array, Pin
+from saltpan.errors import Error, NotFound, Unavailable
+from saltpan.snapshot import Snapshot
+from saltpan.transaction import Transaction
+
+STAGING_PREFIX = ".staging"
+"""Where an import's arrays are until it is complete. `Pool.list` leaves them out."""
+
+_connected: weakref.WeakValueDictionary[str, Pool] = weakref.WeakValueDictionary()
+"""A connection of this process to each pool, by id, for unpickled arrays to share."""
+_attached: dict[str, Pool] = {}
+"""Connections made for unpickled arrays. They are kept, or each Dask task would make its own."""
+
+
+def connect(dir: str | os.PathLike[str] | None = None, node: int | None = None) -> Pool:
+    """Connect to the node that this program is attached to.
+
+    Args:
+        dir: The directory of a stand-in pool, to connect to that instead.
+        node: Which of its stand-ins. The default is any that answers.
+    """
+    if node is not None:
+        if not 0 <= operator.index(node) < 2**32:
+            raise ValueError(f"there is no node {node}: nodes are numbered from 0")
+        dir = dir or os.environ.get("SALTPAN_POOL")
+        if not dir:
+            raise ValueError(
+                "say which pool the node is in: pass its directory, or set SALTPAN_POOL"
+            )
+    pool = Pool(None if dir is None else os.path.abspath(dir), node)
+    _connected[pool.id] = pool
+    return pool
+
+
+class Pool:
+    """A connection to the pool, from `connect`. Threads may share it.
+
+    After a fork, or a restart of its node, it connects again when it is next used. A pickled copy
+    attaches to the node of the process that unpickles it.
+
+    Attributes:
+        id: The pool's identity.
+    """
+
+    def __init__(self, dir: str | None, node: int | None) -> None:
+        self._dir, self._node = dir, node
+        self._native = _native.Connection(dir, node)
+        self._pid = os.getpid()
+        self.id = self._native.pool_id
+
+    @property
+    def node(self) -> int:
+        """The node that it is connected to."""
+        return self._native.node
+
+    def create(
+        self,
+        name: str,
+        shape: SupportsIndex | Iterable[SupportsIndex],
+        dtype: DTypeLike = "f8",
+        *,
+        scratch: bool = False,
+        attrs: Mapping[str, Any] | None = None,
+        dims: Sequence[str] | None = None,
+        mode: int | None = None,
+    ) -> Array:
+        """Make an array of zeros. It takes no room until it is written.
+
+        Args:
+            name: Parts separated by `/`, such as "ocean/temp".
+            shape: Axis 0 may start empty, and grow by `Array.append`.
+            dtype: Any NumPy dtype of a fixed size.
+            scratch: Keep one copy only, for data that can be recomputed. Its loss is loud.
+            attrs: Its first attributes.
+            dims: The names of its axes, for xarray and for export.
+            mode: Who may read and write it. The default is 0o666 less the umask, as for a file.
+        """
+        # NumPy's own rules: "S" means "S1", and the axes of "(3,)f4" join the shape.
+        sample = np.empty(0, dtype)
+        lengths = [*_checked_shape(shape), *sample.shape[1:]]
+        if dims is not None:
+            if isinstance(dims, str) or len(dims) != len(lengths):
+                raise ValueError(f"dims must be a name for each of the {len(lengths)} axes")
+            attrs = {**(attrs or {}), DIMENSIONS_KEY: list(dims)}
+        spec = {
+            "name": _checked_name(name),
+            "shape": lengths,
+            "dtype": _encoding.encode_dtype(sample.dtype),
+            "item_bytes": sample.itemsize,
+            "scratch": bool(scratch),
+            "attrs": _encoding.encode_attrs(attrs or {}),
+        }
+        mode = 0o666 & ~_umask() if mode is None else _checked_mode(mode)
+        return Array(self, self._connection().create(json.dumps(spec), mode))
+
+    def open(self, name: str) -> Array:
+        """The array of this name."""
+        return Array(self, self._connection().open(name))
+
+    def list(self, prefix: str = "") -> builtins.list[str]:
+        """The sorted names of the array `prefix` and of the arrays under it; by default, of all."""
+        return [info.name for info in self._arrays(prefix)]
+
+    def delete(self, name: str) -> None:
+        """Delete an array. Open views and snapshots of it stay readable."""
+        self._change("Delete", name=_checked_name(name))
+
+    def rename(self, names: Mapping[str, str]) -> None:
+        """Rename arrays, each key to its value, in one atomic change."""
+        self._change("Rename", names=[[*map(_checked_name, pair)] for pair in names.items()])
+
+    def chmod(self, name: str, mode: int) -> None:
+        """Change who may read and write an array."""
+        self._change("SetAccess", name=_checked_name(name), mode=_checked_mode(mode))
+
+    def chown(
+        self, name: str, owner: int | str | None = None, group: int | str | None = None
+    ) -> None:
+        """Change an array's owner, which only an operator may do, or its group."""
+        try:
+            uid = pwd.getpwnam(owner).pw_uid if isinstance(owner, str) else owner
+            gid = grp.getgrnam(group).gr_gid if isinstance(group, str) else group
+        except KeyError as error:
+            raise ValueError(f"no such user or group: {error}") from None
+        self._change("SetAccess", name=_checked_name(name), owner=uid, group=gid)
+
+    def transaction(
+        self, *ranges: Transaction[Any], timeout: float | None = None
+    ) -> Transaction[tuple[NDArray[Any], ...]]:
+        """Join ranges into one atomic transaction, which gives a tuple of their views.
+
+            with pool.transaction(u.read(), v.write(np.s_[lo:hi])) as (x, y): ...
+
+        All are seen at one version, and their locks are taken together. `timeout` is the seconds to
+        wait for those before raising `Unavailable`; the shortest one given anywhere counts.
+        """
+        for each in ranges:
+            if not isinstance(each, Transaction):
+                raise TypeError(
+                    f"expected ranges such as array.read(), not {type(each).__name__}",
+                )
+            if each._pool.id != self.id:
+                raise ValueError("all the arrays of a transaction must be in its pool")
+        timeouts = [timeout, *(each._timeout for each in ranges)]
+        shortest = min((seconds for seconds in timeouts if seconds is not None), default=None)
+        declared = [one for each in ranges for one in each._ranges]
+        return Transaction(self, declared, shortest, single=False)
+
+    def outcome(self, id: str) -> Literal["committed", "refused"]:
+        """The final word on a transaction, for at least a day. Asking refuses one still open."""
+        return self._connection().outcome(id)
+
+    def snapshot(self, prefix: str = "") -> Snapshot:
+        """Fix the arrays under `prefix` at their newest version, while the result is kept."""
+        while True:
+            listed = self._arrays(prefix)
+            if not listed:
+                raise NotFound(f"there are no arrays under {prefix!r}; see `saltpan ls`")
+            ranges = [Array(self, info)._nothing() for info in listed]
+            try:
+                keeper = self._connection().begin(ranges, None, None)
+            except NotFound:
+                continue  # One was deleted since it was listed.
+            return Snapshot(self, None, Pin(keeper.version, keeper), keeper.describe(listed))
+
+    def create_snapshot(self, name: str, prefix: str = "") -> Snapshot:
+        """Keep the newest version of the arrays under `prefix` until the snapshot is deleted."""
+        self._change("CreateSnapshot", name=_checked_name(name), prefix=prefix.rstrip("/"))
+        return self.open_snapshot(name)
+
+    def open_snapshot(self, name: str) -> Snapshot:
+        """The snapshot of this name."""
+        for info in self._connection().snapshots():
+            if info.name == name:
+                return Snapshot(self, name, Pin(info.version), info.arrays)
+        raise NotFound(f"there is no snapshot {name!r}; see pool.list_snapshots()")
+
+    def list_snapshots(self) -> builtins.list[str]:
+        """The names of all snapshots."""
+        return [info.name for info in self._connection().snapshots()]
+
+    def delete_snapshot(self, name: str) -> None:
+        """Let a snapshot's version go."""
+        self._change("DeleteSnapshot", name=_checked_name(name))
+
+    def account(self) -> Account:
+        """What this connection has cost so far: hits by tier, time stalled, prefetch wasted."""
+        return Account(self._connection().account())
+
+    def __contains__(self, name: str) -> bool:
+        try:
+            self.open(name)
+        except NotFound:
+            return False
+        return True
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        dir = self._dir or os.environ.get("SALTPAN_POOL")
+        return _attach, (self.id, dir and os.path.abspath(dir))
+
+    def __repr__(self) -> str:
+        return f"<saltpan.Pool {self.id} through node {self.node}>"
+
+    def _connection(self) -> _native.Connection:
+        if self._pid != os.getpid():
+            fresh = _native.Connection(self._dir, self._node)
+            if fresh.pool_id != self.id:
+                raise Unavailable(f"pool {self.id} was replaced by another; connect again")
+            self._native, self._pid = fresh, os.getpid()
+        return self._native
+
+    def _change(self, kind: str, **fields: object) -> None:
+        self._connection().change(json.dumps({kind: fields}))
+
+    def _arrays(self, prefix: str) -> builtins.list[_native.ArrayInfo]:
+        listed = self._connection().list(prefix.rstrip("/"))
+        return [info for info in listed if prefix or not info.name.startswith(STAGING_PREFIX + "/")]
+
+
+def _attach(id: str, dir: str | None) -> Pool:
+    """The connection through which this process reaches a pool that was pickled."""
+    if (known := _connected.get(id)) is not None:
+        return known
+    problem = "this process is attached to another pool"
+    for place in dict.fromkeys((None, dir)):
+        try:
+            pool = connect(place)
+        except Error as error:
+            problem = str(error)
+            continue
+        if pool.id == id:
+            return _attached.setdefault(id, pool)
+    raise Unavailable(f"cannot reach pool {id}: {problem}")
+
+
+def _checked_name(name: object) -> str:
+    if not isinstance(name, str):
+        raise TypeError(f"a name is a string such as 'ocean/temp', not {type(name).__name__}")
+    return name
+
+
+def _checked_shape(shape: Any) -> list[int]:
+    lengths = [operator.index(length) for length in (shape if np.iterable(shape) else [shape])]
+    if any(length < 0 for length in lengths):
+        raise ValueError("negative dimensions are not allowed")
+    if any(length >= 2**63 for length in lengths):
+        raise ValueError(f"shape {tuple(lengths)} is too large")
+    return lengths
+
+
+def _checked_mode(mode: int) -> int:
+    if not 0 <= operator.index(mode) <= 0o777:
+        raise ValueError(f"a mode is from 0o000 to 0o777, not {mode:#o}; write it in octal")
+    return operator.index(mode)
+
+
+def _umask() -> int:
+    # os.umask can only read it by changing it, under the feet of other threads.
+    with contextlib.suppress(OSError), open("/proc/self/status", "rb") as status:
+        for line in status:
+            if line.startswith(b"Umask:"):
+                return int(line.split()[1], 8)
+    return 0o077

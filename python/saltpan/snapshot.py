@@ -1,0 +1,75 @@
+"""Several arrays, fixed at one version."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Iterator, Mapping
+from typing import TYPE_CHECKING, Self
+
+from saltpan import _native
+from saltpan.array import Array, Pin
+from saltpan.errors import NotFound
+
+if TYPE_CHECKING:
+    from saltpan.pool import Pool
+
+
+class _NotInSnapshot(NotFound, KeyError):
+    """Also a KeyError, as a mapping must raise."""
+
+
+class Snapshot(Mapping[str, Array]):
+    """Read-only arrays at one version, by their full names.
+
+    One from `Pool.create_snapshot` or `Pool.open_snapshot` is kept until it is deleted. One from
+    `Pool.snapshot` has no name, and is kept until it is closed, or dropped with all its arrays.
+
+    It can be pickled, as can its arrays. Copies of a nameless one work while the original is kept;
+    afterwards they read the right bytes or raise `Unavailable`.
+
+    Attributes:
+        name: Its name, if it has one.
+        version: The version that it shows.
+    """
+
+    def __init__(
+        self, pool: Pool, name: str | None, pin: Pin, arrays: Iterable[_native.ArrayInfo]
+    ) -> None:
+        self.pool = pool
+        self.name = name
+        self.version = pin.version
+        self._pin = pin
+        self._arrays = {info.name: Array(pool, info, pin) for info in arrays}
+
+    def __getitem__(self, name: str) -> Array:
+        try:
+            return self._arrays[name]
+        except KeyError:
+            raise _NotInSnapshot(f"the snapshot has no array {name!r}") from None
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._arrays)
+
+    def __len__(self) -> int:
+        return len(self._arrays)
+
+    def under(self, prefix: str) -> list[Array]:
+        """The array `prefix` and the arrays under it. Raises `NotFound` if there are none."""
+        start = f"{prefix}/".lstrip("/")
+        found = [array for name, array in self.items() if f"{name}/".startswith(start)]
+        if not found:
+            raise NotFound(f"the snapshot has no arrays under {prefix!r}")
+        return found
+
+    def close(self) -> None:
+        """Let a nameless snapshot's version go."""
+        self._pin.keeper = None
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        name = "" if self.name is None else f" {self.name!r}"
+        return f"<saltpan.Snapshot{name} at version {self.version}: {', '.join(self)}>"

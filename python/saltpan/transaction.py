@@ -1,0 +1,207 @@
+"""Transactions: declared ranges, seen at one version and committed whole."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import weakref
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from types import TracebackType
+from typing import TYPE_CHECKING, Any, Generic, Literal, TypeVar, cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+from saltpan import _memory, _native, views
+from saltpan._indexing import Axis, Index
+from saltpan.errors import Unavailable
+
+if TYPE_CHECKING:
+    from saltpan.array import Array
+    from saltpan.pool import Pool
+
+Views_co = TypeVar("Views_co", covariant=True)
+Intent = Literal["read", "write", "update", "append"]
+
+
+@dataclass(frozen=True)
+class Range:
+    """One declared range. The bindings read its attributes."""
+
+    array: Array
+    intent: Intent
+    index: Index = Index()  # noqa: RUF009 (it is immutable)
+    rows: int = 0
+    sweeps: int = 1
+    random: bool = False
+
+    @property
+    def array_id(self) -> int:
+        """The identity of its array."""
+        return self.array._id
+
+    @property
+    def axes(self) -> Sequence[Axis]:
+        """What its index says about each axis."""
+        return self.index.axes
+
+
+@dataclass
+class _Open:
+    """What a transaction holds from begin to end, and no longer."""
+
+    native: _native.Transaction
+    connection: _native.Connection
+    pid: int = field(default_factory=os.getpid)
+    views: list[weakref.ref[NDArray[Any]]] = field(default_factory=list)
+    spilling: _native.Spilling | None = None
+
+
+class Transaction(Generic[Views_co]):
+    """Declared ranges, from `Array.read`, `write`, `update`, `append` or `Pool.transaction`.
+
+    Nothing happens until it is given to `with`. Entering begins it and gives the flat views.
+    Leaving commits it; an exception aborts it. It may be entered again, as a new transaction.
+
+    Attributes:
+        committed_version: The first version that has its writes, once it has committed.
+        appended_at: The first row of each of its appends, once it has committed.
+    """
+
+    def __init__(
+        self, pool: Pool, ranges: Sequence[Range], timeout: float | None, *, single: bool
+    ) -> None:
+        self._pool = pool
+        self._ranges = tuple(ranges)
+        self._timeout = timeout
+        self._single = single
+        self._open: _Open | None = None
+        self._begun: tuple[str, int, list[list[int]]] | None = None
+        self.committed_version: int | None = None
+        self.appended_at: tuple[int, ...] = ()
+
+    @property
+    def id(self) -> str | None:
+        """Its name for `Pool.outcome`, from begin on. A string, so it can be sent anywhere."""
+        return self._begun[0] if self._begun else None
+
+    @property
+    def version(self) -> int | None:
+        """The version at which it sees all its ranges, from begin on."""
+        return self._begun[1] if self._begun else None
+
+    @property
+    def shapes(self) -> tuple[tuple[int, ...], ...]:
+        """The shape of each range, from begin on."""
+        resolved = self._begun[2] if self._begun else ()
+        pairs = zip(self._ranges, resolved, strict=False)
+        return tuple(declared.index.view_shape(shape) for declared, shape in pairs)
+
+    def __enter__(self) -> Views_co:
+        opened = self._begin()
+        try:
+            arrays = tuple(self._view(opened, *numbered) for numbered in enumerate(self.shapes))
+            opened.spilling = _memory.spill_temporaries(opened.connection)
+            views.teach_numpy_to_save()
+        except BaseException:
+            self._end(commit=False)
+            raise
+        return cast(Views_co, arrays[0] if self._single else arrays)
+
+    def __exit__(
+        self,
+        kind: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        self._end(commit=kind is None)
+
+    @contextlib.contextmanager
+    def copying(self) -> Iterator[Transaction[Views_co]]:
+        """Run the transaction with no flat views, for `read_into` and `write_from`.
+
+        These need no userfaultfd. Bytes that are not written keep their value, even in a `write`
+        range. An appended row that is not written is zeros.
+        """
+        self._begin()
+        try:
+            yield self
+        except BaseException:
+            self._end(commit=False)
+            raise
+        self._end(commit=True)
+
+    def read_into(self, out: NDArray[Any], *, start: int = 0, range: int = 0) -> None:
+        """Fill `out` from a range, beginning at its element `start`, counted in C order."""
+        dtype = self._ranges[range].array.dtype
+        if out.dtype != dtype:
+            raise TypeError(f"cannot read {dtype} into an array of {out.dtype}")
+        if not out.flags.c_contiguous:
+            raise ValueError("read_into needs a contiguous array")
+        self._opened().native.read_into(range, start * dtype.itemsize, _as_bytes(out))
+
+    def write_from(self, values: Any, *, start: int = 0, range: int = 0) -> None:
+        """Copy `values` into a range, beginning at its element `start`, counted in C order."""
+        data = np.ascontiguousarray(values, self._ranges[range].array.dtype)
+        self._opened().native.write_from(range, start * data.itemsize, _as_bytes(data))
+
+    def __repr__(self) -> str:
+        ranges = ", ".join(f"{each.intent} {each.array.name!r}" for each in self._ranges)
+        if self._begun is None:
+            return f"<saltpan.Transaction, not begun: {ranges}>"
+        ended = "not committed" if self.committed_version is None else "committed"
+        return f"<saltpan.Transaction {self.id}, {'open' if self._open else ended}: {ranges}>"
+
+    def _begin(self) -> _Open:
+        if self._open is not None:
+            raise ValueError("this transaction is already open; declare another one")
+        versions = {declared.array.version for declared in self._ranges}
+        if len(versions) > 1:
+            raise ValueError(
+                "a transaction is at one version, so it cannot mix arrays of a snapshot with "
+                "others; nest two transactions instead"
+            )
+        self._begun, self.committed_version, self.appended_at = None, None, ()
+        connection = self._pool._connection()
+        native = connection.begin(self._ranges, next(iter(versions), None), self._timeout)
+        self._begun = native.id, native.version, native.shapes
+        self._open = _Open(native, connection)
+        return self._open
+
+    def _opened(self) -> _Open:
+        if self._open is None:
+            raise ValueError("this transaction is not open; use it in a `with` statement")
+        return self._open
+
+    def _view(self, opened: _Open, number: int, shape: tuple[int, ...]) -> NDArray[Any]:
+        memory: Any = opened.native.view(number)
+        view: NDArray[Any] = np.ndarray(shape, self._ranges[number].array.dtype, buffer=memory)
+        opened.views.append(weakref.ref(view))
+        return view
+
+    def _end(self, *, commit: bool) -> None:
+        opened, self._open = self._opened(), None
+        # Slices taken earlier ignore this flag. The mapping's own protection stops them.
+        for reference in opened.views:
+            if (view := reference()) is not None:
+                view.flags.writeable = False
+        try:
+            self._finish(opened, commit=commit)
+        finally:
+            # A traceback keeps this frame, which must not keep the version pinned.
+            vars(opened).clear()
+
+    def _finish(self, opened: _Open, *, commit: bool) -> None:
+        if opened.pid != os.getpid():
+            if commit and any(declared.intent != "read" for declared in self._ranges):
+                raise Unavailable("a forked child cannot commit its parent's transaction")
+        elif commit:
+            self.committed_version, appended_at = opened.native.commit()
+            self.appended_at = tuple(appended_at)
+        else:
+            opened.native.abort()
+
+
+def _as_bytes(array: NDArray[Any]) -> NDArray[np.uint8]:
+    return np.asarray(array).reshape(-1).view(np.uint8)

@@ -1,0 +1,118 @@
+"""Copying variables tile by tile, in parallel and in bounded memory."""
+
+import itertools
+import math
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from typing import Any
+
+import numpy as np
+from tqdm import tqdm
+
+from saltpan._dataset import Variable
+from saltpan._indexing import slabs
+from saltpan.array import Array
+from saltpan.errors import Error
+from saltpan.pool import Pool
+
+Tile = tuple[slice, ...]
+
+_MOST_TILE_BYTES = 64 << 20
+_MOST_WRITE_RUNS = 65_536
+
+
+def copy_variables(
+    pool: Pool, variables: Sequence[Variable], targets: Sequence[Any], jobs: int, progress: bool
+) -> None:
+    """Copy each variable into its target, which takes `target[tile] = values`."""
+    if jobs < 1:
+        raise ValueError(f"jobs must be 1 or more, not {jobs}")
+    # A codec holds two or three copies of a tile, so this takes about a fifth of the node.
+    in_flight_bytes = pool._connection().memory_bytes // 16
+    tile_bytes = min(in_flight_bytes // jobs, _MOST_TILE_BYTES)
+    total = sum(variable.nbytes for variable in variables)
+    with (
+        tqdm(
+            total=total, unit="B", unit_scale=True, unit_divisor=1024, disable=not progress
+        ) as bar,
+        ThreadPoolExecutor(jobs) as threads,
+    ):
+        for variable, target in zip(variables, targets, strict=True):
+            bar.set_description(variable.path)
+            chunks = getattr(target, "chunks", None) or variable.storage.get("chunks")
+            shape = tile_shape(variable.shape, variable.dtype.itemsize, chunks, tile_bytes)
+            # A file's chunk is decoded whole, so huge ones are taken fewer at a time.
+            fitting = in_flight_bytes // (math.prod(shape) * variable.dtype.itemsize)
+            at_once = max(1, min(jobs, fitting))
+            running: set[Future[int]] = set()
+            for tile in tiles(variable.shape, shape):
+                running.add(threads.submit(_copy_tile, variable, target, tile))
+                running = _wait_for_fewer(running, at_once, bar.update)
+            _wait_for_fewer(running, 1, bar.update)
+
+
+def _wait_for_fewer(
+    running: set[Future[int]], than: int, report: Callable[[int], object]
+) -> set[Future[int]]:
+    while len(running) >= than:
+        done, running = wait(running, return_when=FIRST_COMPLETED)
+        report(sum(future.result() for future in done))
+    return running
+
+
+def tile_shape(
+    shape: Sequence[int], item_bytes: int, chunks: Sequence[int] | None, most_bytes: int
+) -> tuple[int, ...]:
+    """Whole chunks, so that none is decoded twice, joined along the last axes first."""
+    lengths = [max(1, length) for length in shape]
+    tile = [*map(min, chunks or [1] * len(shape), lengths)]
+    for axis in reversed(range(len(tile))):
+        room = most_bytes // (math.prod(tile) * item_bytes)
+        tile[axis] = min(lengths[axis], tile[axis] * max(1, room))
+    return tuple(tile)
+
+
+def tiles(shape: Sequence[int], tile: Sequence[int]) -> Iterator[Tile]:
+    """The tiles that cover an array."""
+    cuts = (
+        [slice(start, min(start + step, length)) for start in range(0, length, step)]
+        for length, step in zip(shape, tile, strict=True)
+    )
+    return itertools.product(*cuts)
+
+
+def _copy_tile(variable: Variable, target: Any, tile: Tile) -> int:
+    try:
+        values = np.asarray(variable.data[tile or ...])
+    except (Error, MemoryError):
+        raise
+    except Exception as error:  # Every codec has exceptions of its own.
+        raise OSError(f"cannot read {variable.path!r}, so the file is damaged: {error}") from error
+    if values.dtype.kind in "OT":
+        values = values.astype(variable.dtype)
+    if isinstance(target, Array):
+        _write_in_few_runs(target, tile, values)
+    else:
+        target[tile or ...] = values
+    return values.size * variable.dtype.itemsize
+
+
+def _write_in_few_runs(array: Array, tile: Tile, values: Any) -> None:
+    """A tile has a run for each position along the axes before the last one that it cuts."""
+    cut = [axis for axis, length in enumerate(array.shape) if values.shape[axis] < length]
+    outer_axes = max(cut, default=0)
+    for part in slabs(values.shape[:outer_axes], 1, _MOST_WRITE_RUNS):
+        moved = [
+            slice(whole.start + own.start, whole.start + own.stop)
+            for whole, own in zip(tile, part, strict=False)
+        ]
+        array[(*moved, *tile[len(part) :])] = values[(*part, ...)]
+
+
+def fixed_width(data: Any, shape: Sequence[int]) -> np.dtype[Any]:
+    """The narrowest dtype that holds all of a variable's strings."""
+    longest = 1
+    for slab in slabs(shape, 1, 1 << 16):
+        strings = np.asarray(data[slab or ...], object)
+        longest = max(longest, *map(len, strings.flat))
+    return np.dtype((np.str_, longest))

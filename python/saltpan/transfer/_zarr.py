@@ -1,0 +1,121 @@
+"""Reading and writing Zarr stores, formats 2 and 3, by xarray's conventions."""
+
+import base64
+import contextlib
+import struct
+import warnings
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import zarr
+
+from saltpan._dataset import Dataset, Group, Variable
+from saltpan.array import DIMENSIONS_KEY
+from saltpan.transfer._copying import fixed_width, tile_shape
+
+_CHUNK_BYTES = 2 << 20
+
+
+@contextlib.contextmanager
+def reading(path: Path) -> Iterator[Dataset]:
+    """The dataset in a store. A store that is one array gives one variable, named after it."""
+    try:
+        with warnings.catch_warnings():
+            # Stray files, such as a README, are no part of the dataset.
+            warnings.filterwarnings("ignore", message="Object at")
+            root: Any = zarr.open(path, mode="r", use_consolidated=False)
+            is_group = isinstance(root, zarr.Group)
+            members = sorted(root.members(max_depth=None)) if is_group else []
+    except Exception as error:  # Broken metadata raises all sorts.
+        raise OSError(f"cannot open {str(path)!r} as a Zarr store: {error}") from None
+    members.append(("" if is_group else path.stem, root))
+    yield Dataset(
+        [_variable(at, node) for at, node in members if isinstance(node, zarr.Array)],
+        {at: Group(dict(node.attrs)) for at, node in members if isinstance(node, zarr.Group)},
+    )
+
+
+def _variable(path: str, array: Any) -> Variable:
+    attrs, zarr_format = dict(array.attrs), array.metadata.zarr_format
+    dtype = fixed_width(array, array.shape) if array.dtype.kind in "OT" else array.dtype
+    dims = attrs.pop(DIMENSIONS_KEY, None) or getattr(array.metadata, "dimension_names", None)
+    if zarr_format == 2 and array.fill_value is not None:
+        attrs["_FillValue"] = array.fill_value
+    elif "_FillValue" in attrs:
+        attrs["_FillValue"] = _decode_fill(attrs["_FillValue"], dtype)
+    storage = {
+        "chunks": list(array.chunks),
+        "zarr_format": zarr_format,
+        "fill_value": array.fill_value,
+        "variable_width": array.dtype.kind in "OT",
+    }
+    names = tuple(dims) if dims and None not in dims else None
+    return Variable(path, names, array.shape, dtype, attrs, array, storage)
+
+
+def _decode_fill(value: Any, dtype: np.dtype[Any]) -> Any:
+    """Format 3 has the fill that marks missing values in an attribute, floats in base64."""
+    if dtype.kind == "c":
+        value = complex(*(_decode_fill(part, np.dtype(float)) for part in value))
+    elif isinstance(value, str) and dtype.kind == "S":
+        value = base64.b64decode(value)
+    elif isinstance(value, str) and dtype.kind == "f" and value.endswith("="):
+        (value,) = struct.unpack("<d", base64.b64decode(value))
+    return value if value is None or dtype.kind == "U" else np.asarray(value, dtype)[()]
+
+
+def _encode_fill(value: Any, dtype: np.dtype[Any]) -> Any:
+    if dtype.kind == "c":
+        return [_encode_fill(part, np.dtype(float)) for part in (value.real, value.imag)]
+    if dtype.kind in "fS":
+        return base64.b64encode(struct.pack("<d", value) if dtype.kind == "f" else value).decode()
+    return value
+
+
+@contextlib.contextmanager
+def writing(path: Path, dataset: Dataset) -> Iterator[list[Any]]:
+    """A new store laid out for a dataset, in the format that it came from or else in format 3."""
+    zarr_format = dataset.variables[0].storage.get("zarr_format", 3)
+    dims = dataset.named_dims()
+    with warnings.catch_warnings():
+        # Fixed-width strings and consolidated metadata: xarray writes and expects both.
+        warnings.filterwarnings("ignore", message=".*(specification|Consolidated metadata)")
+        root = zarr.open_group(path, mode="w-", zarr_format=zarr_format)
+        for at, group in dataset.groups.items():
+            (root.require_group(at) if at else root).attrs.update(_plain(group.attrs))
+        yield [_create(root, variable, dims[variable.path]) for variable in dataset.variables]
+        zarr.consolidate_metadata(path)
+
+
+def _create(root: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
+    attrs, storage, dtype = dict(variable.attrs), variable.storage, variable.dtype
+    missing = attrs.pop("_FillValue", None)
+    if root.metadata.zarr_format == 2:
+        attrs[DIMENSIONS_KEY] = dims
+        options = {"fill_value": missing}
+    else:
+        if missing is not None:
+            attrs["_FillValue"] = _encode_fill(missing, dtype)
+        options = {"fill_value": storage.get("fill_value", missing), "dimension_names": dims}
+    chunks = storage.get("chunks") or tile_shape(variable.shape, dtype.itemsize, None, _CHUNK_BYTES)
+    return root.create_array(
+        variable.path,
+        shape=variable.shape,
+        dtype=str if storage.get("variable_width") else dtype,
+        chunks=tuple(chunks),
+        attributes=_plain(attrs),
+        **options,
+    )
+
+
+def _plain(value: Any) -> Any:
+    """The nearest thing that JSON has."""
+    if isinstance(value, np.ndarray | np.generic):
+        value = (value.astype(str) if value.dtype.kind in "mMc" else value).tolist()
+    if isinstance(value, dict):
+        return {name: _plain(item) for name, item in value.items()}
+    if isinstance(value, list | tuple):
+        return [_plain(item) for item in value]
+    return value.decode(errors="backslashreplace") if isinstance(value, bytes) else value

@@ -1,0 +1,71 @@
+"""Fixtures for tests against real processes. The harness itself is in standins.py."""
+
+import contextlib
+import os
+import tempfile
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+import saltpan
+from standins import NOBODY, StandIns, running
+
+
+@pytest.fixture
+def start_pool() -> Iterator[Callable[..., StandIns]]:
+    """Starts pools for one test, which may harm them: `start_pool(8, "--flash", "1GiB")`."""
+    with contextlib.ExitStack() as pools:
+
+        def start(nodes: int, *options: object, memory: str = "256MiB") -> StandIns:
+            stand_ins = pools.enter_context(running(nodes, *options, memory=memory))
+            pools.callback(lambda: print(stand_ins.log_tails()))  # Shown if the test fails.
+            return stand_ins
+
+        yield start
+
+
+@pytest.fixture(scope="session")
+def _shared_stand_ins() -> Iterator[StandIns]:
+    with running(3) as stand_ins:
+        yield stand_ins
+
+
+@pytest.fixture
+def stand_ins(_shared_stand_ins: StandIns) -> Iterator[StandIns]:
+    """Three nodes with no arrays. Tests take turns on them, so none may harm a node."""
+    yield _shared_stand_ins
+    _shared_stand_ins.end_programs()
+    pool = _shared_stand_ins.connect()
+    for name in pool.list_snapshots():
+        pool.delete_snapshot(name)
+    for name in pool.list() + pool.list(saltpan.pool.STAGING_PREFIX):
+        pool.delete(name)
+
+
+@pytest.fixture
+def pool(stand_ins: StandIns) -> saltpan.Pool:
+    """A connection to node 0 of `stand_ins`."""
+    return stand_ins.connect()
+
+
+@pytest.fixture
+def second_user() -> int:
+    """The id of an unprivileged user, for `StandIns.start(..., uid=)`."""
+    if os.geteuid() != 0:
+        pytest.skip("only root can run a program as a second user")
+    return NOBODY
+
+
+@pytest.fixture
+def unprivileged() -> int | None:
+    """The `uid=` that runs a program without privilege, whoever runs the tests."""
+    return NOBODY if os.geteuid() == 0 else None
+
+
+@pytest.fixture
+def public_dir() -> Iterator[Path]:
+    """A directory on disk that any user can write."""
+    with tempfile.TemporaryDirectory(prefix="saltpan-test-", dir="/var/tmp") as dir:
+        os.chmod(dir, 0o777)
+        yield Path(dir)

@@ -1,0 +1,210 @@
+"""A stand-in pool of real processes, driven through the `saltpan` command as a user would."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import textwrap
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import saltpan
+
+MIB = 1 << 20
+COMMAND = shutil.which("saltpan", path=f"{Path(sys.executable).parent}:{os.environ['PATH']}")
+NOBODY = 65534
+
+# Flash needs direct I/O and real space, and /tmp is often in memory.
+_ROOT = os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")
+_PRELUDE = "import os, sys, time\nimport numpy as np, saltpan\n"
+# The interpreter may live where only root can look, so the user changes after the imports.
+_BECOME = """
+import ctypes, numpy.lib.format, numpy.random, pathlib, tempfile
+os.setgroups([]); os.setgid({uid}); os.setuid({uid})
+ctypes.CDLL(None).prctl(4, 1)  # PR_SET_DUMPABLE, as after an exec
+"""
+
+
+def wait_until(holds: Callable[[], object], what: str, seconds: float = 60) -> None:
+    """Poll until `holds()` is true, or fail."""
+    deadline = time.monotonic() + seconds
+    while not holds():
+        assert time.monotonic() < deadline, f"waited {seconds} s for {what}"
+        time.sleep(0.05)
+
+
+def _is_running(pid: int) -> bool:
+    # The main thread turns zombie while the others still hold the process's files.
+    try:
+        state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+        return state != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
+    except OSError:
+        return False
+
+
+class Program(subprocess.Popen[str]):
+    """A Python program attached to a node. It takes turns with the test, a line at a time."""
+
+    def hear(self) -> str:
+        """The next line that it prints."""
+        line = self.stdout.readline()
+        assert line, f"the program ended with {self.wait()}:\n{self.stderr.read()}"
+        return line.strip()
+
+    def tell(self, line: str = "") -> None:
+        """Answer its `input()`."""
+        print(line, file=self.stdin, flush=True)
+
+    def finish(self) -> str:
+        """Wait for it to succeed, and return the rest of what it printed."""
+        # Not `communicate`, which would miss what `hear` has buffered.
+        self.stdin.close()
+        printed, errors = self.stdout.read(), self.stderr.read()
+        assert self.wait() == 0, f"the program ended with {self.returncode}:\n{printed}\n{errors}"
+        return printed.strip()
+
+
+class StandIns:
+    """A running pool in a directory of its own. Get one from the `pool` or `start_pool` fixture."""
+
+    def __init__(self, dir: Path) -> None:
+        self.dir = dir
+        self._pids: dict[int, int] = {}
+        self._programs: list[Program] = []
+
+    def command(self, *args: object, check: bool = True) -> subprocess.CompletedProcess[str]:
+        """Run `saltpan ARGS` on this pool."""
+        done = subprocess.run(
+            [COMMAND, *map(str, args)], env=self.env, capture_output=True, text=True, timeout=300
+        )
+        assert not check or done.returncode == 0, f"saltpan {args} failed: {done.stderr}"
+        return done
+
+    @property
+    def env(self) -> dict[str, str]:
+        """The environment of a program that uses this pool, but is not attached to a node."""
+        outside = {"SALTPAN_NODE", "SALTPAN_SOCKET"}
+        inherited = {name: value for name, value in os.environ.items() if name not in outside}
+        path = f"{Path(sys.executable).parent}:{inherited['PATH']}"
+        return inherited | {"SALTPAN_POOL": str(self.dir), "PATH": path}
+
+    def up(self, *args: object) -> None:
+        """Run `saltpan up ARGS`: with none, start every stopped node."""
+        self.command("up", *args)
+        self._pids |= {node["id"]: node["pid"] for node in self.status()["nodes"] if node["pid"]}
+
+    def status(self) -> dict[str, Any]:
+        """What `saltpan status --json` prints."""
+        return json.loads(self.command("status", "--json", check=False).stdout)
+
+    def counters(self, name: str) -> list[int]:
+        """One counter of every node, in order. A node that is down counts as 0."""
+        return [node.get(name) or 0 for node in self.status()["nodes"]]
+
+    def total(self, name: str) -> int:
+        """One counter, summed over the nodes."""
+        return sum(self.counters(name))
+
+    def leader(self) -> int:
+        """The node that leads the directory."""
+        wait_until(lambda: any(self.counters("leader")), "a leader")
+        return self.counters("leader").index(True)
+
+    def wait_for_health(self, seconds: float = 120) -> None:
+        """Wait until every node is up, the votes are filled, and all data is fully protected."""
+
+        def healthy() -> bool:
+            status = self.status()
+            nodes = status["nodes"]
+            return (
+                all(node["state"] == "up" and node["pid"] for node in nodes)
+                and sum(node["voter"] for node in nodes) >= min(5, len(nodes))
+                and status["under_protected_bytes"] == status["lost_bytes"] == 0
+            )
+
+        wait_until(healthy, "the pool to be healthy", seconds)
+
+    def connect(self, node: int = 0) -> saltpan.Pool:
+        """Connect this process, which stays outside the node's memory cap."""
+        return saltpan.connect(self.dir, node=node)
+
+    def start(self, node: int, code: str, *args: object, uid: int | None = None) -> Program:
+        """Start Python inside a node's memory cap, with `np`, `saltpan` and `pool` defined."""
+        become = "" if uid is None else _BECOME.format(uid=uid)
+        source = f"{_PRELUDE}{become}pool = saltpan.connect()\n{textwrap.dedent(code)}"
+        python = [sys.executable, "-u", "-c", source, *map(str, args)]
+        program = Program(
+            [COMMAND, "exec", "--node", str(node), "--", *python],
+            env=self.env | {"OPENBLAS_NUM_THREADS": "1"},
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+            start_new_session=True,
+        )
+        self._programs.append(program)
+        return program
+
+    def run(self, node: int, code: str, *args: object, uid: int | None = None) -> str:
+        """Run a program to its successful end, and return what it printed."""
+        return self.start(node, code, *args, uid=uid).finish()
+
+    def signal(self, number: int, *nodes: int) -> None:
+        """Send a signal to nodes, such as SIGSTOP."""
+        for node in nodes:
+            os.kill(self._pids[node], number)
+
+    def kill(self, *nodes: int, wipe: bool = False) -> None:
+        """Kill nodes at once, with no warning; `wipe` also deletes their flash."""
+        self.signal(signal.SIGKILL, *nodes)
+        pids = [self._pids.pop(node) for node in nodes]
+        wait_until(lambda: not any(map(_is_running, pids)), "the nodes to die")
+        for node in nodes if wipe else ():
+            shutil.rmtree(self.dir / f"node-{node}")
+
+    def end_programs(self) -> None:
+        """Kill the programs that are left, and their children."""
+        for program in self._programs:
+            if program.poll() is None:
+                os.killpg(program.pid, signal.SIGKILL)
+            with contextlib.suppress(BrokenPipeError):
+                program.__exit__(None, None, None)
+        self._programs.clear()
+
+    def log_tails(self, lines: int = 30) -> str:
+        """The end of each node's log."""
+        return "\n".join(
+            f"{log.name}: {line}"
+            for log in sorted(self.dir.rglob("*.log"))
+            for line in log.read_text(errors="replace").splitlines()[-lines:]
+        )
+
+    def _stop(self) -> None:
+        self.end_programs()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self.command("down", check=False)
+        for pid in self._pids.values():
+            # Only if the pid is still that node's.
+            with contextlib.suppress(OSError):
+                if os.fsencode(self.dir) in Path(f"/proc/{pid}/cmdline").read_bytes():
+                    os.kill(pid, signal.SIGKILL)
+
+
+@contextlib.contextmanager
+def running(nodes: int, *options: object, memory: str = "256MiB") -> Iterator[StandIns]:
+    """Start a pool, and remove every trace of it afterwards. `options` go to `saltpan up`."""
+    assert COMMAND, "the saltpan command is not installed; run `pip install .`"
+    with tempfile.TemporaryDirectory(prefix="saltpan-test-", dir=_ROOT) as parent:
+        os.chmod(parent, 0o755)  # A second user must be able to reach the sockets.
+        stand_ins = StandIns(Path(parent, "pool"))
+        try:
+            stand_ins.up("--nodes", nodes, "--memory", memory, *options)
+            yield stand_ins
+        finally:
+            stand_ins._stop()
