@@ -1,0 +1,144 @@
+//! Whether a restarted voter may vote again when no leader can admit it. Pure.
+//!
+//! Its disk may be old, so it may have forgotten entries that it acknowledged and votes that it gave.
+//! It makes up for both from the others' reports: it votes for no log behind the newest of theirs,
+//! and in no term that any of them has reached. `journal/returning-voters.md` has the argument.
+
+use std::collections::BTreeMap;
+
+use saltpan_proto::directory::NodeState;
+use saltpan_proto::{NodeId, TOLERATED_LOSSES};
+
+use crate::knowledge::Knowledge;
+use crate::seats::list;
+use crate::wire::{Activity, Report};
+use crate::{Position, VOTERS};
+
+/// A voter that is silent may be standing for election in a term that nobody has reported.
+const TERM_MARGIN: u64 = 16;
+
+/// The conditions on which a replica takes part in Raft.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Conditions {
+    /// It starts in this term or a later one, and does not vote in that.
+    pub term: u64,
+    /// It votes for no log that ends before this, its own included.
+    pub floor: Position,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    /// Everyone whose word matters has answered.
+    Certain(Conditions),
+    /// Enough have answered, but these should be given time to.
+    Sufficient(Conditions, Vec<NodeId>),
+    /// Not yet, and why.
+    Wait(String),
+}
+
+/// One round of answers, all given after the asking node started.
+pub(crate) struct Census<'a> {
+    /// With the news that came with the answers.
+    pub knowledge: &'a Knowledge,
+    pub reports: &'a BTreeMap<NodeId, Report>,
+}
+
+impl Census<'_> {
+    /// Whether the voters that are running could elect a leader by themselves.
+    pub fn has_live_quorum(&self) -> bool {
+        self.knowledge.seats.is_quorum(|node| self.activity(node) > Activity::Absent)
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        let Knowledge { seats, committed, .. } = self.knowledge;
+        let mut silent: Vec<NodeId> = seats.all_voters().filter(|&n| !self.answered(n)).collect();
+        let floor = seats.all_voters().filter_map(|node| self.reports.get(&node));
+        let floor = floor.map(|report| report.holding.last).max().unwrap_or_default();
+        if seats.voters.is_empty()
+            || !seats.is_quorum(|node| self.answered(node))
+            || !seats.meets_every_quorum(|node| self.holds_log(node))
+        {
+            return Verdict::Wait(self.too_few_logs(&silent));
+        }
+        if floor < *committed {
+            return Verdict::Wait(format!(
+                "the directory is stopped: version {} was committed, but the voters that answer \
+                 have it only up to {}; {}",
+                committed.index,
+                floor.index,
+                remedy(&silent)
+            ));
+        }
+        let reported_term = self.reports.values().map(|report| report.holding.term).max();
+        let mut conditions = Conditions { term: reported_term.unwrap_or(0).max(floor.term), floor };
+        if !silent.is_empty() {
+            // A leader that we cannot hear may still commit what we acknowledged and forgot.
+            if self.reports.keys().any(|&node| self.activity(node) > Activity::Leaderless) {
+                return Verdict::Wait("a restarted voter is waiting for the leader".into());
+            }
+            conditions.term += TERM_MARGIN;
+        } else if seats.voters.len() >= VOTERS {
+            return Verdict::Certain(conditions);
+        }
+        let (present, absent): (Vec<_>, Vec<_>) = self.witnesses().partition(|&n| self.answered(n));
+        silent.extend(&absent);
+        if silent.is_empty() {
+            Verdict::Certain(conditions)
+        } else if silent.len() <= usize::from(TOLERATED_LOSSES) || present.len() > absent.len() {
+            Verdict::Sufficient(conditions, silent)
+        } else {
+            Verdict::Wait(format!(
+                "the directory is stopped: too few nodes answer to confirm that its voters' disks \
+                 are current; {}",
+                remedy(&silent)
+            ))
+        }
+    }
+
+    fn answered(&self, node: NodeId) -> bool {
+        self.reports.contains_key(&node)
+    }
+
+    fn activity(&self, node: NodeId) -> Activity {
+        self.reports.get(&node).map_or(Activity::Absent, |report| report.activity)
+    }
+
+    /// An empty or damaged log is no evidence of what was committed.
+    fn holds_log(&self, node: NodeId) -> bool {
+        self.reports.get(&node).is_some_and(|Report { holding, .. }| {
+            holding.whole && holding.last.epoch() == self.knowledge.committed.epoch()
+        })
+    }
+
+    /// The other nodes that were running when the directory last was.
+    fn witnesses(&self) -> impl Iterator<Item = NodeId> {
+        let members = self.knowledge.membership.members.iter();
+        members
+            .filter(|(_, member)| !matches!(member.state, NodeState::Down | NodeState::Drained))
+            .map(|(&node, _)| node)
+            .filter(|&node| !self.knowledge.seats.votes(node))
+    }
+
+    fn too_few_logs(&self, silent: &[NodeId]) -> String {
+        let voters = || self.knowledge.seats.all_voters();
+        format!(
+            "the directory is stopped: only {} of its {} voters (nodes {}) answer with an intact \
+             copy of it; {}",
+            voters().filter(|&node| self.holds_log(node)).count(),
+            voters().count(),
+            list(voters()),
+            remedy(silent)
+        )
+    }
+}
+
+/// What the operator can do when the directory has stopped.
+pub(crate) fn remedy(silent: &[NodeId]) -> String {
+    match silent {
+        [] => "put the newest disks back, or run `saltpan rebuild`".into(),
+        _ => format!(
+            "start nodes {}, or if they are lost for good run `saltpan rebuild`",
+            list(silent.iter().copied())
+        ),
+    }
+}

@@ -1,0 +1,76 @@
+//! Calls that only the leader can answer. They never search for it: the scout does that for all.
+
+use std::time::Duration;
+
+use saltpan_runtime::{Lane, Message, Unreachable};
+use tokio::time::{sleep, timeout};
+
+use super::scout;
+use crate::shared::Shared;
+use crate::wire::{Admission, Call, Reply};
+use crate::{NoAnswer, Position};
+
+/// A leader that takes longer may be frozen. It is still waited for, unless another turns up.
+const DOUBT_AFTER: Duration = Duration::from_millis(300);
+const FIRST_PAUSE: Duration = Duration::from_millis(5);
+const MAX_PAUSE: Duration = Duration::from_millis(100);
+
+/// Sends a request until a leader takes it. `hold` is how long a sound leader may sit on it.
+pub(super) async fn call_leader(
+    shared: &Shared,
+    request: Message,
+    hold: Duration,
+    within: Duration,
+) -> Result<Reply, NoAnswer> {
+    let mut maybe_logged = false;
+    let reply = timeout(within, persist(shared, request, hold, &mut maybe_logged)).await;
+    reply.map_err(|_| NoAnswer { maybe_logged, why: shared.diagnosis.lock().clone() })
+}
+
+/// Asks the leader whether this node has a seat, until it answers.
+pub(crate) async fn admission(shared: &Shared, committed: Position) -> Admission {
+    loop {
+        let (node, address) = (shared.config.node, shared.config.address.clone());
+        let request = shared.request(Call::Admit { node, address, committed });
+        match persist(shared, request, Duration::ZERO, &mut false).await {
+            Reply::Admission(admission) => return admission,
+            _ => sleep(MAX_PAUSE).await,
+        }
+    }
+}
+
+async fn persist(shared: &Shared, request: Message, hold: Duration, logged: &mut bool) -> Reply {
+    let mut leaders = shared.leader.subscribe();
+    let mut pause = FIRST_PAUSE;
+    loop {
+        let address = leaders.borrow_and_update().as_ref().map(|leader| leader.address.clone());
+        if let Some(address) = address {
+            // Set first, since the caller may give up while the request is under way.
+            let logged_before = std::mem::replace(logged, true);
+            let outcome = tokio::select! {
+                biased;
+                outcome = shared.call(&address, Lane::Control, request.clone()) => outcome,
+                _ = leaders.changed() => continue,
+                outcome = doubt(shared, hold) => outcome,
+            };
+            match outcome {
+                Ok(Reply::Declined { maybe_logged }) => *logged = logged_before || maybe_logged,
+                Ok(reply) => return reply,
+                Err(Unreachable::NotSent) => *logged = logged_before,
+                Err(Unreachable::Lost) => {}
+            }
+        }
+        shared.doubt.notify_one();
+        let _ = timeout(pause, leaders.changed()).await;
+        pause = MAX_PAUSE.min(2 * pause);
+    }
+}
+
+/// Keeps the scout busy once an answer is overdue. Never returns.
+async fn doubt<T>(shared: &Shared, hold: Duration) -> T {
+    sleep(hold + DOUBT_AFTER).await;
+    loop {
+        shared.doubt.notify_one();
+        sleep(scout::ROUND).await;
+    }
+}

@@ -1,0 +1,63 @@
+//! Takes questions that need not be the newest off the leader.
+
+use std::time::Duration;
+
+use saltpan_proto::{NodeId, Version};
+use tokio::time::Instant;
+
+use crate::shared::Shared;
+
+/// Every sound voter has applied a version that was committed this long ago.
+const SETTLING_TIME: Duration = Duration::from_millis(100);
+/// After a voter has failed to answer, questions go to the leader for this long.
+const AVOID_FOR: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Readers {
+    /// One voter for each node, drawn at random: that spreads the load over few connections.
+    chosen: Option<NodeId>,
+    failed_at: Option<Instant>,
+    settled: u64,
+    /// A version, and when it was known to be committed.
+    settling: Option<(u64, Instant)>,
+}
+
+impl Readers {
+    /// The address of a replica that should have `version`. `None` means the leader.
+    pub fn choose(&mut self, shared: &Shared, version: Version) -> Option<String> {
+        if self.failed_at.is_some_and(|failed_at| failed_at.elapsed() < AVOID_FOR) {
+            return None;
+        }
+        let (is_voter, applied) = {
+            let local = shared.local.lock();
+            (local.role.voter, local.applied)
+        };
+        if is_voter {
+            return (applied >= version.0).then(|| shared.config.address.clone());
+        }
+        let knowledge = shared.knowledge.lock();
+        self.settle(knowledge.committed.index);
+        let voters = &knowledge.seats.voters;
+        if version.0 > self.settled || voters.is_empty() {
+            return None;
+        }
+        if !self.chosen.is_some_and(|chosen| voters.contains(&chosen)) {
+            self.chosen = voters.iter().copied().nth(shared.host.random() as usize % voters.len());
+        }
+        knowledge.addresses.get(&self.chosen?).cloned()
+    }
+
+    /// The last choice did not answer.
+    pub fn avoid(&mut self) {
+        (self.chosen, self.failed_at) = (None, Some(Instant::now()));
+    }
+
+    fn settle(&mut self, committed: u64) {
+        match self.settling {
+            Some((_, since)) if since.elapsed() < SETTLING_TIME => return,
+            Some((version, _)) => self.settled = version,
+            None => {}
+        }
+        self.settling = Some((committed, Instant::now()));
+    }
+}

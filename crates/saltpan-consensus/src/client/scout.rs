@@ -1,0 +1,92 @@
+//! Looks for the leader while any call is in doubt of it, and works out why there is none.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use saltpan_proto::NodeId;
+use tokio::time::{sleep, timeout};
+
+use crate::census::remedy;
+use crate::seats::{Seats, list};
+use crate::shared::Shared;
+use crate::wire::{Activity, Report};
+
+pub(super) const ROUND: Duration = Duration::from_millis(50);
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The voters that we know may all have been replaced, so a few other nodes are asked too.
+const OTHERS_PER_ROUND: usize = 3;
+
+#[derive(Default)]
+struct Search {
+    /// A frozen node is not asked again, and holds nobody else up.
+    under_way: BTreeSet<String>,
+    /// The last answer from each address that gave one when it was last asked.
+    reports: BTreeMap<String, Report>,
+}
+
+pub(super) async fn run(shared: Arc<Shared>) {
+    let search = Arc::new(Mutex::new(Search::default()));
+    loop {
+        shared.doubt.notified().await;
+        let addresses = addresses_to_ask(&shared, &search.lock());
+        for address in addresses {
+            if search.lock().under_way.insert(address.clone()) {
+                shared.host.spawn(ask(shared.clone(), search.clone(), address));
+            }
+        }
+        sleep(ROUND).await;
+    }
+}
+
+fn addresses_to_ask(shared: &Shared, search: &Search) -> BTreeSet<String> {
+    let mut addresses = shared.knowledge.lock().voter_addresses();
+    let leads =
+        |address| search.reports.get(address).is_some_and(|r| r.activity == Activity::Leading);
+    if !addresses.iter().any(leads) {
+        let mut others = Vec::from_iter(&shared.all_addresses() - &addresses);
+        others.retain(|other| *other != shared.config.address);
+        for _ in 0..OTHERS_PER_ROUND.min(others.len()) {
+            addresses.insert(others.swap_remove(shared.host.random() as usize % others.len()));
+        }
+    }
+    addresses
+}
+
+async fn ask(shared: Arc<Shared>, search: Arc<Mutex<Search>>, address: String) {
+    let report = timeout(POLL_TIMEOUT, shared.poll(&address, false)).await;
+    let mut search = search.lock();
+    search.under_way.remove(&address);
+    match report {
+        Ok(Ok(report)) => search.reports.insert(address, report),
+        _ => search.reports.remove(&address),
+    };
+    let reports = search.reports.values().map(|report| (report.node, report)).collect();
+    let diagnosis = diagnose(&shared.knowledge.lock().seats, &reports);
+    *shared.diagnosis.lock() = diagnosis;
+}
+
+fn diagnose(seats: &Seats, reports: &BTreeMap<NodeId, &Report>) -> String {
+    let of_voters = || seats.all_voters().filter_map(|node| reports.get(&node));
+    let silent: Vec<NodeId> = seats.all_voters().filter(|n| !reports.contains_key(n)).collect();
+    if seats.voters.is_empty() {
+        "no node that answers knows of the directory; start the pool's other nodes, and check this \
+         node's seeds"
+            .into()
+    } else if let Some(leader) = of_voters().find(|report| report.activity == Activity::Leading) {
+        format!("the directory's leader, node {}, did not answer in time; try again", leader.node)
+    } else if let Some(trouble) = of_voters().find_map(|report| report.trouble.clone()) {
+        trouble
+    } else if seats.is_quorum(|node| reports.contains_key(&node)) {
+        "the directory's voters have no leader that this node can reach yet; try again".into()
+    } else {
+        format!(
+            "the directory is stopped or cut off: only {} of its {} voters (nodes {}) answer; {}",
+            of_voters().count(),
+            seats.all_voters().count(),
+            list(seats.all_voters()),
+            remedy(&silent)
+        )
+    }
+}

@@ -1,0 +1,65 @@
+//! What a node has heard about the directory. All of it is committed, so newer simply wins.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use saltpan_proto::NodeId;
+use saltpan_proto::directory::Membership;
+use serde::{Deserialize, Serialize};
+
+use crate::Position;
+use crate::seats::Seats;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Knowledge {
+    /// The newest entry that is known to be committed.
+    pub committed: Position,
+    pub seats: Seats,
+    pub membership: Membership,
+    /// Where each node was last heard of.
+    pub addresses: BTreeMap<NodeId, String>,
+}
+
+impl Knowledge {
+    pub fn learn_commit(&mut self, committed: Position) {
+        self.committed = self.committed.max(committed);
+    }
+
+    /// Returns whether they were news.
+    pub fn learn_seats(&mut self, seats: &Seats) -> bool {
+        if seats.since <= self.seats.since {
+            return false;
+        }
+        for (&node, address) in &seats.addresses {
+            // A node that was seated before may have moved since.
+            if !self.seats.contains(node) || !self.addresses.contains_key(&node) {
+                self.learn_address(node, address);
+            }
+        }
+        self.seats = seats.clone();
+        true
+    }
+
+    /// Returns whether it was news.
+    pub fn learn_membership(&mut self, membership: &Membership) -> bool {
+        if membership.changed <= self.membership.changed {
+            return false;
+        }
+        for (&node, member) in &membership.members {
+            if self.membership.members.get(&node).is_none_or(|known| known.life != member.life) {
+                self.learn_address(node, &member.address);
+            }
+        }
+        self.membership = membership.clone();
+        true
+    }
+
+    pub fn learn_address(&mut self, node: NodeId, address: &str) {
+        if self.addresses.get(&node).is_none_or(|known| known != address) {
+            self.addresses.insert(node, address.to_owned());
+        }
+    }
+
+    pub fn voter_addresses(&self) -> BTreeSet<String> {
+        self.seats.all_voters().filter_map(|node| self.addresses.get(&node).cloned()).collect()
+    }
+}

@@ -1,0 +1,32 @@
+//! The directory, replicated by Raft; its service to other nodes; and [`Control`], the client that
+//! every node uses.
+//!
+//! Every node runs the `client` and the `service`, and keeps a `witness` record of the newest commit
+//! that it has seen. Up to five nodes also hold `seats`: each runs a `replica` over a `store`, and
+//! the leader moves the seats as `seating` says.
+//!
+//! No node trusts its own disk after a restart. Its `supervisor` keeps it out of Raft until a live
+//! leader has admitted it, or a `census` of the other nodes has shown how far its log may be behind.
+
+mod census;
+mod client;
+mod config;
+mod knowledge;
+mod operator;
+mod position;
+mod replica;
+mod seating;
+mod seats;
+mod service;
+mod shared;
+mod store;
+mod supervisor;
+mod wire;
+mod witness;
+
+pub use client::{Control, Freshness, NoAnswer};
+pub use config::Config;
+pub use operator::{Inspection, Rebuilt, found, inspect, rebuild};
+pub use position::Position;
+pub use seats::VOTERS;
+pub use shared::Role;

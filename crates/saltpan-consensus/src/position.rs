@@ -1,0 +1,34 @@
+//! Places in the log.
+
+use serde::{Deserialize, Serialize};
+
+use saltpan_proto::NodeId;
+
+/// Terms and indexes carry the epoch above this many bits: 27 years of 20,000 entries a second.
+const EPOCH_SHIFT: u32 = 44;
+/// An epoch ends in this many bits of the node that was rebuilt, so two rebuilds differ.
+const EPOCH_NODE_BITS: u32 = 10;
+
+/// An entry of the log. Of two logs, the one whose last position is greater is the newer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    /// The Raft term in which it was written.
+    pub term: u64,
+    /// Its index, which is the directory's version.
+    pub index: u64,
+}
+
+impl Position {
+    /// Zero until an operator rebuilds the directory. Replicas of different epochs never mix.
+    pub(crate) fn epoch(self) -> u64 {
+        self.term >> EPOCH_SHIFT
+    }
+
+    /// Where a directory that is rebuilt on `node` starts: beyond all that this epoch could reach.
+    pub(crate) fn next_epoch(self, node: NodeId) -> Option<Self> {
+        let rebuilds = (self.epoch() >> EPOCH_NODE_BITS) + 1;
+        let epoch = (rebuilds << EPOCH_NODE_BITS) + u64::from(node.0) % (1 << EPOCH_NODE_BITS);
+        let start = epoch.checked_mul(1 << EPOCH_SHIFT)?;
+        Some(Self { term: start, index: start })
+    }
+}

@@ -1,0 +1,289 @@
+//! One replica of the directory: a task that owns a Raft node, the directory and the store.
+//!
+//! It works in turns. A turn takes every event that is waiting, and then does at once all that they
+//! have made possible, so batches grow with the load and nothing waits for a timer.
+
+mod election;
+mod leader;
+mod log;
+mod peers;
+mod queries;
+mod ready;
+mod reseat;
+mod transfer;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use raft::prelude::{HardState, RaftState, RawNode};
+use saltpan_directory::Directory;
+use saltpan_proto::{NodeId, codec};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{MissedTickBehavior, interval};
+
+use election::{Election, HEARTBEAT_TICKS, MAX_ELECTION_TICKS, MIN_ELECTION_TICKS, TICK};
+use leader::Leadership;
+use log::MemoryLog;
+use peers::Peer;
+use queries::Queries;
+use transfer::Transfers;
+use writer::{Durable, Writer};
+
+use crate::census::Conditions;
+use crate::seats::{Seats, raft_id};
+use crate::shared::Shared;
+use crate::store::{Contents, Store};
+use crate::wire::{Activity, Admission, Call, Record, Reply};
+use crate::{Position, Role};
+
+const MAX_QUEUED_EVENTS: usize = 1024;
+const MAX_QUEUED_CALLS: usize = 8192;
+const MAX_CALLS_PER_TURN: usize = 512;
+const MAX_MESSAGE_BYTES: usize = 256 << 10;
+const MAX_MESSAGES_IN_FLIGHT: usize = 32;
+const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
+
+type Responder = oneshot::Sender<Reply>;
+
+/// Why a replica stopped.
+pub(crate) enum Exit {
+    /// The leader says that this node has no seat.
+    Unseated,
+    /// The conditions on which it ran no longer hold.
+    StartOver,
+    /// It could not write or understand its log.
+    Failed(io::Error),
+}
+
+/// What goes ahead of callers: Raft's messages, and word from the replica's own errands.
+enum Event {
+    Call(Call, Responder),
+    ImageSent { to: NodeId, delivered: bool },
+    LeaderGone(NodeId),
+    SeatChecked(Option<Admission>),
+    Refused(NodeId),
+    Probed(NodeId),
+}
+
+/// The way in to a running replica.
+pub(crate) struct Inbox {
+    events: mpsc::Sender<Event>,
+    calls: mpsc::Sender<Event>,
+}
+
+impl Inbox {
+    /// Queues a call, or declines it if the queue is full.
+    pub fn deliver(&self, call: Call, responder: Responder) {
+        let is_urgent = matches!(call, Call::Raft(_) | Call::Heartbeat(_));
+        let queue = if is_urgent { &self.events } else { &self.calls };
+        match queue.try_reserve() {
+            Ok(place) => place.send(Event::Call(call, responder)),
+            Err(_) => decline(responder),
+        }
+    }
+}
+
+fn decline(responder: Responder) {
+    let _ = responder.send(Reply::Declined { maybe_logged: false });
+}
+
+pub(crate) struct Replica {
+    shared: Arc<Shared>,
+    raft: RawNode<MemoryLog>,
+    /// The directory and the seats are those of the entry `applied`.
+    directory: Directory,
+    seats: Seats,
+    applied: Position,
+    /// See [`Conditions::floor`].
+    floor: Position,
+    was_whole: bool,
+    run: u64,
+    ticks: u64,
+    announced_term: u64,
+    /// The index from which this node has been in every group of voters.
+    voter_since: Option<u64>,
+    events: mpsc::Sender<Event>,
+    writer: Writer,
+    peers: BTreeMap<NodeId, Peer>,
+    election: Election,
+    queries: Queries,
+    transfers: Transfers,
+    leadership: Option<Leadership>,
+}
+
+/// Runs a replica until it must stop, and gives its store back.
+pub(crate) async fn run(
+    shared: &Arc<Shared>,
+    store: Store,
+    contents: Contents,
+    conditions: Conditions,
+) -> io::Result<(Exit, Store)> {
+    let (events, event_queue) = mpsc::channel(MAX_QUEUED_EVENTS);
+    let (calls, call_queue) = mpsc::channel(MAX_QUEUED_CALLS);
+    let mut replica = Replica::new(shared.clone(), store, contents, conditions, events.clone())?;
+    {
+        let mut local = shared.local.lock();
+        (local.inbox, local.trouble) = (Some(Inbox { events, calls }), None);
+    }
+    let Err(exit) = replica.serve(event_queue, call_queue).await;
+    {
+        let mut local = shared.local.lock();
+        (local.inbox, local.role, local.activity) = (None, Role::default(), Activity::Absent);
+    }
+    replica.leadership = None;
+    Ok((exit, replica.writer.close().await))
+}
+
+impl Replica {
+    fn new(
+        shared: Arc<Shared>,
+        store: Store,
+        contents: Contents,
+        conditions: Conditions,
+        events: mpsc::Sender<Event>,
+    ) -> io::Result<Self> {
+        let Contents { image, entries, marks } = contents;
+        let id = raft_id(shared.config.node);
+        let term = marks.term.max(conditions.term);
+        // Whatever vote it gave in this term is forgotten, so it counts as spent.
+        let hard_state = HardState { term, vote: id, commit: marks.commit, ..HardState::default() };
+        let initial = RaftState::new(hard_state, image.seats.conf_state());
+        let log = MemoryLog::new(initial, image.position, entries);
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let raft = RawNode::new(&raft_config(id, image.position.index), log, &logger);
+        let mut writer = Writer::new(store, Durable { term: marks.term, commit: marks.commit });
+        if term > marks.term {
+            writer.write_marks();
+        }
+        Ok(Self {
+            raft: raft.map_err(io::Error::other)?,
+            directory: codec::decode(&image.directory).map_err(io::Error::other)?,
+            seats: image.seats,
+            applied: image.position,
+            floor: conditions.floor,
+            was_whole: marks.whole,
+            run: shared.host.random() | 1,
+            ticks: 0,
+            announced_term: 0,
+            voter_since: None,
+            events,
+            writer,
+            peers: BTreeMap::new(),
+            election: Election::default(),
+            queries: Queries::default(),
+            transfers: Transfers::default(),
+            leadership: None,
+            shared,
+        })
+    }
+
+    async fn serve(
+        &mut self,
+        mut events: mpsc::Receiver<Event>,
+        mut calls: mpsc::Receiver<Event>,
+    ) -> Result<std::convert::Infallible, Exit> {
+        self.advance().map_err(Exit::Failed)?;
+        // Time for the other voters to end their census, or for a live leader to be heard.
+        self.stand_soon(if self.seats.addresses.len() == 1 { 1 } else { 6 });
+        let mut ticker = interval(TICK);
+        ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                waiting = self.writer.progress() => {
+                    self.handle_written(waiting.map_err(Exit::Failed)?);
+                }
+                _ = ticker.tick() => self.tick()?,
+                Some(event) = events.recv() => self.handle(event)?,
+                Some(call) = calls.recv() => self.handle(call)?,
+            }
+            for (queue, most) in
+                [(&mut events, MAX_QUEUED_EVENTS), (&mut calls, MAX_CALLS_PER_TURN)]
+            {
+                for event in std::iter::from_fn(|| queue.try_recv().ok()).take(most) {
+                    self.handle(event)?;
+                }
+            }
+            if self.shared.knowledge.lock().committed.epoch() > self.floor.epoch() {
+                return Err(Exit::StartOver);
+            }
+            self.advance().map_err(Exit::Failed)?;
+        }
+    }
+
+    fn handle(&mut self, event: Event) -> Result<(), Exit> {
+        match event {
+            Event::Call(call, responder) => self.handle_call(call, responder),
+            Event::ImageSent { to, delivered } => self.handle_image_sent(to, delivered),
+            Event::LeaderGone(leader) => self.handle_leader_gone(leader),
+            Event::SeatChecked(answer) => self.handle_seat_checked(answer)?,
+            Event::Refused(node) => self.handle_refused(node),
+            Event::Probed(node) => self.handle_probed(node),
+        }
+        Ok(())
+    }
+
+    fn handle_call(&mut self, call: Call, responder: Responder) {
+        match call {
+            Call::Raft(envelope) => {
+                self.handle_envelope(envelope);
+                self.review_leadership();
+                let _ = responder.send(Reply::Received);
+            }
+            Call::Chunk { image, offset, bytes } => {
+                let _ = responder.send(self.handle_chunk(image, offset, &bytes));
+            }
+            Call::Submit(command) => {
+                self.stage(&Record::Command(command), Position::default(), Some(responder));
+            }
+            Call::Admit { node, committed, .. } => {
+                self.stage(&Record::Admit(node), committed, Some(responder));
+            }
+            Call::Ask { query, freshness, hold_ms } => {
+                self.handle_ask(query, freshness, hold_ms, responder);
+            }
+            Call::Heartbeat(heartbeat) => self.handle_heartbeat(heartbeat, responder),
+            Call::Poll { .. } => decline(responder),
+        }
+    }
+
+    fn tick(&mut self) -> Result<(), Exit> {
+        self.ticks += 1;
+        self.writer.tick();
+        self.tick_election()?;
+        self.review_leadership();
+        self.tick_steward();
+        self.review_seats();
+        self.tick_questions();
+        self.drop_idle_images();
+        Ok(())
+    }
+
+    fn last(&self) -> Position {
+        let log = &self.raft.raft.raft_log;
+        Position { term: log.last_term(), index: log.last_index() }
+    }
+
+    fn has_caught_up(&self) -> bool {
+        self.last() >= self.floor
+    }
+}
+
+fn raft_config(id: u64, applied: u64) -> raft::Config {
+    raft::Config {
+        id,
+        applied,
+        election_tick: MIN_ELECTION_TICKS,
+        max_election_tick: MAX_ELECTION_TICKS,
+        heartbeat_tick: HEARTBEAT_TICKS,
+        pre_vote: true,
+        check_quorum: true,
+        read_only_option: raft::ReadOnlyOption::Safe,
+        max_size_per_msg: MAX_MESSAGE_BYTES as u64,
+        max_inflight_msgs: MAX_MESSAGES_IN_FLIGHT,
+        max_uncommitted_size: MAX_UNCOMMITTED_BYTES,
+        ..raft::Config::default()
+    }
+}

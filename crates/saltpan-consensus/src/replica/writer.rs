@@ -1,0 +1,198 @@
+//! Group commit: one write and one sync at a time, each taking all that came during the last.
+//! The replica goes on meanwhile, so the leader sends entries while it syncs them.
+
+use std::future::{pending, poll_fn};
+use std::io;
+use std::task::Poll;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use super::log::MemoryLog;
+use super::peers::Parcel;
+use crate::store::{Batch, Cursor, Image, Marks, Store};
+
+/// After an image could not be written, this many ticks pass before another is tried.
+const IMAGE_RETRY_TICKS: u32 = 20;
+
+/// What is waiting for a write.
+#[derive(Default)]
+pub(super) struct Waiting {
+    /// The number of Raft's last `Ready`.
+    pub ready: u64,
+    /// Messages that promise something about flash.
+    pub parcels: Vec<Parcel>,
+}
+
+/// What flash is known to hold.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Durable {
+    pub term: u64,
+    pub commit: u64,
+}
+
+struct Write {
+    future: BoxFuture<'static, io::Result<()>>,
+    waiting: Waiting,
+    durable: Durable,
+}
+
+/// The spare file.
+enum Spare {
+    Idle,
+    /// An image at this index is being written.
+    Filling(u64, BoxFuture<'static, io::Result<Cursor>>),
+    Filled(u64, Cursor),
+}
+
+pub(super) struct Writer {
+    store: Store,
+    write: Option<Write>,
+    spare: Spare,
+    /// The leader's image, which replaces the whole log.
+    received: Option<Image>,
+    /// From its arrival until it is written, entries have no generation to go to.
+    installing: bool,
+    first_unwritten: Option<u64>,
+    must_write: bool,
+    image_retry_ticks: u32,
+    pub waiting: Waiting,
+    pub durable: Durable,
+    /// How long the present write has taken.
+    pub stalled_ticks: u32,
+}
+
+impl Writer {
+    pub fn new(store: Store, durable: Durable) -> Self {
+        Self {
+            store,
+            write: None,
+            spare: Spare::Idle,
+            received: None,
+            installing: false,
+            first_unwritten: None,
+            must_write: false,
+            image_retry_ticks: 0,
+            waiting: Waiting::default(),
+            durable,
+            stalled_ticks: 0,
+        }
+    }
+
+    /// Whether all that must be on flash is.
+    pub fn is_idle(&self) -> bool {
+        self.write.is_none() && !self.must_write
+    }
+
+    pub fn tick(&mut self) {
+        self.stalled_ticks = if self.write.is_some() { self.stalled_ticks + 1 } else { 0 };
+        self.image_retry_ticks = self.image_retry_ticks.saturating_sub(1);
+    }
+
+    pub fn write_marks(&mut self) {
+        self.must_write = true;
+    }
+
+    pub fn write_entries_from(&mut self, index: u64) {
+        self.first_unwritten = Some(self.first_unwritten.map_or(index, |first| first.min(index)));
+        self.must_write = true;
+    }
+
+    pub fn install(&mut self, image: Image) {
+        (self.received, self.installing, self.must_write) = (Some(image), true, true);
+    }
+
+    /// Entries after this one must stay in memory, to follow an image into its file.
+    pub fn needs_entries_after(&self) -> u64 {
+        match (&self.received, &self.spare) {
+            (Some(image), _) => image.position.index,
+            (None, Spare::Filling(index, _) | Spare::Filled(index, _)) => *index,
+            (None, Spare::Idle) => u64::MAX,
+        }
+    }
+
+    /// Starts what can be started. `image` gives the directory as applied, if that is needed.
+    pub fn start(&mut self, log: &MemoryLog, marks: Marks, image: impl FnOnce() -> Image) {
+        if self.write.is_some() {
+            return;
+        }
+        self.spare = match (std::mem::replace(&mut self.spare, Spare::Idle), self.received.take()) {
+            (filling @ Spare::Filling(..), received) => {
+                self.received = received;
+                filling
+            }
+            (_, Some(received)) => self.fill(received),
+            (Spare::Filled(index, cursor), None) => {
+                self.store.switch(cursor);
+                (self.first_unwritten, self.must_write) = (Some(index + 1), true);
+                self.installing = false;
+                Spare::Idle
+            }
+            (Spare::Idle, None) if self.store.wants_image() && self.image_retry_ticks == 0 => {
+                self.fill(image())
+            }
+            (Spare::Idle, None) => Spare::Idle,
+        };
+        if self.must_write && !self.installing {
+            let entries = self.first_unwritten.take().map(|first| log.entries_from(first));
+            self.write = Some(Write {
+                future: self.store.append(&Batch::new(marks, entries.into_iter().flatten())),
+                waiting: std::mem::take(&mut self.waiting),
+                durable: Durable { term: marks.term, commit: marks.commit },
+            });
+            self.must_write = false;
+        }
+    }
+
+    /// Waits for a write or an image to end, and returns what waited for it. Safe to cancel.
+    pub async fn progress(&mut self) -> io::Result<Waiting> {
+        if self.write.is_none() && !matches!(self.spare, Spare::Filling(..)) {
+            return pending().await;
+        }
+        poll_fn(|context| {
+            if let Spare::Filling(index, future) = &mut self.spare
+                && let Poll::Ready(result) = future.poll_unpin(context)
+            {
+                let index = *index;
+                return Poll::Ready(self.filled(index, result).map(|()| Waiting::default()));
+            }
+            let Some(write) = &mut self.write else { return Poll::Pending };
+            let result = std::task::ready!(write.future.poll_unpin(context));
+            let (waiting, durable) = (std::mem::take(&mut write.waiting), write.durable);
+            (self.write, self.stalled_ticks) = (None, 0);
+            Poll::Ready(result.map(|()| {
+                self.durable = durable;
+                waiting
+            }))
+        })
+        .await
+    }
+
+    /// Waits until nothing more can land in the files.
+    pub async fn close(self) -> Store {
+        if let Some(write) = self.write {
+            let _ = write.future.await;
+        }
+        if let Spare::Filling(_, future) = self.spare {
+            let _ = future.await;
+        }
+        self.store
+    }
+
+    fn fill(&mut self, image: Image) -> Spare {
+        Spare::Filling(image.position.index, self.store.prepare(image))
+    }
+
+    fn filled(&mut self, index: u64, result: io::Result<Cursor>) -> io::Result<()> {
+        self.spare = Spare::Idle;
+        match result {
+            Ok(cursor) => self.spare = Spare::Filled(index, cursor),
+            Err(error) if self.installing => return Err(error),
+            Err(error) => {
+                tracing::warn!(%error, "cannot write an image of the directory; its log grows");
+                self.image_retry_ticks = IMAGE_RETRY_TICKS;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,85 @@
+//! Answers `Service::Directory`: polls by itself, and the rest through the replica, if one runs.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use saltpan_proto::Version;
+use saltpan_runtime::{Handler, Message, Service};
+use tokio::sync::oneshot;
+
+use crate::shared::Shared;
+use crate::wire::{Call, Reply, Report, Request, Response};
+
+impl Handler for Shared {
+    fn handle(self: Arc<Self>, request: Message) -> BoxFuture<'static, Message> {
+        let Ok(Request { committed, seats_since, call }) = request.decode() else {
+            return std::future::ready(Message::default()).boxed();
+        };
+        self.knowledge.lock().learn_commit(committed);
+        let (responder, reply) = oneshot::channel();
+        // Before the future starts, so that Raft's messages keep their order.
+        self.dispatch(call, responder);
+        Box::pin(async move {
+            // A replica that stops, or stops leading, drops what it was working on.
+            let reply = reply.await.unwrap_or(Reply::Declined { maybe_logged: true });
+            self.response(seats_since, reply)
+        })
+    }
+}
+
+impl Shared {
+    fn dispatch(&self, call: Call, responder: oneshot::Sender<Reply>) {
+        match &call {
+            Call::Poll { membership } => {
+                let _ = responder.send(Reply::Report(self.report(*membership)));
+                return;
+            }
+            Call::Raft(envelope) if envelope.epoch < self.knowledge.lock().committed.epoch() => {
+                // Any request tells the sender that the directory was rebuilt without it.
+                let news = self.request(Call::Poll { membership: None });
+                self.network.send(&envelope.address, Service::Directory, news);
+                return;
+            }
+            Call::Raft(envelope) => {
+                self.knowledge.lock().learn_address(envelope.from, &envelope.address);
+            }
+            Call::Admit { node, address, .. } => {
+                self.knowledge.lock().learn_address(*node, address);
+            }
+            _ => {}
+        }
+        if let Some(inbox) = &self.local.lock().inbox {
+            return inbox.deliver(call, responder);
+        }
+        if matches!(call, Call::Raft(_)) {
+            self.summons.notify_one();
+        }
+        let _ = responder.send(Reply::Declined { maybe_logged: false });
+    }
+
+    fn report(&self, known_membership: Option<Version>) -> Report {
+        let membership = known_membership.and_then(|known| {
+            let membership = &self.knowledge.lock().membership;
+            (membership.changed > known).then(|| membership.clone())
+        });
+        let local = self.local.lock();
+        Report {
+            node: self.config.node,
+            holding: local.holding,
+            activity: local.activity,
+            trouble: local.trouble.clone(),
+            membership,
+        }
+    }
+
+    fn response(&self, known_seats: u64, reply: Reply) -> Message {
+        let (committed, seats) = {
+            let knowledge = self.knowledge.lock();
+            let seats = &knowledge.seats;
+            (knowledge.committed, (seats.since > known_seats).then(|| seats.clone()))
+        };
+        let leader = self.leader.borrow().clone();
+        Message::new(&Response { committed, seats, leader, reply })
+    }
+}

@@ -1,0 +1,147 @@
+//! What the client, the service and the replica of one node have in common.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use saltpan_proto::directory::Membership;
+use saltpan_runtime::{Host, Lane, Message, Network, Service, Unreachable};
+use tokio::sync::{Notify, watch};
+
+use crate::Config;
+use crate::knowledge::Knowledge;
+use crate::replica::Inbox;
+use crate::seats::Seats;
+use crate::wire::{Activity, Call, Holding, Leader, Reply, Report, Request, Response};
+
+/// A node's part in keeping the directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Role {
+    /// It is a voter, has caught up since it started, and its flash says so.
+    pub voter: bool,
+    /// It believes that it leads.
+    pub leader: bool,
+}
+
+/// This node's replica, as the node's other tasks see it.
+#[derive(Default)]
+pub(crate) struct Local {
+    /// Present while the replica runs.
+    pub inbox: Option<Inbox>,
+    pub holding: Holding,
+    pub activity: Activity,
+    pub role: Role,
+    pub applied: u64,
+    /// Why the replica cannot run, for the operator.
+    pub trouble: Option<String>,
+}
+
+pub(crate) struct Shared {
+    pub host: Host,
+    pub network: Arc<dyn Network>,
+    pub config: Config,
+    pub knowledge: Mutex<Knowledge>,
+    pub leader: watch::Sender<Option<Leader>>,
+    pub local: Mutex<Local>,
+    /// Wakes the supervisor: this node may have been given a seat.
+    pub summons: Notify,
+    /// Wakes the witness: the seats or the membership have changed.
+    pub news: Notify,
+    /// Wakes the scout: the leader does not answer.
+    pub doubt: Notify,
+    /// What the scout made of its last search.
+    pub diagnosis: Mutex<String>,
+}
+
+impl Shared {
+    pub fn new(host: Host, network: Arc<dyn Network>, config: Config, known: Knowledge) -> Self {
+        Self {
+            host,
+            network,
+            config,
+            knowledge: Mutex::new(known),
+            leader: watch::Sender::new(None),
+            local: Mutex::default(),
+            summons: Notify::new(),
+            news: Notify::new(),
+            doubt: Notify::new(),
+            diagnosis: Mutex::new("the directory did not answer in time; try again".into()),
+        }
+    }
+
+    pub fn request(&self, call: Call) -> Message {
+        let (committed, seats_since) = {
+            let knowledge = self.knowledge.lock();
+            (knowledge.committed, knowledge.seats.since)
+        };
+        Message::new(&Request { committed, seats_since, call })
+    }
+
+    /// Makes one call, and takes in the news that comes with its reply.
+    pub async fn call(&self, to: &str, lane: Lane, request: Message) -> Result<Reply, Unreachable> {
+        let response = self.network.call(to, lane, Service::Directory, request).await?;
+        let response: Response = response.decode().map_err(|_| Unreachable::Lost)?;
+        self.knowledge.lock().learn_commit(response.committed);
+        if let Some(seats) = &response.seats {
+            self.learn_seats(seats);
+        }
+        if let Some(leader) = response.leader {
+            self.learn_leader(leader);
+        }
+        Ok(response.reply)
+    }
+
+    /// Asks a node for its report, and for its membership too if `with_membership`.
+    pub async fn poll(&self, to: &str, with_membership: bool) -> Result<Report, Unreachable> {
+        let membership = with_membership.then(|| self.knowledge.lock().membership.changed);
+        let request = self.request(Call::Poll { membership });
+        let Reply::Report(mut report) = self.call(to, Lane::Control, request).await? else {
+            return Err(Unreachable::Lost);
+        };
+        if let Some(membership) = report.membership.take() {
+            self.learn_membership(&membership);
+        }
+        self.knowledge.lock().learn_address(report.node, to);
+        Ok(report)
+    }
+
+    pub fn learn_seats(&self, seats: &Seats) {
+        if self.knowledge.lock().learn_seats(seats) {
+            self.news.notify_one();
+            if seats.contains(self.config.node) {
+                self.summons.notify_one();
+            }
+        }
+    }
+
+    pub fn learn_membership(&self, membership: &Membership) {
+        if self.knowledge.lock().learn_membership(membership) {
+            self.news.notify_one();
+        }
+    }
+
+    pub fn learn_leader(&self, leader: Leader) {
+        self.leader.send_if_modified(|known| {
+            let is_news = known.as_ref().is_none_or(|known| known.term < leader.term);
+            if is_news {
+                *known = Some(leader);
+            }
+            is_news
+        });
+    }
+
+    /// Every address at which a node of the pool might answer.
+    pub fn all_addresses(&self) -> BTreeSet<String> {
+        let knowledge = self.knowledge.lock();
+        knowledge.addresses.values().chain(&self.config.seeds).cloned().collect()
+    }
+
+    /// Records why this node's replica cannot run, and logs it if it is new.
+    pub fn set_trouble(&self, trouble: String) {
+        let mut local = self.local.lock();
+        if local.trouble.as_ref() != Some(&trouble) {
+            tracing::info!(node = %self.config.node, "{trouble}");
+            local.trouble = Some(trouble);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! A replica's flash: two files, used in turn and never shrunk, so a full disk does not stop Raft.
+//!
+//! A file holds one *generation*: an [`Image`] of the directory, then one frame for each [`Batch`].
+//! When the batches outgrow their share, a newer image goes to the other file while they go on, and
+//! the log then moves there with one write.
+
+mod contents;
+pub(crate) mod frame;
+mod recover;
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use saltpan_proto::{Error, PoolId, codec};
+use saltpan_runtime::{Disk, File};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use contents::{Batch, Contents, Image, Marks, position_of, seats_in};
+use frame::{Frame, HEADER_BYTES, Kind};
+pub(crate) use recover::{Recovered, recover};
+
+use crate::Position;
+use crate::seats::Seats;
+
+const FILES: [&str; 2] = ["directory-log-0", "directory-log-1"];
+/// A new image is due when the batches take more than this, and more than the last image did.
+const MIN_LOG_BYTES: u64 = 4 << 20;
+const PART_BYTES: usize = (1 << 20) - HEADER_BYTES;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum StoreError {
+    #[error(
+        "this node's directory belongs to pool {0}; give the node an empty one, or that pool's key"
+    )]
+    OtherPool(PoolId),
+    #[error("this node's directory is in format {0}, which is newer than this saltpan; upgrade it")]
+    Format(u16),
+    #[error("this node cannot use its copy of the directory: {0}; check its flash")]
+    Io(#[from] io::Error),
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Io(_) => Self::Unavailable(error.to_string()),
+            _ => Self::BadValue(error.to_string()),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct ImageHead {
+    position: Position,
+    seats: Seats,
+    parts: u32,
+}
+
+/// Where the next batch of a generation goes.
+#[derive(Debug, Default)]
+pub(crate) struct Cursor {
+    file: usize,
+    generation: u64,
+    image_bytes: u64,
+    offset: u64,
+}
+
+pub(crate) struct Store {
+    pool: PoolId,
+    files: [Arc<dyn File>; 2],
+    cursor: Cursor,
+    last_generation: u64,
+}
+
+impl Store {
+    /// Writes `contents` as a new generation. An old one is never continued: its tail may be torn,
+    /// or readable but not durable.
+    pub async fn create(
+        disk: &dyn Disk,
+        pool: PoolId,
+        recovered: &Recovered,
+        contents: &Contents,
+    ) -> io::Result<Self> {
+        let files = [disk.open(FILES[0]).await?, disk.open(FILES[1]).await?];
+        disk.sync().await?;
+        // The generation that is overwritten next must not be the only durable one.
+        files[recovered.file].sync().await?;
+        let cursor = Cursor { file: recovered.file, ..Cursor::default() };
+        let mut store = Self { pool, files, cursor, last_generation: recovered.last_generation };
+        store.restart(contents).await?;
+        Ok(store)
+    }
+
+    /// Replaces all that is stored.
+    pub async fn restart(&mut self, contents: &Contents) -> io::Result<()> {
+        let cursor = self.prepare(contents.image.clone()).await?;
+        self.switch(cursor);
+        self.append(&Batch::new(contents.marks, &contents.entries)).await
+    }
+
+    /// Removes the files, the older generation first so that it cannot be left to pass for the newer.
+    pub async fn remove(self, disk: &dyn Disk) -> io::Result<()> {
+        for file in [1 - self.cursor.file, self.cursor.file] {
+            disk.remove(FILES[file]).await?;
+            disk.sync().await?;
+        }
+        Ok(())
+    }
+
+    /// One write and one sync. It must end before the next `append` or `prepare` is called, and
+    /// after an error the store must not be used.
+    pub fn append(&mut self, batch: &Batch) -> BoxFuture<'static, io::Result<()>> {
+        let Cursor { file, generation, offset, .. } = self.cursor;
+        let frame = Frame { kind: Kind::Batch, generation, payload: codec::encode(batch) };
+        let bytes = frame.encode(offset, self.pool);
+        self.cursor.offset += bytes.len() as u64;
+        let file = self.files[file].clone();
+        Box::pin(async move {
+            file.write_at(offset, vec![bytes]).await?;
+            file.sync().await
+        })
+    }
+
+    pub fn wants_image(&self) -> bool {
+        let Cursor { image_bytes, offset, .. } = self.cursor;
+        offset - image_bytes > image_bytes.max(MIN_LOG_BYTES)
+    }
+
+    /// Writes an image to the spare file. Batches may be appended meanwhile, and an error harms nothing.
+    pub fn prepare(&mut self, image: Image) -> BoxFuture<'static, io::Result<Cursor>> {
+        self.last_generation += 1;
+        let (pool, generation, files) = (self.pool, self.last_generation, self.files.clone());
+        let file = 1 - self.cursor.file;
+        Box::pin(async move {
+            let Image { position, seats, directory } = image;
+            let parts = directory.chunks(PART_BYTES).map(|part| directory.slice_ref(part));
+            let head = codec::encode(&ImageHead { position, seats, parts: parts.len() as u32 });
+            let frames = parts.map(|part| (Kind::ImagePart, part));
+            let mut offset = 0;
+            for (kind, payload) in [(Kind::ImageHead, head)].into_iter().chain(frames) {
+                let bytes = Frame { kind, generation, payload }.encode(offset, pool);
+                let size_bytes = bytes.len() as u64;
+                files[file].write_at(offset, vec![bytes]).await?;
+                offset += size_bytes;
+            }
+            reserve(&files, offset).await;
+            files[file].sync().await?;
+            Ok(Cursor { file, generation, image_bytes: offset, offset })
+        })
+    }
+
+    /// Moves the log to a prepared image. The next batch must have every entry after that image.
+    pub fn switch(&mut self, cursor: Cursor) {
+        self.cursor = cursor;
+    }
+}
+
+/// Sets flash aside in both files for an image, its batches, and the growth of both.
+async fn reserve(files: &[Arc<dyn File>; 2], image_bytes: u64) {
+    let wanted_bytes = image_bytes + 2 * image_bytes.max(MIN_LOG_BYTES);
+    for file in files {
+        if let Err(error) = file.allocate(0..wanted_bytes).await {
+            tracing::warn!(%error, "cannot set flash aside for the directory's log");
+        }
+    }
+}
+
+/// A whole file; no bytes if there is none.
+pub(crate) async fn read_if_present(disk: &dyn Disk, name: &str) -> io::Result<Bytes> {
+    if !disk.list().await?.iter().any(|present| present == name) {
+        return Ok(Bytes::new());
+    }
+    let file = disk.open(name).await?;
+    match file.size().await? {
+        0 => Ok(Bytes::new()),
+        size_bytes => file.read_at(0, size_bytes as usize).await,
+    }
+}

@@ -1,0 +1,97 @@
+//! Reads a replica's files back, whatever has happened to them.
+//!
+//! A batch is written only after everything before it has been synced. So a bad frame with no batch
+//! after it may be a write that was torn and never acknowledged, while one with a batch after it is
+//! damage. Damage to the very last batch looks torn, and the census treats it as it does an old disk.
+
+use bytes::Bytes;
+use saltpan_proto::{PoolId, codec};
+use saltpan_runtime::Disk;
+
+use super::frame::{Frame, Kind, PAGE_BYTES};
+use super::{Contents, FILES, Image, ImageHead, StoreError, read_if_present};
+
+/// What the files hold.
+#[derive(Debug, Default)]
+pub(crate) struct Recovered {
+    /// The newest generation that can be read, as far as it can be read.
+    pub contents: Option<Contents>,
+    /// Which file it is in.
+    pub(super) file: usize,
+    /// No frame has a higher one.
+    pub(super) last_generation: u64,
+}
+
+/// How far one file could be read, and how far it was once written: each a generation and an offset.
+#[derive(Default)]
+struct Scan {
+    contents: Option<Contents>,
+    read_to: (u64, usize),
+    last_batch: (u64, usize),
+    last_generation: u64,
+}
+
+/// Changes nothing on the disk.
+pub(crate) async fn recover(disk: &dyn Disk, pool: PoolId) -> Result<Recovered, StoreError> {
+    let mut recovered = Recovered::default();
+    let (mut read_to, mut last_batch) = ((0, 0), (0, 0));
+    for (file, name) in FILES.into_iter().enumerate() {
+        let scan = scan(&read_if_present(disk, name).await?, pool)?;
+        recovered.last_generation = recovered.last_generation.max(scan.last_generation);
+        last_batch = last_batch.max(scan.last_batch);
+        if scan.contents.is_some() && scan.read_to > read_to {
+            (recovered.contents, recovered.file, read_to) = (scan.contents, file, scan.read_to);
+        }
+    }
+    if last_batch > read_to {
+        tracing::warn!("this node's copy of the directory is damaged; it will be fetched again");
+        if let Some(contents) = &mut recovered.contents {
+            contents.marks.whole = false;
+        }
+    }
+    Ok(recovered)
+}
+
+fn scan(file: &Bytes, pool: PoolId) -> Result<Scan, StoreError> {
+    let mut frames = Vec::new();
+    let mut offset = 0;
+    while offset < file.len() {
+        let frame = Frame::parse(file, offset, pool)?;
+        let size_bytes = frame.as_ref().map_or(PAGE_BYTES, Frame::size_bytes);
+        frames.extend(frame.map(|frame| (offset, frame)));
+        offset += size_bytes;
+    }
+    let batches = frames.iter().filter(|(_, frame)| frame.kind == Kind::Batch);
+    let mut scan = Scan {
+        last_batch: batches.map(|(at, frame)| (frame.generation, *at)).max().unwrap_or_default(),
+        last_generation: frames.iter().map(|(_, frame)| frame.generation).max().unwrap_or_default(),
+        ..Scan::default()
+    };
+    let generation = frames.first().map_or(0, |(_, frame)| frame.generation);
+    let mut next_offset = 0;
+    let mut unbroken = frames.into_iter().take_while(|(offset, frame)| {
+        let follows = *offset == next_offset && frame.generation == generation;
+        next_offset = offset + frame.size_bytes();
+        follows
+    });
+    let Some(image) = read_image(&mut unbroken) else { return Ok(scan) };
+    let mut contents = Contents::starting_at(image);
+    for (offset, frame) in unbroken {
+        let batch = codec::decode(&frame.payload).ok().filter(|_| frame.kind == Kind::Batch);
+        if !batch.is_some_and(|batch| contents.replay(batch)) {
+            break;
+        }
+        scan.read_to = (generation, offset);
+    }
+    // A generation counts from its first batch, which holds the entries that followed its image.
+    scan.contents = (scan.read_to.1 > 0).then_some(contents);
+    Ok(scan)
+}
+
+fn read_image(frames: &mut impl Iterator<Item = (usize, Frame)>) -> Option<Image> {
+    let mut next = |kind| frames.next().map(|(_, frame)| frame).filter(|frame| frame.kind == kind);
+    let head: ImageHead = codec::decode(&next(Kind::ImageHead)?.payload).ok()?;
+    let parts: Option<Vec<Bytes>> =
+        (0..head.parts).map(|_| next(Kind::ImagePart).map(|frame| frame.payload)).collect();
+    Some(Image { position: head.position, seats: head.seats, directory: parts?.concat().into() })
+}

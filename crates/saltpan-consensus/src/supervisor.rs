@@ -1,0 +1,161 @@
+//! Decides when this node runs a replica: never before it has been admitted or has held a census,
+//! and not after it has lost its seat.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use saltpan_proto::NodeId;
+use saltpan_runtime::Disk;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Position;
+use crate::census::{Census, Conditions, Verdict};
+use crate::client::admission;
+use crate::replica::{self, Exit};
+use crate::seats::list;
+use crate::shared::{Local, Shared};
+use crate::store::{Contents, Store, StoreError, recover};
+use crate::wire::{Holding, Report};
+
+const RETRY_FLASH_AFTER: Duration = Duration::from_secs(1);
+const CENSUS_PAUSE: Duration = Duration::from_millis(100);
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a census waits for voters that could elect a leader, or for nodes that are still starting.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// A log that is durable, and the store that goes on from it.
+pub(crate) struct Opened {
+    store: Store,
+    contents: Contents,
+}
+
+/// Reads this node's log, if it has one, and makes it known.
+pub(crate) async fn open(shared: &Shared, disk: &dyn Disk) -> Result<Option<Opened>, StoreError> {
+    let mut recovered = recover(disk, shared.config.pool).await?;
+    let Some(contents) = recovered.contents.take() else { return Ok(None) };
+    shared.knowledge.lock().learn_commit(contents.committed());
+    shared.learn_seats(&contents.committed_seats());
+    // Others wait for the newest log to stand for election, so report none that cannot be written.
+    let store = Store::create(disk, shared.config.pool, &recovered, &contents).await?;
+    shared.local.lock().holding = contents.holding();
+    Ok(Some(Opened { store, contents }))
+}
+
+/// Runs for as long as the node does, starting from what [`open`] gave.
+pub(crate) async fn supervise(
+    shared: Arc<Shared>,
+    disk: Arc<dyn Disk>,
+    mut opened: Result<Option<Opened>, StoreError>,
+) {
+    loop {
+        let served = match opened {
+            Ok(opened) => serve_once(&shared, &*disk, opened).await,
+            Err(error) => Err(error),
+        };
+        if let Err(error) = served {
+            tracing::error!(node = %shared.config.node, "{error}");
+            *shared.local.lock() = Local::default();
+            sleep(RETRY_FLASH_AFTER).await;
+        }
+        opened = open(&shared, &*disk).await;
+    }
+}
+
+/// Waits for a seat, and holds it until the replica stops.
+async fn serve_once(
+    shared: &Arc<Shared>,
+    disk: &dyn Disk,
+    opened: Option<Opened>,
+) -> Result<(), StoreError> {
+    if opened.is_none() && !shared.knowledge.lock().seats.contains(shared.config.node) {
+        shared.summons.notified().await;
+    }
+    let committed = opened.as_ref().map_or(Position::default(), |log| log.contents.committed());
+    let (conditions, diverged) = tokio::select! {
+        biased;
+        admission = admission(shared, committed) => {
+            if !admission.seated {
+                return retire(shared, disk, opened.map(|opened| opened.store)).await;
+            }
+            (Conditions { term: admission.entry.term, floor: admission.entry }, admission.diverged)
+        }
+        conditions = hold_census(shared) => (conditions, false),
+    };
+    let usable = !diverged && committed.epoch() == conditions.floor.epoch();
+    let Opened { store, contents } = match opened {
+        Some(opened) if usable => opened,
+        _ => start_empty(shared, disk).await?,
+    };
+    tracing::info!(node = %shared.config.node, ?conditions, "taking part in the directory");
+    let (exit, store) = replica::run(shared, store, contents, conditions).await?;
+    match exit {
+        Exit::Unseated => retire(shared, disk, Some(store)).await,
+        Exit::StartOver => Ok(()),
+        Exit::Failed(error) => Err(error.into()),
+    }
+}
+
+async fn start_empty(shared: &Shared, disk: &dyn Disk) -> Result<Opened, StoreError> {
+    shared.local.lock().holding = Holding::default();
+    let recovered = recover(disk, shared.config.pool).await?;
+    let contents = Contents::empty();
+    let store = Store::create(disk, shared.config.pool, &recovered, &contents).await?;
+    Ok(Opened { store, contents })
+}
+
+/// Deletes the log, so that former voters can never get together on an old one.
+async fn retire(shared: &Shared, disk: &dyn Disk, store: Option<Store>) -> Result<(), StoreError> {
+    *shared.local.lock() = Local::default();
+    if let Some(store) = store {
+        tracing::info!(node = %shared.config.node, "no longer keeping the directory");
+        store.remove(disk).await?;
+    }
+    Ok(())
+}
+
+/// Returns once this node may vote without having been admitted, which may be never.
+async fn hold_census(shared: &Shared) -> Conditions {
+    let (mut live_since, mut sufficient_since) = (None, None);
+    let waited = |since: &mut Option<Instant>, holds: bool| {
+        *since = holds.then(|| since.unwrap_or_else(Instant::now));
+        since.is_some_and(|since| since.elapsed() >= PATIENCE)
+    };
+    loop {
+        let voters = shared.knowledge.lock().voter_addresses();
+        let mut reports = poll_all(shared, &voters).await;
+        let (votes, live) = {
+            let knowledge = &*shared.knowledge.lock();
+            let live = Census { knowledge, reports: &reports }.has_live_quorum();
+            (knowledge.seats.votes(shared.config.node), live)
+        };
+        if votes && (waited(&mut live_since, live) || !live) {
+            reports.extend(poll_all(shared, &(&shared.all_addresses() - &voters)).await);
+            let verdict = {
+                let knowledge = &*shared.knowledge.lock();
+                let still_votes = knowledge.seats.votes(shared.config.node);
+                still_votes.then(|| Census { knowledge, reports: &reports }.verdict())
+            };
+            let sufficient = matches!(verdict, Some(Verdict::Sufficient(..)));
+            let waited = waited(&mut sufficient_since, sufficient);
+            match verdict {
+                Some(Verdict::Certain(conditions)) => return conditions,
+                Some(Verdict::Sufficient(conditions, _)) if waited => return conditions,
+                Some(Verdict::Sufficient(_, silent)) => shared.set_trouble(format!(
+                    "the directory is restarting, and gives nodes {} a moment to answer",
+                    list(silent)
+                )),
+                Some(Verdict::Wait(why)) => shared.set_trouble(why),
+                None => shared.local.lock().trouble = None,
+            }
+        }
+        sleep(CENSUS_PAUSE).await;
+    }
+}
+
+async fn poll_all(shared: &Shared, addresses: &BTreeSet<String>) -> BTreeMap<NodeId, Report> {
+    let polls = addresses.iter().map(|address| timeout(POLL_TIMEOUT, shared.poll(address, true)));
+    let reports = join_all(polls).await.into_iter().flatten().flatten();
+    reports.map(|report| (report.node, report)).collect()
+}

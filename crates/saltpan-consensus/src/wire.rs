@@ -1,0 +1,143 @@
+//! The messages of `Service::Directory`, and the entries of the log.
+
+use bytes::Bytes;
+use saltpan_proto::directory::{
+    Answer, Applied, Command, Heartbeat, HeartbeatReply, Membership, Query,
+};
+use saltpan_proto::{NodeId, Result, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::seats::Seats;
+use crate::{Freshness, Position};
+
+/// Every request and response carries news, so that it spreads without messages of its own.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Request {
+    /// The newest commit that the sender knows of.
+    pub committed: Position,
+    /// The [`Seats::since`] that it knows.
+    pub seats_since: u64,
+    pub call: Call,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Response {
+    pub committed: Position,
+    /// Only if they are newer than the caller's.
+    pub seats: Option<Seats>,
+    pub leader: Option<Leader>,
+    pub reply: Reply,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Call {
+    Raft(Envelope),
+    /// Part of an encoded directory. The Raft message that installs it follows the last part.
+    Chunk {
+        image: Position,
+        offset: u64,
+        bytes: Bytes,
+    },
+    Submit(Command),
+    /// `hold_ms` is how long the answer may be held back while it is *Pending*.
+    Ask {
+        query: Query,
+        freshness: Freshness,
+        hold_ms: u32,
+    },
+    Heartbeat(Heartbeat),
+    /// A node asks the leader whether, and from where, it may take part in Raft.
+    Admit {
+        node: NodeId,
+        address: String,
+        committed: Position,
+    },
+    /// Asks for a [`Report`], with the membership if that is newer than `membership`.
+    Poll {
+        membership: Option<Version>,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Received,
+    Applied(Result<Applied>),
+    Answered(Result<Answer>),
+    Heartbeat(HeartbeatReply),
+    Admission(Admission),
+    Report(Report),
+    /// Not here, or not now.
+    Declined {
+        maybe_logged: bool,
+    },
+}
+
+/// The winner of the latest election that a node has heard of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Leader {
+    pub term: u64,
+    pub node: NodeId,
+    pub address: String,
+}
+
+/// Raft messages from one replica to another.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub epoch: u64,
+    pub from: NodeId,
+    pub address: String,
+    /// Drawn anew whenever a replica starts: what it acknowledged in another run may be gone.
+    pub from_run: u64,
+    /// The receiver's run, as far as the sender knows.
+    pub to_run: u64,
+    pub messages: Vec<Bytes>,
+}
+
+/// The leader's answer to [`Call::Admit`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Admission {
+    /// An entry that the other voters committed after the node asked.
+    pub entry: Position,
+    /// Whether the node was a voter or a learner at that entry.
+    pub seated: bool,
+    /// The node's log claims a commit that the directory does not have, so it cannot be built on.
+    pub diverged: bool,
+}
+
+/// What a node says about its part in the directory.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub node: NodeId,
+    pub holding: Holding,
+    pub activity: Activity,
+    /// Why it cannot take part, for the operator.
+    pub trouble: Option<String>,
+    pub membership: Option<Membership>,
+}
+
+/// What a node's log amounts to. All zeros if it has none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Holding {
+    pub term: u64,
+    pub last: Position,
+    /// False from when the log was found empty or damaged until it has caught up.
+    pub whole: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Activity {
+    /// It runs no replica.
+    #[default]
+    Absent,
+    Leaderless,
+    Following,
+    Leading,
+}
+
+/// An ordinary entry of the log.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Record {
+    Command(Command),
+    /// Changes nothing. Its commit proves that the leader led after the node asked to be admitted.
+    Admit(NodeId),
+}

@@ -1,0 +1,70 @@
+//! Every node's record on flash of what it knows. After a power cut it says where the voters are,
+//! and shows up voters whose disks have gone back in time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use saltpan_proto::{PoolId, codec};
+use saltpan_runtime::Disk;
+use tokio::time::{sleep, timeout};
+
+use crate::knowledge::Knowledge;
+use crate::shared::Shared;
+use crate::store::frame::{Frame, Kind};
+use crate::store::{StoreError, read_if_present};
+
+/// Written in turn, so that a torn write leaves the record before it.
+const FILES: [&str; 2] = ["directory-witness-0", "directory-witness-1"];
+/// A sync for each commit on every node would cost more than the commits do.
+const SAVE_COMMITS_EVERY: Duration = Duration::from_millis(500);
+const MIN_PAUSE: Duration = Duration::from_millis(20);
+
+/// The newest intact record and its number; nothing and 0 if there is none.
+pub(crate) async fn load(disk: &dyn Disk, pool: PoolId) -> Result<(Knowledge, u64), StoreError> {
+    let mut newest = (Knowledge::default(), 0);
+    for name in FILES {
+        // The record is only ever a reason to wait, so one that cannot be read stops nothing.
+        let bytes = read_if_present(disk, name).await.unwrap_or_default();
+        if let Some(frame) = Frame::parse(&bytes, 0, pool)?
+            && frame.generation > newest.1
+            && let Ok(knowledge) = codec::decode(&frame.payload)
+        {
+            newest = (knowledge, frame.generation);
+        }
+    }
+    Ok(newest)
+}
+
+/// Saves what the node learns, for as long as it runs.
+pub(crate) async fn keep(shared: Arc<Shared>, disk: Arc<dyn Disk>, mut generation: u64) {
+    let summary =
+        |known: &Knowledge| (known.committed, known.seats.since, known.membership.changed);
+    let mut saved = summary(&Knowledge::default());
+    let mut files_made = 0;
+    loop {
+        let _ = timeout(SAVE_COMMITS_EVERY, shared.news.notified()).await;
+        let (latest, payload) = {
+            let knowledge = shared.knowledge.lock();
+            if summary(&knowledge) == saved {
+                continue;
+            }
+            (summary(&knowledge), codec::encode(&*knowledge))
+        };
+        let frame = Frame { kind: Kind::Witness, generation: generation + 1, payload };
+        match save(&*disk, shared.config.pool, &frame, files_made < FILES.len()).await {
+            Ok(()) => (saved, generation, files_made) = (latest, generation + 1, files_made + 1),
+            Err(error) => tracing::debug!(%error, "cannot save the newest commit seen"),
+        }
+        sleep(MIN_PAUSE).await;
+    }
+}
+
+async fn save(disk: &dyn Disk, pool: PoolId, frame: &Frame, is_new: bool) -> std::io::Result<()> {
+    let file = disk.open(FILES[usize::from(frame.generation % 2 == 1)]).await?;
+    file.write_at(0, vec![frame.encode(0, pool)]).await?;
+    file.sync().await?;
+    if is_new {
+        disk.sync().await?;
+    }
+    Ok(())
+}
