@@ -1,0 +1,67 @@
+//! Measures the store beside the bare disk, in the campaign's pattern and with tiny shards.
+//!
+//! `cargo run --release -p saltpan-flash --example store_bench -- DIR [ROUNDS]` needs 4 GB in DIR.
+
+mod bare;
+mod files;
+mod workloads;
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use saltpan_flash::{Durability, ShardStore, StoreConfig};
+use saltpan_proto::{ExtentId, Life, NodeId, PoolId, ShardKey, ShardName, TxnId};
+use saltpan_runtime::{Disk, Host, Metrics};
+
+type Result<T> = std::result::Result<T, Box<dyn std::error::Error + Send + Sync>>;
+
+/// What is measured. Puts are synced.
+trait Store: Sized {
+    async fn open(disk: Arc<dyn Disk>) -> Result<Self>;
+    async fn put(&self, number: u64, shard: Bytes) -> Result<()>;
+    async fn read(&self, number: u64, bytes: Range<u64>) -> Result<Bytes>;
+    async fn delete(&self, number: u64) -> Result<()>;
+}
+
+fn key(number: u64) -> ShardKey {
+    let extent =
+        ExtentId(u128::from(number).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835));
+    let placed_by = TxnId { node: NodeId(0), life: Life(1), sequence: number };
+    ShardKey { name: ShardName { extent, data: 1, index: 0 }, placed_by }
+}
+
+impl Store for ShardStore {
+    async fn open(disk: Arc<dyn Disk>) -> Result<Self> {
+        let host = Host::real(tokio::runtime::Handle::current(), Metrics::default());
+        Ok(Self::open(host, disk, StoreConfig { pool: PoolId(1), capacity_bytes: 1 << 40 }).await?)
+    }
+
+    async fn put(&self, number: u64, shard: Bytes) -> Result<()> {
+        Ok(self.put(key(number), shard, Durability::Synced).await?)
+    }
+
+    async fn read(&self, number: u64, bytes: Range<u64>) -> Result<Bytes> {
+        Ok(self.read(key(number).name, bytes).await?)
+    }
+
+    async fn delete(&self, number: u64) -> Result<()> {
+        self.delete(key(number)).await;
+        Ok(())
+    }
+}
+
+fn main() -> Result<()> {
+    let mut arguments = std::env::args().skip(1);
+    let parent = PathBuf::from(arguments.next().ok_or("usage: store_bench DIR [ROUNDS]")?);
+    for _ in 0..arguments.next().map_or(Ok(3), |rounds| rounds.parse())? {
+        workloads::sweeps::<bare::BareFile>("bare", &parent)?;
+        workloads::sweeps::<ShardStore>("slabs", &parent)?;
+        workloads::sweeps::<files::FileStore>("files", &parent)?;
+        workloads::tiny::<bare::BareFile>("bare", &parent)?;
+        workloads::tiny::<ShardStore>("slabs", &parent)?;
+        workloads::tiny::<files::FileStore>("files", &parent)?;
+    }
+    Ok(())
+}
