@@ -1,0 +1,69 @@
+//! What an engine is told, and the sizes that follow from its memory.
+
+use std::time::Duration;
+
+use saltpan_proto::{BLOCK_BYTES, NodeId};
+
+/// One node's settings. [`Config::new`] gives the defaults.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Its number.
+    pub node: NodeId,
+    /// Where other nodes reach it.
+    pub address: String,
+    /// Its failure domain. By default each node is its own.
+    pub domain: String,
+    /// What it shares with its programs.
+    pub memory_bytes: u64,
+    /// Its process, for status.
+    pub pid: u32,
+    /// Its flash directory, for status.
+    pub dir: String,
+    /// The most data shards in a Reed–Solomon stripe. With 1, everything is kept as three copies.
+    pub data_shards: u8,
+    /// The size of a full extent's shards.
+    pub shard_bytes: u64,
+    /// Smaller extents are copied, not coded: for them, the number of writes costs more than bytes.
+    pub least_coded_bytes: u64,
+    /// How fast the background scrub reads.
+    pub scrub_bytes_per_s: u64,
+    /// How long it rests before each pass.
+    pub scrub_rest: Duration,
+}
+
+impl Config {
+    /// The defaults for a node with this much memory.
+    pub fn new(node: NodeId, address: String, memory_bytes: u64) -> Self {
+        Self {
+            node,
+            address,
+            domain: format!("node-{node}"),
+            memory_bytes,
+            pid: 0,
+            dir: String::new(),
+            data_shards: 6,
+            // Extents are built in memory. Large nodes can afford the 60 MiB ones that keep the map
+            // of 60 TB under a million entries.
+            shard_bytes: (memory_bytes / 256 / BLOCK_BYTES).clamp(1, 10) * BLOCK_BYTES,
+            least_coded_bytes: 512 << 10,
+            scrub_bytes_per_s: 16 << 20,
+            scrub_rest: Duration::from_secs(300),
+        }
+    }
+
+    /// The size of a full extent that is cut into `data` shards.
+    pub(crate) fn extent_bytes(&self, data: u8) -> u64 {
+        self.shard_bytes * u64::from(if data < 4 { data * (4 / data) } else { data })
+    }
+
+    /// Room for extents that are being filled or sent.
+    pub(crate) fn outbox_bytes(&self) -> u64 {
+        // An end call waits for its outbox to empty, so that must not take long.
+        (self.memory_bytes / 6).min(1 << 30).max(2 * self.extent_bytes(self.data_shards))
+    }
+
+    /// Room for each of: shards arriving, shards being served, and fetches under way.
+    pub(crate) fn transfer_bytes(&self) -> u64 {
+        (self.memory_bytes / 24).min(512 << 20).max(2 * self.extent_bytes(1))
+    }
+}

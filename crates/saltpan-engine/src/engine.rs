@@ -1,0 +1,176 @@
+//! The engine's front door.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use saltpan_consensus::Control;
+use saltpan_flash::ShardStore;
+use saltpan_proto::directory::{Answer, Applied, Command, NodeState, Query};
+use saltpan_proto::status::PoolStatus;
+use saltpan_proto::{
+    ArrayId, ArrayInfo, CatalogChange, Error, Index, NodeId, Outcome, Result, SnapshotInfo, TxnId,
+    User, Version,
+};
+use saltpan_runtime::{Host, Network, Service};
+
+use crate::membership::{Job, keep_lease};
+use crate::node::{Node, PATIENCE, unexpected};
+use crate::shards::Holder;
+use crate::{BeginRequest, Config, Transaction, status, transaction, upkeep};
+
+/// One node's part in the pool. Clones share it.
+#[derive(Clone)]
+pub struct Engine(Arc<Node>);
+
+impl Engine {
+    /// Starts serving shards, and joins the pool in the background.
+    pub fn start(
+        host: Host,
+        network: Arc<dyn Network>,
+        control: Control,
+        store: ShardStore,
+        config: Config,
+    ) -> Self {
+        let node = Arc::new(Node::new(host, network, control, store, config));
+        node.network.serve(Service::Engine, Arc::new(Holder(node.clone())));
+        node.host.spawn(keep_lease(node.clone()));
+        node.host.spawn(transaction::ask_in_batches(node.clone()));
+        upkeep::start(&node);
+        Self(node)
+    }
+
+    /// Waits until the node has joined and reported what it holds.
+    pub async fn ready(&self) {
+        self.0.lease.ready().await;
+    }
+
+    /// This node's number.
+    pub fn node(&self) -> NodeId {
+        self.0.config.node
+    }
+
+    /// This node's tasks, clock and counters.
+    pub fn host(&self) -> &Host {
+        &self.0.host
+    }
+
+    /// This node's connections.
+    pub fn network(&self) -> &Arc<dyn Network> {
+        &self.0.network
+    }
+
+    /// The other nodes that are in service, with their addresses.
+    pub fn peers(&self) -> Vec<(NodeId, String)> {
+        let membership = self.0.roster.membership();
+        let others = membership
+            .members
+            .iter()
+            .filter(|&(&id, member)| id != self.node() && member.state == NodeState::Up);
+        others.map(|(&id, member)| (id, member.address.clone())).collect()
+    }
+
+    /// Begins a transaction, waiting for its locks for as long as it takes. Dropping the future
+    /// leaves the queue.
+    pub async fn begin(&self, request: BeginRequest) -> Result<Transaction> {
+        transaction::begin(&self.0, request).await
+    }
+
+    /// Room for a temporary: a transaction over `bytes` zeros that goes no further than this
+    /// node's flash, and cannot commit.
+    pub fn spill(&self, bytes: u64) -> Result<Transaction> {
+        transaction::begin_spill(&self.0, bytes)
+    }
+
+    /// Changes the catalog.
+    pub async fn catalog(&self, user: &User, change: CatalogChange) -> Result<()> {
+        let job = Job::start(&self.0).await?;
+        let fresh_id = ArrayId(self.0.host.random());
+        let command = Command::Catalog { txn: job.id(), user: user.clone(), change, fresh_id };
+        match self.0.control.submit(command, PATIENCE).await {
+            Ok(Ok(_)) => {
+                job.mark_committed();
+                Ok(())
+            }
+            Ok(Err(Error::Refused(why))) => Err(Error::Unavailable(why)),
+            Ok(Err(error)) => Err(error),
+            Err(silence) if silence.maybe_logged => Err(Error::OutcomeUnknown(job.id())),
+            Err(silence) => Err(Error::Unavailable(silence.why)),
+        }
+    }
+
+    /// The array of this name, now.
+    pub async fn array(&self, name: &str) -> Result<ArrayInfo> {
+        match self.0.ask(Query::Array { name: name.into() }).await? {
+            Answer::Array(array) => Ok(array),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// The array `prefix` and the arrays under it, now.
+    pub async fn arrays(&self, prefix: &str) -> Result<Vec<ArrayInfo>> {
+        match self.0.ask(Query::Arrays { prefix: prefix.into() }).await? {
+            Answer::Arrays(arrays) => Ok(arrays),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Every named snapshot.
+    pub async fn snapshots(&self) -> Result<Vec<SnapshotInfo>> {
+        match self.0.ask(Query::Snapshots).await? {
+            Answer::Snapshots(snapshots) => Ok(snapshots),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// The final word on a transaction. Asking refuses one that is still undecided. A read-only
+    /// transaction has nothing to refuse, and counts as committed.
+    pub async fn outcome(&self, txn: TxnId) -> Result<Outcome> {
+        if txn.is_read_only() {
+            return Ok(Outcome::Committed);
+        }
+        match self.0.submit(Command::Refuse { txn }).await? {
+            Applied::Outcome(outcome) => Ok(outcome),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// Waits until a commit later than `since` has written to the range, and gives a version that
+    /// has it. Drop the future to give up.
+    pub async fn wait_for_change(
+        &self,
+        user: &User,
+        array: ArrayId,
+        index: Index,
+        since: Version,
+    ) -> Result<Version> {
+        /// A waiter rides out a restart of the directory, not its end.
+        const WITHIN: Duration = Duration::from_secs(30);
+        let query = Query::Changed { user: user.clone(), array, index, since };
+        loop {
+            // A voter that lags may not have heard of the array yet.
+            let at_least = since.max(self.0.pins.newest_known());
+            match self.0.control.watch(query.clone(), at_least, WITHIN).await {
+                Ok(Answer::Pending) => {}
+                Ok(Answer::Changed(version)) => return Ok(version),
+                Ok(other) => return Err(unexpected(other)),
+                Err(error @ Error::Unavailable(_)) => return Err(error),
+                Err(_) => drop(self.0.ask(query.clone()).await?),
+            }
+        }
+    }
+
+    /// The pool's health, with a fresh report from every node that answers.
+    pub async fn status(&self) -> PoolStatus {
+        status::gather(&self.0).await
+    }
+
+    /// Starts draining a node.
+    pub async fn drain(&self, user: &User, node: NodeId) -> Result<()> {
+        self.0.submit(Command::Drain { node, user: user.clone() }).await.map(drop)
+    }
+
+    /// Puts a draining or drained node back in service.
+    pub async fn undrain(&self, user: &User, node: NodeId) -> Result<()> {
+        self.0.submit(Command::Undrain { node, user: user.clone() }).await.map(drop)
+    }
+}

@@ -1,0 +1,22 @@
+//! A node's data logic. It reaches the world only through `saltpan-runtime`, so the simulation
+//! runs exactly this code.
+//!
+//! - `membership`: this node's lease, and its picture of the others.
+//! - `shards`: putting an extent's bytes on other nodes, getting them back, and holding theirs.
+//! - `transaction`: begin, read, write and commit.
+//! - `upkeep`: collection, scrubbing, repair and compaction.
+
+mod budget;
+mod config;
+mod engine;
+mod membership;
+mod node;
+mod shards;
+mod status;
+mod transaction;
+mod upkeep;
+
+pub use config::Config;
+pub use engine::Engine;
+pub use shards::Urgency;
+pub use transaction::{BeginRequest, Plan, Transaction};

@@ -1,0 +1,125 @@
+//! Joining the pool, staying in it, and joining again when a life ends.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use saltpan_proto::directory::{Answer, Applied, Command, Heartbeat, Query};
+use saltpan_proto::{Life, Result};
+use tokio::time::{sleep, timeout};
+use tracing::{debug, info, warn};
+
+use crate::node::{Node, RETRY_PAUSE, unexpected};
+use crate::upkeep::{self, Chores};
+
+const INTERVAL: Duration = Duration::from_millis(400);
+/// A beat that takes longer is overtaken by the next, well inside the lease.
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+
+pub(crate) async fn keep_lease(node: Arc<Node>) {
+    loop {
+        let life = retry(|| join(&node)).await;
+        // The report may be long, and the lease must be renewed meanwhile.
+        tokio::select! {
+            biased;
+            () = beat_until_expired(&node, life) => {}
+            () = enter_service(&node, life) => {}
+        }
+        node.lease.set_life(None);
+        warn!(%life, "this node's lease has ended; joining again");
+        node.count("leases_lost", 1);
+    }
+}
+
+async fn retry<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> T {
+    loop {
+        match attempt().await {
+            Ok(value) => return value,
+            Err(error) => debug!(%error, "cannot join yet"),
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+async fn join(node: &Node) -> Result<Life> {
+    refresh_membership(node).await?;
+    let config = &node.config;
+    let last_life = node.roster.membership().members.get(&config.node).map(|member| member.life);
+    let command = Command::Join {
+        node: config.node,
+        after: last_life.unwrap_or_default(),
+        nonce: node.host.random(),
+        address: config.address.clone(),
+        domain: config.domain.clone(),
+        capacity_bytes: node.store.capacity_bytes(),
+    };
+    match node.submit(command).await? {
+        Applied::Joined(life) => Ok(life),
+        other => Err(unexpected(other)),
+    }
+}
+
+async fn refresh_membership(node: &Node) -> Result<()> {
+    match node.ask(Query::Membership).await? {
+        Answer::Membership(membership) => {
+            node.roster.update(membership);
+            Ok(())
+        }
+        other => Err(unexpected(other)),
+    }
+}
+
+/// A node cannot know that its disk is current, so it says what it lacks before it counts as a copy.
+/// Never returns.
+async fn enter_service(node: &Node, life: Life) {
+    retry(|| upkeep::audit(node)).await;
+    retry(|| node.submit(Command::Ready { node: node.config.node, life })).await;
+    retry(|| refresh_membership(node)).await;
+    node.lease.set_life(Some(life));
+    info!(%life, "in service");
+    std::future::pending().await
+}
+
+async fn beat_until_expired(node: &Arc<Node>, life: Life) {
+    let chores = Chores::new(node.clone());
+    for sequence in 1.. {
+        let (horizon, pins) = node.pins.report();
+        let chores_done = chores.done();
+        let heartbeat = Heartbeat {
+            node: node.config.node,
+            life,
+            sequence,
+            horizon,
+            pins,
+            open_writers: node.lease.open_writers.load(Ordering::Relaxed),
+            membership: node.roster.membership().changed,
+            chores_wanted: chores.wanted(),
+            chores_done: chores_done.clone(),
+        };
+        let Ok(reply) = node.control.heartbeat(heartbeat, ANSWER_WITHIN).await else {
+            sleep(RETRY_PAUSE).await;
+            continue;
+        };
+        if !reply.alive {
+            return;
+        }
+        node.pins.observe(reply.version);
+        if let Some(membership) = reply.membership {
+            node.roster.update(membership);
+        }
+        upkeep::delete_in_background(node, reply.garbage);
+        chores.forget(&chores_done);
+        chores.start(reply.chores);
+
+        let shortest = shortest_interval(node.roster.membership().members.len());
+        sleep(shortest).await;
+        if !reply.hurry {
+            let _ = timeout(INTERVAL.saturating_sub(shortest), node.lease.news.notified()).await;
+        }
+    }
+}
+
+/// Even when every node hurries, the leader hears no more than 2,500 beats a second.
+fn shortest_interval(members: usize) -> Duration {
+    (Duration::from_micros(400) * members as u32).max(Duration::from_millis(30))
+}

@@ -1,0 +1,112 @@
+//! Anything that may commit once: a write transaction, a catalog change, a repair.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use saltpan_consensus::Freshness;
+use saltpan_proto::directory::{Applied, Command, Query};
+use saltpan_proto::{Error, Life, Result, TxnId};
+use tokio::time::{sleep, timeout};
+
+use crate::node::{Node, PATIENCE, RETRY_PAUSE, unexpected};
+
+/// An id that can commit. Unless it did, dropping it closes it in the directory, which frees its
+/// locks and turns its shards into garbage.
+pub(crate) struct Job {
+    node: Arc<Node>,
+    id: TxnId,
+    ended: AtomicBool,
+    committed: AtomicBool,
+}
+
+impl Job {
+    pub async fn start(node: &Arc<Node>) -> Result<Self> {
+        let life = Self::wait_for_service(node).await?;
+        node.lease.open_writers.fetch_add(1, Ordering::Relaxed);
+        let id = node.lease.next_id(node.config.node, life);
+        Ok(Self { node: node.clone(), id, ended: false.into(), committed: false.into() })
+    }
+
+    /// A job that a drain of this node need not wait for.
+    pub async fn start_chore(node: &Arc<Node>) -> Result<Self> {
+        Self::start(node).await.inspect(Self::mark_ended)
+    }
+
+    /// Sends a chore's one record. If that fails, the chore is handed out again.
+    pub async fn publish(&self, record: Command) -> Result<()> {
+        match self.node.submit(record).await? {
+            Applied::Committed(_) => {
+                self.mark_committed();
+                Ok(())
+            }
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// The node's life, once it is in service.
+    pub async fn wait_for_service(node: &Node) -> Result<Life> {
+        match timeout(PATIENCE, node.lease.ready()).await {
+            Ok(life) => Ok(life),
+            Err(_) => Err(why_not_in_service(node).await),
+        }
+    }
+
+    pub fn id(&self) -> TxnId {
+        self.id
+    }
+
+    /// Whether it is known that this job can no longer commit, because its node's life is over.
+    pub fn has_lapsed(&self) -> bool {
+        self.node.lease.life() != Some(self.id.life)
+    }
+
+    pub fn mark_committed(&self) {
+        self.committed.store(true, Ordering::Relaxed);
+        self.mark_ended();
+    }
+
+    /// Frees the job's locks without waiting, and refuses it unless it has committed.
+    pub fn refuse_in_background(&self) {
+        self.insist(Command::Refuse { txn: self.id });
+        self.mark_ended();
+    }
+
+    /// The job will write no more, so a drain need not wait for it.
+    pub fn mark_ended(&self) {
+        if !self.ended.swap(true, Ordering::Relaxed) {
+            self.node.lease.open_writers.fetch_sub(1, Ordering::Relaxed);
+        }
+    }
+
+    /// Sends a command until it is answered, or the end of the job's life has the same effect.
+    fn insist(&self, command: Command) {
+        let (node, life) = (self.node.clone(), self.id.life);
+        self.node.host.spawn(async move {
+            while node.lease.life() == Some(life)
+                && node.control.submit(command.clone(), PATIENCE).await.is_err()
+            {
+                sleep(RETRY_PAUSE).await;
+            }
+        });
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        if !*self.committed.get_mut() {
+            self.insist(Command::Close { txn: self.id });
+        }
+        self.mark_ended();
+    }
+}
+
+async fn why_not_in_service(node: &Node) -> Error {
+    let asked = node.control.ask(Query::Membership, Freshness::Newest, Duration::from_millis(500));
+    asked.await.err().unwrap_or_else(|| {
+        Error::Unavailable(format!(
+            "node {} is still joining the pool; try again",
+            node.config.node
+        ))
+    })
+}

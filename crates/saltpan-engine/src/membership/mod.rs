@@ -1,0 +1,13 @@
+//! This node's standing in the pool, and its picture of the others.
+
+mod heartbeat;
+mod job;
+mod lease;
+mod pins;
+mod roster;
+
+pub(crate) use heartbeat::keep_lease;
+pub(crate) use job::Job;
+pub(crate) use lease::Lease;
+pub(crate) use pins::{Floor, Pinned, Pins};
+pub(crate) use roster::Roster;

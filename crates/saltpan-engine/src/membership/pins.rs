@@ -1,0 +1,129 @@
+//! Which versions this node may still read. Heartbeats report them; nothing else keeps an old
+//! version from being collected.
+//!
+//! A begin does not know its version until the directory answers. So it first takes a *floor*,
+//! which holds every version from the newest known one on, and swaps that for a pin afterwards.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use saltpan_proto::Version;
+use saltpan_proto::directory::Pin;
+
+#[derive(Clone, Default)]
+pub(crate) struct Pins(Arc<Mutex<Table>>);
+
+#[derive(Default)]
+struct Table {
+    newest_known: Version,
+    floors: Counted<Version>,
+    pins: Counted<(Pin, u32)>,
+}
+
+impl Pins {
+    /// Notes a version that is committed.
+    pub fn observe(&self, version: Version) {
+        let mut table = self.0.lock();
+        table.newest_known = table.newest_known.max(version);
+    }
+
+    pub fn newest_known(&self) -> Version {
+        self.0.lock().newest_known
+    }
+
+    pub fn floor(&self) -> Floor {
+        let mut table = self.0.lock();
+        let version = table.newest_known;
+        table.floors.add(version);
+        Floor { pins: self.clone(), version }
+    }
+
+    /// Pins versions for a process. The caller holds a floor at or below them.
+    pub fn pin(&self, pins: impl IntoIterator<Item = Pin>, pid: u32) -> Pinned {
+        let held: Vec<_> = pins.into_iter().map(|pin| (pin, pid)).collect();
+        let mut table = self.0.lock();
+        held.iter().for_each(|&pin| table.pins.add(pin));
+        Pinned { pins: self.clone(), held }
+    }
+
+    /// The horizon, and the pins that reach behind it. Later ones are safe without being named.
+    pub fn report(&self) -> (Version, Vec<(Pin, u32)>) {
+        let table = self.0.lock();
+        let horizon = table.floors.0.keys().next().copied().unwrap_or(table.newest_known);
+        let mut pins: Vec<_> =
+            table.pins.0.keys().filter(|(pin, _)| pin.version < horizon).copied().collect();
+        pins.dedup_by_key(|(pin, _)| *pin);
+        (horizon, pins)
+    }
+}
+
+/// Holds every version from `version` on, until it is dropped.
+pub(crate) struct Floor {
+    pins: Pins,
+    pub version: Version,
+}
+
+impl Drop for Floor {
+    fn drop(&mut self) {
+        self.pins.0.lock().floors.remove(&self.version);
+    }
+}
+
+/// Holds some versions of some arrays, until it is dropped.
+pub(crate) struct Pinned {
+    pins: Pins,
+    held: Vec<(Pin, u32)>,
+}
+
+impl Drop for Pinned {
+    fn drop(&mut self) {
+        let mut table = self.pins.0.lock();
+        self.held.iter().for_each(|pin| table.pins.remove(pin));
+    }
+}
+
+struct Counted<T>(BTreeMap<T, u32>);
+
+impl<T> Default for Counted<T> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<T: Ord> Counted<T> {
+    fn add(&mut self, item: T) {
+        *self.0.entry(item).or_default() += 1;
+    }
+
+    fn remove(&mut self, item: &T) {
+        match self.0.get_mut(item) {
+            Some(count) if *count > 1 => *count -= 1,
+            _ => drop(self.0.remove(item)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use saltpan_proto::ArrayId;
+
+    use super::*;
+
+    #[test]
+    fn hazard_3_a_begin_in_flight_holds_the_horizon_until_it_has_its_pin() {
+        let pins = Pins::default();
+        pins.observe(Version(5));
+        let floor = pins.floor();
+        pins.observe(Version(9));
+        assert_eq!(pins.report(), (Version(5), vec![]));
+
+        let pin = Pin { array: ArrayId(1), version: Version(7) };
+        let pinned = pins.pin([pin], 42);
+        drop(floor);
+        assert_eq!(pins.report(), (Version(9), vec![(pin, 42)]));
+
+        drop(pinned);
+        assert_eq!(pins.report(), (Version(9), vec![]));
+    }
+}

@@ -1,0 +1,80 @@
+//! Who is in the pool, as last heard, and what this node has seen of each of them since.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use saltpan_proto::NodeId;
+use saltpan_proto::directory::Membership;
+use tokio::sync::watch;
+
+use crate::shards::Load;
+
+/// How long a peer that failed a call is passed over. A dead one loses its lease meanwhile.
+const SUSPECT_FOR: Duration = Duration::from_secs(3);
+
+pub(crate) struct Roster {
+    membership: watch::Sender<Arc<Membership>>,
+    peers: Mutex<BTreeMap<NodeId, Peer>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    suspect_until: Duration,
+    load: Load,
+}
+
+impl Roster {
+    pub fn new(membership: Membership) -> Self {
+        Self { membership: watch::Sender::new(Arc::new(membership)), peers: Mutex::default() }
+    }
+
+    pub fn membership(&self) -> Arc<Membership> {
+        self.membership.borrow().clone()
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Arc<Membership>> {
+        self.membership.subscribe()
+    }
+
+    /// Takes a membership if it is newer.
+    pub fn update(&self, membership: Membership) {
+        self.membership.send_if_modified(|known| {
+            if membership.changed <= known.changed {
+                return false;
+            }
+            // What was seen of a node says nothing about its next life.
+            let life_in =
+                |membership: &Membership, id| membership.members.get(&id).map(|member| member.life);
+            self.peers.lock().retain(|&id, _| life_in(known, id) == life_in(&membership, id));
+            *known = Arc::new(membership);
+            true
+        });
+    }
+
+    pub fn address(&self, node: NodeId) -> Option<String> {
+        self.membership.borrow().members.get(&node).map(|member| member.address.clone())
+    }
+
+    /// Whether the node's shards count as copies.
+    pub fn serves(&self, node: NodeId) -> bool {
+        self.membership.borrow().members.get(&node).is_some_and(|member| member.state.serves())
+    }
+
+    pub fn suspect(&self, node: NodeId, now: Duration) {
+        self.peers.lock().entry(node).or_default().suspect_until = now + SUSPECT_FOR;
+    }
+
+    pub fn is_suspect(&self, node: NodeId, now: Duration) -> bool {
+        self.peers.lock().get(&node).is_some_and(|peer| now < peer.suspect_until)
+    }
+
+    pub fn load(&self, node: NodeId) -> Load {
+        self.peers.lock().get(&node).map(|peer| peer.load).unwrap_or_default()
+    }
+
+    pub fn note_load(&self, node: NodeId, load: Load) {
+        self.peers.lock().entry(node).or_default().load = load;
+    }
+}

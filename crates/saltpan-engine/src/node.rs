@@ -1,0 +1,104 @@
+//! The state that all of an engine's tasks share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use saltpan_consensus::{Control, Freshness};
+use saltpan_flash::ShardStore;
+use saltpan_proto::directory::{Answer, Applied, Command, Query};
+use saltpan_proto::{Error, ExtentId, Result};
+use saltpan_runtime::{Counter, Host, Network};
+
+use crate::Config;
+use crate::budget::Budget;
+use crate::membership::{Lease, Pins, Roster};
+use crate::shards::Inbox;
+use crate::transaction::{BeginQueue, MapCache};
+use crate::upkeep::Unjudged;
+
+/// How long a call waits for the directory. It outlasts a failover, and leaves time to answer
+/// within the promised ten seconds.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(8);
+
+/// The pause before trying again something that failed at once.
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+pub(crate) struct Node {
+    pub config: Config,
+    pub host: Host,
+    pub network: Arc<dyn Network>,
+    pub control: Control,
+    pub store: ShardStore,
+    pub lease: Lease,
+    pub roster: Roster,
+    pub pins: Pins,
+    pub begins: BeginQueue,
+    pub maps: Mutex<MapCache>,
+    /// Shards that others are sending here.
+    pub inbox: Inbox,
+    /// Shards that have arrived, and that the directory has not yet listed or condemned.
+    pub unjudged: Unjudged,
+    /// Extents being filled or sent.
+    pub outbox: Budget,
+    /// Bytes on their way here.
+    pub fetching: Budget,
+    /// Bytes read from this flash for others.
+    pub serving: Budget,
+    /// Range lookups, which are too frequent to count by name.
+    pub lookups: Counter,
+}
+
+impl Node {
+    pub fn new(
+        host: Host,
+        network: Arc<dyn Network>,
+        control: Control,
+        store: ShardStore,
+        config: Config,
+    ) -> Self {
+        Self {
+            lease: Lease::default(),
+            roster: Roster::new(control.last_membership()),
+            pins: Pins::default(),
+            begins: BeginQueue::default(),
+            maps: Mutex::new(MapCache::new(config.memory_bytes)),
+            inbox: Inbox::new(config.transfer_bytes()),
+            unjudged: Unjudged::default(),
+            outbox: Budget::new(config.outbox_bytes()),
+            fetching: Budget::new(2 * config.transfer_bytes()),
+            serving: Budget::new(config.transfer_bytes()),
+            lookups: host.metrics().counter("lookups"),
+            config,
+            host,
+            network,
+            control,
+            store,
+        }
+    }
+
+    /// Asks the directory, as of now.
+    pub async fn ask(&self, query: Query) -> Result<Answer> {
+        self.control.ask(query, Freshness::Newest, PATIENCE).await
+    }
+
+    /// Logs a command whose fate nobody needs to know if no answer comes.
+    pub async fn submit(&self, command: Command) -> Result<Applied> {
+        let answer = self.control.submit(command, PATIENCE).await;
+        answer.map_err(|silence| Error::Unavailable(silence.why))?
+    }
+
+    pub fn new_extent_id(&self) -> ExtentId {
+        ExtentId(u128::from(self.host.random()) << 64 | u128::from(self.host.random()))
+    }
+
+    /// Adds to one of the node's counters.
+    pub fn count(&self, name: &'static str, amount: u64) {
+        self.host.metrics().counter(name).add(amount);
+    }
+}
+
+/// The error for an answer of the wrong kind, which only a peer of another release could give.
+pub(crate) fn unexpected(answer: impl std::fmt::Debug) -> Error {
+    Error::Unavailable(format!("unexpected answer from the pool: {:.80}", format!("{answer:?}")))
+}

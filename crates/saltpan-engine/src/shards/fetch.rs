@@ -1,0 +1,254 @@
+//! Reading an extent's bytes: from the holder of that part, from another copy, or by decoding.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use saltpan_proto::directory::{Answer, NodeState, Query};
+use saltpan_proto::{BLOCK_BYTES, Extent, NodeId};
+use saltpan_runtime::Buffer;
+use tokio::time::{Instant, sleep};
+
+use super::peer::{self, Failure, SMALL_BYTES};
+use super::{Location, Urgency, coding};
+use crate::node::{Node, RETRY_PAUSE};
+
+/// A read that fails kills a program with an open view. So while the holders may yet answer, it
+/// outlasts a partition or a restart of the pool.
+pub(crate) const KEEP_TRYING_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+pub(crate) enum FetchError {
+    /// The directory agrees that these offsets of the extent are on no live node.
+    Lost(Range<u64>),
+    Unavailable(String),
+}
+
+/// The `bytes` of an extent, in parts.
+pub(crate) async fn fetch(
+    node: &Arc<Node>,
+    location: &Arc<Location>,
+    bytes: Range<u64>,
+    urgency: Urgency,
+) -> Result<Vec<Bytes>, FetchError> {
+    let give_up = Instant::now() + KEEP_TRYING_FOR;
+    let mut refreshed = false;
+    loop {
+        let extent = location.extent();
+        let reader = Reader { node, location, extent: &extent, urgency };
+        let reads: Vec<_> = parts_of(&extent, bytes.clone())
+            .map(|(position, part)| reader.read(position, part))
+            .collect();
+        if let Ok(parts) = try_join_all(reads).await {
+            return Ok(parts);
+        }
+        if refreshed {
+            sleep(RETRY_PAUSE).await;
+        }
+        refreshed = true;
+        let why = match refresh(node, location).await {
+            Ok(listed) if location.extent() == extent => {
+                let lost = extent.unreadable(|holder| is_alive(node, holder));
+                if let Some(lost) =
+                    lost.iter().find(|lost| lost.start < bytes.end && bytes.start < lost.end)
+                {
+                    return Err(FetchError::Lost(
+                        lost.start.max(bytes.start)..lost.end.min(bytes.end),
+                    ));
+                }
+                if !listed && reader.holders_all_answer(&bytes).await {
+                    let why = "its version is gone, because this node was out of touch with the pool for too long";
+                    return Err(FetchError::Unavailable(why.into()));
+                }
+                "the nodes that hold it do not answer".into()
+            }
+            Ok(_) => "it keeps moving".into(),
+            Err(error) => error.to_string(),
+        };
+        if Instant::now() >= give_up {
+            return Err(FetchError::Unavailable(why));
+        }
+    }
+}
+
+/// All of an extent, in one buffer.
+pub(crate) async fn fetch_whole(
+    node: &Arc<Node>,
+    location: &Arc<Location>,
+) -> Result<Bytes, FetchError> {
+    let len = location.extent().len;
+    let (mut whole, mut filled) = (Buffer::new(len as usize), 0);
+    for start in (0..len).step_by(2 * BLOCK_BYTES as usize) {
+        for slice in
+            fetch(node, location, start..len.min(start + 2 * BLOCK_BYTES), Urgency::Ahead).await?
+        {
+            whole[filled..filled + slice.len()].copy_from_slice(&slice);
+            filled += slice.len();
+        }
+    }
+    Ok(whole.freeze())
+}
+
+/// A node that is joining has a lease, and will soon say what it holds.
+fn is_alive(node: &Node, holder: NodeId) -> bool {
+    let membership = node.roster.membership();
+    membership.members.get(&holder).is_some_and(|member| member.state != NodeState::Down)
+}
+
+/// Asks where the extent is now and who is up. False if the directory does not list it: it is
+/// either not yet committed, or collected.
+async fn refresh(node: &Node, location: &Location) -> saltpan_proto::Result<bool> {
+    let (extents, membership) =
+        futures::join!(node.ask(Query::Extents(vec![location.id()])), node.ask(Query::Membership));
+    if let Answer::Membership(membership) = membership? {
+        node.roster.update(membership);
+    }
+    let Answer::Extents(mut extents) = extents? else { return Ok(false) };
+    Ok(extents.pop().map(|extent| location.update(extent)).is_some())
+}
+
+/// Cuts a range of an extent into ranges of its data shards, none longer than a block.
+fn parts_of(extent: &Extent, bytes: Range<u64>) -> impl Iterator<Item = (usize, Range<u64>)> {
+    let shard_bytes = extent.shard_bytes();
+    let mut next = bytes.start;
+    std::iter::from_fn(move || {
+        (next < bytes.end).then(|| {
+            let (position, start) = (next / shard_bytes, next % shard_bytes);
+            let len = (shard_bytes - start).min(bytes.end - next).min(BLOCK_BYTES);
+            next += len;
+            (position as usize, start..start + len)
+        })
+    })
+}
+
+/// One attempt, with one idea of where the extent is.
+struct Reader<'a> {
+    node: &'a Arc<Node>,
+    location: &'a Arc<Location>,
+    extent: &'a Extent,
+    urgency: Urgency,
+}
+
+impl Reader<'_> {
+    async fn read(&self, position: usize, part: Range<u64>) -> Result<Bytes, Failure> {
+        if self.extent.layout.data == 1 {
+            return self.read_any_copy(part).await;
+        }
+        let doubted = self.doubt(position) > 0;
+        if !doubted && let Ok(bytes) = self.read_alone(position, part.clone()).await {
+            return Ok(bytes);
+        }
+        self.note_detour();
+        match self.rebuild(position, part.clone()).await {
+            Err(_) if doubted => self.read_alone(position, part).await,
+            result => result,
+        }
+    }
+
+    async fn read_any_copy(&self, part: Range<u64>) -> Result<Bytes, Failure> {
+        for position in self.by_preference() {
+            if let Ok(bytes) = self.read_alone(position, part.clone()).await {
+                return Ok(bytes);
+            }
+            self.note_detour();
+        }
+        Err(Failure::Absent)
+    }
+
+    async fn read_alone(&self, position: usize, part: Range<u64>) -> Result<Bytes, Failure> {
+        let len = part.end - part.start;
+        let _room =
+            if len > SMALL_BYTES { Some(self.node.fetching.reserve(len).await) } else { None };
+        self.read_shard(position, part).await
+    }
+
+    async fn rebuild(&self, wanted: usize, part: Range<u64>) -> Result<Bytes, Failure> {
+        let layout = self.extent.layout;
+        let aligned = part.start - part.start % coding::SYMBOL_BYTES
+            ..part.end.next_multiple_of(coding::SYMBOL_BYTES);
+        let _room = self
+            .node
+            .fetching
+            .reserve((aligned.end - aligned.start) * (u64::from(layout.data) + 1))
+            .await;
+        let read = |position| {
+            let aligned = aligned.clone();
+            async move { self.read_shard(position, aligned).await.map(|bytes| (position, bytes)) }
+        };
+        let mut untried = self.by_preference().into_iter().filter(|&position| position != wanted);
+        let mut reads: FuturesUnordered<_> =
+            untried.by_ref().take(layout.data.into()).map(read).collect();
+        let mut others = Vec::new();
+        while let Some(result) = reads.next().await {
+            match result {
+                Ok(other) => others.push(other),
+                Err(failure) => reads.push(read(untried.next().ok_or(failure)?)),
+            }
+        }
+        if others.len() < layout.data.into() {
+            return Err(Failure::Absent);
+        }
+        self.node.count("degraded_read_bytes", part.end - part.start);
+        let skip = (part.start - aligned.start) as usize;
+        Ok(coding::rebuild(layout, wanted, &others)
+            .slice(skip..skip + (part.end - part.start) as usize))
+    }
+
+    async fn read_shard(&self, position: usize, part: Range<u64>) -> Result<Bytes, Failure> {
+        let holder = self.holder(position).ok_or(Failure::Absent)?;
+        let name = self.extent.layout.shard_name(self.extent.id, position);
+        peer::read(self.node, holder, name, part, self.urgency).await
+    }
+
+    /// Whether the failure to read lies with the shards, and not with reaching their holders.
+    async fn holders_all_answer(&self, bytes: &Range<u64>) -> bool {
+        let start = bytes.start % self.extent.shard_bytes();
+        let live = (0..self.extent.holders.len()).filter(|&position| {
+            self.holder(position).is_some_and(|holder| is_alive(self.node, holder))
+        });
+        let probes: Vec<_> =
+            live.map(|position| self.read_shard(position, start..start + 1)).collect();
+        !futures::future::join_all(probes).await.contains(&Err(Failure::Unresponsive))
+    }
+
+    /// The positions that have holders: the trusted first, this node before others, and the rest
+    /// in an order that differs from reader to reader.
+    fn by_preference(&self) -> Vec<usize> {
+        let mut positions: Vec<_> = (0..self.extent.holders.len())
+            .filter(|&position| self.holder(position).is_some())
+            .collect();
+        let turn = self.node.config.node.0 as usize % positions.len().max(1);
+        positions.rotate_left(turn);
+        positions.sort_by_cached_key(|&position| (self.doubt(position), !self.is_local(position)));
+        positions
+    }
+
+    fn doubt(&self, position: usize) -> u8 {
+        match self.holder(position) {
+            Some(_) if self.is_local(position) => 0,
+            Some(holder) if self.node.roster.serves(holder) => {
+                self.node.roster.is_suspect(holder, self.node.host.now()).into()
+            }
+            _ => 2,
+        }
+    }
+
+    fn holder(&self, position: usize) -> Option<NodeId> {
+        self.extent.holders[position].map(|holder| holder.node)
+    }
+
+    fn is_local(&self, position: usize) -> bool {
+        self.holder(position) == Some(self.node.config.node)
+    }
+
+    fn note_detour(&self) {
+        if self.location.claim_refresh(self.node.host.now()) {
+            let (node, location) = (self.node.clone(), self.location.clone());
+            self.node.host.spawn(async move { drop(refresh(&node, &location).await) });
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Answering other engines: keeping their shards, and serving them back.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use saltpan_flash::Durability;
+use saltpan_proto::{ShardKey, ShardName};
+use saltpan_runtime::{Handler, Message};
+
+use super::Load;
+use super::inbox::Offered;
+use super::peer::{Failure, Reply, Request, SMALL_BYTES};
+use crate::budget::Reservation;
+use crate::node::Node;
+use crate::status;
+
+const LARGEST_SHARD_BYTES: u64 = Message::MAX_PART_BYTES as u64;
+
+pub(crate) struct Holder(pub Arc<Node>);
+
+impl Handler for Holder {
+    fn handle(self: Arc<Self>, message: Message) -> BoxFuture<'static, Message> {
+        Box::pin(async move {
+            let Ok(request) = message.decode() else { return Message::default() };
+            let answer = answer(&self.0, request, message.body).await;
+            answer.unwrap_or_else(|failure| Message::new(&Reply::Failed(failure)))
+        })
+    }
+}
+
+async fn answer(node: &Node, request: Request, body: Bytes) -> Result<Message, Failure> {
+    let reply = match request {
+        Request::Offer { bytes } => offer(node, bytes).await?,
+        Request::Put { key, synced, credit } => {
+            let _room = credit.and_then(|credit| node.inbox.redeem(credit));
+            put(node, key, body, synced).await?
+        }
+        Request::Confirm { key } => acknowledge(node, key)?,
+        Request::Read { name, bytes } => {
+            return Ok(Message::with_body(&Reply::Bytes, read(node, name, bytes).await?));
+        }
+        Request::Discard { key } => {
+            node.store.delete(key).await;
+            return Ok(Message::default());
+        }
+        Request::Report => Reply::Report(status::own_report(node)),
+    };
+    Ok(Message::new(&reply))
+}
+
+async fn offer(node: &Node, bytes: u64) -> Result<Reply, Failure> {
+    if bytes
+        > LARGEST_SHARD_BYTES
+            .min(node.store.capacity_bytes().saturating_sub(node.store.used_bytes()))
+    {
+        return Err(Failure::Full);
+    }
+    match node.inbox.offer(bytes, || node.host.now()).await {
+        Offered::Credit(credit) => Ok(Reply::Credit(credit)),
+        Offered::Busy => Ok(Reply::Busy),
+        Offered::Stalled => Err(Failure::Unresponsive),
+    }
+}
+
+async fn put(node: &Node, key: ShardKey, shard: Bytes, synced: bool) -> Result<Reply, Failure> {
+    let bytes = shard.len() as u64;
+    let durability = if synced { Durability::Synced } else { Durability::Unsynced };
+    node.store.put(key, shard, durability).await?;
+    node.unjudged.add([key], node.host.now());
+    node.count("shards_received_bytes", bytes);
+    acknowledge(node, key)
+}
+
+/// The life is read first: a shard that is here afterwards is here in that life.
+fn acknowledge(node: &Node, key: ShardKey) -> Result<Reply, Failure> {
+    let life = node.lease.life().ok_or(Failure::Unresponsive)?;
+    if !node.store.contains(&key) {
+        return Err(Failure::Absent);
+    }
+    let full_percent = node.store.used_bytes() / (node.store.capacity_bytes() / 100).max(1);
+    let load = Load {
+        backlog_bytes: node.inbox.backlog_bytes(),
+        full_percent: full_percent.min(100) as u8,
+    };
+    Ok(Reply::Stored { life, load })
+}
+
+/// Served even while the node is joining: a shard that passes its checksum is right, whatever the
+/// age of the disk that it is on.
+async fn read(node: &Node, name: ShardName, bytes: Range<u64>) -> Result<Bytes, Failure> {
+    let len = bytes
+        .end
+        .checked_sub(bytes.start)
+        .filter(|&len| len <= LARGEST_SHARD_BYTES)
+        .ok_or(Failure::Absent)?;
+    let room = if len > SMALL_BYTES { Some(node.serving.reserve(len).await) } else { None };
+    let bytes = node.store.read(name, bytes).await?;
+    node.count("shards_served_bytes", len);
+    Ok(Bytes::from_owner(Served { bytes, _room: room }))
+}
+
+/// Counts against the serving budget until the network has sent it.
+struct Served {
+    bytes: Bytes,
+    _room: Option<Reservation>,
+}
+
+impl AsRef<[u8]> for Served {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}

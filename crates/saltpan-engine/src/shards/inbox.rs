@@ -1,0 +1,74 @@
+//! Credit for shards on their way here. A sender waits for it, so a flush storm queues in the
+//! writers' bounded outboxes, and not in this node's memory.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use crate::budget::{Budget, Reservation};
+
+/// An offer is answered at least this often, so that its sender can tell a queue from a hang.
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+/// Credit that is not used by then was lost with its sender.
+const CREDIT_LASTS: Duration = Duration::from_secs(2);
+/// An inbox that stays full and writes nothing for this long has a hung disk.
+const STALLED_AFTER: Duration = Duration::from_secs(5);
+
+pub(crate) struct Inbox {
+    room: Budget,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// By number, which is also by age.
+    unused: BTreeMap<u64, (Reservation, Duration)>,
+    next_number: u64,
+    waiting_bytes: u64,
+    last_grant: Duration,
+}
+
+pub(super) enum Offered {
+    Credit(u64),
+    Busy,
+    Stalled,
+}
+
+impl Inbox {
+    pub fn new(bytes: u64) -> Self {
+        Self { room: Budget::new(bytes), state: Mutex::default() }
+    }
+
+    pub(super) async fn offer(&self, bytes: u64, now: impl Fn() -> Duration) -> Offered {
+        {
+            let (mut state, now) = (self.state.lock(), now());
+            state.unused.retain(|_, (_, granted)| now < *granted + CREDIT_LASTS);
+            state.waiting_bytes += bytes;
+        }
+        let reserved = timeout(ANSWER_WITHIN, self.room.reserve(bytes)).await;
+        let (mut state, now) = (self.state.lock(), now());
+        state.waiting_bytes -= bytes;
+        match reserved {
+            Ok(reservation) => {
+                let number = state.next_number;
+                state.next_number += 1;
+                state.last_grant = now;
+                state.unused.insert(number, (reservation, now));
+                Offered::Credit(number)
+            }
+            Err(_) if now > state.last_grant + STALLED_AFTER => Offered::Stalled,
+            Err(_) => Offered::Busy,
+        }
+    }
+
+    /// The room that a credit stands for, to be held until the shard is written.
+    pub(super) fn redeem(&self, credit: u64) -> Option<Reservation> {
+        self.state.lock().unused.remove(&credit).map(|(reservation, _)| reservation)
+    }
+
+    pub(super) fn backlog_bytes(&self) -> u64 {
+        self.state.lock().waiting_bytes
+    }
+}

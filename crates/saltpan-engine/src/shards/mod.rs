@@ -1,0 +1,18 @@
+//! Extents as shards on nodes: choosing holders, sending, holding, and fetching back.
+
+mod coding;
+mod fetch;
+mod holder;
+mod inbox;
+mod location;
+pub(crate) mod peer;
+mod placement;
+mod protect;
+
+pub(crate) use fetch::{FetchError, KEEP_TRYING_FOR, fetch, fetch_whole};
+pub(crate) use holder::Holder;
+pub(crate) use inbox::Inbox;
+pub(crate) use location::Location;
+pub use peer::Urgency;
+pub(crate) use placement::{Load, Protection};
+pub(crate) use protect::{Placed, Protector, has_lapsed, planned_extent_bytes};

@@ -1,0 +1,194 @@
+//! What one engine asks of another, and the calling side of it.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use saltpan_flash::StoreError;
+use saltpan_proto::status::NodeReport;
+use saltpan_proto::{Life, NodeId, ShardKey, ShardName};
+use saltpan_runtime::{Lane, Message, Service};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::Load;
+use crate::node::Node;
+
+/// Transfers up to this size need no credit, and take the urgent lane.
+pub(super) const SMALL_BYTES: u64 = 64 << 10;
+/// The network notices a silent peer sooner. This catches a live peer whose disk hangs.
+const DISK_WITHIN: Duration = Duration::from_secs(6);
+
+/// Whether a program is waiting for a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// It is.
+    Demand,
+    /// Not yet: prefetch, repair or compaction.
+    Ahead,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Request {
+    /// Asks for credit to send a shard. Answered by `Credit`, `Busy` or `Failed`.
+    Offer { bytes: u64 },
+    /// The body is the shard. Answered by `Stored` or `Failed`.
+    Put { key: ShardKey, synced: bool, credit: Option<u64> },
+    /// Asks again for the acknowledgement of a shard. Answered as `Put` is.
+    Confirm { key: ShardKey },
+    /// Answered by `Bytes` or `Failed`.
+    Read { name: ShardName, bytes: Range<u64> },
+    /// From the transaction that placed it, and that will never publish it.
+    Discard { key: ShardKey },
+    /// Answered by `Report`.
+    Report,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Reply {
+    Credit(u64),
+    /// There is a queue, and it is moving. Ask again.
+    Busy,
+    /// The shard is on flash, says the holder in this life.
+    Stored {
+        life: Life,
+        load: Load,
+    },
+    /// They are in the body.
+    Bytes,
+    Report(NodeReport),
+    Failed(Failure),
+}
+
+/// Why a holder is of no use just now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Failure {
+    /// It does not answer, is not in service, or its disk fails.
+    Unresponsive,
+    Full,
+    /// It does not have a good copy of that shard.
+    Absent,
+}
+
+impl From<StoreError> for Failure {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Absent | StoreError::Damaged => Self::Absent,
+            StoreError::Full => Self::Full,
+            StoreError::Io(error) => {
+                tracing::warn!(%error, "the flash failed");
+                Self::Unresponsive
+            }
+        }
+    }
+}
+
+/// Puts a shard on a node's flash, and gives the life in which it was acknowledged.
+pub(super) async fn put(
+    node: &Node,
+    holder: NodeId,
+    key: ShardKey,
+    shard: Bytes,
+    synced: bool,
+) -> Result<Life, Failure> {
+    let bytes = shard.len() as u64;
+    let (lane, credit) = if bytes <= SMALL_BYTES {
+        (Lane::Urgent, None)
+    } else {
+        (Lane::Write, Some(wait_for_credit(node, holder, bytes).await?))
+    };
+    let put = Message::with_body(&Request::Put { key, synced, credit }, shard);
+    acknowledgement(node, holder, call(node, holder, lane, put).await?.0)
+}
+
+async fn wait_for_credit(node: &Node, holder: NodeId, bytes: u64) -> Result<u64, Failure> {
+    loop {
+        match call(node, holder, Lane::Urgent, Message::new(&Request::Offer { bytes })).await?.0 {
+            Reply::Credit(credit) => return Ok(credit),
+            Reply::Busy => {}
+            _ => return Err(Failure::Unresponsive),
+        }
+    }
+}
+
+/// The life in which a node now vouches for a shard.
+pub(super) async fn confirm(node: &Node, holder: NodeId, key: ShardKey) -> Result<Life, Failure> {
+    let (reply, _) =
+        call(node, holder, Lane::Urgent, Message::new(&Request::Confirm { key })).await?;
+    acknowledgement(node, holder, reply)
+}
+
+fn acknowledgement(node: &Node, holder: NodeId, reply: Reply) -> Result<Life, Failure> {
+    let Reply::Stored { life, load } = reply else { return Err(Failure::Unresponsive) };
+    node.roster.note_load(holder, load);
+    Ok(life)
+}
+
+/// Part of a shard, checked by its holder.
+pub(super) async fn read(
+    node: &Node,
+    holder: NodeId,
+    name: ShardName,
+    bytes: Range<u64>,
+    urgency: Urgency,
+) -> Result<Bytes, Failure> {
+    if holder == node.config.node {
+        // Not through the holder's side, whose budget must never wait on this node's own readers.
+        let read = timeout(DISK_WITHIN, node.store.read(name, bytes)).await;
+        return read.map_err(|_| Failure::Unresponsive)?.map_err(Failure::from);
+    }
+    let len = bytes.end - bytes.start;
+    let lane =
+        if len <= SMALL_BYTES && urgency == Urgency::Demand { Lane::Urgent } else { Lane::Read };
+    match call(node, holder, lane, Message::new(&Request::Read { name, bytes })).await? {
+        (Reply::Bytes, body) if body.len() as u64 == len => Ok(body),
+        _ => Err(Failure::Unresponsive),
+    }
+}
+
+/// Frees a shard early. If this is lost, the directory condemns the shard later.
+pub(crate) fn discard(node: &Arc<Node>, holder: NodeId, key: ShardKey) {
+    if holder == node.config.node {
+        crate::upkeep::delete_in_background(node, vec![key]);
+    } else if let Some(address) = node.roster.address(holder) {
+        node.network.send(&address, Service::Engine, Message::new(&Request::Discard { key }));
+    }
+}
+
+/// What a node says of itself.
+pub(crate) async fn report(node: &Node, peer: NodeId) -> Option<NodeReport> {
+    match call(node, peer, Lane::Urgent, Message::new(&Request::Report)).await {
+        Ok((Reply::Report(report), _)) => Some(report),
+        _ => None,
+    }
+}
+
+fn address_of(node: &Node, peer: NodeId) -> Option<String> {
+    if peer == node.config.node {
+        Some(node.config.address.clone())
+    } else {
+        node.roster.address(peer)
+    }
+}
+
+async fn call(
+    node: &Node,
+    peer: NodeId,
+    lane: Lane,
+    request: Message,
+) -> Result<(Reply, Bytes), Failure> {
+    let address = address_of(node, peer).ok_or(Failure::Unresponsive)?;
+    let answer =
+        timeout(DISK_WITHIN, node.network.call(&address, lane, Service::Engine, request)).await;
+    let decoded =
+        answer.ok().and_then(Result::ok).and_then(|reply| Some((reply.decode().ok()?, reply.body)));
+    match decoded {
+        None | Some((Reply::Failed(Failure::Unresponsive), _)) => {
+            node.roster.suspect(peer, node.host.now());
+            Err(Failure::Unresponsive)
+        }
+        Some((Reply::Failed(failure), _)) => Err(failure),
+        Some(answer) => Ok(answer),
+    }
+}

@@ -1,0 +1,252 @@
+//! Choosing an extent's layout and holders. Pure.
+//!
+//! The members are laid round a few fixed rings, and each ring is cut into *copysets* as wide as
+//! the layout. An extent goes to the less loaded of two copysets. Three simultaneous losses then
+//! destroy data only if they fall in one copyset, and each node talks to few others.
+
+use std::collections::BTreeSet;
+
+use saltpan_proto::directory::{Membership, NodeState};
+use saltpan_proto::{Layout, NodeId, TOLERATED_LOSSES};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// More rings spread a dead node's repair wider; fewer make a triple loss less likely to matter.
+const RINGS: u64 = 4;
+/// A copyset with a member this much fuller than a stranger's gives way to the stranger's.
+const FULLNESS_MARGIN_PERCENT: u8 = 10;
+
+/// What an extent must survive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Protection {
+    /// Any two losses.
+    Saved,
+    /// None: it can be recomputed.
+    Scratch,
+}
+
+impl Protection {
+    pub fn of(scratch: bool) -> Self {
+        if scratch { Self::Scratch } else { Self::Saved }
+    }
+
+    /// About how much memory an extent takes while it is sent, with its parity.
+    pub fn bytes_in_flight(self, extent_bytes: u64) -> u64 {
+        match self {
+            Self::Saved => extent_bytes + extent_bytes / 3,
+            Self::Scratch => extent_bytes,
+        }
+    }
+}
+
+/// How busy and how full a holder said it was.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Load {
+    /// Shard bytes that it has been offered and not yet written.
+    pub backlog_bytes: u64,
+    pub full_percent: u8,
+}
+
+/// The nodes to choose from.
+pub(crate) struct Candidates<'a> {
+    pub membership: &'a Membership,
+    /// Nodes that are `Up`, but not to be given shards now.
+    pub avoid: &'a BTreeSet<NodeId>,
+    pub load: &'a dyn Fn(NodeId) -> Load,
+}
+
+impl Candidates<'_> {
+    /// The best layout that can be placed now, with at most `most_data` data shards.
+    pub fn layout(&self, protection: Protection, most_data: u8) -> Option<Layout> {
+        let spare = self.spares_due(protection);
+        let room = self.domains_of(self.eligible()).len().checked_sub(spare.into())?;
+        // Parity is worth its cost only where it replaces two whole copies.
+        let most_data = if spare < TOLERATED_LOSSES { 1 } else { most_data };
+        (room > 0).then(|| Layout { data: room.min(most_data.into()) as u8, spare })
+    }
+
+    /// How many losses an extent must survive. A pool of one or two keeps a copy on each.
+    pub fn spares_due(&self, protection: Protection) -> u8 {
+        match protection {
+            Protection::Scratch => 0,
+            Protection::Saved => {
+                self.members().count().saturating_sub(1).min(TOLERATED_LOSSES.into()) as u8
+            }
+        }
+    }
+
+    /// A holder for each position: the one in `kept` if there is one, else a new one. `near` is
+    /// among them if it can be, so that a writer's first copy is local.
+    pub fn fill(&self, kept: &[Option<NodeId>], near: NodeId, random: u64) -> Option<Vec<NodeId>> {
+        let draw = |salt: u64| xxh3_64_with_seed(&salt.to_le_bytes(), random);
+        let anchor = kept
+            .iter()
+            .flatten()
+            .next()
+            .copied()
+            .filter(|_| kept.contains(&Some(near)))
+            .unwrap_or(near);
+        let [first, second] =
+            [0, 1].map(|salt| self.fill_from_ring(kept, anchor, draw(salt) % RINGS));
+        let home =
+            std::cmp::min_by_key(first?, second?, |set| self.worst(set, |load| load.backlog_bytes));
+
+        // A lone writer would fill its own copysets while the rest of the pool stood empty.
+        let eligible: Vec<_> = self.eligible().collect();
+        let stranger = *eligible.get(draw(2) as usize % eligible.len().max(1)).unwrap_or(&near);
+        let away = self.fill_from_ring(kept, stranger, draw(3) % RINGS)?;
+        let fullness = |set: &[NodeId]| self.worst(set, |load| load.full_percent);
+        Some(if fullness(&home) > fullness(&away).saturating_add(FULLNESS_MARGIN_PERCENT) {
+            away
+        } else {
+            home
+        })
+    }
+
+    /// Takes `anchor`, then the rest of its copyset, then the nodes that follow it on the ring.
+    fn fill_from_ring(
+        &self,
+        kept: &[Option<NodeId>],
+        anchor: NodeId,
+        ring: u64,
+    ) -> Option<Vec<NodeId>> {
+        // Nodes that are down keep their places, so that copysets stay the same when one fails.
+        let mut order: Vec<_> = self.members().collect();
+        order.sort_by_cached_key(|id| xxh3_64_with_seed(&id.0.to_le_bytes(), ring));
+        let at = order.iter().position(|&id| id == anchor).unwrap_or(0);
+        order.rotate_left(at - at % kept.len());
+
+        let mut taken = self.domains_of(kept.iter().flatten().copied());
+        let by_domain = self.has_enough_domains();
+        let vacancies = kept.iter().filter(|holder| holder.is_none()).count();
+        let mut chosen: Vec<_> = std::iter::once(anchor)
+            .chain(order)
+            .filter(|&id| self.is_eligible(id) && taken.insert(self.domain(id, by_domain)))
+            .take(vacancies)
+            .collect();
+        if chosen.len() < vacancies {
+            return None;
+        }
+        chosen.reverse();
+        kept.iter().map(|holder| holder.or_else(|| chosen.pop())).collect()
+    }
+
+    fn worst<T: Ord + Default>(&self, set: &[NodeId], figure: impl Fn(Load) -> T) -> T {
+        set.iter().map(|&id| figure((self.load)(id))).max().unwrap_or_default()
+    }
+
+    fn members(&self) -> impl Iterator<Item = NodeId> + '_ {
+        let staying =
+            self.membership.members.iter().filter(|(_, member)| member.state != NodeState::Drained);
+        staying.map(|(&id, _)| id)
+    }
+
+    fn eligible(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.members().filter(|&id| self.is_eligible(id))
+    }
+
+    fn is_eligible(&self, id: NodeId) -> bool {
+        let member = self.membership.members.get(&id);
+        member.is_some_and(|member| member.state == NodeState::Up) && !self.avoid.contains(&id)
+    }
+
+    /// With fewer than three domains, holders can only be kept on different nodes.
+    fn has_enough_domains(&self) -> bool {
+        let mut domains = BTreeSet::new();
+        self.members().any(|id| {
+            domains.insert(self.domain(id, true)) && domains.len() > TOLERATED_LOSSES.into()
+        })
+    }
+
+    fn domains_of(&self, nodes: impl Iterator<Item = NodeId>) -> BTreeSet<Domain<'_>> {
+        let by_domain = self.has_enough_domains();
+        nodes.map(|id| self.domain(id, by_domain)).collect()
+    }
+
+    fn domain(&self, id: NodeId, by_domain: bool) -> Domain<'_> {
+        match self.membership.members.get(&id) {
+            Some(member) if by_domain => Domain::Named(&member.domain),
+            _ => Domain::Alone(id),
+        }
+    }
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Domain<'a> {
+    Named(&'a str),
+    Alone(NodeId),
+}
+
+#[cfg(test)]
+mod tests {
+    use saltpan_proto::Life;
+    use saltpan_proto::directory::Member;
+
+    use super::*;
+
+    fn pool(nodes: u32, domains: u32, down: &[u32]) -> Membership {
+        let member = |id: u32| Member {
+            address: String::new(),
+            domain: (id % domains).to_string(),
+            life: Life(1),
+            state: if down.contains(&id) { NodeState::Down } else { NodeState::Up },
+            capacity_bytes: 0,
+        };
+        Membership {
+            members: (0..nodes).map(|id| (NodeId(id), member(id))).collect(),
+            ..Membership::default()
+        }
+    }
+
+    fn among(membership: &Membership) -> Candidates<'_> {
+        static NOBODY: BTreeSet<NodeId> = BTreeSet::new();
+        Candidates { membership, avoid: &NOBODY, load: &|_| Load::default() }
+    }
+
+    #[test]
+    fn the_layout_narrows_with_the_pool_but_keeps_two_spares() {
+        let layout =
+            |nodes, down: &[u32]| among(&pool(nodes, nodes, down)).layout(Protection::Saved, 6);
+        assert_eq!(layout(8, &[]), Some(Layout { data: 6, spare: 2 }));
+        assert_eq!(layout(8, &[1, 2]), Some(Layout { data: 4, spare: 2 }));
+        assert_eq!(layout(5, &[1, 2]), Some(Layout::copies(3)));
+        assert_eq!(layout(3, &[1]), None);
+        assert_eq!(layout(2, &[]), Some(Layout::copies(2)));
+    }
+
+    #[test]
+    fn holders_are_up_and_in_different_domains_with_the_writer_first() {
+        let membership = pool(24, 4, &[5, 6]);
+        for random in 0..200 {
+            let holders = among(&membership).fill(&[None; 4], NodeId(9), random).unwrap();
+            assert_eq!(holders[0], NodeId(9));
+            assert_eq!(holders.iter().map(|id| id.0 % 4).collect::<BTreeSet<_>>().len(), 4);
+            assert!(!holders.contains(&NodeId(5)) && !holders.contains(&NodeId(6)));
+        }
+    }
+
+    #[test]
+    fn writers_everywhere_load_every_node_alike_and_use_few_copysets() {
+        let membership = pool(64, 64, &[]);
+        let (mut shards, mut copysets) = ([0; 64], BTreeSet::new());
+        for random in 0..6400 {
+            let holders =
+                among(&membership).fill(&[None; 8], NodeId(random % 64), random.into()).unwrap();
+            holders.iter().for_each(|id| shards[id.0 as usize] += 1);
+            copysets.insert(BTreeSet::from_iter(holders));
+        }
+        assert!(shards.iter().all(|count| (700..900).contains(count)), "{shards:?}");
+        assert_eq!(copysets.len(), 8 * RINGS as usize);
+    }
+
+    #[test]
+    fn a_writer_whose_own_node_is_filling_up_goes_elsewhere() {
+        let membership = pool(16, 16, &[]);
+        let load =
+            |id: NodeId| Load { backlog_bytes: 0, full_percent: if id.0 == 3 { 60 } else { 5 } };
+        let candidates = Candidates { load: &load, ..among(&membership) };
+        let local = (0..100)
+            .filter(|&random| candidates.fill(&[None], NodeId(3), random) == Some(vec![NodeId(3)]));
+        assert!(local.count() < 20);
+    }
+}

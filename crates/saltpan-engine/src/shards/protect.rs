@@ -1,0 +1,257 @@
+//! Giving an extent a full set of holders. A first write, a top-up before a commit and a repair
+//! are all this, starting from more or fewer holders.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use saltpan_proto::directory::{Membership, NodeState};
+use saltpan_proto::{
+    Error, Extent, ExtentId, Holder, Layout, Life, NodeId, Result, ShardKey, TxnId,
+};
+use tokio::time::{Instant, sleep};
+
+use super::peer::{self, Failure};
+use super::placement::Candidates;
+use super::{Protection, coding};
+use crate::node::{Node, PATIENCE, RETRY_PAUSE};
+
+/// Collection may be about to make room.
+const WAIT_FOR_SPACE: Duration = Duration::from_secs(3);
+
+/// An extent's holders, and the life in which each acknowledged its shard.
+#[derive(Clone, Debug)]
+pub(crate) struct Placed {
+    pub extent: Extent,
+    /// By position. `None` for a vacancy, and for a holder that the directory already lists.
+    lives: Vec<Option<Life>>,
+}
+
+impl Placed {
+    /// An extent that is nowhere yet.
+    pub fn nowhere(id: ExtentId, len: u64) -> Self {
+        Self::listed(Extent {
+            id,
+            len,
+            layout: Layout::copies(1),
+            holders: vec![None],
+            generation: 0,
+        })
+    }
+
+    /// An extent as the directory lists it.
+    pub fn listed(extent: Extent) -> Self {
+        Self { lives: vec![None; extent.holders.len()], extent }
+    }
+
+    /// The lives that a commit must vouch for.
+    pub fn lives(&self) -> impl Iterator<Item = (NodeId, Life)> + '_ {
+        self.extent
+            .holders
+            .iter()
+            .zip(&self.lives)
+            .filter_map(|(holder, life)| Some(((*holder)?.node, (*life)?)))
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.extent.holders.iter().all(Option::is_some)
+    }
+
+    /// Gives up on the holders that are `unfit`.
+    pub fn vacate(&mut self, unfit: impl Fn(NodeId) -> bool) {
+        for (holder, life) in self.extent.holders.iter_mut().zip(&mut self.lives) {
+            if holder.is_some_and(|holder| unfit(holder.node)) {
+                (*holder, *life) = (None, None);
+            }
+        }
+    }
+
+    /// Asks the holders that are in `doubt` whether they still have their shards. One that has
+    /// restarted and does is kept, which is far cheaper than sending the shard again.
+    pub async fn reconfirm(&mut self, node: &Node, doubt: impl Fn(NodeId, Life) -> bool) {
+        let shards: Vec<_> = self.extent.shards().collect();
+        for (id, key) in shards {
+            let position = self
+                .extent
+                .holders
+                .iter()
+                .position(|holder| holder.is_some_and(|holder| holder.node == id));
+            let Some((position, Some(life))) =
+                position.map(|position| (position, self.lives[position]))
+            else {
+                continue;
+            };
+            if !doubt(id, life) {
+                continue;
+            }
+            let is_up = node
+                .roster
+                .membership()
+                .members
+                .get(&id)
+                .is_some_and(|member| member.state == NodeState::Up);
+            let confirmed = if is_up { peer::confirm(node, id, key).await.ok() } else { None };
+            match confirmed {
+                Some(later) if later > life => self.lives[position] = Some(later),
+                _ => self.vacate(|holder| holder == id),
+            }
+        }
+    }
+
+    fn recut(&mut self, layout: Layout) {
+        // Copies are the same whatever their number, so those that exist stay good.
+        if layout.data != self.extent.layout.data {
+            self.vacate(|_| true);
+        }
+        self.extent.layout = layout;
+        self.extent.holders.resize(layout.width(), None);
+        self.lives.resize(layout.width(), None);
+    }
+
+    fn kept(&self) -> Vec<Option<NodeId>> {
+        self.extent.holders.iter().map(|holder| holder.map(|holder| holder.node)).collect()
+    }
+}
+
+/// Whether an acknowledgement given in `life` is from a node that has since left or restarted.
+pub(crate) fn has_lapsed(membership: &Membership, node: NodeId, life: Life) -> bool {
+    membership.members.get(&node).is_some_and(|member| match member.state {
+        // It will be asked again once it is up.
+        NodeState::Joining => false,
+        NodeState::Up => member.life > life,
+        _ => member.life >= life,
+    })
+}
+
+/// The size at which a new extent would be full, given the nodes that could take it now.
+pub(crate) fn planned_extent_bytes(node: &Node, protection: Protection) -> u64 {
+    let membership = node.roster.membership();
+    let candidates = Candidates {
+        membership: &membership,
+        avoid: &suspects(node, &membership),
+        load: &|id| node.roster.load(id),
+    };
+    node.config.extent_bytes(
+        candidates.layout(protection, node.config.data_shards).map_or(1, |layout| layout.data),
+    )
+}
+
+fn suspects(node: &Node, membership: &Membership) -> BTreeSet<NodeId> {
+    let now = node.host.now();
+    membership.members.keys().copied().filter(|&id| node.roster.is_suspect(id, now)).collect()
+}
+
+/// Places shards on behalf of one job.
+pub(crate) struct Protector<'a> {
+    pub node: &'a Node,
+    pub job: TxnId,
+    pub protection: Protection,
+    /// A node that should hold a shard if it can.
+    pub near: NodeId,
+    /// Nodes that must not be given one.
+    pub shun: &'a [NodeId],
+}
+
+impl Protector<'_> {
+    /// Fills every vacancy of `placed`, whose contents are `bytes`. A holder that fails is replaced
+    /// at once. If too few nodes are left for the extent's layout, it is cut anew.
+    pub async fn protect(&self, mut placed: Placed, bytes: &Bytes) -> Result<Placed> {
+        let mut failed: Vec<(NodeId, Failure)> = Vec::new();
+        let mut stuck_since = None;
+        loop {
+            let failed_nodes = failed.iter().map(|&(id, _)| id);
+            if let Some(targets) = self.choose(&mut placed, failed_nodes.collect()) {
+                failed.extend(self.send(&mut placed, &targets, bytes).await);
+                if placed.is_full() {
+                    return Ok(placed);
+                }
+                continue;
+            }
+            let stuck_for = stuck_since.get_or_insert_with(Instant::now).elapsed();
+            if failed.iter().any(|&(_, failure)| failure == Failure::Full)
+                && stuck_for >= WAIT_FOR_SPACE
+            {
+                return Err(Error::NoSpace(
+                    "too few nodes have free flash; delete arrays or snapshots, or add nodes"
+                        .into(),
+                ));
+            }
+            if stuck_for >= PATIENCE {
+                return Err(Error::Refused(
+                    "too few nodes are in service to protect the data; see `saltpan status`".into(),
+                ));
+            }
+            failed.clear();
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// A holder for every position, changing the layout if it must. Suspects are a last resort.
+    fn choose(&self, placed: &mut Placed, mut avoid: BTreeSet<NodeId>) -> Option<Vec<NodeId>> {
+        let membership = self.node.roster.membership();
+        avoid.extend(self.shun);
+        let wary = &avoid | &suspects(self.node, &membership);
+        [wary, avoid].iter().find_map(|avoid| {
+            let candidates = Candidates {
+                membership: &membership,
+                avoid,
+                load: &|id| self.node.roster.load(id),
+            };
+            self.choose_among(&candidates, placed)
+        })
+    }
+
+    fn choose_among(&self, candidates: &Candidates, placed: &mut Placed) -> Option<Vec<NodeId>> {
+        let (config, random) = (&self.node.config, self.node.host.random());
+        let kept = placed.kept();
+        let keeps_layout = kept.iter().any(Option::is_some)
+            && placed.extent.layout.spare >= candidates.spares_due(self.protection);
+        if keeps_layout && let Some(targets) = candidates.fill(&kept, self.near, random) {
+            return Some(targets);
+        }
+        let len = placed.extent.len;
+        let worth_cutting_in =
+            (2 * len / config.least_coded_bytes).clamp(1, config.data_shards.into()) as u8;
+        let mut recut = placed.clone();
+        recut.recut(candidates.layout(self.protection, worth_cutting_in)?);
+        let kept = recut.kept();
+        let mut targets = candidates.fill(&kept, self.near, random)?;
+        if recut.extent.layout.data > 1 && kept.iter().all(Option::is_none) {
+            // Parity is rarely read, so it must not always fall to the same nodes.
+            targets.rotate_left(random as usize % kept.len());
+        }
+        *placed = recut;
+        Some(targets)
+    }
+
+    /// Sends the missing shards to their targets, and says which of those failed.
+    async fn send(
+        &self,
+        placed: &mut Placed,
+        targets: &[NodeId],
+        bytes: &Bytes,
+    ) -> Vec<(NodeId, Failure)> {
+        let (id, layout) = (placed.extent.id, placed.extent.layout);
+        let synced = self.protection == Protection::Saved;
+        let puts: Vec<_> = (coding::cut(bytes, layout).into_iter().enumerate())
+            .filter(|(position, _)| placed.extent.holders[*position].is_none())
+            .map(|(position, shard)| async move {
+                let key = ShardKey { name: layout.shard_name(id, position), placed_by: self.job };
+                (position, peer::put(self.node, targets[position], key, shard, synced).await)
+            })
+            .collect();
+        let mut failed = Vec::new();
+        for (position, result) in join_all(puts).await {
+            match result {
+                Ok(life) => {
+                    placed.extent.holders[position] =
+                        Some(Holder { node: targets[position], placed_by: self.job });
+                    placed.lives[position] = Some(life);
+                }
+                Err(failure) => failed.push((targets[position], failure)),
+            }
+        }
+        failed
+    }
+}

@@ -1,0 +1,52 @@
+//! The pool's health: the directory's account, and each node's own.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use saltpan_consensus::Freshness;
+use saltpan_proto::directory::{Answer, Query};
+use saltpan_proto::status::{NodeReport, NodeStatus, PoolStatus};
+use tokio::time::timeout;
+
+use crate::node::{Node, unexpected};
+use crate::shards::peer;
+
+/// Status is asked for when things are broken, so it never waits long.
+const DIRECTORY_WITHIN: Duration = Duration::from_millis(1500);
+const REPORT_WITHIN: Duration = Duration::from_secs(1);
+
+pub(crate) async fn gather(node: &Node) -> PoolStatus {
+    let ask = |query| node.control.ask(query, Freshness::Newest, DIRECTORY_WITHIN);
+    let (status, membership) = futures::join!(ask(Query::Status), ask(Query::Membership));
+    if let Ok(Answer::Membership(membership)) = membership {
+        node.roster.update(membership);
+    }
+    let directory = status.and_then(|answer| match answer {
+        Answer::Status(status) => Ok(status),
+        other => Err(unexpected(other)),
+    });
+    let membership = node.roster.membership();
+    let nodes = membership.members.iter().map(|(&id, member)| async move {
+        let report = timeout(REPORT_WITHIN, peer::report(node, id)).await.ok().flatten();
+        let (address, domain) = (member.address.clone(), member.domain.clone());
+        NodeStatus { id, state: member.state, address, domain, report }
+    });
+    PoolStatus {
+        directory: directory.map_err(|error| error.to_string()),
+        nodes: join_all(nodes).await,
+    }
+}
+
+pub(crate) fn own_report(node: &Node) -> NodeReport {
+    let role = node.control.role();
+    let mut counters = node.host.metrics().read();
+    counters.insert("flash_used_bytes".into(), node.store.used_bytes());
+    counters.insert("flash_capacity_bytes".into(), node.store.capacity_bytes());
+    NodeReport {
+        pid: node.config.pid,
+        dir: node.config.dir.clone(),
+        voter: role.voter,
+        leader: role.leader,
+        counters,
+    }
+}

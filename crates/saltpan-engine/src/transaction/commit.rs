@@ -1,0 +1,164 @@
+//! Ending: protected first, published second.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use saltpan_proto::directory::{Applied, ArrayWrite, Command, Commit, Pin};
+use saltpan_proto::{Committed, Error, Intent, Life, NodeId, Outcome, Result, Source};
+use tokio::time::{Instant, timeout_at};
+
+use super::Transaction;
+use crate::membership::Job;
+use crate::node::unexpected;
+use crate::shards::Placed;
+
+/// The end of the time allowed is kept for getting the directory's last word.
+const LAST_WORD: Duration = Duration::from_millis(700);
+/// An abort waits this long for its locks to be freed; after that they are freed in the background.
+const ABORT_WITHIN: Duration = Duration::from_secs(5);
+
+pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Committed> {
+    let deadline = Instant::now() + within;
+    if !txn.outgoing.end() {
+        return Err(Error::BadValue("the transaction has already ended".into()));
+    }
+    let Some(job) = &txn.job else {
+        return Ok(Committed { version: txn.version, appended_at: Vec::new() });
+    };
+    // A view that outlives the transaction goes on reading its extents, at the commit's version.
+    let _floor = txn.node.pins.floor();
+    let published =
+        timeout_at(deadline - LAST_WORD.min(within / 2), protect_and_publish(txn, job)).await;
+    let too_slow = || {
+        Error::Refused(
+            "it could not be saved in time; see `saltpan status`, and run it again".into(),
+        )
+    };
+    let committed = match published.unwrap_or_else(|_| Err(too_slow())) {
+        Ok(committed) => committed,
+        Err(error) => give_up(txn, job, error, deadline).await?,
+    };
+    job.mark_committed();
+    let written = txn.ranges.iter().filter(|range| range.intent.writes());
+    let pins =
+        written.map(|range| Pin { array: range.opened.array.id, version: committed.version });
+    txn.pins.lock().push(txn.node.pins.pin(pins, txn.pid));
+    txn.node.pins.observe(committed.version);
+    txn.node.count("commits", 1);
+    Ok(committed)
+}
+
+pub(super) async fn abort(txn: &Transaction) {
+    if let (true, Some(job)) = (txn.outgoing.end(), &txn.job) {
+        if txn.node.control.submit(Command::Refuse { txn: txn.id }, ABORT_WITHIN).await.is_err() {
+            job.refuse_in_background();
+        }
+        job.mark_ended();
+    }
+}
+
+async fn protect_and_publish(txn: &Transaction, job: &Job) -> Result<Committed> {
+    for range in &txn.ranges {
+        range.draft.finish().await;
+    }
+    txn.outgoing.landed().await?;
+    loop {
+        if job.has_lapsed() {
+            return Err(Error::Refused(
+                "its node was out of touch with the pool for too long, and lost its locks".into(),
+            ));
+        }
+        let record = record(txn)?;
+        let vouched = record.lives.clone();
+        txn.outgoing.mark_proposed();
+        match txn.node.control.submit(Command::Commit(record), Duration::from_secs(60)).await {
+            Ok(Ok(Applied::Committed(committed))) => return Ok(committed),
+            Ok(Ok(Applied::StaleHolders(stale))) if stale.is_empty() => {
+                return Err(Error::Refused(
+                    "the pool grew past two nodes while it was open; run it again".into(),
+                ));
+            }
+            Ok(Ok(Applied::StaleHolders(stale))) => {
+                txn.node.count("commits_topped_up", 1);
+                let doubt = |id, life| stale.contains(&id) && vouched.contains(&(id, life));
+                txn.outgoing.mend(&doubt).await?;
+            }
+            Ok(Ok(other)) => return Err(unexpected(other)),
+            Ok(Err(error)) => return Err(error),
+            Err(silence) => return Err(Error::Refused(silence.why)),
+        }
+    }
+}
+
+/// Makes a refusal final. A record that was sent may still land, and then only the directory can
+/// say which came first.
+async fn give_up(
+    txn: &Transaction,
+    job: &Job,
+    error: Error,
+    deadline: Instant,
+) -> Result<Committed> {
+    txn.node.count("commits_failed", 1);
+    let refusal = match error {
+        Error::Unavailable(why) | Error::NotFound(why) => Error::Refused(why),
+        error => error,
+    };
+    let left = || deadline.saturating_duration_since(Instant::now());
+    let last_word = txn.node.control.submit(Command::Refuse { txn: txn.id }, left()).await;
+    if last_word.is_err() {
+        job.refuse_in_background();
+    }
+    job.mark_ended();
+    match last_word {
+        Ok(Ok(Applied::Outcome(Outcome::Refused))) => Err(refusal),
+        _ if !txn.outgoing.was_proposed() => Err(refusal),
+        // Sending a record that has landed again only fetches its result.
+        Ok(Ok(Applied::Outcome(Outcome::Committed))) => {
+            match txn.node.control.submit(Command::Commit(record(txn)?), left()).await {
+                Ok(Ok(Applied::Committed(committed))) => Ok(committed),
+                _ => Err(Error::OutcomeUnknown(txn.id)),
+            }
+        }
+        _ => Err(Error::OutcomeUnknown(txn.id)),
+    }
+}
+
+fn record(txn: &Transaction) -> Result<Commit> {
+    let writes: Vec<_> = (txn.ranges.iter().filter(|range| range.intent.writes()))
+        .map(|range| ArrayWrite {
+            array: range.opened.array.id,
+            appended_rows: if let Intent::Append(rows) = range.intent { Some(rows) } else { None },
+            pieces: range.draft.pieces(&range.opened.selection),
+        })
+        .collect();
+    let named: BTreeSet<_> = (writes.iter().flat_map(|write| &write.pieces))
+        .filter_map(
+            |piece| if let Source::Extent { id, .. } = piece.source { Some(id) } else { None },
+        )
+        .collect();
+    let extents = txn.outgoing.extents().into_iter().filter(|extent| named.contains(&extent.id()));
+    let placed: Vec<_> = extents
+        .map(|extent| extent.placed())
+        .collect::<Option<_>>()
+        .ok_or_else(|| Error::Refused("a write was cut short".into()))?;
+    let lives = lives_of(&placed);
+    Ok(Commit {
+        txn: txn.id,
+        user: txn.user.clone(),
+        writes,
+        extents: placed.into_iter().map(|placed| placed.extent).collect(),
+        lives,
+    })
+}
+
+/// For each holder, the earliest life in which it acknowledged any of these extents.
+pub(crate) fn lives_of(extents: &[Placed]) -> Vec<(NodeId, Life)> {
+    let mut lives = BTreeMap::new();
+    for (node, life) in extents.iter().flat_map(Placed::lives) {
+        lives
+            .entry(node)
+            .and_modify(|earliest: &mut Life| *earliest = life.min(*earliest))
+            .or_insert(life);
+    }
+    lives.into_iter().collect()
+}

@@ -1,0 +1,225 @@
+//! An extent that an open transaction is writing: filled in memory, sealed, then placed.
+//!
+//! It stays whole in memory until all its holders have synced it. So a holder that fails is simply
+//! replaced, and no holder ever has part of a shard.
+
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use saltpan_flash::{Durability, StoreError};
+use saltpan_proto::{Error, ExtentId, Holder, Life, NodeId, Result, ShardKey};
+use saltpan_runtime::Buffer;
+use tokio::time::sleep;
+
+use super::outgoing::Outgoing;
+use crate::Urgency;
+use crate::budget::Reservation;
+use crate::shards::{
+    FetchError, Location, Placed, Protection, Protector, fetch, fetch_whole, peer,
+    planned_extent_bytes,
+};
+
+/// An extent that has not grown for this long gives its room up to writers who wait.
+const IDLE_AFTER: Duration = Duration::from_millis(100);
+
+pub(super) struct Fresh {
+    id: ExtentId,
+    protection: Protection,
+    outgoing: Arc<Outgoing>,
+    stage: Mutex<Stage>,
+    /// The commit and the background top-up take turns.
+    mending: tokio::sync::Mutex<()>,
+}
+
+enum Stage {
+    Filling { buffer: Buffer, len: usize, room: Reservation },
+    Sealed(Bytes),
+    Placed(Placed, Arc<Location>),
+    Failed(Error),
+}
+
+impl Fresh {
+    /// A new extent of at most `most_bytes`, once the node's outbox has room for it.
+    pub async fn open(
+        outgoing: &Arc<Outgoing>,
+        protection: Protection,
+        most_bytes: u64,
+    ) -> Arc<Self> {
+        let node = &outgoing.node;
+        let capacity = planned_extent_bytes(node, protection).min(most_bytes);
+        let room = node.outbox.reserve(protection.bytes_in_flight(capacity)).await;
+        let stage =
+            Mutex::new(Stage::Filling { buffer: Buffer::new(capacity as usize), len: 0, room });
+        let fresh = Arc::new(Self {
+            id: node.new_extent_id(),
+            protection,
+            outgoing: outgoing.clone(),
+            stage,
+            mending: <_>::default(),
+        });
+        outgoing.enlist(&fresh);
+        node.host.spawn(seal_when_idle(Arc::downgrade(&fresh)));
+        fresh
+    }
+
+    pub fn id(&self) -> ExtentId {
+        self.id
+    }
+
+    /// Takes as much of `bytes` as it will, and says where that went. `None` once it is sealed.
+    pub fn append(self: &Arc<Self>, bytes: &[u8]) -> Option<Range<u64>> {
+        let mut stage = self.stage.lock();
+        let Stage::Filling { buffer, len, .. } = &mut *stage else { return None };
+        let (start, capacity) = (*len, buffer.len());
+        // A block that starts the next extent is later read from one shard, not from two.
+        let better_whole = start + bytes.len() > capacity && bytes.len() <= capacity / 2;
+        let end = if better_whole { start } else { capacity.min(start + bytes.len()) };
+        buffer[start..end].copy_from_slice(&bytes[..end - start]);
+        *len = end;
+        drop(stage);
+        if better_whole || end == capacity {
+            self.seal();
+        }
+        (start < end).then_some(start as u64..end as u64)
+    }
+
+    /// Takes no more bytes, and starts placing the extent.
+    pub fn seal(self: &Arc<Self>) {
+        let mut stage = self.stage.lock();
+        let (mut buffer, len, room) =
+            match std::mem::replace(&mut *stage, Stage::Sealed(Bytes::new())) {
+                Stage::Filling { buffer, len, room } if len > 0 => (buffer, len, room),
+                Stage::Filling { .. } => return,
+                later => return *stage = later,
+            };
+        buffer.truncate(len);
+        let bytes = buffer.freeze();
+        *stage = Stage::Sealed(bytes.clone());
+        // Counted before the lock is released, or a commit could find it neither filling nor in flight.
+        let in_flight = self.outgoing.start_placing();
+        drop(stage);
+        let this = self.clone();
+        self.outgoing.node.host.spawn(async move {
+            let placed = this.place(Placed::nowhere(this.id, len as u64), bytes).await;
+            *this.stage.lock() = match placed {
+                Ok(placed) => Stage::Placed(placed.clone(), Location::new(placed.extent)),
+                Err(error) => Stage::Failed(this.outgoing.fail(error)),
+            };
+            drop((room, in_flight));
+        });
+    }
+
+    async fn place(&self, placed: Placed, bytes: Bytes) -> Result<Placed> {
+        let (node, job) = (&*self.outgoing.node, self.outgoing.id);
+        if job.is_read_only() {
+            return self.spill(placed, bytes).await;
+        }
+        Protector { node, job, protection: self.protection, near: node.config.node, shun: &[] }
+            .protect(placed, &bytes)
+            .await
+    }
+
+    /// A temporary goes straight to this node's flash, unknown to the directory.
+    async fn spill(&self, mut placed: Placed, bytes: Bytes) -> Result<Placed> {
+        let (node, placed_by) = (&self.outgoing.node, self.outgoing.id);
+        let key = ShardKey { name: placed.extent.layout.shard_name(self.id, 0), placed_by };
+        node.store.put(key, bytes, Durability::Unsynced).await.map_err(|error| match error {
+            StoreError::Full => {
+                Error::NoSpace("this node's flash has no room for a temporary".into())
+            }
+            error => Error::Unavailable(format!("a temporary could not spill to flash: {error}")),
+        })?;
+        placed.extent.holders[0] = Some(Holder { node: node.config.node, placed_by });
+        Ok(placed)
+    }
+
+    /// Its holders, once it has them.
+    pub fn placed(&self) -> Option<Placed> {
+        self.located().map(|(placed, _)| placed)
+    }
+
+    fn located(&self) -> Option<(Placed, Arc<Location>)> {
+        match &*self.stage.lock() {
+            Stage::Placed(placed, location) => Some((placed.clone(), location.clone())),
+            _ => None,
+        }
+    }
+
+    /// Replaces or reconfirms the holders that are in `doubt`.
+    pub async fn mend(&self, doubt: impl Fn(NodeId, Life) -> bool) -> Result<()> {
+        let _turn = self.mending.lock().await;
+        let Some((mut placed, location)) = self.located() else { return Ok(()) };
+        let node = &self.outgoing.node;
+        placed.reconfirm(node, doubt).await;
+        if !placed.is_full() {
+            let _room =
+                node.outbox.reserve(self.protection.bytes_in_flight(placed.extent.len)).await;
+            let bytes = fetch_whole(node, &location).await.map_err(|_| {
+                Error::Refused(
+                    "too many of the nodes that held its writes were lost while it was open".into(),
+                )
+            })?;
+            placed = self.place(placed, bytes).await?;
+            node.count("topped_up_bytes", placed.extent.len);
+        }
+        location.update(placed.extent.clone());
+        *self.stage.lock() = Stage::Placed(placed, location);
+        Ok(())
+    }
+
+    /// Reads some of it back, from wherever it is by now.
+    pub async fn read(
+        &self,
+        bytes: Range<u64>,
+        urgency: Urgency,
+    ) -> Result<Vec<Bytes>, FetchError> {
+        let within = bytes.start as usize..bytes.end as usize;
+        let location = match &*self.stage.lock() {
+            Stage::Filling { buffer, .. } => {
+                return Ok(vec![Bytes::copy_from_slice(&buffer[within])]);
+            }
+            Stage::Sealed(sealed) => return Ok(vec![sealed.slice(within)]),
+            Stage::Failed(error) => return Err(FetchError::Unavailable(error.to_string())),
+            Stage::Placed(_, location) => location.clone(),
+        };
+        fetch(&self.outgoing.node, &location, bytes, urgency).await
+    }
+}
+
+async fn seal_when_idle(fresh: Weak<Fresh>) {
+    let mut last_len = 0;
+    loop {
+        sleep(IDLE_AFTER).await;
+        let Some(fresh) = fresh.upgrade() else { return };
+        let Stage::Filling { len, .. } = *fresh.stage.lock() else { return };
+        if len == last_len && fresh.outgoing.node.outbox.is_contended() {
+            return fresh.seal();
+        }
+        last_len = len;
+    }
+}
+
+impl PartialEq for Fresh {
+    fn eq(&self, other: &Self) -> bool {
+        self.id == other.id
+    }
+}
+
+impl Eq for Fresh {}
+
+impl Drop for Fresh {
+    /// Overwritten or aborted. If no commit record ever named it, nobody else can know of it.
+    fn drop(&mut self) {
+        if let Stage::Placed(placed, _) = self.stage.get_mut()
+            && !self.outgoing.was_proposed()
+        {
+            placed
+                .extent
+                .shards()
+                .for_each(|(holder, key)| peer::discard(&self.outgoing.node, holder, key));
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! The slices of arrays' maps that this node has fetched. A map at a version never changes, so
+//! nothing here is ever invalidated; and a slice that is not cached is fetched, never taken for a hole.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use saltpan_consensus::Freshness;
+use saltpan_proto::directory::{Answer, MapPage, Query};
+use saltpan_proto::{ArrayId, Result, Source, Version};
+
+use crate::node::{Node, unexpected};
+use crate::shards::{KEEP_TRYING_FOR, Location};
+
+const MAX_ARRAYS: usize = 128;
+/// A piece and its extent's descriptor take a few hundred bytes, so this allows about 3% of memory.
+const MEMORY_BYTES_PER_PIECE: u64 = 16 << 10;
+
+/// The newest map seen of each recently used array.
+pub(crate) struct MapCache {
+    arrays: BTreeMap<ArrayId, Cached>,
+    max_pieces: usize,
+    clock: u64,
+}
+
+struct Cached {
+    version: Version,
+    map: Arc<ArrayMap>,
+    last_used: u64,
+}
+
+impl MapCache {
+    pub fn new(memory_bytes: u64) -> Self {
+        let max_pieces = (memory_bytes / MEMORY_BYTES_PER_PIECE).max(1024) as usize;
+        Self { arrays: BTreeMap::new(), max_pieces, clock: 0 }
+    }
+
+    pub(super) fn cached_version(&self, array: ArrayId) -> Option<Version> {
+        self.arrays.get(&array).map(|cached| cached.version)
+    }
+
+    /// The map that last changed at `version`, with `page` added to it.
+    pub fn adopt(
+        &mut self,
+        array: ArrayId,
+        version: Version,
+        page: Option<MapPage>,
+    ) -> Arc<ArrayMap> {
+        self.clock += 1;
+        let map = match self.arrays.get_mut(&array) {
+            Some(cached) if cached.version == version => {
+                cached.last_used = self.clock;
+                cached.map.clone()
+            }
+            Some(cached) if cached.version > version => ArrayMap::new(array, self.max_pieces),
+            _ => {
+                self.arrays.remove(&array);
+                self.make_room();
+                let map = ArrayMap::new(array, self.max_pieces);
+                self.arrays
+                    .insert(array, Cached { version, map: map.clone(), last_used: self.clock });
+                map
+            }
+        };
+        if let Some(page) = page.and_then(Page::of) {
+            map.insert(page);
+        }
+        map
+    }
+
+    /// An empty map that is not shared.
+    pub fn private(&self, array: ArrayId) -> Arc<ArrayMap> {
+        ArrayMap::new(array, self.max_pieces)
+    }
+
+    fn make_room(&mut self) {
+        let pieces = |arrays: &BTreeMap<_, Cached>| {
+            arrays.values().map(|cached| cached.map.pages.lock().weight).sum::<usize>()
+        };
+        while self.arrays.len() >= MAX_ARRAYS || pieces(&self.arrays) > self.max_pieces {
+            let oldest =
+                self.arrays.iter().min_by_key(|(_, cached)| cached.last_used).map(|(&id, _)| id);
+            self.arrays.retain(|&id, _| Some(id) != oldest);
+        }
+    }
+}
+
+/// One array's map at one version, filled in as it is needed.
+pub(crate) struct ArrayMap {
+    array: ArrayId,
+    max_pieces: usize,
+    pages: Mutex<Pages>,
+    /// So that readers who miss the same page ask for it once.
+    fetching: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct Pages {
+    by_start: BTreeMap<u64, Arc<Page>>,
+    weight: usize,
+}
+
+impl ArrayMap {
+    fn new(array: ArrayId, max_pieces: usize) -> Arc<Self> {
+        Arc::new(Self {
+            array,
+            max_pieces,
+            pages: Mutex::default(),
+            fetching: tokio::sync::Mutex::default(),
+        })
+    }
+
+    /// A page that covers `wanted.start`. If one must be fetched, it reaches towards `wanted.end`.
+    /// The caller pins `version`.
+    pub async fn page(
+        &self,
+        node: &Node,
+        version: Version,
+        wanted: Range<u64>,
+    ) -> Result<Arc<Page>> {
+        if let Some(page) = self.cached(wanted.start) {
+            return Ok(page);
+        }
+        let _turn = self.fetching.lock().await;
+        if let Some(page) = self.cached(wanted.start) {
+            return Ok(page);
+        }
+        node.count("map_pages_fetched", 1);
+        let query = Query::Map { array: self.array, version, bytes: wanted.clone() };
+        match node.control.ask(query, Freshness::AtLeast(version), KEEP_TRYING_FOR).await? {
+            Answer::Map(page) if page.covers.contains(&wanted.start) => {
+                Ok(self
+                    .insert(Page::of(page).ok_or_else(|| unexpected("a map without its extents"))?))
+            }
+            other => Err(unexpected(other)),
+        }
+    }
+
+    fn cached(&self, offset: u64) -> Option<Arc<Page>> {
+        let pages = self.pages.lock();
+        let (_, page) = pages.by_start.range(..=offset).next_back()?;
+        page.covers.contains(&offset).then(|| page.clone())
+    }
+
+    fn insert(&self, page: Page) -> Arc<Page> {
+        let (page, mut pages) = (Arc::new(page), self.pages.lock());
+        let covered: Vec<_> =
+            pages.by_start.range(page.covers.clone()).map(|(&start, _)| start).collect();
+        for start in covered {
+            pages.weight -= pages.by_start.remove(&start).map_or(0, |old| old.weight());
+        }
+        if pages.weight > self.max_pieces {
+            *pages = Pages::default();
+        }
+        pages.weight += page.weight();
+        pages.by_start.insert(page.covers.start, page.clone());
+        page
+    }
+}
+
+/// A slice of a map. Bytes that it covers and that are in no entry are zeros.
+pub(crate) struct Page {
+    pub covers: Range<u64>,
+    entries: Vec<Entry>,
+}
+
+/// A run of an array's bytes that lies in an extent.
+pub(crate) struct Entry {
+    pub bytes: Range<u64>,
+    pub location: Arc<Location>,
+    /// Where the first byte lies in the extent.
+    pub offset: u64,
+}
+
+impl Page {
+    fn of(page: MapPage) -> Option<Self> {
+        let locations: BTreeMap<_, _> =
+            page.extents.into_iter().map(|extent| (extent.id, Location::new(extent))).collect();
+        let entries = page.pieces.into_iter().filter_map(|piece| match piece.source {
+            Source::Zeros => None,
+            Source::Extent { id, offset } => Some(locations.get(&id).map(|location| Entry {
+                bytes: piece.bytes,
+                location: location.clone(),
+                offset,
+            })),
+        });
+        Some(Self { covers: page.covers, entries: entries.collect::<Option<_>>()? })
+    }
+
+    /// The entries that share a byte with `bytes`.
+    pub fn entries_in(&self, bytes: Range<u64>) -> impl Iterator<Item = &Entry> {
+        let first = self.entries.partition_point(|entry| entry.bytes.end <= bytes.start);
+        self.entries[first..].iter().take_while(move |entry| entry.bytes.start < bytes.end)
+    }
+
+    fn weight(&self) -> usize {
+        self.entries.len() + 1
+    }
+}

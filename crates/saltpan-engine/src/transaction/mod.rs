@@ -1,0 +1,141 @@
+//! A transaction, from begin to end.
+
+mod begin;
+mod begin_queue;
+mod commit;
+mod draft;
+mod fresh;
+mod map;
+mod outgoing;
+mod plan;
+mod read;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use saltpan_proto::{Committed, Error, Intent, Opened, Result, TxnId, User, Version};
+
+pub use self::begin::BeginRequest;
+pub(crate) use self::begin::{begin, begin_spill};
+pub(crate) use self::begin_queue::{BeginQueue, ask_in_batches};
+pub(crate) use self::commit::lives_of;
+use self::draft::Draft;
+pub(crate) use self::map::{ArrayMap, MapCache};
+use self::outgoing::Outgoing;
+pub use self::plan::Plan;
+use crate::Urgency;
+use crate::membership::{Job, Pinned};
+use crate::node::Node;
+
+/// An open or ended transaction. It stays readable until it is dropped; dropping an open one
+/// aborts it.
+pub struct Transaction {
+    node: Arc<Node>,
+    id: TxnId,
+    version: Version,
+    user: User,
+    pid: u32,
+    opened: Vec<Opened>,
+    ranges: Vec<OpenRange>,
+    pins: Mutex<Vec<Pinned>>,
+    outgoing: Arc<Outgoing>,
+    /// Absent if there is nothing to commit.
+    job: Option<Job>,
+}
+
+/// What a transaction keeps for one of its ranges.
+struct OpenRange {
+    opened: Arc<Opened>,
+    intent: Intent,
+    /// The committed bytes, if they show through.
+    map: Option<Arc<ArrayMap>>,
+    /// Its own writes.
+    draft: Draft,
+}
+
+impl Transaction {
+    /// Its id.
+    pub fn id(&self) -> TxnId {
+        self.id
+    }
+
+    /// The version at which it sees all its ranges.
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    /// Its ranges, in the order declared.
+    pub fn ranges(&self) -> &[Opened] {
+        &self.opened
+    }
+
+    /// Says which immutable bytes some of a range's `packed` offsets stand for just now, the
+    /// transaction's own writes included. Ask for no more than a few blocks at a time.
+    pub async fn plan(&self, range: usize, packed: Range<u64>) -> Result<Plan> {
+        let range = self.range(range, &packed)?;
+        let mut plan = Plan::new(self.node.config.node, range.opened.clone(), packed.clone());
+        for (bytes, written) in range.draft.look_up(packed) {
+            match (written, &range.map) {
+                (Some(written), _) => plan.push_written(bytes, written),
+                (None, Some(map)) => {
+                    plan.push_committed(&self.node, map, self.version, bytes).await?
+                }
+                (None, None) => {}
+            }
+        }
+        Ok(plan)
+    }
+
+    /// Fills `out`, which is as long as the plan, with its bytes.
+    pub async fn read(&self, plan: &Plan, out: &mut [u8], urgency: Urgency) -> Result<()> {
+        read::read(&self.node, plan, out, urgency).await
+    }
+
+    /// Writes each run at its packed offset. Waits while the node's outbox is full.
+    pub async fn write(&self, range: usize, runs: &[(u64, &[u8])]) -> Result<()> {
+        for &(offset, bytes) in runs {
+            self.writable(range, &(offset..offset.saturating_add(bytes.len() as u64)))?;
+        }
+        self.writable(range, &(0..0))?.draft.write(&self.outgoing, runs).await
+    }
+
+    /// Writes zeros over all of a range that has not been written yet.
+    pub fn clear(&self, range: usize) -> Result<()> {
+        self.outgoing.check_open()?;
+        self.writable(range, &(0..0))?.draft.clear();
+        Ok(())
+    }
+
+    /// Commits, and returns or fails `within` that time.
+    pub async fn commit(&self, within: Duration) -> Result<Committed> {
+        commit::commit(self, within).await
+    }
+
+    /// Ends the transaction without a trace, and frees its locks.
+    pub async fn abort(&self) {
+        commit::abort(self).await;
+    }
+
+    fn range(&self, range: usize, packed: &Range<u64>) -> Result<&OpenRange> {
+        let found = self.ranges.get(range);
+        let found = found
+            .ok_or_else(|| Error::BadIndex(format!("the transaction has no range {range}")))?;
+        let len = found.opened.selection.len();
+        if packed.start > packed.end || packed.end > len {
+            return Err(Error::BadIndex(format!(
+                "bytes {packed:?} are outside a range of {len} bytes"
+            )));
+        }
+        Ok(found)
+    }
+
+    fn writable(&self, range: usize, packed: &Range<u64>) -> Result<&OpenRange> {
+        let found = self.range(range, packed)?;
+        if !found.intent.writes() {
+            return Err(Error::BadValue("the range was declared read-only".into()));
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,134 @@
+//! All the extents that one transaction has sent, or is sending.
+
+use std::sync::{Arc, Weak};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use saltpan_proto::{Error, Life, NodeId, Result, TxnId};
+use tokio::sync::watch;
+use tokio::time::{Duration, timeout};
+
+use super::fresh::Fresh;
+use crate::node::Node;
+
+const MENDED_AT_ONCE: usize = 4;
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+pub(super) struct Outgoing {
+    pub node: Arc<Node>,
+    pub id: TxnId,
+    state: Mutex<State>,
+    in_flight: watch::Sender<usize>,
+}
+
+#[derive(Default)]
+struct State {
+    extents: Vec<Weak<Fresh>>,
+    ended: bool,
+    /// A commit record has been sent, so only the directory may free the shards.
+    proposed: bool,
+    failure: Option<Error>,
+}
+
+/// One extent on its way to its holders.
+pub(super) struct InFlight(Arc<Outgoing>);
+
+impl Drop for InFlight {
+    fn drop(&mut self) {
+        self.0.in_flight.send_modify(|count| *count -= 1);
+    }
+}
+
+impl Outgoing {
+    pub fn new(node: Arc<Node>, id: TxnId) -> Arc<Self> {
+        Arc::new(Self { node, id, state: Mutex::default(), in_flight: watch::Sender::new(0) })
+    }
+
+    /// Fails if the transaction has ended, or can no longer commit.
+    pub fn check_open(&self) -> Result<()> {
+        let state = self.state.lock();
+        match &state.failure {
+            Some(error) => Err(error.clone()),
+            None if state.ended => Err(Error::BadValue("the transaction has ended".into())),
+            None => Ok(()),
+        }
+    }
+
+    /// Takes no more writes. True for the first caller only.
+    pub fn end(&self) -> bool {
+        !std::mem::replace(&mut self.state.lock().ended, true)
+    }
+
+    /// Dooms the transaction, because some of its bytes are nowhere.
+    pub fn fail(&self, error: Error) -> Error {
+        self.state.lock().failure.get_or_insert(error).clone()
+    }
+
+    pub fn mark_proposed(&self) {
+        self.state.lock().proposed = true;
+    }
+
+    pub fn was_proposed(&self) -> bool {
+        self.state.lock().proposed
+    }
+
+    pub fn enlist(self: &Arc<Self>, extent: &Arc<Fresh>) {
+        let mut state = self.state.lock();
+        if state.extents.capacity() == 0 && !self.id.is_read_only() {
+            self.node.host.spawn(top_up(Arc::downgrade(self)));
+        }
+        if state.extents.len() == state.extents.capacity() {
+            state.extents.retain(|extent| extent.strong_count() > 0);
+        }
+        state.extents.push(Arc::downgrade(extent));
+    }
+
+    /// The extents that have not been wholly overwritten.
+    pub fn extents(&self) -> Vec<Arc<Fresh>> {
+        self.state.lock().extents.iter().filter_map(Weak::upgrade).collect()
+    }
+
+    pub fn start_placing(self: &Arc<Self>) -> InFlight {
+        self.in_flight.send_modify(|count| *count += 1);
+        InFlight(self.clone())
+    }
+
+    /// Waits until every sealed extent is on its holders.
+    pub async fn landed(&self) -> Result<()> {
+        let _ = self.in_flight.subscribe().wait_for(|&count| count == 0).await;
+        self.state.lock().failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// Replaces or reconfirms, in every extent, the holders that are in `doubt`.
+    pub async fn mend(&self, doubt: &(dyn Fn(NodeId, Life) -> bool + Sync)) -> Result<()> {
+        let needs_it = |extent: &Arc<Fresh>| {
+            extent.placed().is_some_and(|placed| placed.lives().any(|(id, life)| doubt(id, life)))
+        };
+        let mends: Vec<_> = (self.extents().into_iter().filter(needs_it))
+            .map(|extent| async move { extent.mend(doubt).await })
+            .collect();
+        stream::iter(mends).buffer_unordered(MENDED_AT_ONCE).try_collect().await
+    }
+}
+
+/// Keeps an open transaction's extents protected as holders leave, so that its end call stays short.
+async fn top_up(outgoing: Weak<Outgoing>) {
+    let Some(mut membership) = outgoing.upgrade().map(|outgoing| outgoing.node.roster.subscribe())
+    else {
+        return;
+    };
+    let mut unchecked = false;
+    loop {
+        let changed = timeout(LOOK_AGAIN_AFTER, membership.changed()).await.is_ok();
+        let Some(outgoing) = outgoing.upgrade().filter(|outgoing| outgoing.check_open().is_ok())
+        else {
+            return;
+        };
+        // An extent that was in flight at the change is looked at once it has landed.
+        if changed || unchecked {
+            let now = membership.borrow_and_update().clone();
+            let mended = outgoing.mend(&|id, life| crate::shards::has_lapsed(&now, id, life)).await;
+            unchecked = changed || mended.is_err();
+        }
+    }
+}

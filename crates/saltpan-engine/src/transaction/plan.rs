@@ -1,0 +1,186 @@
+//! A plan names immutable bytes: these parts of these extents, and zeros between them.
+//!
+//! That makes its key a name for the bytes themselves. A cache that goes by it is never stale, and
+//! needs no invalidation.
+
+use std::hash::{Hash, Hasher};
+use std::ops::Range;
+use std::sync::Arc;
+
+use saltpan_proto::{ExtentId, NodeId, Opened, Result, Version};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::ArrayMap;
+use super::draft::Written;
+use super::fresh::Fresh;
+use crate::node::Node;
+use crate::shards::Location;
+
+/// What some packed offsets of a range stood for when they were planned.
+#[derive(Clone)]
+pub struct Plan {
+    node: NodeId,
+    pub(super) range: Arc<Opened>,
+    pub(super) packed: Range<u64>,
+    /// Ascending.
+    pub(super) parts: Vec<Part>,
+}
+
+#[derive(Clone)]
+pub(super) struct Part {
+    pub packed: Range<u64>,
+    pub origin: Origin,
+    /// Added to a byte's packed offset, or to its array offset if `strided`, this gives its offset
+    /// in the extent.
+    pub shift: i64,
+    pub strided: bool,
+}
+
+#[derive(Clone)]
+pub(super) enum Origin {
+    Committed(Arc<Location>),
+    Own(Arc<Fresh>),
+}
+
+impl Origin {
+    fn id(&self) -> ExtentId {
+        match self {
+            Self::Committed(location) => location.id(),
+            Self::Own(fresh) => fresh.id(),
+        }
+    }
+}
+
+impl Plan {
+    pub(super) fn new(node: NodeId, range: Arc<Opened>, packed: Range<u64>) -> Self {
+        Self { node, range, packed, parts: Vec::new() }
+    }
+
+    /// Equal keys mean equal bytes, on any node and for ever. A block that a transaction wrote has
+    /// the same key before and after the commit.
+    pub fn key(&self) -> u128 {
+        let mut hasher = Xxh3Default::new();
+        hasher.write_u64(self.len());
+        for part in &self.parts {
+            (part.packed.start - self.packed.start, part.packed.end - self.packed.start)
+                .hash(&mut hasher);
+            (part.origin.id(), self.extent_offset(part, part.packed.start), part.strided)
+                .hash(&mut hasher);
+            if part.strided {
+                (&self.range.selection, part.packed.start).hash(&mut hasher);
+            }
+        }
+        hasher.digest128()
+    }
+
+    /// How many bytes it stands for.
+    pub fn len(&self) -> u64 {
+        self.packed.end - self.packed.start
+    }
+
+    /// Whether it stands for no bytes.
+    pub fn is_empty(&self) -> bool {
+        self.packed.is_empty()
+    }
+
+    /// Whether all of them are zeros that need no reading.
+    pub fn is_zeros(&self) -> bool {
+        self.parts.is_empty()
+    }
+
+    /// Whether all of them can be read without the network.
+    pub fn is_local(&self) -> bool {
+        self.parts.iter().all(|part| {
+            let bytes = self.extent_offset(part, part.packed.start)
+                ..self.extent_offset(part, part.packed.end - 1) + 1;
+            let extent = match &part.origin {
+                Origin::Committed(location) => location.extent(),
+                Origin::Own(fresh) => match fresh.placed() {
+                    Some(placed) => Arc::new(placed.extent),
+                    None => return true,
+                },
+            };
+            let elsewhere = extent.unreadable(|holder| holder == self.node);
+            !elsewhere.iter().any(|remote| remote.start < bytes.end && bytes.start < remote.end)
+        })
+    }
+
+    /// The plan of some of these bytes, counted from the first.
+    pub fn slice(&self, bytes: Range<u64>) -> Self {
+        let within = |offset: u64| self.packed.start + offset.min(self.len());
+        let mut slice = Self::new(
+            self.node,
+            self.range.clone(),
+            within(bytes.start)..within(bytes.end.max(bytes.start)),
+        );
+        for part in &self.parts {
+            let packed =
+                part.packed.start.max(slice.packed.start)..part.packed.end.min(slice.packed.end);
+            slice.push(Part { packed, ..part.clone() });
+        }
+        slice
+    }
+
+    pub(super) fn extent_offset(&self, part: &Part, packed: u64) -> u64 {
+        let offset = if part.strided { self.range.selection.array_offset(packed) } else { packed };
+        offset.wrapping_add_signed(part.shift)
+    }
+
+    pub(super) fn push_written(&mut self, packed: Range<u64>, written: Written) {
+        if let Written::In { extent, shift } = written {
+            self.push(Part { packed, origin: Origin::Own(extent), shift, strided: false });
+        }
+    }
+
+    pub(super) async fn push_committed(
+        &mut self,
+        node: &Node,
+        map: &ArrayMap,
+        version: Version,
+        packed: Range<u64>,
+    ) -> Result<()> {
+        let range = self.range.clone();
+        let selection = &range.selection;
+        let mut next = packed.start;
+        while next < packed.end {
+            let span = selection.span_of(next..packed.end);
+            let page = map.page(node, version, span.start..selection.span().end).await?;
+            for entry in page.entries_in(span) {
+                let picked = selection.packed_within(entry.bytes.clone());
+                let packed = picked.start.max(next)..picked.end.min(packed.end);
+                let shift = entry.offset as i64 - entry.bytes.start as i64;
+                self.push(Part {
+                    packed,
+                    origin: Origin::Committed(entry.location.clone()),
+                    shift,
+                    strided: true,
+                });
+            }
+            next = selection.packed_within(page.covers.clone()).end;
+        }
+        node.lookups.add(1);
+        Ok(())
+    }
+
+    /// Keeps parts in their simplest form, so that the same bytes get the same key.
+    fn push(&mut self, mut part: Part) {
+        if part.packed.is_empty() {
+            return;
+        }
+        let span = self.range.selection.span_of(part.packed.clone());
+        if part.strided && span.end - span.start == part.packed.end - part.packed.start {
+            part.shift += span.start as i64 - part.packed.start as i64;
+            part.strided = false;
+        }
+        match self.parts.last_mut() {
+            Some(last)
+                if last.packed.end == part.packed.start
+                    && (last.origin.id(), last.shift, last.strided)
+                        == (part.origin.id(), part.shift, part.strided) =>
+            {
+                last.packed.end = part.packed.end;
+            }
+            _ => self.parts.push(part),
+        }
+    }
+}

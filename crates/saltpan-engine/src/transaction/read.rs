@@ -1,0 +1,150 @@
+//! Carrying out a plan: fetch its parts side by side, and put their bytes in place.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use saltpan_proto::{BLOCK_BYTES, Error, Result};
+
+use super::plan::{Origin, Part, Plan};
+use crate::Urgency;
+use crate::node::Node;
+use crate::shards::{FetchError, fetch};
+
+/// Runs that lie closer than this are cheaper to fetch together, gap and all.
+const BRIDGED_GAP_BYTES: u64 = 32 << 10;
+const MOST_FETCHES: usize = 32;
+const MOST_FETCHED_BYTES: u64 = 4 * BLOCK_BYTES;
+
+/// One fetch: some `bytes` of a part's extent, which hold its `packed` offsets.
+struct Window<'a> {
+    part: &'a Part,
+    packed: Range<u64>,
+    bytes: Range<u64>,
+}
+
+pub(super) async fn read(
+    node: &Arc<Node>,
+    plan: &Plan,
+    out: &mut [u8],
+    urgency: Urgency,
+) -> Result<()> {
+    if out.len() as u64 != plan.len() {
+        return Err(Error::BadValue(format!(
+            "{} bytes do not fit a buffer of {}",
+            plan.len(),
+            out.len()
+        )));
+    }
+    let mut windows = Vec::new();
+    let mut filled = 0;
+    for part in &plan.parts {
+        out[filled..(part.packed.start - plan.packed.start) as usize].fill(0);
+        filled = (part.packed.end - plan.packed.start) as usize;
+        push_windows(plan, part, &mut windows);
+    }
+    out[filled..].fill(0);
+
+    let (mut untried, mut fetches, mut fetching_bytes) =
+        (windows.iter(), FuturesUnordered::new(), 0);
+    loop {
+        while fetches.len() < MOST_FETCHES
+            && fetching_bytes < MOST_FETCHED_BYTES
+            && let Some(window) = untried.next()
+        {
+            fetching_bytes += window.bytes.end - window.bytes.start;
+            fetches.push(fetch_window(node, window, urgency));
+        }
+        let Some((window, fetched)) = fetches.next().await else { return Ok(()) };
+        fetching_bytes -= window.bytes.end - window.bytes.start;
+        let fetched = fetched.map_err(|error| explain(plan, window, error))?;
+        let place = (window.packed.start - plan.packed.start) as usize
+            ..(window.packed.end - plan.packed.start) as usize;
+        scatter(plan, window, &fetched, &mut out[place]);
+    }
+}
+
+fn push_windows<'a>(plan: &Plan, part: &'a Part, windows: &mut Vec<Window<'a>>) {
+    let in_extent = |bytes: Range<u64>| {
+        bytes.start.wrapping_add_signed(part.shift)..bytes.end.wrapping_add_signed(part.shift)
+    };
+    if !part.strided {
+        return windows.push(Window {
+            part,
+            packed: part.packed.clone(),
+            bytes: in_extent(part.packed.clone()),
+        });
+    }
+    let (first, mut next) = (windows.len(), part.packed.start);
+    for run in plan.range.selection.runs_of(part.packed.clone()).map(in_extent) {
+        let packed = next..next + (run.end - run.start);
+        next = packed.end;
+        match windows[first..].last_mut() {
+            Some(last)
+                if run.start - last.bytes.end <= BRIDGED_GAP_BYTES
+                    && run.end - last.bytes.start <= BLOCK_BYTES =>
+            {
+                (last.packed.end, last.bytes.end) = (packed.end, run.end);
+            }
+            _ => windows.push(Window { part, packed, bytes: run }),
+        }
+    }
+}
+
+async fn fetch_window<'a>(
+    node: &Arc<Node>,
+    window: &'a Window<'a>,
+    urgency: Urgency,
+) -> (&'a Window<'a>, Result<Vec<Bytes>, FetchError>) {
+    let fetched = match &window.part.origin {
+        Origin::Committed(location) => fetch(node, location, window.bytes.clone(), urgency).await,
+        Origin::Own(fresh) => fresh.read(window.bytes.clone(), urgency).await,
+    };
+    (window, fetched)
+}
+
+/// Copies a window's selected bytes out of the `fetched` slices, which lie end to end.
+fn scatter(plan: &Plan, window: &Window, fetched: &[Bytes], mut out: &mut [u8]) {
+    let (mut slices, mut slice, mut slice_start) = (fetched.iter(), &[][..], window.bytes.start);
+    let mut copy = |mut run: Range<u64>| {
+        while !run.is_empty() {
+            while run.start >= slice_start + slice.len() as u64 {
+                slice_start += slice.len() as u64;
+                slice = slices.next().expect("a fetch gives every byte asked for");
+            }
+            let from = &slice[(run.start - slice_start) as usize..];
+            let len = from.len().min((run.end - run.start) as usize);
+            out.split_off_mut(..len)
+                .expect("the window is as long as its runs")
+                .copy_from_slice(&from[..len]);
+            run.start += len as u64;
+        }
+    };
+    if !window.part.strided {
+        return copy(window.bytes.clone());
+    }
+    let shift = window.part.shift;
+    for run in plan.range.selection.runs_of(window.packed.clone()) {
+        copy(run.start.wrapping_add_signed(shift)..run.end.wrapping_add_signed(shift));
+    }
+}
+
+fn explain(plan: &Plan, window: &Window, error: FetchError) -> Error {
+    let (array, selection) = (plan.range.array.spec.name.clone(), &plan.range.selection);
+    match error {
+        FetchError::Lost(lost) => {
+            let back = |offset: u64| offset.wrapping_add_signed(-window.part.shift);
+            let lost = back(lost.start)..back(lost.end);
+            Error::RangeLost {
+                array,
+                bytes: if window.part.strided { lost } else { selection.span_of(lost) },
+            }
+        }
+        FetchError::Unavailable(why) => {
+            let bytes = selection.span_of(window.packed.clone());
+            Error::Unavailable(format!("bytes {bytes:?} of array {array:?} cannot be read: {why}"))
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Keeping this node's flash and the directory's list of it in step. A shard is deleted only when
+//! the directory says so; silence is never a reason.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use saltpan_consensus::Freshness;
+use saltpan_proto::directory::{Answer, Command, Query, Verdict};
+use saltpan_proto::{Result, ShardKey};
+use tokio::time::sleep;
+use tracing::{debug, warn};
+
+use crate::node::{Node, PATIENCE, unexpected};
+
+const JUDGE_EVERY: Duration = Duration::from_millis(500);
+/// Most shards are committed by then, so one question settles them.
+const FIRST_ASKED_AFTER: Duration = Duration::from_secs(1);
+const ASKED_AGAIN_AFTER: Duration = Duration::from_secs(2);
+const BATCH: usize = 4096;
+
+/// An audit costs the directory in proportion to the shards held, so it is as rare as they are many.
+const LEAST_AUDIT_INTERVAL: Duration = Duration::from_secs(15);
+const AUDIT_INTERVAL_PER_SHARD: Duration = Duration::from_millis(10);
+
+/// Shards to ask the directory about, each with when.
+#[derive(Default)]
+pub(crate) struct Unjudged(Mutex<BTreeMap<ShardKey, Duration>>);
+
+impl Unjudged {
+    /// For shards that have just arrived.
+    pub fn add(&self, keys: impl IntoIterator<Item = ShardKey>, now: Duration) {
+        self.ask_at(keys, now + FIRST_ASKED_AFTER);
+    }
+
+    fn ask_at(&self, keys: impl IntoIterator<Item = ShardKey>, when: Duration) {
+        let known_to_the_directory = keys.into_iter().filter(|key| !key.placed_by.is_read_only());
+        self.0.lock().extend(known_to_the_directory.map(|key| (key, when)));
+    }
+
+    fn take_due(&self, now: Duration) -> Vec<ShardKey> {
+        self.0.lock().extract_if(.., |_, when| *when <= now).map(|(key, _)| key).collect()
+    }
+}
+
+pub(crate) fn delete_in_background(node: &Arc<Node>, garbage: Vec<ShardKey>) {
+    if !garbage.is_empty() {
+        let node_for_task = node.clone();
+        node.host.spawn(async move { delete(&node_for_task, &garbage).await });
+    }
+}
+
+async fn delete(node: &Node, garbage: &[ShardKey]) {
+    for keys in garbage.chunks(64) {
+        join_all(keys.iter().map(|&key| node.store.delete(key))).await;
+    }
+}
+
+pub(super) async fn judge_for_ever(node: Arc<Node>) {
+    loop {
+        sleep(JUDGE_EVERY).await;
+        let (damaged, now) = (node.store.take_damaged(), node.host.now());
+        if !damaged.is_empty() {
+            warn!(
+                shards = damaged.len(),
+                "found damaged shards; they will be repaired from others"
+            );
+            node.count("damaged_shards", damaged.len() as u64);
+            node.unjudged.ask_at(damaged, now);
+        }
+        for keys in node.unjudged.take_due(now).chunks(BATCH) {
+            let undecided = judge(&node, keys).await.unwrap_or_else(|_| keys.to_vec());
+            node.unjudged.ask_at(undecided, node.host.now() + ASKED_AGAIN_AFTER);
+        }
+    }
+}
+
+/// Acts on the directory's verdicts, and returns the shards that have none yet.
+async fn judge(node: &Node, keys: &[ShardKey]) -> Result<Vec<ShardKey>> {
+    let query = Query::Verdicts { node: node.config.node, shards: keys.to_vec() };
+    let verdicts = match node
+        .control
+        .ask(query, Freshness::AtLeast(node.pins.newest_known()), PATIENCE)
+        .await?
+    {
+        Answer::Verdicts(verdicts) if verdicts.len() == keys.len() => verdicts,
+        other => return Err(unexpected(other)),
+    };
+    let judged = |wanted| {
+        keys.iter()
+            .zip(&verdicts)
+            .filter(|(_, verdict)| **verdict == wanted)
+            .map(|(&key, _)| key)
+            .collect::<Vec<_>>()
+    };
+    delete(node, &judged(Verdict::Garbage)).await;
+    report_missing(node, judged(Verdict::Listed)).await?;
+    Ok(judged(Verdict::Undecided))
+}
+
+async fn report_missing(node: &Node, mut listed: Vec<ShardKey>) -> Result<()> {
+    listed.retain(|key| !node.store.contains(key));
+    if !listed.is_empty() {
+        node.submit(Command::Missing { node: node.config.node, shards: listed }).await?;
+    }
+    Ok(())
+}
+
+/// Compares everything on this flash with the directory's list: reports what is missing, and has
+/// what is unlisted judged.
+pub(crate) async fn audit(node: &Node) -> Result<()> {
+    let mut unlisted = BTreeSet::from_iter(node.store.keys());
+    let mut after = None;
+    loop {
+        let listed = match node.ask(Query::Holdings { node: node.config.node, after }).await? {
+            Answer::Holdings(listed) => listed,
+            other => return Err(unexpected(other)),
+        };
+        let Some(&last) = listed.last() else { break };
+        after = Some(last);
+        for key in &listed {
+            unlisted.remove(key);
+        }
+        report_missing(node, listed).await?;
+    }
+    node.unjudged.ask_at(unlisted, node.host.now());
+    Ok(())
+}
+
+/// The leader's word on garbage is best effort. This finds what it missed.
+pub(super) async fn audit_for_ever(node: Arc<Node>) {
+    loop {
+        let interval =
+            LEAST_AUDIT_INTERVAL + AUDIT_INTERVAL_PER_SHARD * node.store.keys().len() as u32;
+        sleep(interval + Duration::from_millis(node.host.random() % 5000)).await;
+        if node.lease.life().is_some()
+            && let Err(error) = audit(&node).await
+        {
+            debug!(%error, "an audit was cut short");
+        }
+    }
+}

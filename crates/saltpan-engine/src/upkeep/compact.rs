@@ -1,0 +1,97 @@
+//! Rewriting a fragmented window of an array as few extents. The output is protected first; the
+//! directory then remaps only the bytes that nobody has written meanwhile.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use saltpan_proto::directory::{Command, Pin};
+use saltpan_proto::{ArrayId, Error, Piece, Result, Source, Version};
+use saltpan_runtime::Buffer;
+
+use crate::Urgency;
+use crate::membership::Job;
+use crate::node::Node;
+use crate::shards::{Location, Placed, Protection, Protector, fetch};
+use crate::transaction::lives_of;
+
+const FETCHED_AT_ONCE: usize = 16;
+
+/// Some bytes of the array, and where the first of them lies now.
+type Run = (Range<u64>, Arc<Location>, u64);
+
+pub(super) async fn compact(
+    node: &Arc<Node>,
+    array: ArrayId,
+    scratch: bool,
+    window: Range<u64>,
+) -> Result<()> {
+    let floor = node.pins.floor();
+    let read_at = floor.version;
+    let _pinned = node.pins.pin([Pin { array, version: read_at }], node.config.pid);
+    drop(floor);
+
+    let runs = written_runs(node, array, read_at, window).await?;
+    let (protection, len) =
+        (Protection::of(scratch), runs.iter().map(|(bytes, ..)| bytes.end - bytes.start).sum());
+    if len == 0 {
+        return Ok(());
+    }
+    let _room = node.outbox.reserve(protection.bytes_in_flight(len)).await;
+    let (job, id) = (Job::start_chore(node).await?, node.new_extent_id());
+    let packed = pack(node, &runs, len).await?.freeze();
+    let protector =
+        Protector { node, job: job.id(), protection, near: node.config.node, shun: &[] };
+    let placed = [protector.protect(Placed::nowhere(id, len), &packed).await?];
+
+    let (mut pieces, mut offset) = (Vec::<Piece>::new(), 0);
+    for (bytes, ..) in runs {
+        let source = Source::Extent { id, offset };
+        offset += bytes.end - bytes.start;
+        match pieces.last_mut() {
+            Some(last) if last.bytes.end == bytes.start => last.bytes.end = bytes.end,
+            _ => pieces.push(Piece { bytes, source }),
+        }
+    }
+    let (lives, extents) = (lives_of(&placed), placed.map(|placed| placed.extent).into());
+    job.publish(Command::Remap { txn: job.id(), array, read_at, pieces, extents, lives }).await?;
+    node.count("compacted_bytes", len);
+    Ok(())
+}
+
+async fn written_runs(
+    node: &Node,
+    array: ArrayId,
+    version: Version,
+    window: Range<u64>,
+) -> Result<Vec<Run>> {
+    let map = node.maps.lock().private(array);
+    let (mut runs, mut next) = (Vec::new(), window.start);
+    while next < window.end {
+        let page = map.page(node, version, next..window.end).await?;
+        for entry in page.entries_in(next..window.end) {
+            let bytes = entry.bytes.start.max(next)..entry.bytes.end.min(window.end);
+            let offset = entry.offset + (bytes.start - entry.bytes.start);
+            runs.push((bytes, entry.location.clone(), offset));
+        }
+        next = page.covers.end;
+    }
+    Ok(runs)
+}
+
+async fn pack(node: &Arc<Node>, runs: &[Run], len: u64) -> Result<Buffer> {
+    let fetches: Vec<_> = (runs.iter())
+        .map(|(bytes, location, offset)| {
+            fetch(node, location, *offset..offset + (bytes.end - bytes.start), Urgency::Ahead)
+        })
+        .collect();
+    let mut fetches = stream::iter(fetches).buffered(FETCHED_AT_ONCE);
+    let (mut packed, mut filled) = (Buffer::new(len as usize), 0);
+    while let Some(fetched) = fetches.next().await {
+        for slice in fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))? {
+            packed[filled..filled + slice.len()].copy_from_slice(&slice);
+            filled += slice.len();
+        }
+    }
+    Ok(packed)
+}

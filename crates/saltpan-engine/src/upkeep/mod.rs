@@ -1,0 +1,23 @@
+//! Background work: deleting what the directory condemns, reporting what is damaged, and the
+//! leader's chores.
+
+mod chores;
+mod collect;
+mod compact;
+mod repair;
+mod scrub;
+
+use std::sync::Arc;
+
+pub(crate) use self::chores::Chores;
+pub(crate) use self::collect::{Unjudged, audit, delete_in_background};
+use crate::node::Node;
+
+pub(crate) fn start(node: &Arc<Node>) {
+    // Temporaries die with the programs that made them, and those died with the last process.
+    let temporaries = node.store.keys().into_iter().filter(|key| key.placed_by.is_read_only());
+    delete_in_background(node, temporaries.collect());
+    node.host.spawn(collect::judge_for_ever(node.clone()));
+    node.host.spawn(collect::audit_for_ever(node.clone()));
+    node.host.spawn(scrub::scrub_for_ever(node.clone()));
+}
