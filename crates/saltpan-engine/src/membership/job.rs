@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use saltpan_consensus::Freshness;
-use saltpan_proto::directory::{Applied, Command, Query};
+use saltpan_proto::directory::{Applied, Command, LockOwner, Query};
 use saltpan_proto::{Error, Life, Result, TxnId};
 use tokio::time::{sleep, timeout};
 
@@ -16,6 +16,8 @@ use crate::node::{Node, PATIENCE, RETRY_PAUSE, unexpected};
 pub(crate) struct Job {
     node: Arc<Node>,
     id: TxnId,
+    /// Set if it may hold locks.
+    owner: Option<LockOwner>,
     ended: AtomicBool,
     committed: AtomicBool,
 }
@@ -25,7 +27,25 @@ impl Job {
         let life = Self::wait_for_service(node).await?;
         node.lease.open_writers.fetch_add(1, Ordering::Relaxed);
         let id = node.lease.next_id(node.config.node, life);
-        Ok(Self { node: node.clone(), id, ended: false.into(), committed: false.into() })
+        Ok(Self {
+            node: node.clone(),
+            id,
+            owner: None,
+            ended: false.into(),
+            committed: false.into(),
+        })
+    }
+
+    /// A job that will ask for locks. It waits until its thread's earlier jobs have let go of
+    /// theirs, or the directory would see a thread that waits for itself.
+    pub async fn start_locking(node: &Arc<Node>, owner: LockOwner) -> Result<Self> {
+        let mut releasing = node.lease.releasing.subscribe();
+        if timeout(PATIENCE, releasing.wait_for(|owners| !owners.contains(&owner))).await.is_err() {
+            return Err(why_not_in_service(node).await);
+        }
+        let mut job = Self::start(node).await?;
+        job.owner = Some(owner);
+        Ok(job)
     }
 
     /// A job that a drain of this node need not wait for.
@@ -82,12 +102,18 @@ impl Job {
     /// Sends a command until it is answered, or the end of the job's life has the same effect.
     fn insist(&self, command: Command) {
         let (node, life) = (self.node.clone(), self.id.life);
+        let owner = self.owner.filter(|_| !self.ended.load(Ordering::Relaxed));
+        node.lease.releasing.send_modify(|owners| owners.extend(owner));
         self.node.host.spawn(async move {
             while node.lease.life() == Some(life)
                 && node.control.submit(command.clone(), PATIENCE).await.is_err()
             {
                 sleep(RETRY_PAUSE).await;
             }
+            node.lease.releasing.send_modify(|owners| {
+                let at = owners.iter().position(|&releasing| Some(releasing) == owner);
+                at.map(|at| owners.swap_remove(at));
+            });
         });
     }
 }

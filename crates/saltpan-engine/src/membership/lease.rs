@@ -3,6 +3,7 @@
 
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
+use saltpan_proto::directory::LockOwner;
 use saltpan_proto::{Life, NodeId, TxnId};
 use tokio::sync::{Notify, watch};
 
@@ -14,6 +15,8 @@ pub(crate) struct Lease {
     read_only_count: AtomicU64,
     /// How many jobs that could commit are open.
     pub open_writers: AtomicU32,
+    /// The threads whose last locks are being freed in the background, once for each job.
+    pub releasing: watch::Sender<Vec<LockOwner>>,
     /// There is news for the leader.
     pub news: Notify,
 }

@@ -134,7 +134,7 @@ async fn retry<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Res
 
 /// The job that holds the locks, the version at which it got them, and a floor under that version.
 async fn lock(node: &Arc<Node>, request: &BeginRequest) -> Result<(Job, Version, Floor)> {
-    let job = Job::start(node).await?;
+    let job = Job::start_locking(node, request.owner).await?;
     let mut floor = node.pins.floor();
     let lock = LockRequest {
         txn: job.id(),
