@@ -16,12 +16,12 @@ pub struct Want {
 
 /// Shares `room` slots. Each program comes with what it wants and its allowance so far.
 ///
-/// First comes everyone's `least`, then equal shares up to `flowing`. Then whole views are made
-/// resident while they fit: those that already are, and then the smallest.
+/// Everyone gets its `least`, even beyond the room: a program that waited for it could be the one
+/// that the others wait for at a barrier. Next come equal shares up to `flowing`. Then whole views
+/// are made resident while they fit: those that already are, and then the smallest.
 pub fn allowances(room: u32, programs: &[(Want, u32)]) -> Vec<u32> {
-    let mut granted = vec![FLOOR_SLOTS; programs.len()];
     let wants = || programs.iter().map(|(want, _)| want);
-    raise_evenly(&mut granted, &wants().map(|want| want.least).collect::<Vec<_>>(), room);
+    let mut granted: Vec<_> = wants().map(|want| want.least.max(FLOOR_SLOTS)).collect();
     // A window cannot be taken back from a program that is frozen, and holds nothing that the next
     // sweep will hit. So windows get only part of the room.
     let flowing: Vec<_> = wants().map(|want| want.flowing).collect();

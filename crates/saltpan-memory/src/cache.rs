@@ -120,7 +120,7 @@ impl<T> Cache<T> {
     }
 
     /// Starts following a range of `blocks` blocks. What was learnt from earlier ranges of the same
-    /// `identity` carries over.
+    /// `identity` carries over. None if too many are open: its blocks are then loose.
     pub fn open_track(
         &mut self,
         now: Duration,
@@ -128,13 +128,12 @@ impl<T> Cache<T> {
         direction: Direction,
         blocks: u64,
         sweeps: u32,
-    ) -> TrackId {
-        let id = self.shelves.find_track(identity, direction, blocks);
-        if let Some(track) = self.shelves.track_mut(id) {
-            track.course.open(now, sweeps);
-            track.overflowed = false;
-        }
-        id
+    ) -> Option<TrackId> {
+        let id = self.shelves.find_track(identity, direction, blocks)?;
+        let track = self.shelves.track_mut(id)?;
+        track.course.open(now, sweeps);
+        track.overflowed = false;
+        Some(id)
     }
 
     /// The range's transaction is over.
@@ -181,6 +180,13 @@ impl<T> Cache<T> {
         entry.holders += 1;
         entry.shelf = shelf;
         Some((id, &entry.value))
+    }
+
+    /// Adds a hold on a block that is held already.
+    pub fn hold_again(&mut self, id: EntryId) {
+        if let Some(entry) = self.entries.get_mut(&id) {
+            entry.holders += 1;
+        }
     }
 
     /// The newest block that was cached at a place.

@@ -11,6 +11,8 @@ use crate::track::{Track, Worth};
 
 /// How many closed ranges are remembered, so that a repeated transaction is recognised.
 const MAX_CLOSED_TRACKS: usize = 128;
+/// Choosing a victim looks at every track.
+const MAX_TRACKS: usize = 1024;
 
 /// Where a block waits while nobody holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -119,18 +121,25 @@ impl Shelves {
     }
 
     /// Takes up the closed track of this identity, or makes a new one. The caller opens it.
-    pub fn find_track(&mut self, identity: u64, direction: Direction, blocks: u64) -> TrackId {
+    pub fn find_track(
+        &mut self,
+        identity: u64,
+        direction: Direction,
+        blocks: u64,
+    ) -> Option<TrackId> {
         let resumed = self.tracks.iter().find(|(_, track)| {
             let course = &track.course;
             track.identity == identity && course.direction() == direction && !course.is_open()
         });
         if let Some((&id, _)) = resumed {
-            return id;
+            return Some(id);
+        } else if self.tracks.len() >= MAX_TRACKS {
+            return None;
         }
         let id = TrackId(self.next_track);
         self.next_track += 1;
         self.tracks.insert(id, Track::new(identity, Course::new(direction, blocks)));
-        id
+        Some(id)
     }
 
     /// The closed track that was idle longest, if too many are remembered.

@@ -1,0 +1,62 @@
+//! Where bytes came from and went, for one connection and for the whole node.
+
+use std::sync::Arc;
+
+use saltpan_proto::status::Counters;
+use saltpan_runtime::{Counter, Metrics};
+
+/// One line of an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Figure {
+    MemoryHitBytes,
+    PeerMemoryHitBytes,
+    FlashCacheHitBytes,
+    LocalFlashHitBytes,
+    PeerFlashHitBytes,
+    ZeroBytes,
+    StoredBytes,
+    PrefetchedBlocks,
+    PrefetchWastedBlocks,
+    PrefetchDeclinedBlocks,
+}
+
+/// In the order of [`Figure`].
+const NAMES: [&str; 10] = [
+    "hit_memory_bytes",
+    "hit_peer_memory_bytes",
+    "hit_flash_cache_bytes",
+    "hit_local_flash_bytes",
+    "hit_peer_flash_bytes",
+    "hit_zeros_bytes",
+    "program_written_bytes",
+    "prefetched_blocks",
+    "prefetch_wasted_blocks",
+    "prefetch_declined_blocks",
+];
+
+pub(crate) struct Account {
+    counters: [Counter; NAMES.len()],
+    node: Option<Arc<Account>>,
+}
+
+impl Account {
+    pub fn of_node(metrics: &Metrics) -> Self {
+        Self { counters: NAMES.map(|name| metrics.counter(name)), node: None }
+    }
+
+    /// An account whose entries also go to the node's.
+    pub fn of_connection(node: Arc<Account>) -> Self {
+        Self { counters: Default::default(), node: Some(node) }
+    }
+
+    pub fn add(&self, figure: Figure, amount: u64) {
+        self.counters[figure as usize].add(amount);
+        if let Some(node) = &self.node {
+            node.add(figure, amount);
+        }
+    }
+
+    pub fn read(&self) -> Counters {
+        NAMES.iter().zip(&self.counters).map(|(&name, count)| (name.into(), count.get())).collect()
+    }
+}

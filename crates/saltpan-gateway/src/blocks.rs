@@ -1,0 +1,256 @@
+//! The block cache: `saltpan-memory`'s index, with slots of shared memory behind it.
+
+use std::collections::HashMap;
+use std::io;
+use std::ops::{Deref, Range};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use saltpan_engine::{Outline, Plan};
+use saltpan_memory::{Cache, Claim, EntryId, Key, Place, Purpose};
+use saltpan_runtime::Host;
+use tokio::sync::OnceCell;
+
+use crate::account::{Account, Figure};
+use crate::shared_memory::{Arena, Frame, Shape};
+
+/// Some immutable bytes at their place in a slot, or the memory that is reserved for them.
+pub(crate) struct Block {
+    /// Which bytes of the slot.
+    pub bytes: Range<u64>,
+    /// For a whole block of an array: how to tell that a smaller read is part of it.
+    outline: Option<Outline>,
+    /// The frame until it is filled. Whoever holds this lock is the one fetch that all share.
+    empty: tokio::sync::Mutex<Option<Frame>>,
+    full: OnceCell<Frame>,
+    /// Who prefetched it, until a program uses it.
+    unused_by: Mutex<Option<Arc<Account>>>,
+}
+
+impl Block {
+    /// Its frame, once that holds the bytes.
+    pub fn frame(&self) -> Option<&Frame> {
+        self.full.get()
+    }
+
+    /// Waits for any fetch under way. Unless that filled the block, it is now the caller's to fill.
+    pub async fn claim_fill(&self) -> Option<Filling<'_>> {
+        if self.full.initialized() {
+            return None;
+        }
+        let empty = self.empty.lock().await;
+        empty.is_some().then_some(Filling { block: self, empty })
+    }
+
+    /// Counts it as a prefetch, and as a wasted one if it is evicted before `mark_used`.
+    pub fn mark_prefetched(&self, account: &Arc<Account>) {
+        account.add(Figure::PrefetchedBlocks, 1);
+        *self.unused_by.lock() = Some(account.clone());
+    }
+
+    pub fn mark_used(&self) {
+        *self.unused_by.lock() = None;
+    }
+
+    fn evicted(self: Arc<Self>) -> Option<Frame> {
+        if let Some(account) = self.unused_by.lock().take() {
+            account.add(Figure::PrefetchWastedBlocks, 1);
+        }
+        Arc::into_inner(self)?.full.into_inner()
+    }
+}
+
+/// The sole right to fill a block. Dropped unfinished, it passes to the next who waits.
+pub(crate) struct Filling<'a> {
+    block: &'a Block,
+    empty: tokio::sync::MutexGuard<'a, Option<Frame>>,
+}
+
+impl Filling<'_> {
+    pub fn frame(&mut self) -> &mut Frame {
+        self.empty.as_mut().expect("a filling is made only while the frame is there")
+    }
+
+    pub fn finish(mut self) {
+        if let Some(frame) = self.empty.take() {
+            drop(self.block.full.set(frame));
+        }
+    }
+}
+
+/// Keeps a block in its slot until it is dropped.
+pub(crate) struct Lease {
+    blocks: Arc<Blocks>,
+    pub id: EntryId,
+    pub key: Key,
+    block: Option<Arc<Block>>,
+}
+
+impl Lease {
+    /// Whether its bytes can be handed to the network or a disk as they lie.
+    pub fn is_shareable(&self) -> bool {
+        self.frame().is_some_and(|frame| frame.shape() == Shape::Whole)
+    }
+
+    /// The bytes of a shareable block, with no copy.
+    pub fn into_bytes(self) -> Bytes {
+        Bytes::from_owner(self)
+    }
+}
+
+impl Clone for Lease {
+    fn clone(&self) -> Self {
+        self.blocks.cache.lock().hold_again(self.id);
+        Self { blocks: self.blocks.clone(), id: self.id, key: self.key, block: self.block.clone() }
+    }
+}
+
+impl Deref for Lease {
+    type Target = Block;
+
+    fn deref(&self) -> &Block {
+        self.block.as_ref().expect("present until the lease is dropped")
+    }
+}
+
+impl AsRef<[u8]> for Lease {
+    fn as_ref(&self) -> &[u8] {
+        self.frame().map_or(&[], |frame| frame.bytes(self.bytes.clone()))
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        // Declared before the guard, so that memory is freed after the lock is released.
+        let _removed;
+        let mut cache = self.blocks.cache.lock();
+        let filled = self.block.take().is_some_and(|block| block.frame().is_some());
+        _removed = cache.release(self.id, filled);
+    }
+}
+
+/// A block that somebody wants.
+pub(crate) struct Wanted<'a> {
+    pub arena: &'a Arc<Arena>,
+    pub key: Key,
+    pub len: u64,
+    /// Given for a whole block of an array.
+    pub place: Option<(Place, &'a Plan)>,
+    pub purpose: Purpose,
+}
+
+pub(crate) struct Blocks {
+    host: Host,
+    memory_bytes: u64,
+    cache: Mutex<Cache<Arc<Block>>>,
+    arenas: Mutex<HashMap<Option<u32>, Weak<Arena>>>,
+}
+
+impl Blocks {
+    /// A cache with no room, until it is resized.
+    pub fn new(host: Host, memory_bytes: u64) -> Self {
+        Self { host, memory_bytes, cache: Mutex::new(Cache::new(0)), arenas: Mutex::default() }
+    }
+
+    /// A user's arena, or that of the blocks kept for peers, which no program is ever given.
+    pub fn arena(&self, uid: Option<u32>) -> io::Result<Arc<Arena>> {
+        let mut arenas = self.arenas.lock();
+        if let Some(arena) = arenas.get(&uid).and_then(Weak::upgrade) {
+            return Ok(arena);
+        }
+        let arena = Arc::new(Arena::new(self.memory_bytes)?);
+        arenas.retain(|_, arena| arena.strong_count() > 0);
+        arenas.insert(uid, Arc::downgrade(&arena));
+        Ok(arena)
+    }
+
+    /// The memory behind all arenas, as the kernel counts it.
+    pub fn resident_bytes(&self) -> u64 {
+        let arenas: Vec<_> = self.arenas.lock().values().filter_map(Weak::upgrade).collect();
+        arenas.iter().map(|arena| arena.resident_bytes()).sum()
+    }
+
+    /// Asks or tells the policy something, with the time.
+    pub fn policy<R>(&self, step: impl FnOnce(&mut Cache<Arc<Block>>, Duration) -> R) -> R {
+        step(&mut self.cache.lock(), self.host.now())
+    }
+
+    /// Sets the cache's size, and frees up to `at_most` blocks that are beyond it. Returns whether
+    /// more could be freed.
+    pub fn resize(&self, capacity_bytes: u64, at_most: usize) -> bool {
+        let surplus: Vec<_> = self.policy(|cache, now| {
+            cache.set_capacity(capacity_bytes);
+            std::iter::from_fn(|| cache.poll_surplus(now)).take(at_most).collect()
+        });
+        let more = surplus.len() == at_most;
+        surplus.into_iter().for_each(|block| drop(block.evicted()));
+        more
+    }
+
+    /// The block of this key, which may still be on its way.
+    pub fn find(self: &Arc<Self>, key: Key, purpose: Purpose) -> Option<Lease> {
+        self.policy(|cache, now| self.hold(cache, now, key, purpose))
+    }
+
+    /// The whole block at `place`, if `plan`'s bytes are in it, `lead` bytes from its start.
+    pub fn find_within(
+        self: &Arc<Self>,
+        place: &Place,
+        (lead, plan): (u64, &Plan),
+        purpose: Purpose,
+    ) -> Option<Lease> {
+        self.policy(|cache, now| {
+            let (&key, block) = cache.at_place(place)?;
+            let whole = block.frame().and(block.outline.as_ref())?;
+            whole.has(lead, plan).then(|| self.hold(cache, now, key, purpose))?
+        })
+    }
+
+    /// The wanted block, or else memory reserved for it, if its claim is strong enough.
+    pub fn reserve(self: &Arc<Self>, wanted: &Wanted, claim: Claim) -> Option<Lease> {
+        let Wanted { arena, key, len, place, purpose } = *wanted;
+        let bytes = u64::from(key.lead)..u64::from(key.lead) + len;
+        let charge_bytes = Arena::charge_bytes(self.memory_bytes, &bytes);
+        let (mut cache, now) = (self.cache.lock(), self.host.now());
+        if let Some(lease) = self.hold(&mut cache, now, key, purpose) {
+            return Some(lease);
+        }
+        let mut evicted = Vec::new();
+        let admitted = cache.make_room(now, charge_bytes, (purpose, claim), &mut evicted);
+        let mut frames: Vec<_> = evicted.into_iter().filter_map(Block::evicted).collect();
+        let shape = Shape::for_len(len);
+        let warm = frames.iter().position(|old| shape == Shape::Whole && old.is_reusable_in(arena));
+        let frame = admitted.then(|| match warm {
+            Some(at) => Some(frames.swap_remove(at)),
+            None => arena.frame(shape),
+        });
+        let block = frame.flatten().map(|frame| Block {
+            bytes,
+            outline: place.and_then(|(_, plan)| plan.outline()),
+            empty: Some(frame).into(),
+            full: OnceCell::new(),
+            unused_by: Mutex::default(),
+        });
+        let lease = block.map(Arc::new).map(|block| {
+            let names = (key, place.map(|(place, _)| place));
+            let id = cache.insert(now, names, charge_bytes, purpose, block.clone());
+            Lease { blocks: self.clone(), id, key, block: Some(block) }
+        });
+        // The other frames are freed after this, outside the lock.
+        drop(cache);
+        lease
+    }
+
+    fn hold(
+        self: &Arc<Self>,
+        cache: &mut Cache<Arc<Block>>,
+        now: Duration,
+        key: Key,
+        purpose: Purpose,
+    ) -> Option<Lease> {
+        let (id, block) = cache.hold(now, &key, purpose)?;
+        Some(Lease { blocks: self.clone(), id, key, block: Some(block.clone()) })
+    }
+}

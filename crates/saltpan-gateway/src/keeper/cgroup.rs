@@ -1,0 +1,80 @@
+//! Reads a memory cgroup of either version.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::Duration;
+
+/// `memory.stat` is costly, so it is read only this often while the kernel has no need to reclaim.
+const STAT_LIFETIME: Duration = Duration::from_millis(50);
+
+pub(super) struct Cgroup {
+    usage: File,
+    stat: File,
+    /// The lines of `memory.stat` that count pages of files, children included.
+    file_fields: [&'static str; 2],
+    reclaim_from_bytes: u64,
+    file_bytes: Option<(Duration, u64)>,
+}
+
+impl Cgroup {
+    pub fn open(dir: &Path, memory_bytes: u64) -> io::Result<Self> {
+        let (usage, file_fields) = if dir.join("memory.current").exists() {
+            ("memory.current", ["active_file", "inactive_file"])
+        } else {
+            ("memory.usage_in_bytes", ["total_active_file", "total_inactive_file"])
+        };
+        let open = |name| {
+            File::open(dir.join(name)).map_err(|error| {
+                let advice = format!("{} is not a memory cgroup ({name}: {error})", dir.display());
+                io::Error::new(error.kind(), advice)
+            })
+        };
+        Ok(Self {
+            usage: open(usage)?,
+            stat: open("memory.stat")?,
+            file_fields,
+            reclaim_from_bytes: memory_bytes - memory_bytes / 16,
+            file_bytes: None,
+        })
+    }
+
+    /// What the kernel cannot drop, and the pages of files, which it can.
+    pub fn measure(&mut self, now: Duration) -> io::Result<(u64, u64)> {
+        let mut text = [0; 8192];
+        let total: u64 = read(&self.usage, &mut text)?.trim().parse().map_err(io::Error::other)?;
+        // Near the limit the total stands still while programs push files out.
+        let known = self.file_bytes.filter(|&(read_at, _)| {
+            total < self.reclaim_from_bytes && now < read_at + STAT_LIFETIME
+        });
+        let file_bytes = match known {
+            Some((_, file_bytes)) => file_bytes,
+            None => {
+                let file_bytes = sum_fields(read(&self.stat, &mut text)?, &self.file_fields);
+                self.file_bytes = Some((now, file_bytes));
+                file_bytes
+            }
+        };
+        Ok((total.saturating_sub(file_bytes), file_bytes))
+    }
+}
+
+/// Whether a process is in the cgroup at `dir`, or below it.
+pub(crate) fn contains_process(dir: &Path, pid: u32) -> bool {
+    let listed = fs::read_to_string(format!("/proc/{pid}/cgroup")).unwrap_or_default();
+    let paths = listed.lines().filter_map(|line| line.splitn(3, ':').nth(2)?.strip_prefix('/'));
+    paths
+        .flat_map(|path| Path::new(path).ancestors())
+        .any(|path| !path.as_os_str().is_empty() && dir.ends_with(path))
+}
+
+fn read<'a>(file: &File, text: &'a mut [u8]) -> io::Result<&'a str> {
+    let len = file.read_at(text, 0)?;
+    std::str::from_utf8(&text[..len]).map_err(io::Error::other)
+}
+
+fn sum_fields(stat: &str, names: &[&str]) -> u64 {
+    let fields = stat.lines().filter_map(|line| line.split_once(' '));
+    fields.filter(|(name, _)| names.contains(name)).filter_map(|(_, n)| n.parse::<u64>().ok()).sum()
+}

@@ -1,0 +1,67 @@
+//! Measures the memory of the node and its programs.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+use std::{fs, io};
+
+use saltpan_memory::Usage;
+use saltpan_proto::PAGE_BYTES;
+
+use super::cgroup::Cgroup;
+use crate::GatewayConfig;
+use crate::blocks::Blocks;
+use crate::programs::Programs;
+
+/// Asks the cgroup if there is one, and otherwise adds up processes.
+pub(super) struct Gauge(Option<Cgroup>);
+
+impl Gauge {
+    pub fn open(config: &GatewayConfig) -> io::Result<Self> {
+        let cgroup = config.cgroup.as_ref().map(|dir| Cgroup::open(dir, config.memory_bytes));
+        cgroup.transpose().map(Self)
+    }
+
+    /// Whether the kernel kills for going over the budget.
+    pub fn is_enforced(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Adding up processes is slower, and a late answer kills nobody.
+    pub fn least_pause(&self) -> Duration {
+        Duration::from_millis(if self.is_enforced() { 0 } else { 20 })
+    }
+
+    pub fn measure(
+        &mut self,
+        now: Duration,
+        blocks: &Blocks,
+        programs: &Programs,
+    ) -> io::Result<Usage> {
+        let programs = programs.list();
+        let (mut workspace_bytes, mut uncharged_bytes) = (0, 0);
+        for program in &programs {
+            let bytes = program.workspace.resident_bytes();
+            workspace_bytes += bytes;
+            uncharged_bytes += if program.in_cgroup { 0 } else { bytes };
+        }
+        let cache_bytes = blocks.resident_bytes();
+        let (used_bytes, file_bytes) = match &mut self.0 {
+            Some(cgroup) => cgroup.measure(now)?,
+            None => {
+                let pids = programs.iter().map(|program| program.pid).chain([std::process::id()]);
+                let pids: BTreeSet<_> = pids.collect();
+                (cache_bytes + pids.into_iter().filter_map(private_bytes).sum::<u64>(), 0)
+            }
+        };
+        let used_bytes = used_bytes + uncharged_bytes;
+        Ok(Usage { used_bytes, cache_bytes, workspace_bytes, file_bytes })
+    }
+}
+
+/// A process's resident memory, less files and shared memory. None if it has gone.
+fn private_bytes(pid: u32) -> Option<u64> {
+    let statm = fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
+    let mut pages = statm.split(' ').skip(1).map(str::parse::<u64>);
+    let (resident, shared) = (pages.next()?.ok()?, pages.next()?.ok()?);
+    Some(resident.saturating_sub(shared) * PAGE_BYTES)
+}

@@ -1,0 +1,104 @@
+//! Keeps the node and its programs within the one budget, by giving the cache only what is left.
+//!
+//! It has a thread of its own: a program that allocates must not have to wait for a turn on a busy
+//! runtime before the cache gets out of its way.
+
+mod cgroup;
+mod gauge;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use saltpan_memory::Budget;
+use saltpan_runtime::{Buffer, Counter, Host};
+
+pub(crate) use self::cgroup::contains_process;
+use self::gauge::Gauge;
+use crate::GatewayConfig;
+use crate::blocks::Blocks;
+use crate::programs::Programs;
+
+/// Blocks freed between two measurements.
+const SHRINK_STEP_BLOCKS: usize = 8;
+
+/// Stops the thread when dropped.
+pub(crate) struct Keeper {
+    _running: mpsc::Sender<()>,
+}
+
+impl Keeper {
+    /// Sizes the cache and the allowances, and goes on doing so.
+    pub fn start(
+        config: &GatewayConfig,
+        host: Host,
+        blocks: Arc<Blocks>,
+        programs: Arc<Programs>,
+    ) -> io::Result<Self> {
+        let mut gauge = Gauge::open(config)?;
+        let usage = gauge.measure(host.now(), &blocks, &programs)?;
+        let mut watch = Watch {
+            budget: Budget::new(config.memory_bytes, host.now(), usage),
+            // Where nothing enforces the budget, a program that is over it on its own gains
+            // nothing from being starved of a cache as well.
+            floor_bytes: if config.cgroup.is_some() { 0 } else { config.memory_bytes / 8 },
+            used: host.metrics().counter("memory_used_bytes"),
+            peak: host.metrics().counter("memory_peak_bytes"),
+            cached: host.metrics().counter("cache_bytes"),
+            gauge,
+            host,
+            blocks,
+            programs,
+        };
+        let mut pause = watch.step()?;
+        let (running, stopped) = mpsc::channel();
+        std::thread::Builder::new().name("memory-keeper".into()).spawn(move || {
+            // Only a privileged node may; others rely on the slack.
+            let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20);
+            while stopped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
+                pause = watch.step().unwrap_or_else(|error| {
+                    tracing::warn!(%error, "cannot measure memory; the cache keeps its size");
+                    Duration::from_secs(1)
+                });
+            }
+        })?;
+        Ok(Self { _running: running })
+    }
+}
+
+struct Watch {
+    host: Host,
+    gauge: Gauge,
+    budget: Budget,
+    floor_bytes: u64,
+    blocks: Arc<Blocks>,
+    programs: Arc<Programs>,
+    used: Counter,
+    peak: Counter,
+    cached: Counter,
+}
+
+impl Watch {
+    /// Measures and adjusts once. Returns how long to wait before the next time.
+    fn step(&mut self) -> io::Result<Duration> {
+        let now = self.host.now();
+        let usage = self.gauge.measure(now, &self.blocks, &self.programs)?;
+        self.budget.handle_usage(now, usage);
+        self.programs.set_room(self.budget.slot_bytes().max(self.floor_bytes));
+        let capacity_bytes = self.budget.cache_bytes().max(self.floor_bytes);
+        let more_to_free = self.blocks.resize(capacity_bytes, SHRINK_STEP_BLOCKS);
+        if self.budget.is_tight() && self.gauge.is_enforced() {
+            Buffer::release_idle();
+        }
+
+        self.used.set(usage.used_bytes);
+        self.peak.set(self.peak.get().max(usage.used_bytes));
+        self.cached.set(usage.cache_bytes);
+        Ok(if more_to_free {
+            Duration::ZERO
+        } else {
+            self.budget.next_measurement().max(self.gauge.least_pause())
+        })
+    }
+}

@@ -1,0 +1,114 @@
+//! The programs that are connected, and their allowances.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use saltpan_memory::{Want, allowances};
+use saltpan_proto::{BLOCK_BYTES, Error, Result};
+use tokio::sync::watch;
+
+use crate::shared_memory::Workspace;
+
+/// Each connection takes two descriptors and a few buffers. One user cannot take them all.
+const MAX_CONNECTIONS: usize = 2048;
+const MAX_CONNECTIONS_OF_USER: usize = 1024;
+
+/// One connection, as the budget sees it.
+#[derive(Clone)]
+pub(crate) struct Program {
+    pub uid: u32,
+    pub pid: u32,
+    /// Whether its memory is counted in the node's cgroup.
+    pub in_cgroup: bool,
+    pub workspace: Arc<Workspace>,
+}
+
+struct Share {
+    program: Program,
+    want: Want,
+    allowance: watch::Sender<u32>,
+}
+
+#[derive(Default)]
+pub(crate) struct Programs(Mutex<Register>);
+
+#[derive(Default)]
+struct Register {
+    shares: BTreeMap<u64, Share>,
+    next_number: u64,
+    room_slots: u32,
+}
+
+impl Programs {
+    pub fn attach(self: &Arc<Self>, program: Program) -> Result<Attachment> {
+        let mut register = self.0.lock();
+        let of_user = register.shares.values().filter(|share| share.program.uid == program.uid);
+        if of_user.count() >= MAX_CONNECTIONS_OF_USER || register.shares.len() >= MAX_CONNECTIONS {
+            let advice = "the node has too many connections; close some, or use another node";
+            return Err(Error::Unavailable(advice.into()));
+        }
+        let number = register.next_number;
+        register.next_number += 1;
+        let (sender, mut allowance) = watch::channel(0);
+        register.shares.insert(number, Share { program, want: Want::default(), allowance: sender });
+        register.share_out();
+        allowance.mark_unchanged();
+        Ok(Attachment { programs: self.clone(), number, allowance })
+    }
+
+    pub fn list(&self) -> Vec<Program> {
+        self.0.lock().shares.values().map(|share| share.program.clone()).collect()
+    }
+
+    /// Sets how much all programs together may hold.
+    pub fn set_room(&self, room_bytes: u64) {
+        let room_slots = u32::try_from(room_bytes / BLOCK_BYTES).unwrap_or(u32::MAX);
+        let mut register = self.0.lock();
+        // Measurements jitter, and each change of allowance costs every program a message.
+        if room_slots.abs_diff(register.room_slots) > register.room_slots / 32 {
+            register.room_slots = room_slots;
+            register.share_out();
+        }
+    }
+}
+
+impl Register {
+    fn share_out(&mut self) {
+        let asked: Vec<_> =
+            self.shares.values().map(|share| (share.want, *share.allowance.borrow())).collect();
+        for (share, slots) in self.shares.values().zip(allowances(self.room_slots, &asked)) {
+            share.allowance.send_if_modified(|old| std::mem::replace(old, slots) != slots);
+        }
+    }
+}
+
+/// A program's place in the register, until it is dropped.
+pub(crate) struct Attachment {
+    programs: Arc<Programs>,
+    pub number: u64,
+    pub allowance: watch::Receiver<u32>,
+}
+
+impl Attachment {
+    /// Revises what the program wants. It is told its allowance even if that stays the same.
+    pub fn want(&self, want: Want) {
+        let mut register = self.programs.0.lock();
+        if let Some(share) = register.shares.get_mut(&self.number) {
+            share.want = want;
+        }
+        register.share_out();
+        if let Some(share) = register.shares.get(&self.number) {
+            share.allowance.send_modify(|_| {});
+        }
+    }
+}
+
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        let mut register = self.programs.0.lock();
+        let _gone = register.shares.remove(&self.number);
+        register.share_out();
+        drop(register);
+    }
+}

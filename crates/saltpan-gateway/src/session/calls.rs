@@ -1,0 +1,92 @@
+//! What each call does.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{self, BoxFuture};
+use saltpan_proto::local::{Call, Reply};
+use saltpan_proto::{Error, Result};
+use tokio_util::sync::CancellationToken;
+
+use super::{Session, reading, transaction, writing};
+
+/// The rest of a call, which runs beside the others.
+pub(super) type Work = BoxFuture<'static, Result<Reply>>;
+
+/// Whether a call may wait for long, and so can be cancelled.
+pub(super) fn waits(call: &Call) -> bool {
+    matches!(call, Call::Begin { .. } | Call::WaitForChange { .. } | Call::Drain { .. })
+}
+
+/// Does at once the part of a call that depends on the order of messages.
+pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<CancellationToken>) -> Work {
+    let shared = session.clone();
+    let started = match call {
+        Call::Begin { txn, ranges, at, timeout_ms, thread } => {
+            transaction::begin(shared, txn, ranges, at, thread)
+                .map(|work| with_timeout(work, timeout_ms, "for its locks"))
+        }
+        Call::BeginSpill { txn, bytes } => transaction::begin_spill(&shared, txn, bytes),
+        Call::Borrow { range, block, ahead } => reading::borrow(shared, range, block, ahead),
+        Call::Load { range, packed, slot } => reading::load(shared, range, packed, slot),
+        Call::Store { range, packed, slot } => writing::store(shared, range, packed, slot),
+        Call::Clear { range } => writing::clear(&shared, range),
+        Call::Commit { txn, within_ms } => {
+            writing::commit(&shared, txn, Duration::from_millis(within_ms))
+        }
+        Call::Abort { txn } => writing::abort(&shared, txn),
+        Call::WaitForChange { timeout_ms, .. } => {
+            Ok(with_timeout(ask_engine(shared, call).boxed(), timeout_ms, "for a change"))
+        }
+        call => Ok(ask_engine(shared, call).boxed()),
+    };
+    let work = started.unwrap_or_else(|error| future::ready(Err(error)).boxed());
+    match cancel {
+        Some(cancel) => until_cancelled(work, cancel, "the call was cancelled"),
+        None => work,
+    }
+}
+
+/// A call will not be started. If it carried bytes, its transaction must not commit without them.
+pub(super) fn turn_down(session: &Session, call: &Call, error: &Error) {
+    if let Call::Store { range, .. } | Call::Clear { range } = call
+        && let Ok(txn) = session.transactions.get(range.txn)
+    {
+        txn.spoil(error);
+    }
+}
+
+pub(super) fn until_cancelled(work: Work, cancel: CancellationToken, why: &'static str) -> Work {
+    let cancelled = move || Err(Error::Unavailable(why.into()));
+    async move { cancel.run_until_cancelled(work).await.unwrap_or_else(cancelled) }.boxed()
+}
+
+fn with_timeout(work: Work, timeout_ms: Option<u64>, what_for: &'static str) -> Work {
+    let Some(timeout_ms) = timeout_ms else { return work };
+    let timed_out = move |_| {
+        Err(Error::Unavailable(format!("the call timed out after {timeout_ms} ms {what_for}")))
+    };
+    let timed = tokio::time::timeout(Duration::from_millis(timeout_ms), work);
+    timed.map(move |answer| answer.unwrap_or_else(timed_out)).boxed()
+}
+
+/// The calls that belong to no transaction.
+async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
+    let (engine, user) = (&session.gateway.engine, &session.user);
+    match call {
+        Call::Catalog(change) => engine.catalog(user, change).await.map(|()| Reply::Done),
+        Call::Array { name } => engine.array(&name).await.map(Reply::Array),
+        Call::Arrays { prefix } => engine.arrays(&prefix).await.map(Reply::Arrays),
+        Call::Snapshots => engine.snapshots().await.map(Reply::Snapshots),
+        Call::Outcome { id } => engine.outcome(id).await.map(Reply::Outcome),
+        Call::WaitForChange { array, index, since, .. } => {
+            engine.wait_for_change(user, array, index, since).await.map(Reply::Version)
+        }
+        Call::Account => Ok(Reply::Account(session.account.read())),
+        Call::Status => Ok(Reply::Status(engine.status().await)),
+        Call::Drain { node } => engine.drain(user, node).await.map(|()| Reply::Done),
+        Call::Undrain { node } => engine.undrain(user, node).await.map(|()| Reply::Done),
+        _ => Err(Error::BadValue("Hello may be said only once".into())),
+    }
+}

@@ -1,0 +1,71 @@
+//! Keeps a range's stores in the order sent, and reads behind the stores that they must see.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+#[derive(Default)]
+pub(super) struct Turns {
+    queue: Mutex<Queue>,
+    finished: watch::Sender<u64>,
+}
+
+#[derive(Default)]
+struct Queue {
+    issued: u64,
+    /// The last unfinished turn that writes each block; under None, the whole range.
+    last: HashMap<Option<u64>, u64>,
+}
+
+impl Turns {
+    /// The next turn to write a block, or the whole range.
+    pub fn take(self: &Arc<Self>, block: Option<u64>) -> Turn {
+        let mut queue = self.queue.lock();
+        queue.issued += 1;
+        let number = queue.issued;
+        queue.last.insert(block, number);
+        Turn { turns: self.clone(), block, number }
+    }
+
+    /// Ready once the turns taken so far have written this block.
+    pub fn after_writes_to(&self, block: u64) -> impl Future<Output = ()> + use<> {
+        let queue = self.queue.lock();
+        let last = queue.last.get(&Some(block)).max(queue.last.get(&None));
+        self.after(last.copied().unwrap_or(0))
+    }
+
+    /// Ready once all the turns taken so far are over.
+    pub fn after_all(&self) -> impl Future<Output = ()> + use<> {
+        self.after(self.queue.lock().issued)
+    }
+
+    fn after(&self, number: u64) -> impl Future<Output = ()> + use<> {
+        let mut finished = self.finished.subscribe();
+        async move { drop(finished.wait_for(|&finished| finished >= number).await) }
+    }
+}
+
+/// Over when it is dropped. It is dropped before it has come only if its transaction is abandoned.
+pub(super) struct Turn {
+    turns: Arc<Turns>,
+    block: Option<u64>,
+    number: u64,
+}
+
+impl Turn {
+    pub async fn come(&self) {
+        self.turns.after(self.number - 1).await;
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let mut queue = self.turns.queue.lock();
+        if queue.last.get(&self.block) == Some(&self.number) {
+            queue.last.remove(&self.block);
+        }
+        self.turns.finished.send_modify(|finished| *finished = self.number.max(*finished));
+    }
+}

@@ -1,0 +1,167 @@
+//! Storing, and ending a transaction.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::{FutureExt, future};
+use saltpan_engine::Urgency;
+use saltpan_memory::{Claim, Direction};
+use saltpan_proto::local::{Handle, RangeRef, Reply};
+use saltpan_proto::{Error, Result};
+use tokio::time::{Instant, timeout};
+
+use super::Session;
+use super::calls::Work;
+use super::range::OpenRange;
+use super::reading::Request;
+use super::transaction::OpenTxn;
+use crate::account::Figure;
+
+/// An abort lets earlier stores land, so that the view keeps what it held, but frees the locks
+/// after this long whatever happens.
+const ABORT_PATIENCE: Duration = Duration::from_secs(2);
+/// No end call takes longer, whatever the program asks.
+const MAX_COMMIT_TIME: Duration = Duration::from_secs(10);
+
+pub(super) fn store(
+    session: Arc<Session>,
+    at: RangeRef,
+    packed: Vec<Range<u64>>,
+    slot: u32,
+) -> Result<Work> {
+    let (txn, range) = session.transactions.range(at)?;
+    let open = &txn.ranges[range];
+    let checked = locate_runs(open, &packed).and_then(|at| Ok((at, session.workspace_slot(slot)?)));
+    let ((block, in_slot), slot) =
+        checked.inspect_err(|error| spoil_if_writable(&txn, range, error))?;
+    let turn = open.turns.take(Some(block));
+    let shared = txn.clone();
+    let work = async move {
+        let runs = packed.iter().zip(in_slot).map(|(run, place)| (run.start, slot.bytes(place)));
+        let runs: Vec<_> = runs.collect();
+        turn.come().await;
+        let written = shared.engine.write(range, &runs).await;
+        written.inspect_err(|error| shared.spoil(error))?;
+        drop(turn);
+        let bytes = runs.iter().map(|(_, bytes)| bytes.len() as u64).sum();
+        session.account.add(Figure::StoredBytes, bytes);
+        keep_written(&session, shared, range, block, bytes).await;
+        Ok(Reply::Done)
+    };
+    Ok(txn.unless_forgotten(work.boxed()))
+}
+
+/// A commit that was sent behind a store must not go ahead without that store's bytes.
+fn spoil_if_writable(txn: &OpenTxn, range: usize, error: &Error) {
+    if txn.ranges[range].writable {
+        txn.spoil(error);
+    }
+}
+
+/// The block that all the runs lie in, and their places in its slot.
+fn locate_runs(range: &OpenRange, packed: &[Range<u64>]) -> Result<(u64, Vec<Range<u64>>)> {
+    check_writable(range)?;
+    let places: Vec<_> = packed.iter().map(|run| range.locate(run)).collect::<Result<_>>()?;
+    let block = places.first().map_or(0, |&(block, _)| block);
+    let bytes: u64 = packed.iter().map(|run| run.end - run.start).sum();
+    if places.iter().any(|&(other, _)| other != block) || bytes > saltpan_proto::BLOCK_BYTES {
+        return Err(Error::BadIndex("the runs of a store must lie apart, in one block".into()));
+    }
+    Ok((block, places.into_iter().map(|(_, in_slot)| in_slot).collect()))
+}
+
+fn check_writable(range: &OpenRange) -> Result<()> {
+    let advice = "the range was declared read-only; declare it with write or update";
+    if range.writable { Ok(()) } else { Err(Error::BadValue(advice.into())) }
+}
+
+/// Caches a block that was written whole, while there is memory that nothing else has a use for.
+/// A job that reads in one sweep what it wrote in the last then finds that much of it in memory.
+async fn keep_written(session: &Session, txn: Arc<OpenTxn>, range: usize, block: u64, bytes: u64) {
+    let (open, blocks) = (&txn.ranges[range], &session.gateway.blocks);
+    if let Some(place) = open.place(block) {
+        let reader = open.reading_track();
+        blocks.policy(|cache, _| cache.supersede(&place, reader));
+    }
+    let packed = open.grid.packed(block);
+    if bytes < packed.end - packed.start {
+        return;
+    }
+    let Some(track) = open.track(blocks, Direction::Writing) else { return };
+    if blocks.policy(|cache, _| cache.has_overflowed(track)) {
+        // It would be the next to go. The track still counts it, to know its own pace.
+        open.visit(blocks, Direction::Writing, block, 0);
+        return;
+    }
+    // The bytes come back from the engine's buffer: the workspace may have changed since.
+    let Ok(mut request) = Request::plan(txn, range, packed).await else { return };
+    request.visit(session, Direction::Writing);
+    if !request.is_zeros()
+        && let Some(lease) = request.reserve(session, Claim::Spare)
+    {
+        let _ = request.fetch(session, &lease, Urgency::Demand).await;
+    }
+}
+
+pub(super) fn clear(session: &Session, at: RangeRef) -> Result<Work> {
+    let (txn, range) = session.transactions.range(at)?;
+    check_writable(&txn.ranges[range])?;
+    let turn = txn.ranges[range].turns.take(None);
+    let shared = txn.clone();
+    let work = async move {
+        turn.come().await;
+        shared.engine.clear(range).inspect_err(|error| shared.spoil(error))?;
+        Ok(Reply::Done)
+    };
+    Ok(txn.unless_forgotten(work.boxed()))
+}
+
+pub(super) fn commit(session: &Session, handle: Handle, within: Duration) -> Result<Work> {
+    let txn = session.transactions.get(handle)?;
+    txn.committing.store(true, Ordering::Relaxed);
+    let (stored, within) = (after_stores(&txn), within.min(MAX_COMMIT_TIME));
+    let deadline = Instant::now() + within;
+    let work = async move {
+        let late = Error::Refused("its bytes could not be written in time".into());
+        let flaw = timeout(within, stored).await.map_or(Some(late), |()| txn.spoilt().cloned());
+        let committed = match flaw {
+            None => txn.engine.commit(deadline.saturating_duration_since(Instant::now())).await,
+            Some(flaw) => {
+                // Not waited for, since whatever held the stores up may hold this up too.
+                let txn = txn.clone();
+                tokio::spawn(async move { txn.engine.abort().await });
+                Err(refusal(flaw))
+            }
+        };
+        txn.close_ranges(committed.is_ok());
+        committed.map(Reply::Committed)
+    };
+    Ok(work.boxed())
+}
+
+fn refusal(flaw: Error) -> Error {
+    match flaw {
+        Error::Refused(_) | Error::NoSpace(_) => flaw,
+        other => Error::Refused(format!("one of its stores failed: {other}")),
+    }
+}
+
+pub(super) fn abort(session: &Session, handle: Handle) -> Result<Work> {
+    let txn = session.transactions.get(handle)?;
+    let stored = after_stores(&txn);
+    let work = async move {
+        let _ = timeout(ABORT_PATIENCE, stored).await;
+        txn.engine.abort().await;
+        txn.close_ranges(false);
+        Ok(Reply::Done)
+    };
+    Ok(work.boxed())
+}
+
+/// Ready once the stores that were sent so far are over.
+fn after_stores(txn: &OpenTxn) -> impl Future<Output = ()> + use<> {
+    let turns: Vec<_> = txn.ranges.iter().map(|range| range.turns.after_all()).collect();
+    future::join_all(turns).map(drop)
+}

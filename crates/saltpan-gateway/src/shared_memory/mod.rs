@@ -1,0 +1,31 @@
+//! The memory that the node shares with programs. The crate's raw pointers all live here.
+
+mod arena;
+mod mapping;
+mod workspace;
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+
+use rustix::fs::{MemfdFlags, Mode, SealFlags};
+use saltpan_proto::local::ARENA_BYTES;
+
+pub(crate) use arena::{Arena, Frame, Shape};
+pub(crate) use workspace::{Slot, Workspace};
+
+/// A sparse file in memory. Nobody can change its size, so no access of ours ever faults past its
+/// end; and no other user can open it anew, so a read-only descriptor stays read-only.
+fn create_sealed(name: &str) -> io::Result<File> {
+    let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+    let file = File::from(rustix::fs::memfd_create(name, flags)?);
+    file.set_len(ARENA_BYTES)?;
+    rustix::fs::fchmod(&file, Mode::RUSR)?;
+    rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+    Ok(file)
+}
+
+/// The memory behind a sparse file.
+fn resident_bytes(file: &File) -> u64 {
+    file.metadata().map_or(0, |metadata| metadata.blocks() * 512)
+}

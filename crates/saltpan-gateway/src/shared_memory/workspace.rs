@@ -1,0 +1,95 @@
+//! One connection's memory, which both the program and the node write.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use saltpan_proto::local::ARENA_BYTES;
+use saltpan_proto::{BLOCK_BYTES, Error, Result};
+
+use super::mapping::Mapping;
+
+/// The node maps a workspace piecemeal: a hundred whole ones would fill its address space.
+const CHUNK_BYTES: u64 = 256 * BLOCK_BYTES;
+/// Bounds the page tables that a program can make the node keep.
+const MAX_CHUNKS: usize = 16;
+
+pub(crate) struct Workspace {
+    file: File,
+    /// By number, the most recently used last.
+    chunks: Mutex<VecDeque<(u64, Arc<Mapping>)>>,
+}
+
+impl Workspace {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self { file: super::create_sealed("saltpan-workspace")?, chunks: Mutex::default() })
+    }
+
+    pub fn descriptor(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
+
+    pub fn resident_bytes(&self) -> u64 {
+        super::resident_bytes(&self.file)
+    }
+
+    pub fn slot(&self, slot: u32) -> Result<Slot> {
+        let offset = u64::from(slot) * BLOCK_BYTES;
+        if offset >= ARENA_BYTES {
+            return Err(Error::BadValue(format!("the workspace has no slot {slot}")));
+        }
+        let chunk = self.chunk(offset / CHUNK_BYTES).map_err(|error| {
+            Error::Unavailable(format!("the node cannot map the workspace: {error}"))
+        })?;
+        Ok(Slot { chunk, start: offset % CHUNK_BYTES })
+    }
+
+    fn chunk(&self, number: u64) -> io::Result<Arc<Mapping>> {
+        let mut chunks = self.chunks.lock();
+        let known = chunks.iter().rposition(|&(mapped, _)| mapped == number);
+        let chunk = match known.and_then(|at| chunks.remove(at)) {
+            Some((_, chunk)) => chunk,
+            None => {
+                let start = number * CHUNK_BYTES;
+                Arc::new(Mapping::new(&self.file, start..start + CHUNK_BYTES)?)
+            }
+        };
+        if chunks.len() == MAX_CHUNKS {
+            chunks.pop_front();
+        }
+        chunks.push_back((number, chunk.clone()));
+        Ok(chunk)
+    }
+}
+
+/// One slot of a workspace.
+///
+/// The protocol gives it to the node for the length of a call, but nothing can hold a program to
+/// that. So its bytes are only ever copied, once: never checked, parsed or passed on in place. A
+/// program that breaks the rule garbles its own data and nothing else.
+pub(crate) struct Slot {
+    chunk: Arc<Mapping>,
+    start: u64,
+}
+
+impl Slot {
+    pub fn bytes(&self, bytes: Range<u64>) -> &[u8] {
+        // SAFETY: the chunk lives as long as `self`, the file cannot shrink, any bits are valid
+        // bytes, and nothing depends on their staying the same (see the type).
+        unsafe { &*self.in_chunk(bytes) }
+    }
+
+    pub fn bytes_mut(&mut self, bytes: Range<u64>) -> &mut [u8] {
+        // SAFETY: as in `bytes`.
+        unsafe { &mut *self.in_chunk(bytes) }
+    }
+
+    fn in_chunk(&self, bytes: Range<u64>) -> *mut [u8] {
+        assert!(bytes.end <= BLOCK_BYTES, "outside the slot");
+        self.chunk.bytes(self.start + bytes.start..self.start + bytes.end)
+    }
+}

@@ -1,0 +1,174 @@
+//! The tiers between this node's memory and the durable copies.
+//!
+//! A range that will be swept again and does not fit in memory gets disposable copies of its
+//! blocks: in the memory of idle peers, or failing that on local flash. Copies are named by
+//! content and checksummed by the node that made them, so one that is missing, damaged or on a dead
+//! peer costs a read from the next tier and nothing else.
+
+mod flash;
+mod lender;
+mod peers;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use saltpan_engine::{Engine, Plan, Transaction, Urgency};
+use saltpan_memory::{Course, Purpose};
+use saltpan_proto::{Error, Result};
+use saltpan_runtime::{Buffer, Disk, Host, Service};
+
+use self::flash::FlashCopies;
+use self::lender::Lender;
+use self::peers::PeerCopies;
+use crate::GatewayConfig;
+use crate::account::Figure;
+use crate::blocks::{Blocks, Lease};
+use crate::shared_memory::Shape;
+
+/// A copy is kept for a few periods of its sweep, within these bounds, and each read renews it.
+const STAY_PERIODS: u32 = 3;
+const MIN_STAY: Duration = Duration::from_secs(3);
+const MAX_STAY: Duration = Duration::from_secs(3600);
+
+pub(crate) struct Tiers {
+    host: Host,
+    blocks: Arc<Blocks>,
+    peers: Arc<PeerCopies>,
+    flash: Option<Arc<FlashCopies>>,
+}
+
+/// What is foreseen for a block that will be swept again.
+#[derive(Clone, Copy)]
+pub(crate) struct Reuse {
+    stay: Duration,
+    sweeps_left: u32,
+}
+
+impl Reuse {
+    fn of(course: &Course) -> Option<Self> {
+        let stay = course.period().saturating_mul(STAY_PERIODS).clamp(MIN_STAY, MAX_STAY);
+        course.repeats().then_some(Self { stay, sweeps_left: course.sweeps_left() })
+    }
+}
+
+impl Tiers {
+    /// Also starts lending this node's spare memory.
+    pub async fn start(
+        engine: &Engine,
+        blocks: &Arc<Blocks>,
+        cache_disk: Arc<dyn Disk>,
+        config: &GatewayConfig,
+    ) -> Self {
+        let host = engine.host().clone();
+        match Lender::new(blocks) {
+            Ok(lender) => engine.network().serve(Service::Cache, Arc::new(lender)),
+            Err(error) => tracing::warn!(%error, "cannot lend memory to peers"),
+        }
+        let flash = FlashCopies::open(host.clone(), cache_disk, config.flash_cache_bytes).await;
+        let flash = flash.unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot keep disposable copies on flash");
+            None
+        });
+        let peers = Arc::new(PeerCopies::new(engine.clone(), config.memory_bytes));
+        Self { host, blocks: blocks.clone(), peers, flash }
+    }
+
+    /// Fills a reserved block, unless somebody else does. Returns the tier that was read, if any.
+    pub async fn fill(
+        &self,
+        txn: &Transaction,
+        plan: &Plan,
+        lease: &Lease,
+        urgency: Urgency,
+        purpose: Purpose,
+    ) -> Result<Option<Figure>> {
+        let Some(mut filling) = lease.claim_fill().await else { return Ok(None) };
+        let frame = filling.frame();
+        let tier = match frame.shape() {
+            Shape::Whole => {
+                let out = frame.bytes_mut(lease.bytes.clone());
+                self.read(txn, plan, out, urgency, self.reuse(purpose)).await?
+            }
+            Shape::Sparse => {
+                let mut buffer = Buffer::new(plan.len() as usize);
+                let tier = self.read(txn, plan, &mut buffer, urgency, None).await?;
+                frame.write(lease.bytes.start, &buffer).map_err(memory_failure)?;
+                tier
+            }
+        };
+        filling.finish();
+        Ok(Some(tier))
+    }
+
+    /// Reads from the nearest tier that has the bytes, and says which that was.
+    pub async fn read(
+        &self,
+        txn: &Transaction,
+        plan: &Plan,
+        out: &mut [u8],
+        urgency: Urgency,
+        reuse: Option<Reuse>,
+    ) -> Result<Figure> {
+        let stay = reuse.map_or(Duration::ZERO, |reuse| reuse.stay);
+        if let Some(bytes) = self.peers.get(plan.key(), stay).await {
+            out.copy_from_slice(&bytes);
+            return Ok(Figure::PeerMemoryHitBytes);
+        }
+        if let Some(flash) = &self.flash
+            && let Some(bytes) = flash.get(plan.key(), stay).await
+        {
+            out.copy_from_slice(&bytes);
+            return Ok(Figure::FlashCacheHitBytes);
+        }
+        let started = self.host.now();
+        txn.read(plan, out, urgency).await?;
+        if plan.is_local() {
+            return Ok(Figure::LocalFlashHitBytes);
+        }
+        if let Some(flash) = self.flash.as_ref().filter(|_| reuse.is_some()) {
+            flash.note_remote_read(self.host.now().saturating_sub(started));
+        }
+        Ok(Figure::PeerFlashHitBytes)
+    }
+
+    /// Starts a copy of a block in a nearer tier than its holders' flash, if that will pay.
+    pub async fn keep_nearer(&self, lease: &Lease, plan: &Plan, purpose: Purpose) {
+        let Some(reuse) = self.reuse(purpose) else { return };
+        let crowded = self.blocks.policy(|cache, now| cache.is_oversubscribed(now));
+        if !crowded || !lease.is_shareable() || lease.key.content != plan.key() {
+            return;
+        }
+        let copied = self.peers.offer(lease, reuse.stay).await
+            || self
+                .flash
+                .as_ref()
+                .is_some_and(|flash| !plan.is_local() && flash.offer(lease, reuse));
+        if copied {
+            self.blocks.policy(|cache, _| cache.mark_copied(lease.id));
+        }
+    }
+
+    fn reuse(&self, purpose: Purpose) -> Option<Reuse> {
+        let Purpose::Pass { track, .. } = purpose else { return None };
+        self.blocks.policy(|cache, _| cache.course(track).and_then(Reuse::of))
+    }
+}
+
+/// What a copy must match to be believed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Fingerprint {
+    len: usize,
+    checksum: u64,
+}
+
+impl Fingerprint {
+    fn of(bytes: &Bytes) -> Self {
+        Self { len: bytes.len(), checksum: xxhash_rust::xxh3::xxh3_64(bytes) }
+    }
+}
+
+pub(crate) fn memory_failure(error: io::Error) -> Error {
+    Error::Unavailable(format!("the node cannot use its cache: {error}"))
+}
