@@ -19,4 +19,4 @@ mod upkeep;
 pub use config::Config;
 pub use engine::Engine;
 pub use shards::Urgency;
-pub use transaction::{BeginRequest, Plan, Transaction};
+pub use transaction::{BeginRequest, Outline, Plan, Transaction};

@@ -24,7 +24,7 @@ pub(crate) use self::commit::lives_of;
 use self::draft::Draft;
 pub(crate) use self::map::{ArrayMap, MapCache};
 use self::outgoing::Outgoing;
-pub use self::plan::Plan;
+pub use self::plan::{Outline, Plan};
 use crate::Urgency;
 use crate::membership::{Job, Pinned};
 use crate::node::Node;

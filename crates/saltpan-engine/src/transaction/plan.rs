@@ -16,6 +16,8 @@ use super::fresh::Fresh;
 use crate::node::Node;
 use crate::shards::Location;
 
+const MAX_OUTLINED_PARTS: usize = 64;
+
 /// What some packed offsets of a range stood for when they were planned.
 #[derive(Clone)]
 pub struct Plan {
@@ -40,6 +42,26 @@ pub(super) struct Part {
 pub(super) enum Origin {
     Committed(Arc<Location>),
     Own(Arc<Fresh>),
+}
+
+/// Which bytes a plan stands for. Unlike the plan it keeps no extent alive, so a cache may hold it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outline {
+    len: u64,
+    /// Offsets in the plan, their extent, and where in it they start.
+    runs: Vec<(Range<u64>, ExtentId, u64)>,
+}
+
+impl Outline {
+    /// Whether the bytes from `start` on are the very bytes of `plan`.
+    pub fn has(&self, start: u64, plan: &Plan) -> bool {
+        let end = start + plan.len();
+        let clipped = self.runs.iter().filter_map(|(bytes, extent, offset)| {
+            let (from, to) = (bytes.start.max(start), bytes.end.min(end));
+            (from < to).then(|| (from - start..to - start, *extent, offset + (from - bytes.start)))
+        });
+        end <= self.len && plan.outline().is_some_and(|part| clipped.eq(part.runs))
+    }
 }
 
 impl Origin {
@@ -105,20 +127,16 @@ impl Plan {
         })
     }
 
-    /// The plan of some of these bytes, counted from the first.
-    pub fn slice(&self, bytes: Range<u64>) -> Self {
-        let within = |offset: u64| self.packed.start + offset.min(self.len());
-        let mut slice = Self::new(
-            self.node,
-            self.range.clone(),
-            within(bytes.start)..within(bytes.end.max(bytes.start)),
-        );
-        for part in &self.parts {
-            let packed =
-                part.packed.start.max(slice.packed.start)..part.packed.end.min(slice.packed.end);
-            slice.push(Part { packed, ..part.clone() });
-        }
-        slice
+    /// None for bytes that are strided, or in so many parts that a cache should not keep the list.
+    pub fn outline(&self) -> Option<Outline> {
+        let start = self.packed.start;
+        let run = |part: &Part| {
+            let bytes = part.packed.start - start..part.packed.end - start;
+            let offset = self.extent_offset(part, part.packed.start);
+            (!part.strided).then(|| (bytes, part.origin.id(), offset))
+        };
+        let parts = Some(&self.parts).filter(|parts| parts.len() <= MAX_OUTLINED_PARTS)?;
+        Some(Outline { len: self.len(), runs: parts.iter().map(run).collect::<Option<_>>()? })
     }
 
     pub(super) fn extent_offset(&self, part: &Part, packed: u64) -> u64 {
