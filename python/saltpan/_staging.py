@@ -69,7 +69,7 @@ def _is_free(pool: Pool, claim: str) -> bool:
 
 
 def _remove(pool: Pool, claim: str) -> None:
-    # The claim sorts first and goes last, so that an interrupted removal is taken up again.
-    for name in reversed(pool.list(claim)):
+    # The claim goes last, so that an interrupted removal is taken up again.
+    for name in sorted(pool.list(claim), reverse=True):
         with contextlib.suppress(NotFound):
             pool.delete(name)

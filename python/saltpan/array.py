@@ -14,7 +14,7 @@ from numpy.typing import DTypeLike, NDArray
 from saltpan import _encoding, _indexing, _memory, _native, views
 from saltpan.account import format_bytes
 from saltpan.attributes import Attributes, Edit
-from saltpan.errors import Error, NotFound
+from saltpan.errors import Error, NotFound, Refused
 from saltpan.transaction import Intent, Range, Transaction
 
 if TYPE_CHECKING:
@@ -287,12 +287,20 @@ class Array:
         return _Description(info)
 
     def _edit_attrs(self, edit: Edit) -> dict[str, Any]:
+        """Tries again if someone else changed them in between, so that neither change is lost."""
         self._check_live()
-        values = _encoding.decode_attrs(self._describe().attrs)
-        edit(values)
-        encoded = _encoding.encode_attrs(values)
-        self.pool._change("SetAttrs", name=self.name, attrs=encoded)
-        return _encoding.decode_attrs(encoded)
+        while True:
+            old = self._describe().attrs
+            values = _encoding.decode_attrs(old)
+            edit(values)
+            new = _encoding.encode_attrs(values)
+            try:
+                self.pool._change("SetAttrs", name=self.name, attrs=new, replacing=old)
+            except Refused:
+                if self._describe().attrs == old:
+                    raise
+            else:
+                return _encoding.decode_attrs(new)
 
     def _check_live(self) -> None:
         if self._pin is not None:

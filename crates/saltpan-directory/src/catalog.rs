@@ -46,7 +46,9 @@ impl Directory {
             CatalogChange::Create { spec, mode } => self.create(user, spec, mode, fresh_id),
             CatalogChange::Delete { name } => self.delete(user, &name),
             CatalogChange::Rename { names } => self.rename(user, names),
-            CatalogChange::SetAttrs { name, attrs } => self.set_attrs(user, &name, attrs),
+            CatalogChange::SetAttrs { name, attrs, replacing } => {
+                self.set_attrs(user, &name, attrs, replacing)
+            }
             CatalogChange::SetAccess { name, owner, group, mode } => {
                 let array = self.owned(user, &name)?;
                 let access = Access {
@@ -138,9 +140,18 @@ impl Directory {
         Ok(())
     }
 
-    fn set_attrs(&mut self, user: &User, name: &str, attrs: String) -> Result<()> {
+    fn set_attrs(
+        &mut self,
+        user: &User,
+        name: &str,
+        attrs: String,
+        replacing: Option<String>,
+    ) -> Result<()> {
         let array = self.named(name)?;
         let array = if array.access.may_write(user) { array } else { self.owned(user, name)? };
+        if replacing.is_some_and(|replacing| replacing != array.attrs) {
+            return Err(Error::Refused(format!("the attributes of {name:?} changed meanwhile")));
+        }
         let spec = ArraySpec { attrs, ..array.spec.clone() };
         spec.check()?;
         self.arrays.update(array.id, |array| array.attrs = spec.attrs);

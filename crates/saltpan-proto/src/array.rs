@@ -169,8 +169,8 @@ pub enum CatalogChange {
     Delete { name: String },
     /// Renames arrays together, each `(from, to)`: how an import becomes visible at once.
     Rename { names: Vec<(String, String)> },
-    /// Replaces an array's attributes.
-    SetAttrs { name: String, attrs: String },
+    /// Replaces an array's attributes. `Refused` if they are no longer those in `replacing`.
+    SetAttrs { name: String, attrs: String, replacing: Option<String> },
     /// Changes who may use an array. Only an operator may give it away.
     SetAccess { name: String, owner: Option<u32>, group: Option<u32>, mode: Option<u16> },
     /// Keeps the newest version of the array `prefix` and of the readable arrays under it.
