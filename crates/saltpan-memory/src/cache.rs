@@ -130,9 +130,7 @@ impl<T> Cache<T> {
         sweeps: u32,
     ) -> Option<TrackId> {
         let id = self.shelves.find_track(identity, direction, blocks)?;
-        let track = self.shelves.track_mut(id)?;
-        track.course.open(now, sweeps);
-        track.overflowed = false;
+        self.shelves.track_mut(id)?.open(now, sweeps);
         Some(id)
     }
 
@@ -156,9 +154,10 @@ impl<T> Cache<T> {
         self.shelves.track(track).map(|track| &track.course)
     }
 
-    /// Whether the range has lost a block that it was expected to use.
-    pub fn has_overflowed(&self, track: TrackId) -> bool {
-        self.shelves.track(track).is_none_or(|track| track.overflowed)
+    /// Whether the range has just lost a block that it was expected to use, so that copying its next
+    /// one into the cache would most likely be wasted.
+    pub fn is_full_for(&self, track: TrackId) -> bool {
+        self.shelves.track(track).is_none_or(|track| track.is_full())
     }
 
     /// Notes that a program reached a block of a range, cached or not.
@@ -353,7 +352,7 @@ impl<T> Cache<T> {
             && !matches!(worth, Worth::Dead | Worth::Spent(_))
             && let Some(track) = self.shelves.track_mut(track)
         {
-            track.overflowed = true;
+            track.handle_overflow();
         }
         entry.value
     }

@@ -10,6 +10,11 @@ use std::time::Duration;
 
 /// A visit at most this many ticks after the last is a trailing stream, not a new pass.
 const MAX_TRAIL_TICKS: u64 = 128;
+/// The contents of this many blocks are compared from pass to pass. One would not do: a stencil's
+/// boundary stays the same while all the rest changes.
+const SAMPLES: usize = 16;
+/// How many samples it takes to change the verdict.
+const MAX_CONSTANCY: i8 = 3;
 /// A closed range is expected back within twice its usual cycle, and this much more.
 const GRACE: Duration = Duration::from_secs(1);
 
@@ -30,7 +35,6 @@ pub enum Direction {
 #[derive(Clone, Copy, Debug)]
 struct Landmark {
     block: u64,
-    content: u128,
     tick: u64,
 }
 
@@ -47,8 +51,11 @@ pub struct Course {
     landmark: Option<Landmark>,
     declared_sweeps: u32,
     passes: u32,
-    /// It has come back to the same bytes more often than it declared, so it may well again.
+    /// It has come back more often than it declared, so it may well again.
     habitual: bool,
+    samples: [Option<(u64, u128)>; SAMPLES],
+    /// Below zero if it mostly finds new bytes when it comes back.
+    constancy: i8,
     /// Blocks visited before this tick have been overwritten since.
     current_from: u64,
     opened: (Duration, u64),
@@ -71,6 +78,8 @@ impl Course {
             declared_sweeps: 1,
             passes: 0,
             habitual: false,
+            samples: [None; SAMPLES],
+            constancy: 0,
             current_from: 0,
             opened: (Duration::ZERO, 0),
             visited_at: Duration::ZERO,
@@ -109,7 +118,8 @@ impl Course {
         if self.recent.len() as u64 > MAX_TRAIL_TICKS.min(self.blocks / 3) {
             self.recent.pop_front();
         }
-        self.count_passes(Landmark { block, content, tick });
+        self.count_passes(Landmark { block, tick });
+        self.sample(block, content);
         tick
     }
 
@@ -117,18 +127,28 @@ impl Course {
         match self.landmark {
             Some(last) if last.block == here.block => {
                 self.period_ticks = here.tick - last.tick;
-                if last.content == here.content {
-                    self.habitual |= self.passes == 0 || self.passes >= self.declared_sweeps;
-                } else {
-                    (self.habitual, self.current_from) = (false, here.tick);
-                }
-                self.passes += 1;
+                self.habitual |= self.passes == 0 || self.passes >= self.declared_sweeps;
+                self.passes = self.passes.saturating_add(1);
             }
             Some(last) if here.tick - last.tick <= self.blocks + self.blocks / 8 => return,
             // The landmark was not on the program's round, or there is no round.
             _ => self.passes = self.passes.saturating_add(1),
         }
         self.landmark = Some(here);
+    }
+
+    fn sample(&mut self, block: u64, content: u128) {
+        let stride = self.blocks.div_ceil(SAMPLES as u64).max(1);
+        let sample = &mut self.samples[(block / stride) as usize % SAMPLES];
+        let (sampled, last) = sample.get_or_insert((block, content));
+        if *sampled != block || (self.passes <= 1 && !self.habitual) {
+            return;
+        }
+        let change = if std::mem::replace(last, content) == content { 1 } else { -1 };
+        self.constancy = (self.constancy + change).clamp(-MAX_CONSTANCY, MAX_CONSTANCY);
+        if let Some(pass_start) = self.landmark.filter(|_| self.constancy < 0) {
+            self.current_from = pass_start.tick;
+        }
     }
 
     /// Whether a transaction has the range open.
@@ -143,7 +163,7 @@ impl Course {
 
     /// Whether the blocks of this pass will be wanted again.
     pub fn repeats(&self) -> bool {
-        self.habitual
+        (self.habitual && self.constancy >= 0)
             || self.direction == Direction::Writing
             || (self.is_open() && self.sweeps_left() > 0)
     }
@@ -151,6 +171,10 @@ impl Course {
     /// How long a pass takes, at the pace so far.
     pub fn period(&self) -> Duration {
         self.duration_of(self.period_ticks)
+    }
+
+    pub(crate) fn clock(&self) -> u64 {
+        self.clock
     }
 
     pub(crate) fn direction(&self) -> Direction {

@@ -8,6 +8,8 @@ use std::time::Duration;
 use crate::cache::EntryId;
 use crate::course::Course;
 
+const MAX_PAUSE_TICKS: u64 = 16;
+
 /// What evicting a block would cost. The least goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Worth {
@@ -29,15 +31,33 @@ pub(crate) struct Track {
     /// Equal for transactions that declare the same thing.
     pub identity: u64,
     pub course: Course,
-    /// A block that it expected to use was evicted since it was opened.
-    pub overflowed: bool,
+    /// After losing a block that it expected to use, it is offered no spare memory until this tick.
+    full_until: u64,
+    /// Doubles with each such loss in a transaction.
+    pause_ticks: u64,
     /// By tick: those with no copy elsewhere, then those with one.
     idle: [BTreeSet<(u64, EntryId)>; 2],
 }
 
 impl Track {
     pub fn new(identity: u64, course: Course) -> Self {
-        Self { identity, course, overflowed: false, idle: Default::default() }
+        Self { identity, course, full_until: 0, pause_ticks: 0, idle: Default::default() }
+    }
+
+    pub fn open(&mut self, now: Duration, sweeps: u32) {
+        self.course.open(now, sweeps);
+        (self.full_until, self.pause_ticks) = (0, 0);
+    }
+
+    pub fn handle_overflow(&mut self) {
+        if !self.is_full() {
+            self.full_until = self.course.clock() + self.pause_ticks + 1;
+            self.pause_ticks = (2 * self.pause_ticks + 1).min(MAX_PAUSE_TICKS);
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.course.clock() < self.full_until
     }
 
     pub fn idle_set(&mut self, copied: bool) -> &mut BTreeSet<(u64, EntryId)> {

@@ -90,7 +90,7 @@ async fn keep_written(session: &Session, txn: Arc<OpenTxn>, range: usize, block:
         return;
     }
     let Some(track) = open.track(blocks, Direction::Writing) else { return };
-    if blocks.policy(|cache, _| cache.has_overflowed(track)) {
+    if blocks.policy(|cache, _| cache.is_full_for(track)) {
         // It would be the next to go. The track still counts it, to know its own pace.
         open.visit(blocks, Direction::Writing, block, 0);
         return;

@@ -1,0 +1,85 @@
+//! The cache's size, and the programs' allowances.
+
+use std::time::Duration;
+
+use proptest::prelude::*;
+use saltpan_memory::{Budget, Usage, Want, allowances};
+
+const MIB: u64 = 1 << 20;
+const MEMORY_BYTES: u64 = 256 * MIB;
+
+fn usage(programs_bytes: u64, cache_bytes: u64) -> Usage {
+    Usage { used_bytes: programs_bytes + cache_bytes, cache_bytes, ..Usage::default() }
+}
+
+#[test]
+fn hazard_9_the_cache_stays_out_of_the_way_of_a_program_that_allocates_at_8_gb_a_second() {
+    let (mut now, mut programs_bytes) = (Duration::ZERO, 20 * MIB);
+    let mut budget = Budget::new(MEMORY_BYTES, now, usage(programs_bytes, 0));
+    let mut cache_bytes = budget.cache_bytes();
+    assert!(cache_bytes >= 200 * MIB);
+    budget.handle_usage(now, usage(programs_bytes, cache_bytes));
+    while programs_bytes < 250 * MIB {
+        let pause = budget.next_measurement();
+        now += pause;
+        programs_bytes = (programs_bytes + pause.as_micros() as u64 * 8000).min(250 * MIB);
+        assert!(programs_bytes + cache_bytes <= MEMORY_BYTES, "killed at {programs_bytes}");
+        budget.handle_usage(now, usage(programs_bytes, cache_bytes));
+        cache_bytes = cache_bytes.min(budget.cache_bytes());
+    }
+}
+
+#[test]
+fn the_cache_sits_out_a_dip_and_returns_once_the_memory_stays_free() {
+    let mut budget = Budget::new(MEMORY_BYTES, Duration::ZERO, usage(120 * MIB, 0));
+    let squeezed = budget.cache_bytes();
+    budget.handle_usage(Duration::from_millis(20), usage(20 * MIB, 0));
+    assert!(budget.cache_bytes() < squeezed + 5 * MIB);
+    budget.handle_usage(Duration::from_secs(8), usage(20 * MIB, 0));
+    assert!(budget.cache_bytes() > squeezed + 99 * MIB);
+}
+
+fn want(least: u32, flowing: u32, most: u32) -> (Want, u32) {
+    (Want { least, flowing, most }, 0)
+}
+
+#[test]
+fn a_view_is_resident_whole_or_not_at_all() {
+    assert_eq!(allowances(180, &[want(6, 16, 120)]), [120]);
+    assert_eq!(allowances(180, &[want(6, 16, 400)]), [16]);
+    assert_eq!(allowances(180, &[want(6, 16, 120), want(6, 16, 100)]), [16, 100]);
+}
+
+#[test]
+fn a_resident_view_is_not_put_out_by_jitter_or_by_a_newcomer_that_is_smaller() {
+    let resident = (Want { least: 6, flowing: 16, most: 120 }, 120);
+    assert_eq!(allowances(130, &[resident]), [120]);
+    assert_eq!(allowances(130, &[want(6, 16, 120)]), [16]);
+    assert_eq!(allowances(180, &[resident, want(6, 16, 100)]), [120, 16]);
+}
+
+#[test]
+fn hazard_11_many_ranks_get_equal_windows_and_leave_some_cache() {
+    let mut programs = vec![want(6, 40, 40); 6];
+    programs.push(want(0, 0, 0));
+    let granted = allowances(120, &programs);
+    assert!(granted[..6].iter().all(|&slots| slots >= 12), "{granted:?}");
+    assert!(granted.iter().sum::<u32>() <= 105, "{granted:?}");
+}
+
+proptest! {
+    #[test]
+    fn everyone_gets_its_least_and_nothing_more_is_given_beyond_the_room(
+        room in prop_oneof![0..400u32, Just(u32::MAX)],
+        asked in prop::collection::vec((0..40u32, any::<u32>(), 0..300u32, 0..300u32), 0..10),
+    ) {
+        let programs: Vec<_> = asked
+            .into_iter()
+            .map(|(least, flowing, most, had)| (Want { least, flowing, most }, had))
+            .collect();
+        let granted = allowances(room, &programs);
+        let owed: u64 = programs.iter().map(|(want, _)| u64::from(want.least.max(4))).sum();
+        prop_assert!(programs.iter().zip(&granted).all(|((want, _), &got)| got >= want.least));
+        prop_assert!(granted.iter().map(|&got| u64::from(got)).sum::<u64>() <= owed.max(room.into()));
+    }
+}
