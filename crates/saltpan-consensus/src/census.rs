@@ -135,9 +135,9 @@ impl Census<'_> {
 /// What the operator can do when the directory has stopped.
 pub(crate) fn remedy(silent: &[NodeId]) -> String {
     match silent {
-        [] => "put the newest disks back, or run `saltpan rebuild`".into(),
+        [] => "put the newest disks back, or run `saltpan rebuild-directory`".into(),
         _ => format!(
-            "start nodes {}, or if they are lost for good run `saltpan rebuild`",
+            "start nodes {}, or if they are lost for good run `saltpan rebuild-directory`",
             list(silent.iter().copied())
         ),
     }

@@ -1,0 +1,94 @@
+//! The command line. The comments here are its help.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+
+use clap::{Parser, Subcommand};
+use saltpan_proto::NodeId;
+
+use crate::catalog::CatalogCommand;
+use crate::founding::RebuildArgs;
+use crate::standin::UpArgs;
+
+/// One big array over the memory and flash of many nodes
+#[derive(Parser)]
+#[command(name = "saltpan", version)]
+pub struct Args {
+    /// The directory of a pool of stand-in nodes. Without one, this machine's own node is used
+    #[arg(long, global = true, env = "SALTPAN_POOL", value_name = "DIR")]
+    pub pool: Option<PathBuf>,
+    #[command(subcommand)]
+    pub command: Command,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Start stand-in nodes on this machine, and return once commits work
+    Up(UpArgs),
+    /// Stop the stand-in nodes. Data stays
+    Down,
+    /// Become a program that is attached to a stand-in node, inside its memory cap
+    Exec {
+        /// The node
+        #[arg(long, value_name = "K", value_parser = node_id)]
+        node: NodeId,
+        /// The program and its arguments
+        #[arg(required = true, trailing_var_arg = true, value_name = "CMD")]
+        command: Vec<OsString>,
+    },
+    /// Show the pool's health
+    Status {
+        /// Print every figure, as JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Watch nodes, tiers, traffic, repair and locks, live
+    Top,
+    /// Check this machine and its peers, and say how to mend what is wrong
+    Doctor {
+        /// A real node's configuration [default: /etc/saltpan/node.toml, if it exists]
+        #[arg(long, value_name = "FILE")]
+        config: Option<PathBuf>,
+    },
+    #[command(flatten)]
+    Catalog(CatalogCommand),
+    /// Load a netCDF file or Zarr store: import FILE NAME
+    Import(HandedOver),
+    /// Write a netCDF file or Zarr store: export NAME FILE
+    Export(HandedOver),
+    /// Return once a node can be switched off with no loss of protection
+    Drain {
+        /// The node
+        #[arg(value_name = "K", value_parser = node_id)]
+        node: NodeId,
+        /// Put the node back in service instead
+        #[arg(long)]
+        cancel: bool,
+    },
+    /// Found a pool of real machines: run once, on the first of them
+    Init {
+        /// That machine's configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Run one node in the foreground: what a real machine runs
+    Node {
+        /// Its configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// The last resort when most voters are lost for good: go on from the best survivor
+    RebuildDirectory(RebuildArgs),
+}
+
+/// Arguments that the Python package reads.
+#[derive(clap::Args)]
+#[command(disable_help_flag = true)]
+pub struct HandedOver {
+    #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+    pub args: Vec<OsString>,
+}
+
+pub fn node_id(text: &str) -> Result<NodeId, &'static str> {
+    text.parse().map(NodeId).map_err(|_| "a node is a number, from 0")
+}

@@ -1,0 +1,182 @@
+//! Arrays, snapshots and quotas.
+
+use std::io::{self, Write};
+
+use anyhow::{Result, anyhow, ensure};
+use clap::Subcommand;
+use saltpan_client::Pool;
+use saltpan_node::Size;
+use saltpan_proto::{ArrayInfo, CatalogChange, check_name};
+
+use crate::accounts::{group_id, group_name, user_id, user_name};
+use crate::table;
+use crate::target::Target;
+
+/// Where imports keep arrays until they are whole. Listed only when asked for.
+const STAGING_PREFIX: &str = ".staging/";
+
+#[derive(Subcommand)]
+pub enum CatalogCommand {
+    /// List arrays
+    Ls {
+        /// Only this array and those under it
+        prefix: Option<String>,
+    },
+    /// Delete arrays
+    Rm {
+        /// Also every array under each name
+        #[arg(short, long)]
+        recursive: bool,
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+    },
+    /// Change who may read and write arrays
+    Chmod {
+        /// In octal, such as 640
+        #[arg(value_parser = mode)]
+        mode: u16,
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+    },
+    /// Change the owner or group of arrays
+    Chown {
+        /// USER, USER:GROUP or :GROUP
+        owner: String,
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+    },
+    /// Show what each user stores, or limit one user
+    Quota {
+        #[arg(requires = "limit")]
+        user: Option<String>,
+        /// A size, or "none"
+        limit: Option<String>,
+    },
+    /// Keep, list and let go of named versions of arrays
+    #[command(subcommand)]
+    Snapshot(SnapshotCommand),
+}
+
+#[derive(Subcommand)]
+pub enum SnapshotCommand {
+    /// Keep the newest version of the array PREFIX and of those under it
+    Create { name: String, prefix: String },
+    /// List snapshots
+    Ls,
+    /// Let a snapshot go
+    Rm { name: String },
+}
+
+fn mode(text: &str) -> Result<u16, &'static str> {
+    u16::from_str_radix(text, 8)
+        .ok()
+        .filter(|&mode| mode <= 0o777)
+        .ok_or("write a mode in octal, like 640")
+}
+
+pub fn run(target: &Target, command: CatalogCommand) -> Result<()> {
+    let pool = target.connect()?;
+    let changes = match command {
+        CatalogCommand::Ls { prefix } => return list(&pool, &prefix.unwrap_or_default()),
+        CatalogCommand::Quota { user: Some(user), limit: Some(limit) } => {
+            let size = (limit != "none")
+                .then(|| limit.parse::<Size>())
+                .transpose()
+                .map_err(|why| anyhow!(why))?;
+            vec![CatalogChange::SetQuota { uid: user_id(&user)?, bytes: size.map(|size| size.0) }]
+        }
+        CatalogCommand::Quota { .. } => return list_quotas(&pool),
+        CatalogCommand::Rm { recursive, names } => {
+            resolve(&pool, &names, recursive)?.map(|name| CatalogChange::Delete { name }).collect()
+        }
+        CatalogCommand::Chmod { mode, names } => resolve(&pool, &names, false)?
+            .map(|name| CatalogChange::SetAccess {
+                name,
+                owner: None,
+                group: None,
+                mode: Some(mode),
+            })
+            .collect(),
+        CatalogCommand::Chown { owner, names } => {
+            let (user, group) = owner.split_once(':').unwrap_or((&owner, ""));
+            let owner = (!user.is_empty()).then(|| user_id(user)).transpose()?;
+            let group = (!group.is_empty()).then(|| group_id(group)).transpose()?;
+            resolve(&pool, &names, false)?
+                .map(|name| CatalogChange::SetAccess { name, owner, group, mode: None })
+                .collect()
+        }
+        CatalogCommand::Snapshot(SnapshotCommand::Ls) => return list_snapshots(&pool),
+        CatalogCommand::Snapshot(SnapshotCommand::Create { name, prefix }) => {
+            vec![CatalogChange::CreateSnapshot { name, prefix }]
+        }
+        CatalogCommand::Snapshot(SnapshotCommand::Rm { name }) => {
+            vec![CatalogChange::DeleteSnapshot { name }]
+        }
+    };
+    Ok(changes.into_iter().try_for_each(|change| pool.change(change))?)
+}
+
+/// Looks every name up first, so that one mistyped name leaves all the arrays as they are.
+fn resolve(pool: &Pool, names: &[String], recursive: bool) -> Result<impl Iterator<Item = String>> {
+    let mut found = std::collections::BTreeSet::new();
+    for name in names {
+        let name = if recursive { name.trim_end_matches('/') } else { name };
+        check_name(name)?;
+        let arrays = if recursive { pool.list(name)? } else { vec![pool.open(name)?] };
+        ensure!(!arrays.is_empty(), "there is no array at or under {name:?}; see `saltpan ls`");
+        found.extend(arrays.into_iter().map(|array| array.spec.name));
+    }
+    Ok(found.into_iter())
+}
+
+fn list(pool: &Pool, prefix: &str) -> Result<()> {
+    let row = |ArrayInfo { spec, access, .. }: ArrayInfo| {
+        let shape: Vec<_> = spec.shape.iter().map(u64::to_string).collect();
+        vec![
+            spec.name.clone(),
+            format!("({})", shape.join(", ")),
+            spec.dtype.clone(),
+            Size(spec.bytes()).to_string(),
+            user_name(access.owner),
+            group_name(access.group),
+            format!("{:03o}", access.mode),
+            if spec.scratch { "scratch" } else { "" }.into(),
+        ]
+    };
+    let headings = ["NAME", "SHAPE", "DTYPE", ">SIZE", "OWNER", "GROUP", "MODE", ""];
+    let mut arrays = pool.list(prefix.trim_end_matches('/'))?;
+    arrays.retain(|array| !prefix.is_empty() || !array.spec.name.starts_with(STAGING_PREFIX));
+    print(&headings, arrays.into_iter().map(row).collect())
+}
+
+fn list_snapshots(pool: &Pool) -> Result<()> {
+    let rows = pool.snapshots()?.into_iter().map(|snapshot| {
+        vec![
+            snapshot.name,
+            user_name(snapshot.owner),
+            snapshot.version.to_string(),
+            snapshot.arrays.len().to_string(),
+        ]
+    });
+    print(&["NAME", "OWNER", ">VERSION", ">ARRAYS"], rows.collect())
+}
+
+fn list_quotas(pool: &Pool) -> Result<()> {
+    let users = pool.status()?.directory.map_err(|why| anyhow!(why))?.users;
+    let rows = users.into_iter().map(|(uid, (stored, quota))| {
+        vec![
+            user_name(uid),
+            Size(stored).to_string(),
+            quota.map_or("none".into(), |bytes| Size(bytes).to_string()),
+        ]
+    });
+    print(&["USER", ">STORED", ">QUOTA"], rows.collect())
+}
+
+fn print(headings: &[&str], rows: Vec<Vec<String>>) -> Result<()> {
+    let mut out = io::BufWriter::new(io::stdout());
+    if !rows.is_empty() {
+        table::write(&mut out, headings, rows)?;
+    }
+    Ok(out.flush()?)
+}

@@ -1,0 +1,58 @@
+//! What programs and nodes need of the kernel.
+
+use std::fs;
+
+use rustix::mm::UserfaultfdFlags;
+use rustix::process::{Resource, getrlimit};
+
+use super::Finding::{self, Broken, Good, Warning};
+
+/// The first to let unprivileged programs use userfaultfd, for their own faults.
+const LEAST_KERNEL: (u32, u32) = (5, 11);
+const UFFD_USER_MODE_ONLY: u32 = 1;
+const LEAST_MAPPINGS: u64 = 65_530;
+/// Four lanes each way to each of 1,024 peers, and as many again for programs and files.
+const LEAST_OPEN_FILES: u64 = 16_384;
+
+pub fn kernel() -> Finding {
+    let release = rustix::system::uname().release().to_string_lossy().into_owned();
+    let mut numbers = release.split(['.', '-']).map(|number| number.parse().unwrap_or(0));
+    if (numbers.next().unwrap_or(0), numbers.next().unwrap_or(0)) >= LEAST_KERNEL {
+        Good(format!("Linux {release}"))
+    } else {
+        Warning(format!("Linux {release} lets only root use flat views; upgrade to 5.11 or later"))
+    }
+}
+
+pub fn userfaultfd() -> Finding {
+    let flags = UserfaultfdFlags::CLOEXEC | UserfaultfdFlags::from_bits_retain(UFFD_USER_MODE_ONLY);
+    // SAFETY: the descriptor is closed at once, with no memory registered.
+    match unsafe { rustix::mm::userfaultfd(flags) } {
+        Ok(_) => Good("this user may handle its own page faults".into()),
+        Err(error) => Warning(format!(
+            "refused ({error}), so views larger than memory may not work; allow the userfaultfd system call in the container's or the service's seccomp filter"
+        )),
+    }
+}
+
+pub fn mappings() -> Finding {
+    let limit = fs::read_to_string("/proc/sys/vm/max_map_count")
+        .ok()
+        .and_then(|text| text.trim().parse::<u64>().ok());
+    match limit {
+        Some(limit) if limit >= LEAST_MAPPINGS => Good(format!("vm.max_map_count is {limit}")),
+        Some(limit) => {
+            Warning(format!("views may run out at {limit}; run `sysctl vm.max_map_count=1048576`"))
+        }
+        None => Broken("/proc cannot be read; mount it".into()),
+    }
+}
+
+pub fn open_files() -> Finding {
+    match getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX) {
+        limit if limit >= LEAST_OPEN_FILES => Good(format!("a node may have {limit}")),
+        limit => Warning(format!(
+            "{limit} is too few for a large pool; raise the hard limit to {LEAST_OPEN_FILES}, with LimitNOFILE= or in limits.conf"
+        )),
+    }
+}

@@ -1,0 +1,102 @@
+//! The two ways in which a directory starts without a quorum's word: `init` and `rebuild-directory`.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use saltpan_net::PoolKey;
+use saltpan_node::{Config, FlashDir, Inspection};
+
+use crate::table;
+use crate::target::Target;
+
+#[derive(clap::Args)]
+pub struct RebuildArgs {
+    /// On real machines: this stopped node's configuration. Compare all survivors before --yes
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Rebuild, giving up what only the lost voters had. Without it, only show what survives
+    #[arg(long)]
+    yes: bool,
+}
+
+/// The key is the pool, so a pool cannot be founded twice: a second `init` either finds the key and
+/// stops, or makes another pool, which none of the first one's nodes or disks will accept.
+pub fn init(path: &Path) -> Result<()> {
+    let (config, key) = (Config::load(path)?, PoolKey::generate());
+    let key_path = config.key.display();
+    ensure!(
+        !config.key.exists(),
+        "{key_path} exists, so its pool has been founded; just start the node"
+    );
+    FlashDir::check(&config.dir, key.pool_id(), config.id)?;
+    key.save(&config.key).with_context(|| format!("cannot write the key {key_path}"))?;
+    if let Err(error) = saltpan_node::found(&config) {
+        std::fs::remove_file(&config.key)?;
+        return Err(error);
+    }
+    println!(
+        "founded pool {}. Copy {key_path} to every other machine, then start all the nodes",
+        key.pool_id()
+    );
+    Ok(())
+}
+
+pub fn rebuild(target: &Target, args: &RebuildArgs) -> Result<()> {
+    let nodes = match &args.config {
+        Some(path) => vec![Config::load(path)?],
+        None => {
+            let pool = crate::standin::StandIns::open(target.dir()?)?;
+            ensure!(
+                pool.awake().next().is_none(),
+                "nodes are running; stop them with `saltpan down` first"
+            );
+            pool.nodes
+        }
+    };
+    let survivors: Vec<_> = nodes
+        .iter()
+        .filter(|node| node.dir.exists())
+        .map(|node| {
+            Ok((node, saltpan_node::inspect(node).with_context(|| format!("node {}", node.id))?))
+        })
+        .collect::<Result<_>>()?;
+    let headings = [">NODE", ">TERM", ">LOG ENDS AT", "INTACT", ">NEWEST COMMIT SEEN"];
+    table::write(
+        &mut io::stdout(),
+        &headings,
+        survivors.iter().map(|(node, found)| row(node, found)),
+    )?;
+    let (best, found) = survivors
+        .iter()
+        .filter(|(_, found)| found.last.is_some())
+        .max_by_key(|(_, found)| (found.last, found.intact))
+        .context("no copy of the directory is here; find the disk of a former voter")?;
+    let seen = survivors.iter().map(|(_, found)| found.newest_commit_seen).max();
+    if let Some(seen) = seen.filter(|&seen| Some(seen) > found.last) {
+        println!(
+            "commits up to version {} were seen, and node {} lacks the last of them",
+            seen.index, best.id
+        );
+    }
+    ensure!(
+        args.yes,
+        "nothing was changed: to go on from node {}, giving up any commit that only lost voters had, add --yes",
+        best.id
+    );
+    println!("node {}: {}.", best.id, saltpan_node::rebuild(best)?);
+    println!("Start all the nodes, then see `saltpan status` for lost ranges.");
+    Ok(())
+}
+
+fn row(node: &Config, found: &Inspection) -> Vec<String> {
+    let [term, end, intact] = match found.last {
+        Some(last) => [
+            last.term.to_string(),
+            last.index.to_string(),
+            if found.intact { "yes" } else { "no" }.into(),
+        ],
+        None => ["-"; 3].map(String::from),
+    };
+    vec![node.id.to_string(), term, end, intact, found.newest_commit_seen.index.to_string()]
+}

@@ -1,0 +1,126 @@
+//! Starting and stopping the processes of stand-ins.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, Signal, kill_process};
+use saltpan_node::{Config, presence};
+use saltpan_proto::NodeId;
+
+use super::{StandIns, cgroup, ports};
+use crate::EXIT_PORT_IN_USE;
+
+const POLL_EVERY: Duration = Duration::from_millis(5);
+const START_WITHIN: Duration = Duration::from_secs(60);
+const MAX_PORT_CHANGES: usize = 5;
+
+/// A node that this command started.
+pub struct Started {
+    pub id: NodeId,
+    child: Child,
+    port_changes: usize,
+}
+
+impl Started {
+    /// An error if it has exited.
+    pub fn check(&mut self, pool: &StandIns) -> Result<()> {
+        let Some(status) = self.child.try_wait()? else { return Ok(()) };
+        let (id, path) = (self.id, pool.log_path(self.id));
+        let log = fs::read_to_string(&path).unwrap_or_default();
+        match log.lines().last().and_then(|line| line.strip_prefix("saltpan: ")) {
+            Some(why) if status.code().is_some() => bail!("node {id} did not start: {why}"),
+            _ => bail!("node {id} stopped ({status}); see {}", path.display()),
+        }
+    }
+
+    fn lost_its_port(&mut self) -> Result<bool> {
+        Ok(self.child.try_wait()?.and_then(|status| status.code()) == Some(EXIT_PORT_IN_USE.into()))
+    }
+}
+
+/// Starts nodes, and returns once each has its port and its socket.
+pub fn start(pool: &mut StandIns, ids: &[NodeId]) -> Result<Vec<Started>> {
+    let spawn_new = |&id| Ok(Started { id, child: spawn(pool, id)?, port_changes: 0 });
+    let mut started = ids.iter().map(spawn_new).collect::<Result<Vec<_>>>()?;
+    let deadline = Instant::now() + START_WITHIN;
+    for node in &mut started {
+        let index = node.id.0 as usize;
+        while !presence(&pool.nodes[index].socket).running {
+            if let Err(error) = node.check(pool) {
+                let movable =
+                    ports::is_movable(&pool.nodes[index]) && node.port_changes < MAX_PORT_CHANGES;
+                if !movable || !node.lost_its_port()? {
+                    return Err(error);
+                }
+                move_port(pool, index)?;
+                (node.child, node.port_changes) = (spawn(pool, node.id)?, node.port_changes + 1);
+            }
+            if Instant::now() > deadline {
+                bail!(
+                    "node {} hangs at its start; see {}",
+                    node.id,
+                    pool.log_path(node.id).display()
+                );
+            }
+            std::thread::sleep(POLL_EVERY);
+        }
+    }
+    Ok(started)
+}
+
+/// Gives a stopped node a free port, and tells the others' files.
+pub fn move_port(pool: &mut StandIns, index: usize) -> Result<()> {
+    let new = ports::free_address(&pool.nodes)?;
+    let old = std::mem::replace(&mut pool.nodes[index].address, new.clone());
+    let seeds = pool.nodes.iter_mut().flat_map(|node| &mut node.seeds);
+    seeds.filter(|seed| **seed == old).for_each(|seed| seed.clone_from(&new));
+    pool.nodes.iter().try_for_each(|node| pool.save(node))
+}
+
+/// Starts a node that outlives this command, its terminal and its pipes.
+fn spawn(pool: &StandIns, id: NodeId) -> Result<Child> {
+    let log = OpenOptions::new().append(true).create(true).open(pool.log_path(id))?;
+    let door = pool.nodes[id.0 as usize].cgroup.as_deref().map(cgroup::door).transpose()?;
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["node", "--config"]).arg(pool.config_path(id)).current_dir("/");
+    command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+    let detach = move || {
+        rustix::process::setsid()?;
+        // SAFETY: this only marks descriptors to be closed by `exec`. Old kernels refuse, harmlessly.
+        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
+        door.as_ref().map_or(Ok(()), |mut door| door.write_all(b"0"))
+    };
+    // SAFETY: `detach` makes system calls only: it neither allocates nor takes a lock.
+    unsafe { command.pre_exec(detach) }.spawn().with_context(|| format!("cannot start node {id}"))
+}
+
+/// Stops those of `nodes` that run, frozen ones too, and says how many there were.
+pub fn stop(nodes: &[Config]) -> Result<usize> {
+    let running = || {
+        nodes.iter().filter_map(|node| {
+            let presence = presence(&node.socket);
+            Some((node.id, Pid::from_raw(presence.pid.filter(|_| presence.running)? as i32)?))
+        })
+    };
+    let count = running().count();
+    for (signal, patience_s) in [(Signal::TERM, 3), (Signal::KILL, 60)] {
+        for (id, pid) in running() {
+            match kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT)) {
+                Ok(()) | Err(rustix::io::Errno::SRCH) => {}
+                Err(error) => bail!("cannot stop node {id}: {error}; ask the user who started it"),
+            }
+        }
+        let deadline = Instant::now() + Duration::from_secs(patience_s);
+        while running().next().is_some() && Instant::now() < deadline {
+            std::thread::sleep(POLL_EVERY);
+        }
+    }
+    match running().next() {
+        Some((id, _)) => bail!("node {id} outlives SIGKILL; see `dmesg` for a disk that hangs"),
+        None => Ok(count),
+    }
+}

@@ -1,0 +1,193 @@
+//! The files of a pool of stand-ins.
+//!
+//! ```text
+//! conf/node-K.toml   what `saltpan node` is given; it may be edited while the node is stopped
+//! key                the pool's key
+//! node-K/            the node's flash, and nothing else
+//! run/node-K.sock    its socket, and node-K.pid beside it
+//! log/node-K.log     its log
+//! founding           there only while the pool is being made, before any node has run
+//! ```
+
+use std::fs::{self, File, Permissions};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use saltpan_net::PoolKey;
+use saltpan_node::{Config, presence};
+use saltpan_proto::NodeId;
+
+const FOUNDING: &str = "founding";
+const KEY: &str = "key";
+/// With their modes: every user may find the sockets, and nothing more.
+const SUBDIRECTORIES: [(&str, u32); 3] = [("conf", 0o755), ("run", 0o755), ("log", 0o700)];
+
+pub struct StandIns {
+    pub dir: PathBuf,
+    /// Node K is at index K.
+    pub nodes: Vec<Config>,
+}
+
+impl StandIns {
+    pub fn exists(dir: &Path) -> bool {
+        config_path(dir, NodeId(0)).exists() && !dir.join(FOUNDING).exists()
+    }
+
+    pub fn open(dir: &Path) -> Result<Self> {
+        let dir = locate(dir)?;
+        let paths = (0..).map(|id| config_path(&dir, NodeId(id))).take_while(|path| path.exists());
+        let nodes: Vec<_> = paths.map(|path| Config::load(&path)).collect::<Result<_>>()?;
+        if let Some((place, node)) = (0..).zip(&nodes).find(|(place, node)| node.id.0 != *place) {
+            bail!("conf/node-{place}.toml has the id {}; change it back to {place}", node.id);
+        }
+        Ok(Self { dir, nodes })
+    }
+
+    /// The pool's directory and one node, without reading the others.
+    pub fn open_one(dir: &Path, id: NodeId) -> Result<(PathBuf, Config)> {
+        let dir = locate(dir)?;
+        let path = config_path(&dir, id);
+        ensure!(path.exists(), "this pool has no node {id}; see `saltpan status`");
+        Ok((dir, Config::load(&path)?))
+    }
+
+    /// Founds a pool of `nodes` in a directory that the caller has locked.
+    ///
+    /// Founding twice would give empty voters a directory that calls all data garbage. So nothing
+    /// that is here is ever replaced, unless it is marked as an attempt that did not finish.
+    pub fn found(dir: &Path, nodes: Vec<Config>) -> Result<Self> {
+        let marker = dir.join(FOUNDING);
+        for path in
+            [KEY, "conf", "node-0"].map(|name| dir.join(name)).iter().filter(|path| path.exists())
+        {
+            ensure!(
+                marker.exists(),
+                "{} is in the way; choose an empty directory for a new pool",
+                path.display()
+            );
+            if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+        }
+        File::create(&marker)?;
+        let pool = Self { dir: dir.to_owned(), nodes };
+        pool.make_subdirectories()?;
+        PoolKey::generate().save(&dir.join(KEY))?;
+        pool.nodes.iter().try_for_each(|node| pool.save(node))?;
+        saltpan_node::found(&pool.nodes[0])?;
+        fs::remove_file(marker)?;
+        File::open(dir)?.sync_all()?;
+        Ok(pool)
+    }
+
+    pub fn make_subdirectories(&self) -> Result<()> {
+        for (name, mode) in SUBDIRECTORIES {
+            match fs::create_dir(self.dir.join(name)) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+                made => made.and_then(|()| {
+                    fs::set_permissions(self.dir.join(name), Permissions::from_mode(mode))
+                })?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until no other command is changing the pool, and reads it again.
+    pub fn lock(&mut self) -> Result<File> {
+        let turn = lock(&self.dir)?;
+        *self = Self::open(&self.dir)?;
+        Ok(turn)
+    }
+
+    /// Writes a node's configuration if it has changed, with paths that let the pool be moved.
+    pub fn save(&self, node: &Config) -> Result<()> {
+        let mut portable = node.clone();
+        for path in [&mut portable.dir, &mut portable.key, &mut portable.socket] {
+            if let Ok(inside) = path.strip_prefix(&self.dir) {
+                *path = Path::new("..").join(inside);
+            }
+        }
+        let (text, path) = (toml::to_string(&portable)?, self.config_path(node.id));
+        if fs::read_to_string(&path).is_ok_and(|saved| saved == text) {
+            return Ok(());
+        }
+        let save = || {
+            let mut draft = File::create(path.with_extension("new"))?;
+            draft.set_permissions(Permissions::from_mode(0o644))?;
+            draft.write_all(text.as_bytes())?;
+            draft.sync_all()?;
+            fs::rename(path.with_extension("new"), &path)
+        };
+        save().with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn config_path(&self, id: NodeId) -> PathBuf {
+        config_path(&self.dir, id)
+    }
+
+    pub fn log_path(&self, id: NodeId) -> PathBuf {
+        self.dir.join(format!("log/node-{id}.log"))
+    }
+
+    /// The nodes that are running, those that were stopped by a signal last.
+    pub fn awake(&self) -> impl Iterator<Item = &Config> {
+        let running = self.nodes.iter().filter_map(|node| {
+            let presence = presence(&node.socket);
+            presence.running.then(|| (presence.pid.is_some_and(super::process::is_frozen), node))
+        });
+        let mut running: Vec<_> = running.collect();
+        running.sort_by_key(|(frozen, _)| *frozen);
+        running.into_iter().map(|(_, node)| node)
+    }
+}
+
+/// Gives a node its own places in the pool's directory.
+pub fn settle(dir: &Path, id: NodeId, like: &Config) -> Config {
+    Config {
+        id,
+        dir: dir.join(format!("node-{id}")),
+        key: dir.join(KEY),
+        socket: dir.join(format!("run/node-{id}.sock")),
+        listen: None,
+        metrics: None,
+        domain: None,
+        cgroup: None,
+        ..like.clone()
+    }
+}
+
+/// Makes the pool's directory if need be, so that other users can reach the sockets in it.
+pub fn make_dir(dir: &Path) -> Result<PathBuf> {
+    let make = || {
+        if !dir.is_dir() {
+            fs::create_dir_all(dir)?;
+            fs::set_permissions(dir, Permissions::from_mode(0o755))?;
+        }
+        dir.canonicalize()
+    };
+    make().with_context(|| {
+        format!("cannot keep a pool in {} (choose a directory of your own)", dir.display())
+    })
+}
+
+pub fn lock(dir: &Path) -> Result<File> {
+    let turn = File::open(dir)?;
+    turn.lock()?;
+    Ok(turn)
+}
+
+fn locate(dir: &Path) -> Result<PathBuf> {
+    if let Err(error) = config_path(dir, NodeId(0)).try_exists() {
+        bail!("cannot look into {}: {error}; check the path and its permissions", dir.display());
+    }
+    ensure!(
+        StandIns::exists(dir),
+        "there is no pool in {}; make one with `saltpan up --nodes 8 --memory 256MiB`",
+        dir.display()
+    );
+    Ok(dir.canonicalize()?)
+}
+
+fn config_path(dir: &Path, id: NodeId) -> PathBuf {
+    dir.join(format!("conf/node-{id}.toml"))
+}

@@ -1,0 +1,41 @@
+//! What `/proc` says of a stand-in's process.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use saltpan_node::{Config, presence};
+
+const EXIT_WITHIN: Duration = Duration::from_secs(20);
+
+/// Whether a node is running. One that was just killed is waited for, since it keeps its port and
+/// its directory until its last thread is gone.
+pub fn is_staying(node: &Config) -> bool {
+    let deadline = Instant::now() + EXIT_WITHIN;
+    let Some(pid) = presence(&node.socket).pid else { return presence(&node.socket).running };
+    while is_dying(pid) && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    presence(&node.socket).running
+}
+
+pub fn is_frozen(pid: u32) -> bool {
+    field(&status(pid), "State").starts_with('T')
+}
+
+fn is_dying(pid: u32) -> bool {
+    let status = status(pid);
+    if field(&status, "State").starts_with('Z') && field(&status, "Threads") == "1" {
+        return false;
+    }
+    // A fatal signal stays in the process's pending set until it has been reaped.
+    let pending = u64::from_str_radix(field(&status, "ShdPnd"), 16).unwrap_or(0);
+    pending & 1 << (libc::SIGKILL - 1) != 0 || field(&status, "State").starts_with('Z')
+}
+
+fn status(pid: u32) -> String {
+    fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default()
+}
+
+fn field<'a>(status: &'a str, name: &str) -> &'a str {
+    status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':')).unwrap_or("").trim()
+}

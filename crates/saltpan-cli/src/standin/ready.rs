@@ -1,0 +1,89 @@
+//! Waiting for the nodes that `up` started.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use saltpan_proto::NodeId;
+use saltpan_proto::directory::NodeState;
+
+use super::StandIns;
+use super::launch::Started;
+use crate::status::{self, Report};
+use crate::target;
+
+const POLL_EVERY: Duration = Duration::from_millis(20);
+/// Waiting ends once nothing has changed for this long.
+const PATIENCE: Duration = Duration::from_secs(45);
+/// Likewise for `up --node`, when it may take other nodes to make a quorum.
+const PATIENCE_ALONE: Duration = Duration::from_secs(10);
+
+/// Returns once the nodes have joined and the voters are complete. `only` is put back in service.
+pub fn wait(pool: &StandIns, started: &mut [Started], only: Option<NodeId>) -> Result<()> {
+    let awaited: Vec<NodeId> = started.iter().map(|node| node.id).chain(only).collect();
+    let running = pool.awake().count();
+    if let Some(id) = only.filter(|_| running == 1 && pool.nodes.len() > 1) {
+        println!("node {id} is running alone; a bare `saltpan up` starts the others");
+        return Ok(());
+    }
+    let (mut last_lack, mut changed) = (String::new(), Instant::now());
+    loop {
+        started.iter_mut().try_for_each(|node| node.check(pool))?;
+        let asked = Instant::now();
+        let report = status::gather(Some(pool))?;
+        let Some(lack) = lack(&report, &awaited, only) else {
+            println!("{}", report.summary());
+            report.notes.iter().for_each(|note| println!("note: {note}"));
+            return Ok(());
+        };
+        if let Some(id) = only.filter(|&id| is_out_of_service(&report, id)) {
+            target::connect(Some(pool))?.undrain(id)?;
+        }
+        if lack != last_lack {
+            (last_lack, changed) = (lack, Instant::now());
+        }
+        let others_away =
+            report.nodes.iter().any(|node| !node.answering && !awaited.contains(&node.id));
+        match only {
+            Some(id) if others_away && changed.elapsed() > PATIENCE_ALONE => {
+                println!(
+                    "node {id} is running, but {last_lack}; a bare `saltpan up` starts the others"
+                );
+                return Ok(());
+            }
+            _ if changed.elapsed() > PATIENCE => {
+                bail!(
+                    "the nodes are running, but {last_lack}; see `saltpan status` and {}",
+                    pool.dir.join("log").display()
+                )
+            }
+            // A large pool's status is costly, and must not crowd out the work that is waited for.
+            _ => std::thread::sleep(asked.elapsed().clamp(POLL_EVERY, 10 * POLL_EVERY)),
+        }
+    }
+}
+
+fn is_out_of_service(report: &Report, id: NodeId) -> bool {
+    let drained = |state| matches!(state, NodeState::Draining | NodeState::Drained);
+    report.directory.is_some() && report.node(id).is_some_and(|node| drained(node.state))
+}
+
+/// What is still to happen, in words.
+fn lack(report: &Report, awaited: &[NodeId], only: Option<NodeId>) -> Option<String> {
+    if report.directory.is_none() {
+        return Some("the range directory has no quorum".into());
+    }
+    let is_settled = |id: &&NodeId| {
+        report.node(**id).is_some_and(|node| match node.state {
+            NodeState::Up => node.has_joined(),
+            NodeState::Draining | NodeState::Drained => node.answering && only != Some(node.id),
+            NodeState::Joining | NodeState::Down => false,
+        })
+    };
+    match awaited.iter().find(|id| !is_settled(id)) {
+        Some(id) => Some(format!("node {id} has not joined")),
+        None if report.voters() < report.voters_wanted() => {
+            Some(format!("only {} of {} voters answer", report.voters(), report.voters_wanted()))
+        }
+        None => None,
+    }
+}

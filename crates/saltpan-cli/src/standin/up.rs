@@ -1,0 +1,168 @@
+//! `saltpan up`.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use saltpan_node::{Config, FlashDir, Size};
+use saltpan_proto::{NodeId, PoolId};
+
+use super::{StandIns, cgroup, launch, layout, ports, process, ready};
+use crate::args::node_id;
+
+const MAX_NODES: i64 = 1024;
+/// Enough for a node with an empty disk to find the pool, unless all of them are down.
+const MAX_SEEDS: usize = 16;
+/// A new stand-in's settings, before it has a number and a port. Stand-ins share one disk, so a
+/// copy in a flash cache would be no nearer than the original.
+const DEFAULTS: &str = r#"
+id = 0
+address = "127.0.0.1:1"
+seeds = ["127.0.0.1:1"]
+dir = ""
+memory = "256MiB"
+flash_cache = "0"
+log = "text"
+"#;
+
+#[derive(clap::Args)]
+pub struct UpArgs {
+    /// How many nodes a new pool has. More than an existing pool has adds nodes to it
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=MAX_NODES))]
+    nodes: Option<u32>,
+    /// Start only this stopped node, or put it back in service if it is drained
+    #[arg(long, value_name = "K", value_parser = node_id, conflicts_with = "nodes")]
+    node: Option<NodeId>,
+    /// The memory that each node shares with its programs [default: 256MiB]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<Size>,
+    /// The flash that each node may use [default: what the disk has]
+    #[arg(long, value_name = "SIZE")]
+    flash: Option<Size>,
+    /// Any other setting of the node's configuration file, for the nodes that this starts
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+}
+
+pub fn up(dir: &Path, args: &UpArgs) -> Result<()> {
+    // Bad settings are found before anything is made.
+    let template = args.applied_to(&Config::parse(DEFAULTS)?)?;
+    let dir = match args.nodes {
+        Some(_) => layout::make_dir(dir)?,
+        None => StandIns::open(dir)?.dir,
+    };
+    let turn = layout::lock(&dir)?;
+    let mut pool = match args.nodes {
+        Some(count) if !StandIns::exists(&dir) => {
+            StandIns::found(&dir, grown(&dir, Vec::new(), count, &template)?)
+                .with_context(|| format!("cannot make a pool in {}", dir.display()))?
+        }
+        _ => StandIns::open(&dir)?,
+    };
+    let stopped = prepare(&mut pool, args)?;
+    let mut started = launch::start(&mut pool, &stopped)?;
+    drop(turn);
+    ready::wait(&pool, &mut started, args.node)
+}
+
+/// Writes the settings of the nodes that are to start, and says which they are.
+fn prepare(pool: &mut StandIns, args: &UpArgs) -> Result<Vec<NodeId>> {
+    let present = pool.nodes.len() as u32;
+    let count = args.nodes.unwrap_or(present);
+    ensure!(
+        count >= present,
+        "this pool has {present} nodes already; a bare `saltpan up` starts them, and `saltpan drain` retires one"
+    );
+    if let Some(id) = args.node {
+        ensure!(
+            id.0 < present,
+            "this pool has no node {id}; add nodes with `saltpan up --nodes N`"
+        );
+    }
+    let id = pool.nodes[0].load_key()?.pool_id();
+    let like = pool.nodes[0].clone();
+    pool.nodes = grown(&pool.dir, std::mem::take(&mut pool.nodes), count, &like)?;
+    let mut stopped = Vec::new();
+    for node in pool.nodes.iter_mut().filter(|node| args.node.is_none_or(|only| only == node.id)) {
+        let wanted = args.applied_to(node)?;
+        if !process::is_staying(node) {
+            FlashDir::check(&node.dir, id, node.id)?;
+            stopped.push(node.id);
+            *node = wanted;
+        } else {
+            ensure!(
+                wanted == *node,
+                "node {} is running with other settings; stop it first, or leave them out",
+                node.id
+            );
+        }
+    }
+    pool.make_subdirectories()?;
+    cap_memory(pool, id, &stopped);
+    pool.nodes.iter().try_for_each(|node| pool.save(node))?;
+    for index in stopped.iter().map(|id| id.0 as usize) {
+        if ports::is_movable(&pool.nodes[index]) && ports::is_taken(&pool.nodes[index]) {
+            launch::move_port(pool, index)?;
+        }
+    }
+    Ok(stopped)
+}
+
+/// Adds nodes that are `like` another until there are `count`.
+fn grown(dir: &Path, mut nodes: Vec<Config>, count: u32, like: &Config) -> Result<Vec<Config>> {
+    let present = nodes.len();
+    for id in present as u32..count {
+        nodes.push(Config {
+            address: ports::free_address(&nodes)?,
+            ..layout::settle(dir, NodeId(id), like)
+        });
+    }
+    if nodes.len() > present {
+        let seeds: Vec<_> = nodes.iter().take(MAX_SEEDS).map(|node| node.address.clone()).collect();
+        nodes.iter_mut().for_each(|node| node.seeds.clone_from(&seeds));
+    }
+    Ok(nodes)
+}
+
+fn cap_memory(pool: &mut StandIns, id: PoolId, stopped: &[NodeId]) {
+    let mut failure = None;
+    for node in pool.nodes.iter_mut().filter(|node| stopped.contains(&node.id)) {
+        let capped = cgroup::cap(node.cgroup.as_deref(), id, node.id, node.memory.0);
+        node.cgroup = capped.map_err(|error| failure = Some(error)).ok();
+    }
+    if let Some(error) = failure {
+        println!(
+            "note: the kernel does not enforce the memory cap (no cgroup: {error}); each node keeps to its budget by itself"
+        );
+    }
+}
+
+impl UpArgs {
+    fn applied_to(&self, node: &Config) -> Result<Config> {
+        let mut node = Config {
+            memory: self.memory.unwrap_or(node.memory),
+            flash: self.flash.or(node.flash),
+            ..node.clone()
+        };
+        for setting in &self.set {
+            node =
+                with_setting(&node, setting).with_context(|| format!("cannot --set {setting}"))?;
+        }
+        node.check()?;
+        Ok(node)
+    }
+}
+
+fn with_setting(node: &Config, setting: &str) -> Result<Config> {
+    let (key, value) = setting.split_once('=').context("write it as KEY=VALUE")?;
+    ensure!(!["id", "dir", "key", "socket", "cgroup"].contains(&key), "`up` chooses that itself");
+    let attempt = |value: toml::Value| {
+        let mut table = toml::Table::try_from(node)?;
+        table.insert(key.into(), value);
+        table.try_into().map_err(|error: toml::de::Error| anyhow!("{}", error.message()))
+    };
+    // Strings need no quotes here, even those that look like numbers.
+    match value.parse() {
+        Ok(typed) => attempt(typed).or_else(|error| attempt(value.into()).map_err(|_| error)),
+        Err(_) => attempt(value.into()),
+    }
+}

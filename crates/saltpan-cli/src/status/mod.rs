@@ -1,0 +1,55 @@
+//! `saltpan status`.
+
+mod report;
+mod text;
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use saltpan_proto::status::PoolStatus;
+
+pub use self::report::{Node, Report};
+use crate::standin::{StandIns, oom_kills};
+use crate::target::{Target, ask_any, sockets};
+
+const ANSWER_WITHIN: Duration = Duration::from_millis(3500);
+
+/// A pool in trouble is still reported with success: the trouble is in the report.
+pub fn print(target: &Target, json: bool) -> Result<()> {
+    let report = gather(target.stand_ins()?.as_ref())?;
+    let mut out = io::BufWriter::new(io::stdout());
+    if json {
+        writeln!(out, "{}", serde_json::to_string_pretty(&report)?)?;
+    } else {
+        text::write(&mut out, &report)?;
+    }
+    Ok(out.flush()?)
+}
+
+/// Asks the pool about itself. Of stand-ins there is something to say even if none answers.
+pub fn gather(stand_ins: Option<&StandIns>) -> Result<Report> {
+    let asked = ask(sockets(stand_ins));
+    let Some(stand_ins) = stand_ins else { return Ok(Report::new(asked?, [])) };
+    let status = asked
+        .unwrap_or_else(|why| PoolStatus { directory: Err(why.to_string()), nodes: Vec::new() });
+    let presences = stand_ins.nodes.iter().map(|node| (node, saltpan_node::presence(&node.socket)));
+    let mut report = Report::new(status, presences);
+    for node in &mut report.nodes {
+        let cgroup = stand_ins.nodes.get(node.id.0 as usize).and_then(|node| node.cgroup.as_ref());
+        if let Some(kills) = cgroup.and_then(|cgroup| oom_kills(cgroup)) {
+            node.counters.insert("oom_kills".into(), kills);
+        }
+    }
+    Ok(report)
+}
+
+/// Asks the node behind one socket.
+pub fn gather_at(socket: &Path) -> Result<Report> {
+    Ok(Report::new(ask(vec![Some(socket.to_owned())])?, []))
+}
+
+fn ask(sockets: Vec<Option<PathBuf>>) -> Result<PoolStatus> {
+    ask_any(sockets, ANSWER_WITHIN, |pool| pool.status(), |status| status.directory.is_ok())
+}

@@ -1,0 +1,78 @@
+//! The report, for people.
+
+use std::io::{self, Write};
+
+use saltpan_node::Size;
+use saltpan_proto::directory::NodeState;
+use saltpan_proto::status::DirectoryStatus;
+
+use super::{Node, Report};
+use crate::table::{self, count};
+
+impl Report {
+    /// The pool in one line.
+    pub fn summary(&self) -> String {
+        let up = self.nodes.iter().filter(|node| node.state == NodeState::Up).count();
+        let stored = self.directory.as_ref().map_or(String::new(), |directory| {
+            format!(
+                ", {} in {}",
+                Size(directory.stored_bytes),
+                count(directory.arrays as usize, "array")
+            )
+        });
+        let (nodes, voters) = (count(self.nodes.len(), "node"), count(self.voters(), "voter"));
+        format!("{}: {up} of {nodes} up, {voters}{stored}", self.health)
+    }
+}
+
+pub fn write(out: &mut impl Write, report: &Report) -> io::Result<()> {
+    writeln!(out, "{}", report.summary())?;
+    report.problems.iter().try_for_each(|problem| writeln!(out, "  ! {problem}"))?;
+    report.notes.iter().try_for_each(|note| writeln!(out, "  note: {note}"))?;
+    writeln!(out)?;
+    let headings =
+        [">NODE", "STATE", "ROLE", ">PID", ">MEMORY", ">PEAK", ">FLASH", ">SENT", "ADDRESS"];
+    table::write(out, &headings, report.nodes.iter().map(node_row))?;
+    report.directory.iter().try_for_each(|directory| write_ranges(out, directory))
+}
+
+fn node_row(node: &Node) -> Vec<String> {
+    let size =
+        |name| if node.answering { Size(node.counter(name)).to_string() } else { "-".into() };
+    vec![
+        node.id.to_string(),
+        node.state_name(),
+        node.role_name().into(),
+        node.pid
+            .filter(|_| node.answering || node.state.serves())
+            .map_or("-".into(), |pid| pid.to_string()),
+        size("memory_used_bytes"),
+        size("memory_peak_bytes"),
+        size("flash_used_bytes"),
+        size("data_sent_bytes"),
+        node.address.clone(),
+    ]
+}
+
+fn write_ranges(out: &mut impl Write, directory: &DirectoryStatus) -> io::Result<()> {
+    if !directory.lost.is_empty() {
+        writeln!(out)?;
+        let rows = directory.lost.iter().map(|(array, bytes)| {
+            vec![array.clone(), format!("{bytes:?}"), Size(bytes.end - bytes.start).to_string()]
+        });
+        table::write(out, &["LOST FROM", "BYTES", ">SIZE"], rows)?;
+    }
+    if !directory.old_versions.is_empty() {
+        writeln!(out)?;
+        let rows = directory.old_versions.iter().map(|old| {
+            vec![
+                old.array.clone(),
+                old.version.to_string(),
+                Size(old.flash_bytes).to_string(),
+                old.held_by.clone(),
+            ]
+        });
+        table::write(out, &["OLD VERSION OF", ">VERSION", ">FLASH", "HELD BY"], rows)?;
+    }
+    Ok(())
+}

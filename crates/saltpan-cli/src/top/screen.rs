@@ -1,0 +1,195 @@
+//! What `top` draws: the newest report, and rates from the one before.
+
+use std::time::Instant;
+
+use ratatui::Frame;
+use ratatui::layout::{Constraint, Layout};
+use ratatui::style::{Color, Stylize};
+use ratatui::text::Line;
+use ratatui::widgets::{Block, Borders, Paragraph, Row, Table};
+use saltpan_node::Size;
+use saltpan_proto::directory::NodeState;
+use saltpan_proto::status::LockStatus;
+
+use crate::accounts::user_name;
+use crate::status::{Node, Report};
+
+/// The counters behind the last four columns of a node's row.
+const FLOWS: [(&str, &str); 4] = [
+    ("READ/s", "flash_read_bytes"),
+    ("WRITE/s", "flash_written_bytes"),
+    ("OUT/s", "data_sent_bytes"),
+    ("IN/s", "data_received_bytes"),
+];
+const TIERS: [(&str, &str); 5] = [
+    ("memory", "hit_memory_bytes"),
+    ("peer memory", "hit_peer_memory_bytes"),
+    ("flash", "hit_local_flash_bytes"),
+    ("copy", "hit_flash_cache_bytes"),
+    ("peer flash", "hit_peer_flash_bytes"),
+];
+
+pub struct Sample {
+    pub report: Report,
+    pub taken: Instant,
+}
+
+pub struct Screen {
+    newest: Sample,
+    before: Option<Sample>,
+    /// Why the newest sample is out of date, if it is.
+    failure: Option<String>,
+    first_row: usize,
+}
+
+impl Screen {
+    pub fn new(newest: Sample) -> Self {
+        Self { newest, before: None, failure: None, first_row: 0 }
+    }
+
+    pub fn update(&mut self, sample: anyhow::Result<Sample>) {
+        self.failure = sample.as_ref().err().map(|why| format!("these figures are old: {why}"));
+        if let Ok(sample) = sample {
+            self.before = Some(std::mem::replace(&mut self.newest, sample));
+        }
+    }
+
+    pub fn scroll(&mut self, rows: isize) {
+        let last = self.newest.report.nodes.len().saturating_sub(1);
+        self.first_row = self.first_row.saturating_add_signed(rows).min(last);
+    }
+
+    pub fn draw(&self, frame: &mut Frame) {
+        let report = &self.newest.report;
+        let (overview, locks) = (
+            self.overview(),
+            report.directory.as_ref().map_or(&[][..], |directory| &directory.locks),
+        );
+        let spare_rows = usize::from(frame.area().height).saturating_sub(overview.len() + 5);
+        let node_rows = report.nodes.len().min(spare_rows - locks.len().min(spare_rows / 3));
+        let heights = [overview.len(), node_rows + 2].map(|rows| Constraint::Length(rows as u16));
+        let [top, nodes, ranges, keys] =
+            Layout::vertical([heights[0], heights[1], Constraint::Fill(1), Constraint::Length(1)])
+                .areas(frame.area());
+        frame.render_widget(Paragraph::new(overview), top);
+        frame.render_widget(self.nodes().block(section("nodes")), nodes);
+        frame.render_widget(lock_table(locks).block(section("ranges")), ranges);
+        frame.render_widget("q quits   ↑ ↓ scroll the nodes".dim(), keys);
+    }
+
+    fn overview(&self) -> Vec<Line<'static>> {
+        let report = &self.newest.report;
+        let color = match report.health {
+            "healthy" => Color::Green,
+            "degraded" => Color::Yellow,
+            _ => Color::Red,
+        };
+        let [read, written, sent, _] = FLOWS.map(|(_, name)| Size(self.pool_rate(name)));
+        let hits = TIERS.map(|(_, name)| self.pool_rate(name));
+        let all_hits = hits.iter().sum::<u64>().max(1);
+        let shares = TIERS
+            .iter()
+            .zip(hits)
+            .map(|((tier, _), hits)| format!("{tier} {}%  ", hits * 100 / all_hits));
+        let at_risk = report.directory.as_ref().map_or("unknown".into(), |directory| {
+            format!(
+                "{} under-protected   {} lost",
+                Size(directory.under_protected_bytes),
+                Size(directory.lost_bytes)
+            )
+        });
+        let labelled =
+            |label: &str, text: String| Line::from(vec![format!("{label:8}").bold(), text.into()]);
+        let mut lines = vec![
+            Line::from(report.summary().fg(color).bold()),
+            labelled(
+                "traffic",
+                format!("flash read {read}/s   written {written}/s   network {sent}/s"),
+            ),
+            labelled("tiers", shares.collect()),
+            labelled(
+                "repair",
+                format!("{at_risk}   copying {}/s", Size(self.pool_rate("repaired_bytes"))),
+            ),
+        ];
+        lines.extend(
+            self.failure
+                .iter()
+                .chain(&report.problems)
+                .map(|problem| format!("! {problem}").yellow().into()),
+        );
+        lines
+    }
+
+    fn nodes(&self) -> Table<'static> {
+        let rows = self.newest.report.nodes.iter().skip(self.first_row).map(|node| {
+            let levels = ["memory_used_bytes", "cache_bytes", "flash_used_bytes"]
+                .map(|name| node.counter(name));
+            let sizes = levels.into_iter().chain(FLOWS.map(|(_, name)| self.rate(node, name)));
+            let sizes = sizes.map(|bytes| if bytes == 0 { "-".into() } else { short(bytes) });
+            let color = match node.state {
+                NodeState::Up if node.answering => Color::Reset,
+                NodeState::Down => Color::Red,
+                _ => Color::Yellow,
+            };
+            node_row([node.id.to_string(), node.state_name(), node.role_name().into()], sizes)
+                .fg(color)
+        });
+        let figures =
+            ["MEMORY", "CACHE", "FLASH"].into_iter().chain(FLOWS.map(|(heading, _)| heading));
+        let header =
+            node_row(["NODE", "STATE", "ROLE"].map(String::from), figures.map(String::from));
+        Table::new(rows, [4, 8, 6, 7, 7, 7, 7, 7, 7, 7]).header(header.bold())
+    }
+
+    /// How fast a counter grew. Zero for a node that was restarted or did not answer.
+    fn rate(&self, node: &Node, name: &str) -> u64 {
+        let grown = self.before.as_ref().and_then(|before| {
+            let earlier = before.report.node(node.id).filter(|earlier| earlier.answering)?;
+            let seconds = (self.newest.taken - before.taken).as_secs_f64();
+            Some(node.counter(name).checked_sub(earlier.counter(name))? as f64 / seconds)
+        });
+        grown.unwrap_or(0.0) as u64
+    }
+
+    fn pool_rate(&self, name: &str) -> u64 {
+        self.newest.report.nodes.iter().map(|node| self.rate(node, name)).sum()
+    }
+}
+
+fn node_row(words: [String; 3], figures: impl Iterator<Item = String>) -> Row<'static> {
+    Row::new(
+        words
+            .map(Line::from)
+            .into_iter()
+            .chain(figures.map(|text| Line::from(text).right_aligned())),
+    )
+}
+
+fn lock_table(locks: &[LockStatus]) -> Table<'static> {
+    let rows = locks.iter().map(|lock| {
+        let (state, color) =
+            if lock.held { ("holds", Color::Reset) } else { ("waits", Color::Yellow) };
+        let who = [lock.txn.node.to_string(), user_name(lock.uid), lock.pid.to_string()];
+        Row::new(who.into_iter().chain([
+            state.into(),
+            lock.array.clone(),
+            format!("{:?}", lock.bytes),
+        ]))
+        .fg(color)
+    });
+    let widths = [4, 8, 7, 5]
+        .map(Constraint::Length)
+        .into_iter()
+        .chain([Constraint::Max(24), Constraint::Fill(1)]);
+    Table::new(rows, widths).header(Row::new(["NODE", "USER", "PID", "", "ARRAY", "BYTES"]).bold())
+}
+
+fn section(title: &str) -> Block<'static> {
+    Block::new().borders(Borders::TOP).title(format!("{title} "))
+}
+
+/// `12.5M`, so that ten columns fit in eighty characters.
+fn short(bytes: u64) -> String {
+    Size(bytes).to_string().replace(' ', "").replace("iB", "")
+}

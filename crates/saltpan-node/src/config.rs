@@ -1,0 +1,194 @@
+//! A node's configuration file. `deploy/node.toml` is an example.
+
+use std::fs;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use saltpan_net::PoolKey;
+use saltpan_proto::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::Size;
+
+const MIN_MEMORY: Size = Size(64 << 20);
+const MIN_FLASH: Size = Size(8 << 20);
+const MAX_THREADS: usize = 256;
+
+/// How the log on standard error is written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    /// One JSON object on each line.
+    Json,
+    /// For people, with fields as `name=value`.
+    Text,
+}
+
+/// Everything that a node is told. Relative paths start from the file's own directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The node's number, unique in the pool.
+    pub id: NodeId,
+    /// The `host:port` at which other nodes reach it.
+    pub address: String,
+    /// The `host:port` to bind, if that is not `address`.
+    pub listen: Option<String>,
+    /// The addresses of a few nodes. Any one that runs is enough to find the pool.
+    pub seeds: Vec<String>,
+    /// Nodes that may fail together, such as a rack's, share a domain. By default each has its own.
+    pub domain: Option<String>,
+    /// The directory that holds all that it keeps on flash.
+    pub dir: PathBuf,
+    /// The pool's key.
+    #[serde(default = "default_key")]
+    pub key: PathBuf,
+    /// Where programs attach.
+    #[serde(default = "default_socket")]
+    pub socket: PathBuf,
+    /// The budget for the node and what it lends to its programs.
+    pub memory: Size,
+    /// How much flash it may use. By default nine tenths of the file system.
+    pub flash: Option<Size>,
+    /// The part of `flash` that keeps disposable copies of other nodes' blocks.
+    pub flash_cache: Option<Size>,
+    /// A memory cgroup that the node shares with its programs. It is only ever read.
+    pub cgroup: Option<PathBuf>,
+    /// The `host:port` at which to serve Prometheus metrics.
+    pub metrics: Option<String>,
+    /// Threads that move and code data. By default one for each 64 MiB, from 2 to 16.
+    pub data_threads: Option<NonZeroUsize>,
+    /// The most data shards in a Reed–Solomon stripe. With 1, everything is kept as three copies.
+    pub data_shards: Option<u8>,
+    /// The size of a full extent's shards.
+    pub shard_size: Option<Size>,
+    /// How much the background scrub reads each second.
+    pub scrub_rate: Option<Size>,
+    /// The log's format. JSON by default.
+    pub log: Option<LogFormat>,
+}
+
+fn default_key() -> PathBuf {
+    "/etc/saltpan/key".into()
+}
+
+fn default_socket() -> PathBuf {
+    "/run/saltpan/node.sock".into()
+}
+
+impl Config {
+    /// Reads and checks a file, and makes its paths absolute.
+    pub fn load(path: &Path) -> Result<Self> {
+        let load = || {
+            let config = Self::parse(&fs::read_to_string(path)?)?;
+            anyhow::Ok(
+                config.relative_to(&std::path::absolute(path)?.with_file_name("").canonicalize()?),
+            )
+        };
+        load().with_context(|| format!("cannot use the configuration {}", path.display()))
+    }
+
+    /// Reads and checks TOML.
+    pub fn parse(text: &str) -> Result<Self> {
+        let config: Self = toml::from_str(text).map_err(|error| match error.span() {
+            Some(span) if !span.is_empty() => {
+                let line = text[..span.start].matches('\n').count() + 1;
+                anyhow!("line {line}: {}", error.message())
+            }
+            _ => anyhow!("{}", error.message()),
+        })?;
+        config.check()?;
+        Ok(config)
+    }
+
+    /// `base` is canonical, so a leading `..` can be resolved without looking.
+    fn relative_to(mut self, base: &Path) -> Self {
+        for path in [&mut self.dir, &mut self.key, &mut self.socket] {
+            *path = match (path.strip_prefix(".."), base.parent()) {
+                (Ok(rest), Some(parent)) => parent.join(rest),
+                _ => base.join(&path),
+            };
+        }
+        self
+    }
+
+    /// Turns down settings that no node can run with.
+    pub fn check(&self) -> Result<()> {
+        for address in
+            self.seeds.iter().chain([&self.address]).chain(&self.listen).chain(&self.metrics)
+        {
+            let valid = address.rsplit_once(':').is_some_and(|(host, port)| {
+                !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0)
+            });
+            ensure!(valid, "{address:?} is not an address; write one like \"node3:7461\"");
+        }
+        ensure!(
+            !self.address.starts_with("0.0.0.0:") && !self.address.starts_with("[::]:"),
+            "others cannot dial {}; put it in `listen`, and this machine's name in `address`",
+            self.address
+        );
+        ensure!(!self.seeds.is_empty(), "`seeds` is empty; list the addresses of a few nodes");
+        ensure!(
+            self.memory >= MIN_MEMORY,
+            "{} of memory is too little; give at least {MIN_MEMORY}",
+            self.memory
+        );
+        if let Some(flash) = self.flash {
+            ensure!(
+                flash >= MIN_FLASH,
+                "{flash} of flash is too little; give at least {MIN_FLASH}"
+            );
+            ensure!(
+                self.flash_cache < Some(flash),
+                "`flash_cache` is a part of `flash`; make it smaller"
+            );
+        }
+        ensure!(self.data_threads() <= MAX_THREADS, "`data_threads` may be at most {MAX_THREADS}");
+        ensure!(
+            self.data_shards.is_none_or(|shards| (1..=16).contains(&shards)),
+            "`data_shards` must be from 1 to 16"
+        );
+        ensure!(
+            self.shard_size
+                .is_none_or(|Size(bytes)| (1..=16).contains(&(bytes >> 20))
+                    && bytes.is_multiple_of(1 << 20)),
+            "`shard_size` must be whole MiB, from 1 to 16"
+        );
+        ensure!(self.scrub_rate != Some(Size(0)), "`scrub_rate` must be more than 0");
+        Ok(())
+    }
+
+    /// Reads the pool's key.
+    pub fn load_key(&self) -> Result<PoolKey> {
+        PoolKey::load(&self.key).with_context(|| {
+            let advice = match self.key.try_exists() {
+                Ok(false) => {
+                    " (copy it from another node, or found a new pool with `saltpan init`)"
+                }
+                _ => "",
+            };
+            format!("cannot use the key {}{advice}", self.key.display())
+        })
+    }
+
+    /// The address to bind.
+    pub fn listen_address(&self) -> &str {
+        self.listen.as_ref().unwrap_or(&self.address)
+    }
+
+    pub(crate) fn data_threads(&self) -> usize {
+        let cores = std::thread::available_parallelism().map_or(2, usize::from);
+        let by_memory = (self.memory.0 >> 26) as usize;
+        self.data_threads.map_or(by_memory.min(cores).clamp(2, 16), usize::from)
+    }
+
+    pub(crate) fn consensus(&self, key: &PoolKey) -> saltpan_consensus::Config {
+        saltpan_consensus::Config {
+            pool: key.pool_id(),
+            node: self.id,
+            address: self.address.clone(),
+            seeds: self.seeds.clone(),
+        }
+    }
+}

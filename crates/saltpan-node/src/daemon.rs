@@ -1,0 +1,172 @@
+//! Starts a node's parts, each on the threads that suit it, and runs until told to stop.
+
+use std::os::unix::net::UnixListener;
+use std::sync::Arc;
+use std::{fmt, io};
+
+use anyhow::{Context, Result, anyhow};
+use saltpan_engine::Engine;
+use saltpan_flash::{ShardStore, StoreConfig};
+use saltpan_gateway::GatewayConfig;
+use saltpan_net::{NetConfig, PoolKey, TcpNetwork};
+use saltpan_runtime::{Host, Metrics};
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Handle};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::flash_dir::{self, FlashDir};
+use crate::prometheus::{self, Sources};
+use crate::{Config, LogFormat, process, socket};
+
+/// The one failure to start that another port would mend.
+#[derive(Debug)]
+pub struct PortInUse(String);
+
+impl fmt::Display for PortInUse {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the port of {} is in use; stop what has it, or choose another", self.0)
+    }
+}
+
+impl std::error::Error for PortInUse {}
+
+/// Runs a node until SIGTERM or SIGINT, after which the process must exit.
+///
+/// There is nothing to flush: whatever was acknowledged is on flash, so stopping is the same as
+/// crashing, and every start exercises recovery.
+pub fn run(config: &Config) -> Result<()> {
+    let key = config.load_key()?;
+    FlashDir::check(&config.dir, key.pool_id(), config.id)?;
+    process::prepare(config.log.unwrap_or(LogFormat::Json));
+    // Raft and the pings have a thread to themselves, so that bulk work can never look like death.
+    let control = start_threads("control", 1)?;
+    let data = start_threads("data", config.data_threads())?;
+    let metrics = Metrics::default();
+    let listen = config.listen_address();
+    let net =
+        NetConfig { listen: listen.into(), address: config.address.clone(), key: key.clone() };
+    let network = TcpNetwork::bind(net, control.clone(), data.clone(), metrics.clone())
+        .map_err(|error| cannot_listen(listen, error))?;
+    let scrapes = config
+        .metrics
+        .as_deref()
+        .map(|address| {
+            data.block_on(TcpListener::bind(address)).map_err(|error| {
+                anyhow!("cannot serve metrics on {address}: {error}; change `metrics`")
+            })
+        })
+        .transpose()?;
+    let (programs, _socket) = socket::bind(&config.socket)?;
+    let dir = FlashDir::claim(&config.dir, key.pool_id(), config.id)?;
+    let parts = Parts {
+        config: config.clone(),
+        key,
+        dir,
+        network,
+        control: Host::real(control, metrics.clone()),
+        data: Host::real(data.clone(), metrics),
+    };
+    data.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        tokio::select! {
+            failed = tokio::spawn(parts.serve(programs, scrapes)) => return failed?,
+            _ = terminate.recv() => {}
+            _ = tokio::signal::ctrl_c() => {}
+        }
+        tracing::info!("stopping");
+        Ok(())
+    })
+}
+
+fn cannot_listen(address: &str, error: io::Error) -> anyhow::Error {
+    match error.kind() {
+        io::ErrorKind::AddrInUse => PortInUse(address.into()).into(),
+        _ => anyhow!("cannot listen on {address}: {error}; use one of this machine's addresses"),
+    }
+}
+
+/// The threads run until the process exits.
+fn start_threads(name: &str, count: usize) -> io::Result<Handle> {
+    let runtime =
+        Builder::new_multi_thread().worker_threads(count).thread_name(name).enable_all().build()?;
+    Ok(Box::leak(Box::new(runtime)).handle().clone())
+}
+
+struct Parts {
+    config: Config,
+    key: PoolKey,
+    dir: FlashDir,
+    network: Arc<TcpNetwork>,
+    control: Host,
+    data: Host,
+}
+
+impl Parts {
+    async fn serve(self, programs: UnixListener, scrapes: Option<TcpListener>) -> Result<()> {
+        let Self { config, key, dir, network, control, data } = self;
+        let (pool, metrics) = (key.pool_id(), data.metrics().clone());
+        let (capacity_bytes, flash_cache_bytes) = share_flash(&config, dir.file_system_bytes()?);
+        let replica = dir.disk(flash_dir::REPLICA, &metrics)?;
+        let control =
+            saltpan_consensus::Control::start(control, network.clone(), replica, config.consensus(&key))
+                .await
+                .context("cannot open the range directory")?;
+        let shards = dir.disk(flash_dir::SHARDS, &metrics)?;
+        let store = ShardStore::open(data.clone(), shards, StoreConfig { pool, capacity_bytes })
+            .await
+            .with_context(|| format!("cannot open the shards in {}", dir.path().display()))?;
+        if let Some(listener) = scrapes {
+            let sources = Sources {
+                metrics: metrics.clone(),
+                control: control.clone(),
+                store: store.clone(),
+            };
+            data.spawn(prometheus::serve(listener, sources));
+        }
+        let engine =
+            Engine::start(data.clone(), network, control, store, engine_config(&config, &dir));
+        tracing::info!(node = %config.id, %pool, config.address, capacity_bytes, "started");
+        data.spawn(announce_ready(engine.clone(), metrics.clone()));
+        let gateway = GatewayConfig {
+            pool,
+            memory_bytes: config.memory.0,
+            cgroup: config.cgroup,
+            flash_cache_bytes,
+        };
+        let programs = tokio::net::UnixListener::from_std(programs)?;
+        saltpan_gateway::serve(engine, programs, dir.disk(flash_dir::CACHE, &metrics)?, gateway)
+            .await
+            .context("cannot serve programs")
+    }
+}
+
+/// How many bytes go to shards, and how many to the cache.
+fn share_flash(config: &Config, file_system_bytes: u64) -> (u64, u64) {
+    let flash_bytes = config.flash.map_or(file_system_bytes / 10 * 9, |flash| flash.0);
+    let usual = config.memory.0.saturating_mul(4).min(flash_bytes / 8);
+    let cache_bytes = config.flash_cache.map_or(usual, |cache| cache.0.min(flash_bytes));
+    (flash_bytes - cache_bytes, cache_bytes)
+}
+
+fn engine_config(config: &Config, dir: &FlashDir) -> saltpan_engine::Config {
+    let mut engine =
+        saltpan_engine::Config::new(config.id, config.address.clone(), config.memory.0);
+    engine.pid = std::process::id();
+    engine.dir = dir.path().display().to_string();
+    if let Some(domain) = &config.domain {
+        engine.domain.clone_from(domain);
+    }
+    engine.data_shards = config.data_shards.unwrap_or(engine.data_shards);
+    engine.shard_bytes = config.shard_size.map_or(engine.shard_bytes, |size| size.0);
+    engine.scrub_bytes_per_s = config.scrub_rate.map_or(engine.scrub_bytes_per_s, |rate| rate.0);
+    engine
+}
+
+/// The directory calls a node that was restarted quickly `up` throughout. This figure tells `up`
+/// that the new process has joined.
+async fn announce_ready(engine: Engine, metrics: Metrics) {
+    let ready = metrics.counter("ready");
+    engine.ready().await;
+    ready.set(1);
+    tracing::info!("joined the pool");
+}

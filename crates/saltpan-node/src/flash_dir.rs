@@ -1,0 +1,140 @@
+//! The node's directory: whose it is, who has it now, and what lies in it.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use saltpan_flash::DirectDisk;
+use saltpan_proto::{NodeId, PoolId};
+use saltpan_runtime::{Disk, Metrics};
+use xxhash_rust::xxh3::xxh3_64;
+
+const FORMAT: &str = "saltpan format 1";
+const IDENTITY: &str = "identity";
+/// The subdirectory with the node's replica of the range directory.
+pub const REPLICA: &str = "directory";
+pub const SHARDS: &str = "shards";
+pub const CACHE: &str = "cache";
+
+/// A node's directory, which no other process can claim while this lives.
+pub struct FlashDir {
+    path: PathBuf,
+    lock: File,
+}
+
+impl FlashDir {
+    /// Turns down a directory that is in use or someone else's. Changes nothing.
+    pub fn check(path: &Path, pool: PoolId, node: NodeId) -> Result<()> {
+        let check = || match path.try_exists()? {
+            true => Self::lock(path)?.is_marked(&owner(pool, node)).map(drop),
+            false => Ok(()),
+        };
+        check().with_context(|| format!("cannot use the directory {}", path.display()))
+    }
+
+    /// Claims a directory, which may be empty or absent.
+    pub(crate) fn claim(path: &Path, pool: PoolId, node: NodeId) -> Result<Self> {
+        let claim = || {
+            create_private(path)?;
+            let (dir, owner) = (Self::lock(path)?, owner(pool, node));
+            if !dir.is_marked(&owner)? {
+                let mut identity = File::create(dir.path.join(IDENTITY))?;
+                writeln!(identity, "{owner}\n{}", checksum(&owner))?;
+                identity.sync_all()?;
+            }
+            for part in [REPLICA, SHARDS, CACHE] {
+                create_private(&dir.path.join(part))?;
+            }
+            dir.lock.sync_all()?;
+            File::open(dir.path.join(".."))?.sync_all()?;
+            anyhow::Ok(dir)
+        };
+        claim().with_context(|| format!("cannot use the directory {}", path.display()))
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub(crate) fn disk(&self, part: &str, metrics: &Metrics) -> Result<Arc<dyn Disk>> {
+        let path = self.path.join(part);
+        DirectDisk::open(&path, metrics.clone())
+            .with_context(|| format!("cannot open {}", path.display()))
+    }
+
+    pub(crate) fn file_system_bytes(&self) -> Result<u64> {
+        let stat = rustix::fs::fstatvfs(&self.lock)?;
+        Ok(stat.f_blocks * stat.f_frsize)
+    }
+
+    fn lock(path: &Path) -> Result<Self> {
+        let lock = File::open(path)?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self { path: path.canonicalize()?, lock }),
+            Err(TryLockError::WouldBlock) => {
+                bail!("a running node has it; stop that node, or choose another `dir`")
+            }
+            Err(TryLockError::Error(error)) => Err(error.into()),
+        }
+    }
+
+    /// Whether it is marked as `owner`'s. An error if it is someone else's.
+    ///
+    /// A mark that is missing or damaged does not keep a node from its own files: each of them
+    /// names its pool as well.
+    fn is_marked(&self, owner: &str) -> Result<bool> {
+        let identity = match fs::read(self.path.join(IDENTITY)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            read => read?,
+        };
+        if let Some((found, sum)) = String::from_utf8_lossy(&identity).split_once('\n')
+            && sum.trim_end() == checksum(found)
+        {
+            ensure!(
+                found == owner,
+                "it belongs to {found}, and this is {owner}; empty it, or choose another `dir`"
+            );
+            return Ok(true);
+        }
+        for entry in fs::read_dir(&self.path)? {
+            let name = entry?.file_name();
+            let ours =
+                [IDENTITY, REPLICA, SHARDS, CACHE, "lost+found"].iter().any(|known| name == *known);
+            ensure!(ours, "it holds {name:?}, which is not a node's; choose an empty `dir`");
+        }
+        Ok(false)
+    }
+}
+
+fn owner(pool: PoolId, node: NodeId) -> String {
+    format!("node {node} of pool {pool} ({FORMAT})")
+}
+
+fn checksum(line: &str) -> String {
+    format!("{:016x}", xxh3_64(line.as_bytes()))
+}
+
+fn create_private(path: &Path) -> std::io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_has_one_owner_and_one_user_at_a_time() {
+        let temp = tempfile::tempdir().unwrap();
+        let claim = |pool, node| FlashDir::claim(temp.path(), PoolId(pool), NodeId(node));
+        let held = claim(1, 1).unwrap();
+        assert!(claim(1, 1).is_err());
+        drop(held);
+        assert!(claim(2, 1).is_err() && claim(1, 2).is_err());
+        fs::write(temp.path().join(IDENTITY), b"node 1 of p\xffol\n00").unwrap();
+        claim(1, 1).unwrap();
+        assert!(claim(2, 1).is_err(), "a damaged mark is written anew");
+    }
+}

@@ -1,0 +1,18 @@
+//! The daemon: reads a node's [`Config`], claims its directory and sockets, and assembles its parts.
+
+mod config;
+mod daemon;
+mod flash_dir;
+mod offline;
+mod process;
+mod prometheus;
+mod size;
+mod socket;
+
+pub use config::{Config, LogFormat};
+pub use daemon::{PortInUse, run};
+pub use flash_dir::FlashDir;
+pub use offline::{found, inspect, rebuild};
+pub use saltpan_consensus::Inspection;
+pub use size::Size;
+pub use socket::{Presence, presence};
