@@ -1,0 +1,59 @@
+# make test    set up what is missing, then run every test
+# make lint    formatters, linters and type checks
+# make demo    set up what is missing, then run `saltpan demo`
+#
+# You need Rust (https://rustup.rs), a C compiler and Python 3.11 or later.
+
+PYTHON ?= python3
+VENV ?= .venv
+BIN := $(VENV)/bin
+# Each pytest worker runs a whole pool, so more than a few only slow each other down.
+WORKERS ?= $(shell n=$$(nproc); echo $$((n < 8 ? 3 : 6)))
+DEBIAN_PACKAGES := gfortran pkg-config ferret-datasets prometheus shellcheck systemd tmux
+SCRIPTS := .ci/run .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch
+
+.PHONY: test test-rust test-python lint lint-rust lint-python lint-deploy format demo install packages
+
+test: packages
+	$(MAKE) -j2 --keep-going --output-sync=target test-rust test-python
+
+test-rust:
+	cargo test --locked --workspace --no-fail-fast
+
+test-python: install
+	$(BIN)/pytest -n $(WORKERS) --dist worksteal --durations 10
+
+lint: lint-rust lint-python lint-deploy
+
+lint-rust:
+	cargo fmt --all --check
+	cargo clippy --locked --workspace --all-targets -- -D warnings
+
+lint-python: $(VENV)/locked
+	$(BIN)/ruff format --check
+	$(BIN)/ruff check
+	$(BIN)/mypy
+
+lint-deploy: packages
+	shellcheck $(SCRIPTS)
+	promtool check rules deploy/prometheus/alerts.yml
+	promtool test rules deploy/prometheus/alerts.test.yml
+
+format: $(VENV)/locked
+	cargo fmt --all
+	$(BIN)/ruff format
+
+demo: install
+	PATH="$(abspath $(BIN)):$$PATH" saltpan demo
+
+# The package and the command, into the virtual environment. Cargo rebuilds only what has changed.
+install: $(VENV)/locked
+	$(BIN)/pip install --quiet --no-build-isolation --no-deps --force-reinstall .
+
+packages:
+	.ci/install-packages $(DEBIAN_PACKAGES)
+
+$(VENV)/locked: requirements-dev.lock
+	$(PYTHON) -m venv $(VENV)
+	$(BIN)/pip install --quiet --requirement $<
+	touch $@

@@ -1,0 +1,52 @@
+# promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+
+tests:
+  - name: a healthy pool sets nothing off, also when its leader changes
+    interval: 1m
+    input_series:
+      - {series: 'saltpan_directory_available{instance="a"}', values: 1x60}
+      - {series: 'saltpan_voter{instance="a"}', values: 1x60}
+      - {series: 'saltpan_pool_nodes{instance="a",state="up"}', values: 1x20 stale}
+      - {series: 'saltpan_pool_nodes{instance="b",state="up"}', values: _x20 1x40}
+      - {series: 'saltpan_pool_lost_bytes{instance="a"}', values: 0x60}
+      - {series: 'saltpan_pool_under_protected_bytes{instance="a"}', values: 0 9x10 0x50}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 60m, exp_samples: []}
+
+  - name: trouble sets off its own alerts
+    interval: 1m
+    input_series:
+      - {series: 'saltpan_directory_available{instance="a"}', values: 1x60}
+      - {series: 'saltpan_directory_available{instance="b"}', values: 0x60}
+      - {series: 'saltpan_voter{instance="a"}', values: 1x60}
+      - {series: 'saltpan_pool_nodes{instance="a",state="up"}', values: 9x60}
+      - {series: 'saltpan_pool_nodes{instance="a",state="down"}', values: 3x60}
+      - {series: 'saltpan_pool_lost_bytes{instance="a"}', values: 4096x60}
+      - {series: 'saltpan_pool_under_protected_bytes{instance="a"}', values: 9x20 stale}
+      - {series: 'saltpan_pool_under_protected_bytes{instance="b"}', values: _x20 9x40}
+      - {series: 'saltpan_flash_used_bytes{instance="a"}', values: 90x60}
+      - {series: 'saltpan_flash_capacity_bytes{instance="a"}', values: 100x60}
+      - {series: 'saltpan_rejected_connections_total{instance="a"}', values: 0+50x60}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="SaltpanDataLost"}', value: 1}
+          - {labels: '{alertname="SaltpanUnderProtected"}', value: 1}
+          - {labels: '{alertname="SaltpanTooFewVoters"}', value: 1}
+          - {labels: '{alertname="SaltpanNodeDown"}', value: 1}
+          - {labels: '{alertname="SaltpanNodeCutOff"}', value: 1}
+          - {labels: '{alertname="SaltpanFlashNearlyFull"}', value: 1}
+          - {labels: '{alertname="SaltpanStrangers"}', value: 1}
+
+  - name: a pool with no quorum pages once, not once for each node
+    interval: 1m
+    input_series:
+      - {series: 'saltpan_directory_available{instance="a"}', values: 0x20}
+      - {series: 'saltpan_directory_available{instance="b"}', values: 0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="SaltpanNoQuorum"}', value: 1}

@@ -1,0 +1,59 @@
+# What to do about each is in docs/runbook.md, under "Alerts".
+# The saltpan_pool_* series come from whichever node leads, so max() hides a change of leader.
+groups:
+  - name: saltpan
+    rules:
+      - alert: SaltpanDataLost
+        expr: max(saltpan_pool_lost_bytes) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanize1024 }}B cannot be read. Bring back the nodes that are down."
+
+      - alert: SaltpanNoQuorum
+        expr: absent(saltpan_directory_available == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No node can reach the range directory, so no transaction can begin or commit.
+
+      - alert: SaltpanUnderProtected
+        expr: max(saltpan_pool_under_protected_bytes) > 0
+        for: 30m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanize1024 }}B would not survive two losses, and repair is not done."
+
+      - alert: SaltpanTooFewVoters
+        expr: sum(saltpan_voter) < clamp_max(max(saltpan_pool_nodes{state="up"}), 5)
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: Only {{ $value }} voters answer, and the others have not been replaced.
+
+      - alert: SaltpanNodeDown
+        expr: max(saltpan_pool_nodes{state="down"}) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Nodes down that were not drained: {{ $value }}."
+
+      - alert: SaltpanNodeCutOff
+        expr: saltpan_directory_available == 0 and on () max(saltpan_directory_available) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but cannot reach the directory as others can."
+
+      - alert: SaltpanFlashNearlyFull
+        expr: sum(saltpan_flash_used_bytes) / sum(saltpan_flash_capacity_bytes) > 0.85
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: The pool's flash is {{ $value | humanizePercentage }} full. Repair needs room.
+
+      - alert: SaltpanStrangers
+        expr: increase(saltpan_rejected_connections_total[10m]) > 100
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps being dialled by something without the pool's key."

@@ -1,0 +1,227 @@
+"""The `saltpan` command: starting, stopping and looking at a pool."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from standins import COMMAND, MIB, NOBODY, running, wait_until
+
+FIELDS = {"id", "state", "pid", "dir", "voter", "leader", "memory_peak_bytes", "flash_used_bytes"}
+FIELDS |= {"flash_read_bytes", "flash_written_bytes", "data_sent_bytes", "control_messages_sent"}
+
+
+def config(stand_ins, node):
+    return tomllib.loads((stand_ins.dir / f"conf/node-{node}.toml").read_text())
+
+
+def cgroup(stand_ins, node):
+    if "cgroup" not in config(stand_ins, node):
+        pytest.skip("this user may not make cgroups")
+    return Path(config(stand_ins, node)["cgroup"])
+
+
+@pytest.mark.parametrize("nodes", [1, 2, 4, 8])
+def test_up_returns_with_every_voter_seated_and_commits_working(start_pool, nodes):
+    stand_ins = start_pool(nodes)
+    status = stand_ins.status()
+    assert [node["state"] for node in status["nodes"]] == ["up"] * nodes
+    assert all(node.keys() >= FIELDS for node in status["nodes"])
+    assert sum(node["voter"] for node in status["nodes"]) == min(nodes, 5)
+    assert sum(node["leader"] for node in status["nodes"]) == 1
+    assert ("five voters" in stand_ins.command("status").stdout) == (nodes < 5)
+    stand_ins.connect(nodes - 1).create("a", 3, "i4")[:] = [1, 2, 3]
+    assert list(stand_ins.connect(0).open("a")[:]) == [1, 2, 3]
+
+
+def test_down_stops_even_frozen_nodes_and_data_stays(start_pool):
+    stand_ins = start_pool(3)
+    stand_ins.connect().create("a", 1000, "i4")[:] = 7
+    stand_ins.signal(signal.SIGSTOP, 1)
+    stand_ins.command("down")
+    status = stand_ins.status()
+    assert [node["state"] for node in status["nodes"]] == ["down"] * 3
+    assert status["under_protected_bytes"] is None, "what is unknown must not look like zero"
+    assert not any(Path(config(stand_ins, k).get("cgroup", "/none")).exists() for k in range(3))
+    stand_ins.command("down")
+    stand_ins.up()
+    assert (stand_ins.connect(1).open("a")[:] == 7).all()
+
+
+def test_a_pool_comes_back_when_every_port_has_been_taken(start_pool):
+    stand_ins = start_pool(5)
+    stand_ins.connect().create("a", 1000, "i4")[:] = 7
+    ports = [int(node["address"].split(":")[1]) for node in stand_ins.status()["nodes"]]
+    stand_ins.command("down")
+    squatters = [socket.create_server(("127.0.0.1", port)) for port in ports]
+    try:
+        stand_ins.up()
+    finally:
+        for squatter in squatters:
+            squatter.close()
+    assert (stand_ins.connect(4).open("a")[:] == 7).all()
+
+
+def test_nodes_can_be_started_one_at_a_time(start_pool):
+    stand_ins = start_pool(3)
+    stand_ins.command("down")
+    for node in range(3):
+        stand_ins.up("--node", node)
+    stand_ins.connect(2).create("a", 1, "i4")[:] = 1
+
+
+def test_many_pools_start_at_once():
+    def start_and_commit(_):
+        with running(3) as stand_ins:
+            stand_ins.run(0, "pool.create('a', 1, 'i4')[:] = 1")
+
+    with ThreadPoolExecutor(6) as threads:
+        list(threads.map(start_and_commit, range(6)))
+
+
+def test_a_killed_node_shows_at_once_and_can_be_restarted_at_once(start_pool):
+    stand_ins = start_pool(6)
+    before = stand_ins.status()["nodes"][5]
+    stand_ins.kill(5)
+    after = stand_ins.status()["nodes"][5]
+    assert after.keys() >= FIELDS
+    assert (after["state"], after["pid"], after["dir"]) == ("down", before["pid"], before["dir"])
+    stand_ins.up()
+    stand_ins.signal(signal.SIGKILL, 5)
+    stand_ins.up("--node", 5)
+    assert stand_ins.status()["nodes"][5]["state"] == "up"
+
+
+def test_status_answers_and_advises_when_most_nodes_are_frozen(start_pool):
+    stand_ins = start_pool(5)
+    stand_ins.signal(signal.SIGSTOP, 0, 1, 2)
+    started = time.monotonic()
+    status = stand_ins.status()
+    assert time.monotonic() - started < 5
+    assert status["health"] == "unavailable"
+    assert "rebuild-directory" in " ".join(status["problems"])
+    assert [node["answering"] for node in status["nodes"]] == [False] * 3 + [True] * 2
+    assert stand_ins.command("doctor", check=False).returncode != 0
+    stand_ins.signal(signal.SIGCONT, 0, 1, 2)
+    stand_ins.wait_for_health()
+
+
+def test_exec_becomes_the_program(stand_ins):
+    script = "echo $$ $SALTPAN_NODE; exit 7"
+    command = [COMMAND, "exec", "--node", "2", "--", "sh", "-c", script]
+    with subprocess.Popen(command, env=stand_ins.env, stdout=subprocess.PIPE, text=True) as shell:
+        assert shell.stdout.read().split() == [str(shell.pid), "2"]
+    assert shell.returncode == 7
+
+
+def test_hazard_9_a_greedy_program_is_killed_and_its_node_is_not(start_pool):
+    stand_ins = start_pool(1, memory="128MiB")
+    pid = stand_ins.status()["nodes"][0]["pid"]
+    assert str(pid) in (cgroup(stand_ins, 0) / "cgroup.procs").read_text().split()
+    assert stand_ins.start(0, "b'x' * (400 << 20)").wait() == -signal.SIGKILL
+    wait_until(lambda: stand_ins.total("oom_kills") == 1, "the kill to be counted")
+    node = stand_ins.status()["nodes"][0]
+    assert (node["state"], node["pid"]) == ("up", pid)
+
+
+def test_an_unprivileged_user_runs_a_pool_under_a_long_path(public_dir, second_user):
+    command = shutil.copy(COMMAND, public_dir)
+
+    def run(*args):
+        line = [command, *args, "--pool", public_dir / ("long" * 40)]
+        as_user = {"user": second_user, "group": second_user, "extra_groups": [], "cwd": "/"}
+        return subprocess.check_output(line, text=True, timeout=120, **as_user)
+
+    try:
+        assert "does not enforce" in run("up", "--nodes", "3", "--memory", "256MiB")
+        run("quota", "0", "1GiB")
+        assert json.loads(run("status", "--json"))["health"] == "healthy"
+        run("doctor")
+    finally:
+        run("down")
+
+
+def test_another_user_reaches_the_sockets_but_not_the_key_or_the_flash(stand_ins, second_user):
+    code = """
+        pool.create("theirs", 1, "i4")[:] = 1
+        print(*(os.access(f"{sys.argv[1]}/{name}", os.R_OK) for name in ["key", "node-0", "log"]))
+        """
+    assert stand_ins.run(0, code, stand_ins.dir, uid=second_user) == "False False False"
+
+
+def test_ls_rm_chmod_chown_and_snapshot(stand_ins, pool):
+    for name in ["ocean/temp", "ocean/salt", "other"]:
+        pool.create(name, (512, 512), "f4")
+    stand_ins.command("chmod", "604", "other")
+    stand_ins.command("chown", f"{NOBODY}:0", "other")
+    assert stand_ins.command("ls", "other").stdout.splitlines()[1].split() == (
+        ["other", "(512,", "512)", "<f4", "1", "MiB", "nobody", "root", "604"]
+    )
+    stand_ins.command("snapshot", "create", "monday", "ocean")
+    assert "monday" in stand_ins.command("snapshot", "ls").stdout
+    stand_ins.command("snapshot", "rm", "monday")
+    assert stand_ins.command("rm", "other", "mistyped", check=False).returncode == 1
+    stand_ins.command("rm", "-r", "ocean")
+    assert pool.list() == ["other"]
+
+
+def test_real_nodes_start_from_files_and_are_founded_once(public_dir):
+    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(3)]
+    addresses = [f"localhost:{listener.getsockname()[1]}" for listener in listeners]
+    for node, listener in enumerate(listeners):
+        listener.close()
+        (public_dir / f"{node}.toml").write_text(
+            f'id = {10 + node}\naddress = "{addresses[node]}"\nseeds = ["{addresses[0]}"]\n'
+            f'dir = "flash-{node}"\nkey = "key"\nsocket = "{node}.sock"\nmemory = "256MiB"\n'
+        )
+    env = {"SALTPAN_SOCKET": str(public_dir / "2.sock")}
+
+    def start(*args):
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        return subprocess.Popen([COMMAND, *args], cwd=public_dir, env=env, text=True, **pipes)
+
+    def finish(process):
+        return *process.communicate(timeout=60), process.returncode
+
+    assert finish(start("init", "--config", "0.toml"))[2] == 0
+    assert "has been founded" in finish(start("init", "--config", "1.toml"))[1]
+    nodes = [start("node", "--config", f"{node}.toml") for node in range(3)]
+    try:
+        wait_until(lambda: "healthy: 3 of 3" in finish(start("status"))[0], "the pool")
+        assert finish(start("doctor", "--config", "1.toml"))[2] == 0
+    finally:
+        for node in nodes:
+            node.terminate()
+    for _, log, code in map(finish, nodes):
+        assert code == 0
+        assert "joined the pool" in [json.loads(line)["message"] for line in log.splitlines()]
+
+
+@pytest.mark.skipif(not shutil.which("tmux"), reason="needs tmux")
+def test_top_shows_who_holds_and_who_waits(stand_ins, pool, public_dir):
+    def tmux(*args):
+        command = ["tmux", "-S", public_dir / "tmux", *args]
+        return subprocess.run(command, env=stand_ins.env, capture_output=True, text=True)
+
+    with pool.create("contended", MIB, "u1").update(np.s_[:100]):
+        waiter = stand_ins.start(1, "pool.open('contended')[50:60] = 1")
+        tmux("new-session", "-d", "-x", "80", "-y", "24", f"{COMMAND} top")
+        try:
+            wait_until(lambda: "waits" in tmux("capture-pane", "-p").stdout, "the waiter to show")
+            rows = [line.split()[2:] for line in tmux("capture-pane", "-p").stdout.splitlines()]
+            assert [str(os.getpid()), "holds", "contended", "0..100"] in rows
+            assert [str(waiter.pid), "waits", "contended", "50..60"] in rows
+            tmux("send-keys", "q")
+            wait_until(lambda: tmux("has-session").returncode != 0, "top to quit")
+        finally:
+            tmux("kill-server")
+    waiter.finish()
