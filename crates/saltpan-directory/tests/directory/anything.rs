@@ -1,0 +1,119 @@
+//! No command or question, however wrong, panics a replica or leaves it inconsistent.
+//!
+//! Wholly random messages fail the first check. These are real ones with a few bytes changed, or
+//! with a number replaced by a huge one, so that they get deep before they go wrong.
+
+use proptest::prelude::*;
+use saltpan_proto::directory::*;
+use saltpan_proto::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::leader::Leader;
+use crate::pool::*;
+
+/// A busy pool, and valid things to say to it.
+fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
+    let mut pool = Pool::new(5);
+    let (array, grid) = (pool.create(spec("a", &[100])), pool.create(spec("b", &[8, 4, 2])));
+    let (version, mut moved) = (pool.version(), pool.write_on(array, 0..90, 2, &[0, 1, 2, 3]));
+    let (node, key) = moved.shards().next().expect("it has holders");
+    let txn = pool.lock(0, &[update(array, 10..20)]);
+    let (waiter, repair) = (pool.txn(1), pool.txn(2));
+    let extent = pool.extent(txn, 10, 1, &[1, 2, 3]);
+    moved.holders[1] = Some(Holder { node: NodeId(4), placed_by: repair });
+    let strided = Index(vec![Axis::Slice { start: Some(1), stop: None, step: 2 }, Axis::At(-1)]);
+    let ranges = vec![
+        update(array, 15..120),
+        Declared { array: grid, intent: Intent::Write(strided.clone()) },
+        Declared { array: grid, intent: Intent::Append(2) },
+    ];
+    let owner = LockOwner { pid: 1, thread: 1 };
+    let mut commands = vec![
+        pool.join_command(1),
+        Command::Missing { node, shards: vec![key] },
+        Command::Drain { node, user: user(0) },
+        Command::Undrain { node, user: user(0) },
+        Command::Lock(LockRequest { txn: waiter, user: user(1), owner, ranges: ranges.clone() }),
+        Command::Commit(pool.record(txn, array, 10, &extent)),
+        Command::Commit(pool.append_record(array, 5)),
+        Command::Commit(pool.append_record(grid, 1)),
+        Command::Close { txn },
+        Command::Relocate { txn: repair, extent: moved, lives: pool.lives() },
+        pool.remap(array, pool.version(), &[piece(5..50, &extent, 0)]).0,
+        Command::Upkeep(Upkeep::Expire { node, life: pool.life(node.0) }),
+        Command::Upkeep(Upkeep::Collect {
+            horizon: Version(30),
+            pins: vec![Pin { array, version }],
+        }),
+        Command::Upkeep(Upkeep::Overtake { txn: waiter }),
+        Command::Upkeep(Upkeep::Tick { elapsed_s: 100 }),
+    ];
+    for change in [
+        CatalogChange::Create { spec: spec("c", &[3, 0, 2]), mode: 0o600 },
+        CatalogChange::Delete { name: "a".into() },
+        CatalogChange::Rename { names: vec![("a".into(), "b".into()), ("b".into(), "a".into())] },
+        CatalogChange::CreateSnapshot { name: "s".into(), prefix: String::new() },
+        CatalogChange::SetQuota { uid: 1, bytes: Some(100) },
+    ] {
+        commands.push(Command::Catalog {
+            txn: pool.txn(3),
+            user: user(0),
+            change,
+            fresh_id: ArrayId(99),
+        });
+    }
+    let ranges = ranges.into_iter().map(|range| (range, None)).collect();
+    let queries = vec![
+        Query::Begin(vec![BeginQuery { user: user(1), ranges, at: Some(pool.version()) }]),
+        Query::Map { array, version: pool.version(), bytes: 3..70 },
+        Query::Changed { user: user(1), array: grid, index: strided, since: version },
+        Query::Changed { user: user(1), array, index: index(3..9), since: version },
+        Query::Holdings { node, after: Some(key) },
+        Query::Status,
+    ];
+    (pool, commands, queries)
+}
+
+/// The encodings of some awkward numbers.
+fn awkward() -> impl Strategy<Value = Vec<u8>> {
+    let large = prop::sample::select(vec![255, 1 << 31, 1 << 32, 1 << 59, 1 << 63, u64::MAX]);
+    prop_oneof![0..20u64, large].prop_map(|number| codec::encode(&number).to_vec())
+}
+
+fn spoil<T: Serialize + DeserializeOwned>(value: &T, edits: &[(usize, Vec<u8>)]) -> Option<T> {
+    let mut bytes = codec::encode(value).to_vec();
+    for (at, with) in edits {
+        let at = at % bytes.len();
+        bytes.splice(at..=at, with.iter().copied());
+    }
+    codec::decode(&bytes).ok()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases * 8, ..ProptestConfig::default() })]
+
+    #[test]
+    fn nothing_panics_a_replica(
+        steps in prop::collection::vec(
+            (any::<usize>(), prop::collection::vec((any::<usize>(), awkward()), 0..3)),
+            1..40,
+        ),
+    ) {
+        let (pool, commands, queries) = scene();
+        let mut leader = Leader::new(pool);
+        leader.working = false;
+        for (which, edits) in steps {
+            if let Some(command) = spoil(&commands[which % commands.len()], &edits) {
+                let _ = leader.pool.apply(command);
+            }
+            for query in queries.iter().filter_map(|query| spoil(query, &edits)) {
+                let _ = leader.pool.directory.query(&query);
+            }
+            let heartbeat = leader.heartbeat(0);
+            spoil(&heartbeat, &edits).map(|heartbeat| leader.send(heartbeat));
+            leader.run_ms(100);
+        }
+        leader.pool.restore();
+    }
+}

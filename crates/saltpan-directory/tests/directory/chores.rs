@@ -1,0 +1,140 @@
+//! Repair, rebalancing and compaction.
+
+use std::collections::BTreeSet;
+
+use saltpan_proto::directory::*;
+use saltpan_proto::*;
+
+use crate::leader::Leader;
+use crate::pool::*;
+
+const MIB: u64 = 1 << 20;
+
+/// Eight nodes, with extents of 1 MiB on each three neighbours in turn.
+fn filled(extents: u64) -> Leader {
+    let mut pool = Pool::new(8);
+    let array = pool.create(spec("a", &[extents * MIB]));
+    for number in 0..extents {
+        let nodes = [0, 1, 2].map(|copy| (number as u32 + copy) % 8);
+        pool.write_on(array, number * MIB..(number + 1) * MIB, 1, &nodes);
+    }
+    Leader::new(pool)
+}
+
+#[test]
+fn a_quick_restart_copies_nothing() {
+    let mut leader = filled(64);
+    leader.kill(7);
+    leader.run_ms(9000);
+    assert_eq!(leader.pool.status().under_protected_bytes, 24 * MIB);
+    leader.pool.start(7);
+    leader.silent.clear();
+    leader.run_ms(30_000);
+    assert_eq!((leader.pool.status().under_protected_bytes, leader.chores.len()), (0, 0));
+}
+
+#[test]
+fn repair_starts_with_the_least_protected_and_uses_every_node() {
+    let mut leader = filled(64);
+    leader.kill(6);
+    leader.kill(7);
+    leader.run_ms(2900);
+    assert_eq!(leader.chores, []);
+    leader.run_ms(1000);
+    assert_eq!(leader.chores.len(), 16, "those that lost two copies");
+    leader.run_ms(7000);
+    assert_eq!((leader.pool.status().under_protected_bytes, leader.chores.len()), (0, 32));
+    assert_eq!(leader.chores.iter().map(|(node, _)| node).collect::<BTreeSet<_>>().len(), 6);
+}
+
+#[test]
+fn a_missing_shard_is_repaired_at_once_and_failures_back_off() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[100]));
+    let (node, key) = pool.write(array, 0..100).shards().next().unwrap();
+    pool.must(Command::Missing { node, shards: vec![key] });
+    let mut leader = Leader::new(pool);
+    leader.working = false;
+    leader.run_ms(100);
+    assert_eq!(leader.chores.len(), 1);
+    leader.run_ms(20_000);
+    assert!((5..9).contains(&leader.chores.len()), "{} attempts", leader.chores.len());
+    leader.working = true;
+    leader.run_ms(31_000);
+    assert_eq!(leader.pool.status().under_protected_bytes, 0);
+}
+
+#[test]
+fn data_of_a_small_pool_gains_copies_when_the_pool_grows() {
+    let mut pool = Pool::new(1);
+    let array = pool.create(spec("a", &[100]));
+    pool.write_on(array, 0..100, 1, &[0]);
+    (1..3).for_each(|node| pool.start(node));
+    assert_eq!(pool.status().under_protected_bytes, 100);
+    let mut leader = Leader::new(pool);
+    leader.run_ms(200);
+    assert_eq!(leader.pool.status().under_protected_bytes, 0);
+}
+
+#[test]
+fn a_node_that_joins_takes_a_share_and_then_nothing_moves() {
+    let mut leader = filled(240);
+    leader.pool.start(8);
+    leader.run_ms(60_000);
+    let held_mib = leader.pool.status().held_bytes[&NodeId(8)] / MIB;
+    assert!((64..=80).contains(&held_mib), "{held_mib} MiB, of a fair 80");
+    assert_eq!(leader.chores.len() as u64, held_mib, "no shard moved twice");
+}
+
+#[test]
+fn hazard_7_small_writes_are_compacted_once() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[64 * MIB]));
+    (0..400).for_each(|run| _ = pool.write(array, run * 100..run * 100 + 100));
+    (0..100).for_each(|run| _ = pool.write(array, 9 * MIB + run * 10..9 * MIB + run * 10 + 1));
+    let mut leader = Leader::new(pool);
+    leader.run_ms(1500);
+    assert_eq!(leader.chores, [], "they are not quiet yet");
+    leader.run_ms(60_000);
+    let status = leader.pool.status();
+    assert_eq!((leader.chores.len(), status.map_entries, status.extents), (2, 101, 2));
+}
+
+#[test]
+fn hazard_7_a_window_that_is_never_quiet_stays_small() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[0]));
+    let mut leader = Leader::new(pool);
+    for _ in 0..100 {
+        for _ in 0..50 {
+            let append = leader.pool.append_record(array, 16);
+            leader.pool.must(Command::Commit(append));
+        }
+        leader.run_ms(100);
+        assert!(leader.pool.status().map_entries < 800);
+    }
+}
+
+#[test]
+fn hazard_7_a_mostly_dead_extent_is_freed_without_rewriting_its_neighbours() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[64 * MIB]));
+    (0..8).for_each(|run| _ = pool.write(array, MIB + run * 4 * MIB..5 * MIB + run * 4 * MIB));
+    pool.write(array, MIB + 10..5 * MIB - 10);
+    let mut leader = Leader::new(pool);
+    leader.run_ms(30_000);
+    assert_eq!(leader.pool.status().held_bytes[&NodeId(0)], 32 * MIB);
+    assert_eq!(leader.chores.len(), 2);
+}
+
+#[test]
+fn what_is_left_of_a_partly_lost_extent_is_protected_again() {
+    let mut pool = Pool::new(6);
+    let array = pool.create(spec("a", &[3 * MIB]));
+    pool.write_on(array, 0..3 * MIB, 3, &[0, 3, 1, 4, 5]);
+    let mut leader = Leader::new(pool);
+    (3..6).for_each(|node| leader.kill(node));
+    leader.run_ms(15_000);
+    (0..2).for_each(|node| leader.kill(node));
+    assert_eq!(leader.pool.status().lost, [("a".into(), MIB..2 * MIB)]);
+}

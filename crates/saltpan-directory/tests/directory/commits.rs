@@ -1,0 +1,166 @@
+//! Fencing, outcomes, verdicts and loss.
+
+use saltpan_proto::directory::*;
+use saltpan_proto::*;
+
+use crate::pool::*;
+
+/// A pool of five, and a record that node 0 is about to send.
+fn prepared() -> (Pool, Commit) {
+    let mut pool = Pool::new(5);
+    let array = pool.create(spec("a", &[100]));
+    let txn = pool.lock(0, &[update(array, 10..20)]);
+    let extent = pool.extent(txn, 10, 1, &[1, 2, 3]);
+    let commit = pool.record(txn, array, 10, &extent);
+    (pool, commit)
+}
+
+fn first_shard(extent: &Extent) -> (NodeId, ShardKey) {
+    extent.shards().next().expect("it has a holder")
+}
+
+#[test]
+fn a_record_that_breaks_a_rule_is_refused_for_good_and_changes_nothing() {
+    let spoilers: [fn(&mut Pool, &mut Commit); 9] = [
+        |pool, _| pool.expire(0),
+        |pool, _| pool.start(0),
+        |pool, _| _ = pool.catalog(1, CatalogChange::Delete { name: "a".into() }),
+        |pool, _| _ = pool.catalog(0, CatalogChange::SetQuota { uid: 1, bytes: Some(9) }),
+        |_, commit| commit.user = user(2),
+        |_, commit| commit.writes[0].pieces[0].bytes = 11..21,
+        |_, commit| commit.writes.push(commit.writes[0].clone()),
+        |_, commit| commit.extents[0].len = 9,
+        |_, commit| commit.extents[0].holders[1] = commit.extents[0].holders[0],
+    ];
+    for (number, spoil) in spoilers.into_iter().enumerate() {
+        let (mut pool, good) = prepared();
+        let mut commit = good.clone();
+        spoil(&mut pool, &mut commit);
+        let refusal = pool.apply(Command::Commit(commit));
+        assert!(refusal.is_err(), "spoiler {number}");
+        assert_eq!(pool.apply(Command::Commit(good)), refusal);
+        let status = pool.status();
+        assert_eq!((status.extents, status.map_entries, status.locks.len()), (0, 0, 0));
+    }
+}
+
+#[test]
+fn hazard_4_a_holder_must_serve_in_the_life_that_acknowledged() {
+    let spoilers: [fn(&mut Pool); 3] = [
+        |pool| pool.expire(3),
+        |pool| pool.start(3),
+        |pool| {
+            pool.drain(3).expect("there is room");
+            pool.must(Command::Upkeep(Upkeep::Drained { node: NodeId(3), life: pool.life(3) }));
+        },
+    ];
+    for spoil in spoilers {
+        let (mut pool, mut commit) = prepared();
+        spoil(&mut pool);
+        let stale = pool.must(Command::Commit(commit.clone()));
+        assert_eq!(stale, Applied::StaleHolders(vec![NodeId(3)]));
+        commit.extents[0].holders[2] = None;
+        assert_eq!(pool.must(Command::Commit(commit.clone())), Applied::StaleHolders(vec![]));
+        commit.extents[0].holders[2] = Some(Holder { node: NodeId(4), placed_by: commit.txn });
+        assert!(matches!(pool.must(Command::Commit(commit)), Applied::Committed(_)));
+    }
+}
+
+#[test]
+fn hazard_5_a_late_delete_or_report_cannot_touch_a_shard_that_was_put_back() {
+    let (mut pool, commit) = prepared();
+    let mut extent = commit.extents[0].clone();
+    let old @ (node, key) = first_shard(&extent);
+    assert_eq!(pool.verdict(old), Verdict::Undecided);
+    pool.must(Command::Commit(commit));
+    assert_eq!(pool.verdict(old), Verdict::Listed);
+    pool.must(Command::Missing { node, shards: vec![key] });
+
+    let [outdated, relister, repair] = [4; 3].map(|node| pool.txn(node));
+    let mut relocate = |txn, extent: &Extent| {
+        pool.apply(Command::Relocate { txn, extent: extent.clone(), lives: pool.lives() })
+    };
+    assert!(relocate(outdated, &extent).is_err());
+    extent.generation += 1;
+    assert!(relocate(relister, &extent).is_err(), "garbage is never listed again");
+    extent.holders[0] = Some(Holder { node, placed_by: repair });
+    assert!(matches!(relocate(repair, &extent), Ok(Applied::Committed(_))));
+
+    pool.must(Command::Missing { node, shards: vec![key] });
+    let new = first_shard(&extent);
+    assert_eq!([old, new].map(|shard| pool.verdict(shard)), [Verdict::Garbage, Verdict::Listed]);
+    let holdings = |after| pool.directory.query(&Query::Holdings { node, after });
+    assert_eq!(holdings(None), Ok(Answer::Holdings(vec![new.1])));
+    assert_eq!(holdings(Some(new.1)), Ok(Answer::Holdings(vec![])));
+}
+
+#[test]
+fn hazard_6_a_refusal_is_final_and_keeps_the_shards_until_the_close() {
+    let (mut pool, commit) = prepared();
+    let (txn, shard) = (commit.txn, first_shard(&commit.extents[0]));
+    assert_eq!(pool.must(Command::Refuse { txn }), Applied::Outcome(Outcome::Refused));
+    assert!(matches!(pool.apply(Command::Commit(commit)), Err(Error::Refused(_))));
+    assert_eq!(pool.verdict(shard), Verdict::Undecided);
+    pool.close(txn);
+    assert_eq!(pool.verdict(shard), Verdict::Garbage);
+    let unheard_of = ShardKey { placed_by: TxnId { life: Life(999), ..txn }, ..shard.1 };
+    assert_eq!(pool.verdict((shard.0, unheard_of)), Verdict::Undecided);
+}
+
+#[test]
+fn hazard_6_an_outcome_lasts_two_days_and_then_is_an_error() {
+    for life_ends in [false, true] {
+        let (mut pool, commit) = prepared();
+        let txn = commit.txn;
+        pool.must(Command::Commit(commit));
+        if life_ends {
+            pool.start(0);
+        }
+        for hour in 1..=100 {
+            pool.must(Command::Upkeep(Upkeep::Tick { elapsed_s: 3600 }));
+            match pool.apply(Command::Refuse { txn }) {
+                Ok(Applied::Outcome(Outcome::Committed)) => assert!(hour < 100),
+                Err(Error::NotFound(_)) => assert!(hour > 48),
+                other => panic!("after {hour} h: {other:?}"),
+            }
+        }
+        let never = Command::Refuse { txn: TxnId { life: Life(2), ..txn } };
+        assert!(matches!(pool.apply(never), Err(Error::NotFound(_))));
+    }
+}
+
+#[test]
+fn a_repeated_append_happens_once_and_is_never_told_a_wrong_place() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[7]));
+    let append = Command::Commit(pool.append_record(array, 3));
+    let first = pool.apply(append.clone());
+    pool.write(array, 0..1);
+    assert_eq!(pool.apply(append.clone()), first);
+    (0..3000).for_each(|_| _ = pool.write(array, 0..1));
+    assert!(matches!(pool.apply(append), Err(Error::OutcomeUnknown(_))));
+    assert_eq!(pool.begin(array, Index::default(), None).unwrap().ranges[0].shape, [10]);
+}
+
+#[test]
+fn loss_is_exact_to_the_byte_and_heals() {
+    let mut pool = Pool::new(6);
+    let array = pool.create(spec("a", &[20_000]));
+    pool.write_on(array, 100..12_388, 3, &[0, 3, 1, 4, 5]);
+    (3..6).for_each(|node| pool.expire(node));
+    let lost = |bytes| Err(Error::RangeLost { array: "a".into(), bytes });
+    let read = |pool: &Pool, index| pool.begin(array, index, None).map(drop);
+    assert_eq!(read(&pool, Index::default()), lost(4196..8292));
+    assert_eq!((read(&pool, index(0..4196)), read(&pool, index(8292..9000))), (Ok(()), Ok(())));
+    let every = |step| Index(vec![Axis::Slice { start: None, stop: None, step }]);
+    assert_eq!((read(&pool, every(8292)), read(&pool, every(8291))), (Ok(()), lost(8291..8292)));
+
+    pool.write(array, 5000..9000);
+    let status = pool.status();
+    assert_eq!((status.lost_bytes, status.lost), (804, vec![("a".into(), 4196..5000)]));
+    pool.restore();
+    pool.must(pool.join_command(4));
+    assert!(matches!(read(&pool, Index::default()), Err(Error::Unavailable(_))));
+    pool.start(4);
+    assert_eq!((read(&pool, Index::default()), pool.status().lost_bytes), (Ok(()), 0));
+}

@@ -1,0 +1,133 @@
+//! A steward on a made-up clock, and nodes that beat every 100 ms and do their chores at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use saltpan_directory::{Effects, Steward};
+use saltpan_proto::directory::*;
+use saltpan_proto::*;
+
+use crate::pool::Pool;
+
+pub struct Leader {
+    pub pool: Pool,
+    pub steward: Steward,
+    pub now: Duration,
+    pub silent: BTreeSet<u32>,
+    /// Whether chores are done, or given up.
+    pub working: bool,
+    pub pins: Vec<(u32, Pin)>,
+    pub open_writers: u32,
+    pub log: Vec<Upkeep>,
+    pub chores: Vec<(u32, Chore)>,
+    pub deleted: Vec<(NodeId, ShardKey)>,
+    done: BTreeMap<u32, Vec<u64>>,
+    beats: u64,
+}
+
+impl Leader {
+    pub fn new(pool: Pool) -> Self {
+        let now = Duration::from_secs(1000);
+        Self {
+            steward: Steward::new(now, &pool.directory),
+            pool,
+            now,
+            silent: BTreeSet::new(),
+            working: true,
+            pins: Vec::new(),
+            open_writers: 0,
+            log: Vec::new(),
+            chores: Vec::new(),
+            deleted: Vec::new(),
+            done: BTreeMap::new(),
+            beats: 0,
+        }
+    }
+
+    pub fn kill(&mut self, node: u32) {
+        self.silent.insert(node);
+        self.pool.expire(node);
+    }
+
+    pub fn heartbeat(&mut self, node: u32) -> Heartbeat {
+        self.beats += 1;
+        let pins = self.pins.iter().filter(|&&(reader, _)| reader == node);
+        Heartbeat {
+            node: NodeId(node),
+            life: self.pool.life(node),
+            sequence: self.beats,
+            horizon: self.pool.version(),
+            pins: pins.map(|&(_, pin)| (pin, 42)).collect(),
+            open_writers: self.open_writers,
+            membership: self.pool.directory.membership().changed,
+            chores_wanted: 2,
+            chores_done: self.done.remove(&node).unwrap_or_default(),
+        }
+    }
+
+    pub fn send(&mut self, heartbeat: Heartbeat) -> HeartbeatReply {
+        self.steward.handle_heartbeat(self.now, &self.pool.directory, heartbeat)
+    }
+
+    pub fn poll(&mut self) {
+        for upkeep in self.steward.poll(self.now, &self.pool.directory) {
+            self.log.push(upkeep.clone());
+            self.pool.must(Command::Upkeep(upkeep));
+        }
+        let effects = Effects { garbage: std::mem::take(&mut self.pool.garbage) };
+        self.steward.handle_applied(self.now, &self.pool.directory, &effects);
+    }
+
+    pub fn run_ms(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / 100 {
+            for _ in 0..2 {
+                self.now += Duration::from_millis(50);
+                self.poll();
+            }
+            for (id @ NodeId(node), _) in self.pool.lives() {
+                if self.silent.contains(&node) {
+                    continue;
+                }
+                let heartbeat = self.heartbeat(node);
+                let reply = self.send(heartbeat);
+                self.deleted.extend(reply.garbage.into_iter().map(|key| (id, key)));
+                for (number, chore) in reply.chores {
+                    self.chores.push((node, chore.clone()));
+                    self.done.entry(node).or_default().push(number);
+                    if self.working {
+                        self.work(node, chore);
+                    }
+                }
+            }
+        }
+    }
+
+    fn work(&mut self, node: u32, chore: Chore) {
+        let pool = &mut self.pool;
+        match chore {
+            Chore::Compact { array, bytes, .. } => {
+                let pieces =
+                    pool.map(array, pool.version(), bytes.clone()).expect("it is the newest");
+                pool.begin(array, crate::pool::index(bytes), None).expect("no byte is lost");
+                let (remap, _) = pool.remap(array, pool.version(), &pieces);
+                pool.must(remap);
+            }
+            Chore::Reprotect { mut extent, vacate, prefer, scratch } => {
+                let (txn, lives) = (pool.txn(node), pool.lives());
+                let stays = |id: NodeId| pool.state(id.0) == NodeState::Up && Some(id) != vacate;
+                let holds = |id: NodeId| extent.shards().any(|(holder, _)| holder == id);
+                let others = prefer.into_iter().chain(lives.iter().map(|&(id, _)| id));
+                let mut free =
+                    others.filter(|&id| stays(id) && !holds(id)).collect::<Vec<_>>().into_iter();
+                extent.layout.spare = if scratch { 0 } else { 2 };
+                extent.holders.resize(extent.layout.width(), None);
+                for holder in &mut extent.holders {
+                    if holder.is_none_or(|holder| !stays(holder.node)) {
+                        *holder = free.next().map(|node| Holder { node, placed_by: txn });
+                    }
+                }
+                pool.must(Command::Relocate { txn, extent, lives });
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Leases, collection from reports, and drains.
+
+use std::time::Duration;
+
+use saltpan_proto::directory::*;
+use saltpan_proto::*;
+
+use crate::leader::Leader;
+use crate::pool::*;
+
+#[test]
+fn a_lease_ends_after_four_seconds_of_silence_or_sooner_if_nothing_listens() {
+    let mut leader = Leader::new(Pool::new(3));
+    leader.silent.extend([1, 2]);
+    leader.steward.handle_refused_connection(leader.now, NodeId(0));
+    leader.run_ms(1000);
+    assert_eq!(leader.steward.silent_nodes(leader.now), [NodeId(1), NodeId(2)]);
+    leader.steward.handle_refused_connection(leader.now, NodeId(2));
+    leader.run_ms(2900);
+    assert_eq!([1, 2].map(|node| leader.pool.state(node)), [NodeState::Up, NodeState::Down]);
+    leader.run_ms(200);
+    assert_eq!([0, 1].map(|node| leader.pool.state(node)), [NodeState::Up, NodeState::Down]);
+}
+
+#[test]
+fn hazard_10_a_paused_leader_or_a_clock_jump_expires_nobody() {
+    let mut leader = Leader::new(Pool::new(3));
+    for now_s in [5000, 10, 86_400] {
+        leader.now = Duration::from_secs(now_s);
+        leader.poll();
+        leader.run_ms(1000);
+    }
+    assert_eq!(leader.log, []);
+    leader.silent.insert(1);
+    leader.run_ms(4100);
+    assert_eq!(leader.pool.state(1), NodeState::Down);
+}
+
+#[test]
+fn a_life_is_called_dead_only_when_it_certainly_is() {
+    let mut leader = Leader::new(Pool::new(3));
+    let old = leader.heartbeat(1);
+    let unapplied = Heartbeat { life: Life(leader.pool.version().0 + 1), ..old.clone() };
+    assert!(leader.send(unapplied).alive && leader.send(old.clone()).alive);
+    let join = leader.pool.join_command(1);
+    let joined = leader.pool.apply(join.clone());
+    assert_eq!(leader.pool.apply(join.clone()), joined);
+    assert!(!leader.send(old).alive);
+    leader.pool.start(1);
+    assert!(leader.pool.apply(join).is_err(), "a delayed join must not end a later life");
+    assert_eq!(leader.pool.state(1), NodeState::Up);
+}
+
+#[test]
+fn hazard_3_a_new_leader_collects_only_once_every_node_with_a_lease_has_reported() {
+    let mut pool = Pool::new(4);
+    let array = pool.create(spec("a", &[100]));
+    let read = pool.write(array, 0..100);
+    let pin = Pin { array, version: pool.version() };
+    let unread = pool.write(array, 0..100);
+    pool.write(array, 0..100);
+    let mut leader = Leader::new(pool);
+    let delayed = leader.heartbeat(3);
+    leader.pins.push((3, pin));
+    leader.silent.insert(3);
+    leader.run_ms(3000);
+    let heartbeat = leader.heartbeat(0);
+    assert!(leader.log.is_empty() && leader.send(heartbeat).hurry);
+
+    leader.silent.clear();
+    leader.run_ms(500);
+    leader.send(delayed);
+    leader.run_ms(500);
+    assert_eq!(leader.deleted, unread.shards().collect::<Vec<_>>());
+    let mut status = leader.pool.status();
+    leader.steward.annotate(&leader.pool.directory, &mut status);
+    let old = &status.old_versions[0];
+    assert_eq!((old.held_by.as_str(), old.flash_bytes), ("process 42 on node 3", 300));
+    let heartbeat = leader.heartbeat(0);
+    assert!(leader.log.len() == 1 && !leader.send(heartbeat).hurry, "a long reader causes no work");
+
+    // A dead node does not pin flash for ever, and if it wakes it gets an error.
+    leader.silent.insert(3);
+    leader.run_ms(4500);
+    assert!(read.shards().all(|shard| leader.deleted.contains(&shard)));
+    assert!(leader.pool.map(array, pin.version, 0..100).is_err());
+}
+
+#[test]
+fn hazard_4_a_drain_waits_for_writers_and_moves_pinned_versions_too() {
+    let mut pool = Pool::new(4);
+    let array = pool.create(spec("a", &[100]));
+    let scratch = pool.create(ArraySpec { scratch: true, ..spec("tmp", &[100]) });
+    pool.write_on(scratch, 0..100, 1, &[3]);
+    pool.write_on(array, 0..100, 1, &[1, 2, 3]);
+    let pin = Pin { array, version: pool.version() };
+    pool.write(array, 0..100);
+    pool.drain(3).unwrap();
+    assert!(matches!(pool.drain(2), Err(Error::BadValue(_))), "two nodes would be left");
+    pool.start(3);
+    let mut leader = Leader::new(pool);
+    (leader.pins, leader.open_writers) = (vec![(0, pin)], 1);
+    leader.run_ms(1000);
+    assert_eq!(leader.pool.status().held_bytes[&NodeId(3)], 0);
+    assert_eq!(leader.pool.state(3), NodeState::Draining);
+    leader.open_writers = 0;
+    leader.run_ms(200);
+    assert_eq!(leader.pool.state(3), NodeState::Drained);
+    leader.pool.begin(array, Index::default(), Some(pin.version)).unwrap();
+    leader.pool.must(Command::Undrain { node: NodeId(3), user: user(0) });
+    assert_eq!(leader.pool.state(3), NodeState::Up);
+}
+
+#[test]
+fn a_drain_needs_an_operator_and_room() {
+    let mut pool = Pool::new(4);
+    let denied = pool.apply(Command::Drain { node: NodeId(3), user: user(1) });
+    assert!(matches!(denied, Err(Error::PermissionDenied(_))));
+    let array = pool.create(spec("a", &[1 << 30]));
+    pool.write(array, 0..1000 << 20);
+    assert!(matches!(pool.drain(3), Err(Error::NoSpace(_))));
+}

@@ -1,0 +1,11 @@
+//! The directory and the steward, driven through their public interface.
+
+mod anything;
+mod catalog;
+mod chores;
+mod commits;
+mod leader;
+mod leases;
+mod locks;
+mod model;
+mod pool;

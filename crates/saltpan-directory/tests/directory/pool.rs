@@ -1,0 +1,254 @@
+//! A directory with nodes in it, and short ways to say what they would say.
+
+use std::ops::Range;
+
+use saltpan_directory::Directory;
+use saltpan_proto::directory::*;
+use saltpan_proto::status::DirectoryStatus;
+use saltpan_proto::*;
+
+pub fn user(uid: u32) -> User {
+    User { uid, gids: vec![uid], operator: uid == 0 }
+}
+
+pub fn index(bytes: Range<u64>) -> Index {
+    Index(vec![Axis::range(bytes.start as i64, bytes.end as i64)])
+}
+
+pub fn update(array: ArrayId, bytes: Range<u64>) -> Declared {
+    Declared { array, intent: Intent::Update(index(bytes)) }
+}
+
+pub fn spec(name: &str, shape: &[u64]) -> ArraySpec {
+    let (name, shape, dtype) = (name.into(), shape.into(), "u1".into());
+    ArraySpec { name, shape, dtype, item_bytes: 1, scratch: false, attrs: "{}".into() }
+}
+
+pub fn piece(bytes: Range<u64>, extent: &Extent, offset: u64) -> Piece {
+    Piece { bytes, source: Source::Extent { id: extent.id, offset } }
+}
+
+#[derive(Default)]
+pub struct Pool {
+    pub directory: Directory,
+    /// Every shard that the directory has freed.
+    pub garbage: Vec<(NodeId, ShardKey)>,
+    counter: u64,
+}
+
+impl Pool {
+    pub fn new(nodes: u32) -> Self {
+        let mut pool = Self::default();
+        (0..nodes).for_each(|node| pool.start(node));
+        pool
+    }
+
+    pub fn version(&self) -> Version {
+        self.directory.version()
+    }
+
+    pub fn apply(&mut self, command: Command) -> Result<Applied> {
+        let (applied, effects) = self.directory.apply(Version(self.version().0 + 1), command);
+        self.garbage.extend(effects.garbage);
+        applied
+    }
+
+    pub fn must(&mut self, command: Command) -> Applied {
+        self.apply(command).expect("the command is valid")
+    }
+
+    pub fn life(&self, node: u32) -> Life {
+        self.directory.membership().members.get(&NodeId(node)).map_or(Life(0), |member| member.life)
+    }
+
+    pub fn lives(&self) -> Vec<(NodeId, Life)> {
+        self.directory.membership().members.iter().map(|(&id, member)| (id, member.life)).collect()
+    }
+
+    pub fn state(&self, node: u32) -> NodeState {
+        self.directory.membership().members[&NodeId(node)].state
+    }
+
+    pub fn join_command(&self, node: u32) -> Command {
+        Command::Join {
+            node: NodeId(node),
+            after: self.life(node),
+            nonce: self.version().0,
+            address: format!("node-{node}:1"),
+            domain: node.to_string(),
+            capacity_bytes: 1 << 30,
+        }
+    }
+
+    pub fn start(&mut self, node: u32) {
+        self.must(self.join_command(node));
+        self.must(Command::Ready { node: NodeId(node), life: self.life(node) });
+    }
+
+    pub fn expire(&mut self, node: u32) {
+        self.must(Command::Upkeep(Upkeep::Expire { node: NodeId(node), life: self.life(node) }));
+    }
+
+    pub fn drain(&mut self, node: u32) -> Result<Applied> {
+        self.apply(Command::Drain { node: NodeId(node), user: user(0) })
+    }
+
+    pub fn txn(&mut self, node: u32) -> TxnId {
+        self.counter += 1;
+        TxnId { node: NodeId(node), life: self.life(node), sequence: self.counter }
+    }
+
+    pub fn catalog(&mut self, uid: u32, change: CatalogChange) -> Result<ArrayId> {
+        let (txn, fresh_id) = (self.txn(0), ArrayId(self.counter));
+        self.apply(Command::Catalog { txn, user: user(uid), change, fresh_id }).map(|_| fresh_id)
+    }
+
+    pub fn create(&mut self, spec: ArraySpec) -> ArrayId {
+        self.catalog(1, CatalogChange::Create { spec, mode: 0o600 }).expect("the name is free")
+    }
+
+    pub fn lock_as(&mut self, txn: TxnId, thread: u64, ranges: &[Declared]) -> Result<Applied> {
+        let owner = LockOwner { pid: 7, thread };
+        self.apply(Command::Lock(LockRequest { txn, user: user(1), owner, ranges: ranges.into() }))
+    }
+
+    /// Asks for locks from a thread that has no others.
+    pub fn lock(&mut self, node: u32, ranges: &[Declared]) -> TxnId {
+        let txn = self.txn(node);
+        self.lock_as(txn, 1000 + txn.sequence, ranges).expect("the request is valid");
+        txn
+    }
+
+    pub fn holds(&self, txn: TxnId) -> bool {
+        matches!(self.directory.query(&Query::Granted { txn }), Ok(Answer::Granted(_)))
+    }
+
+    pub fn close(&mut self, txn: TxnId) {
+        self.must(Command::Close { txn });
+    }
+
+    /// An extent that `txn` has placed, in `data` data shards and as many spares as are left over.
+    pub fn extent(&mut self, txn: TxnId, len: u64, data: u8, nodes: &[u32]) -> Extent {
+        self.counter += 1;
+        let holder = |&node| Some(Holder { node: NodeId(node), placed_by: txn });
+        Extent {
+            id: ExtentId(self.counter.into()),
+            len,
+            layout: Layout { data, spare: nodes.len() as u8 - data },
+            holders: nodes.iter().map(holder).collect(),
+            generation: 0,
+        }
+    }
+
+    /// The record of a write of one whole extent at `start`.
+    pub fn record(&self, txn: TxnId, array: ArrayId, start: u64, extent: &Extent) -> Commit {
+        let pieces = vec![piece(start..start + extent.len, extent, 0)];
+        let writes = vec![ArrayWrite { array, appended_rows: None, pieces }];
+        Commit { txn, user: user(1), writes, extents: vec![extent.clone()], lives: self.lives() }
+    }
+
+    pub fn write_on(
+        &mut self,
+        array: ArrayId,
+        bytes: Range<u64>,
+        data: u8,
+        nodes: &[u32],
+    ) -> Extent {
+        let txn = self.lock(nodes[0], &[update(array, bytes.clone())]);
+        let extent = self.extent(txn, bytes.end - bytes.start, data, nodes);
+        let applied = self.must(Command::Commit(self.record(txn, array, bytes.start, &extent)));
+        assert!(matches!(applied, Applied::Committed(_)), "{applied:?}");
+        extent
+    }
+
+    pub fn write(&mut self, array: ArrayId, bytes: Range<u64>) -> Extent {
+        self.write_on(array, bytes, 1, &[0, 1, 2])
+    }
+
+    pub fn append_record(&mut self, array: ArrayId, rows: u64) -> Commit {
+        let txn = self.txn(0);
+        let extent = self.extent(txn, rows, 1, &[0, 1, 2]);
+        let mut commit = self.record(txn, array, 0, &extent);
+        commit.writes[0].appended_rows = Some(rows);
+        commit
+    }
+
+    /// The record of a compaction that packs `pieces`, read at `read_at`, into one new extent.
+    pub fn remap(
+        &mut self,
+        array: ArrayId,
+        read_at: Version,
+        pieces: &[Piece],
+    ) -> (Command, Extent) {
+        let txn = self.txn(0);
+        let mut extent = self.extent(txn, 0, 1, &[0, 1, 2]);
+        let mut packed = Vec::new();
+        for Piece { bytes, .. } in pieces {
+            packed.push(piece(bytes.clone(), &extent, extent.len));
+            extent.len += bytes.end - bytes.start;
+        }
+        let (extents, lives) = (vec![extent.clone()], self.lives());
+        (Command::Remap { txn, array, read_at, pieces: packed, extents, lives }, extent)
+    }
+
+    pub fn collect(&mut self, pins: &[Pin]) {
+        self.must(Command::Upkeep(Upkeep::Collect { horizon: self.version(), pins: pins.into() }));
+    }
+
+    pub fn begin(&self, array: ArrayId, index: Index, at: Option<Version>) -> Result<Begun> {
+        let ranges = vec![(Declared { array, intent: Intent::Read(index) }, None)];
+        match self.directory.query(&Query::Begin(vec![BeginQuery { user: user(1), ranges, at }])) {
+            Ok(Answer::Begin(mut begun)) => begun.remove(0),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Every piece of `bytes`, page by page.
+    pub fn map(
+        &self,
+        array: ArrayId,
+        version: Version,
+        mut bytes: Range<u64>,
+    ) -> Result<Vec<Piece>> {
+        let mut pieces = Vec::new();
+        while !bytes.is_empty() {
+            let query = Query::Map { array, version, bytes: bytes.clone() };
+            let Answer::Map(page) = self.directory.query(&query)? else { panic!("not a map") };
+            assert!(page.covers.start == bytes.start && !page.covers.is_empty());
+            assert!(page.covers.end <= bytes.end);
+            for piece in &page.pieces {
+                assert_eq!(piece.clip(&page.covers).as_ref(), Some(piece));
+                let Source::Extent { id, .. } = piece.source else { continue };
+                assert!(page.extents.iter().any(|extent| extent.id == id));
+            }
+            bytes.start = page.covers.end;
+            pieces.extend(page.pieces);
+        }
+        assert!(pieces.windows(2).all(|pair| pair[0].bytes.end <= pair[1].bytes.start));
+        Ok(pieces)
+    }
+
+    pub fn changed(&self, array: ArrayId, bytes: Range<u64>, since: Version) -> bool {
+        let query = Query::Changed { user: user(1), array, index: index(bytes), since };
+        self.directory.query(&query).expect("the array exists") != Answer::Pending
+    }
+
+    pub fn status(&self) -> DirectoryStatus {
+        let Ok(Answer::Status(status)) = self.directory.query(&Query::Status) else { panic!() };
+        status
+    }
+
+    pub fn verdict(&self, (node, key): (NodeId, ShardKey)) -> Verdict {
+        match self.directory.query(&Query::Verdicts { node, shards: vec![key] }) {
+            Ok(Answer::Verdicts(verdicts)) => verdicts[0],
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Carries on from a snapshot. Its indexes are built from nothing, so they check the others.
+    pub fn restore(&mut self) {
+        let restored = codec::decode(&codec::encode(&self.directory)).expect("it decodes");
+        assert!(self.directory == restored, "a snapshot changed the directory");
+        self.directory = restored;
+    }
+}
