@@ -129,7 +129,7 @@ impl Bench {
         rate("look up a random block of the pinned version", 1_000_000, |_| {
             self.look_up(pin, EXTENTS)
         });
-        rate("collect, with nothing new to free", 1000, |_| self.collect(pin));
+        rate("collect, with nothing new to free", 50, |_| self.collect(pin));
         rate("lock and overwrite one block, no collection", 20_000, |_| self.write(0));
         rate("look up that block at the pinned version", 20_000, |_| self.look_up(pin, 1));
     }
@@ -167,7 +167,12 @@ impl Bench {
 fn main() {
     let mut bench = Bench::new();
     let empty_bytes = resident_bytes();
-    rate("lock and commit one extent, while loading", EXTENTS, |slot| bench.write(slot));
+    rate("lock and commit one extent, while loading", EXTENTS, |slot| {
+        bench.write(slot);
+        if slot % 2000 == 1999 {
+            bench.collect(Version(0));
+        }
+    });
     let bytes = resident_bytes() - empty_bytes;
     println!(
         "memory: {} MiB, {} bytes for each entry and its 8+2 extent",

@@ -9,7 +9,7 @@ use saltpan_proto::{
 };
 
 use crate::Directory;
-use crate::arrays::{Array, Edit};
+use crate::arrays::{Array, Edit, joined};
 use crate::directory::Attempt;
 use crate::spans::length;
 
@@ -227,8 +227,8 @@ impl Directory {
         self.arrays.update(write.array, |array| {
             first_row = write.appended_rows.map(|_| array.spec.rows());
             let base = first_row.map_or(0, |_| array.spec.bytes());
-            for Piece { bytes, source } in &write.pieces {
-                let piece = Piece { bytes: base + bytes.start..base + bytes.end, source: *source };
+            for Piece { bytes, source } in joined(write.pieces.clone()) {
+                let piece = Piece { bytes: base + bytes.start..base + bytes.end, source };
                 array.map.put(&mut edit, &piece, version);
             }
             if let Some(rows @ 1..) = write.appended_rows {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use saltpan_proto::{ArrayId, Error, Extent, Life, NodeId, Piece, Result, Source, TxnId, Version};
 
 use crate::Directory;
-use crate::arrays::Edit;
+use crate::arrays::{Edit, joined};
 use crate::commit::{check_shape, malformed};
 use crate::directory::Attempt;
 
@@ -66,7 +66,7 @@ impl Directory {
             self.stage(extents, &new).into_iter().map(|extent| (extent, 0)).collect();
         let mut edit = Edit { array: id, version: self.version, extents: &mut self.extents };
         self.arrays.update(id, |array| {
-            for piece in pieces {
+            for piece in &joined(pieces.to_vec()) {
                 let outdated = array.map.remap(&mut edit, piece, read_at);
                 if let Source::Extent { id, .. } = piece.source {
                     *outdated_bytes.entry(id).or_default() += outdated;

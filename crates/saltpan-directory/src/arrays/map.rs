@@ -33,6 +33,20 @@ pub(crate) struct Edit<'a> {
     pub extents: &'a mut Extents,
 }
 
+/// Joins the pieces that continue each other both in the array and in their source.
+pub(crate) fn joined(mut pieces: Vec<Piece>) -> Vec<Piece> {
+    pieces.dedup_by(|next, last| {
+        let both = Piece { bytes: last.bytes.start..next.bytes.end, source: last.source };
+        let continues =
+            last.bytes.end == next.bytes.start && both.clip(&next.bytes).as_ref() == Some(next);
+        if continues {
+            *last = both;
+        }
+        continues
+    });
+    pieces
+}
+
 impl VersionedMap {
     /// Maps a piece whose bytes a program wrote at `written`. It must not overlap another piece of
     /// the same version, and its extent must exist.
@@ -116,14 +130,8 @@ impl VersionedMap {
                 bytes.end = bytes.end.min(beyond.start);
             }
         }
-        found.dedup_by(|next, last| {
-            let continues = (next.start, next.extent, next.offset)
-                == (last.bytes().end, last.extent, last.offset + last.len);
-            last.len += if continues { next.len } else { 0 };
-            continues
-        });
         let pieces = found.iter().filter_map(|segment| segment.piece().clip(&bytes)).collect();
-        (bytes, pieces)
+        (bytes, joined(pieces))
     }
 
     /// Every piece of `bytes` at a version that is kept.

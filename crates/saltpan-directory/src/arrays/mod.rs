@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::array::{Array, Epoch};
 pub(crate) use self::live::{Segment, WINDOW_BYTES};
-pub(crate) use self::map::Edit;
+pub(crate) use self::map::{Edit, joined};
 use crate::extents::Extents;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
