@@ -157,7 +157,11 @@ impl Chores {
 /// Whether what a job is about has changed for the better since its chore was given out.
 fn has_progressed(directory: &Directory, job: Job, given_at: Version) -> bool {
     match job {
-        Job::Move(id) => directory.extents.get(id).is_none_or(|record| record.moved > given_at),
+        Job::Move(id) => directory.extents.get(id).is_none_or(|record| {
+            // A move that leaves the extent in need must not be repeated at full speed.
+            let key = (directory.extents.standing().spares_left(&record.extent), id);
+            record.moved > given_at && !directory.extents.health().needing_repair.contains(&key)
+        }),
         Job::Evacuate(id) => {
             directory.extents.get(id).is_none_or(|record| record.touched > given_at)
         }
