@@ -28,10 +28,8 @@ pub(crate) struct Conditions {
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
-    /// Everyone whose word matters has answered.
-    Certain(Conditions),
-    /// Enough have answered, but these should be given time to.
-    Sufficient(Conditions, Vec<NodeId>),
+    /// Enough have answered. Any that are `silent` and might matter should first be given time to.
+    Resume { conditions: Conditions, silent: Vec<NodeId> },
     /// Not yet, and why.
     Wait(String),
 }
@@ -78,14 +76,12 @@ impl Census<'_> {
             }
             conditions.term += TERM_MARGIN;
         } else if seats.voters.len() >= VOTERS {
-            return Verdict::Certain(conditions);
+            return Verdict::Resume { conditions, silent };
         }
         let (present, absent): (Vec<_>, Vec<_>) = self.witnesses().partition(|&n| self.answered(n));
         silent.extend(&absent);
-        if silent.is_empty() {
-            Verdict::Certain(conditions)
-        } else if silent.len() <= usize::from(TOLERATED_LOSSES) || present.len() > absent.len() {
-            Verdict::Sufficient(conditions, silent)
+        if silent.len() <= usize::from(TOLERATED_LOSSES) || present.len() > absent.len() {
+            Verdict::Resume { conditions, silent }
         } else {
             Verdict::Wait(format!(
                 "the directory is stopped: too few nodes answer to confirm that its voters' disks \

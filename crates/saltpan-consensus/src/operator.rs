@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use raft::prelude::EntryType;
 use saltpan_directory::Directory;
+use saltpan_proto::directory::{Command, Upkeep};
 use saltpan_proto::{Error, NodeId, Result, Version, codec};
 use saltpan_runtime::Disk;
 
@@ -92,23 +93,40 @@ pub async fn rebuild(disk: Arc<dyn Disk>, config: &Config) -> Result<Rebuilt> {
         let node = config.node;
         Error::NotFound(format!("node {node} has no copy of the directory; choose a former voter"))
     })?;
-    let start = seen.max(contents.last()).next_epoch(config.node).ok_or_else(|| {
+    let mut start = seen.max(contents.last()).next_epoch(config.node).ok_or_else(|| {
         Error::BadValue("this directory has been rebuilt too often; export to a new pool".into())
     })?;
-    let mut directory: Directory = codec::decode(&contents.image.directory)?;
-    // Entries that this node did not know to be committed may have been, so all are kept.
-    for entry in contents.entries.iter().filter(|e| e.entry_type == EntryType::EntryNormal) {
-        if let Ok(Record::Command(command)) = codec::decode(&entry.data) {
-            let _ = directory.apply(Version(entry.index), command);
-        }
+    let mut directory = replay_all(&contents)?;
+    // Every node must join again: what it holds, and what it has open, may be ahead of this log.
+    for (node, member) in directory.membership().members.clone() {
+        let expire = Command::Upkeep(Upkeep::Expire { node, life: member.life });
+        let _ = directory.apply(Version(start.index), expire);
+        start.index += 1;
     }
     directory.advance(Version(start.index));
     write_alone(&*disk, config, &recovered, start, &directory).await?;
+    // Or the next census would wait for the lost nodes, which the old record has as running.
+    let (mut knowledge, generation) = witness::load(&*disk, config.pool).await?;
+    knowledge.learn_membership(directory.membership());
+    witness::save(&*disk, config.pool, generation + 1, codec::encode(&knowledge))
+        .await
+        .map_err(StoreError::Io)?;
     Ok(Rebuilt {
         kept: Version(contents.last().index),
         newest_commit_seen: Version(seen.index),
         resumes_at: Version(start.index),
     })
+}
+
+/// Entries that the survivor did not know to be committed may have been, so all are applied.
+fn replay_all(contents: &Contents) -> Result<Directory> {
+    let mut directory: Directory = codec::decode(&contents.image.directory)?;
+    for entry in contents.entries.iter().filter(|e| e.entry_type == EntryType::EntryNormal) {
+        if let Ok(Record::Command(command)) = codec::decode(&entry.data) {
+            let _ = directory.apply(Version(entry.index), command);
+        }
+    }
+    Ok(directory)
 }
 
 async fn write_alone(

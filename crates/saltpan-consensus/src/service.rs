@@ -31,13 +31,14 @@ impl Handler for Shared {
 impl Shared {
     fn dispatch(&self, call: Call, responder: oneshot::Sender<Reply>) {
         match &call {
-            Call::Poll { membership } => {
+            Call::Poll { node, address, membership } => {
+                self.knowledge.lock().learn_address(*node, address);
                 let _ = responder.send(Reply::Report(self.report(*membership)));
                 return;
             }
             Call::Raft(envelope) if envelope.epoch < self.knowledge.lock().committed.epoch() => {
                 // Any request tells the sender that the directory was rebuilt without it.
-                let news = self.request(Call::Poll { membership: None });
+                let news = self.poll_request(None);
                 self.network.send(&envelope.address, Service::Directory, news);
                 return;
             }

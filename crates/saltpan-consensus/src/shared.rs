@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use saltpan_proto::Version;
 use saltpan_proto::directory::Membership;
 use saltpan_runtime::{Host, Lane, Message, Network, Service, Unreachable};
 use tokio::sync::{Notify, watch};
@@ -77,6 +78,11 @@ impl Shared {
         Message::new(&Request { committed, seats_since, call })
     }
 
+    pub fn poll_request(&self, membership: Option<Version>) -> Message {
+        let (node, address) = (self.config.node, self.config.address.clone());
+        self.request(Call::Poll { node, address, membership })
+    }
+
     /// Makes one call, and takes in the news that comes with its reply.
     pub async fn call(&self, to: &str, lane: Lane, request: Message) -> Result<Reply, Unreachable> {
         let response = self.network.call(to, lane, Service::Directory, request).await?;
@@ -94,7 +100,7 @@ impl Shared {
     /// Asks a node for its report, and for its membership too if `with_membership`.
     pub async fn poll(&self, to: &str, with_membership: bool) -> Result<Report, Unreachable> {
         let membership = with_membership.then(|| self.knowledge.lock().membership.changed);
-        let request = self.request(Call::Poll { membership });
+        let request = self.poll_request(membership);
         let Reply::Report(mut report) = self.call(to, Lane::Control, request).await? else {
             return Err(Unreachable::Lost);
         };

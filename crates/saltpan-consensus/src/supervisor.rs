@@ -117,41 +117,45 @@ async fn retire(shared: &Shared, disk: &dyn Disk, store: Option<Store>) -> Resul
 
 /// Returns once this node may vote without having been admitted, which may be never.
 async fn hold_census(shared: &Shared) -> Conditions {
-    let (mut live_since, mut sufficient_since) = (None, None);
-    let waited = |since: &mut Option<Instant>, holds: bool| {
-        *since = holds.then(|| since.unwrap_or_else(Instant::now));
-        since.is_some_and(|since| since.elapsed() >= PATIENCE)
-    };
+    let mut live_quorum_since = None;
+    let mut silent_since: BTreeMap<NodeId, Instant> = BTreeMap::new();
     loop {
-        let voters = shared.knowledge.lock().voter_addresses();
-        let mut reports = poll_all(shared, &voters).await;
-        let (votes, live) = {
-            let knowledge = &*shared.knowledge.lock();
-            let live = Census { knowledge, reports: &reports }.has_live_quorum();
-            (knowledge.seats.votes(shared.config.node), live)
-        };
-        if votes && (waited(&mut live_since, live) || !live) {
-            reports.extend(poll_all(shared, &(&shared.all_addresses() - &voters)).await);
-            let verdict = {
-                let knowledge = &*shared.knowledge.lock();
-                let still_votes = knowledge.seats.votes(shared.config.node);
-                still_votes.then(|| Census { knowledge, reports: &reports }.verdict())
-            };
-            let sufficient = matches!(verdict, Some(Verdict::Sufficient(..)));
-            let waited = waited(&mut sufficient_since, sufficient);
-            match verdict {
-                Some(Verdict::Certain(conditions)) => return conditions,
-                Some(Verdict::Sufficient(conditions, _)) if waited => return conditions,
-                Some(Verdict::Sufficient(_, silent)) => shared.set_trouble(format!(
+        let verdict = take_round(shared, &mut live_quorum_since).await;
+        let earlier = std::mem::take(&mut silent_since);
+        match verdict {
+            Some(Verdict::Resume { conditions, silent }) => {
+                let since = |node| (node, earlier.get(&node).copied().unwrap_or_else(Instant::now));
+                silent_since = silent.iter().copied().map(since).collect();
+                if silent_since.values().all(|since| since.elapsed() >= PATIENCE) {
+                    return conditions;
+                }
+                shared.set_trouble(format!(
                     "the directory is restarting, and gives nodes {} a moment to answer",
                     list(silent)
-                )),
-                Some(Verdict::Wait(why)) => shared.set_trouble(why),
-                None => shared.local.lock().trouble = None,
+                ));
             }
+            Some(Verdict::Wait(why)) => shared.set_trouble(why),
+            None => shared.local.lock().trouble = None,
         }
         sleep(CENSUS_PAUSE).await;
     }
+}
+
+/// Asks the voters, and every other node too if a census is called for.
+async fn take_round(shared: &Shared, live_quorum_since: &mut Option<Instant>) -> Option<Verdict> {
+    let votes = || shared.knowledge.lock().seats.votes(shared.config.node);
+    let voters = shared.knowledge.lock().voter_addresses();
+    let mut reports = poll_all(shared, &voters).await;
+    let is_live =
+        Census { knowledge: &shared.knowledge.lock(), reports: &reports }.has_live_quorum();
+    *live_quorum_since = is_live.then(|| live_quorum_since.unwrap_or_else(Instant::now));
+    if !votes() || live_quorum_since.is_some_and(|since| since.elapsed() < PATIENCE) {
+        return None;
+    }
+    reports.extend(poll_all(shared, &(&shared.all_addresses() - &voters)).await);
+    let knowledge = &*shared.knowledge.lock();
+    let still_votes = knowledge.seats.votes(shared.config.node);
+    still_votes.then(|| Census { knowledge, reports: &reports }.verdict())
 }
 
 async fn poll_all(shared: &Shared, addresses: &BTreeSet<String>) -> BTreeMap<NodeId, Report> {

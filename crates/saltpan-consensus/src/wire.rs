@@ -52,8 +52,11 @@ pub(crate) enum Call {
         address: String,
         committed: Position,
     },
-    /// Asks for a [`Report`], with the membership if that is newer than `membership`.
+    /// Asks for a [`Report`], with the membership if that is newer than `membership`. The asker
+    /// names itself, so that a wiped node whose seeds are wiped too learns whom to ask.
     Poll {
+        node: NodeId,
+        address: String,
         membership: Option<Version>,
     },
 }

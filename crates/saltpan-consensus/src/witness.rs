@@ -1,9 +1,11 @@
 //! Every node's record on flash of what it knows. After a power cut it says where the voters are,
 //! and shows up voters whose disks have gone back in time.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use saltpan_proto::{PoolId, codec};
 use saltpan_runtime::Disk;
 use tokio::time::{sleep, timeout};
@@ -17,6 +19,8 @@ use crate::store::{StoreError, read_if_present};
 const FILES: [&str; 2] = ["directory-witness-0", "directory-witness-1"];
 /// A sync for each commit on every node would cost more than the commits do.
 const SAVE_COMMITS_EVERY: Duration = Duration::from_millis(500);
+/// Enough for a thousand members.
+const RESERVED_BYTES: u64 = 128 << 10;
 const MIN_PAUSE: Duration = Duration::from_millis(20);
 
 /// The newest intact record and its number; nothing and 0 if there is none.
@@ -40,7 +44,8 @@ pub(crate) async fn keep(shared: Arc<Shared>, disk: Arc<dyn Disk>, mut generatio
     let summary =
         |known: &Knowledge| (known.committed, known.seats.since, known.membership.changed);
     let mut saved = summary(&Knowledge::default());
-    let mut files_made = 0;
+    // Made now, while there is room for them. Without it, saving is only less sure.
+    let _ = make_files(&*disk).await;
     loop {
         let _ = timeout(SAVE_COMMITS_EVERY, shared.news.notified()).await;
         let (latest, payload) = {
@@ -50,21 +55,30 @@ pub(crate) async fn keep(shared: Arc<Shared>, disk: Arc<dyn Disk>, mut generatio
             }
             (summary(&knowledge), codec::encode(&*knowledge))
         };
-        let frame = Frame { kind: Kind::Witness, generation: generation + 1, payload };
-        match save(&*disk, shared.config.pool, &frame, files_made < FILES.len()).await {
-            Ok(()) => (saved, generation, files_made) = (latest, generation + 1, files_made + 1),
+        match save(&*disk, shared.config.pool, generation + 1, payload).await {
+            Ok(()) => (saved, generation) = (latest, generation + 1),
             Err(error) => tracing::debug!(%error, "cannot save the newest commit seen"),
         }
         sleep(MIN_PAUSE).await;
     }
 }
 
-async fn save(disk: &dyn Disk, pool: PoolId, frame: &Frame, is_new: bool) -> std::io::Result<()> {
-    let file = disk.open(FILES[usize::from(frame.generation % 2 == 1)]).await?;
-    file.write_at(0, vec![frame.encode(0, pool)]).await?;
-    file.sync().await?;
-    if is_new {
-        disk.sync().await?;
+/// Writes an encoded [`Knowledge`] as the record of this number.
+pub(crate) async fn save(
+    disk: &dyn Disk,
+    pool: PoolId,
+    generation: u64,
+    payload: Bytes,
+) -> io::Result<()> {
+    let file = disk.open(FILES[usize::from(generation % 2 == 1)]).await?;
+    file.write_at(0, vec![Frame { kind: Kind::Witness, generation, payload }.encode(0, pool)])
+        .await?;
+    file.sync().await
+}
+
+async fn make_files(disk: &dyn Disk) -> io::Result<()> {
+    for name in FILES {
+        disk.open(name).await?.allocate(0..RESERVED_BYTES).await?;
     }
-    Ok(())
+    disk.sync().await
 }

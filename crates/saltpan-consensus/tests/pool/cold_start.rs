@@ -1,0 +1,267 @@
+//! A pool that loses its quorum: when it must come back by itself, and when it must not.
+
+use saltpan_consensus::{inspect, rebuild};
+use saltpan_runtime::fake::DiskImage;
+use tokio::time::sleep;
+
+use crate::harness::{Pool, address, for_seeds, seconds};
+
+fn copy_disks(pool: &Pool) -> Vec<DiskImage> {
+    pool.nodes.iter().map(|node| node.disk.copy()).collect()
+}
+
+async fn assert_stays_stopped(pool: &Pool, saying: &str) {
+    let acknowledged = pool.ledger.lock().acknowledged.len();
+    sleep(seconds(15)).await;
+    let reasons = pool.why_stopped().await.expect("a node answered");
+    assert!(reasons.iter().all(|why| why.contains(saying)), "{reasons:#?}");
+    assert_eq!(pool.ledger.lock().acknowledged.len(), acknowledged);
+}
+
+#[test]
+fn a_pool_of_any_size_comes_back_from_a_power_cut() {
+    for_seeds(0..4, async |world| {
+        for size in [1, 2, 3, 4, 5, 8] {
+            let mut pool = Pool::up(world.clone(), size).await;
+            for _ in 0..2 {
+                pool.cut_power(&pool.all());
+                pool.start_all(pool.all()).await;
+                pool.await_health(seconds(6)).await;
+            }
+            pool.cut_power(&pool.all());
+        }
+    });
+}
+
+#[test]
+fn hazard_2_it_comes_back_from_a_power_cut_with_two_voters_wiped_old_damaged_or_gone() {
+    for_seeds(0..48, async |world| {
+        let size = [5, 6, 8][world.chance().index(3)];
+        let mut pool = Pool::up(world, size).await;
+        let old = copy_disks(&pool);
+        sleep(pool.chance.millis(0..2000)).await;
+        let victims = pool.choose(2, pool.voters());
+        pool.cut_power(&pool.all());
+        let mut gone = Vec::new();
+        for victim in victims {
+            let disk = &pool.nodes[victim].disk;
+            match pool.chance.index(4) {
+                0 => disk.wipe(),
+                1 => disk.roll_back(&old[victim]),
+                2 => (0..3).for_each(|_| drop(disk.flip_bit(|_| true))),
+                _ => gone.push(victim),
+            }
+        }
+        // It may crash again at any point of its recovery.
+        for _ in 0..pool.chance.index(4) {
+            pool.start_all(pool.all_but(&gone)).await;
+            sleep(pool.chance.millis(0..5000)).await;
+            pool.cut_power(&pool.all());
+        }
+        pool.start_all(pool.all_but(&gone)).await;
+        pool.await_health(seconds(20)).await;
+    });
+}
+
+#[test]
+fn it_comes_back_from_a_power_cut_while_it_grows() {
+    for_seeds(0..32, async |world| {
+        let mut pool = Pool::found(world, 8, 8).await;
+        sleep(pool.chance.millis(0..900)).await;
+        pool.cut_power(&pool.all());
+        pool.start_all(pool.all()).await;
+        pool.await_health(seconds(10)).await;
+    });
+}
+
+#[test]
+fn it_needs_the_founder_no_more_the_moment_that_five_nodes_say_they_vote() {
+    for_seeds(0..16, async |world| {
+        let mut pool = Pool::found(world, 8, 8).await;
+        pool.await_that(seconds(5), "five voters", || pool.voters().len() == 5).await;
+        let other = pool.choose(1, pool.voters()[1..].to_vec())[0];
+        pool.cut_power(&pool.all());
+        pool.start_all(pool.all_but(&[0, other])).await;
+        pool.await_health(seconds(20)).await;
+    });
+}
+
+#[test]
+fn it_comes_back_from_a_power_cut_in_the_middle_of_replacing_a_voter() {
+    for_seeds(0..32, async |world| {
+        let mut pool = Pool::up(world, 8).await;
+        let before = pool.voters();
+        let lost = pool.choose(2, before.clone());
+        pool.kill(lost[0]);
+        let has_log = |&node: &usize| pool.nodes[node].disk.files().len() > 2;
+        let has_learner = || pool.all_but(&before).iter().any(has_log);
+        pool.await_that(seconds(10), "a learner is added", has_learner).await;
+        sleep(pool.chance.millis(0..300)).await;
+        pool.cut_power(&pool.all());
+        pool.nodes[lost[1]].disk.wipe();
+        pool.start_all(pool.all_but(&lost[..1])).await;
+        pool.await_health(seconds(20)).await;
+    });
+}
+
+#[test]
+fn most_voters_restart_while_the_rest_run() {
+    for_seeds(0..16, async |world| {
+        let mut pool = Pool::up(world, 8).await;
+        for count in [3, 4, 5] {
+            let victims = pool.choose(count, pool.voters());
+            pool.cut_power(&victims);
+            sleep(pool.chance.millis(0..4000)).await;
+            pool.start_all(victims).await;
+            pool.await_health(seconds(10)).await;
+        }
+    });
+}
+
+#[test]
+fn a_small_pool_survives_the_wiped_disks_that_its_size_allows() {
+    for_seeds(0..8, async |world| {
+        for (size, wiped) in [(2, 1), (3, 1), (4, 2)] {
+            let mut pool = Pool::up(world.clone(), size).await;
+            let victims = pool.choose(wiped, pool.all());
+            pool.cut_power(&victims);
+            victims.iter().for_each(|&victim| pool.nodes[victim].disk.wipe());
+            pool.start_all(victims).await;
+            pool.await_health(seconds(10)).await;
+            pool.cut_power(&pool.all());
+        }
+    });
+}
+
+/// Has three voters commit what the other two do not get, cuts all power, and puts two of the three
+/// back to before that. Returns the third, which has the only copy.
+async fn hide_commits(pool: &mut Pool) -> usize {
+    let (old, voters) = (copy_disks(pool), pool.choose(5, pool.voters()));
+    pool.cut_power(&voters[..2]);
+    pool.write(voters[2], seconds(2)).await.unwrap();
+    // Long enough for the other nodes to have noted it, and too short for new voters.
+    sleep(seconds(1)).await;
+    pool.cut_power(&pool.all());
+    voters[2..4].iter().for_each(|&voter| pool.nodes[voter].disk.roll_back(&old[voter]));
+    voters[4]
+}
+
+#[test]
+fn hazard_2_two_old_disks_do_not_outvote_the_one_that_has_a_commit() {
+    for_seeds(0..16, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        let holder = hide_commits(&mut pool).await;
+        pool.start_all(pool.all_but(&[holder])).await;
+        sleep(pool.chance.millis(0..2000)).await;
+        pool.start(holder);
+        pool.await_health(seconds(10)).await;
+    });
+}
+
+#[test]
+fn hazard_2_two_old_disks_and_a_cut_off_voter_cannot_hide_a_commit() {
+    for_seeds(0..8, async |world| {
+        let mut pool = Pool::up(world, 8).await;
+        let holder = hide_commits(&mut pool).await;
+        pool.start_all(pool.all_but(&[holder])).await;
+        assert_stays_stopped(&pool, &format!("start nodes {holder},")).await;
+        pool.start(holder);
+        pool.await_health(seconds(10)).await;
+    });
+}
+
+#[test]
+fn hazard_2_voters_do_not_go_on_without_the_nodes_that_could_contradict_them() {
+    for_seeds(0..8, async |world| {
+        let mut pool = Pool::up(world, 8).await;
+        let mut voters = pool.voters();
+        let holder = hide_commits(&mut pool).await;
+        voters.retain(|&voter| voter != holder);
+        pool.start_all(voters.clone()).await;
+        assert_stays_stopped(&pool, "too few nodes answer").await;
+        pool.start_all(pool.all_but(&voters)).await;
+        pool.await_health(seconds(10)).await;
+    });
+}
+
+#[test]
+fn hazard_2_wiped_voters_never_start_an_empty_directory() {
+    for_seeds(0..4, async |world| {
+        let mut pool = Pool::up(world, 8).await;
+        let (voters, saved) = (pool.choose(5, pool.voters()), {
+            pool.cut_power(&pool.all());
+            copy_disks(&pool)
+        });
+        for wiped in [3, 5] {
+            pool.cut_power(&pool.all());
+            voters[..wiped].iter().for_each(|&voter| pool.nodes[voter].disk.wipe());
+            pool.start_all(pool.all()).await;
+            assert_stays_stopped(&pool, &format!("only {} of its 5 voters", 5 - wiped)).await;
+        }
+        pool.cut_power(&voters[..3]);
+        voters[..3].iter().for_each(|&voter| pool.nodes[voter].disk.roll_back(&saved[voter]));
+        pool.start_all(voters[..3].to_vec()).await;
+        pool.await_health(seconds(10)).await;
+    });
+}
+
+/// Rebuilds the directory on the better of two survivors, as an operator would.
+async fn rebuild_from(pool: &mut Pool, survivors: &[usize]) {
+    let (tool, mut logs) = (pool.world.boot(), Vec::new());
+    for &node in survivors {
+        pool.kill(node);
+        let found = inspect(pool.nodes[node].disk.mount(&tool), &pool.config(node)).await.unwrap();
+        logs.push((found.last.unwrap(), node));
+    }
+    let (last, best) = logs.into_iter().max().unwrap();
+    let rebuilt = rebuild(pool.nodes[best].disk.mount(&tool), &pool.config(best)).await.unwrap();
+    assert_eq!(rebuilt.kept.0, last.index);
+    assert!(rebuilt.resumes_at > pool.ledger.lock().newest.0);
+    pool.start_all(survivors.to_vec()).await;
+}
+
+#[test]
+fn three_lost_voters_stop_the_pool_until_it_is_rebuilt_and_cannot_take_it_back() {
+    for_seeds(0..8, async |world| {
+        let mut pool = Pool::up(world, 8).await;
+        let mut lost = pool.choose(5, pool.voters());
+        // The leader survives, so every acknowledged command does, and the ledger can hold us to it.
+        lost.sort_by_key(|&voter| Some(voter) == pool.leader());
+        let survivors = lost.split_off(3);
+        pool.cut_power(&lost);
+        sleep(seconds(1)).await;
+        assert_stays_stopped(&pool, "saltpan rebuild").await;
+        rebuild_from(&mut pool, &survivors).await;
+        pool.await_health(seconds(15)).await;
+
+        // They are a majority of the old voters, and at first hear only each other.
+        for (&one, other) in lost
+            .iter()
+            .flat_map(|one| pool.all_but(&lost).into_iter().map(move |other| (one, other)))
+        {
+            pool.network.cut(&address(one), &address(other));
+        }
+        pool.start_all(lost.clone()).await;
+        sleep(seconds(15)).await;
+        assert!(pool.voters().iter().all(|voter| !lost.contains(voter)));
+        pool.network.heal();
+        pool.await_health(seconds(15)).await;
+    });
+}
+
+#[test]
+fn old_voters_that_were_only_frozen_give_way_to_a_rebuilt_directory() {
+    for_seeds(0..8, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        let leader = pool.leader().unwrap();
+        let frozen = pool.choose(3, pool.all_but(&[leader]));
+        frozen.iter().for_each(|&node| pool.nodes[node].host.pause());
+        sleep(seconds(5)).await;
+        let survivors = pool.all_but(&frozen);
+        rebuild_from(&mut pool, &survivors).await;
+        pool.await_health(seconds(15)).await;
+        frozen.iter().for_each(|&node| pool.nodes[node].host.resume());
+        sleep(seconds(2)).await;
+        pool.await_health(seconds(15)).await;
+    });
+}

@@ -1,0 +1,244 @@
+//! A pool of simulated nodes, and the faults that can be done to it.
+
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use saltpan_consensus::{Config, Control, Freshness, VOTERS};
+use saltpan_proto::directory::{Answer, Query};
+use saltpan_proto::{NodeId, PoolId};
+use saltpan_runtime::fake::{Chance, FakeDisk, FakeHost, FakeNetwork, World};
+use tokio::time::sleep;
+use tracing_subscriber::EnvFilter;
+
+use crate::agent::Agent;
+use crate::ledger::Ledger;
+
+/// Runs a test on each of its seeds, or of those in `SALTPAN_SEEDS`, and names all that fail.
+pub fn for_seeds(seeds: Range<u64>, test: impl AsyncFn(World)) {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off"));
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).without_time().with_test_writer();
+    let _ = logs.try_init();
+    let seeds = std::env::var("SALTPAN_SEEDS").map_or(seeds, |range| {
+        let (first, end) = range.split_once("..").expect("SALTPAN_SEEDS reads like 0..100");
+        first.parse().unwrap()..end.parse().unwrap()
+    });
+    let fails = |&seed: &u64| catch_unwind(AssertUnwindSafe(|| World::run(seed, &test))).is_err();
+    let failed: Vec<u64> = seeds.filter(fails).collect();
+    assert!(failed.is_empty(), "failed on seeds {failed:?}");
+}
+
+pub fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+pub fn address(node: usize) -> String {
+    format!("node-{node}")
+}
+
+pub struct Node {
+    pub disk: FakeDisk,
+    pub host: FakeHost,
+    agent: Arc<Mutex<Option<Agent>>>,
+}
+
+pub struct Pool {
+    pub world: World,
+    pub chance: Chance,
+    pub network: FakeNetwork,
+    pub nodes: Vec<Node>,
+    pub ledger: Arc<Mutex<Ledger>>,
+    /// Node K is in domain K % this.
+    domains: usize,
+}
+
+impl Pool {
+    /// Founds a pool, and waits until it has all its voters and has done some work.
+    pub async fn up(world: World, size: usize) -> Self {
+        let pool = Self::found(world, size, size).await;
+        pool.await_health(seconds(5)).await;
+        sleep(pool.chance.millis(200..1000)).await;
+        pool
+    }
+
+    pub async fn found(world: World, size: usize, domains: usize) -> Self {
+        let node =
+            |_| Node { disk: FakeDisk::new(&world), host: world.boot(), agent: Arc::default() };
+        let nodes: Vec<Node> = (0..size).map(node).collect();
+        let (chance, network) = (world.chance(), FakeNetwork::new(&world));
+        let mut pool = Self { world, chance, network, nodes, ledger: Arc::default(), domains };
+        let founder = &pool.nodes[0];
+        saltpan_consensus::found(founder.disk.mount(&founder.host), &pool.config(0)).await.unwrap();
+        pool.all().into_iter().for_each(|node| pool.start(node));
+        pool
+    }
+
+    pub fn config(&self, node: usize) -> Config {
+        let seeds = (0..self.nodes.len().min(VOTERS)).map(address).collect();
+        Config { pool: PoolId(7), node: NodeId(node as u32), address: address(node), seeds }
+    }
+
+    /// Starts a node, killing it first if it runs.
+    pub fn start(&mut self, node: usize) {
+        self.kill(node);
+        self.note(format_args!("start {node}"));
+        let (config, ledger, fake) = (self.config(node), self.ledger.clone(), self.world.boot());
+        let (host, network) = (fake.host(), self.network.attach(&fake, &config.address));
+        let (disk, slot) = (self.nodes[node].disk.mount(&fake), Arc::<Mutex<_>>::default());
+        let domain = format!("rack-{}", node % self.domains);
+        (self.nodes[node].agent, self.nodes[node].host) = (slot.clone(), fake);
+        host.clone().spawn(async move {
+            let control =
+                Control::start(host.clone(), network, disk, config.clone()).await.unwrap();
+            let agent = Agent::new(config.node, control, host.clone(), ledger);
+            host.spawn(agent.clone().hold_lease(config.address, domain));
+            host.spawn(agent.clone().keep_writing());
+            host.spawn(agent.clone().keep_reading());
+            *slot.lock() = Some(agent);
+        });
+    }
+
+    /// Starts nodes in a random order, a little apart, as a script would.
+    pub async fn start_all(&mut self, nodes: Vec<usize>) {
+        for node in self.choose(nodes.len(), nodes) {
+            self.start(node);
+            sleep(self.chance.millis(0..100)).await;
+        }
+    }
+
+    pub fn kill(&self, node: usize) {
+        if !self.nodes[node].host.is_dead() {
+            self.note(format_args!("kill {node}"));
+            self.nodes[node].host.kill();
+            *self.nodes[node].agent.lock() = None;
+        }
+    }
+
+    /// Kills nodes, and tears what they had not synced.
+    pub fn cut_power(&self, nodes: &[usize]) {
+        for &node in nodes {
+            self.kill(node);
+            self.nodes[node].disk.cut_power();
+        }
+    }
+
+    pub fn note(&self, what: std::fmt::Arguments) {
+        tracing::info!("{:?}: {what}", self.world.now());
+    }
+
+    pub fn all(&self) -> Vec<usize> {
+        (0..self.nodes.len()).collect()
+    }
+
+    pub fn all_but(&self, others: &[usize]) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|node| !others.contains(node)).collect()
+    }
+
+    pub fn choose(&self, count: usize, mut from: Vec<usize>) -> Vec<usize> {
+        (0..count.min(from.len()))
+            .map(|_| from.swap_remove(self.chance.index(from.len())))
+            .collect()
+    }
+
+    pub fn agent(&self, node: usize) -> Option<Agent> {
+        self.nodes[node].agent.lock().clone().filter(|_| !self.nodes[node].host.is_paused())
+    }
+
+    pub fn running(&self) -> Vec<usize> {
+        let runs =
+            |&node: &usize| !self.nodes[node].host.is_dead() && !self.nodes[node].host.is_paused();
+        self.all().into_iter().filter(runs).collect()
+    }
+
+    pub fn voters(&self) -> Vec<usize> {
+        let votes =
+            |&node: &usize| self.agent(node).is_some_and(|agent| agent.control.role().voter);
+        self.all().into_iter().filter(votes).collect()
+    }
+
+    pub fn leader(&self) -> Option<usize> {
+        let leads =
+            |&node: &usize| self.agent(node).is_some_and(|agent| agent.control.role().leader);
+        self.all().into_iter().find(leads)
+    }
+
+    /// Runs something on a node, as one of its tasks.
+    pub async fn on<T, F>(&self, node: usize, task: impl FnOnce(Agent) -> F) -> T
+    where
+        T: Send + 'static,
+        F: Future<Output = T> + Send + 'static,
+    {
+        self.await_that(seconds(1), "the node starts", || self.agent(node).is_some()).await;
+        self.nodes[node].host.run(task(self.agent(node).unwrap())).await.unwrap()
+    }
+
+    pub async fn write(&self, node: usize, within: Duration) -> Result<String, String> {
+        self.on(node, async move |agent| agent.write(0, within).await).await
+    }
+
+    pub async fn await_that(&self, within: Duration, what: &str, holds: impl Fn() -> bool) {
+        let deadline = self.world.now() + within;
+        while !holds() {
+            if self.world.now() > deadline {
+                let why = self.why_stopped().await;
+                panic!("not within {within:?}: {what}; voters {:?}; {why:?}", self.voters());
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    /// What the running nodes say when asked for the newest version, if none can give it.
+    pub async fn why_stopped(&self) -> Option<Vec<String>> {
+        let ask = |agent: Agent| {
+            let host = &self.nodes[agent.node.0 as usize].host;
+            host.run(async move {
+                agent.control.ask(Query::Membership, Freshness::Newest, seconds(2)).await
+            })
+        };
+        let asked = self.all().into_iter().filter_map(|node| self.agent(node)).map(ask);
+        let answers = futures::future::join_all(asked).await.into_iter().flatten();
+        answers.map(|answer| answer.err().map(|error| error.to_string())).collect()
+    }
+
+    /// Waits until as many running nodes vote as can, then checks that each node can write and that
+    /// nothing has been lost.
+    pub async fn await_health(&self, within: Duration) {
+        let deadline = self.world.now() + within;
+        let wanted = self.running().len().min(VOTERS);
+        let is_whole = || self.voters().len() == wanted && self.leader().is_some();
+        self.await_that(within, "a leader and a full set of voters", is_whole).await;
+        for node in self.running() {
+            while let Err(why) = self.write(node, seconds(1)).await {
+                assert!(self.world.now() < deadline, "node {node} cannot write: {why}");
+                sleep(Duration::from_millis(50)).await;
+            }
+        }
+        self.check_ledger().await;
+        self.await_that(deadline.saturating_sub(self.world.now()), "it stays whole", is_whole)
+            .await;
+        self.note(format_args!("healthy, with voters {:?}", self.voters()));
+    }
+
+    pub async fn check_ledger(&self) {
+        let acknowledged = self.ledger.lock().acknowledged.len();
+        let list = async |agent: Agent| {
+            let query = Query::Arrays { prefix: String::new() };
+            agent.control.ask(query, Freshness::Newest, seconds(5)).await
+        };
+        let Answer::Arrays(arrays) = self.on(self.running()[0], list).await.unwrap() else {
+            panic!("the wrong kind of answer")
+        };
+        let names = arrays.into_iter().map(|array| array.spec.name).collect();
+        self.ledger.lock().check_listing(acknowledged, &names);
+    }
+
+    /// Writes enough that every replica makes a new image, and the log is cut short.
+    pub async fn write_much(&self) {
+        for _ in 0..12 {
+            let write = async |agent: Agent| agent.write(500 << 10, seconds(5)).await;
+            self.on(self.running()[0], write).await.unwrap();
+        }
+    }
+}

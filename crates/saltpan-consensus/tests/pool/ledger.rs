@@ -1,0 +1,35 @@
+//! What clients have been told, and the promises that follow from it.
+
+use std::collections::BTreeSet;
+
+use saltpan_proto::Version;
+
+/// Each command creates an array with a name of its own.
+#[derive(Default)]
+pub struct Ledger {
+    next_number: u64,
+    /// These must be in every answer that is asked for from now on.
+    pub acknowledged: Vec<String>,
+    /// These were said not to have been logged, and must never appear.
+    pub never_logged: Vec<String>,
+    /// The highest version in any answer, and a name that was acknowledged before it was asked for.
+    pub newest: (Version, Option<String>),
+    pub reads_checked: u64,
+}
+
+impl Ledger {
+    pub fn fresh_number(&mut self) -> u64 {
+        self.next_number += 1;
+        self.next_number
+    }
+
+    /// Checks a listing that was asked for after the first `acknowledged` commands had returned.
+    pub fn check_listing(&self, acknowledged: usize, names: &BTreeSet<String>) {
+        for name in &self.acknowledged[..acknowledged] {
+            assert!(names.contains(name), "{name} was acknowledged, and is lost");
+        }
+        for name in &self.never_logged {
+            assert!(!names.contains(name), "{name} was said not to be logged, and is there");
+        }
+    }
+}

@@ -1,0 +1,11 @@
+//! Whole pools in the simulated world, under load, with a ledger that checks every answer.
+//!
+//! Each test runs a few seeds. `SALTPAN_SEEDS=0..1000` runs others, and `RUST_LOG=info` shows a run.
+#![allow(clippy::unwrap_used, reason = "a failed test should stop where it failed")]
+
+mod agent;
+mod chaos;
+mod cold_start;
+mod harness;
+mod ledger;
+mod running;

@@ -1,0 +1,260 @@
+//! A pool that keeps its quorum throughout.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use saltpan_consensus::{Control, Freshness};
+use saltpan_proto::directory::{
+    Answer, Applied, Command, LockOwner, LockRequest, NodeState, Query,
+};
+use saltpan_proto::{Declared, Error, Index, Intent, NodeId, PoolId};
+use saltpan_runtime::fake::{FakeNetwork, World};
+use tokio::time::sleep;
+
+use crate::agent::{Agent, operator};
+use crate::harness::{Pool, address, for_seeds, seconds};
+
+#[test]
+fn a_pool_grows_to_five_voters_or_as_many_as_it_has_nodes() {
+    for_seeds(0..4, async |world| {
+        for size in [1, 2, 3, 4, 5, 8] {
+            let pool = Pool::up(world.clone(), size).await;
+            sleep(seconds(1)).await;
+            assert_eq!(pool.voters().len(), size.min(5));
+            assert!(pool.ledger.lock().reads_checked > 0);
+            pool.cut_power(&pool.all());
+        }
+    });
+}
+
+#[test]
+fn hazard_2_voters_span_failure_domains() {
+    for_seeds(0..8, async |world| {
+        let pool = Pool::found(world, 15, 5).await;
+        sleep(seconds(5)).await;
+        let domains: BTreeSet<usize> = pool.voters().iter().map(|voter| voter % 5).collect();
+        assert_eq!((pool.voters().len(), domains.len()), (5, 5));
+    });
+}
+
+/// How long a node that was left alone cannot commit after the leader and another voter fail.
+async fn stall(world: World, fail: impl Fn(&Pool, usize)) -> Duration {
+    let pool = Pool::up(world, 8).await;
+    let leader = pool.leader().unwrap();
+    let followers = pool.voters().into_iter().filter(|&voter| voter != leader).collect();
+    fail(&pool, pool.choose(1, followers)[0]);
+    fail(&pool, leader);
+    let failed_at = pool.world.now();
+    pool.write(pool.choose(1, pool.running())[0], seconds(10)).await.unwrap();
+    let stall = pool.world.now() - failed_at;
+    println!("stall_ms {}", stall.as_millis());
+    pool.await_health(seconds(15)).await;
+    stall
+}
+
+#[test]
+fn commits_go_on_within_a_second_of_the_death_of_the_leader_and_a_voter() {
+    for_seeds(0..16, async |world| assert!(stall(world, Pool::kill).await < seconds(1)));
+}
+
+#[test]
+fn commits_go_on_within_three_seconds_of_the_leader_and_a_voter_freezing() {
+    let freeze = |pool: &Pool, node: usize| pool.nodes[node].host.pause();
+    for_seeds(0..16, async |world| assert!(stall(world, freeze).await < seconds(3)));
+}
+
+#[test]
+fn a_leader_that_is_cut_off_never_answers_as_the_newest() {
+    for_seeds(0..8, async |world| {
+        let pool = Pool::up(world, 5).await;
+        let old = pool.leader().unwrap();
+        // Frozen, it still believes that it leads when it wakes.
+        pool.nodes[old].host.pause();
+        pool.network.isolate(&address(old));
+        let name = pool.write(pool.running()[0], seconds(5)).await.unwrap();
+        pool.nodes[old].host.resume();
+        assert!(pool.agent(old).unwrap().control.role().leader);
+        let ask = async |agent: Agent| {
+            agent.control.ask(Query::Array { name }, Freshness::Newest, seconds(3)).await
+        };
+        assert!(matches!(pool.on(old, ask).await, Err(Error::Unavailable(_))));
+        pool.network.heal();
+        pool.await_health(seconds(10)).await;
+    });
+}
+
+#[test]
+fn the_pool_survives_two_more_losses_once_its_voters_are_replaced() {
+    for_seeds(0..4, async |world| {
+        let mut pool = Pool::up(world, 9).await;
+        pool.write_much().await;
+        for _ in 0..2 {
+            pool.cut_power(&pool.choose(2, pool.voters()));
+            pool.await_health(seconds(10)).await;
+        }
+        // The former voters come back, and give up their logs.
+        let former = pool.all_but(&pool.running());
+        pool.start_all(former.clone()).await;
+        pool.await_health(seconds(10)).await;
+        for node in former {
+            let files = || pool.nodes[node].disk.files();
+            let has_no_log = || files().iter().all(|(name, _)| !name.contains("log"));
+            pool.await_that(seconds(1), "it drops its log", has_no_log).await;
+        }
+    });
+}
+
+#[test]
+fn voters_return_to_a_live_quorum_with_any_disk() {
+    for_seeds(0..8, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        let old: Vec<_> = pool.nodes.iter().map(|node| node.disk.copy()).collect();
+        for round in 0..4 {
+            if round == 2 {
+                pool.write_much().await;
+            }
+            let victims = pool.choose(2, pool.all());
+            pool.cut_power(&victims);
+            pool.nodes[victims[0]].disk.roll_back(&old[victims[0]]);
+            pool.nodes[victims[1]].disk.wipe();
+            pool.start_all(victims).await;
+            pool.await_health(seconds(10)).await;
+        }
+    });
+}
+
+#[test]
+fn a_drain_ends_only_after_the_vote_and_the_lead_have_moved() {
+    for_seeds(0..8, async |world| {
+        for size in [4, 5, 8] {
+            let pool = Pool::up(world.clone(), size).await;
+            let (leader, other) =
+                pool.leader().map(|leader| (leader, (leader + 1) % size)).unwrap();
+            let node = NodeId(leader as u32);
+            let drain = Command::Drain { node, user: operator() };
+            let submit = async |agent: Agent| agent.control.submit(drain, seconds(5)).await;
+            pool.on(other, submit).await.unwrap().unwrap();
+            let control = pool.agent(other).unwrap().control;
+            let is_drained =
+                || control.last_membership().members[&node].state == NodeState::Drained;
+            pool.await_that(seconds(5), "the drain ends", is_drained).await;
+            assert_eq!(pool.agent(leader).unwrap().control.role(), Default::default());
+            pool.kill(leader);
+            pool.await_health(seconds(1)).await;
+            // The others make a quorum of their own, with the losses that their number allows.
+            pool.cut_power(&pool.choose((pool.voters().len() - 1) / 2, pool.voters()));
+            pool.write(pool.running()[0], seconds(3)).await.unwrap();
+            pool.cut_power(&pool.all());
+        }
+    });
+}
+
+#[test]
+fn a_watch_returns_as_soon_as_its_answer_changes() {
+    for_seeds(0..8, async |world| {
+        let pool = Pool::up(world, 8).await;
+        let name = pool.write(0, seconds(1)).await.unwrap();
+        let waited = pool.on(pool.chance.index(8), async move |agent| {
+            let control = &agent.control;
+            let answer = control.ask(Query::Array { name }, Freshness::Newest, seconds(1)).await;
+            let Ok(Answer::Array(array)) = answer else { panic!("{answer:?}") };
+            let lock = async |txn, thread| {
+                let ranges =
+                    vec![Declared { array: array.id, intent: Intent::Write(Index::default()) }];
+                let owner = LockOwner { pid: 1, thread };
+                let request = LockRequest { txn, user: operator(), owner, ranges };
+                control.submit(Command::Lock(request), seconds(1)).await.unwrap().unwrap()
+            };
+            let (holder, waiter) = (agent.next_txn().unwrap(), agent.next_txn().unwrap());
+            lock(holder, 1).await;
+            assert_eq!(lock(waiter, 2).await, Applied::Queued);
+            let answer = control.ask(Query::Status, Freshness::Newest, seconds(1)).await;
+            let Ok(Answer::Status(status)) = answer else { panic!("{answer:?}") };
+            let watch =
+                || control.watch(Query::Granted { txn: waiter }, status.version, seconds(5));
+            assert_eq!(watch().await, Ok(Answer::Pending));
+            let started = tokio::time::Instant::now();
+            let release = async {
+                sleep(Duration::from_millis(300)).await;
+                control.submit(Command::Close { txn: holder }, seconds(1)).await.unwrap().unwrap();
+            };
+            let (answer, ()) = tokio::join!(watch(), release);
+            assert!(matches!(answer, Ok(Answer::Granted(_))), "{answer:?}");
+            started.elapsed()
+        });
+        assert!((300..340).contains(&waited.await.as_millis()));
+    });
+}
+
+#[test]
+fn hazard_10_voters_with_full_disks_go_on_committing() {
+    for_seeds(0..2, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        pool.nodes.iter().for_each(|node| node.disk.set_full(true));
+        // Enough batches to go round both files.
+        for _ in 0..2500 {
+            pool.write(0, seconds(1)).await.unwrap();
+        }
+        pool.cut_power(&pool.all());
+        pool.start_all(pool.all()).await;
+        pool.await_health(seconds(10)).await;
+    });
+}
+
+#[test]
+fn a_failed_sync_is_never_acknowledged() {
+    for_seeds(0..8, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        let failing = pool.choose(3, pool.all());
+        failing.iter().for_each(|&node| pool.nodes[node].disk.set_failing_syncs(true));
+        assert!(pool.write(0, seconds(5)).await.is_err());
+        failing.iter().for_each(|&node| pool.nodes[node].disk.set_failing_syncs(false));
+        pool.await_health(seconds(15)).await;
+        // What those syncs covered may still read back, until now.
+        pool.cut_power(&pool.all());
+        pool.start_all(failing).await;
+        pool.await_health(seconds(15)).await;
+    });
+}
+
+#[test]
+fn a_voter_whose_flash_fails_is_replaced_although_it_holds_its_lease() {
+    for_seeds(0..8, async |world| {
+        let pool = Pool::up(world, 8).await;
+        let failing = pool.choose(2, pool.voters());
+        failing.iter().for_each(|&node| pool.nodes[node].disk.set_failing_syncs(true));
+        pool.write(0, seconds(3)).await.unwrap();
+        sleep(seconds(1)).await;
+        pool.await_health(seconds(15)).await;
+        assert!(pool.voters().iter().all(|voter| !failing.contains(voter)));
+    });
+}
+
+#[test]
+fn hazard_10_a_leader_whose_flash_stalls_hands_over() {
+    for_seeds(0..4, async |world| {
+        let pool = Pool::up(world, 5).await;
+        let leader = pool.leader().unwrap();
+        pool.nodes[leader].disk.set_latency_ms(60_000..60_001);
+        sleep(Duration::from_millis(100)).await;
+        pool.write(leader, seconds(5)).await.unwrap();
+        assert_ne!(pool.leader(), Some(leader));
+    });
+}
+
+#[test]
+fn a_disk_is_founded_once_and_serves_no_other_pool() {
+    for_seeds(0..1, async |world| {
+        let pool = Pool::up(world.clone(), 1).await;
+        pool.kill(0);
+        let (host, mut config) = (world.boot(), pool.config(0));
+        let (disk, files) = (pool.nodes[0].disk.mount(&host), pool.nodes[0].disk.files());
+        let again = saltpan_consensus::found(disk.clone(), &config).await;
+        assert!(matches!(again, Err(Error::AlreadyExists(_))));
+        config.pool = PoolId(8);
+        let network = FakeNetwork::new(&world).attach(&host, "stranger");
+        let error = Control::start(host.host(), network, disk, config).await.err().unwrap();
+        assert!(error.to_string().contains("belongs to pool 0000000000000007"), "{error}");
+        assert_eq!(pool.nodes[0].disk.files(), files);
+    });
+}
