@@ -69,6 +69,14 @@ impl Engine {
         others.map(|(&id, member)| (id, member.address.clone())).collect()
     }
 
+    /// A node's address, unless it is out of service or has just failed a call.
+    pub fn address_if_responsive(&self, node: NodeId) -> Option<String> {
+        let roster = &self.0.roster;
+        roster
+            .address(node)
+            .filter(|_| roster.serves(node) && !roster.is_suspect(node, self.0.host.now()))
+    }
+
     /// Begins a transaction, waiting for its locks for as long as it takes. Dropping the future
     /// leaves the queue.
     pub async fn begin(&self, request: BeginRequest) -> Result<Transaction> {

@@ -9,6 +9,7 @@ mod allowance;
 mod budget;
 mod cache;
 mod course;
+mod referrals;
 mod shelves;
 mod track;
 
@@ -16,3 +17,4 @@ pub use allowance::{Want, allowances};
 pub use budget::{Budget, Usage};
 pub use cache::{Cache, Claim, EntryId, Key, Place, Purpose};
 pub use course::{Course, Direction, TrackId};
+pub use referrals::Referrals;

@@ -110,6 +110,15 @@ impl Plan {
         self.parts.is_empty()
     }
 
+    /// A node that holds the first of its bytes, if those are committed. All readers get the same.
+    pub fn first_holder(&self) -> Option<NodeId> {
+        let part = self.parts.first()?;
+        let Origin::Committed(location) = &part.origin else { return None };
+        let extent = location.extent();
+        let position = self.extent_offset(part, part.packed.start) / extent.shard_bytes();
+        extent.holders[position as usize].map(|holder| holder.node)
+    }
+
     /// Whether all of them can be read without the network.
     pub fn is_local(&self) -> bool {
         self.parts.iter().all(|part| {

@@ -122,7 +122,7 @@ async fn load_into(session: &Session, request: &mut Request, out: &mut [u8]) -> 
     };
     let Some(lease) = lease else {
         let (txn, plan) = (&request.txn.engine, &request.plan);
-        let tier = session.gateway.tiers.read(txn, plan, out, Urgency::Demand, None).await?;
+        let tier = session.gateway.tiers.read(txn, plan, out, Urgency::Demand).await?;
         session.account.add(tier, plan.len());
         return Ok(());
     };

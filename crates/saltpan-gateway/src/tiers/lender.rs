@@ -1,4 +1,4 @@
-//! Keeps blocks for peers, in memory that this node has no use for.
+//! Keeps blocks for peers, in memory that this node has no use for; and passes hot blocks on.
 
 use std::io;
 use std::sync::{Arc, Weak};
@@ -7,9 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use saltpan_memory::{Claim, Key, Purpose};
-use saltpan_proto::BLOCK_BYTES;
-use saltpan_runtime::{Handler, Message};
+use parking_lot::Mutex;
+use saltpan_memory::{Claim, Key, Purpose, Referrals};
+use saltpan_proto::{BLOCK_BYTES, NodeId};
+use saltpan_runtime::{Handler, Host, Message};
 use serde::{Deserialize, Serialize};
 
 use crate::blocks::{Blocks, Lease, Wanted};
@@ -29,6 +30,11 @@ pub(super) enum Ask {
     Put { content: u128, stay: Duration },
     /// Send it back as the body, and hold on to it for `stay` more.
     Get { content: u128, stay: Duration },
+    /// `reader` is about to fetch this block of a user's. Answered by the node that it should ask
+    /// instead, if any.
+    Who { uid: u32, content: u128, lead: u32, reader: NodeId },
+    /// Send this block of a user's back as the body, once it is here.
+    Relay { uid: u32, content: u128, lead: u32 },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,11 +49,14 @@ pub(super) struct Lender {
     /// The network outlives the gateway, and should not keep its cache alive.
     blocks: Weak<Blocks>,
     arena: Arc<Arena>,
+    host: Host,
+    referrals: Mutex<Referrals>,
 }
 
 impl Lender {
-    pub fn new(blocks: &Arc<Blocks>) -> io::Result<Self> {
-        Ok(Self { blocks: Arc::downgrade(blocks), arena: blocks.arena(None)? })
+    pub fn new(host: Host, blocks: &Arc<Blocks>) -> io::Result<Self> {
+        let arena = blocks.arena(None)?;
+        Ok(Self { blocks: Arc::downgrade(blocks), arena, host, referrals: Mutex::default() })
     }
 
     async fn answer(&self, request: Message) -> Option<Message> {
@@ -62,6 +71,18 @@ impl Lender {
             Ask::Get { content, stay } => {
                 let lease = blocks.find(key(content), Purpose::Guest(stay));
                 let body = lease.filter(Lease::is_shareable).map(Lease::into_bytes);
+                (body.is_some(), body)
+            }
+            Ask::Who { uid, content, lead, reader } => {
+                let key = Key { uid: Some(uid), content, lead };
+                return Some(Message::new(&self.referrals.lock().handle_reader(
+                    self.host.now(),
+                    key,
+                    reader,
+                )));
+            }
+            Ask::Relay { uid, content, lead } => {
+                let body = once_filled(&blocks, Key { uid: Some(uid), content, lead }).await;
                 (body.is_some(), body)
             }
         };
@@ -89,6 +110,13 @@ impl Lender {
         }
         Some(())
     }
+}
+
+/// A cached block's bytes, after any fetch of it that is under way.
+async fn once_filled(blocks: &Arc<Blocks>, key: Key) -> Option<Bytes> {
+    let lease = blocks.find(key, Purpose::Loose)?;
+    drop(lease.claim_fill().await);
+    lease.is_shareable().then(|| lease.into_bytes())
 }
 
 impl Handler for Lender {

@@ -8,6 +8,7 @@
 mod flash;
 mod lender;
 mod peers;
+mod relay;
 
 use std::io;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use saltpan_engine::{Engine, Plan, Transaction, Urgency};
-use saltpan_memory::{Course, Purpose};
+use saltpan_memory::{Course, Key, Purpose};
 use saltpan_proto::{Error, Result};
 use saltpan_runtime::{Buffer, Disk, Host, Service};
 
@@ -33,6 +34,7 @@ const MIN_STAY: Duration = Duration::from_secs(3);
 const MAX_STAY: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Tiers {
+    engine: Engine,
     host: Host,
     blocks: Arc<Blocks>,
     peers: Arc<PeerCopies>,
@@ -62,7 +64,7 @@ impl Tiers {
         config: &GatewayConfig,
     ) -> Self {
         let host = engine.host().clone();
-        match Lender::new(blocks) {
+        match Lender::new(host.clone(), blocks) {
             Ok(lender) => engine.network().serve(Service::Cache, Arc::new(lender)),
             Err(error) => tracing::warn!(%error, "cannot lend memory to peers"),
         }
@@ -72,7 +74,7 @@ impl Tiers {
             None
         });
         let peers = Arc::new(PeerCopies::new(engine.clone(), config.memory_bytes));
-        Self { host, blocks: blocks.clone(), peers, flash }
+        Self { engine: engine.clone(), host, blocks: blocks.clone(), peers, flash }
     }
 
     /// Fills a reserved block, unless somebody else does. Returns the tier that was read, if any.
@@ -89,11 +91,11 @@ impl Tiers {
         let tier = match frame.shape() {
             Shape::Whole => {
                 let out = frame.bytes_mut(lease.bytes.clone());
-                self.read(txn, plan, out, urgency, self.reuse(purpose)).await?
+                self.read_block(txn, plan, out, urgency, (lease.key, self.reuse(purpose))).await?
             }
             Shape::Sparse => {
                 let mut buffer = Buffer::new(plan.len() as usize);
-                let tier = self.read(txn, plan, &mut buffer, urgency, None).await?;
+                let tier = self.read(txn, plan, &mut buffer, urgency).await?;
                 frame.write(lease.bytes.start, &buffer).map_err(memory_failure)?;
                 tier
             }
@@ -109,28 +111,47 @@ impl Tiers {
         plan: &Plan,
         out: &mut [u8],
         urgency: Urgency,
-        reuse: Option<Reuse>,
     ) -> Result<Figure> {
-        let stay = reuse.map_or(Duration::ZERO, |reuse| reuse.stay);
-        if let Some(bytes) = self.peers.get(plan.key(), stay).await {
+        match self.read_copy(plan, out, Duration::ZERO).await {
+            Some(tier) => Ok(tier),
+            None => read_holders(txn, plan, out, urgency).await,
+        }
+    }
+
+    /// Likewise for a whole block that goes into the cache, where other readers may find it.
+    async fn read_block(
+        &self,
+        txn: &Transaction,
+        plan: &Plan,
+        out: &mut [u8],
+        urgency: Urgency,
+        (key, reuse): (Key, Option<Reuse>),
+    ) -> Result<Figure> {
+        if let Some(tier) =
+            self.read_copy(plan, out, reuse.map_or(Duration::ZERO, |reuse| reuse.stay)).await
+        {
+            return Ok(tier);
+        }
+        let started = self.host.now();
+        if let Some(bytes) = relay::fetch(&self.engine, key, plan).await {
             out.copy_from_slice(&bytes);
             return Ok(Figure::PeerMemoryHitBytes);
         }
-        if let Some(flash) = &self.flash
-            && let Some(bytes) = flash.get(plan.key(), stay).await
-        {
-            out.copy_from_slice(&bytes);
-            return Ok(Figure::FlashCacheHitBytes);
-        }
-        let started = self.host.now();
-        txn.read(plan, out, urgency).await?;
-        if plan.is_local() {
-            return Ok(Figure::LocalFlashHitBytes);
-        }
-        if let Some(flash) = self.flash.as_ref().filter(|_| reuse.is_some()) {
+        let tier = read_holders(txn, plan, out, urgency).await?;
+        if let (Figure::PeerFlashHitBytes, Some(flash), Some(_)) = (tier, &self.flash, reuse) {
             flash.note_remote_read(self.host.now().saturating_sub(started));
         }
-        Ok(Figure::PeerFlashHitBytes)
+        Ok(tier)
+    }
+
+    /// Reads a disposable copy, if there is one, and renews its stay.
+    async fn read_copy(&self, plan: &Plan, out: &mut [u8], stay: Duration) -> Option<Figure> {
+        let (tier, bytes) = match self.peers.get(plan.key(), stay).await {
+            Some(bytes) => (Figure::PeerMemoryHitBytes, bytes),
+            None => (Figure::FlashCacheHitBytes, self.flash.as_ref()?.get(plan.key(), stay).await?),
+        };
+        out.copy_from_slice(&bytes);
+        Some(tier)
     }
 
     /// Starts a copy of a block in a nearer tier than its holders' flash, if that will pay.
@@ -154,6 +175,16 @@ impl Tiers {
         let Purpose::Pass { track, .. } = purpose else { return None };
         self.blocks.policy(|cache, _| cache.course(track).and_then(Reuse::of))
     }
+}
+
+async fn read_holders(
+    txn: &Transaction,
+    plan: &Plan,
+    out: &mut [u8],
+    urgency: Urgency,
+) -> Result<Figure> {
+    txn.read(plan, out, urgency).await?;
+    Ok(if plan.is_local() { Figure::LocalFlashHitBytes } else { Figure::PeerFlashHitBytes })
 }
 
 /// What a copy must match to be believed.
