@@ -1,0 +1,279 @@
+//! One campaign from start to finish, on a pool of its own.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use saltpan_node::Size;
+use serde::Serialize;
+
+use crate::event::{Event, What};
+use crate::launcher::{Launch, Launcher, Running};
+use crate::progress::Progress;
+use crate::report::{Losses, PoolReport, Report};
+use crate::standins::{Counters, Standins};
+use crate::timing;
+use crate::workload::{Job, Workload};
+
+/// The fewest nodes that can lose two and still commit with full protection.
+const NODES_FOR_LOSSES: u32 = 5;
+/// Each thread also computes a halo, so more would only take more memory.
+const REFERENCE_THREADS: usize = 16;
+const REPAIR_LIMIT: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Debug, Serialize, clap::Parser)]
+pub struct Settings {
+    /// How many stand-in nodes.
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..=1024))]
+    pub nodes: u32,
+    /// The memory of each node and its ranks together.
+    #[arg(long, default_value = "256MiB")]
+    pub memory: Size,
+    /// How many ranks each job has on each node.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..=63))]
+    pub ranks_per_node: u32,
+    /// The field's size, such as 4GiB, or as a multiple of the pool's memory, such as 0.6x.
+    #[arg(long, default_value = "2x")]
+    field: FieldSize,
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub workload: Workload,
+    /// Mid-stencil, kill the leader, another voter and the job; then restart it on the nodes left.
+    #[arg(long, conflicts_with = "read_only")]
+    kill_two: bool,
+    /// Start the ranks with this mpiexec, and let them meet through MPI instead of the pool.
+    #[arg(long, value_name = "PATH", num_args = 0..=1, default_missing_value = "mpiexec")]
+    mpiexec: Option<PathBuf>,
+    /// A setting for every node, as for `saltpan up`. May be repeated.
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// Where to make the pool's directory, which is deleted afterwards: on the disk to be measured.
+    #[arg(long, default_value = "/var/tmp")]
+    #[serde(skip)]
+    pub dir: PathBuf,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(untagged)]
+enum FieldSize {
+    Exactly(Size),
+    TimesMemory(f64),
+}
+
+impl FromStr for FieldSize {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.strip_suffix('x').map(str::parse::<f64>) {
+            Some(Ok(times)) if times > 0.0 && times <= 1000.0 => Ok(Self::TimesMemory(times)),
+            Some(_) => Err(format!("{text:?} is not a multiple; write one like 0.6x or 4x")),
+            None => text.parse().map(Self::Exactly),
+        }
+    }
+}
+
+impl Settings {
+    fn rows(&self) -> Result<i64> {
+        let field = match self.field {
+            FieldSize::Exactly(size) => size,
+            FieldSize::TimesMemory(times) => {
+                Size((times * self.memory.0 as f64 * f64::from(self.nodes)) as u64)
+            }
+        };
+        self.workload.rows(field, self.nodes * self.ranks_per_node)
+    }
+
+    fn up_arguments(&self) -> Vec<String> {
+        let fixed =
+            [format!("--nodes={}", self.nodes), format!("--memory={}", String::from(self.memory))];
+        fixed.into_iter().chain(self.set.iter().map(|set| format!("--set={set}"))).collect()
+    }
+}
+
+/// Runs the campaign, and cleans up whatever happens.
+pub fn run(settings: &Settings) -> Result<Report> {
+    let rows = settings.rows()?;
+    ensure!(
+        !settings.kill_two || (settings.nodes >= NODES_FOR_LOSSES && settings.workload.sweeps >= 2),
+        "--kill-two needs at least {NODES_FOR_LOSSES} nodes and 2 sweeps"
+    );
+    let field = Size(settings.workload.bytes(rows));
+    let workload = settings.workload.arguments(field);
+    let launcher = Launcher::new(workload, settings.ranks_per_node, settings.mpiexec.as_deref())?;
+    let progress = Progress::new();
+    progress.step(&format!("starting {} nodes of {}", settings.nodes, settings.memory), 0);
+    let pool = Standins::start(&settings.dir, &settings.up_arguments())?;
+    let mut campaign = Campaign {
+        settings,
+        launcher,
+        nodes: (0..settings.nodes).collect(),
+        events: Vec::new(),
+        counters: BTreeMap::new(),
+        counted: Counters::new(),
+        pool,
+        progress,
+    };
+    campaign.prepare(rows, field)?;
+    campaign.run(field)
+}
+
+struct Campaign<'a> {
+    settings: &'a Settings,
+    launcher: Launcher,
+    /// Those that have not been killed.
+    nodes: Vec<u32>,
+    events: Vec<Event>,
+    counters: BTreeMap<&'static str, Counters>,
+    /// The totals at the end of the last phase.
+    counted: Counters,
+    pool: Standins,
+    progress: Progress,
+}
+
+impl Campaign<'_> {
+    fn prepare(&mut self, rows: i64, field: Size) -> Result<()> {
+        self.progress.step("working out the right answers on plain memory", 0);
+        let cores = std::thread::available_parallelism()?.get();
+        self.finish(vec![
+            self.launcher.reference(cores.min(REFERENCE_THREADS).min(rows as usize)),
+        ])?;
+        let dir = self.pool.dir().display();
+        self.progress.step(&format!("loading a field of {field} into {dir}"), 0);
+        self.finish(self.launches(&[Job::Load], 1))?;
+        self.count("load")
+    }
+
+    fn run(&mut self, field: Size) -> Result<Report> {
+        let started = Instant::now();
+        let mut losses = self.stencil(started)?;
+        let stencil_s = started.elapsed().as_secs_f64();
+        self.count("stencil")?;
+        self.progress.step("clustering, density scan and sections", self.settings.workload.sweeps);
+        self.finish(self.launches(&Job::ANALYSES, 1))?;
+        let wall_s = started.elapsed().as_secs_f64();
+        self.count("analyses")?;
+        if let Some(losses) = &mut losses {
+            let waited = self.wait_for_repair()?;
+            losses.wall_with_repair_s =
+                if waited { started.elapsed().as_secs_f64() } else { wall_s };
+        }
+        self.progress.step("checking the answers", 0);
+        self.finish(self.launches(&[Job::Check], 1))?;
+        self.count("check")?;
+        self.progress.step("cleaning up", 0);
+
+        let mut report = Report::from_events(&self.events)?;
+        // Unlike the ranks' own times, these include starting them.
+        report.wall_s = wall_s;
+        report.phases_s.insert("stencil".into(), stencil_s);
+        report.phases_s.insert("analyses".into(), wall_s - stencil_s);
+        report.pool = Some(PoolReport {
+            settings: self.settings.clone(),
+            field_bytes: field.0,
+            memory_peak_bytes: self.pool.highest("memory_peak_bytes"),
+            oom_kills: self.counted.get("oom_kills").copied().unwrap_or(0),
+            losses,
+            counters: std::mem::take(&mut self.counters),
+        });
+        Ok(report)
+    }
+
+    fn stencil(&mut self, started: Instant) -> Result<Option<Losses>> {
+        let sweeps = self.settings.workload.stencil_sweeps();
+        if sweeps == 0 {
+            return Ok(None);
+        }
+        self.progress.step(&format!("stencil on {} ranks", self.ranks()), sweeps);
+        if !self.settings.kill_two {
+            return self.finish(self.launches(&[Job::Stencil], 1)).map(|()| None);
+        }
+        let lost = self.run_until_losses(sweeps as usize / 2)?;
+        let killed_at_s = started.elapsed().as_secs_f64();
+        self.nodes.retain(|node| !lost.contains(node));
+        let news = format!("killed nodes {lost:?} and the job; resuming on {} ranks", self.ranks());
+        self.progress.step(&news, sweeps);
+        let before = self.events.len();
+        self.finish(self.launches(&[Job::Stencil], 2))?;
+        let resumed = timing::sweeps(&self.events[before..], Job::Stencil);
+        let first =
+            resumed.first().context("the stencil ended before the kill; give it more work")?;
+        let resumed_at_sweep = first.sweep;
+        Ok(Some(Losses { nodes: lost, killed_at_s, resumed_at_sweep, wall_with_repair_s: 0.0 }))
+    }
+
+    /// Runs the stencil until halfway through the sweep after `whole_sweeps`, and kills two nodes
+    /// that the directory will miss. Like any scheduler, it then ends the rest of the job.
+    fn run_until_losses(&mut self, whole_sweeps: usize) -> Result<Vec<u32>> {
+        let mut running = Running::start(self.launches(&[Job::Stencil], 1))?;
+        let sweep_s = loop {
+            let event = running.next_event()?.context("the stencil ended too early")?;
+            self.note(event);
+            if let Some(sweep) = timing::sweeps(&self.events, Job::Stencil).get(whole_sweeps - 1) {
+                break sweep.seconds;
+            }
+        };
+        std::thread::sleep(Duration::from_secs_f64(sweep_s.max(0.0) / 2.0));
+        let mut victims = self.pool.status()?.nodes;
+        victims.sort_by_key(|node| (!node.leader, !node.voter, node.id));
+        victims.truncate(2);
+        victims.iter().try_for_each(|node| node.kill())?;
+        self.events.extend(running.kill());
+        Ok(victims.iter().map(|node| node.id).collect())
+    }
+
+    /// Says whether there was anything to wait for.
+    fn wait_for_repair(&mut self) -> Result<bool> {
+        let asked = Instant::now();
+        let mut waited = false;
+        while !self.pool.status()?.is_repaired(&self.nodes) {
+            ensure!(
+                asked.elapsed() < REPAIR_LIMIT,
+                "the pool did not repair itself; report this bug"
+            );
+            if !std::mem::replace(&mut waited, true) {
+                self.progress.step("waiting for repair", 0);
+            }
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        Ok(waited)
+    }
+
+    fn ranks(&self) -> u32 {
+        self.nodes.len() as u32 * self.settings.ranks_per_node
+    }
+
+    fn launches(&self, jobs: &[Job], attempt: u32) -> Vec<Launch> {
+        jobs.iter()
+            .flat_map(|&job| self.launcher.job(job, attempt, &self.pool, &self.nodes))
+            .collect()
+    }
+
+    fn finish(&mut self, launches: Vec<Launch>) -> Result<()> {
+        let mut running = Running::start(launches)?;
+        while let Some(event) = running.next_event()? {
+            self.note(event);
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, event: Event) {
+        if let (What::Sweep { sweep, .. }, 0) = (&event.what, event.rank) {
+            self.progress.swept(*sweep);
+        }
+        self.events.push(event);
+    }
+
+    /// Puts what the counters have gained since the last phase down to this one.
+    fn count(&mut self, phase: &'static str) -> Result<()> {
+        self.pool.status()?;
+        let before = std::mem::replace(&mut self.counted, self.pool.totals());
+        let gains = self.counted.iter().filter_map(|(name, total)| {
+            let gain = total - before.get(name).unwrap_or(&0);
+            (gain > 0).then(|| (name.clone(), gain))
+        });
+        self.counters.insert(phase, gains.collect());
+        Ok(())
+    }
+}

@@ -1,0 +1,97 @@
+//! The campaign: a stencil over an ocean field twice the pool's memory, then three analyses at once.
+//!
+//! The ranks are the C programs in `c/`, which use the pool as any scientist's code would. The Rust
+//! here plays the scheduler: it starts a pool and the ranks, kills some if asked, and reports.
+
+mod campaign;
+mod demo;
+mod event;
+mod launcher;
+mod progress;
+mod rank;
+mod report;
+mod standins;
+mod summary;
+mod timing;
+mod workload;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+pub use demo::{DemoArgs, demo};
+// The C code links against its functions.
+use saltpan_c as _;
+
+use crate::report::Report;
+
+/// The arguments of `saltpan bench`.
+#[derive(Debug, clap::Args)]
+pub struct BenchArgs {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Command {
+    /// Run the campaign on a temporary stand-in pool, check every answer, and report by phase.
+    Campaign {
+        #[command(flatten)]
+        settings: campaign::Settings,
+        #[command(flatten)]
+        output: Output,
+    },
+    /// Be one rank of one of the campaign's jobs, for any scheduler to start.
+    Rank(rank::RankArgs),
+    /// Check the answers and report the times in the saved output of ranks.
+    Report {
+        /// Files that together hold every rank's standard output.
+        #[arg(required = true)]
+        logs: Vec<PathBuf>,
+        #[command(flatten)]
+        output: Output,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+struct Output {
+    /// Print the report as JSON.
+    #[arg(long)]
+    json: bool,
+    /// Also save the report, as JSON, in this file.
+    #[arg(long, value_name = "FILE")]
+    save: Option<PathBuf>,
+}
+
+impl Output {
+    /// Shows the report even if it is bad news, and only then fails.
+    fn deliver(&self, report: &Report) -> Result<()> {
+        let json = serde_json::to_string_pretty(report)? + "\n";
+        print!("{}", if self.json { json.clone() } else { summary::Summary(report).to_string() });
+        if let Some(path) = &self.save {
+            fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        report.verdict()
+    }
+}
+
+/// Runs `saltpan bench`.
+pub fn bench(args: BenchArgs) -> Result<()> {
+    match args.command {
+        Command::Campaign { settings, output } => output.deliver(&campaign::run(&settings)?),
+        Command::Rank(rank) => rank.run(),
+        Command::Report { logs, output } => {
+            let mut events = Vec::new();
+            for log in logs {
+                events.extend(read_events(&log)?);
+            }
+            output.deliver(&Report::from_events(&events)?)
+        }
+    }
+}
+
+/// Skips other lines, since a scheduler's log may hold anything.
+fn read_events(log: &Path) -> Result<Vec<event::Event>> {
+    let bytes = fs::read(log).with_context(|| format!("cannot read {}", log.display()))?;
+    Ok(String::from_utf8_lossy(&bytes).lines().filter_map(event::Event::parse).collect())
+}

@@ -1,0 +1,135 @@
+//! A temporary stand-in pool, run through the same commands that a user would type.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+
+/// Waits for its input to close, which happens however this process ends, and then cleans up.
+const JANITOR: &str =
+    r#"trap '' HUP INT TERM; read -r _; "$0" down --pool "$1" >/dev/null 2>&1; rm -rf -- "$1""#;
+
+/// Figures by name.
+pub type Counters = BTreeMap<String, u64>;
+
+/// The part of `saltpan status --json` that a benchmark needs.
+#[derive(Debug, Deserialize)]
+pub struct Status {
+    under_protected_bytes: Option<u64>,
+    pub nodes: Vec<NodeStatus>,
+}
+
+impl Status {
+    /// Whether the pool knows that only `survivors` are left, and has made up for the others.
+    pub fn is_repaired(&self, survivors: &[u32]) -> bool {
+        let known = |node: &NodeStatus| survivors.contains(&node.id) || node.state == "down";
+        self.under_protected_bytes == Some(0) && self.nodes.iter().all(known)
+    }
+}
+
+#[derive(Debug, Deserialize)]
+pub struct NodeStatus {
+    pub id: u32,
+    state: String,
+    pid: Option<i32>,
+    pub voter: bool,
+    pub leader: bool,
+    #[serde(flatten)]
+    others: BTreeMap<String, serde_json::Value>,
+}
+
+impl NodeStatus {
+    pub fn kill(&self) -> Result<()> {
+        let pid = self.pid.and_then(Pid::from_raw);
+        let pid = pid.with_context(|| format!("node {} has already stopped", self.id))?;
+        Ok(kill_process(pid, Signal::KILL)?)
+    }
+}
+
+/// Dropping it stops the nodes and deletes their data.
+pub struct Standins {
+    saltpan: PathBuf,
+    dir: PathBuf,
+    janitor: Child,
+    /// The last that each node said, so that a dead node's work still counts.
+    counters: BTreeMap<u32, Counters>,
+}
+
+impl Standins {
+    /// Starts a pool in a new directory under `parent`, with these arguments to `saltpan up`.
+    pub fn start(parent: &Path, arguments: &[String]) -> Result<Self> {
+        let saltpan = std::env::current_exe()?;
+        let dir = tempfile::Builder::new().prefix("saltpan-campaign-").tempdir_in(parent);
+        let dir =
+            dir.with_context(|| format!("cannot use {}; give another --dir", parent.display()))?;
+        let mut janitor = Command::new("/bin/sh");
+        janitor.args(["-c", JANITOR]).arg(&saltpan).arg(dir.path());
+        let janitor = janitor.stdin(Stdio::piped()).process_group(0).spawn()?;
+        let pool = Self { saltpan, dir: dir.keep(), janitor, counters: BTreeMap::new() };
+        pool.run("up", arguments)?;
+        Ok(pool)
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// What to put before a command to attach it to a node, inside that node's memory cap.
+    pub fn on_node(&self, node: u32) -> Vec<OsString> {
+        let (saltpan, dir) = (self.saltpan.clone().into(), self.dir.clone().into());
+        let node = format!("--node={node}").into();
+        vec![saltpan, "exec".into(), "--pool".into(), dir, node, "--".into()]
+    }
+
+    /// Asks the pool, and notes the counters of the nodes that answer.
+    pub fn status(&mut self) -> Result<Status> {
+        let status: Status = serde_json::from_slice(&self.run("status", &["--json".into()])?)?;
+        for node in &status.nodes {
+            let counters = self.counters.entry(node.id).or_default();
+            for (name, value) in &node.others {
+                let highest = counters.entry(name.clone()).or_default();
+                *highest = value.as_u64().unwrap_or(0).max(*highest);
+            }
+        }
+        Ok(status)
+    }
+
+    /// Each counter's sum over the nodes, as of the last status.
+    pub fn totals(&self) -> Counters {
+        let mut totals = Counters::new();
+        for (name, &value) in self.counters.values().flatten() {
+            let total = totals.entry(name.clone()).or_default();
+            *total = total.saturating_add(value);
+        }
+        totals
+    }
+
+    /// The highest that a counter has been on any node.
+    pub fn highest(&self, name: &str) -> u64 {
+        self.counters.values().filter_map(|counters| counters.get(name).copied()).max().unwrap_or(0)
+    }
+
+    fn run(&self, verb: &str, arguments: &[String]) -> Result<Vec<u8>> {
+        let mut command = Command::new(&self.saltpan);
+        let output = command.args([verb, "--pool"]).arg(&self.dir).args(arguments).output()?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "`saltpan {verb}` failed: {}", complaint.trim());
+        // Such as that the memory cap cannot be enforced here.
+        eprint!("{complaint}");
+        Ok(output.stdout)
+    }
+}
+
+impl Drop for Standins {
+    fn drop(&mut self) {
+        // Waiting closes its input first.
+        if !self.janitor.wait().is_ok_and(|status| status.success()) {
+            eprintln!("could not clean up; delete {} by hand", self.dir.display());
+        }
+    }
+}

@@ -1,0 +1,121 @@
+/* Every function of saltpan.h that the examples leave out, and the ways in which calls fail. */
+#define _POSIX_C_SOURCE 200809L
+#include <saltpan.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+static void expect(int holds, const char *what, int line) {
+    if (holds) return;
+    fprintf(stderr, "line %d: not so: %s (%s)\n", line, what, saltpan_last_error());
+    exit(1);
+}
+#define EXPECT(condition) expect(condition, #condition, __LINE__)
+#define OK(call) EXPECT((call) == SALTPAN_OK)
+
+static saltpan_pool *pool;
+static saltpan_array *grid, *rows;
+
+static void catalog(void) {
+    saltpan_array *other = NULL;
+    int64_t shape[SALTPAN_MAX_AXES] = {6, 10};
+    int axes;
+    OK(saltpan_create(pool, "grid", "i4", 2, shape, 0, &grid));
+    OK(saltpan_create(pool, "rows", "u1", 2, (int64_t[]){0, 3}, SALTPAN_SCRATCH, &rows));
+    EXPECT(saltpan_create(pool, "grid", "i4", 2, shape, 0, &other) == SALTPAN_ALREADY_EXISTS);
+    EXPECT(saltpan_create(pool, "grid", "f4", 2, shape, SALTPAN_EXIST_OK, &other) ==
+           SALTPAN_ALREADY_EXISTS);
+    EXPECT(saltpan_create(pool, "a/../b", "i4", 2, shape, 0, &other) == SALTPAN_BAD_VALUE);
+    EXPECT(saltpan_create(pool, "b", "float", 2, shape, 0, &other) == SALTPAN_BAD_VALUE);
+    EXPECT(saltpan_create(pool, "b", "i4", 1, (int64_t[]){-1}, 0, &other) == SALTPAN_BAD_VALUE);
+    EXPECT(saltpan_create(NULL, "b", "i4", 2, shape, 0, &other) == SALTPAN_BAD_VALUE);
+    EXPECT(saltpan_open(pool, NULL, &other) == SALTPAN_BAD_VALUE);
+    EXPECT(saltpan_open(pool, "absent", &other) == SALTPAN_NOT_FOUND);
+    EXPECT(strstr(saltpan_last_error(), "absent") && other == NULL);
+    OK(saltpan_chmod(pool, "grid", 0600));
+    OK(saltpan_open(pool, "rows", &other));
+    OK(saltpan_shape(other, &axes, shape));
+    EXPECT(axes == 2 && shape[0] == 0 && shape[1] == 3 && !strcmp(saltpan_dtype(other), "|u1"));
+    saltpan_close(other);
+}
+
+static void copies_strides_and_pins(void) {
+    saltpan_txn *txn;
+    int32_t values[60], got[6];
+    for (int i = 0; i < 60; i++) values[i] = i;
+    saltpan_range range = saltpan_write(grid, 0, SALTPAN_END);
+    OK(saltpan_begin(pool, &range, 1, NULL, &txn));
+    OK(saltpan_copy_in(txn, 0, 0, values, sizeof values));
+    EXPECT(saltpan_copy_in(txn, 0, 4, values, sizeof values) != SALTPAN_OK);
+    EXPECT(saltpan_view(txn, 1, NULL, NULL) == SALTPAN_BAD_VALUE);
+    OK(saltpan_end(txn));
+
+    const int32_t expected[] = {41, 45, 49, 51, 55, 59};
+    range = saltpan_read(grid, -2, SALTPAN_END);
+    range.index[1] = (saltpan_slice){1, SALTPAN_END, 4};
+    OK(saltpan_begin(pool, &range, 1, NULL, &txn));
+    OK(saltpan_copy_out(txn, 0, 0, got, sizeof got));
+    EXPECT(!memcmp(got, expected, sizeof got));
+    void *data;
+    size_t bytes;
+    saltpan_span *span;
+    int ends[2];
+    OK(saltpan_view(txn, 0, &data, &bytes));
+    OK(saltpan_pin(txn, 0, 0, bytes, &span));
+    memset(got, 0, sizeof got);
+    EXPECT(pipe(ends) == 0 && write(ends[1], data, bytes) == sizeof got);
+    EXPECT(read(ends[0], got, sizeof got) == sizeof got && !memcmp(got, expected, sizeof got));
+    saltpan_unpin(span);
+    saltpan_release(txn);
+
+    range.index[2] = (saltpan_slice){0, 1, 1};
+    EXPECT(saltpan_begin(pool, &range, 1, NULL, &txn) == SALTPAN_BAD_INDEX);
+}
+
+static void appends_aborts_and_versions(void) {
+    saltpan_txn *before, *txn;
+    saltpan_range all = saltpan_read(rows, 0, SALTPAN_END), two = saltpan_append(rows, 2);
+    uint64_t version, changed;
+    int64_t place, shape[2];
+    int committed;
+    char id[128];
+    OK(saltpan_begin(pool, &all, 1, NULL, &before));
+    uint64_t old = saltpan_version(before);
+
+    OK(saltpan_begin(pool, &two, 1, NULL, &txn));
+    snprintf(id, sizeof id, "%s", saltpan_id(txn));
+    saltpan_release(txn);
+    OK(saltpan_outcome(pool, id, &committed));
+    EXPECT(!committed);
+    EXPECT(saltpan_wait_for_change(pool, &all, old, 0.05, NULL) == SALTPAN_UNAVAILABLE);
+
+    for (int64_t expected = 0; expected <= 2; expected += 2) {
+        OK(saltpan_begin(pool, &two, 1, NULL, &txn));
+        OK(saltpan_commit(txn, &version, &place));
+        OK(saltpan_outcome(pool, saltpan_id(txn), &committed));
+        EXPECT(committed && place == expected && version > old);
+        saltpan_release(txn);
+    }
+    OK(saltpan_wait_for_change(pool, &all, old, -1, &changed));
+    EXPECT(changed > old);
+
+    OK(saltpan_begin(pool, &all, 1, &(saltpan_options){-1, old}, &txn));
+    OK(saltpan_view_shape(txn, 0, NULL, shape));
+    EXPECT(shape[0] == 0);
+    saltpan_release(txn);
+    saltpan_release(before);
+}
+
+int main(void) {
+    OK(saltpan_connect_to(getenv("SALTPAN_POOL"), -1, &pool));
+    catalog();
+    copies_strides_and_pins();
+    appends_aborts_and_versions();
+    OK(saltpan_delete(pool, "grid"));
+    EXPECT(saltpan_delete(pool, "grid") == SALTPAN_NOT_FOUND);
+    saltpan_close(grid);
+    saltpan_close(rows);
+    saltpan_disconnect(pool);
+    puts("ok");
+}
