@@ -1,0 +1,79 @@
+"""libsaltpan as a user meets it: installed, found by pkg-config, and called from C and Fortran."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+ROOT = Path(__file__).parent.parent
+
+
+@pytest.fixture(scope="session")
+def prefix(tmp_path_factory):
+    prefix = tmp_path_factory.mktemp("prefix")
+    subprocess.run([ROOT / "crates/saltpan-c/install.sh", prefix], check=True)
+    return prefix
+
+
+@pytest.fixture
+def build(prefix, tmp_path):
+    """Compiles a program against the installed library, with warnings as errors."""
+
+    def build(source, static=False):
+        fortran = source.endswith(".f90")
+        query = ["pkg-config", "--cflags", "--libs", "saltpan-fortran" if fortran else "saltpan"]
+        env = os.environ | {"PKG_CONFIG_PATH": str(prefix / "lib/pkgconfig")}
+        flags = subprocess.check_output(query + ["--static"] * static, env=env, text=True).split()
+        if static:
+            flags[flags.index("-lsaltpan")] = "-l:libsaltpan.a"
+        else:
+            flags.append(f"-Wl,-rpath,{prefix / 'lib'}")
+        compiler = ["gfortran", "-fcheck=bounds"] if fortran else ["cc", "-std=c11", "-Wextra"]
+        program = tmp_path / Path(source).stem
+        command = [*compiler, "-O2", "-Wall", "-Werror", ROOT / source, *flags, "-o", program]
+        subprocess.run(command, check=True, cwd=tmp_path)
+        return program
+
+    return build
+
+
+def heated_plate(side, steps):
+    plate = np.zeros((side, side))
+    for _ in range(steps):
+        old, plate = plate, np.zeros_like(plate)
+        plate[1:-1, 1:-1] = 0.25 * (old[:-2, 1:-1] + old[2:, 1:-1] + old[1:-1, :-2] + old[1:-1, 2:])
+        plate[side // 2, side // 2] = 100
+    return plate
+
+
+@pytest.mark.parametrize("static", [False, True], ids=["shared", "static"])
+def test_the_c_example_carries_on_from_its_last_commit(build, stand_ins, pool, static):
+    heat = build("examples/heat.c", static)
+    stand_ins.command("exec", "--node", 0, "--", heat, 1001, 3)
+    printed = stand_ins.command("exec", "--node", 1, "--", heat, 1001, 5).stdout
+    expected = heated_plate(1001, 5)
+    assert printed == f"after step 5 the plate holds {expected.sum():.6f}\n"
+    np.testing.assert_array_equal(pool.open("heat/plate")[:], expected)
+
+
+def test_the_fortran_example_works_on_more_than_its_node_s_memory(build, stand_ins, pool):
+    profile = build("examples/profile.f90")
+    printed = stand_ins.command("exec", "--node", 2, "--", profile).stdout
+    assert printed.startswith("profile 1: surface 20.2471, floor  0.4971")
+    assert pool.open("profile/temperature").shape == (80, 1024, 1024)
+    expected = np.arange(79, -1, -1) / 4 + np.arange(1, 1025, 8).mean() / 1024
+    np.testing.assert_array_equal(pool.open("profile/means")[:], [expected])
+
+
+@pytest.mark.parametrize("source", ["tests/native/calls.c", "tests/native/calls.f90"])
+def test_every_call_and_its_failures(build, stand_ins, source):
+    assert stand_ins.command("exec", "--node", 0, "--", build(source)).stdout.strip() == "ok"
+
+
+def test_a_program_with_no_node_says_what_to_do(build, tmp_path):
+    env = {"SALTPAN_SOCKET": str(tmp_path / "absent.sock")}
+    done = subprocess.run([build("examples/heat.c"), "9", "1"], env=env, capture_output=True)
+    assert done.returncode == 1
+    assert b"saltpan up" in done.stderr
