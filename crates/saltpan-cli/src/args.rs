@@ -56,6 +56,10 @@ pub enum Command {
     Import(HandedOver),
     /// Write a netCDF file or Zarr store: export NAME FILE
     Export(HandedOver),
+    /// Run a small job on a temporary pool through two node losses, and check its answers
+    Demo(saltpan_campaign::DemoArgs),
+    /// Measure the pool on its main job, the campaign
+    Bench(saltpan_campaign::BenchArgs),
     /// Return once a node can be switched off with no loss of protection
     Drain {
         /// The node

@@ -68,6 +68,8 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Drain { node, cancel: false } => drain::drain(&target, node),
         Command::Drain { node, cancel: true } => drain::cancel(&target, node),
         Command::Catalog(command) => catalog::run(&target, command),
+        Command::Demo(args) => saltpan_campaign::demo(args),
+        Command::Bench(args) => saltpan_campaign::bench(args),
         Command::Import(rest) => python::hand_over(&target, "import", &rest.args),
         Command::Export(rest) => python::hand_over(&target, "export", &rest.args),
     }
