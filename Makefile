@@ -57,3 +57,9 @@ $(VENV)/locked: requirements-dev.lock
 	$(PYTHON) -m venv $(VENV)
 	$(BIN)/pip install --quiet --requirement $<
 	touch $@
+
+# libsaltpan with its header, pkg-config files and Fortran module. See docs/c-and-fortran.md.
+PREFIX ?= /usr/local
+.PHONY: install-c
+install-c:
+	crates/saltpan-c/install.sh $(PREFIX)
