@@ -1,0 +1,115 @@
+//! What is fetched, and what is not fetched again.
+
+use std::os::unix::fs::MetadataExt;
+
+use saltpan_proto::local::{Call, Reply, ToNode};
+use saltpan_proto::{Index, Intent};
+
+use crate::pool::{CACHE_BLOCKS, MIB, Pool};
+use crate::program::{WINDOW, bytes, pattern};
+
+#[test]
+fn sweeps_keep_a_fixed_part_and_waste_no_prefetch() {
+    const SWEEPS: u64 = 6;
+    let pool = Pool::start(1);
+    let blocks = 2 * CACHE_BLOCKS;
+    let array = pool.connect(0).filled("a", blocks);
+    let mut program = pool.connect(0);
+    let range = program.read(array, SWEEPS as u32);
+    program.sweep(range, blocks, 1);
+    let first = program.flash_blocks();
+    (1..SWEEPS).for_each(|_| program.sweep(range, blocks, 1));
+    let (later, least) = (program.flash_blocks() - first, (SWEEPS - 1) * (blocks - CACHE_BLOCKS));
+    assert!(later >= least - WINDOW && later * 10 <= least * 11, "{later} for {least}");
+    assert!(program.figure("prefetched_blocks") > later * 9 / 10);
+    assert_eq!(program.figure("prefetch_wasted_blocks"), 0);
+}
+
+#[test]
+fn a_prefetch_that_is_evicted_unused_is_counted() {
+    let pool = Pool::start(2);
+    let (mut program, mut writer) = (pool.connect(0), pool.connect(1));
+    let (unread, swept) = (writer.filled("a", 4), writer.filled("b", 2 * CACHE_BLOCKS));
+    let sweeping = program.read(swept, 9);
+    program.sweep(sweeping, 2 * CACHE_BLOCKS, 1);
+    let range = program.read(unread, 1);
+    let answer = program.call(Call::Borrow { range, block: 0, ahead: true });
+    let Ok(Reply::Lent { slot }) = answer else { panic!("{answer:?}") };
+    program.tell(&ToNode::GiveBackUnused { slots: vec![slot] });
+    program.sweep(sweeping, 2 * CACHE_BLOCKS, 1);
+    assert_eq!(program.figure("prefetch_wasted_blocks"), 1);
+    assert_eq!(pool.counter(0, "prefetch_wasted_blocks"), 1);
+}
+
+#[test]
+fn a_job_finds_in_memory_what_its_last_sweep_wrote() {
+    const BLOCKS: u64 = 2 * CACHE_BLOCKS;
+    let pool = Pool::start(1);
+    let mut program = pool.connect(0);
+    let arrays = [program.filled("even", BLOCKS), program.create("odd", BLOCKS, 0o600)];
+    for sweep in 1..5 {
+        let before = program.flash_blocks();
+        let from = program.read(arrays[1 - sweep % 2], 1);
+        let to = program.begin(arrays[sweep % 2], Intent::Write(Index::default())).unwrap();
+        for block in 0..BLOCKS {
+            let slot = program.borrow(from, block);
+            assert!(program.slot(slot) == pattern(sweep as u64, block));
+            program.tell(&ToNode::GiveBack { slots: vec![slot] });
+            let stored = program.send_store(to, sweep as u64 + 1, block, 0);
+            program.answer(stored).unwrap();
+        }
+        program.commit(from).unwrap();
+        program.commit(to).unwrap();
+        let hits = BLOCKS - (program.flash_blocks() - before);
+        assert!(hits >= CACHE_BLOCKS - 4, "{hits} hits in sweep {sweep}");
+    }
+}
+
+#[test]
+fn concurrent_borrows_of_one_block_share_one_fetch() {
+    let pool = Pool::start(2);
+    let array = pool.connect(1).filled("a", 1);
+    let mut programs = [(); 8].map(|()| pool.connect(0));
+    let ranges = programs.each_mut().map(|program| program.read(array, 1));
+    let asked: Vec<_> = (programs.iter_mut().zip(ranges))
+        .map(|(program, range)| program.send(Call::Borrow { range, block: 0, ahead: false }))
+        .collect();
+    for (program, id) in programs.iter_mut().zip(asked) {
+        assert_eq!(program.answer(id), Ok(Reply::Lent { slot: 0 }));
+    }
+    assert_eq!(programs.iter_mut().map(|program| program.flash_blocks()).sum::<u64>(), 1);
+}
+
+#[test]
+fn a_small_read_fetches_only_its_bytes_takes_only_its_pages_and_is_cached() {
+    let pool = Pool::start(2);
+    let array = pool.connect(1).filled("a", 2);
+    let mut program = pool.connect(0);
+    for _ in 0..2 {
+        let range = program.begin(array, Intent::Read(bytes(MIB + 4000..MIB + 4200))).unwrap();
+        assert_eq!(program.load(range, 4000, 0..200).unwrap(), pattern(1, 1)[4000..4200]);
+    }
+    assert_eq!(program.figure("hit_local_flash_bytes"), 200);
+    assert_eq!(program.figure("hit_memory_bytes"), 200);
+    assert_eq!(program.cache.metadata().unwrap().blocks() * 512, 8192);
+}
+
+#[test]
+fn a_small_read_uses_a_cached_whole_block_only_while_its_own_bytes_are_unchanged() {
+    let pool = Pool::start(2);
+    let (mut program, mut writer) = (pool.connect(0), pool.connect(1));
+    let array = writer.filled("a", 1);
+    let range = program.read(array, 1);
+    program.sweep(range, 1, 1);
+
+    let range = writer.begin(array, Intent::Write(bytes(100..200))).unwrap();
+    writer.call(Call::Clear { range }).unwrap();
+    writer.commit(range).unwrap();
+
+    let range = program.read(array, 1);
+    assert_eq!(program.load(range, 0, 200..300).unwrap(), pattern(1, 0)[200..300]);
+    assert_eq!(program.figure("hit_memory_bytes"), 100);
+    let straddling = program.load(range, 0, 199..300).unwrap();
+    assert_eq!(straddling, [&[0], &pattern(1, 0)[200..300]].concat());
+    assert_eq!(program.figure("hit_memory_bytes"), 100);
+}

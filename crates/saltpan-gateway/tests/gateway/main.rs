@@ -1,0 +1,11 @@
+//! Gateways on real engines and real flash, spoken to in the raw protocol, so that the tests can
+//! also be programs that misbehave.
+
+mod budget;
+mod caching;
+mod pool;
+mod program;
+mod sessions;
+mod tiers;
+mod users;
+mod wires;

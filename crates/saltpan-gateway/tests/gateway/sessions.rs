@@ -1,0 +1,232 @@
+//! The order of calls, their ends, and programs that misbehave.
+
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use saltpan_proto::local::{Call, RangeRef, Reply, ToNode};
+use saltpan_proto::{Error, Index, Intent, Version, codec};
+
+use crate::pool::{CACHE_BLOCKS, MIB, Pool};
+use crate::program::{frame, pattern};
+
+fn write_all() -> Intent {
+    Intent::Write(Index::default())
+}
+
+#[test]
+fn calls_sent_behind_stores_see_them() {
+    let pool = Pool::start(1);
+    let mut program = pool.connect(0);
+    let array = program.create("a", 4, 0o600);
+    let range = program.begin(array, write_all()).unwrap();
+    for slot in 0..24 {
+        program.send_store(range, (slot / 4).into(), (slot % 4).into(), slot);
+    }
+    let slot = program.borrow(range, 3);
+    assert!(program.slot(slot) == pattern(5, 3));
+    (0..4).for_each(|block| _ = program.send_store(range, 9, block.into(), 24 + block));
+    program.commit(range).unwrap();
+    let range = program.read(array, 1);
+    program.sweep(range, 4, 9);
+}
+
+#[test]
+fn a_commit_sent_behind_a_bad_store_is_refused() {
+    let pool = Pool::start(1);
+    let mut program = pool.connect(0);
+    let array = program.filled("a", 2);
+    let range = program.begin(array, write_all()).unwrap();
+    program.send_store(range, 2, 0, 0);
+    program.send(Call::Store { range, packed: vec![0..1, 2..3], slot: u32::MAX });
+    assert!(matches!(program.commit(range), Err(Error::Refused(_))));
+    let range = program.read(array, 1);
+    program.sweep(range, 2, 1);
+    program.write(array, 2, 3);
+}
+
+#[test]
+fn hanging_up_or_forgetting_aborts_and_frees_the_locks() {
+    let pool = Pool::start(1);
+    let (mut first, mut second, mut third) = (pool.connect(0), pool.connect(0), pool.connect(0));
+    let array = first.filled("a", 1);
+    let range = first.begin(array, write_all()).unwrap();
+    let stored = first.send_store(range, 2, 0, 0);
+    first.answer(stored).unwrap();
+    drop(first);
+    let range = second.begin(array, write_all()).unwrap();
+    second.send_store(range, 3, 0, 0);
+    second.tell(&ToNode::Forget { txn: range.txn });
+    let range = third.begin(array, Intent::Update(Index::default())).unwrap();
+    third.sweep(range, 1, 1);
+}
+
+#[test]
+fn a_call_that_waits_can_time_out_be_cancelled_or_be_forgotten() {
+    let pool = Pool::start(1);
+    let (mut holder, mut waiter) = (pool.connect(0), pool.connect(0));
+    let array = holder.create("a", 1, 0o600);
+    let held = holder.begin(array, write_all()).unwrap();
+
+    let (mut timed, _) = waiter.plan_begin(array, write_all(), 1);
+    if let Call::Begin { timeout_ms, .. } = &mut timed {
+        *timeout_ms = Some(50);
+    }
+    let (cancelled, _) = waiter.plan_begin(array, write_all(), 1);
+    let (forgotten, range) = waiter.plan_begin(array, write_all(), 1);
+    let since = Version(u64::MAX / 2);
+    let change =
+        Call::WaitForChange { array, index: Index::default(), since, timeout_ms: Some(50) };
+    let ids = [timed, cancelled, forgotten, change].map(|call| waiter.send(call));
+    waiter.tell(&ToNode::Cancel { id: ids[1] });
+    waiter.tell(&ToNode::Forget { txn: range.txn });
+    for id in ids {
+        assert!(matches!(waiter.answer(id), Err(Error::Unavailable(_))));
+    }
+    holder.commit(held).unwrap();
+    holder.write(array, 1, 1);
+}
+
+#[test]
+fn bad_handles_slots_and_ranges_get_errors() {
+    let pool = Pool::start(1);
+    let mut program = pool.connect(0);
+    let array = program.filled("a", 2);
+    let range = program.read(array, 1);
+    let load = |packed, slot| Call::Load { range, packed, slot };
+    let bad = [
+        Call::Hello { protocol: 1 },
+        Call::Borrow { range: RangeRef { txn: 999, range: 0 }, block: 0, ahead: false },
+        Call::Borrow { range: RangeRef { range: 1, ..range }, block: 0, ahead: false },
+        Call::Borrow { range, block: 2, ahead: false },
+        Call::Borrow { range, block: u64::MAX, ahead: true },
+        load(MIB - 1..MIB + 1, 0),
+        load(u64::MAX - 1..u64::MAX, 0),
+        load(std::ops::Range { start: 9, end: 3 }, 0),
+        load(0..1, 1 << 20),
+        Call::Store { range, packed: vec![0..1, 2..3], slot: 0 },
+        Call::Clear { range },
+        Call::BeginSpill { txn: range.txn, bytes: 1 },
+        Call::BeginSpill { txn: 998, bytes: u64::MAX },
+        Call::Commit { txn: 999, within_ms: u64::MAX },
+    ];
+    for call in bad {
+        let answer = program.call(call.clone());
+        assert!(
+            matches!(answer, Err(Error::BadValue(_) | Error::BadIndex(_))),
+            "{call:?}: {answer:?}"
+        );
+    }
+    program.tell(&ToNode::GiveBack { slots: vec![0, 0, u32::MAX] });
+    program.sweep(range, 2, 1);
+    program.commit(range).unwrap();
+}
+
+#[test]
+fn garbage_and_oversized_frames_end_only_their_own_connection() {
+    let pool = Pool::start(1);
+    let wrong_version = frame(&ToNode::Call { id: 0, call: Call::Hello { protocol: 99 } });
+    for garbage in [&[0xff; 64][..], &[3, 0, 0, 0, 0xff, 0xff, 0xff], &[0; 4], &wrong_version] {
+        let stranger = UnixStream::connect(pool.socket(0)).unwrap();
+        let welcomed = (garbage != wrong_version).then(|| pool.connect(0).socket);
+        for mut socket in welcomed.into_iter().chain([stranger]) {
+            socket.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+            socket.write_all(garbage).unwrap();
+            let ended = socket.read_to_end(&mut Vec::new());
+            assert!(!ended.is_err_and(|error| error.kind() != std::io::ErrorKind::ConnectionReset));
+        }
+    }
+    pool.connect(0).filled("a", 1);
+}
+
+#[test]
+fn mutated_calls_never_make_the_node_fail() {
+    let pool = Pool::start(1);
+    let mut program = pool.connect(0);
+    let array = program.filled("a", 3);
+    let mut chance = StdRng::seed_from_u64(1);
+    for _ in 0..20 {
+        let mut program = pool.connect(0);
+        program.want(20, 20, 20);
+        let range = program.begin(array, Intent::Update(Index::default())).unwrap();
+        let calls = [
+            Call::Borrow { range, block: 1, ahead: true },
+            Call::Load { range, packed: 100..70_000, slot: 1 },
+            Call::Store { range, packed: vec![5..300, MIB - 9..MIB], slot: 2 },
+            Call::BeginSpill { txn: 50, bytes: 1 << 40 },
+            program.plan_begin(array, Intent::Read(crate::program::bytes(9..MIB)), 3).0,
+        ];
+        for _ in 0..200 {
+            let mut encoded = codec::encode(&calls[chance.random_range(0..calls.len())]).to_vec();
+            let at = chance.random_range(1..encoded.len());
+            encoded[at] = chance.random();
+            let Ok(call) = codec::decode::<Call>(&encoded) else { continue };
+            // One that now asks for a lock would wait for ever.
+            let id = program.send(call.clone());
+            program.tell(&ToNode::Cancel { id });
+            let answer = program.answer(id);
+            assert!(!format!("{answer:?}").contains("the node failed"), "{call:?}");
+        }
+    }
+    let range = program.read(array, 1);
+    program.sweep(range, 3, 1);
+}
+
+#[test]
+fn a_program_that_stops_reading_harms_no_other() {
+    let pool = Pool::start(1);
+    let (mut frozen, mut other) = (pool.connect(0), pool.connect(0));
+    let blocks = CACHE_BLOCKS + 4;
+    let array = other.filled("a", blocks);
+    frozen.want(4, u32::MAX, u32::MAX);
+    let range = frozen.read(array, 1);
+    frozen.socket.set_write_timeout(Some(Duration::from_millis(500))).unwrap();
+    let calls = (0..).map(|id| {
+        let call = Call::Borrow { range, block: id % blocks, ahead: id % 2 == 0 };
+        frame(&ToNode::Call { id, call })
+    });
+    let taken =
+        calls.take(1_000_000).take_while(|call| frozen.socket.write_all(call).is_ok()).count();
+    assert!(taken < 1_000_000, "the node queues without bound");
+
+    other.write(array, blocks, 2);
+    let range = other.read(array, 1);
+    other.sweep(range, blocks, 2);
+}
+
+#[test]
+fn hazard_1_a_lent_slot_keeps_its_bytes_whatever_happens_to_the_connection() {
+    let mut pool = Pool::start(1);
+    let (mut paused, mut garbler, mut other) = (pool.connect(0), pool.connect(0), pool.connect(0));
+    let blocks = CACHE_BLOCKS + 4;
+    let array = other.filled("a", blocks);
+    let slots = [(&mut paused, 0), (&mut garbler, 1)].map(|(program, block)| {
+        let range = program.read(array, 1);
+        let slot = program.borrow(range, block);
+        program.tell(&ToNode::Forget { txn: range.txn });
+        slot
+    });
+    garbler.socket.write_all(&[0xff; 4]).unwrap();
+    garbler.socket.read_to_end(&mut Vec::new()).unwrap();
+    other.write(array, blocks, 2);
+    let range = other.read(array, 1);
+    other.sweep(range, blocks, 2);
+    pool.stop_gateway(0);
+    paused.socket.read_to_end(&mut Vec::new()).unwrap();
+    drop(pool);
+    assert!(paused.slot(slots[0]) == pattern(1, 0));
+    assert!(garbler.slot(slots[1]) == pattern(1, 1));
+}
+
+#[test]
+fn unwritten_blocks_take_no_slot() {
+    let pool = Pool::start(1);
+    let mut program = pool.connect(0);
+    let array = program.create("vast", 60_000_000, 0o600);
+    let range = program.read(array, 1);
+    let borrow = Call::Borrow { range, block: 59_999_999, ahead: false };
+    assert_eq!(program.call(borrow), Ok(Reply::Zeros));
+    assert_eq!(program.load(range, 0, 5..9), Ok(vec![0; 4]));
+}

@@ -1,0 +1,108 @@
+//! Copies in idle peers' memory and on local flash.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use saltpan_proto::ArrayId;
+use saltpan_proto::local::RangeRef;
+
+use crate::pool::{CACHE_BLOCKS, MEMORY_BYTES, MIB, Pool, wait_until};
+use crate::program::Program;
+use crate::wires::Meddling;
+
+const BLOCKS: u64 = 48;
+
+/// A program on node 0, and its sweep, which says how many blocks came from flash. Node 1 wrote
+/// the array, and the other two are idle.
+fn start() -> (Pool, Program, impl Fn(&mut Program) -> u64) {
+    let pool = Pool::start(4);
+    let array = pool.connect(1).filled("a", BLOCKS);
+    let mut program = pool.connect(0);
+    let range = program.read(array, 30);
+    let sweep = move |program: &mut Program| {
+        let before = program.flash_blocks();
+        program.sweep(range, BLOCKS, 1);
+        program.flash_blocks() - before
+    };
+    (pool, program, sweep)
+}
+
+#[test]
+fn a_range_that_fits_in_idle_peers_reads_no_flash_after_its_first_sweep() {
+    let (_pool, mut program, sweep) = start();
+    assert_eq!(sweep(&mut program), BLOCKS);
+    assert_eq!([(); 3].map(|()| sweep(&mut program)), [0; 3]);
+    assert!(program.figure("hit_peer_memory_bytes") >= 3 * (BLOCKS - CACHE_BLOCKS) * MIB);
+}
+
+#[test]
+fn a_peer_that_is_gone_or_wrong_costs_only_a_read_from_flash() {
+    let (pool, mut program, sweep) = start();
+    sweep(&mut program);
+    pool.meddle(Meddling { lenders_flip_a_bit: true, ..Meddling::default() });
+    assert!(sweep(&mut program) >= BLOCKS - CACHE_BLOCKS);
+    pool.meddle(Meddling { lenders_are_unreachable: true, ..Meddling::default() });
+    assert!(sweep(&mut program) >= BLOCKS - CACHE_BLOCKS);
+    assert_eq!(program.figure("hit_peer_memory_bytes"), 0);
+    pool.meddle(Meddling::default());
+    wait_until("the peers to be used again", || sweep(&mut program) == 0);
+}
+
+#[test]
+fn a_lender_takes_its_memory_back_for_its_own_sweeps() {
+    let (pool, mut program, sweep) = start();
+    sweep(&mut program);
+    let own = program.filled("own", 20);
+    let mut lender = pool.connect(2);
+    let range = lender.read(own, 30);
+    for _ in 0..3 {
+        lender.sweep(range, 20, 1);
+        sweep(&mut program);
+    }
+    assert_eq!(lender.flash_blocks(), 20);
+}
+
+/// A slow network with no lenders. Three nodes would each hold every byte, so there are five.
+fn start_striped(flash_cache_blocks: u64) -> (Pool, Program, ArrayId) {
+    let pool = Pool::with_flash_cache(5, flash_cache_blocks * MIB);
+    let array = pool.connect(1).filled("a", BLOCKS);
+    let read_delay = Duration::from_millis(100);
+    pool.meddle(Meddling { read_delay, lenders_are_unreachable: true, ..Meddling::default() });
+    // A small cache, so that most remote blocks have nowhere else to be.
+    pool.set_used_bytes(0, MEMORY_BYTES);
+    let program = pool.connect(0);
+    (pool, program, array)
+}
+
+/// Sweeps, and says how many blocks came over the network.
+fn remote_blocks(program: &mut Program, range: RangeRef) -> u64 {
+    let before = program.figure("hit_peer_flash_bytes");
+    program.sweep(range, BLOCKS, 1);
+    (program.figure("hit_peer_flash_bytes") - before) / MIB
+}
+
+#[test]
+fn over_a_slow_network_remote_blocks_are_copied_to_flash_and_checked_when_read() {
+    let (pool, mut program, array) = start_striped(BLOCKS);
+    let range = program.read(array, 1000);
+    assert!(remote_blocks(&mut program, range) > BLOCKS / 4);
+    wait_until("no remote reads", || remote_blocks(&mut program, range) == 0);
+
+    let file = File::options().write(true).open(pool.flash_cache_file(0)).unwrap();
+    (0..BLOCKS).for_each(|slot| file.write_all_at(b"rot", slot * MIB + 999).unwrap());
+    file.sync_all().unwrap();
+    assert!(remote_blocks(&mut program, range) > BLOCKS / 4);
+}
+
+#[test]
+fn copies_on_flash_need_several_more_sweeps_and_keep_to_their_bound() {
+    let (pool, mut program, array) = start_striped(4);
+    let copies_bytes = || pool.flash_cache_file(0).metadata().unwrap().len();
+    let range = program.read(array, 2);
+    remote_blocks(&mut program, range);
+    assert_eq!(copies_bytes(), 0);
+    let range = program.read(array, 1000);
+    wait_until("copies", || remote_blocks(&mut program, range) > 0 && copies_bytes() >= 4 * MIB);
+    assert_eq!(copies_bytes(), 4 * MIB);
+}
