@@ -17,6 +17,8 @@
 //! # Ok::<(), saltpan_client::Error>(())
 //! ```
 
+mod background;
+mod changes;
 mod copy;
 mod fork;
 mod interrupt;
@@ -24,9 +26,11 @@ mod link;
 mod locate;
 mod mapping;
 mod memory;
+mod pager;
 mod pool;
 mod session;
 mod transaction;
+mod trap;
 mod view;
 mod wire;
 
@@ -42,6 +46,7 @@ pub use saltpan_proto::{
     Version,
 };
 pub use transaction::Transaction;
+pub use trap::fault_mechanism;
 pub use view::{PinnedSpan, View};
 
 /// Locks whether or not a holder panicked: no critical section here is left half done.

@@ -20,7 +20,7 @@ use crate::fork::PrivateFd;
 use crate::interrupt::Patience;
 use crate::memory::Memory;
 use crate::wire::{self, Inbox};
-use crate::{Error, NodeId, Result, lock, system_error};
+use crate::{Error, NodeId, Result, background, lock, system_error};
 
 /// How often unused memory is handed back.
 const TIDY_EVERY: Duration = Duration::from_millis(200);
@@ -73,7 +73,7 @@ impl Link {
             broken: OnceLock::new(),
         });
         let served = Arc::clone(&link);
-        spawn("saltpan-link", move || served.serve())?;
+        background::spawn("saltpan-link", move || served.serve())?;
         Ok(link)
     }
 
@@ -253,20 +253,4 @@ impl Link {
 pub(crate) fn unexpected(reply: &Reply) -> Error {
     let shown: String = format!("{reply:?}").chars().take(40).collect();
     Error::Unavailable(format!("the node answered {shown}; install matching versions of saltpan"))
-}
-
-/// Starts a background thread. It takes none of the program's signals, whose handlers might touch
-/// a view.
-pub(crate) fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> Result<()> {
-    // SAFETY: a zeroed signal set is valid, and the calls only change this thread's mask.
-    let before = unsafe {
-        let (mut all, mut before) = (std::mem::zeroed(), std::mem::zeroed());
-        libc::sigfillset(&mut all);
-        libc::pthread_sigmask(libc::SIG_SETMASK, &all, &mut before);
-        before
-    };
-    let spawned = std::thread::Builder::new().name(name.into()).spawn(body);
-    // SAFETY: this puts back the mask that the thread had.
-    unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &before, std::ptr::null_mut()) };
-    spawned.map(drop).map_err(|error| system_error("start a thread", error))
 }

@@ -158,9 +158,12 @@ impl Pool {
         ask!(self, Call::Undrain { node }, Reply::Done => ())
     }
 
-    /// This connection's figures: the node's, such as hits by tier, and those of its views.
+    /// This connection's figures: the node's, such as hits by tier, and from its views `faults`,
+    /// `refaults` (of blocks evicted shortly before) and `stalled_us` (summed over threads).
     pub fn account(&self) -> Result<Counters> {
-        ask!(self, Call::Account, Reply::Account(counters) => counters)
+        let mut counters = ask!(self, Call::Account, Reply::Account(counters) => counters)?;
+        self.session()?.stalls.add_to(&mut counters);
+        Ok(counters)
     }
 
     /// Waits until a range has changed after the version `since`, and returns a version that has

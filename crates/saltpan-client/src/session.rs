@@ -8,6 +8,8 @@ use saltpan_proto::local::{BlockGrid, Call, Handle, RangeRef, Reply, ToNode};
 use crate::fork::PrivateFd;
 use crate::link::{Link, unexpected};
 use crate::memory::Memory;
+use crate::pager::{Paged, Pager, Stalls};
+use crate::view::ViewSpec;
 use crate::{Error, PoolId, Result, lock, wire};
 
 /// A connection. Pools, transactions and views keep it, and the last of them hangs up.
@@ -15,6 +17,9 @@ pub(crate) struct Session {
     pub(crate) pool: PoolId,
     pub(crate) memory_bytes: u64,
     pub(crate) link: Arc<Link>,
+    pub(crate) stalls: Arc<Stalls>,
+    /// Started for the first view that needs it.
+    pager: Mutex<Option<Pager>>,
 }
 
 impl Session {
@@ -28,13 +33,29 @@ impl Session {
         })?;
         let memory = Memory::new(descriptors.map(PrivateFd::adopt), memory_bytes, allowance)?;
         let link = Link::start(greeted.socket, greeted.inbox, node, memory)?;
-        Ok(Arc::new(Self { pool, memory_bytes, link }))
+        Ok(Arc::new(Self {
+            pool,
+            memory_bytes,
+            link,
+            stalls: Arc::default(),
+            pager: Mutex::default(),
+        }))
+    }
+
+    pub(crate) fn page(&self, spec: ViewSpec) -> Result<Paged> {
+        match &mut *lock(&self.pager) {
+            Some(pager) => pager.open(spec),
+            none => none.insert(Pager::start(&self.link, &self.stalls)?).open(spec),
+        }
     }
 }
 
 impl Drop for Session {
     fn drop(&mut self) {
-        self.link.close();
+        // A pager hangs up by itself, when it no longer maps anything that the node lent.
+        if lock(&self.pager).is_none() {
+            self.link.close();
+        }
     }
 }
 

@@ -1,17 +1,27 @@
 //! Flat views: a range of any size behind one pointer.
 
-mod changes;
 mod tiny;
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::Receiver;
 use std::time::Instant;
+
+use saltpan_proto::local::BlockGrid;
 
 use self::tiny::Tiny;
 use crate::fork::Parental;
+use crate::interrupt::Patience;
+use crate::pager::Paged;
 use crate::session::{RemoteRange, Session};
-use crate::{Error, Hints, Opened, Result, mapping};
+use crate::{Error, Hints, Opened, Result, copy, mapping};
+
+/// Views up to this size are private copies.
+const TINY_BYTES: u64 = 256 << 10;
+
+/// Views of up to this many blocks are resident from the start, and stay so while there is room.
+pub(crate) const RESIDENT_BLOCKS: u64 = 9;
 
 /// What a view holds where the program has not stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,18 +52,35 @@ pub struct View(Arc<Shared>);
 
 struct Shared {
     address: usize,
-    len: usize,
+    grid: BlockGrid,
     writable: AtomicBool,
-    backing: Parental<(Tiny, Arc<Session>)>,
+    /// In this order, so that the view is closed before its connection.
+    backing: Parental<(Backing, Arc<Session>)>,
+}
+
+enum Backing {
+    Tiny(Tiny),
+    Paged(Paged),
 }
 
 impl View {
     pub(crate) fn open(session: &Arc<Session>, spec: ViewSpec) -> Result<Self> {
-        let (len, writable) = (spec.range.grid.len as usize, AtomicBool::new(spec.writable));
-        let tiny = Tiny::load(spec)?;
-        let address = tiny.address();
-        let backing = Parental::new((tiny, Arc::clone(session)));
-        Ok(Self(Arc::new(Shared { address, len, writable, backing })))
+        let (grid, writable) = (spec.range.grid, AtomicBool::new(spec.writable));
+        let (address, backing) = if grid.len <= TINY_BYTES {
+            Tiny::load(spec).map(|tiny| (tiny.address(), Backing::Tiny(tiny)))?
+        } else {
+            session.page(spec).map(|paged| (paged.address, Backing::Paged(paged)))?
+        };
+        let backing = Parental::new((backing, Arc::clone(session)));
+        let view = Self(Arc::new(Shared { address, grid, writable, backing }));
+        if grid.blocks() <= RESIDENT_BLOCKS {
+            match view.pin(0..grid.len) {
+                // With no room to pin it, it is served by faults like a large one.
+                Ok(_) | Err(Error::BadValue(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(view)
     }
 
     pub(crate) fn temporary(session: &Arc<Session>, range: RemoteRange) -> Result<Self> {
@@ -68,12 +95,12 @@ impl View {
 
     /// How many bytes there are.
     pub fn len(&self) -> usize {
-        self.0.len
+        self.0.grid.len as usize
     }
 
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
-        self.0.len == 0
+        self.len() == 0
     }
 
     /// Whether the program may store to it now.
@@ -88,8 +115,14 @@ impl View {
             let len = self.len();
             return Err(Error::BadIndex(format!("bytes {bytes:?} are not within a view of {len}")));
         }
-        self.0.backing.get()?;
-        Ok(PinnedSpan { view: self.clone(), bytes })
+        let mut span = PinnedSpan { view: self.clone(), bytes: bytes.clone(), pin: None };
+        if let (Backing::Paged(paged), false) = (self.backing()?, bytes.is_empty()) {
+            let block = |packed| self.0.grid.locate(packed).0;
+            let (pin, answer) = paged.pin(block(bytes.start)..block(bytes.end - 1) + 1);
+            span.pin = Some(pin);
+            Patience::interruptible(None).receive(&answer)??;
+        }
+        Ok(span)
     }
 
     /// Whether anyone but the transaction has it.
@@ -97,24 +130,49 @@ impl View {
         Arc::strong_count(&self.0) > 1
     }
 
+    /// Copies bytes out.
     pub(crate) fn read(&self, start: u64, out: &mut [u8]) -> Result<()> {
-        let span = self.pin(start..start + out.len() as u64)?;
-        // SAFETY: the span is as long as the buffer.
-        unsafe { std::ptr::copy(span.as_ptr(), out.as_mut_ptr(), out.len()) };
-        Ok(())
+        let from = self.as_ptr().wrapping_add(start as usize);
+        // SAFETY: the caller has checked that this many bytes from `start` on are in the view.
+        unsafe { self.copy(start, from, out.as_mut_ptr(), out.len()) }
     }
 
+    /// Copies bytes in.
     pub(crate) fn write(&self, start: u64, bytes: &[u8]) -> Result<()> {
-        let span = self.pin(start..start + bytes.len() as u64)?;
-        // SAFETY: the span is as long as the buffer.
-        unsafe { std::ptr::copy(bytes.as_ptr(), span.as_ptr(), bytes.len()) };
-        Ok(())
+        let to = self.as_ptr().wrapping_add(start as usize);
+        // SAFETY: as in `read`, and the view is writable.
+        unsafe { self.copy(start, bytes.as_ptr(), to, bytes.len()) }
+    }
+
+    /// A `memmove` to or from `start` in this view. Pinning each block in turn makes a failure an
+    /// error instead of a signal.
+    ///
+    /// # Safety
+    /// Both pointers must be good for `bytes`.
+    unsafe fn copy(&self, start: u64, from: *const u8, to: *mut u8, bytes: usize) -> Result<()> {
+        let mut parts: Vec<_> = copy::parts(self.0.grid, start, bytes).collect();
+        if (from.addr()..from.addr() + bytes).contains(&to.addr()) {
+            parts.reverse();
+        }
+        parts.into_iter().try_for_each(|part| {
+            let (_pinned, at) = (self.pin(part.packed)?, part.in_buffer.start);
+            // SAFETY: the part lies within `bytes`.
+            unsafe { std::ptr::copy(from.add(at), to.add(at), part.in_buffer.len()) };
+            Ok(())
+        })
     }
 
     /// The view's part of an end call: no more stores, and what was stored goes to the node.
     pub(crate) fn freeze(&self) -> Result<Flush> {
         self.0.writable.store(false, Ordering::Relaxed);
-        self.0.backing.get()?.0.freeze().map(|()| Flush)
+        match self.backing()? {
+            Backing::Tiny(tiny) => tiny.freeze().map(|()| Flush(None)),
+            Backing::Paged(paged) => Ok(Flush(Some(paged.freeze()))),
+        }
+    }
+
+    fn backing(&self) -> Result<&Backing> {
+        Ok(&self.0.backing.get()?.0)
     }
 }
 
@@ -125,11 +183,11 @@ impl std::fmt::Debug for View {
 }
 
 /// A frozen view's writes, on their way to the node.
-pub(crate) struct Flush;
+pub(crate) struct Flush(Option<Receiver<Result<()>>>);
 
 impl Flush {
-    pub(crate) fn wait(self, _deadline: Instant) -> Result<()> {
-        Ok(())
+    pub(crate) fn wait(self, deadline: Instant) -> Result<()> {
+        self.0.map_or(Ok(()), |answer| Patience::until(deadline).receive(&answer)?)
     }
 }
 
@@ -138,6 +196,7 @@ impl Flush {
 pub struct PinnedSpan {
     view: View,
     bytes: Range<u64>,
+    pin: Option<u64>,
 }
 
 impl PinnedSpan {
@@ -154,5 +213,13 @@ impl PinnedSpan {
     /// Whether none is.
     pub fn is_empty(&self) -> bool {
         self.bytes.is_empty()
+    }
+}
+
+impl Drop for PinnedSpan {
+    fn drop(&mut self) {
+        if let (Some(pin), Ok(Backing::Paged(paged))) = (self.pin, self.view.backing()) {
+            paged.unpin(pin);
+        }
     }
 }

@@ -1,0 +1,109 @@
+//! Shares a connection's allowance among its views.
+
+use super::streams::Reach;
+use super::threads::BLOCKS_PER_INSTRUCTION;
+use super::trail::TrailLimits;
+use super::window::Window;
+use crate::memory::Want;
+
+/// Fewer slots than this could not run every instruction. The node never allows fewer.
+const FLOOR_SLOTS: u64 = BLOCKS_PER_INSTRUCTION as u64;
+const DEFAULT_MAX_MAP_COUNT: u64 = 65_530;
+
+/// What follows from the size of the node.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Budget {
+    /// Read-ahead for all streams together. One reader needs this much to keep a disk busy; many
+    /// need no more, and every slot in a window is one that the node's cache cannot use.
+    ahead_slots: u64,
+    pub(super) trail: TrailLimits,
+    pub(super) pin_slots: u64,
+    /// Each block may cost two entries in the kernel's list of mappings, and the program needs some.
+    max_slots: u64,
+}
+
+/// The outcome of sharing.
+pub(super) struct Shares {
+    pub(super) want: Want,
+    /// How many slots views may hold now.
+    pub(super) limit: usize,
+    /// Streams that have not moved since this tick get no more blocks.
+    pub(super) busy_since: u64,
+}
+
+impl Budget {
+    pub(super) fn new(node_slots: u32) -> Self {
+        let max_map_count = std::fs::read_to_string("/proc/sys/vm/max_map_count")
+            .map_or(None, |text| text.trim().parse().ok());
+        let max_slots = max_map_count.unwrap_or(DEFAULT_MAX_MAP_COUNT) / 3;
+        let node_slots = u64::from(node_slots);
+        Self {
+            ahead_slots: (node_slots / 16).clamp(4, 64),
+            trail: TrailLimits {
+                moving: (node_slots / 8).min(max_slots / 2),
+                whole: (node_slots * 2 / 3).min(max_slots),
+            },
+            pin_slots: (node_slots / 2).min(max_slots / 2),
+            max_slots,
+        }
+    }
+
+    /// Sets each window's reach, and whether it stays whole.
+    pub(super) fn share(
+        &self,
+        windows: &mut [&mut Window],
+        room: u32,
+        threads: usize,
+        now: u64,
+    ) -> Shares {
+        let streams: u64 = windows.iter().map(|window| window.streams.len() as u64).sum();
+        let busy_since = now.saturating_sub(4 * streams + 8);
+        let fetching = windows.iter().filter(|window| window.reach.slow);
+        let busy: usize = fetching.map(|window| window.streams.active_since(busy_since)).sum();
+        let slow_depth = (self.ahead_slots / busy.max(1) as u64).max(2);
+        // Zeros take no time to come: these only space the tripwires.
+        let quick_depth = (self.ahead_slots / 8).clamp(2, 4);
+
+        let pinned = pinned_slots(windows.iter().map(|window| &**window));
+        let room = u64::from(room).min(self.max_slots);
+        let limit = room.max(FLOOR_SLOTS + pinned);
+        let affordable_depth = ((limit - pinned) / streams.max(1)).saturating_sub(2);
+        let mut flowing = pinned + threads.saturating_sub(1) as u64;
+        let mut own_flowing = Vec::with_capacity(windows.len());
+        for window in windows.iter_mut() {
+            let slow = window.reach.slow;
+            let depth = if slow { slow_depth } else { quick_depth };
+            own_flowing.push(window.flowing_slots(Reach { depth, slow }));
+            flowing += own_flowing[own_flowing.len() - 1];
+            window.reach.depth = depth.min(affordable_depth);
+        }
+
+        // The oldest views come first, so that one that is whole is not pushed out by a newer one.
+        let (mut most, mut whole_slots) = (flowing, 0);
+        for (window, own) in windows.iter_mut().zip(own_flowing) {
+            let slots =
+                window.whole_slots().filter(|slots| whole_slots + slots <= self.trail.whole);
+            if let Some(slots) = slots {
+                whole_slots += slots;
+                most += slots - own;
+            }
+            // Until the node has heard of a new want, it has allowed a little less than this.
+            window.whole = slots.is_some() && whole_slots <= room && most <= room + flowing / 2;
+        }
+
+        let least = if windows.is_empty() { 0 } else { FLOOR_SLOTS + pinned };
+        let slots = |count: u64| count.max(least).min(self.max_slots) as u32;
+        let want = Want { least: slots(least), flowing: slots(flowing), most: slots(most) };
+        Shares { want, limit: limit as usize, busy_since }
+    }
+}
+
+/// How many slots the pins of some windows take, counting those that overlap once.
+pub(super) fn pinned_slots<'a>(windows: impl Iterator<Item = &'a Window>) -> u64 {
+    let in_window = |window: &Window| {
+        let blocks: rangemap::RangeSet<u64> =
+            window.pins.values().map(|pin| pin.blocks.clone()).collect();
+        blocks.iter().map(|run| run.end - run.start).sum::<u64>()
+    };
+    windows.filter(|window| !window.pins.is_empty()).map(in_window).sum()
+}

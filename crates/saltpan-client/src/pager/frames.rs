@@ -1,0 +1,404 @@
+//! The memory behind one view's blocks: fetching it, mapping it, and saving what was written.
+//! Mechanism only: what to hold is decided elsewhere.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::mpsc::Sender;
+
+use rangemap::RangeSet;
+use saltpan_proto::PAGE_BYTES;
+use saltpan_proto::local::{BlockGrid, Call, Reply, ToNode};
+
+use super::{BlockRef, Event};
+use crate::changes::Baseline;
+use crate::link::unexpected;
+use crate::memory::Slot;
+use crate::session::RemoteRange;
+use crate::trap::Span;
+use crate::view::Backdrop;
+use crate::{BLOCK_BYTES, Error, Result, background};
+
+/// What one page of page tables covers, two levels up. Replacing that much at once frees both.
+const TABLE_SPAN_BYTES: usize = 1 << 30;
+
+/// The offsets from the start of a view's first block that its span covers: whole pages.
+pub(super) fn pages_of(grid: BlockGrid) -> Range<u64> {
+    grid.lead / PAGE_BYTES * PAGE_BYTES..(grid.lead + grid.len).next_multiple_of(PAGE_BYTES)
+}
+
+enum Frame {
+    Fetching {
+        ahead: bool,
+    },
+    /// A cache slot.
+    Lent(u32),
+    /// Read-only zeros.
+    Zeros,
+    /// A workspace slot, and what the node has for the block.
+    Own(Slot, Baseline),
+    /// The slot is with a `Store`.
+    Storing,
+    /// The only copy, which the node would not take.
+    Unsaved(Slot),
+}
+
+struct Block {
+    frame: Frame,
+    /// Which of the view's mappings shows it, if any.
+    mapped: Option<u64>,
+    /// The program has been able to reach it.
+    shown: bool,
+    /// The program has been able to write it since its baseline was taken.
+    exposed: bool,
+}
+
+/// What came of a call.
+pub(super) enum Answered {
+    Arrived,
+    NotFetched { ahead: bool, error: Option<Error> },
+    Stored,
+}
+
+/// The blocks that a view holds.
+pub(super) struct Frames {
+    // First, so that nothing is mapped any more when the slots are dropped.
+    span: Span,
+    view: u64,
+    range: RemoteRange,
+    events: Sender<Event>,
+    blocks: BTreeMap<u64, Block>,
+    /// The blocks that may differ from zeros at the node.
+    at_node: RangeSet<u64>,
+    /// The blocks whose writes had to be thrown away, for `store_failure`.
+    discarded: RangeSet<u64>,
+    store_failure: Option<Error>,
+    mappings: u64,
+    pub(super) fetching: usize,
+    pub(super) storing: usize,
+    /// Cache slots that are held or asked for.
+    pub(super) borrowed: usize,
+}
+
+impl Frames {
+    pub(super) fn new(
+        view: u64,
+        span: Span,
+        range: RemoteRange,
+        backdrop: Backdrop,
+        events: Sender<Event>,
+    ) -> Self {
+        let at_node = (backdrop == Backdrop::Node).then(|| 0..range.grid.blocks());
+        Self {
+            span,
+            view,
+            range,
+            events,
+            blocks: BTreeMap::new(),
+            at_node: at_node.into_iter().collect(),
+            discarded: RangeSet::new(),
+            store_failure: None,
+            mappings: 0,
+            fetching: 0,
+            storing: 0,
+            borrowed: 0,
+        }
+    }
+
+    pub(super) fn range(&self) -> &RemoteRange {
+        &self.range
+    }
+
+    pub(super) fn is_writable(&self) -> bool {
+        self.span.is_writable()
+    }
+
+    /// How many slots it takes up.
+    pub(super) fn len(&self) -> usize {
+        self.blocks.len()
+    }
+
+    pub(super) fn holds(&self, block: u64) -> bool {
+        self.blocks.contains_key(&block)
+    }
+
+    /// Whether a block is held, and no call for it is under way.
+    pub(super) fn is_settled(&self, block: u64) -> bool {
+        let busy = |held: &Block| matches!(held.frame, Frame::Fetching { .. } | Frame::Storing);
+        self.blocks.get(&block).is_some_and(|held| !busy(held))
+    }
+
+    /// A number that is the same for as long as a block stays mapped.
+    pub(super) fn mapping_of(&self, block: u64) -> Option<u64> {
+        self.blocks.get(&block)?.mapped
+    }
+
+    pub(super) fn is_mapped(&self, block: u64) -> bool {
+        self.mapping_of(block).is_some()
+    }
+
+    pub(super) fn is_at_node(&self, block: u64) -> bool {
+        self.at_node.contains(&block)
+    }
+
+    pub(super) fn store_failure(&self) -> Option<&Error> {
+        self.store_failure.as_ref()
+    }
+
+    pub(super) fn block_at(&self, address: usize) -> u64 {
+        let offset = (address - self.span.addresses().start) as u64;
+        (pages_of(self.range.grid).start + offset) / BLOCK_BYTES
+    }
+
+    /// Starts to get a block that is not held.
+    pub(super) fn fetch(&mut self, block: u64, ahead: bool) -> Result<()> {
+        if let Some(error) = self.store_failure.as_ref().filter(|_| self.discarded.contains(&block))
+        {
+            return Err(error.clone());
+        }
+        let (range, memory) = (self.range.name(), &self.range.txn.link.memory);
+        let frame = match (self.is_at_node(block), self.is_writable()) {
+            (false, false) => Frame::Zeros,
+            (false, true) => {
+                let mut slot = memory.take_slot()?;
+                if !slot.fresh {
+                    self.bytes_in(&mut slot, block).fill(0);
+                }
+                Frame::Own(slot, Baseline::Zeros)
+            }
+            (true, false) => {
+                self.borrowed += 1;
+                self.call(block, Call::Borrow { range, block, ahead }, None);
+                Frame::Fetching { ahead }
+            }
+            (true, true) => {
+                let (slot, packed) = (memory.take_slot()?, self.range.grid.packed(block));
+                self.call(block, Call::Load { range, packed, slot: slot.number }, Some(slot));
+                Frame::Fetching { ahead }
+            }
+        };
+        self.fetching += usize::from(matches!(frame, Frame::Fetching { .. }));
+        self.blocks.insert(block, Block { frame, mapped: None, shown: false, exposed: false });
+        Ok(())
+    }
+
+    /// Takes in the answer to a block's call. A block that was evicted is kept if it is `wanted`.
+    pub(super) fn handle_answer(
+        &mut self,
+        block: u64,
+        reply: Result<Reply>,
+        slot: Option<Slot>,
+        wanted: bool,
+    ) -> Answered {
+        let mut held = self.blocks.remove(&block).expect("a block stays until it is answered");
+        let Frame::Fetching { ahead } = held.frame else {
+            self.storing -= 1;
+            let slot = slot.expect("a store has a slot");
+            held.frame = match reply {
+                Ok(_) if !wanted && held.mapped.is_none() => return Answered::Stored,
+                Ok(_) => self.own(slot, block),
+                Err(error) => {
+                    self.range.txn.fail(&error);
+                    self.store_failure.get_or_insert(error);
+                    Frame::Unsaved(slot)
+                }
+            };
+            self.blocks.insert(block, held);
+            return Answered::Stored;
+        };
+        self.fetching -= 1;
+        self.borrowed -= usize::from(slot.is_none() && !matches!(reply, Ok(Reply::Lent { .. })));
+        held.frame = match (reply, slot) {
+            (Ok(Reply::Done), Some(slot)) => self.own(slot, block),
+            (Ok(Reply::Lent { slot }), None) => Frame::Lent(slot),
+            (Ok(Reply::Zeros), None) => Frame::Zeros,
+            (Ok(Reply::Declined), _) => return Answered::NotFetched { ahead, error: None },
+            (reply, _) => {
+                let error = Some(reply.map_or_else(|error| error, |other| unexpected(&other)));
+                return Answered::NotFetched { ahead, error };
+            }
+        };
+        self.blocks.insert(block, held);
+        Answered::Arrived
+    }
+
+    /// Maps a block if it has arrived, and says whether it is mapped now.
+    pub(super) fn map(&mut self, block: u64) -> bool {
+        let (addresses, in_slot) = self.place_of(block);
+        let Some(held) = self.blocks.get_mut(&block) else { return false };
+        let source = match &held.frame {
+            _ if held.mapped.is_some() => return true,
+            Frame::Fetching { .. } | Frame::Storing => return false,
+            Frame::Zeros => None,
+            Frame::Lent(slot) => Some(self.range.txn.link.memory.cache_slot(*slot)),
+            Frame::Own(slot, _) | Frame::Unsaved(slot) => Some(slot.source()),
+        };
+        must(self.span.show(addresses, source.map(|(file, start)| (file, start + in_slot))));
+        self.mappings += 1;
+        (held.mapped, held.shown) = (Some(self.mappings), true);
+        held.exposed = self.span.is_writable();
+        true
+    }
+
+    /// Makes the page at an address raise SIGBUS.
+    pub(super) fn poison(&self, address: usize) {
+        let page = address - address % PAGE_BYTES as usize;
+        must(self.span.poison(page..page + PAGE_BYTES as usize));
+    }
+
+    /// Lets settled blocks go, and returns for each whether the program could have used it. Those
+    /// that were changed stay held until the node has them.
+    pub(super) fn evict(&mut self, blocks: &[u64]) -> Vec<bool> {
+        self.unmap(blocks);
+        let (mut used, mut unused) = (Vec::new(), Vec::new());
+        let mut evict = |&block: &u64| {
+            let shown = self.blocks[&block].shown;
+            if !self.store_changes(block) {
+                match self.blocks.remove(&block).map(|held| held.frame) {
+                    Some(Frame::Lent(slot)) if shown => used.push(slot),
+                    Some(Frame::Lent(slot)) => unused.push(slot),
+                    Some(Frame::Unsaved(_)) => self.discarded.insert(block..block + 1),
+                    _ => {}
+                }
+            }
+            shown
+        };
+        let shown = blocks.iter().map(&mut evict).collect();
+        self.borrowed -= used.len() + unused.len();
+        give_back(&self.range, used, unused);
+        shown
+    }
+
+    /// Takes away the right to write. From here on no block can change.
+    pub(super) fn revoke_writes(&mut self) {
+        let mapped = self.blocks.iter().filter(|(_, held)| held.mapped.is_some());
+        let shown: Vec<_> = mapped.map(|(&block, _)| self.place_of(block).0).collect();
+        must(self.span.revoke_writes(shown.into_iter()));
+    }
+
+    /// Stores the changes in a view whose writes were revoked, with at most `limit` stores under
+    /// way, and says whether all are answered.
+    pub(super) fn flush(&mut self, limit: usize) -> bool {
+        while self.storing < limit
+            && let Some((&block, _)) = self.blocks.iter().find(|(_, held)| held.exposed)
+        {
+            self.store_changes(block);
+        }
+        self.storing == 0
+    }
+
+    /// Unmaps the view, and only then gives its cache slots back.
+    pub(super) fn close(self) {
+        drop(self.span);
+        let lent = |shown: bool| {
+            let slot = |held: &Block| match held.frame {
+                Frame::Lent(slot) if held.shown == shown => Some(slot),
+                _ => None,
+            };
+            self.blocks.values().filter_map(slot).collect()
+        };
+        give_back(&self.range, lent(true), lent(false));
+    }
+
+    /// Hides the whole gap around each block. That takes neighbours in one call, leaves one entry
+    /// in the kernel's list of mappings, and frees the page tables, which a single block is too
+    /// small to do.
+    fn unmap(&mut self, blocks: &[u64]) {
+        let was_mapped = |block: &u64| self.blocks.get_mut(block)?.mapped.take().map(|_| *block);
+        let mut blocks: Vec<u64> = blocks.iter().filter_map(was_mapped).collect();
+        blocks.sort_unstable();
+        let (all, mut hidden_to) = (self.span.addresses(), 0);
+        for block in blocks {
+            let own = self.place_of(block).0;
+            if own.end <= hidden_to {
+                continue;
+            }
+            let mapped =
+                |(&block, held): (&u64, &Block)| held.mapped.map(|_| self.place_of(block).0);
+            let before = self.blocks.range(..block).rev().find_map(mapped);
+            let after = self.blocks.range(block..).find_map(mapped);
+            let start = before.map_or(all.start, |before| before.end);
+            let end = after.map_or(all.end, |after| after.start);
+            hidden_to = end.min(own.end.next_multiple_of(TABLE_SPAN_BYTES));
+            must(self.span.hide(start.max(own.start - own.start % TABLE_SPAN_BYTES)..hidden_to));
+        }
+    }
+
+    /// Sends the node what changed in a block that can no longer be written, if anything did.
+    fn store_changes(&mut self, block: u64) -> bool {
+        let mut held = self.blocks.remove(&block).expect("only held blocks are stored");
+        let exposed = std::mem::take(&mut held.exposed);
+        held.frame = match held.frame {
+            Frame::Own(mut slot, baseline) if exposed => {
+                let start = self.range.grid.packed(block).start;
+                let packed = baseline.changes(self.bytes_in(&mut slot, block), start);
+                if packed.is_empty() {
+                    Frame::Own(slot, baseline)
+                } else {
+                    let store = Call::Store { range: self.range.name(), packed, slot: slot.number };
+                    self.call(block, store, Some(slot));
+                    self.at_node.insert(block..block + 1);
+                    self.storing += 1;
+                    Frame::Storing
+                }
+            }
+            other => other,
+        };
+        let storing = matches!(held.frame, Frame::Storing);
+        self.blocks.insert(block, held);
+        storing
+    }
+
+    /// The frame for a slot that has the same bytes as the node.
+    fn own(&self, mut slot: Slot, block: u64) -> Frame {
+        let baseline = match self.is_writable() {
+            true => Baseline::of(self.bytes_in(&mut slot, block)),
+            // It will never be compared.
+            false => Baseline::Zeros,
+        };
+        Frame::Own(slot, baseline)
+    }
+
+    /// The view's bytes in a block's slot. The program must not be able to write them.
+    fn bytes_in<'a>(&self, slot: &'a mut Slot, block: u64) -> &'a mut [u8] {
+        let packed = self.range.grid.packed(block);
+        let start = self.range.grid.locate(packed.start).1 as usize;
+        // SAFETY: a slot is only in hand while no call names it, and every caller has it unmapped
+        // or has revoked writes, in which case it only reads.
+        let bytes = unsafe { slot.bytes() };
+        &mut bytes[start..][..(packed.end - packed.start) as usize]
+    }
+
+    /// A block's addresses, and where in its slot they start.
+    fn place_of(&self, block: u64) -> (Range<usize>, u64) {
+        let pages = pages_of(self.range.grid);
+        let (start, end) = (block * BLOCK_BYTES, (block + 1) * BLOCK_BYTES);
+        let (start, end) = (start.max(pages.start), end.min(pages.end));
+        let address = |offset: u64| self.span.addresses().start + (offset - pages.start) as usize;
+        (address(start)..address(end), start % BLOCK_BYTES)
+    }
+
+    fn call(&self, block: u64, call: Call, slot: Option<Slot>) {
+        let (events, block) = (self.events.clone(), BlockRef { view: self.view, block });
+        let link = &self.range.txn.link;
+        link.queue(call, move |reply| drop(events.send(Event::Answer { block, reply, slot })));
+        link.flush();
+    }
+}
+
+fn give_back(range: &RemoteRange, used: Vec<u32>, unused: Vec<u32>) {
+    if !used.is_empty() {
+        range.txn.link.tell(&ToNode::GiveBack { slots: used });
+    }
+    if !unused.is_empty() {
+        range.txn.link.tell(&ToNode::GiveBackUnused { slots: unused });
+    }
+}
+
+/// A change to the page tables that fails leaves them in no known state.
+fn must(changed: rustix::io::Result<()>) {
+    if let Err(error) = changed {
+        background::die(&format!(
+            "cannot map a view: {error}; check `sysctl vm.max_map_count` and `ulimit -v`"
+        ));
+    }
+}

@@ -1,0 +1,136 @@
+//! The pager: one thread for each connection, which moves the windows of its views.
+//!
+//! It is reached only by messages. So it never needs a lock that a faulting thread may hold, and
+//! a view can be dropped from anywhere without waiting.
+
+mod budget;
+mod frames;
+mod serve;
+mod streams;
+mod threads;
+mod trail;
+mod window;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+
+use saltpan_proto::local::Reply;
+
+use crate::link::Link;
+use crate::mapping::Rights;
+use crate::memory::Slot;
+use crate::trap::{Fault, Span};
+use crate::view::ViewSpec;
+use crate::{Counters, Result, background};
+
+/// One block of one view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct BlockRef {
+    view: u64,
+    block: u64,
+}
+
+/// What the pager hears. Its queue is bounded by what can be outstanding: a fault for each thread,
+/// an answer for each slot, and a few events for each view and pin.
+enum Event {
+    Open { view: u64, span: Span, spec: ViewSpec },
+    Fault { view: u64, fault: Fault },
+    Answer { block: BlockRef, reply: Result<Reply>, slot: Option<Slot> },
+    Pin { view: u64, pin: u64, blocks: Range<u64>, done: SyncSender<Result<()>> },
+    Unpin { view: u64, pin: u64 },
+    Freeze { view: u64, flushed: SyncSender<Result<()>> },
+    Close { view: u64 },
+    RoomChanged,
+    Stop,
+}
+
+/// What a connection's views have cost its program.
+#[derive(Default)]
+pub(crate) struct Stalls {
+    faults: AtomicU64,
+    /// Faults on blocks that had been evicted a short while before.
+    refaults: AtomicU64,
+    stalled_ns: AtomicU64,
+}
+
+impl Stalls {
+    pub(crate) fn add_to(&self, counters: &mut Counters) {
+        let read = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
+        counters.insert("faults".into(), read(&self.faults));
+        counters.insert("refaults".into(), read(&self.refaults));
+        counters.insert("stalled_us".into(), read(&self.stalled_ns) / 1000);
+    }
+}
+
+/// A connection's pager. Dropping this hangs up, once the last view is unmapped.
+pub(crate) struct Pager {
+    link: Arc<Link>,
+    events: Sender<Event>,
+}
+
+impl Pager {
+    pub(crate) fn start(link: &Arc<Link>, stalls: &Arc<Stalls>) -> Result<Self> {
+        let (events, inbox) = mpsc::channel();
+        let server = serve::Server::new(Arc::clone(link), Arc::clone(stalls), events.clone());
+        background::spawn("saltpan-pager", move || server.run(&inbox))?;
+        let wake = events.clone();
+        link.memory.watch_room(move || drop(wake.send(Event::RoomChanged)));
+        Ok(Self { link: Arc::clone(link), events })
+    }
+
+    /// Reserves the addresses of a view that is not empty, and starts to serve it.
+    pub(crate) fn open(&self, spec: ViewSpec) -> Result<Paged> {
+        let (view, faults) = (self.link.fresh_id(), self.events.clone());
+        let pages = frames::pages_of(spec.range.grid);
+        let rights = if spec.writable { Rights::ReadWrite } else { Rights::Read };
+        let route = move |fault| drop(faults.send(Event::Fault { view, fault }));
+        let span = Span::reserve((pages.end - pages.start) as usize, rights, route)?;
+        let address = span.addresses().start + (spec.range.grid.lead - pages.start) as usize;
+        let _ = self.events.send(Event::Open { view, span, spec });
+        Ok(Paged { address, view, events: self.events.clone(), pins: AtomicU64::new(0) })
+    }
+}
+
+impl Drop for Pager {
+    fn drop(&mut self) {
+        let _ = self.events.send(Event::Stop);
+    }
+}
+
+/// A view that the pager serves until this is dropped.
+pub(crate) struct Paged {
+    /// Of its first byte.
+    pub(crate) address: usize,
+    view: u64,
+    events: Sender<Event>,
+    pins: AtomicU64,
+}
+
+impl Paged {
+    /// Asks for blocks to stay mapped until [`Self::unpin`], which must follow whatever the answer.
+    pub(crate) fn pin(&self, blocks: Range<u64>) -> (u64, Receiver<Result<()>>) {
+        let (pin, (done, answer)) =
+            (self.pins.fetch_add(1, Ordering::Relaxed), mpsc::sync_channel(1));
+        let _ = self.events.send(Event::Pin { view: self.view, pin, blocks, done });
+        (pin, answer)
+    }
+
+    pub(crate) fn unpin(&self, pin: u64) {
+        let _ = self.events.send(Event::Unpin { view: self.view, pin });
+    }
+
+    /// Makes the view read-only. The answer comes when the node has all that was written.
+    pub(crate) fn freeze(&self) -> Receiver<Result<()>> {
+        let (flushed, answer) = mpsc::sync_channel(1);
+        let _ = self.events.send(Event::Freeze { view: self.view, flushed });
+        answer
+    }
+}
+
+impl Drop for Paged {
+    fn drop(&mut self) {
+        let _ = self.events.send(Event::Close { view: self.view });
+    }
+}

@@ -1,0 +1,97 @@
+//! Keeps blocks for the threads that faulted on them, so that no access order can livelock.
+//!
+//! A block is kept until its thread has run. One instruction may need several blocks at once, so a
+//! thread that faults again on one of its last few keeps them all. Not every such thread can, when
+//! memory is short: the one with the lowest id does, finishes, and makes way for the next.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use super::BlockRef;
+
+/// A string move has two operands, and each may straddle two blocks.
+pub(super) const BLOCKS_PER_INSTRUCTION: usize = 4;
+/// With this much processor time a thread is surely past the kernel's return from its fault.
+const SURELY_RAN: Duration = Duration::from_micros(100);
+/// A thread that used less than that, and then nothing for this long, has gone to sleep.
+const SETTLED: Duration = Duration::from_millis(2);
+/// A thread that has not run in this time is stopped, and can fault again when it goes on.
+const FORGOTTEN: Duration = Duration::from_secs(1);
+
+enum State {
+    Waiting,
+    /// When, and its processor time then.
+    Woken(Instant, Option<Duration>),
+    Running(Instant),
+}
+
+struct Thread {
+    /// The newest is last.
+    recent: VecDeque<BlockRef>,
+    struggling: bool,
+    state: State,
+}
+
+/// The threads that have faulted lately.
+#[derive(Default)]
+pub(super) struct Threads(HashMap<u32, Thread>);
+
+impl Threads {
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(super) fn handle_fault(&mut self, id: u32, block: BlockRef) {
+        let fresh = || Thread { recent: VecDeque::new(), struggling: false, state: State::Waiting };
+        let thread = self.0.entry(id).or_insert_with(fresh);
+        let again = thread.recent.iter().position(|&recent| recent == block);
+        if let Some(at) = again {
+            thread.recent.remove(at);
+        } else if thread.recent.len() == BLOCKS_PER_INSTRUCTION {
+            thread.recent.pop_front();
+        }
+        thread.recent.push_back(block);
+        (thread.struggling, thread.state) = (again.is_some(), State::Waiting);
+    }
+
+    /// To be called just before a thread is woken.
+    pub(super) fn handle_waking(&mut self, id: u32) {
+        if let Some(thread) = self.0.get_mut(&id) {
+            thread.state = State::Woken(Instant::now(), processor_time(id));
+        }
+    }
+
+    /// The blocks that must not be evicted now.
+    pub(super) fn guarded(&mut self) -> HashSet<BlockRef> {
+        self.0.retain(|&id, thread| {
+            if let State::Woken(at, before) = thread.state
+                && has_run(id, at, before)
+            {
+                thread.state = State::Running(at);
+            }
+            !matches!(thread.state, State::Running(at) if at.elapsed() > FORGOTTEN)
+        });
+        let stopped = || self.0.iter().filter(|(_, t)| !matches!(t.state, State::Running(_)));
+        let favoured = stopped().filter(|(_, thread)| thread.struggling).min_by_key(|(id, _)| **id);
+        let newest = stopped().filter_map(|(_, thread)| thread.recent.back());
+        newest.chain(favoured.iter().flat_map(|(_, thread)| &thread.recent)).copied().collect()
+    }
+}
+
+fn has_run(id: u32, woken: Instant, before: Option<Duration>) -> bool {
+    let Some((before, now)) = before.zip(processor_time(id)) else {
+        return woken.elapsed() > SETTLED;
+    };
+    let used = now.saturating_sub(before);
+    used >= SURELY_RAN || woken.elapsed() > if used.is_zero() { FORGOTTEN } else { SETTLED }
+}
+
+/// The processor time of one of this process's threads, unless it has ended.
+fn processor_time(id: u32) -> Option<Duration> {
+    // The kernel's name for a thread's clock, which `pthread_getcpuclockid` computes likewise.
+    let clock = (!(id as libc::clockid_t) << 3) | 6;
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call writes one `timespec`.
+    let read = unsafe { libc::clock_gettime(clock, &mut time) } == 0;
+    read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}

@@ -1,0 +1,110 @@
+//! The addresses of one view.
+
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd};
+
+use rustix::fs::MemfdFlags;
+use rustix::io::Result as SystemResult;
+
+use super::{Fault, Mechanism, Trap};
+use crate::mapping::{self, Mapping, Rights};
+use crate::{Result, fork, lock, system_error};
+
+/// Reserved addresses. At every instant each of them either shows the right bytes or traps.
+pub(crate) struct Span {
+    trap: &'static Trap,
+    mapping: Mapping,
+    rights: Rights,
+}
+
+impl Span {
+    /// Reserves whole pages, whose faults go to `route`. That must not block.
+    pub(crate) fn reserve(
+        bytes: usize,
+        rights: Rights,
+        route: impl Fn(Fault) + Send + 'static,
+    ) -> Result<Self> {
+        let trap = Trap::get()?;
+        let mapping = trap.arm(bytes, rights).map_err(|error| {
+            let doing = format!("reserve {bytes} bytes of address space for a view");
+            system_error(&doing, error)
+        })?;
+        fork::withhold_span(mapping.addresses());
+        trap.add_route(mapping.addresses(), Box::new(route));
+        Ok(Self { trap, mapping, rights })
+    }
+
+    pub(crate) fn addresses(&self) -> Range<usize> {
+        self.mapping.addresses()
+    }
+
+    pub(crate) fn is_writable(&self) -> bool {
+        self.rights == Rights::ReadWrite
+    }
+
+    /// Shows a part of a file, or zeros.
+    pub(crate) fn show(
+        &self,
+        part: Range<usize>,
+        source: Option<(BorrowedFd<'_>, u64)>,
+    ) -> SystemResult<()> {
+        // SAFETY: the part is this span's.
+        unsafe { mapping::place(self.own(part), source, self.rights) }
+    }
+
+    /// Makes a part trap again, and frees its page tables. When this returns, no thread can reach
+    /// what was there.
+    pub(crate) fn hide(&self, part: Range<usize>) -> SystemResult<()> {
+        let part = self.own(part);
+        match self.trap.mechanism {
+            // A mapping made in place would read as zeros until it was registered. So it is made
+            // and registered elsewhere, and moved here in one step.
+            Mechanism::Userfault(_) => {
+                let armed = self.trap.arm(part.len(), self.rights)?;
+                // SAFETY: the part is this span's.
+                unsafe { armed.move_to(part.start) }
+            }
+            Mechanism::Signal(_) => {
+                // SAFETY: the part is this span's.
+                unsafe { mapping::forbid(part.clone()) }?;
+                mapping::hide_from_children(part)
+            }
+        }
+    }
+
+    /// Makes every access to a part raise SIGBUS, as it does beyond the end of a file.
+    pub(crate) fn poison(&self, part: Range<usize>) -> SystemResult<()> {
+        let empty = rustix::fs::memfd_create("saltpan-unreachable", MemfdFlags::CLOEXEC)?;
+        self.show(part, Some((empty.as_fd(), 0)))
+    }
+
+    /// Takes away the right to write, for good. `shown` is all that is shown now.
+    pub(crate) fn revoke_writes(
+        &mut self,
+        mut shown: impl Iterator<Item = Range<usize>>,
+    ) -> SystemResult<()> {
+        self.rights = Rights::Read;
+        // SAFETY: the part is this span's.
+        let protect = |part| unsafe { mapping::protect(self.own(part), Rights::Read) };
+        match self.trap.mechanism {
+            Mechanism::Userfault(_) => protect(self.addresses()),
+            // Here the rest traps only because it cannot be read, and must stay so.
+            Mechanism::Signal(_) => shown.try_for_each(protect),
+        }
+    }
+
+    fn own(&self, part: Range<usize>) -> Range<usize> {
+        let all = self.addresses();
+        assert!(all.start <= part.start && part.end <= all.end, "{part:x?} is outside {all:x?}");
+        part
+    }
+}
+
+impl Drop for Span {
+    fn drop(&mut self) {
+        let start = self.addresses().start;
+        let route = lock(&self.trap.routes).remove(&start);
+        drop(route);
+        fork::release_span(start);
+    }
+}

@@ -1,0 +1,213 @@
+//! Lost bytes, lost nodes, stray stores and forks: always loud, never zeros.
+
+use std::os::unix::process::ExitStatusExt;
+
+use crate::node::{Node, original};
+use crate::*;
+
+/// Runs a scenario that must get as far as printing "here", and then die of a signal.
+fn check_dies(signal: i32, complaint: &str, scenario: impl FnOnce()) {
+    let bare = || {
+        // Rust's own handlers look for stack overflows, and C programs have none.
+        for signal in [libc::SIGSEGV, libc::SIGBUS] {
+            // SAFETY: the default action is always valid.
+            unsafe { libc::signal(signal, libc::SIG_DFL) };
+        }
+        scenario();
+    };
+    for ended in run_apart(bare) {
+        let said = String::from_utf8_lossy(&ended.stderr);
+        assert_eq!(ended.status.signal(), Some(signal), "{}: {said}", ended.status);
+        assert!(said.starts_with("here") && said.contains(complaint), "{said}");
+    }
+}
+
+#[test]
+fn lost_bytes_kill_only_a_program_that_touches_them() {
+    check_dies(libc::SIGBUS, "bytes 20971520..22020096 of array \"field\"", || {
+        let (node, pool) = Node::start(32);
+        node.state().lost = 20 * MIB + 5..20 * MIB + 9;
+        let txn = begin(&pool, Intent::Read, 0..50 * MIB);
+        let view = txn.view(0).unwrap();
+        for word in (0..50).filter(|&block| block != 20).map(|block| block * WORDS_PER_MIB) {
+            assert_eq!(load(&view, word), original(word));
+        }
+        assert!(matches!(view.pin(0..30 * MIB), Err(Error::RangeLost { .. })));
+        let copied = txn.read_into(0, 20 * MIB, &mut [0; 16]);
+        assert!(matches!(copied, Err(Error::RangeLost { .. })));
+        eprintln!("here");
+        load(&view, 20 * WORDS_PER_MIB);
+    });
+}
+
+#[test]
+fn hazard_8_a_dead_node_never_shows_zeros() {
+    check_dies(libc::SIGBUS, "is gone", || {
+        let (node, pool) = Node::start(32);
+        let txn = begin(&pool, Intent::Read, 0..100 * MIB);
+        let view = txn.view(0).unwrap();
+        assert_eq!(load(&view, 0), original(0));
+        node.restart();
+        eprintln!("here");
+        (0..100 * WORDS_PER_MIB).for_each(|word| assert_eq!(load(&view, word), original(word)));
+    });
+}
+
+#[test]
+fn a_writer_whose_node_fails_reaches_its_end_call() {
+    check(|| {
+        for restarts in [false, true] {
+            let (node, pool) = Node::start(8);
+            let txn = begin(&pool, Intent::Write, 0..60 * MIB);
+            let view = txn.view(0).unwrap();
+            if restarts {
+                node.restart()
+            } else {
+                node.state().full = true
+            }
+            (0..60 * WORDS_PER_MIB).step_by(512).for_each(|word| store(&view, word, 1));
+            match txn.commit() {
+                Err(Error::Unavailable(_)) if restarts => {}
+                Err(Error::NoSpace(_)) if !restarts => {}
+                other => panic!("{other:?}"),
+            }
+            assert_eq!(load(&view, 59 * WORDS_PER_MIB), 1);
+            begin(&pool, Intent::Read, 0..8).commit().unwrap();
+        }
+    });
+}
+
+#[test]
+fn writes_that_could_not_be_kept_are_not_read_back_as_zeros() {
+    check_dies(libc::SIGBUS, "of a temporary: no space", || {
+        let (node, pool) = Node::start(8);
+        node.state().full = true;
+        let view = pool.spill(60 * MIB).unwrap();
+        (0..60).for_each(|block| store(&view, block * WORDS_PER_MIB, 1));
+        eprintln!("here");
+        (0..60).for_each(|block| assert_eq!(load(&view, block * WORDS_PER_MIB), 1));
+    });
+}
+
+fn store_after_the_end(bytes: u64, word: u64) {
+    check_dies(libc::SIGSEGV, "", || {
+        let (_node, pool) = Node::start(16);
+        let txn = begin(&pool, Intent::Write, 0..bytes);
+        let view = txn.view(0).unwrap();
+        store(&view, 0, 1);
+        txn.commit().unwrap();
+        assert_eq!(load(&view, 0), 1);
+        eprintln!("here");
+        store(&view, word, 2);
+    });
+}
+
+#[test]
+fn hazard_13_a_store_to_a_tiny_view_after_the_end_is_loud() {
+    store_after_the_end(4096, 0);
+}
+
+#[test]
+fn hazard_13_a_store_to_a_mapped_block_after_the_end_is_loud() {
+    store_after_the_end(50 * MIB, 0);
+}
+
+#[test]
+fn hazard_13_a_store_to_an_absent_block_after_the_end_is_loud() {
+    store_after_the_end(50 * MIB, 40 * WORDS_PER_MIB);
+}
+
+#[test]
+fn a_node_lost_after_the_commit_was_sent_leaves_the_outcome_unknown() {
+    let (node, pool) = Node::start(8);
+    node.state().dies_at_commit = true;
+    let txn = begin(&pool, Intent::Write, 0..8);
+    txn.write_from(0, 0, &[1; 8]).unwrap();
+    assert_eq!(txn.commit(), Err(Error::OutcomeUnknown(txn.id())));
+}
+
+#[test]
+fn a_frozen_node_holds_no_end_call_for_ten_seconds() {
+    let end = |bytes: u64| {
+        let (node, pool) = Node::start(8);
+        let txn = begin(&pool, Intent::Write, 0..bytes);
+        store(&txn.view(0).unwrap(), 0, 1);
+        node.state().frozen = true;
+        let start = Instant::now();
+        let ended = txn.commit();
+        assert!(start.elapsed() < Duration::from_secs(10));
+        ended
+    };
+    let large = std::thread::spawn(move || end(50 * MIB));
+    assert!(matches!(end(8), Err(Error::OutcomeUnknown(_))));
+    assert!(matches!(large.join().unwrap(), Err(Error::Unavailable(_))));
+}
+
+#[test]
+fn a_call_that_waits_can_be_interrupted() {
+    check(|| {
+        let (node, pool) = Node::start(8);
+        node.state().frozen = true;
+        set_interrupt_check(|| true);
+        let ranges = [declare(Intent::Update, 0..8, Hints::default())];
+        assert!(matches!(pool.begin(&ranges, BeginOptions::default()), Err(Error::Unavailable(_))));
+        node.state().frozen = false;
+        // Calls are answered in order, so by this answer the node has seen all of the begin.
+        eventually("the node answers", || pool.account().is_ok());
+        assert_eq!(node.state().transactions, 0);
+    });
+}
+
+/// Runs `child` in a forked process, and returns its wait status.
+fn fork(child: impl FnOnce()) -> impl FnOnce() -> i32 {
+    // SAFETY: the child runs the closure and exits. The allocator is safe across a fork.
+    let pid = unsafe { libc::fork() };
+    if pid == 0 {
+        let failed = std::panic::catch_unwind(std::panic::AssertUnwindSafe(child)).is_err();
+        // SAFETY: the child has nothing to clean up.
+        unsafe { libc::_exit(failed.into()) }
+    }
+    move || {
+        let mut status = 0;
+        // SAFETY: the call writes one integer.
+        unsafe { libc::waitpid(pid, &mut status, 0) };
+        status
+    }
+}
+
+#[test]
+fn hazard_8_a_forked_child_sees_no_zeros_keeps_no_locks_and_can_connect_anew() {
+    check(|| {
+        let (node, pool) = Node::start(16);
+        let txn = begin(&pool, Intent::Update, 0..50 * MIB);
+        let view = txn.view(0).unwrap();
+        store(&view, 0, 1);
+        for word in [0, 40 * WORDS_PER_MIB] {
+            let status = fork(|| {
+                // Were the view's addresses free, this would fill them with zeros.
+                let _zeros = std::hint::black_box(vec![0u8; 49 * MIB as usize]);
+                load(&view, word);
+            })();
+            assert_eq!(libc::WTERMSIG(status), libc::SIGSEGV);
+        }
+        let anew = fork(|| {
+            assert!(matches!(txn.commit(), Err(Error::Unavailable(why)) if why.contains("fork")));
+            assert!(pool.status().is_err() && view.pin(0..8).is_err());
+            let own = begin(&node.connect(), Intent::Read, 0..50 * MIB).view(0).unwrap();
+            assert_eq!(load(&own, 40 * WORDS_PER_MIB), original(40 * WORDS_PER_MIB));
+        });
+        assert_eq!(anew(), 0);
+        txn.commit().unwrap();
+        assert!(words(&node.committed(0..8)).eq([1]));
+
+        // The node runs in this process, so the child has its sockets, but must not have ours.
+        let sockets = || {
+            let links = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+            let targets = links.filter_map(|link| link.path().read_link().ok());
+            targets.filter(|target| target.to_string_lossy().starts_with("socket:")).count()
+        };
+        eventually("the child has hung up", || node.state().connections == 1);
+        let in_parent = sockets();
+        assert_eq!(fork(|| assert_eq!(sockets(), in_parent - 1))(), 0);
+    });
+}
