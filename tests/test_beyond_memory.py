@@ -1,0 +1,94 @@
+"""NumPy on far more than a node's 256 MiB, which the kernel enforces where it may."""
+
+import json
+
+import numpy as np
+import pytest
+
+from standins import MIB
+
+PEAK = """
+        import resource
+        assert resource.getrusage(0).ru_maxrss >> 10 < 256, "the program alone broke the cap"
+"""
+
+
+def test_hazard_9_numpy_on_2_gib_views_gets_what_it_gets_in_ram(start_pool, unprivileged):
+    stand_ins = start_pool(8)
+    pool = stand_ins.connect(1)
+    x = np.random.default_rng(0).standard_normal(512 * MIB, "f4")
+    pool.create("x", x.shape, x.dtype, mode=0o644)[:] = x
+    result = pool.create("y", x.shape, x.dtype, mode=0o666)
+    code = """
+        with pool.transaction(pool.open("x").read(), pool.open("y").write()) as (x, y):
+            print([float(x.mean()), float(x.std()), int((x > 0).sum())])
+            y[1:-1] = x[2:] - x[:-2]
+    """
+    printed = stand_ins.run(0, code + PEAK, uid=unprivileged)
+    assert json.loads(printed) == [x.mean(), x.std(), (x > 0).sum()]
+    assert result[0] == result[-1] == 0
+    assert np.array_equal(result[1:-1], x[2:] - x[:-2])
+    assert stand_ins.total("oom_kills") == 0
+    assert max(stand_ins.counters("memory_peak_bytes")) <= 256 * MIB
+
+
+@pytest.fixture
+def run_within_cap(stand_ins, pool, unprivileged):
+    """Runs code in a transaction over `x`, 20 MiB of ones, and checks its peak memory."""
+    pool.create("x", 20 * MIB, "u1", mode=0o644)[:] = 1
+
+    def run(code):
+        stand_ins.run(0, "\n        a = pool.open('x')" + code + PEAK, uid=unprivileged)
+        assert stand_ins.total("oom_kills") == 0
+
+    return run
+
+
+def test_hazard_9_medium_temporaries_do_not_add_up_past_the_cap(run_within_cap):
+    run_within_cap("""
+        with a.read() as x:
+            medium = [x + n for n in range(20)]
+            small = [x[: 1 << 20] + n for n in range(250)]
+        # They outlive the transaction, and can still be written.
+        for kept in medium, small:
+            for n, array in enumerate(kept):
+                array += 1
+                assert array.min() == array.max() == n + 2
+    """)
+
+
+def test_temporaries_spill_in_other_threads_and_in_nested_transactions(run_within_cap):
+    run_within_cap("""
+        from concurrent.futures import ThreadPoolExecutor
+        first, second = a.read(), a.read()
+        first.__enter__()
+        x = second.__enter__()
+        first.__exit__(None, None, None)
+        with ThreadPoolExecutor(3) as threads:
+            sums = list(threads.map(lambda n: (x * float(n)).sum(), range(3)))
+        assert sums == [0, x.size, 2 * x.size]
+        second.__exit__(None, None, None)
+        assert not saltpan._native.is_spilling()
+    """)
+
+
+def test_spilled_arrays_start_as_zeros_and_can_be_resized(run_within_cap):
+    run_within_cap("""
+        with a.read() as x:
+            assert not np.zeros(300 << 20, "u1").any()
+            grown = x[: 2 << 20] + 1
+            for size in 4 << 20, 300 << 20, 310 << 20, 3 << 20:
+                grown.resize(size, refcheck=False)
+                assert grown.sum() == 4 << 20
+            grown.resize(3, refcheck=False)
+            assert grown.tolist() == [2, 2, 2]
+    """)
+
+
+def test_a_copy_larger_than_memory_spills(run_within_cap):
+    run_within_cap("""
+        large = pool.create("large", (20, 20 << 20), "u1")
+        large[:] = a[:]
+        copy = large[:]
+        assert copy.min() == copy.max() == 1
+    """)

@@ -1,0 +1,181 @@
+"""Flat views where NumPy, the kernel and fork could make them lie."""
+
+import signal
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+from standins import MIB, wait_until
+
+
+def test_a_read_view_cannot_be_made_writable(pool):
+    with pool.create("a", 4).read() as x:
+        with pytest.raises(ValueError, match="read-only"):
+            x[0] = 1
+        with pytest.raises(ValueError, match="WRITEABLE"):
+            x.flags.writeable = True
+
+
+@pytest.mark.parametrize("commit", [True, False])
+def test_hazard_13_a_view_outlives_its_transaction(stand_ins, pool, commit):
+    array = pool.create("a", 8 * MIB, "u1")
+    array[:] = 1
+    with array.read() as x:
+        untouched = x[5:]
+    transaction = array.update()
+    y = transaction.__enter__()
+    y[: 3 * MIB] = 2
+    transaction.__exit__(*[None if commit else KeyError] * 3)
+    with pytest.raises(ValueError, match="read-only"):
+        y[0] = 3
+    with pytest.raises(ValueError, match="WRITEABLE"):
+        y.flags.writeable = True
+
+    del x
+    for value in (4, 5):
+        stand_ins.connect(1).open("a")[:] = value  # Its locks are gone.
+    pool.delete("a")
+    wait_until(lambda: "'a'" in repr(stand_ins.status()["old_versions"]), "status to show it")
+    assert (untouched == 1).all()
+    assert_array_equal(y, np.repeat([2, 1], [3 * MIB, 5 * MIB]))
+    del untouched, y
+    wait_until(lambda: not stand_ins.status()["old_versions"], "the old versions to go")
+
+
+def test_hazard_13_writing_through_a_stale_slice_is_fatal(stand_ins, pool):
+    array = pool.create("a", 100, "u1")
+    code = """
+        with pool.open("a").update() as y:
+            stale = y[10:]
+            stale[0] = 1
+        stale[1] = 2
+    """
+    assert stand_ins.start(0, code).wait() in (-signal.SIGSEGV, -signal.SIGBUS)
+    assert array[10:12].tolist() == [1, 0]
+
+
+def test_lingering_views_hold_no_memory(stand_ins, pool):
+    pool.create("a", (40, 24 * MIB), "u1")
+    code = """
+        def resident_mib():
+            return int(open("/proc/self/statm").read().split()[1]) >> 8
+        a, kept, before = pool.open("a"), [], resident_mib()
+        for row in range(20):
+            with a.write(row) as y:
+                y[:] = row + 1
+            with a.read(row) as x:
+                assert x.min() == row + 1
+            kept += [x, y]
+        assert resident_mib() - before < 64, resident_mib() - before
+        assert [view[-1] for view in kept] == [row // 2 + 1 for row in range(40)]
+    """
+    stand_ins.run(0, code)
+
+
+def test_hazard_8_a_forked_child_sees_no_zeros_and_keeps_no_locks(stand_ins, pool, unprivileged):
+    array = pool.create("a", 64 * MIB, "u1", mode=0o666)
+    array[:] = 1
+    code = """
+        def in_child(action):
+            if (pid := os.fork()) == 0:
+                os._exit(action())
+            return os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+        a = pool.open("a")
+        with a.update() as y:
+            y[0] = 2
+            assert in_child(lambda: int(y[-1])) in (1, -7, -11)
+            assert in_child(lambda: int(a[5])) == 1  # It connects for itself.
+            assert in_child(lambda: int(np.ones(100 << 20, "u1")[-1])) == 1
+            if os.fork() == 0:
+                sys.exit()  # Unwinds through the `with`, which must not end the parent's.
+            os.wait()
+        with a.update() as y:
+            y[0] = 3
+            if os.fork() == 0:
+                input()
+                os._exit(0)
+            os.kill(os.getpid(), 9)
+    """
+    program = stand_ins.start(1, code, uid=unprivileged)
+    assert program.wait() == -signal.SIGKILL, program.stderr.read()
+    with array.update(0, timeout=5) as y:
+        assert y == 2
+    program.tell()
+
+
+def test_hazard_8_the_nodes_death_under_a_view_is_loud(start_pool, unprivileged):
+    stand_ins = start_pool(3)
+    stand_ins.connect(0).create("ocean/temp", 64 * MIB, "u1", mode=0o644)[:] = 1
+    code = """
+        with pool.open("ocean/temp").read(pattern="random") as x:
+            print(x[0]); input()
+            print(x.min())
+    """
+    program = stand_ins.start(2, code, uid=unprivileged)
+    assert program.hear() == "1"
+    stand_ins.kill(2)
+    program.tell()
+    assert program.wait() == -signal.SIGBUS
+    assert program.stdout.read() == ""
+    assert "ocean/temp" in program.stderr.read()
+
+
+def test_views_and_copies_work_in_system_calls(stand_ins, pool, unprivileged, public_dir):
+    expected = np.arange(12 * MIB, dtype="i4").reshape(12, MIB)
+    pool.create("a", expected.shape, "i4", mode=0o666)[:] = expected
+    code = """
+        os.chdir(sys.argv[1])
+        a = pool.open("a")
+        with a.read() as x:
+            np.save("view.npy", x)
+            np.save("spilled.npy", x + 0)
+            assert np.array_equal(np.load("view.npy"), x)
+            a[:].tofile("copy.raw")
+        with a.read() as x:
+            try:
+                x.tofile("unpinned.raw")
+            except OSError:
+                os.remove("unpinned.raw")
+        with a.read() as x, open("pinned.raw", "wb", buffering=0) as file:
+            for row in x:
+                with saltpan.pinned(row):
+                    assert file.write(row) == row.nbytes
+        with a.write(0) as y, open("pinned.raw", "rb", buffering=0) as file, saltpan.pinned(y):
+            file.seek(y.nbytes)
+            assert file.readinto(y) == y.nbytes
+    """
+    stand_ins.run(1, code, public_dir, uid=unprivileged)
+    for path in public_dir.iterdir():
+        saved = np.load(path) if path.suffix == ".npy" else np.fromfile(path, "i4")
+        assert np.array_equal(saved.ravel(), expected.ravel()), path.name
+    assert_array_equal(pool.open("a")[0], expected[1])
+
+
+def test_a_view_can_be_assigned_to_another_array(stand_ins, pool):
+    pool.create("from", 300 * MIB, "u1")[:] = 3
+    target = pool.create("to", 300 * MIB, "u1")
+    stand_ins.run(1, "with pool.open('from').read() as x: pool.open('to')[:] = x")
+    with target.read() as x:
+        assert x.min() == x.max() == 3
+
+
+def test_a_60_tb_array_is_quick_and_small_to_touch(stand_ins, unprivileged):
+    code = """
+        import resource
+        started = time.monotonic()
+        a = pool.create("huge", (15_000, 1_000, 1_000, 1_000), "f4")
+        places = [(0, 0, 0, 0), (7_000, 500, 1, 2), (14_999, 999, 999, 999)]
+        a[places[0]] = 1
+        with a.update() as y:
+            y[places[1]], y[places[2]] = 2, 3
+        with a.read() as x:
+            assert x.nbytes == 60e12
+            assert [x[place] for place in places] == [1, 2, 3]
+            assert x[9_000, 3, :4].sum() == 0
+        assert a[:, 500, 1, 2].sum() == 2
+        print(time.monotonic() - started, resource.getrusage(0).ru_maxrss >> 10)
+    """
+    seconds, peak_mib = map(float, stand_ins.run(0, code, uid=unprivileged).split())
+    assert seconds < 10
+    assert peak_mib < 128

@@ -1,0 +1,161 @@
+"""The xarray backend, and Dask workers on several nodes."""
+
+import contextlib
+import pickle
+import time
+
+import dask.array as da
+import distributed
+import numpy as np
+import pytest
+import xarray as xr
+from numpy.testing import assert_array_equal
+
+import saltpan
+from saltpan.xarray import write_dataset
+
+
+def sample():
+    temp = np.random.default_rng(0).normal(10, 3, (6, 5, 7))
+    temp[1, 2] = np.nan
+    dataset = xr.Dataset(
+        {
+            "temp": (("time", "y", "x"), temp, {"units": "K"}),
+            "count": (("time", "y"), np.arange(30.0).reshape(6, 5) / 2),
+            "name": ("y", list("abcde")),
+        },
+        {"time": xr.date_range("2001-01-01", periods=6, freq="D"), "x": np.arange(7) * 1.5},
+        {"title": "sample"},
+    )
+    dataset["count"].encoding |= {"dtype": "i2", "scale_factor": 0.5, "_FillValue": -1}
+    return dataset
+
+
+def open_ocean(pool, **options):
+    return xr.open_dataset("ocean", engine="saltpan", pool=pool, **options)
+
+
+@pytest.mark.parametrize("chunks", [None, {}, "auto", {"time": 4, "x": 3}], ids=str)
+def test_a_written_dataset_reads_back_however_it_is_indexed(pool, chunks):
+    expected = sample()
+    write_dataset(expected if chunks is None else expected.chunk(chunks), "ocean", pool=pool)
+    opened = open_ocean(pool, chunks=chunks, cache=False)
+    assert (opened.temp.chunks is None) == (chunks is None)
+    for picks in [
+        {},
+        {"time": -1, "y": 2, "x": 0},
+        {"time": slice(None, None, -2), "x": slice(3, 3)},
+        {"time": [4, 0, 1, 1], "y": 1, "x": [6, 2]},
+        {"y": xr.DataArray([0, 4], dims="p"), "x": xr.DataArray([3, 1], dims="p")},
+    ]:
+        xr.testing.assert_identical(opened.isel(picks).compute(), expected.isel(picks))
+
+
+def test_a_dataset_is_lazy_and_stays_at_one_version(stand_ins, pool):
+    huge = pool.create("ocean/huge", (15_000, 1000, 1000, 1000), "f4", dims=["t", "z", "y", "x"])
+    log = pool.create("ocean/log", 0, "i4")
+    huge[7, 0, 0, 0] = 1
+    old, old_chunked = open_ocean(pool), open_ocean(pool, chunks={"t": 100, "z": -1, "y": -1})
+    huge[7, 0, 0, 0] = 2
+    with log.append(3):
+        pass
+    time.sleep(3)  # Long enough for anything unpinned to be collected.
+
+    assert old.huge[[7, 14_000], 0, 0, 0].values.tolist() == [1, 0]
+    assert old.log.size == 0
+    assert pickle.loads(pickle.dumps(old)).huge[7, 0, 0, 0] == 1
+    assert old_chunked.huge.chunks[0][0] == 100
+    code = "import xarray; print(xarray.open_dataset('ocean', engine='saltpan').log.size)"
+    assert stand_ins.run(1, code) == "3"
+    with pytest.raises(saltpan.NotFound):
+        xr.open_dataset("sea", engine="saltpan", pool=pool)
+
+
+def test_dask_never_takes_two_versions_for_one(pool):
+    array = pool.create("ocean/a", 4, "i4")
+    pool.create_snapshot("start", "ocean")
+    old = open_ocean(pool, chunks=2)
+    array[:] = 5
+    assert (open_ocean(pool, chunks=2) - old).a.values.tolist() == [5] * 4
+    assert not open_ocean(pool, snapshot="start").a.any()
+
+
+def test_a_region_is_encoded_like_the_rest(pool):
+    expected = sample()
+    write_dataset(expected, "ocean", pool=pool)
+    part = (expected[["temp", "count"]].isel(time=slice(1, 3)) + 1).transpose("x", "y", "time")
+    part["count"][0, 0] = np.nan
+    write_dataset(part, "ocean", region={"time": slice(1, 3)}, pool=pool)
+    for name in ("temp", "count"):
+        expected[name][1:3] = part[name].transpose(*expected[name].dims)
+    xr.testing.assert_identical(open_ocean(pool).load(), expected)
+
+    off_the_day = part.assign_coords(time=part.time + np.timedelta64(1, "h"))
+    for bad, region in [(part, slice(0, 5)), (off_the_day, slice(1, 3))]:
+        with pytest.raises(ValueError, match=r"shape|whole"):
+            write_dataset(bad, "ocean", region={"time": region}, pool=pool)
+    with pytest.raises(saltpan.AlreadyExists):
+        write_dataset(part, "ocean", pool=pool)
+    xr.testing.assert_identical(open_ocean(pool).load(), expected)
+
+
+@contextlib.contextmanager
+def workers_on(stand_ins, nodes):
+    """A Dask client with a worker attached to each node."""
+    worker = "os.execv(sys.executable, [sys.executable, *sys.argv[1:]])"
+    options = ["--no-nanny", "--no-dashboard", "--nthreads=2", "--host=127.0.0.1"]
+    with (
+        distributed.LocalCluster(n_workers=0, dashboard_address=":0", host="127.0.0.1") as cluster,
+        distributed.Client(cluster) as client,
+    ):
+        for node in nodes:
+            address = cluster.scheduler_address
+            stand_ins.start(node, worker, "-m", "distributed.cli.dask_worker", address, *options)
+        client.wait_for_workers(len(nodes), timeout=120)
+        yield client
+
+
+def test_concurrent_unaligned_region_writes_lose_nothing(start_pool):
+    """With Zarr, writers that share a chunk overwrite each other (pydata/xarray 8371, 5883)."""
+    stand_ins = start_pool(4, memory="512MiB")
+    pool = stand_ins.connect(0)
+    expected = xr.Dataset({"v": (("t", "x"), np.arange(101 * 997.0).reshape(101, 997))})
+    write_dataset(xr.zeros_like(expected), "ocean", pool=pool)
+    array = pool.open("ocean/v")
+
+    with workers_on(stand_ins, [1, 2, 3]) as client:
+        nodes = client.run(lambda pickled: pickle.loads(pickled).pool.node, pickle.dumps(array))
+        assert sorted(nodes.values()) == [1, 2, 3]
+
+        regions = [
+            {"t": slice(t, t + 13), "x": slice(x, x + 331)}
+            for t in range(0, 52, 13)
+            for x in range(0, 997, 331)
+        ]
+        writes = [
+            client.submit(write_dataset, expected.isel(region), "ocean", region=region)
+            for region in regions
+        ]
+        rest = {"t": slice(52, None)}
+        write_dataset(expected.isel(rest).chunk(t=7, x=111), "ocean", region=rest, pool=pool)
+        client.gather(writes)
+        assert_array_equal(array[:], expected.v)
+        assert open_ocean(pool, chunks={"t": 9}).v.sum().compute() == expected.v.sum()
+
+
+def test_a_lost_range_raises_instead_of_reading_as_fill(start_pool):
+    """With Zarr, a missing chunk reads as the fill value (pydata/xarray 5197)."""
+    stand_ins = start_pool(5, memory="512MiB")
+    pool = stand_ins.connect(0)
+    array = pool.create("ocean/v", (2, 1000), "f4", scratch=True, attrs={"_FillValue": 0.0})
+    array[0] = 1
+    stand_ins.connect(4).open("ocean/v")[1] = 2
+    stand_ins.kill(4, wipe=True)
+
+    with workers_on(stand_ins, [1]):
+        chunked = open_ocean(pool, chunks={"dim_0": 1}).v
+        assert chunked[0].sum().compute() == 1000
+        for lazy in (chunked, open_ocean(pool).v, da.from_array(array, chunks=(1, 500))):
+            with pytest.raises(saltpan.RangeLost, match="ocean/v") as raised:
+                lazy.sum().compute()
+            assert raised.value.bytes.start >= 4000
