@@ -12,7 +12,7 @@ import zarr
 from numpy.testing import assert_array_equal, assert_equal
 
 from saltpan.pool import STAGING_PREFIX
-from saltpan.transfer._copying import tile_shape
+from saltpan.transfer._copying import tile_shape, with_long_runs
 from standins import COMMAND, MIB, wait_until
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*(specification|Consolidated metadata)")
@@ -152,6 +152,8 @@ def test_tiles_are_whole_chunks_within_the_budget():
     assert tile_shape((100, 50, 60), 4, (100, 5, 5), 48_000) == (100, 5, 20)
     assert tile_shape((100, 50, 60), 4, (100, 50, 30), 48_000) == (100, 50, 30)
     assert tile_shape((0, 3), 4, None, 48_000) == (1, 3)
+    assert with_long_runs((50, 1000, 1600), 4, (50, 100, 200)) == (6, 100, 1600)
+    assert with_long_runs((50, 1000, 1600), 4, (1, 600, 1600)) == (1, 600, 1600)
 
 
 def test_an_interrupted_import_shows_nothing_and_is_cleaned_up(stand_ins, pool, tmp_path):

@@ -62,7 +62,7 @@ def remove_abandoned(pool: Pool) -> None:
 
 def _is_free(pool: Pool, claim: str) -> bool:
     try:
-        with pool.open(claim).update(timeout=_CLAIM_WAIT_S).copying():
+        with pool.open(claim).update(timeout=0).copying():
             return True
     except Unavailable:
         return False

@@ -14,7 +14,7 @@ from numpy.typing import DTypeLike, NDArray
 from saltpan import _encoding, _indexing, _memory, _native, views
 from saltpan.account import format_bytes
 from saltpan.attributes import Attributes, Edit
-from saltpan.errors import Error, NotFound, Refused
+from saltpan.errors import Error, NotFound, Unavailable
 from saltpan.transaction import Intent, Range, Transaction
 
 if TYPE_CHECKING:
@@ -144,7 +144,7 @@ class Array:
             index: The range, such as `np.s_[lo:hi]`.
             sweeps: How many times the program will pass over it.
             pattern: "random" if fetching ahead would be wasted.
-            timeout: Seconds that begin may take before it raises `Unavailable`.
+            timeout: Seconds to wait for locks, or for a pool in trouble, before raising `Unavailable`.
         """
         return self._declare("read", index, sweeps, pattern, timeout)
 
@@ -296,7 +296,7 @@ class Array:
             new = _encoding.encode_attrs(values)
             try:
                 self.pool._change("SetAttrs", name=self.name, attrs=new, replacing=old)
-            except Refused:
+            except Unavailable:
                 if self._describe().attrs == old:
                     raise
             else:

@@ -77,9 +77,10 @@ class SaltpanBackendEntrypoint(BackendEntrypoint):
         if not isinstance(snapshot, Snapshot):
             pool = _pool(pool)
             snapshot = pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot)
-        _name_dask_tasks_after(snapshot)
+        raw = _raw_dataset(_dataset.from_arrays(name, snapshot.under(name)))
+        _adapt_to_dask(raw, snapshot)
         return xr.decode_cf(
-            _raw_dataset(_dataset.from_arrays(name, snapshot.under(name))),
+            raw,
             drop_variables=drop_variables,
             mask_and_scale=mask_and_scale,
             decode_times=decode_times,
@@ -94,15 +95,20 @@ def _pool(pool: Pool | str | os.PathLike[str] | None) -> Pool:
     return pool if isinstance(pool, Pool) else connect(pool)
 
 
-def _name_dask_tasks_after(snapshot: Snapshot) -> None:
-    """Keep Dask from taking two versions of a dataset for one, so that `new - old` is not zero.
-
-    xarray names the tasks after the arguments of `open_dataset` and a file's modification time, and
-    gives a backend no say. So the version is added to those arguments, in the caller's frame.
-    """
+def _adapt_to_dask(raw: xr.Dataset, snapshot: Snapshot) -> None:
+    """Two things in which xarray gives a backend no say, so they are done through its frame."""
     caller = sys._getframe(2)
-    if caller.f_globals.get("__name__") == "xarray.backends.api":
-        caller.f_locals.get("kwargs", {})["saltpan_version"] = snapshot.pool.id, snapshot.version
+    if caller.f_globals.get("__name__") != "xarray.backends.api":
+        return
+    # Tasks are named after the arguments of `open_dataset` and a file's modification time. Without
+    # the version among those, Dask takes two versions for one, and `new - old` is silently zero.
+    caller.f_locals.get("kwargs", {})["saltpan_version"] = snapshot.pool.id, snapshot.version
+    # It warns of chunks that cut across the preferred ones, which does no harm here.
+    asked = caller.f_locals.get("chunks")
+    for variable in raw.variables.values():
+        for dim in variable.dims:
+            if isinstance(asked, int) or (isinstance(asked, dict) and dim in asked):
+                variable.encoding["preferred_chunks"].pop(dim, None)
 
 
 def _raw_dataset(dataset: _dataset.Dataset) -> xr.Dataset:

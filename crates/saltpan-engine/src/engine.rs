@@ -12,6 +12,7 @@ use saltpan_proto::{
     User, Version,
 };
 use saltpan_runtime::{Host, Network, Service};
+use tokio::time::Instant;
 
 use crate::membership::{Job, keep_lease};
 use crate::node::{Node, PATIENCE, unexpected};
@@ -80,7 +81,18 @@ impl Engine {
     /// Begins a transaction, waiting for its locks for as long as it takes. Dropping the future
     /// leaves the queue.
     pub async fn begin(&self, request: BeginRequest) -> Result<Transaction> {
-        transaction::begin(&self.0, request).await
+        self.begin_within(request, None).await
+    }
+
+    /// [`Self::begin`], but waits in the queue for `lock_wait` at most. Free locks are taken even
+    /// if that is zero.
+    pub async fn begin_within(
+        &self,
+        request: BeginRequest,
+        lock_wait: Option<Duration>,
+    ) -> Result<Transaction> {
+        let leave_queue_at = lock_wait.and_then(|wait| Instant::now().checked_add(wait));
+        transaction::begin(&self.0, request, leave_queue_at).await
     }
 
     /// Room for a temporary: a transaction over `bytes` zeros that goes no further than this

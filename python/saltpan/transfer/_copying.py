@@ -18,7 +18,8 @@ from saltpan.pool import Pool
 Tile = tuple[slice, ...]
 
 _MOST_TILE_BYTES = 64 << 20
-_MOST_WRITE_RUNS = 65_536
+_LEAST_RUN_BYTES = 256 << 10
+"""Each run that is written is an entry in the directory, which every voter keeps in memory."""
 
 
 def copy_variables(
@@ -41,6 +42,8 @@ def copy_variables(
             bar.set_description(variable.path)
             chunks = getattr(target, "chunks", None) or variable.storage.get("chunks")
             shape = tile_shape(variable.shape, variable.dtype.itemsize, chunks, tile_bytes)
+            if isinstance(target, Array):
+                shape = with_long_runs(variable.shape, variable.dtype.itemsize, shape)
             # A file's chunk is decoded whole, so huge ones are taken fewer at a time.
             fitting = in_flight_bytes // (math.prod(shape) * variable.dtype.itemsize)
             at_once = max(1, min(jobs, fitting))
@@ -72,6 +75,24 @@ def tile_shape(
     return tuple(tile)
 
 
+def with_long_runs(shape: Sequence[int], item_bytes: int, tile: Sequence[int]) -> tuple[int, ...]:
+    """A tile of about the same size that is wider along the last axes, and thinner on the first.
+
+    Chunks that are bundles of time series are then decoded more than once. That costs less than
+    scattering each one over the array in thousands of short runs.
+    """
+    wide, run_bytes = list(tile), item_bytes
+    for axis in reversed(range(len(wide))):
+        length = max(1, shape[axis])
+        wide[axis] = min(length, wide[axis] * math.ceil(_LEAST_RUN_BYTES / run_bytes / wide[axis]))
+        run_bytes *= wide[axis]
+        if wide[axis] < length:
+            break
+    for outer in range(len(wide)):
+        wide[outer] = max(1, wide[outer] * math.prod(tile) // math.prod(wide))
+    return tuple(wide)
+
+
 def tiles(shape: Sequence[int], tile: Sequence[int]) -> Iterator[Tile]:
     """The tiles that cover an array."""
     cuts = (
@@ -90,23 +111,8 @@ def _copy_tile(variable: Variable, target: Any, tile: Tile) -> int:
         raise OSError(f"cannot read {variable.path!r}, so the file is damaged: {error}") from error
     if values.dtype.kind in "OT":
         values = values.astype(variable.dtype)
-    if isinstance(target, Array):
-        _write_in_few_runs(target, tile, values)
-    else:
-        target[tile or ...] = values
+    target[tile or ...] = values
     return values.size * variable.dtype.itemsize
-
-
-def _write_in_few_runs(array: Array, tile: Tile, values: Any) -> None:
-    """A tile has a run for each position along the axes before the last one that it cuts."""
-    cut = [axis for axis, length in enumerate(array.shape) if values.shape[axis] < length]
-    outer_axes = max(cut, default=0)
-    for part in slabs(values.shape[:outer_axes], 1, _MOST_WRITE_RUNS):
-        moved = [
-            slice(whole.start + own.start, whole.start + own.stop)
-            for whole, own in zip(tile, part, strict=False)
-        ]
-        array[(*moved, *tile[len(part) :])] = values[(*part, ...)]
 
 
 def fixed_width(data: Any, shape: Sequence[int]) -> np.dtype[Any]:

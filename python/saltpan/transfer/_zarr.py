@@ -16,6 +16,8 @@ from saltpan.array import DIMENSIONS_KEY
 from saltpan.transfer._copying import fixed_width, tile_shape
 
 _CHUNK_BYTES = 2 << 20
+_FRUGAL = {"async.concurrency": 1}
+"""Tiles are already copied in parallel. By default each would have ten chunks in memory at once."""
 
 
 @contextlib.contextmanager
@@ -31,10 +33,11 @@ def reading(path: Path) -> Iterator[Dataset]:
     except Exception as error:  # Broken metadata raises all sorts.
         raise OSError(f"cannot open {str(path)!r} as a Zarr store: {error}") from None
     members.append(("" if is_group else path.stem, root))
-    yield Dataset(
-        [_variable(at, node) for at, node in members if isinstance(node, zarr.Array)],
-        {at: Group(dict(node.attrs)) for at, node in members if isinstance(node, zarr.Group)},
-    )
+    with zarr.config.set(_FRUGAL):
+        yield Dataset(
+            [_variable(at, node) for at, node in members if isinstance(node, zarr.Array)],
+            {at: Group(dict(node.attrs)) for at, node in members if isinstance(node, zarr.Group)},
+        )
 
 
 def _variable(path: str, array: Any) -> Variable:
@@ -79,7 +82,7 @@ def writing(path: Path, dataset: Dataset) -> Iterator[list[Any]]:
     """A new store laid out for a dataset, in the format that it came from or else in format 3."""
     zarr_format = dataset.variables[0].storage.get("zarr_format", 3)
     dims = dataset.named_dims()
-    with warnings.catch_warnings():
+    with zarr.config.set(_FRUGAL), warnings.catch_warnings():
         # Fixed-width strings and consolidated metadata: xarray writes and expects both.
         warnings.filterwarnings("ignore", message=".*(specification|Consolidated metadata)")
         root = zarr.open_group(path, mode="w-", zarr_format=zarr_format)

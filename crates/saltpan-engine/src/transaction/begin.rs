@@ -9,7 +9,7 @@ use saltpan_proto::{
     Access, ArrayId, ArrayInfo, ArraySpec, Declared, Error, Index, Intent, Opened, Result,
     Selection, User, Version,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::begin_queue::ask_at;
 use super::outgoing::Outgoing;
@@ -30,7 +30,11 @@ pub struct BeginRequest {
     pub at: Option<Version>,
 }
 
-pub(crate) async fn begin(node: &Arc<Node>, request: BeginRequest) -> Result<Transaction> {
+pub(crate) async fn begin(
+    node: &Arc<Node>,
+    request: BeginRequest,
+    leave_queue_at: Option<Instant>,
+) -> Result<Transaction> {
     let any = |test: fn(&Intent) -> bool| request.ranges.iter().any(|range| test(&range.intent));
     let writes = any(Intent::writes);
     if writes && request.at.is_some() {
@@ -46,7 +50,9 @@ pub(crate) async fn begin(node: &Arc<Node>, request: BeginRequest) -> Result<Tra
         node.pins.pin(arrays, request.owner.pid)
     };
     let (job, at, _floor) = if any(Intent::locks) {
-        let (job, granted, floor) = retry(|| lock(node, &request)).await?;
+        let (job, granted, floor) = retry(|| lock(node, &request, leave_queue_at)).await?.ok_or_else(|| {
+            Error::Unavailable("timed out waiting for locks that another transaction holds; `saltpan top` shows which".into())
+        })?;
         (Some(job), Some(granted), floor)
     } else if writes {
         (Some(Job::start(node).await?), None, node.pins.floor())
@@ -133,7 +139,12 @@ async fn retry<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Res
 }
 
 /// The job that holds the locks, the version at which it got them, and a floor under that version.
-async fn lock(node: &Arc<Node>, request: &BeginRequest) -> Result<(Job, Version, Floor)> {
+/// `None` if it was still in the queue at `leave_queue_at`.
+async fn lock(
+    node: &Arc<Node>,
+    request: &BeginRequest,
+    leave_queue_at: Option<Instant>,
+) -> Result<Option<(Job, Version, Floor)>> {
     let job = Job::start_locking(node, request.owner).await?;
     let mut floor = node.pins.floor();
     let lock = LockRequest {
@@ -143,15 +154,21 @@ async fn lock(node: &Arc<Node>, request: &BeginRequest) -> Result<(Job, Version,
         ranges: request.ranges.clone(),
     };
     match node.submit(Command::Lock(lock)).await? {
-        Applied::Granted(version) => return Ok((job, version, floor)),
+        Applied::Granted(version) => return Ok(Some((job, version, floor))),
         Applied::Queued => {}
         other => return Err(unexpected(other)),
     }
     // The floor moves up with each answer, so that a long wait does not hold up collection.
     loop {
         let next = node.pins.floor();
-        match node.control.watch(Query::Granted { txn: job.id() }, next.version, PATIENCE).await? {
-            Answer::Granted(version) => return Ok((job, version, floor)),
+        let watch = node.control.watch(Query::Granted { txn: job.id() }, next.version, PATIENCE);
+        let answer = match leave_queue_at {
+            Some(deadline) => timeout_at(deadline, watch).await,
+            None => Ok(watch.await),
+        };
+        let Ok(answer) = answer else { return Ok(None) };
+        match answer? {
+            Answer::Granted(version) => return Ok(Some((job, version, floor))),
             Answer::Pending => floor = next,
             other => return Err(unexpected(other)),
         }

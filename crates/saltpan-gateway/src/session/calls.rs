@@ -14,6 +14,9 @@ use super::{Session, reading, transaction, writing};
 /// The rest of a call, which runs beside the others.
 pub(super) type Work = BoxFuture<'static, Result<Reply>>;
 
+/// How long any begin is given to reach the directory.
+const LEAST_BEGIN_MS: u64 = 2_000;
+
 /// Whether a call may wait for long, and so can be cancelled.
 pub(super) fn waits(call: &Call) -> bool {
     matches!(call, Call::Begin { .. } | Call::WaitForChange { .. } | Call::Drain { .. })
@@ -24,8 +27,17 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
     let shared = session.clone();
     let started = match call {
         Call::Begin { txn, ranges, at, timeout_ms, thread } => {
-            transaction::begin(shared, txn, ranges, at, thread)
-                .map(|work| with_timeout(work, timeout_ms, "for its locks"))
+            // The pool's own work is not waiting for locks, so a timeout of 0 takes free ones.
+            let in_all_ms = timeout_ms.map(|timeout_ms| timeout_ms.max(LEAST_BEGIN_MS));
+            transaction::begin(
+                shared,
+                txn,
+                ranges,
+                at,
+                thread,
+                timeout_ms.map(Duration::from_millis),
+            )
+            .map(|work| with_timeout(work, in_all_ms, "for its locks"))
         }
         Call::BeginSpill { txn, bytes } => transaction::begin_spill(&shared, txn, bytes),
         Call::Borrow { range, block, ahead } => reading::borrow(shared, range, block, ahead),

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures::{FutureExt, future};
 use parking_lot::Mutex;
@@ -159,6 +160,7 @@ pub(super) fn begin(
     ranges: Vec<(Declared, Hints)>,
     at: Option<Version>,
     thread: u64,
+    lock_wait: Option<Duration>,
 ) -> Result<Work> {
     let beginning = Beginning::new(session.clone(), handle)?;
     let kinds: Vec<_> = ranges
@@ -176,8 +178,9 @@ pub(super) fn begin(
         at,
     };
     let forgotten = beginning.forgotten.clone();
-    let work =
-        async move { beginning.finish(session.gateway.engine.begin(request).await?, &kinds) };
+    let work = async move {
+        beginning.finish(session.gateway.engine.begin_within(request, lock_wait).await?, &kinds)
+    };
     Ok(until_cancelled(work.boxed(), forgotten, FORGOTTEN))
 }
 
