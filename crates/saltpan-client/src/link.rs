@@ -225,7 +225,9 @@ impl Link {
                         answered(reply);
                     }
                 }
-                Ok(Some(ToProgram::Allowance { slots })) => self.memory.handle_allowance(slots),
+                Ok(Some(ToProgram::Allowance { slots })) => {
+                    self.memory.handle_allowance(self, slots)
+                }
                 Ok(None) => break filled,
                 Err(error) => break Err(error),
             }

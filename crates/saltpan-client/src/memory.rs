@@ -2,6 +2,7 @@
 
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
 
 use rustix::fs::FallocateFlags;
 use saltpan_proto::local::ToNode;
@@ -13,6 +14,9 @@ use crate::{BLOCK_BYTES, Error, Result, lock, system_error};
 
 /// Slots for callers that must be served whatever the allowance: one for each copying thread.
 const SPARE_SLOTS: u32 = 1024;
+
+/// How long evictions wait to hear whether the node grants more room.
+const ANSWER_PATIENCE: Duration = Duration::from_millis(250);
 
 /// How many slots something needs: to make progress, to stream at full speed, and to stay mapped.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -60,6 +64,8 @@ struct Ledger {
     /// transactions keeps its warm slots and sends no messages about them.
     told: Want,
     recent_peak: Want,
+    /// When it was told, until it answers. One question at a time, so that answers can be matched.
+    asked_at: Option<Instant>,
 }
 
 impl Ledger {
@@ -73,9 +79,13 @@ impl Ledger {
         }
     }
 
+    fn awaits_answer(&self) -> bool {
+        self.asked_at.is_some_and(|at| at.elapsed() < ANSWER_PATIENCE)
+    }
+
     fn tell(&mut self, link: &Link, want: Want) {
-        if want != self.told {
-            self.told = want;
+        if want != self.told && !self.awaits_answer() {
+            (self.told, self.asked_at) = (want, Some(Instant::now()));
             link.tell(&ToNode::Want { least: want.least, flowing: want.flowing, most: want.most });
         }
     }
@@ -146,6 +156,16 @@ impl Memory {
         ledger.allowance.saturating_sub(ledger.copy_slots())
     }
 
+    /// Whether the node has yet to say if it grants what is wanted, or has said so since `room` was
+    /// read.
+    pub(crate) fn is_room_in_doubt(&self, room: u32) -> bool {
+        let in_doubt = {
+            let ledger = lock(&self.ledger);
+            ledger.awaits_answer() && ledger.want().most > ledger.allowance
+        };
+        in_doubt || self.room_for_views() > room
+    }
+
     /// Records what views want, and how many cache slots they hold.
     pub(crate) fn report_views(&self, link: &Link, want: Want, borrowed: u32) {
         let mut ledger = lock(&self.ledger);
@@ -168,9 +188,10 @@ impl Memory {
         CopyShare { memory: self, most }
     }
 
-    pub(crate) fn handle_allowance(&self, slots: u32) {
+    pub(crate) fn handle_allowance(&self, link: &Link, slots: u32) {
         let mut ledger = lock(&self.ledger);
-        ledger.allowance = slots;
+        (ledger.allowance, ledger.asked_at) = (slots, None);
+        ledger.raise_want(link);
         self.keep_within_allowance(&mut ledger);
         drop(ledger);
         self.announce_room();

@@ -87,8 +87,8 @@ impl Budget {
                 whole_slots += slots;
                 most += slots - own;
             }
-            // Until the node has heard of a new want, it has allowed a little less than this.
-            window.whole = slots.is_some() && whole_slots <= room && most <= room + flowing / 2;
+
+            window.whole = slots.is_some() && most <= room;
         }
 
         let least = if windows.is_empty() { 0 } else { FLOOR_SLOTS + pinned };

@@ -23,8 +23,6 @@ use crate::{BLOCK_BYTES, Error, Result, background};
 const MAX_CALLS: usize = 96;
 /// How soon to look again when only time can make room.
 const RECHECK: Duration = Duration::from_micros(500);
-/// How long a new small view may be over the allowance, while the node hears that it is wanted.
-const NEWCOMER_GRACE: Duration = Duration::from_millis(50);
 
 pub(super) struct Server {
     link: Arc<Link>,
@@ -211,7 +209,8 @@ impl Server {
             }
         }
         self.read_ahead(&shares);
-        let unshed = self.shed(&shares);
+        // What is evicted now may be granted room a moment later.
+        let unshed = self.link.memory.is_room_in_doubt(room) || self.shed(&shares);
         let starved = self.fetch_demanded(&shares);
         self.read_ahead(&shares);
         self.report(&shares);
@@ -329,17 +328,15 @@ impl Server {
         if excess == 0 {
             return false;
         }
-        let spared = |window: &Window| {
-            demanded == 0 && window.is_small() && window.opened_at.elapsed() < NEWCOMER_GRACE
-        };
-        let behind = self.windows.iter().filter(|(_, w)| !spared(w)).flat_map(|(&view, window)| {
+
+        let behind = self.windows.iter().flat_map(|(&view, window)| {
             let oldest = window.oldest_behind(excess, |block| may_go(view, window, block));
             oldest.into_iter().map(move |(stamp, block)| (stamp, BlockRef { view, block }))
         });
         self.evict_first(behind.collect(), excess);
 
         // Blocks ahead of the program make way only for those that it is waiting for.
-        let ahead = self.windows.iter().filter(|(_, w)| !spared(w)).flat_map(|(&view, window)| {
+        let ahead = self.windows.iter().flat_map(|(&view, window)| {
             let coming = window.streams.coming(window.reach, 0);
             let coming = coming.filter(move |&(_, block)| may_go(view, window, block));
             coming.map(move |(steps, block)| (u64::MAX - steps, BlockRef { view, block }))

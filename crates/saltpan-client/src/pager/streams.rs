@@ -144,9 +144,10 @@ impl Streams {
     /// so will never be heard from.
     pub(super) fn retire(&mut self, now: u64, is_mapped: impl Fn(u64) -> bool) {
         self.streams.retain(|stream| {
+            // One that is near the end stays, or the last blocks would be evicted before their use.
             let horizon = 2 * MAX_STRIDE;
-            now - stream.active_at < EXPIRY_TICKS
-                && !stream.path(self.blocks, horizon).all(&is_mapped)
+            let mapped = stream.path(self.blocks, horizon).take_while(|&block| is_mapped(block));
+            now - stream.active_at < EXPIRY_TICKS && mapped.count() as u64 <= horizon
         });
     }
 

@@ -35,7 +35,7 @@ pub(super) struct Window {
     pub(super) reach: Reach,
     /// There is room for all of it.
     pub(super) whole: bool,
-    pub(super) opened_at: Instant,
+
     trail: Trail,
     blocks: u64,
     opened: Option<Opened>,
@@ -59,7 +59,7 @@ impl Window {
             flushed: None,
             reach: Reach { depth: 0, slow: frames.is_at_node(0) },
             whole: false,
-            opened_at: Instant::now(),
+
             trail: Trail::new(blocks, limits, temporary || spec.hints.sweeps > 1),
             frames,
             blocks,
@@ -70,7 +70,7 @@ impl Window {
     }
 
     /// Whether it is kept resident as a matter of course.
-    pub(super) fn is_small(&self) -> bool {
+    fn is_small(&self) -> bool {
         self.blocks <= RESIDENT_BLOCKS
     }
 

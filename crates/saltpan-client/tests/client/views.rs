@@ -10,9 +10,10 @@ fn faults(pool: &Pool) -> u64 {
     pool.account().unwrap()["faults"]
 }
 
-/// Checks a few words of every page.
+/// Checks a few words of every page, and the last.
 fn sweep(view: &View, first_word: u64) {
-    for word in (0..view.len() as u64 / 8).step_by(173) {
+    let words = view.len() as u64 / 8;
+    for word in (0..words).step_by(173).chain([words - 1]) {
         assert_eq!(load(view, word), original(first_word + word), "word {word}");
     }
 }
