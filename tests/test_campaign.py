@@ -93,7 +93,7 @@ def assert_scikit_learn_finds_these_masses(temperature, salinity, history):
     first = history[0, :, :2] * weights
     means = KMeans(8, init=first, n_init=1, max_iter=len(history) - 1, tol=0).fit(samples)
     # The campaign sums in steps of 1/16384.
-    np.testing.assert_allclose(history[-1, :, :2], means.cluster_centers_ / weights, atol=5e-4)
+    np.testing.assert_allclose(history[-1, :, :2], means.cluster_centers_ / weights, atol=1e-4)
     assert history[-1, :, 2].sum() == temperature.size
 
 

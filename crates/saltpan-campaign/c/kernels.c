@@ -118,8 +118,8 @@ VECTORIZED void assign(const water_mass masses[WATER_MASSES], const float *tempe
                 least = distance < least ? distance : least;
             }
             nearest[z] = best;
-            fixed_t[z] = (int32_t)(t * FIXED_POINT);
-            fixed_s[z] = (int32_t)(s * FIXED_POINT);
+            fixed_t[z] = (int32_t)(t * FIXED_POINT + 0.5f);
+            fixed_s[z] = (int32_t)(s * FIXED_POINT + 0.5f);
         }
         int32_t t[WATER_MASSES] = {0}, s[WATER_MASSES] = {0}, count[WATER_MASSES] = {0};
         for (int z = 0; z < LEVELS; z++) {
