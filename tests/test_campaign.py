@@ -33,16 +33,14 @@ class Ranks:
         self.stand_ins, self.log, self.workload = stand_ins, log, [*SMALL, *workload]
 
     def start(self, job, size, *options):
+        def command(rank):
+            on_node = [COMMAND, "exec", f"--node={rank % 3}", "--"]
+            team = [f"--rank={rank}", f"--size={size}"]
+            return [*on_node, COMMAND, "bench", "rank", job, *team, *self.workload, *options]
+
         with self.log.open("a") as log:
-            return [
-                subprocess.Popen(
-                    [COMMAND, "exec", f"--node={rank % 3}", "--", COMMAND, "bench", "rank", job]
-                    + [f"--rank={rank}", f"--size={size}", *self.workload, *options],
-                    env=self.stand_ins.env,
-                    stdout=log,
-                )
-                for rank in range(size)
-            ]
+            env = self.stand_ins.env
+            return [subprocess.Popen(command(rank), env=env, stdout=log) for rank in range(size)]
 
     def run(self, job, size, *options):
         ranks = self.start(job, size, *options)

@@ -1,0 +1,91 @@
+"""The two places where Dask keeps its arrays. Neither compresses, and neither syncs."""
+
+import datetime
+import threading
+import time
+from pathlib import Path
+
+import dask.array as da
+import icechunk
+import icechunk.dask
+import numpy as np
+import zarr
+
+icechunk.set_logs_filter("error")
+
+
+def _array(store, name: str, like: da.Array) -> zarr.Array:
+    # Noisy float32 hardly compresses, and looking for empty chunks costs a pass over each.
+    return zarr.create_array(
+        store,
+        name=name,
+        shape=like.shape,
+        chunks=like.chunksize,
+        dtype=like.dtype,
+        compressors=None,
+        config={"write_empty_chunks": True},
+        overwrite=True,
+    )
+
+
+class Zarr:
+    """Files in a directory. A write is neither atomic nor isolated."""
+
+    def __init__(self, dir: Path) -> None:
+        self.store = zarr.storage.LocalStore(dir)
+        zarr.create_group(self.store)
+
+    def open(self, name: str) -> zarr.Array:
+        return zarr.open_array(self.store, path=name, mode="r")
+
+    def save(self, arrays: dict[str, da.Array]) -> None:
+        targets = [_array(self.store, name, array) for name, array in arrays.items()]
+        da.store(list(arrays.values()), targets, lock=False)
+
+    def collect_garbage(self) -> None:
+        """There are no old versions."""
+
+
+class Icechunk:
+    """A repository in a directory. Each save is one commit of all the workers' chunks."""
+
+    def __init__(self, dir: Path) -> None:
+        self.repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(dir)))
+        # On a local file system, Icechunk does not make concurrent commits safe.
+        self.turn = threading.Lock()
+
+    def open(self, name: str) -> zarr.Array:
+        return zarr.open_array(self.repository.readonly_session("main").store, path=name, mode="r")
+
+    def save(self, arrays: dict[str, da.Array]) -> None:
+        with self.turn:
+            session = self.repository.writable_session("main")
+            for name, array in arrays.items():
+                _array(session.store, name, array)
+            session.commit("Make room")
+            session = self.repository.writable_session("main")
+        fork = session.fork()
+        targets = [zarr.open_array(fork.store, path=name) for name in arrays]
+        targets = [target.with_config({"write_empty_chunks": True}) for target in targets]
+        session.merge(icechunk.dask.store_dask(sources=list(arrays.values()), targets=targets))
+        with self.turn:
+            session.commit("Save", rebase_with=icechunk.ConflictDetector())
+
+    def collect_garbage(self) -> None:
+        """Thirty versions of the field would fill the disk."""
+        now = datetime.datetime.now(datetime.UTC)
+        self.repository.expire_snapshots(now)
+        self.repository.garbage_collect(now)
+
+    def time_small_commits(self, count: int) -> list[float]:
+        """The seconds taken by each of `count` commits of 4 KiB."""
+        self.save({"small": da.zeros((count, 512), dtype="i8", chunks=(1, 512))})
+        seconds = []
+        for row in range(count):
+            started = time.perf_counter()
+            session = self.repository.writable_session("main")
+            zarr.open_array(session.store, path="small")[row] = row + 1
+            session.commit("Small")
+            seconds.append(time.perf_counter() - started)
+        assert (self.open("small")[:] == np.arange(1, count + 1)[:, None]).all()
+        return seconds

@@ -1,0 +1,1 @@
+"""Measurements of the pool that are not a campaign."""
