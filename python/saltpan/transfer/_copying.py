@@ -89,7 +89,8 @@ def with_long_runs(shape: Sequence[int], item_bytes: int, tile: Sequence[int]) -
         if wide[axis] < length:
             break
     for outer in range(len(wide)):
-        wide[outer] = max(1, wide[outer] * math.prod(tile) // math.prod(wide))
+        if math.prod(wide) > math.prod(tile):
+            wide[outer] = max(1, wide[outer] * math.prod(tile) // math.prod(wide))
     return tuple(wide)
 
 
