@@ -25,7 +25,7 @@ _ROOT = os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")
 _PRELUDE = "import os, sys, time\nimport numpy as np, saltpan\n"
 # The interpreter may live where only root can look, so the user changes after the imports.
 _BECOME = """
-import ctypes, numpy.lib.format, numpy.random, pathlib, tempfile
+import concurrent.futures.thread, ctypes, numpy.random, resource
 os.setgroups([]); os.setgid({uid}); os.setuid({uid})
 ctypes.CDLL(None).prctl(4, 1)  # PR_SET_DUMPABLE, as after an exec
 """
