@@ -1,7 +1,7 @@
 //! A node's configuration file. `deploy/node.toml` is an example.
 
 use std::fs;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -65,6 +65,8 @@ pub struct Config {
     pub shard_size: Option<Size>,
     /// How much the background scrub reads each second.
     pub scrub_rate: Option<Size>,
+    /// The seconds that the scrub rests before each pass.
+    pub scrub_rest_s: Option<NonZeroU32>,
     /// The log's format. JSON by default.
     pub log: Option<LogFormat>,
 }

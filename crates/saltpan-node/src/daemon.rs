@@ -2,6 +2,7 @@
 
 use std::os::unix::net::UnixListener;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fmt, io};
 
 use anyhow::{Context, Result, anyhow};
@@ -159,6 +160,9 @@ fn engine_config(config: &Config, dir: &FlashDir) -> saltpan_engine::Config {
     engine.data_shards = config.data_shards.unwrap_or(engine.data_shards);
     engine.shard_bytes = config.shard_size.map_or(engine.shard_bytes, |size| size.0);
     engine.scrub_bytes_per_s = config.scrub_rate.map_or(engine.scrub_bytes_per_s, |rate| rate.0);
+    if let Some(seconds) = config.scrub_rest_s {
+        engine.scrub_rest = Duration::from_secs(seconds.get().into());
+    }
     engine
 }
 
