@@ -13,7 +13,7 @@ use crate::target;
 
 const POLL_EVERY: Duration = Duration::from_millis(20);
 /// Waiting ends once nothing has changed for this long.
-const PATIENCE: Duration = Duration::from_secs(45);
+const PATIENCE: Duration = Duration::from_secs(30);
 /// Likewise for `up --node`, when it may take other nodes to make a quorum.
 const PATIENCE_ALONE: Duration = Duration::from_secs(10);
 
@@ -49,6 +49,9 @@ pub fn wait(pool: &StandIns, started: &mut [Started], only: Option<NodeId>) -> R
                     "node {id} is running, but {last_lack}; a bare `saltpan up` starts the others"
                 );
                 return Ok(());
+            }
+            _ if changed.elapsed() > PATIENCE && report.directory.is_none() => {
+                bail!("the nodes are running, but {}", report.problems[0])
             }
             _ if changed.elapsed() > PATIENCE => {
                 bail!(
