@@ -1,5 +1,6 @@
 """The `saltpan` command: starting, stopping and looking at a pool."""
 
+import fcntl
 import json
 import os
 import shutil
@@ -156,6 +157,18 @@ def test_another_user_reaches_the_sockets_but_not_the_key_or_the_flash(stand_ins
         print(*(os.access(f"{sys.argv[1]}/{name}", os.R_OK) for name in ["key", "node-0", "log"]))
         """
     assert stand_ins.run(0, code, stand_ins.dir, uid=second_user) == "False False False"
+
+
+def test_locks_on_what_every_user_can_open_hold_nothing_up(start_pool):
+    stand_ins = start_pool(1)
+    stand_ins.kill(0)
+    pool_dir = os.open(stand_ins.dir, os.O_RDONLY)
+    with (stand_ins.dir / "run/node-0.pid").open() as pid_file:
+        fcntl.flock(pool_dir, fcntl.LOCK_EX)
+        fcntl.lockf(pid_file, fcntl.LOCK_SH)
+        assert stand_ins.counters("state") == ["down"]
+        stand_ins.up()
+    os.close(pool_dir)
 
 
 def test_ls_rm_chmod_chown_and_snapshot(stand_ins, pool):

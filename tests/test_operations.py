@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import random
+import resource
 import shutil
 import subprocess
 import threading
@@ -82,7 +83,9 @@ def load(stand_ins, nodes):
 
 def flip_bits(stand_ins, node, pattern, every_bytes):
     chance = random.Random(node)
-    for path in filter(lambda path: path.is_file(), (stand_ins.dir / f"node-{node}").rglob(pattern)):
+    for path in filter(
+        lambda path: path.is_file(), (stand_ins.dir / f"node-{node}").rglob(pattern)
+    ):
         with path.open("r+b", buffering=0) as file:
             for start in range(0, min(path.stat().st_size, 256 * MIB), every_bytes):
                 file.seek(start)
@@ -149,6 +152,15 @@ def test_up_puts_a_drained_node_back_in_service_running_or_not(start_pool):
         assert nodes_where(stand_ins, "state", "up") == nodes_where(stand_ins, "voter")
         stand_ins.connect(4).open("a")[:1] = data[0]
     check(stand_ins, 4, "a", data)
+
+
+def test_draining_a_dead_node_retires_it(start_pool):
+    stand_ins = start_pool(6)
+    fill(stand_ins, "a", range(3))
+    stand_ins.kill(2, wipe=True)
+    stand_ins.command("drain", 2)
+    assert stand_ins.counters("state")[2] == "drained"
+    assert stand_ins.status()["health"] == "healthy"
 
 
 def test_drains_that_would_leave_too_little_are_turned_down(start_pool):
@@ -305,6 +317,50 @@ def test_full_flash_refuses_writes_while_reads_and_deletes_work(start_pool):
     pool.delete("a")
     wait_until(lambda: stand_ins.total("flash_used_bytes") < MIB, "collection")
     pool.create("b", 32 * MIB, "u1")[:] = 1
+
+
+def test_hazard_10_a_disk_that_really_fills_keeps_room_for_the_directory(start_pool):
+    stand_ins = start_pool(3)
+    stand_ins.command("down")
+    with contextlib.ExitStack() as mounts:
+        for flash in (stand_ins.dir / f"node-{node}" for node in range(3)):
+            subprocess.run(["mv", flash, f"{flash}.old"], check=True)
+            mount = ["mount", "--mkdir", "-t", "tmpfs", "-o", "size=160M", "tmpfs", flash]
+            if subprocess.run(mount, capture_output=True).returncode != 0:
+                pytest.skip("this user may not mount a small file system")
+            mounts.callback(subprocess.run, ["umount", "--lazy", flash])
+            subprocess.run(["cp", "-a", f"{flash}.old/.", flash], check=True)
+        # The nodes are told that they have far more than there is.
+        stand_ins.up("--flash", "10GiB", "--memory", "1GiB")
+        pool = stand_ins.connect()
+        array = pool.create("a", (100, 4 * MIB), "u1")
+        with contextlib.suppress(saltpan.NoSpace):
+            for rows in range(100):
+                array[rows] = rows + 1
+        assert 10 <= rows < 40
+        assert [array[row].max() for row in range(rows + 1)] == [*range(1, rows + 1), 0]
+        for number in range(300):
+            pool.create(f"empty/{number}", 1, "u1")
+        pool.delete("a")
+        wait_until(lambda: stand_ins.total("flash_used_bytes") < MIB, "collection")
+        pool.create("b", 8 * MIB, "u1")[:] = 1
+
+
+def test_nothing_is_trusted_to_disks_whose_writes_fail(start_pool):
+    stand_ins = start_pool(7)
+    fill(stand_ins, "a", range(3), seed=1)
+    leader = stand_ins.leader()
+    failing = [leader, next(node for node in nodes_where(stand_ins, "voter") if node != leader)]
+    sound = [node for node in range(7) if node not in failing]
+    with load(stand_ins, sound[:2]):
+        for node in failing:
+            resource.prlimit(stand_ins.counters("pid")[node], resource.RLIMIT_FSIZE, (0, 0))
+        data = fill(stand_ins, "a", sound[:3], seed=2)
+    stand_ins.command("down")
+    stand_ins.up()
+    stand_ins.wait_for_health()
+    stand_ins.kill(*sound[:2], wipe=True)
+    check(stand_ins, leader, "a", data)
 
 
 def test_a_quota_stops_one_user_only(start_pool, second_user):

@@ -52,6 +52,12 @@ groups:
         annotations:
           summary: The pool's flash is {{ $value | humanizePercentage }} full. Repair needs room.
 
+      - alert: SaltpanDamagedShards
+        expr: increase(saltpan_damaged_shards_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found shards that fail their checksums. Its flash may be dying."
+
       - alert: SaltpanStrangers
         expr: increase(saltpan_rejected_connections_total[10m]) > 100
         labels: {severity: ticket}

@@ -11,6 +11,6 @@
 #SBATCH --open-mode=append
 set -eu
 
-# Fail now, with the reason, and not in the middle of the first sweep.
+# A query that needs a quorum, so that a broken machine fails now and not in the first sweep.
 srun --ntasks-per-node=1 --ntasks="$SLURM_JOB_NUM_NODES" saltpan quota >/dev/null
 exec srun --kill-on-bad-exit "$@"

@@ -15,7 +15,7 @@ use crate::target::Target;
 const POLL_EVERY: Duration = Duration::from_millis(200);
 /// Where there is no terminal for a bar, as in a scheduler's log, a line is written this often.
 const LINE_EVERY: Duration = Duration::from_secs(5);
-/// How long the directory may be unavailable, or the node away, before waiting seems pointless.
+/// How long the directory may be unavailable, or copies out of reach, before waiting seems pointless.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 enum Progress {
@@ -78,15 +78,17 @@ fn progress(report: &Report, id: NodeId) -> Result<Progress> {
         NodeState::Up => {
             bail!("the drain of node {id} was called off; run this again to restart it")
         }
-        NodeState::Down | NodeState::Joining => {
-            return Ok(Progress::Stuck(format!("it is {}", node.state_name())));
+        NodeState::Down if held_bytes > 0 && directory.lost_bytes > 0 => {
+            return Ok(Progress::Stuck(
+                "it is down, and may hold the last copy of lost bytes".into(),
+            ));
         }
         NodeState::Drained if !node.voter && report.voters() >= report.voters_wanted() => {
             return Ok(Progress::Done);
         }
         NodeState::Drained => "its vote is moving to another node".into(),
-        NodeState::Draining if held_bytes > 0 => format!("{} left to move", Size(held_bytes)),
-        NodeState::Draining => {
+        _ if held_bytes > 0 => format!("{} left to move", Size(held_bytes)),
+        _ => {
             format!("waiting for its open transactions ({})", count(locks, "lock"))
         }
     };

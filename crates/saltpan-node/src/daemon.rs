@@ -108,10 +108,14 @@ impl Parts {
         let (pool, metrics) = (key.pool_id(), data.metrics().clone());
         let (capacity_bytes, flash_cache_bytes) = share_flash(&config, dir.file_system_bytes()?);
         let replica = dir.disk(flash_dir::REPLICA, &metrics)?;
-        let control =
-            saltpan_consensus::Control::start(control, network.clone(), replica, config.consensus(&key))
-                .await
-                .context("cannot open the range directory")?;
+        let control = saltpan_consensus::Control::start(
+            control,
+            network.clone(),
+            replica,
+            config.consensus(&key),
+        )
+        .await
+        .context("cannot open the range directory")?;
         let shards = dir.disk(flash_dir::SHARDS, &metrics)?;
         let store = ShardStore::open(data.clone(), shards, StoreConfig { pool, capacity_bytes })
             .await

@@ -62,6 +62,8 @@ impl Sources {
         let mut figures = self.metrics.read();
         figures.insert("flash_used_bytes".into(), self.store.used_bytes());
         figures.insert("flash_capacity_bytes".into(), self.store.capacity_bytes());
+        // Prometheus sees no increase in a series that first appears with its first event.
+        figures.entry("damaged_shards".into()).or_default();
         let mut page = Page::default();
         for (name, value) in figures {
             page.node_figure(&name, value);

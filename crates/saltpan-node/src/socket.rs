@@ -3,7 +3,7 @@
 use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::Write;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::os::unix::fs::{FileTypeExt, OpenOptionsExt, PermissionsExt};
 use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 
@@ -23,7 +23,8 @@ pub struct Presence {
 /// Looks for the node behind a socket without talking to it, so also if it is frozen.
 pub fn presence(socket: &Path) -> Presence {
     let Ok(file) = File::open(pid_path(socket)) else { return Presence::default() };
-    match fcntl_getlk(&file, &Flock::from(FlockType::WriteLock)) {
+    // Only a write lock conflicts with this one, and only the node's user can take a write lock.
+    match fcntl_getlk(&file, &Flock::from(FlockType::ReadLock)) {
         Ok(Some(lock)) => {
             Presence { pid: lock.pid.map(|pid| pid.as_raw_pid() as u32), running: true }
         }
@@ -60,15 +61,11 @@ pub fn bind(path: &Path) -> Result<(UnixListener, SocketClaim)> {
             stale.as_ref().is_none_or(|stale| stale.file_type().is_socket()),
             "something else has that name; choose another `socket`"
         );
-        let mut lock = OpenOptions::new().append(true).create(true).open(pid_path(path))?;
         ensure!(
-            fcntl_lock(&lock, FlockOperation::NonBlockingLockExclusive).is_ok(),
+            !presence(path).running,
             "a running node has it; stop that node, or choose another `socket`"
         );
-        lock.set_permissions(Permissions::from_mode(0o644))?;
-        lock.set_len(0)?;
-        // Only a courtesy to `status`, which must not keep a node with a full disk from starting.
-        let _ = writeln!(lock, "{}", std::process::id());
+        let lock = publish_pid(&pid_path(path))?;
         if stale.is_some() {
             fs::remove_file(path)?;
         }
@@ -82,4 +79,17 @@ pub fn bind(path: &Path) -> Result<(UnixListener, SocketClaim)> {
         Ok((listener, SocketClaim { path: path.to_owned(), _lock: lock }))
     };
     bind().with_context(|| format!("cannot serve the socket {}", path.display()))
+}
+
+/// The file is made anew and locked before others can open it. Any user could otherwise hold a read
+/// lock on the old one, and keep the node from starting.
+fn publish_pid(path: &Path) -> std::io::Result<File> {
+    let draft = path.with_extension(format!("pid-{}", std::process::id()));
+    let mut file = OpenOptions::new().append(true).create(true).mode(0o600).open(&draft)?;
+    fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive)?;
+    // Only a courtesy to `status`, which must not keep a node with a full disk from starting.
+    let _ = writeln!(file, "{}", std::process::id());
+    file.set_permissions(Permissions::from_mode(0o644))?;
+    fs::rename(draft, path)?;
+    Ok(file)
 }

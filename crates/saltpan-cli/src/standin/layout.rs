@@ -53,11 +53,11 @@ impl StandIns {
         Ok((dir, Config::load(&path)?))
     }
 
-    /// Founds a pool of `nodes` in a directory that the caller has locked.
+    /// Founds a pool of `nodes` in a directory that the caller has locked, and locks its key too.
     ///
     /// Founding twice would give empty voters a directory that calls all data garbage. So nothing
     /// that is here is ever replaced, unless it is marked as an attempt that did not finish.
-    pub fn found(dir: &Path, nodes: Vec<Config>) -> Result<Self> {
+    pub fn found(dir: &Path, nodes: Vec<Config>, turns: &mut Vec<File>) -> Result<Self> {
         let marker = dir.join(FOUNDING);
         for path in
             [KEY, "conf", "node-0"].map(|name| dir.join(name)).iter().filter(|path| path.exists())
@@ -73,6 +73,7 @@ impl StandIns {
         let pool = Self { dir: dir.to_owned(), nodes };
         pool.make_subdirectories()?;
         PoolKey::generate().save(&dir.join(KEY))?;
+        turns.push(take_turn(&dir.join(KEY))?);
         pool.nodes.iter().try_for_each(|node| pool.save(node))?;
         saltpan_node::found(&pool.nodes[0])?;
         fs::remove_file(marker)?;
@@ -93,7 +94,7 @@ impl StandIns {
     }
 
     /// Waits until no other command is changing the pool, and reads it again.
-    pub fn lock(&mut self) -> Result<File> {
+    pub fn lock(&mut self) -> Result<Vec<File>> {
         let turn = lock(&self.dir)?;
         *self = Self::open(&self.dir)?;
         Ok(turn)
@@ -170,10 +171,24 @@ pub fn make_dir(dir: &Path) -> Result<PathBuf> {
     })
 }
 
-pub fn lock(dir: &Path) -> Result<File> {
-    let turn = File::open(dir)?;
-    turn.lock()?;
-    Ok(turn)
+/// Commands take turns on the key, since any user could hold a lock on the directory. That is
+/// locked only while there may be no key yet.
+pub fn lock(dir: &Path) -> Result<Vec<File>> {
+    let mut turns = Vec::new();
+    if !StandIns::exists(dir) {
+        turns.push(take_turn(dir)?);
+    }
+    if StandIns::exists(dir) {
+        turns.push(take_turn(&dir.join(KEY))?);
+    }
+    Ok(turns)
+}
+
+fn take_turn(path: &Path) -> Result<File> {
+    let turn = File::open(path).and_then(|turn| turn.lock().map(|()| turn));
+    turn.with_context(|| {
+        format!("cannot lock {} (run this as the user who made the pool)", path.display())
+    })
 }
 
 fn locate(dir: &Path) -> Result<PathBuf> {

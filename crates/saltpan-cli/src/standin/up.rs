@@ -50,17 +50,17 @@ pub fn up(dir: &Path, args: &UpArgs) -> Result<()> {
         Some(_) => layout::make_dir(dir)?,
         None => StandIns::open(dir)?.dir,
     };
-    let turn = layout::lock(&dir)?;
+    let mut turns = layout::lock(&dir)?;
     let mut pool = match args.nodes {
         Some(count) if !StandIns::exists(&dir) => {
-            StandIns::found(&dir, grown(&dir, Vec::new(), count, &template)?)
+            StandIns::found(&dir, grown(&dir, Vec::new(), count, &template)?, &mut turns)
                 .with_context(|| format!("cannot make a pool in {}", dir.display()))?
         }
         _ => StandIns::open(&dir)?,
     };
     let stopped = prepare(&mut pool, args)?;
     let mut started = launch::start(&mut pool, &stopped)?;
-    drop(turn);
+    drop(turns);
     ready::wait(&pool, &mut started, args.node)
 }
 
