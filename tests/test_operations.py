@@ -276,7 +276,7 @@ def test_two_voters_return_with_bad_disks_and_then_two_others_are_lost(start_poo
 
 
 def wait_for_scrub(stand_ins, nodes):
-    """Wait until `nodes` have found damage, and then read all that they hold without finding more."""
+    """Wait until `nodes` have found damage, and then read all they hold and found no more."""
     for node in nodes:
         wait_until(lambda k=node: stand_ins.counters("damaged_shards")[k], "damage to be found", 90)
     marks = {}

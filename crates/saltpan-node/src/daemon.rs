@@ -17,7 +17,9 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::flash_dir::{self, FlashDir};
 use crate::prometheus::{self, Sources};
-use crate::{Config, LogFormat, process, socket};
+use crate::{Config, LogFormat, Size, process, socket};
+
+const LARGE_NODE: Size = Size(1 << 30);
 
 /// The one failure to start that another port would mend.
 #[derive(Debug)]
@@ -41,6 +43,9 @@ pub fn run(config: &Config) -> Result<()> {
     process::prepare(config.log.unwrap_or(LogFormat::Json));
     // Raft and the pings have a thread to themselves, so that bulk work can never look like death.
     let control = start_threads("control", 1)?;
+    // A large node's directory can take seconds to write down, which must not hold up the pings.
+    let raft =
+        if config.memory >= LARGE_NODE { start_threads("raft", 1)? } else { control.clone() };
     let data = start_threads("data", config.data_threads())?;
     let metrics = Metrics::default();
     let listen = config.listen_address();
@@ -64,7 +69,7 @@ pub fn run(config: &Config) -> Result<()> {
         key,
         dir,
         network,
-        control: Host::real(control, metrics.clone()),
+        control: Host::real(raft, metrics.clone()),
         data: Host::real(data.clone(), metrics),
     };
     data.block_on(async {
