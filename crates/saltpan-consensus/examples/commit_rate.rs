@@ -75,7 +75,8 @@ fn operator() -> User {
 
 async fn start(id: NodeId, dir: &Path, key: &PoolKey, runtime: &Handle) -> Result<Arc<Node>> {
     let address = |id: u32| format!("127.0.77.{}:7650", id + 1);
-    let config = Config { pool: key.pool_id(), node: id, address: address(id.0), seeds: vec![address(0)] };
+    let config =
+        Config { pool: key.pool_id(), node: id, address: address(id.0), seeds: vec![address(0)] };
     let net = NetConfig { listen: address(id.0), address: address(id.0), key: key.clone() };
     let network = TcpNetwork::bind(net, runtime.clone(), Handle::current(), Metrics::default())?;
     let disk = DirectDisk::open(&dir.join(format!("node-{id}")), Metrics::default())?;
@@ -85,7 +86,14 @@ async fn start(id: NodeId, dir: &Path, key: &PoolKey, runtime: &Handle) -> Resul
     let host = Host::real(runtime.clone(), Metrics::default());
     let control = Control::start(host.clone(), network, disk, config).await?;
     let (address, domain) = (address(id.0), id.to_string());
-    let join = Command::Join { node: id, after: Life(0), nonce: 1, address, domain, capacity_bytes: 1 << 50 };
+    let join = Command::Join {
+        node: id,
+        after: Life(0),
+        nonce: 1,
+        address,
+        domain,
+        capacity_bytes: 1 << 50,
+    };
     let Applied::Joined(life) = control.submit(join, WITHIN).await?? else {
         return Err("cannot join".into());
     };
@@ -226,7 +234,8 @@ fn main() -> Result<()> {
     let mut arguments = std::env::args().skip(1);
     let dir = tempfile::tempdir_in(arguments.next().ok_or("name a directory on the disk to use")?)?;
     let map_entries = arguments.next().map(|count| count.parse()).transpose()?;
-    let runtime = |threads| Builder::new_multi_thread().worker_threads(threads).enable_all().build();
+    let runtime =
+        |threads| Builder::new_multi_thread().worker_threads(threads).enable_all().build();
     let mut runtimes = (0..NODES).map(|_| runtime(1)).collect::<std::io::Result<_>>()?;
     runtime(4)?.block_on(measure(dir.path(), &mut runtimes, map_entries))
 }

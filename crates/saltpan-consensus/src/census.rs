@@ -138,3 +138,80 @@ pub(crate) fn remedy(silent: &[NodeId]) -> String {
         ),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::seats::Seats;
+    use crate::wire::Holding;
+
+    /// Node K reports `logs[K]`: the index at which its log ends, 0 if it is empty, or nothing.
+    fn reports(logs: &[Option<u64>]) -> BTreeMap<NodeId, Report> {
+        let report = |(node, log): (u32, &Option<u64>)| {
+            let (node, index) = (NodeId(node), (*log)?);
+            let last = Position { term: index.min(1), index };
+            let holding = Holding { term: 3 * last.term, last, whole: index > 0 };
+            Some((node, Report { node, holding, ..Report::default() }))
+        };
+        (0..).zip(logs).filter_map(report).collect()
+    }
+
+    fn judge(
+        voters: &[u32],
+        outgoing: &[u32],
+        reports: &BTreeMap<NodeId, Report>,
+    ) -> Option<Conditions> {
+        let group = |nodes: &[u32]| nodes.iter().copied().map(NodeId).collect();
+        let seats = Seats { voters: group(voters), outgoing: group(outgoing), ..Seats::default() };
+        let knowledge = &Knowledge { seats, ..Knowledge::default() };
+        match (Census { knowledge, reports }).verdict() {
+            Verdict::Resume { conditions, .. } => Some(conditions),
+            Verdict::Wait(_) => None,
+        }
+    }
+
+    const FIVE: &[u32] = &[0, 1, 2, 3, 4];
+
+    #[test]
+    fn hazard_2_any_two_faults_leave_a_floor_that_has_the_commit() {
+        // Nodes 0 to 2 committed entry 10. Two nodes are then old, empty or silent.
+        let faults = [Some(5), Some(0), None];
+        for pair in 0..25 {
+            for kinds in 0..9 {
+                let mut logs = [10, 10, 10, 9, 9].map(Some);
+                (logs[pair / 5], logs[pair % 5]) = (faults[kinds / 3], faults[kinds % 3]);
+                assert_eq!(judge(FIVE, &[], &reports(&logs)).unwrap().floor.index, 10, "{logs:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn hazard_2_empty_voters_never_count() {
+        assert_eq!(
+            judge(FIVE, &[], &reports(&[Some(9), Some(9), Some(0), Some(0), Some(0)])),
+            None
+        );
+        assert_eq!(judge(&[0], &[], &reports(&[Some(0)])), None);
+        assert_eq!(judge(&[], &[], &reports(&[Some(0)])), None);
+    }
+
+    #[test]
+    fn a_change_of_voters_needs_logs_from_both_groups() {
+        let logs = reports(&[None, Some(9), Some(9), Some(9), Some(9)]);
+        assert!(judge(FIVE, &[], &logs).is_some());
+        assert_eq!(judge(FIVE, &[0], &logs), None);
+    }
+
+    #[test]
+    fn no_term_is_voted_in_that_anyone_has_reached_or_a_silent_voter_may_have() {
+        assert_eq!(judge(FIVE, &[], &reports(&[Some(9); 5])).unwrap().term, 3);
+        assert!(judge(FIVE, &[], &reports(&[Some(9); 4])).unwrap().term > 4);
+    }
+
+    #[test]
+    fn a_leader_that_only_others_hear_is_waited_for() {
+        let mut logs = reports(&[Some(9); 4]);
+        logs.get_mut(&NodeId(3)).unwrap().activity = Activity::Following;
+        assert_eq!(judge(FIVE, &[], &logs), None);
+    }
+}

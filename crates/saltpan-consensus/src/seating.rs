@@ -22,6 +22,30 @@ pub(crate) enum Step {
     HandOver(NodeId),
 }
 
+impl Step {
+    /// The seats after this step.
+    pub fn applied_to(self, seats: &Seats, membership: &Membership) -> Seats {
+        let mut seats = seats.clone();
+        match self {
+            Self::AddLearner(node) => {
+                let member = membership.members.get(&node);
+                seats.addresses.extend(member.map(|member| (node, member.address.clone())));
+            }
+            Self::DropLearner(node) => drop(seats.addresses.remove(&node)),
+            Self::ChangeVoters(voters) => {
+                seats.outgoing = std::mem::replace(&mut seats.voters, voters);
+            }
+            Self::Settle => {
+                for node in std::mem::take(&mut seats.outgoing).difference(&seats.voters) {
+                    seats.addresses.remove(node);
+                }
+            }
+            Self::HandOver(_) => {}
+        }
+        seats
+    }
+}
+
 /// What the leader sees.
 pub(crate) struct Survey<'a> {
     pub leader: NodeId,
@@ -92,7 +116,8 @@ impl Survey<'_> {
         if complete {
             voters.retain(|&node| node == self.leader || !self.is_leaving(node));
         }
-        for node in unwanted {
+        // A leader that is on its way out still takes a seat, so a learner may have to wait.
+        for node in unwanted.into_iter().chain(self.seats.learners()) {
             if voters.len() > VOTERS {
                 voters.remove(&node);
             }
@@ -112,5 +137,73 @@ impl Survey<'_> {
     fn share_domain(&self, one: NodeId, other: NodeId) -> bool {
         let domain = |node| self.membership.members.get(&node).map(|member| &member.domain);
         domain(one).is_some() && domain(one) == domain(other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use saltpan_proto::Life;
+    use saltpan_proto::directory::Member;
+
+    use super::*;
+
+    /// Takes steps until there are none, with every node that is not down catching up at once.
+    fn settle(seats: &mut Seats, membership: &Membership) -> NodeId {
+        let is_down = |node: &NodeId| membership.members[node].state == NodeState::Down;
+        let lost: BTreeSet<NodeId> = seats.voters.iter().copied().filter(is_down).collect();
+        let mut leader = *seats.voters.difference(&lost).next().unwrap();
+        for _ in 0..40 {
+            let caught_up = &seats.addresses.keys().copied().filter(|n| !is_down(n)).collect();
+            let survey =
+                Survey { leader, seats, membership, lost: &lost, caught_up, stalled: false };
+            match survey.next_step() {
+                None => return leader,
+                Some(Step::HandOver(heir)) => leader = heir,
+                Some(step) => *seats = step.applied_to(seats, membership),
+            }
+            assert!(seats.voters.len() <= VOTERS && seats.voters.contains(&leader));
+        }
+        panic!("the seats never settle");
+    }
+
+    proptest! {
+        #[test]
+        fn hazard_2_seats_settle_on_the_most_domains_and_leave_draining_nodes(
+            nodes in prop::collection::vec((0..6u8, 0..6u8), 1..12),
+            voters in 1..=VOTERS,
+        ) {
+            let member = |&(domain, state): &(u8, u8)| Member {
+                address: String::new(),
+                domain: domain.to_string(),
+                life: Life(1),
+                state: match state {
+                    0 => NodeState::Down,
+                    1 => NodeState::Draining,
+                    _ => NodeState::Up,
+                },
+                capacity_bytes: 0,
+            };
+            let members = (0..).map(NodeId).zip(nodes.iter().map(member)).collect();
+            let membership = Membership { members, ..Membership::default() };
+            let state = |node| membership.members[&node].state;
+            let all = || membership.members.keys().copied();
+            let mut seats = Seats { voters: all().take(voters).collect(), ..Seats::default() };
+            seats.addresses = seats.voters.iter().map(|&node| (node, String::new())).collect();
+            let up: BTreeSet<NodeId> = all().filter(|&node| state(node) == NodeState::Up).collect();
+            let down = seats.all_voters().filter(|&node| state(node) == NodeState::Down).count();
+            prop_assume!(seats.is_quorum(|node| state(node) != NodeState::Down) && up.len() > down);
+
+            let leader = settle(&mut seats, &membership);
+
+            let domains = |nodes: &BTreeSet<NodeId>| {
+                BTreeSet::from_iter(nodes.iter().map(|node| &membership.members[node].domain)).len()
+            };
+            let sound = &seats.voters & &up;
+            prop_assert_eq!(sound.len(), up.len().min(VOTERS));
+            prop_assert_eq!(domains(&sound), domains(&up).min(VOTERS));
+            prop_assert!(up.contains(&leader) && seats.learners().next().is_none());
+            prop_assert!(seats.all_voters().all(|node| state(node) != NodeState::Draining));
+        }
     }
 }

@@ -144,3 +144,25 @@ pub(crate) enum Record {
     /// Changes nothing. Its commit proves that the leader led after the node asked to be admitted.
     Admit(NodeId),
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use saltpan_proto::codec;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(4096))]
+
+        /// Mostly small bytes, which get past the tags and lengths into the fields.
+        #[test]
+        fn no_bytes_make_a_decoder_panic(
+            bytes in prop::collection::vec(prop_oneof![4 => 0..8u8, 1 => any::<u8>()], 0..64),
+        ) {
+            let _ = codec::decode::<Request>(&bytes);
+            let _ = codec::decode::<Response>(&bytes);
+            let _ = codec::decode::<Record>(&bytes);
+        }
+    }
+}

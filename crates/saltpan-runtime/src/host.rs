@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::Metrics;
@@ -12,6 +13,8 @@ use crate::Metrics;
 pub trait Platform: Send + Sync + 'static {
     /// Runs a task until it ends or the node dies.
     fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// Runs a long computation where it holds up no task.
+    fn spawn_computation(&self, job: Box<dyn FnOnce() + Send>);
     /// 64 random bits.
     fn random(&self) -> u64;
     /// The time since some moment. It never goes back, but may jump ahead.
@@ -41,6 +44,17 @@ impl Host {
         self.platform.spawn(Box::pin(task));
     }
 
+    /// Runs a long computation where it holds up no task. Dropping the future does not stop it.
+    pub async fn compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, result) = oneshot::channel();
+        self.platform.spawn_computation(Box::new(move || drop(sender.send(job()))));
+        match result.await {
+            Ok(result) => result,
+            // The node is going down: it was killed, or the job panicked.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
     /// 64 random bits.
     pub fn random(&self) -> u64 {
         self.platform.random()
@@ -65,6 +79,10 @@ struct Machine {
 impl Platform for Machine {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
         self.runtime.spawn(task);
+    }
+
+    fn spawn_computation(&self, job: Box<dyn FnOnce() + Send>) {
+        self.runtime.spawn_blocking(job);
     }
 
     fn random(&self) -> u64 {

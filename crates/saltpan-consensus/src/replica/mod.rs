@@ -3,6 +3,7 @@
 //! It works in turns. A turn takes every event that is waiting, and then does at once all that they
 //! have made possible, so batches grow with the load and nothing waits for a timer.
 
+mod apply;
 mod election;
 mod leader;
 mod log;
@@ -13,11 +14,11 @@ mod reseat;
 mod transfer;
 mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
-use raft::prelude::{HardState, RaftState, RawNode};
+use raft::prelude::{Entry, HardState, RaftState, RawNode};
 use saltpan_directory::Directory;
 use saltpan_proto::{NodeId, codec};
 use tokio::sync::{mpsc, oneshot};
@@ -28,13 +29,13 @@ use leader::Leadership;
 use log::MemoryLog;
 use peers::Peer;
 use queries::Queries;
-use transfer::Transfers;
+use transfer::{Arrival, Transfers};
 use writer::{Durable, Writer};
 
 use crate::census::Conditions;
 use crate::seats::{Seats, raft_id};
 use crate::shared::Shared;
-use crate::store::{Contents, Store};
+use crate::store::{Contents, Image, Store};
 use crate::wire::{Activity, Admission, Call, Record, Reply};
 use crate::{Position, Role};
 
@@ -60,6 +61,8 @@ pub(crate) enum Exit {
 /// What goes ahead of callers: Raft's messages, and word from the replica's own errands.
 enum Event {
     Call(Call, Responder),
+    ImageMade(Image),
+    ImageArrived(Option<Box<Arrival>>),
     ImageSent { to: NodeId, delivered: bool },
     LeaderGone(NodeId),
     SeatChecked(Option<Admission>),
@@ -93,9 +96,11 @@ pub(crate) struct Replica {
     shared: Arc<Shared>,
     raft: RawNode<MemoryLog>,
     /// The directory and the seats are those of the entry `applied`.
-    directory: Directory,
+    directory: Arc<Directory>,
     seats: Seats,
     applied: Position,
+    unapplied: VecDeque<Entry>,
+    is_imaging: bool,
     /// See [`Conditions::floor`].
     floor: Position,
     was_whole: bool,
@@ -122,7 +127,8 @@ pub(crate) async fn run(
 ) -> io::Result<(Exit, Store)> {
     let (events, event_queue) = mpsc::channel(MAX_QUEUED_EVENTS);
     let (calls, call_queue) = mpsc::channel(MAX_QUEUED_CALLS);
-    let mut replica = Replica::new(shared.clone(), store, contents, conditions, events.clone())?;
+    let mut replica =
+        Replica::new(shared.clone(), store, contents, conditions, events.clone()).await?;
     {
         let mut local = shared.local.lock();
         (local.inbox, local.trouble) = (Some(Inbox { events, calls }), None);
@@ -137,7 +143,7 @@ pub(crate) async fn run(
 }
 
 impl Replica {
-    fn new(
+    async fn new(
         shared: Arc<Shared>,
         store: Store,
         contents: Contents,
@@ -145,6 +151,8 @@ impl Replica {
         events: mpsc::Sender<Event>,
     ) -> io::Result<Self> {
         let Contents { image, entries, marks } = contents;
+        let directory = shared.host.compute(move || codec::decode(&image.directory)).await;
+        let directory: Directory = directory.map_err(io::Error::other)?;
         let id = raft_id(shared.config.node);
         let term = marks.term.max(conditions.term);
         // Whatever vote it gave in this term is forgotten, so it counts as spent.
@@ -159,9 +167,11 @@ impl Replica {
         }
         Ok(Self {
             raft: raft.map_err(io::Error::other)?,
-            directory: codec::decode(&image.directory).map_err(io::Error::other)?,
+            directory: Arc::new(directory),
             seats: image.seats,
             applied: image.position,
+            unapplied: VecDeque::new(),
+            is_imaging: false,
             floor: conditions.floor,
             was_whole: marks.whole,
             run: shared.host.random() | 1,
@@ -190,6 +200,7 @@ impl Replica {
         let mut ticker = interval(TICK);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
+            let has_backlog = self.can_apply();
             tokio::select! {
                 biased;
                 waiting = self.writer.progress() => {
@@ -198,6 +209,7 @@ impl Replica {
                 _ = ticker.tick() => self.tick()?,
                 Some(event) = events.recv() => self.handle(event)?,
                 Some(call) = calls.recv() => self.handle(call)?,
+                () = tokio::task::yield_now(), if has_backlog => {}
             }
             for (queue, most) in
                 [(&mut events, MAX_QUEUED_EVENTS), (&mut calls, MAX_CALLS_PER_TURN)]
@@ -216,6 +228,8 @@ impl Replica {
     fn handle(&mut self, event: Event) -> Result<(), Exit> {
         match event {
             Event::Call(call, responder) => self.handle_call(call, responder),
+            Event::ImageMade(image) => self.handle_image_made(image),
+            Event::ImageArrived(arrival) => self.handle_arrival(arrival),
             Event::ImageSent { to, delivered } => self.handle_image_sent(to, delivered),
             Event::LeaderGone(leader) => self.handle_leader_gone(leader),
             Event::SeatChecked(answer) => self.handle_seat_checked(answer)?,
@@ -228,9 +242,8 @@ impl Replica {
     fn handle_call(&mut self, call: Call, responder: Responder) {
         match call {
             Call::Raft(envelope) => {
-                self.handle_envelope(envelope);
+                self.handle_envelope(envelope, responder);
                 self.review_leadership();
-                let _ = responder.send(Reply::Received);
             }
             Call::Chunk { image, offset, bytes } => {
                 let _ = responder.send(self.handle_chunk(image, offset, &bytes));

@@ -10,7 +10,7 @@ use raft::prelude::{Message, MessageType};
 use saltpan_proto::NodeId;
 use saltpan_runtime::Service;
 
-use super::Replica;
+use super::{Replica, Responder};
 use crate::Position;
 use crate::seats::{node_of, raft_id};
 use crate::wire::{Call, Envelope};
@@ -29,7 +29,7 @@ pub(super) struct Peer {
 }
 
 impl Replica {
-    pub(super) fn handle_envelope(&mut self, envelope: Envelope) {
+    pub(super) fn handle_envelope(&mut self, envelope: Envelope, responder: Responder) {
         if envelope.epoch != self.floor.epoch() {
             return;
         }
@@ -48,8 +48,9 @@ impl Replica {
                 // It rests on what another run acknowledged, which this log may not have.
                 message.commit = 0;
             }
-            if message.msg_type == MessageType::MsgSnapshot && !self.attach_image(&mut message) {
-                continue;
+            if message.msg_type == MessageType::MsgSnapshot {
+                // It travels alone, and is the one message whose sender waits for a reply.
+                return self.handle_snapshot(message, responder);
             }
             // The only errors are for messages from strangers, which are rightly dropped.
             let _ = self.raft.step(message);

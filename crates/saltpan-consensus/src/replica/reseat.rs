@@ -107,23 +107,10 @@ impl Replica {
     }
 
     fn take(&mut self, step: Step) {
-        let mut seats = self.seats.clone();
-        match step {
-            Step::HandOver(heir) => return self.raft.transfer_leader(raft_id(heir)),
-            Step::AddLearner(node) => {
-                let member = self.directory.membership().members.get(&node);
-                seats.addresses.extend(member.map(|member| (node, member.address.clone())));
-            }
-            Step::DropLearner(node) => drop(seats.addresses.remove(&node)),
-            Step::ChangeVoters(voters) => {
-                seats.outgoing = std::mem::replace(&mut seats.voters, voters);
-            }
-            Step::Settle => {
-                for node in std::mem::take(&mut seats.outgoing).difference(&seats.voters) {
-                    seats.addresses.remove(node);
-                }
-            }
+        if let Step::HandOver(heir) = step {
+            return self.raft.transfer_leader(raft_id(heir));
         }
+        let seats = step.applied_to(&self.seats, self.directory.membership());
         let change = conf_change(&self.seats, &seats);
         // If Raft has no room for it now, the next review proposes it again.
         let _ = self.raft.propose_conf_change(codec::encode(&seats).into(), change);

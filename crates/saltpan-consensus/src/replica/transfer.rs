@@ -1,10 +1,9 @@
 //! Sends an image of the directory to a replica that the log no longer reaches, a chunk at a time
 //! and on a bulk lane, so that heartbeats never wait for it.
 
-use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use raft::SnapshotStatus;
 use raft::prelude::{Message, Snapshot};
 use saltpan_directory::Directory;
@@ -13,7 +12,7 @@ use saltpan_runtime::Lane;
 use tokio::time::timeout;
 
 use super::peers::Parcel;
-use super::{Event, Replica};
+use super::{Event, Replica, Responder};
 use crate::Position;
 use crate::seats::raft_id;
 use crate::shared::Shared;
@@ -22,6 +21,7 @@ use crate::wire::{Call, Reply};
 
 const CHUNK_BYTES: usize = 1 << 20;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
+const DECODE_TIMEOUT: Duration = Duration::from_secs(120);
 /// An image that is being sent or received is dropped after this long without use.
 const IDLE_TICKS: u64 = 200;
 
@@ -30,8 +30,15 @@ pub(super) struct Transfers {
     sending: usize,
     offer_used_at_tick: u64,
     incoming: Option<Incoming>,
-    /// The directory of the snapshot that Raft has been given.
-    arrived: Option<(Position, Bytes)>,
+    is_decoding: bool,
+}
+
+/// The leader's image, decoded, and the Raft message that came with it.
+pub(super) struct Arrival {
+    message: Message,
+    image: Image,
+    directory: Directory,
+    responder: Responder,
 }
 
 struct Incoming {
@@ -45,14 +52,16 @@ fn position_of(snapshot: &Snapshot) -> Position {
 }
 
 impl Replica {
-    /// Makes the image that Raft has asked for, which it takes when it next hears from the replica.
-    pub(super) fn make_offer(&mut self) {
-        if self.raft.store().wants_offer.take() && self.transfers.sending == 0 {
-            self.raft.mut_store().offer = None;
-            let image = Image::new(self.applied, self.seats.clone(), &self.directory);
-            self.raft.mut_store().offer = Some(image);
-            self.transfers.offer_used_at_tick = self.ticks;
-        }
+    pub(super) fn needs_offer(&self) -> bool {
+        self.raft.store().wants_offer.get() && self.transfers.sending == 0
+    }
+
+    /// Raft takes the image when it next hears from the replica that needs it.
+    pub(super) fn offer(&mut self, image: Image) {
+        let log = self.raft.mut_store();
+        log.offer = Some(image);
+        log.wants_offer.set(false);
+        self.transfers.offer_used_at_tick = self.ticks;
     }
 
     pub(super) fn drop_idle_images(&mut self) {
@@ -99,42 +108,57 @@ impl Replica {
         }
     }
 
-    /// Pairs a snapshot message with the chunks that came before it. False if they did not.
-    pub(super) fn attach_image(&mut self, message: &mut Message) -> bool {
+    /// Decodes the chunks that came before a snapshot message. The leader is answered only once Raft
+    /// has the message, or it would find the log still behind and send the image again.
+    pub(super) fn handle_snapshot(&mut self, message: Message, responder: Responder) {
         let position = position_of(message.get_snapshot());
         let incoming = self.transfers.incoming.take_if(|incoming| incoming.image == position);
-        let Some(incoming) = incoming else { return false };
-        self.transfers.arrived = Some((position, incoming.bytes.into()));
-        true
+        let Some(incoming) = incoming.filter(|_| !self.transfers.is_decoding) else { return };
+        self.transfers.is_decoding = true;
+        let decode = move || {
+            let directory = codec::decode(&incoming.bytes).ok()?;
+            let seats = codec::decode(&message.get_snapshot().data).ok()?;
+            let image = Image { position, seats, directory: incoming.bytes.into() };
+            Some(Box::new(Arrival { message, image, directory, responder }))
+        };
+        let (host, events) = (self.shared.host.clone(), self.events.clone());
+        self.shared.host.spawn(async move {
+            let _ = events.send(Event::ImageArrived(host.compute(decode).await)).await;
+        });
     }
 
-    /// Replaces the directory and the log, if Raft has accepted the image that arrived.
-    pub(super) fn install(&mut self, snapshot: &Snapshot) -> io::Result<()> {
-        let arrived = self.transfers.arrived.take();
-        if snapshot.is_empty() {
-            return Ok(());
+    /// Replaces the directory and the log, if Raft accepts the image.
+    pub(super) fn handle_arrival(&mut self, arrival: Option<Box<Arrival>>) {
+        self.transfers.is_decoding = false;
+        let Some(arrival) = arrival else { return };
+        let Arrival { message, image, directory, responder } = *arrival;
+        let _ = self.raft.step(message);
+        let _ = responder.send(Reply::Received);
+        let mut unused = Arc::new(directory);
+        if self.raft.snap().is_some_and(|snapshot| position_of(snapshot) == image.position) {
+            std::mem::swap(&mut self.directory, &mut unused);
+            (self.seats, self.applied) = (image.seats.clone(), image.position);
+            self.unapplied.clear();
+            self.raft.mut_store().restart_at(image.position);
+            self.writer.install(image);
+            self.shared.knowledge.lock().learn_commit(self.applied);
+            self.shared.learn_seats(&self.seats);
+            self.note_applied();
         }
-        let (position, directory) = arrived
-            .filter(|(position, _)| *position == position_of(snapshot))
-            .ok_or_else(|| io::Error::other("an image of the directory came without its chunks"))?;
-        // Freed first, so that two directories are never in memory at once.
-        self.directory = Directory::default();
-        self.directory = codec::decode(&directory).map_err(io::Error::other)?;
-        self.seats = codec::decode(&snapshot.data).map_err(io::Error::other)?;
-        self.applied = position;
-        self.raft.mut_store().restart_at(position);
-        self.writer.install(Image { position, seats: self.seats.clone(), directory });
-        Ok(())
+        self.review_leadership();
+        // Freeing a large directory takes long enough to miss heartbeats.
+        let host = self.shared.host.clone();
+        self.shared.host.spawn(async move { host.compute(move || drop(unused)).await });
     }
 }
 
 async fn deliver(shared: &Shared, image: Image, last: Parcel) -> Option<()> {
     let chunks = image.directory.chunks(CHUNK_BYTES).enumerate().map(|(number, chunk)| {
         let (offset, bytes) = ((number * CHUNK_BYTES) as u64, image.directory.slice_ref(chunk));
-        shared.request(Call::Chunk { image: image.position, offset, bytes })
+        (shared.request(Call::Chunk { image: image.position, offset, bytes }), CHUNK_TIMEOUT)
     });
-    for request in chunks.chain([last.request]) {
-        let reply = timeout(CHUNK_TIMEOUT, shared.call(&last.address, Lane::Write, request)).await;
+    for (request, patience) in chunks.chain([(last.request, DECODE_TIMEOUT)]) {
+        let reply = timeout(patience, shared.call(&last.address, Lane::Write, request)).await;
         matches!(reply, Ok(Ok(Reply::Received))).then_some(())?;
     }
     Some(())

@@ -49,9 +49,9 @@ pub(super) struct Writer {
     store: Store,
     write: Option<Write>,
     spare: Spare,
-    /// The leader's image, which replaces the whole log.
-    received: Option<Image>,
-    /// From its arrival until it is written, entries have no generation to go to.
+    /// The image that goes to the spare file next.
+    next_image: Option<Image>,
+    /// The leader's image replaces the whole log: until it is written, entries have nowhere to go.
     installing: bool,
     first_unwritten: Option<u64>,
     must_write: bool,
@@ -68,7 +68,7 @@ impl Writer {
             store,
             write: None,
             spare: Spare::Idle,
-            received: None,
+            next_image: None,
             installing: false,
             first_unwritten: None,
             must_write: false,
@@ -98,38 +98,48 @@ impl Writer {
         self.must_write = true;
     }
 
+    /// Whether the log has grown enough that it should start again from a newer image.
+    pub fn wants_image(&self) -> bool {
+        let is_free = self.next_image.is_none() && matches!(self.spare, Spare::Idle);
+        is_free && self.image_retry_ticks == 0 && self.store.wants_image()
+    }
+
+    /// Takes this replica's own image. Writes go on while it is stored.
+    pub fn move_to(&mut self, image: Image) {
+        self.next_image = Some(image);
+    }
+
+    /// Takes the leader's image.
     pub fn install(&mut self, image: Image) {
-        (self.received, self.installing, self.must_write) = (Some(image), true, true);
+        (self.next_image, self.installing, self.must_write) = (Some(image), true, true);
     }
 
     /// Entries after this one must stay in memory, to follow an image into its file.
     pub fn needs_entries_after(&self) -> u64 {
-        match (&self.received, &self.spare) {
+        match (&self.next_image, &self.spare) {
             (Some(image), _) => image.position.index,
             (None, Spare::Filling(index, _) | Spare::Filled(index, _)) => *index,
             (None, Spare::Idle) => u64::MAX,
         }
     }
 
-    /// Starts what can be started. `image` gives the directory as applied, if that is needed.
-    pub fn start(&mut self, log: &MemoryLog, marks: Marks, image: impl FnOnce() -> Image) {
+    /// Starts what can be started.
+    pub fn start(&mut self, log: &MemoryLog, marks: Marks) {
         if self.write.is_some() {
             return;
         }
-        self.spare = match (std::mem::replace(&mut self.spare, Spare::Idle), self.received.take()) {
-            (filling @ Spare::Filling(..), received) => {
-                self.received = received;
+        self.spare = match (std::mem::replace(&mut self.spare, Spare::Idle), self.next_image.take())
+        {
+            (filling @ Spare::Filling(..), next_image) => {
+                self.next_image = next_image;
                 filling
             }
-            (_, Some(received)) => self.fill(received),
+            (_, Some(image)) => Spare::Filling(image.position.index, self.store.prepare(image)),
             (Spare::Filled(index, cursor), None) => {
                 self.store.switch(cursor);
                 (self.first_unwritten, self.must_write) = (Some(index + 1), true);
                 self.installing = false;
                 Spare::Idle
-            }
-            (Spare::Idle, None) if self.store.wants_image() && self.image_retry_ticks == 0 => {
-                self.fill(image())
             }
             (Spare::Idle, None) => Spare::Idle,
         };
@@ -177,10 +187,6 @@ impl Writer {
             let _ = future.await;
         }
         self.store
-    }
-
-    fn fill(&mut self, image: Image) -> Spare {
-        Spare::Filling(image.position.index, self.store.prepare(image))
     }
 
     fn filled(&mut self, index: u64, result: io::Result<Cursor>) -> io::Result<()> {

@@ -7,6 +7,8 @@
 mod contents;
 pub(crate) mod frame;
 mod recover;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::sync::Arc;
@@ -63,6 +65,8 @@ pub(crate) struct Cursor {
     file: usize,
     generation: u64,
     image_bytes: u64,
+    /// The end of the first batch, which only carries entries over from the generation before.
+    carried_to: Option<u64>,
     offset: u64,
 }
 
@@ -115,6 +119,7 @@ impl Store {
         let frame = Frame { kind: Kind::Batch, generation, payload: codec::encode(batch) };
         let bytes = frame.encode(offset, self.pool);
         self.cursor.offset += bytes.len() as u64;
+        self.cursor.carried_to.get_or_insert(self.cursor.offset);
         let file = self.files[file].clone();
         Box::pin(async move {
             file.write_at(offset, vec![bytes]).await?;
@@ -123,8 +128,8 @@ impl Store {
     }
 
     pub fn wants_image(&self) -> bool {
-        let Cursor { image_bytes, offset, .. } = self.cursor;
-        offset - image_bytes > image_bytes.max(MIN_LOG_BYTES)
+        let Cursor { image_bytes, carried_to, offset, .. } = self.cursor;
+        offset - carried_to.unwrap_or(offset) > image_bytes.max(MIN_LOG_BYTES)
     }
 
     /// Writes an image to the spare file. Batches may be appended meanwhile, and an error harms nothing.
@@ -146,7 +151,7 @@ impl Store {
             }
             reserve(&files, offset).await;
             files[file].sync().await?;
-            Ok(Cursor { file, generation, image_bytes: offset, offset })
+            Ok(Cursor { file, generation, image_bytes: offset, carried_to: None, offset })
         })
     }
 

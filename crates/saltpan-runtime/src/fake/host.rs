@@ -104,6 +104,14 @@ impl Platform for FakeHost {
         self.world.spawn_for(Some(self.vitals.clone()), task);
     }
 
+    fn spawn_computation(&self, job: Box<dyn FnOnce() + Send>) {
+        let takes = self.chance.millis(0..20);
+        self.spawn(Box::pin(async move {
+            tokio::time::sleep(takes).await;
+            job();
+        }));
+    }
+
     fn random(&self) -> u64 {
         self.chance.bits()
     }

@@ -1,0 +1,127 @@
+//! Whatever happens to the files, recovery gives a state that was written, and says if it lost any.
+
+use proptest::prelude::*;
+use raft::prelude::Entry;
+use saltpan_proto::NodeId;
+use saltpan_runtime::fake::{Chance, FakeDisk, World};
+
+use super::frame::PAGE_BYTES;
+use super::*;
+
+const POOL: PoolId = PoolId(7);
+
+/// A store, and every state that it has acknowledged.
+struct History {
+    store: Store,
+    chance: Chance,
+    states: Vec<Contents>,
+}
+
+impl History {
+    async fn write(world: &World, disk: &dyn Disk, steps: usize) -> Self {
+        let (position, seats) = (Position { term: 1, index: 1 }, Seats::alone(NodeId(0), "a", 1));
+        let first = Contents::starting_at(Image { position, seats, directory: "first".into() });
+        let store = Store::create(disk, POOL, &Recovered::default(), &first).await.unwrap();
+        let mut history = Self { store, chance: world.chance(), states: vec![first] };
+        for _ in 0..steps {
+            let (next, write) = history.start_step().await;
+            write.await.unwrap();
+            history.states.push(next);
+        }
+        history
+    }
+
+    fn bytes(&self) -> Bytes {
+        vec![self.chance.bits() as u8; self.chance.index(3 * PAGE_BYTES)].into()
+    }
+
+    /// Appends, overwrites the uncommitted tail, or moves to a new image.
+    async fn start_step(&mut self) -> (Contents, BoxFuture<'static, io::Result<()>>) {
+        let mut next = self.states.last().unwrap().clone();
+        next.marks.term += 1;
+        let mut kept = 0;
+        if self.chance.percent(20) {
+            let (position, in_image) = (next.committed(), next.committed_entries().len());
+            next.entries.drain(..in_image);
+            (next.image.position, next.image.directory) = (position, self.bytes());
+            let cursor = self.store.prepare(next.image.clone()).await.unwrap();
+            self.store.switch(cursor);
+        } else {
+            let committed = next.committed_entries().len();
+            kept = committed + self.chance.index(next.entries.len() - committed + 1);
+            next.entries.truncate(kept);
+            for _ in 0..=self.chance.index(3) {
+                let (term, index) = (next.marks.term, next.last().index + 1);
+                next.entries.push(Entry { term, index, data: self.bytes(), ..Entry::default() });
+            }
+            next.marks.commit = self.chance.within(next.marks.commit..next.last().index + 1);
+        }
+        let write = self.store.append(&Batch::new(next.marks, &next.entries[kept..]));
+        (next, write)
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn a_power_cut_loses_at_most_the_write_under_way(seed: u64, steps in 0..20usize) {
+        World::run(seed, async |world| {
+            let (disk, host) = (FakeDisk::new(&world), world.boot());
+            let mut history = History::write(&world, &*disk.mount(&host), steps).await;
+            let (next, write) = history.start_step().await;
+            let _ = tokio::time::timeout(history.chance.millis(0..4), write).await;
+            host.kill();
+            disk.cut_power();
+            let found = recover(&*disk.mount(&world.boot()), POOL).await.unwrap().contents.unwrap();
+            assert!(Some(&found) == history.states.last() || found == next);
+        });
+    }
+
+    #[test]
+    fn damage_gives_an_earlier_state_that_does_not_pass_for_whole(seed: u64, steps in 0..20usize) {
+        World::run(seed, async |world| {
+            let disk = FakeDisk::new(&world);
+            let files = disk.mount(&world.boot());
+            let History { states, .. } = History::write(&world, &*files, steps).await;
+            disk.flip_bit(|_| true).unwrap();
+            let Some(mut found) = recover(&*files, POOL).await.unwrap().contents else { return };
+            let whole = std::mem::replace(&mut found.marks.whole, true);
+            let at = states.iter().position(|state| *state == found).expect("it was never written");
+            // Only the very last write can be mistaken for a torn one.
+            assert!(!whole || at + 2 >= states.len());
+            assert!(whole || at + 1 < states.len());
+        });
+    }
+
+    #[test]
+    fn any_damage_gives_a_state_that_was_written_and_a_store_that_works(seed: u64) {
+        World::run(seed, async |world| {
+            let disk = FakeDisk::new(&world);
+            let files = disk.mount(&world.boot());
+            let History { states, chance, .. } = History::write(&world, &*files, 12).await;
+            (0..chance.index(8)).for_each(|_| drop(disk.flip_bit(|_| true)));
+            disk.truncate(FILES[chance.index(2)], chance.within(0..200_000));
+            let mut recovered = recover(&*files, POOL).await.unwrap();
+            let Some(mut found) = recovered.contents.take() else { return };
+            Store::create(&*files, POOL, &recovered, &found).await.unwrap();
+            assert_eq!(recover(&*files, POOL).await.unwrap().contents.as_ref(), Some(&found));
+            found.marks.whole = true;
+            assert!(states.contains(&found));
+        });
+    }
+
+    #[test]
+    fn a_frame_is_read_only_intact_and_in_its_place(payload: Vec<u8>, at: prop::sample::Index, bit in 0..8u8) {
+        let frame = Frame { kind: Kind::Batch, generation: 3, payload: payload.into() };
+        let bytes = frame.encode(0, POOL);
+        prop_assert_eq!(Frame::parse(&bytes, 0, POOL).unwrap(), Some(frame.clone()));
+        prop_assert!(Frame::parse(&bytes, 0, PoolId(8)).is_err());
+        let moved = [&bytes[..], &bytes[..]].concat().into();
+        prop_assert_eq!(Frame::parse(&moved, bytes.len(), POOL).unwrap(), None);
+        let (at, mut flipped) = (at.index(HEADER_BYTES + frame.payload.len()), bytes.to_vec());
+        flipped[at] ^= 1 << bit;
+        prop_assert_eq!(Frame::parse(&flipped.into(), 0, POOL).unwrap(), None);
+        prop_assert_eq!(Frame::parse(&bytes.slice(..at), 0, POOL).unwrap(), None);
+    }
+}
