@@ -88,7 +88,18 @@ impl FakeNetwork {
 
     /// Loses everything that `from` sends to `to`.
     pub fn cut_one_way(&self, from: &str, to: &str) {
-        self.wires.lock().cuts.entry(from.into()).or_default().insert(to.into());
+        self.set_cut(from, to, true);
+    }
+
+    /// Cuts or mends the way from `from` to `to`.
+    pub fn set_cut(&self, from: &str, to: &str, is_cut: bool) {
+        let mut wires = self.wires.lock();
+        let deaf = wires.cuts.entry(from.into()).or_default();
+        if is_cut {
+            deaf.insert(to.into())
+        } else {
+            deaf.remove(to)
+        };
     }
 
     /// Loses everything between `a` and `b`.

@@ -1,0 +1,67 @@
+//! Asks for outcomes, from any node: of transactions whose programs never heard, of those that are
+//! still open, and again of those that are long settled.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use saltpan_proto::directory::{Applied, Command, Commit};
+use saltpan_proto::{Committed, Error, Outcome, TxnId};
+use saltpan_runtime::fake::Chance;
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, Node, operator};
+
+pub async fn run(cluster: Arc<Cluster>) {
+    let chance = cluster.world.chance();
+    loop {
+        sleep(chance.millis(1..1000)).await;
+        let mut chosen = in_doubt(&cluster);
+        let count = cluster.history().transactions.len();
+        if count > 0 && !cluster.is_winding_down() {
+            chosen.extend([chance.index(count), count - 1 - chance.index(count.min(4))]);
+        }
+        join_all(chosen.into_iter().map(|index| ask(&cluster, &chance, index))).await;
+    }
+}
+
+pub fn in_doubt(cluster: &Cluster) -> Vec<usize> {
+    let history = cluster.history();
+    (0..history.transactions.len())
+        .filter(|&index| history.transactions[index].is_in_doubt())
+        .collect()
+}
+
+pub async fn ask(cluster: &Cluster, chance: &Chance, index: usize) {
+    let Some(id) = cluster.history().transactions[index].writer_id() else { return };
+    let outcome =
+        match cluster.on_any(chance, async move |node| node.engine.outcome(id).await).await {
+            Some(Ok(outcome)) => outcome,
+            Some(Err(Error::Unavailable(_))) | None => return,
+            Some(Err(error)) => panic!("the outcome of {id} is kept for a day, yet: {error}"),
+        };
+    tracing::debug!(target: "sim", "the outcome of {id} is {outcome:?}");
+    let now = cluster.moment();
+    cluster.history().transactions[index].outcomes.push((now, outcome));
+    if outcome == Outcome::Committed && cluster.history().transactions[index].is_in_doubt() {
+        let landed = cluster.on_any(chance, |node| find_landing(node, id)).await.flatten();
+        let txn = &mut cluster.history().transactions[index];
+        txn.landed = txn.landed.take().or(landed);
+    }
+}
+
+/// Sending a record that has landed again only fetches its result. The checker takes that as a
+/// claim, to be borne out by every read, so a wrong one can fail a run but cannot pass it.
+async fn find_landing(node: Node, txn: TxnId) -> Option<Committed> {
+    let repeat = Commit {
+        txn,
+        user: operator(),
+        writes: Vec::new(),
+        extents: Vec::new(),
+        lives: Vec::new(),
+    };
+    match node.control.submit(Command::Commit(repeat), Duration::from_secs(8)).await {
+        Ok(Ok(Applied::Committed(committed))) => Some(committed),
+        _ => None,
+    }
+}

@@ -1,0 +1,126 @@
+//! Calls fail, and take long, only when the promises allow it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use rangemap::RangeSet;
+use saltpan_proto::Error;
+
+use crate::arrays::{Array, Purpose};
+use crate::history::{Excuse, History, Step, Txn};
+use crate::{Promise, Violation};
+
+const BOUND: Duration = Duration::from_secs(10);
+
+pub fn check_errors(history: &History) -> Result<(), Violation> {
+    for txn in &history.transactions {
+        if let Some((returned, Err(error))) = &txn.begun {
+            check_error(history, txn, returned.at, error)?;
+        }
+        for step in &txn.steps {
+            let Step::Read { range, returned, result: Err(error), .. } = step else { continue };
+            // What a transaction wrote itself is not saved until it has committed.
+            let tile = txn.tiles[*range];
+            let has_written = |step: &Step| matches!(step, Step::Write { range: written, .. } if written == range);
+            let is_saved = tile.purpose == Purpose::Read || !txn.steps.iter().any(has_written);
+            if is_saved && tile.array != Array::Scratch {
+                check_error(history, txn, returned.at, error)?;
+            }
+        }
+        if let Some((_, Err(error))) = &txn.commit_returned
+            && !matches!(
+                error,
+                Error::Refused(_)
+                    | Error::NoSpace(_)
+                    | Error::Unavailable(_)
+                    | Error::OutcomeUnknown(_)
+            )
+        {
+            return Promise::Bounded.broken(format!("{} ended with {error:?}", txn.describe()));
+        }
+    }
+    Ok(())
+}
+
+/// Losing two other nodes never harms a running program, unless it uses scratch arrays.
+fn check_error(
+    history: &History,
+    txn: &Txn,
+    returned: Duration,
+    error: &Error,
+) -> Result<(), Violation> {
+    let is_disturbed = |excuse| {
+        matches!(excuse, Excuse::Outage | Excuse::Ruin) || excuse == Excuse::Victim(txn.node)
+    };
+    // A second begin at an old version relies on a pin that its node may have lost before the call.
+    let since = if txn.at.is_some() { Duration::ZERO } else { txn.called.at };
+    let uses_scratch = txn.tiles.iter().any(|tile| tile.array == Array::Scratch);
+    let after_any_fault = || history.is_excused(Duration::ZERO..returned, |_| true);
+    let (is_allowed, promise) = match error {
+        Error::RangeLost { array, .. } if *array == Array::Scratch.name() => {
+            (after_any_fault(), Promise::Saved)
+        }
+        Error::RangeLost { .. } => {
+            (history.is_excused(since..returned, is_disturbed), Promise::Saved)
+        }
+        Error::Unavailable(_) if uses_scratch && txn.begun().is_none() => {
+            (after_any_fault(), Promise::Progress)
+        }
+        Error::Unavailable(_) => {
+            (history.is_excused(since..returned, is_disturbed), Promise::Progress)
+        }
+        _ => (false, Promise::Progress),
+    };
+    if is_allowed {
+        Ok(())
+    } else {
+        promise.broken(format!("{} got {error:?} at {returned:.3?}", txn.describe()))
+    }
+}
+
+pub fn check_delays(history: &History) -> Result<(), Violation> {
+    for txn in &history.transactions {
+        if let (Some(called), Some((returned, _))) = (txn.commit_called, &txn.commit_returned)
+            && returned.at - called.at > BOUND
+            && !history
+                .is_excused(called.at..returned.at, |excuse| excuse == Excuse::Frozen(txn.node))
+        {
+            let took = returned.at - called.at;
+            return Promise::Bounded
+                .broken(format!("the end call of {} took {took:.3?}", txn.describe()));
+        }
+    }
+    match longest_stall(history) {
+        (stall, node, since) if stall > BOUND => Promise::Progress.broken(format!(
+            "node {node} was well, but could not commit for {stall:.3?} from {since:.3?}"
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// The longest that a node with no excuse tried in vain to commit: how long, which node, from when.
+pub fn longest_stall(history: &History) -> (Duration, usize, Duration) {
+    let mut trying_since = BTreeMap::new();
+    let mut stalls: Vec<(usize, Range<Duration>)> = Vec::new();
+    let is_pulse =
+        |txn: &&Txn| txn.tiles[0].array == Array::Pulse && txn.called.at < history.load.end;
+    for txn in history.transactions.iter().filter(is_pulse) {
+        let since = *trying_since.entry(txn.node).or_insert(txn.called.at);
+        if let Some((returned, Ok(_))) = &txn.commit_returned {
+            trying_since.remove(&txn.node);
+            stalls.push((txn.node, since..returned.at));
+        }
+    }
+    stalls.extend(trying_since.into_iter().map(|(node, since)| (node, since..history.load.end)));
+    let unexcused = stalls.into_iter().flat_map(|(node, stall)| {
+        let applies = |excuse| excuse == Excuse::Outage || excuse == Excuse::Victim(node);
+        let excuses = history
+            .disturbances
+            .iter()
+            .filter(|other| applies(other.kind) && !other.time.is_empty());
+        let excused: RangeSet<_> = excuses.map(|other| other.time.clone()).collect();
+        excused.gaps(&stall).map(|gap| (gap.end - gap.start, node, gap.start)).collect::<Vec<_>>()
+    });
+    unexcused.max().unwrap_or_default()
+}

@@ -1,0 +1,246 @@
+//! The simulated machines, and starting and stopping the nodes on them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use parking_lot::{Mutex, MutexGuard};
+use saltpan_consensus::Control;
+use saltpan_engine::Engine;
+use saltpan_flash::{ShardStore, StoreConfig};
+use saltpan_proto::{ArrayId, NodeId, PoolId, TxnId, User};
+use saltpan_runtime::fake::{Chance, Conditions, FakeDisk, FakeHost, FakeNetwork, World};
+use saltpan_runtime::{Host, Platform};
+use tokio::sync::watch;
+use tracing::{Instrument, Span};
+
+use crate::history::{Disturbance, Excuse, History, Moment};
+use crate::program;
+use crate::scenario::Scenario;
+
+const POOL: PoolId = PoolId(0x5a17);
+pub const SCRUB_REST: Duration = Duration::from_secs(5);
+/// The nodes' counters that show which of their paths a run took.
+const COUNTERS: [&str; 7] = [
+    "commits_topped_up",
+    "compacted_bytes",
+    "damaged_shards",
+    "degraded_read_bytes",
+    "leases_lost",
+    "repaired_bytes",
+    "topped_up_bytes",
+];
+
+pub struct Cluster {
+    pub world: World,
+    pub scenario: Scenario,
+    pub network: FakeNetwork,
+    pub disks: Vec<FakeDisk>,
+    processes: Mutex<Vec<Option<Process>>>,
+    history: Mutex<History>,
+    /// In the order of `Array::ALL`. Programs start once it is set.
+    pub arrays: watch::Sender<Option<Vec<ArrayId>>>,
+    /// The transaction that last began its end call.
+    pub committing: watch::Sender<Option<TxnId>>,
+    pub is_winding_down: AtomicBool,
+}
+
+struct Process {
+    host: FakeHost,
+    /// Absent while it starts.
+    node: Option<Node>,
+}
+
+/// A node that is running.
+#[derive(Clone)]
+pub struct Node {
+    pub number: usize,
+    pub host: FakeHost,
+    pub engine: Engine,
+    pub control: Control,
+    pub store: ShardStore,
+}
+
+pub fn address(node: usize) -> String {
+    format!("node-{node}:1")
+}
+
+pub fn operator() -> User {
+    User { uid: 0, gids: vec![0], operator: true }
+}
+
+impl Cluster {
+    pub fn new(world: &World, scenario: Scenario) -> Arc<Self> {
+        let disks: Vec<_> = (0..scenario.nodes).map(|_| FakeDisk::new(world)).collect();
+        disks.iter().for_each(|disk| disk.set_latency_ms(scenario.disk_latency_ms.clone()));
+        let cluster = Self {
+            world: world.clone(),
+            network: FakeNetwork::new(world),
+            processes: Mutex::new(disks.iter().map(|_| None).collect()),
+            disks,
+            scenario,
+            history: Mutex::default(),
+            arrays: watch::Sender::new(None),
+            committing: watch::Sender::new(None),
+            is_winding_down: false.into(),
+        };
+        cluster.network.set_conditions(cluster.usual_conditions());
+        Arc::new(cluster)
+    }
+
+    pub fn usual_conditions(&self) -> Conditions {
+        Conditions { delay_ms: self.scenario.network_delay_ms.clone(), ..Conditions::default() }
+    }
+
+    pub fn numbers(&self) -> std::ops::Range<usize> {
+        0..self.scenario.nodes
+    }
+
+    pub async fn found(&self) {
+        let disk = self.disks[0].mount(&self.world.boot());
+        saltpan_consensus::found(disk, &self.consensus_config(0)).await.expect("the disk is empty");
+    }
+
+    /// Starts a node, with its programs, unless it is running.
+    pub fn start(self: &Arc<Self>, number: usize) {
+        let mut processes = self.processes.lock();
+        if processes[number].is_none() {
+            tracing::info!(target: "sim", "node {number} starts");
+            let host = self.world.boot();
+            processes[number] = Some(Process { host: host.clone(), node: None });
+            let span = tracing::error_span!(parent: None, "node", number);
+            let traced =
+                Host::new(Arc::new(Traced(host.clone(), span)), host.host().metrics().clone());
+            traced.clone().spawn(self.clone().boot(number, host, traced));
+        }
+    }
+
+    async fn boot(self: Arc<Self>, number: usize, fake: FakeHost, host: Host) {
+        let (network, disk) =
+            (self.network.attach(&fake, &address(number)), self.disks[number].mount(&fake));
+        let store = ShardStore::open(
+            host.clone(),
+            disk.clone(),
+            StoreConfig { pool: POOL, capacity_bytes: 1 << 30 },
+        );
+        let store = store.await.expect("no damage stops a store from opening");
+        let control =
+            Control::start(host.clone(), network.clone(), disk, self.consensus_config(number));
+        let control = control.await.expect("no damage stops a node from starting");
+        let engine = Engine::start(
+            host,
+            network,
+            control.clone(),
+            store.clone(),
+            self.engine_config(number),
+        );
+        let node = Node { number, host: fake, engine, control, store };
+        if let Some(process) = &mut self.processes.lock()[number] {
+            process.node = Some(node.clone());
+        }
+        program::start_all(self, node).await;
+    }
+
+    fn consensus_config(&self, number: usize) -> saltpan_consensus::Config {
+        let seeds = self.numbers().filter(|&other| other != number).take(5).map(address).collect();
+        saltpan_consensus::Config {
+            pool: POOL,
+            node: NodeId(number as u32),
+            address: address(number),
+            seeds,
+        }
+    }
+
+    fn engine_config(&self, number: usize) -> saltpan_engine::Config {
+        saltpan_engine::Config {
+            domain: format!("rack-{}", number % self.scenario.domains),
+            data_shards: self.scenario.data_shards,
+            shard_bytes: self.scenario.shard_bytes,
+            least_coded_bytes: self.scenario.least_coded_bytes,
+            scrub_rest: SCRUB_REST,
+            ..saltpan_engine::Config::new(NodeId(number as u32), address(number), 2 << 20)
+        }
+    }
+
+    /// Kills a node, with its programs, if it is running.
+    pub fn kill(&self, number: usize) {
+        let Some(Process { host, .. }) = self.processes.lock()[number].take() else { return };
+        tracing::info!(target: "sim", "node {number} is killed");
+        host.kill();
+        for name in COUNTERS {
+            self.history()
+                .count(format!("nodes: {name}"), host.host().metrics().counter(name).get());
+        }
+    }
+
+    pub fn host(&self, number: usize) -> Option<FakeHost> {
+        self.processes.lock()[number].as_ref().map(|process| process.host.clone())
+    }
+
+    /// The nodes that have started and are not frozen.
+    pub fn running(&self) -> Vec<Node> {
+        let processes = self.processes.lock();
+        let nodes = processes.iter().flatten().filter_map(|process| process.node.clone());
+        nodes.filter(|node| !node.host.is_paused()).collect()
+    }
+
+    /// Makes a call on some running node. `None` if that dies, or takes longer than any call should.
+    pub async fn on_any<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        chance: &Chance,
+        call: impl FnOnce(Node) -> F,
+    ) -> Option<T> {
+        let node = chance.pick(&self.running())?.clone();
+        let answer = node.host.clone().run(call(node));
+        tokio::time::timeout(Duration::from_secs(20), answer).await.ok()?
+    }
+
+    pub fn history(&self) -> MutexGuard<'_, History> {
+        self.history.lock()
+    }
+
+    pub fn moment(&self) -> Moment {
+        let mut history = self.history();
+        history.last_order += 1;
+        Moment { order: history.last_order, at: self.world.now() }
+    }
+
+    /// Puts an excuse in force, until [`Cluster::withdraw`].
+    pub fn excuse(&self, kind: Excuse) {
+        self.history()
+            .disturbances
+            .push(Disturbance { kind, time: self.world.now()..Duration::MAX });
+    }
+
+    pub fn withdraw(&self, chosen: impl Fn(Excuse) -> bool) {
+        for disturbance in self.history().disturbances.iter_mut().filter(|open| chosen(open.kind)) {
+            disturbance.time.end = disturbance.time.end.min(self.world.now());
+        }
+    }
+
+    pub fn is_winding_down(&self) -> bool {
+        self.is_winding_down.load(Relaxed)
+    }
+}
+
+/// Makes a node's log lines say which node they are from.
+struct Traced(FakeHost, Span);
+
+impl Platform for Traced {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.0.spawn(if self.1.is_disabled() {
+            task
+        } else {
+            Box::pin(task.instrument(self.1.clone()))
+        });
+    }
+
+    fn random(&self) -> u64 {
+        self.0.random()
+    }
+
+    fn now(&self) -> Duration {
+        self.0.now()
+    }
+}

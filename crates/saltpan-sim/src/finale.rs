@@ -1,0 +1,141 @@
+//! After the last fault: read everything, then look at the disks themselves for what status cannot
+//! show, which is a copy that is only believed in, or one that is never deleted.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::join_all;
+use saltpan_consensus::Freshness;
+use saltpan_proto::directory::{Answer, Query};
+use saltpan_proto::{CatalogChange, Error, ShardKey};
+use saltpan_runtime::fake::Chance;
+
+use crate::arrays::{Array, Purpose, Slice, Tile};
+use crate::cluster::{Cluster, Node, operator};
+use crate::health::{self, eventually};
+use crate::program::Program;
+use crate::script::Script;
+use crate::{Promise, Violation, arbiter};
+
+pub async fn run(cluster: &Arc<Cluster>) -> Result<(), Violation> {
+    let chance = &cluster.world.chance();
+    cluster.history().load.end = cluster.world.now();
+    cluster.is_winding_down.store(true, Relaxed);
+    eventually(Promise::Progress, async || find_unfinished(cluster)).await?;
+    let count = cluster.history().transactions.len();
+    join_all((0..40).map(|_| arbiter::ask(cluster, chance, chance.index(count)))).await;
+    for array in Array::ALL {
+        read_or_heal(cluster, chance, array).await?;
+    }
+    health::await_protection(cluster, chance).await?;
+    let nothing_is_lost = async || match health::status(cluster, chance).await?.0.lost {
+        lost if lost.is_empty() => Ok(()),
+        lost => {
+            Err(format!("status says that {lost:?} are lost, though they were read or overwritten"))
+        }
+    };
+    eventually(Promise::Loud, nothing_is_lost).await?;
+
+    delete(cluster, chance, Array::Scratch).await?;
+    eventually(Promise::Protected, async || find_missing_copy(cluster).await).await?;
+    for array in Array::ALL {
+        delete(cluster, chance, array).await?;
+    }
+    eventually(Promise::Collected, async || find_leak(cluster, chance).await).await?;
+    eventually(Promise::Final, async || find_unfinished(cluster)).await.map(drop)
+}
+
+fn find_unfinished(cluster: &Cluster) -> Result<(), String> {
+    match cluster.history().transactions.iter().find(|txn| !txn.is_over || txn.is_in_doubt()) {
+        Some(txn) if txn.is_over => Err(format!("no outcome is known of {}", txn.describe())),
+        Some(txn) => Err(format!("{} of {:?} has not ended", txn.describe(), txn.tiles)),
+        None => Ok(()),
+    }
+}
+
+/// The checker judges these reads like any others, and whether a loss was allowed.
+async fn read_or_heal(
+    cluster: &Arc<Cluster>,
+    chance: &Chance,
+    array: Array,
+) -> Result<(), Violation> {
+    let perform = async |purpose, rows| {
+        let (script, shared) =
+            (Script::plain(Tile::of_rows(array, purpose, rows)), cluster.clone());
+        cluster
+            .on_any(chance, async move |node| Program::new(shared, node).perform(script).await)
+            .await
+    };
+    let look = async || match perform(Purpose::Read, Slice::ALL).await {
+        Some(Ok(())) => Ok(()),
+        Some(Err(error @ Error::RangeLost { .. })) => {
+            join_all((0..24).map(|row| perform(Purpose::Read, Slice::of(row..row + 1)))).await;
+            let written = perform(Purpose::Write, Slice::ALL).await;
+            Err(format!("{error}; overwriting gave {written:?}"))
+        }
+        other => Err(format!("reading {array:?} gives {other:?}")),
+    };
+    eventually(Promise::Loud, look).await.map(drop)
+}
+
+async fn delete(cluster: &Cluster, chance: &Chance, array: Array) -> Result<(), Violation> {
+    let delete = async move |node: Node| {
+        node.engine.catalog(&operator(), CatalogChange::Delete { name: array.name() }).await
+    };
+    let look = async || match cluster.on_any(chance, delete).await {
+        Some(Ok(()) | Err(Error::NotFound(_))) => Ok(()),
+        other => Err(format!("deleting {array:?} gives {other:?}")),
+    };
+    eventually(Promise::Progress, look).await.map(drop)
+}
+
+/// Every extent must have its spares, in different domains, and each must pass its checksums.
+async fn find_missing_copy(cluster: &Cluster) -> Result<(), String> {
+    let (nodes, scenario) = (cluster.running(), &cluster.scenario);
+    let ask =
+        async |query| nodes[0].control.ask(query, Freshness::Newest, Duration::from_secs(5)).await;
+    let mut ids = BTreeSet::new();
+    for node in &nodes {
+        let mut after: Option<ShardKey> = None;
+        loop {
+            let answer = ask(Query::Holdings { node: node.engine.node(), after }).await;
+            let Ok(Answer::Holdings(keys)) = answer else {
+                return Err(format!("holdings: {answer:?}"));
+            };
+            let Some(&last) = keys.last() else { break };
+            ids.extend(keys.iter().map(|key| key.name.extent));
+            after = Some(last);
+        }
+    }
+    let answer = ask(Query::Extents(ids.into_iter().collect())).await;
+    let Ok(Answer::Extents(extents)) = answer else { return Err(format!("extents: {answer:?}")) };
+    let is_protected = async |extent: &saltpan_proto::Extent| {
+        let mut domains = BTreeSet::new();
+        for (holder, key) in extent.shards() {
+            if nodes[holder.0 as usize].store.verify(key).await == Ok(extent.shard_bytes()) {
+                domains.insert(holder.0 as usize % scenario.domains);
+            }
+        }
+        let is_enough =
+            domains.len() >= usize::from(extent.layout.data) + 2.min(scenario.nodes - 1);
+        is_enough
+            .then_some(())
+            .ok_or_else(|| format!("only domains {domains:?} have good shards of {extent:?}"))
+    };
+    join_all(extents.iter().map(is_protected)).await.into_iter().collect()
+}
+
+async fn find_leak(cluster: &Cluster, chance: &Chance) -> Result<(), String> {
+    let (directory, _) = health::status(cluster, chance).await?;
+    if directory.extents + directory.map_entries > 0 || !directory.locks.is_empty() {
+        return Err(format!("every array is deleted, but the directory has {directory:?}"));
+    }
+    match cluster.running().iter().find(|node| node.store.used_bytes() > 0) {
+        Some(node) => {
+            Err(format!("node {} still has {:?}", node.number, node.store.keys().first()))
+        }
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,85 @@
+//! Waiting for the pool to be well, judged as an operator would: by its status.
+
+use std::time::Duration;
+
+use saltpan_proto::directory::NodeState;
+use saltpan_proto::status::{DirectoryStatus, PoolStatus};
+use saltpan_runtime::fake::Chance;
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{Cluster, operator};
+use crate::{Promise, Violation};
+
+const WITHIN: Duration = Duration::from_secs(90);
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A node that has just been let go may yet find that it lost its lease.
+const GOOD_LOOKS: u32 = 3;
+
+/// Calls `look` until it has no complaint, or it is too late. Gives the time that took.
+pub async fn eventually(
+    promise: Promise,
+    mut look: impl AsyncFnMut() -> Result<(), String>,
+) -> Result<Duration, Violation> {
+    let started = Instant::now();
+    loop {
+        match look().await {
+            Ok(()) => return Ok(started.elapsed()),
+            Err(complaint) if started.elapsed() > WITHIN => {
+                return promise.broken(format!("after {WITHIN:?}, {complaint}"));
+            }
+            Err(complaint) => tracing::debug!(target: "sim", "waiting: {complaint}"),
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+pub async fn status(
+    cluster: &Cluster,
+    chance: &Chance,
+) -> Result<(DirectoryStatus, PoolStatus), String> {
+    let status = cluster.on_any(chance, async |node| node.engine.status().await).await;
+    let status = status.ok_or("no node gives a status")?;
+    Ok((status.directory.clone()?, status))
+}
+
+/// Waits until the nodes that run are up, the others down, every seat is filled and every byte is
+/// protected. From then on, the pool owes its users two more losses.
+pub async fn await_protection(cluster: &Cluster, chance: &Chance) -> Result<Duration, Violation> {
+    let mut good_looks = 0;
+    let look = async || {
+        find_fault(cluster, chance).await.inspect_err(|_| good_looks = 0)?;
+        good_looks += 1;
+        if good_looks < GOOD_LOOKS {
+            Err("the pool is well only now and then".into())
+        } else {
+            Ok(())
+        }
+    };
+    Ok(eventually(Promise::Protected, look).await?.saturating_sub(LOOK_EVERY * (GOOD_LOOKS - 1)))
+}
+
+async fn find_fault(cluster: &Cluster, chance: &Chance) -> Result<(), String> {
+    let (directory, status) = status(cluster, chance).await?;
+    if status.nodes.len() < cluster.scenario.nodes {
+        return Err("some nodes have not joined".into());
+    }
+    for node in &status.nodes {
+        let (id, is_running) = (node.id, cluster.host(node.id.0 as usize).is_some());
+        if matches!(node.state, NodeState::Draining | NodeState::Drained) {
+            cluster
+                .on_any(chance, async move |node| node.engine.undrain(&operator(), id).await)
+                .await;
+        }
+        if node.state != if is_running { NodeState::Up } else { NodeState::Down } {
+            return Err(format!("node {id} is {:?}", node.state));
+        }
+    }
+    let is_voter = |report: &&saltpan_proto::status::NodeReport| report.voter;
+    let voters =
+        status.nodes.iter().filter_map(|node| node.report.as_ref()).filter(is_voter).count();
+    match directory.under_protected_bytes {
+        _ if voters != cluster.scenario.voters() => Err(format!("there are {voters} voters")),
+        0 => Ok(()),
+        bytes => Err(format!("{bytes} bytes are under-protected")),
+    }
+}

@@ -1,0 +1,26 @@
+//! A whole pool in one thread, replayable from a seed: the production consensus, directory, engine
+//! and shard store, on a simulated clock, network and disks.
+//!
+//! A seed gives a `scenario`. The `cluster` runs its nodes, each with a few `program`s, while the
+//! `nemesis` strikes. All that the programs send and get back goes into the `history`, where the
+//! `arbiter` adds the outcomes that they never learnt. After the `finale`, which looks for
+//! missing and leaked shards, the `checker` holds the history against the promises.
+
+mod arbiter;
+mod arrays;
+mod batch;
+mod checker;
+mod cluster;
+mod finale;
+mod health;
+mod history;
+mod nemesis;
+mod program;
+mod report;
+mod run;
+mod scenario;
+mod script;
+
+pub use batch::run_all;
+pub use report::{Promise, Report, Summary, Violation};
+pub use run::run;

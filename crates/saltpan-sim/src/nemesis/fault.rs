@@ -1,0 +1,251 @@
+//! What can befall one node. Each fault ends by itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use saltpan_proto::NodeId;
+use saltpan_proto::directory::NodeState;
+use saltpan_runtime::fake::{Chance, Conditions, DiskImage, FakeDisk};
+use tokio::time::sleep;
+
+use crate::cluster::{Cluster, SCRUB_REST, address, operator};
+use crate::history::Excuse;
+use crate::{Promise, Violation, health};
+
+const LOCKS_FREED_WITHIN: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Stop(Loss),
+    /// Killed and restarted, again and again.
+    Flap,
+    Pause,
+    Drain,
+    Isolate,
+    /// It is heard, but hears nothing.
+    Deafen,
+    /// It hears, but is not heard.
+    Mute,
+    LoseAndDelayPackets,
+    /// Bits of its shards flip while it runs.
+    Rot,
+    FillDisk,
+    FailSyncs,
+    SlowDisk,
+    JumpClock,
+}
+
+/// What happens to a stopped node's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    Nothing,
+    Power,
+    Wipe,
+    RollBack,
+    /// Flipped bits and a short file, anywhere.
+    Damage,
+}
+
+impl Loss {
+    pub const LASTING: [Self; 3] = [Self::Wipe, Self::RollBack, Self::Damage];
+
+    pub fn inflict(self, disk: &FakeDisk, backups: &[DiskImage], chance: &Chance) {
+        match self {
+            Self::Nothing => {}
+            Self::Power => disk.cut_power(),
+            Self::Wipe => disk.wipe(),
+            Self::RollBack => {
+                disk.roll_back(chance.pick(backups).expect("every episode starts with a backup"))
+            }
+            Self::Damage => {
+                (0..=chance.index(20)).for_each(|_| drop(disk.flip_bit(|_| true)));
+                if let Some((file, size)) =
+                    chance.pick(&disk.files()).filter(|_| chance.percent(50))
+                {
+                    disk.truncate(file, chance.within(0..*size));
+                }
+            }
+        }
+    }
+}
+
+impl Fault {
+    pub const ALL: [Self; 20] = [
+        Self::Stop(Loss::Nothing),
+        Self::Stop(Loss::Power),
+        Self::Stop(Loss::Wipe),
+        Self::Stop(Loss::Wipe),
+        Self::Stop(Loss::RollBack),
+        Self::Stop(Loss::RollBack),
+        Self::Stop(Loss::Damage),
+        Self::Flap,
+        Self::Pause,
+        Self::Pause,
+        Self::Drain,
+        Self::Isolate,
+        Self::Deafen,
+        Self::Mute,
+        Self::LoseAndDelayPackets,
+        Self::Rot,
+        Self::FillDisk,
+        Self::FailSyncs,
+        Self::SlowDisk,
+        Self::JumpClock,
+    ];
+}
+
+pub fn draw_bad_conditions(chance: &Chance) -> Conditions {
+    Conditions {
+        delay_ms: 0..[5, 50, 400][chance.index(3)],
+        stall_percent: [0, 2, 10][chance.index(3)],
+        break_percent: [1, 5, 25][chance.index(3)],
+    }
+}
+
+/// One fault on one node.
+#[derive(Clone, Copy)]
+pub struct Strike<'a> {
+    pub cluster: &'a Arc<Cluster>,
+    pub chance: &'a Chance,
+    pub node: usize,
+    pub backups: &'a [DiskImage],
+    pub length: Duration,
+}
+
+impl Strike<'_> {
+    pub async fn inflict(&self, fault: Fault) -> Result<(), Violation> {
+        let Self { cluster, chance, node, length, .. } = *self;
+        let (disk, host) =
+            (&cluster.disks[node], cluster.host(node).expect("only running nodes are struck"));
+        match fault {
+            Fault::Stop(loss) => self.stop(loss).await?,
+            Fault::Flap => {
+                for _ in 0..4 {
+                    cluster.kill(node);
+                    [Loss::Nothing, Loss::Power][chance.index(2)].inflict(disk, &[], chance);
+                    cluster.start(node);
+                    sleep(chance.millis(0..length.as_millis() as u64 / 3)).await;
+                }
+            }
+            Fault::Pause => {
+                cluster.excuse(Excuse::Frozen(node));
+                host.pause();
+                self.see_locks_freed().await?;
+                host.resume();
+                cluster.withdraw(|excuse| excuse == Excuse::Frozen(node));
+            }
+            Fault::Drain => self.drain().await?,
+            Fault::Isolate => self.during(|on| self.set_cuts(on, true, true)).await,
+            Fault::Deafen => self.during(|on| self.set_cuts(on, true, false)).await,
+            Fault::Mute => self.during(|on| self.set_cuts(on, false, true)).await,
+            Fault::LoseAndDelayPackets => {
+                self.during(|on| {
+                    cluster
+                        .network
+                        .set_conditions_at(&address(node), on.then(|| draw_bad_conditions(chance)))
+                })
+                .await;
+            }
+            Fault::Rot => {
+                (0..=chance.index(60))
+                    .for_each(|_| drop(disk.flip_bit(|file| file.ends_with(".slab"))));
+                // Until a scrub has found it, the pool cannot know that it is under-protected.
+                let shards =
+                    cluster.running().iter().map(|node| node.store.keys().len()).max().unwrap_or(0);
+                let pass =
+                    Duration::from_millis(shards as u64 * 2 * cluster.scenario.disk_latency_ms.end);
+                sleep(SCRUB_REST + 2 * pass).await;
+            }
+            Fault::FillDisk => self.during(|on| disk.set_full(on)).await,
+            Fault::FailSyncs => self.during(|on| disk.set_failing_syncs(on)).await,
+            Fault::SlowDisk => {
+                let (slow, usual) =
+                    (0..[300, 3000, 20_000][chance.index(3)], &cluster.scenario.disk_latency_ms);
+                self.during(|on| {
+                    disk.set_latency_ms(if on { slow.clone() } else { usual.clone() })
+                })
+                .await;
+                // Calls that are under way keep their latency.
+                sleep(Duration::from_millis(slow.end)).await;
+            }
+            Fault::JumpClock => {
+                host.jump_clock(chance.millis(0..[10_000, 3_600_000][chance.index(2)]))
+            }
+        }
+        Ok(())
+    }
+
+    async fn during(&self, set: impl Fn(bool)) {
+        set(true);
+        sleep(self.length).await;
+        set(false);
+    }
+
+    fn set_cuts(&self, is_cut: bool, inward: bool, outward: bool) {
+        let own = address(self.node);
+        for other in self.cluster.numbers().map(address) {
+            for (from, to) in inward
+                .then_some((&other, &own))
+                .into_iter()
+                .chain(outward.then_some((&own, &other)))
+            {
+                self.cluster.network.set_cut(from, to, is_cut);
+            }
+        }
+    }
+
+    async fn stop(&self, loss: Loss) -> Result<(), Violation> {
+        // A dead process refuses connections. A dead machine says nothing at all.
+        let is_silent = loss == Loss::Power || (loss != Loss::Nothing && self.chance.percent(40));
+        self.set_cuts(is_silent, is_silent, is_silent);
+        self.cluster.kill(self.node);
+        loss.inflict(&self.cluster.disks[self.node], self.backups, self.chance);
+        self.see_locks_freed().await?;
+        self.set_cuts(false, is_silent, is_silent);
+        self.cluster.start(self.node);
+        Ok(())
+    }
+
+    /// Waits out the fault. If that is long enough, the node's locks must be gone before its end.
+    async fn see_locks_freed(&self) -> Result<(), Violation> {
+        let Some(rest) = self.length.checked_sub(LOCKS_FREED_WITHIN) else {
+            sleep(self.length).await;
+            return Ok(());
+        };
+        let struck = self.cluster.world.now();
+        sleep(LOCKS_FREED_WITHIN).await;
+        if let Ok((directory, _)) = health::status(self.cluster, self.chance).await
+            && let Some(lock) =
+                directory.locks.iter().find(|lock| lock.txn.node.0 as usize == self.node)
+        {
+            return Promise::Bounded
+                .broken(format!("{lock:?} is held 10 s after its node stopped at {struck:.3?}"));
+        }
+        sleep(rest).await;
+        Ok(())
+    }
+
+    /// Drains the node and gives it a new disk, or thinks better of it half way.
+    async fn drain(&self) -> Result<(), Violation> {
+        let (Self { cluster, chance, node, .. }, id) = (*self, NodeId(self.node as u32));
+        let asked = cluster
+            .on_any(chance, async move |node| node.engine.drain(&operator(), id).await)
+            .await;
+        if asked != Some(Ok(())) || chance.percent(25) {
+            sleep(chance.millis(0..1000)).await;
+            return Ok(());
+        }
+        let is_drained = async || {
+            let (directory, status) = health::status(cluster, chance).await?;
+            match status.nodes[node].state {
+                NodeState::Drained => Ok(()),
+                state => {
+                    Err(format!("node {id} is {state:?}, not drained; {:?}", directory.held_bytes))
+                }
+            }
+        };
+        health::eventually(Promise::Progress, is_drained).await?;
+        cluster.history().count("drains finished", 1);
+        self.stop(Loss::Wipe).await
+    }
+}

@@ -1,0 +1,269 @@
+//! Strikes the pool, in episodes. Each goes up to what the pool promises to survive, and the next
+//! begins only when the pool's own status says that it is fully protected again.
+
+mod fault;
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use saltpan_runtime::fake::{Chance, DiskImage};
+use tokio::time::{sleep, timeout};
+
+use self::fault::{Fault, Loss, Strike, draw_bad_conditions};
+use crate::cluster::{Cluster, Node, address};
+use crate::history::Excuse;
+use crate::{Violation, health};
+
+pub struct Nemesis {
+    cluster: Arc<Cluster>,
+    chance: Chance,
+    /// For each node, its disk at the start of each episode.
+    backups: Vec<Vec<DiskImage>>,
+    /// Those struck since the pool was last well.
+    victims: RefCell<Vec<usize>>,
+}
+
+impl Nemesis {
+    pub fn new(cluster: &Arc<Cluster>) -> Self {
+        let backups = cluster.numbers().map(|_| Vec::new()).collect();
+        Self {
+            cluster: cluster.clone(),
+            chance: cluster.world.chance(),
+            backups,
+            victims: RefCell::default(),
+        }
+    }
+
+    pub async fn run(mut self) -> Result<(), Violation> {
+        for _ in 0..self.cluster.scenario.episodes {
+            for (backups, disk) in self.backups.iter_mut().zip(&self.cluster.disks) {
+                backups.push(disk.copy());
+            }
+            sleep(self.chance.millis(200..3000)).await;
+            self.episode().await?;
+            self.cluster.numbers().for_each(|node| self.cluster.start(node));
+            self.await_recovery().await?;
+            self.cluster.withdraw(|_| true);
+        }
+        if self.cluster.scenario.ends_in_ruin {
+            self.ruin().await;
+        }
+        Ok(())
+    }
+
+    async fn episode(&self) -> Result<(), Violation> {
+        let scenario = &self.cluster.scenario;
+        if scenario.nodes < 5 {
+            // So small a pool has no node to spare for a third copy, or no voter.
+            self.cluster.excuse(Excuse::Outage);
+        }
+        match self.chance.index(20) {
+            0..=2 => self.black_out().await,
+            3 => self.split().await,
+            4 => self.storm().await,
+            _ if scenario.tolerated_losses() == 0 => self.black_out().await,
+            5 if scenario.nodes >= 5 => self.cut_pair().await,
+            6..=7 if scenario.nodes >= 7 && scenario.domains == scenario.nodes => {
+                self.lose_two_for_good().await?;
+                self.strike_all_tolerated().await?;
+            }
+            _ => self.strike_all_tolerated().await?,
+        }
+        Ok(())
+    }
+
+    async fn await_recovery(&self) -> Result<(), Violation> {
+        let took = health::await_protection(&self.cluster, &self.chance).await?;
+        tracing::info!(target: "sim", "the pool is well again after {took:.3?}");
+        self.victims.take();
+        let mut history = self.cluster.history();
+        history.longest_recovery = history.longest_recovery.max(took);
+        Ok(())
+    }
+
+    async fn strike_all_tolerated(&self) -> Result<(), Violation> {
+        let strike = async |turn: usize| {
+            // The second may hit the successor of the first, or the repair that it set off.
+            sleep(self.chance.millis(0..[0, 300, 6000][self.chance.index(3)]) * turn as u32).await;
+            let (node, length) = (self.choose_victim().await, self.draw_length());
+            let fault = Fault::ALL[self.chance.index(Fault::ALL.len())];
+            self.announce(&format!("{fault:?}"), format_args!("node {node}, for {length:?}"));
+            Strike {
+                cluster: &self.cluster,
+                chance: &self.chance,
+                node,
+                backups: &self.backups[node],
+                length,
+            }
+            .inflict(fault)
+            .await
+        };
+        try_join_all((0..self.cluster.scenario.tolerated_losses()).map(strike)).await.map(drop)
+    }
+
+    /// The two stay dead while the pool repairs itself, and while it is struck again.
+    async fn lose_two_for_good(&self) -> Result<(), Violation> {
+        for _ in 0..2 {
+            let node = self.choose_victim().await;
+            self.announce("LoseForGood", format_args!("node {node}"));
+            self.cluster.kill(node);
+            self.inflict_lasting_loss(node);
+        }
+        self.await_recovery().await
+    }
+
+    /// Cuts two nodes off from each other, or both together from the rest.
+    async fn cut_pair(&self) {
+        let (pair, length) =
+            ([self.choose_victim().await, self.choose_victim().await], self.draw_length());
+        let (is_together, is_one_way) = (self.chance.percent(50), self.chance.percent(30));
+        self.announce(
+            "CutPair",
+            format_args!("{pair:?}, together {is_together}, one way {is_one_way}, for {length:?}"),
+        );
+        let is_cut = |from: usize, to: usize| match is_together {
+            true => pair.contains(&from) && !pair.contains(&to),
+            false => [from, to] == pair,
+        };
+        self.cut_for(length, |from, to| is_cut(from, to) || (!is_one_way && is_cut(to, from)))
+            .await;
+    }
+
+    /// Cuts the pool into up to three sides, or cuts links at random.
+    async fn split(&self) {
+        let sides: Vec<_> = self.cluster.numbers().map(|_| self.chance.index(3)).collect();
+        let (length, is_ragged) = (self.draw_length(), self.chance.percent(50));
+        self.announce("Split", format_args!("{sides:?}, ragged {is_ragged}, for {length:?}"));
+        self.cluster.excuse(Excuse::Outage);
+        self.cut_for(length, |from, to| {
+            if is_ragged { self.chance.percent(25) } else { sides[from] != sides[to] }
+        })
+        .await;
+    }
+
+    async fn cut_for(&self, length: Duration, is_cut: impl Fn(usize, usize) -> bool) {
+        for from in self.cluster.numbers() {
+            for to in self.cluster.numbers() {
+                self.cluster.network.set_cut(&address(from), &address(to), is_cut(from, to));
+            }
+        }
+        sleep(length).await;
+        self.cluster.network.heal();
+    }
+
+    async fn storm(&self) {
+        let (conditions, length) = (draw_bad_conditions(&self.chance), self.draw_length());
+        self.announce("Storm", format_args!("{conditions:?}, for {length:?}"));
+        self.cluster.excuse(Excuse::Outage);
+        self.cluster.network.set_conditions(conditions);
+        sleep(length).await;
+        self.cluster.network.set_conditions(self.cluster.usual_conditions());
+    }
+
+    /// A power cut to all is no loss, so as many nodes as ever may also come back wrong.
+    async fn black_out(&self) {
+        let mut losers = Vec::new();
+        for _ in 0..self.chance.index(self.cluster.scenario.tolerated_losses() + 1) {
+            losers.push(self.choose_victim().await);
+        }
+        self.cluster.excuse(Excuse::Outage);
+        for _ in 0..[1, 1, 2][self.chance.index(3)] {
+            self.await_commit().await;
+            self.announce("BlackOut", format_args!("{losers:?} come back wrong"));
+            for node in self.cluster.numbers() {
+                self.cluster.kill(node);
+                self.cluster.disks[node].cut_power();
+            }
+            losers.drain(..).for_each(|node| self.inflict_lasting_loss(node));
+            let spread_ms = [0, 1000, 12_000][self.chance.index(3)];
+            let restart = async |node| {
+                sleep(self.chance.millis(0..spread_ms)).await;
+                self.cluster.start(node);
+            };
+            join_all(self.cluster.numbers().map(restart)).await;
+            sleep(self.chance.millis(0..1500)).await;
+        }
+    }
+
+    /// Destroys the shards, but not the directory, on about half of the nodes.
+    async fn ruin(&self) {
+        self.announce("Ruin", format_args!("from here on, bytes may be lost"));
+        self.cluster.excuse(Excuse::Ruin);
+        self.cluster.excuse(Excuse::Outage);
+        for node in self.cluster.numbers().filter(|_| self.chance.percent(50)) {
+            let disk = &self.cluster.disks[node];
+            self.cluster.kill(node);
+            disk.files()
+                .iter()
+                .filter(|(file, _)| file.ends_with(".slab"))
+                .for_each(|(file, _)| disk.truncate(file, 0));
+            self.cluster.start(node);
+        }
+        sleep(Duration::from_secs(8)).await;
+    }
+
+    fn inflict_lasting_loss(&self, node: usize) {
+        let loss = Loss::LASTING[self.chance.index(Loss::LASTING.len())];
+        tracing::info!(target: "sim", "node {node} suffers {loss:?}");
+        loss.inflict(&self.cluster.disks[node], &self.backups[node], &self.chance);
+    }
+
+    /// The leader, another voter, a node that is committing, a holder of that commit, or anyone.
+    async fn choose_victim(&self) -> usize {
+        let aim = self.chance.index(10);
+        let txn = if aim >= 5 { self.await_commit().await } else { None };
+        let is_aimed_at = |node: &&Node| match (aim, txn) {
+            (0..=2, _) => node.control.role().leader,
+            (3..=4, _) => node.control.role().voter,
+            (5..=6, Some(txn)) => node.engine.node() == txn.node,
+            (7..=8, Some(txn)) => node.store.keys().iter().any(|key| key.placed_by == txn),
+            _ => true,
+        };
+        let mut victims = self.victims.borrow_mut();
+        let mut candidates = self.cluster.running();
+        candidates.retain(|node| !victims.contains(&node.number));
+        let aimed: Vec<_> = candidates.iter().filter(is_aimed_at).cloned().collect();
+        let victim =
+            self.chance.pick(&aimed).or(self.chance.pick(&candidates)).expect("most nodes run");
+        let role = victim.control.role();
+        let post = if role.leader {
+            "the leader"
+        } else if role.voter {
+            "another voter"
+        } else {
+            "no voter"
+        };
+        tracing::info!(target: "sim", "node {} is {post}", victim.number);
+        self.cluster.history().count(format!("victims: {post}"), 1);
+        victims.push(victim.number);
+        self.cluster.excuse(Excuse::Victim(victim.number));
+        victim.number
+    }
+
+    /// Returns in the middle of an end call, or just after one, if there is one soon.
+    async fn await_commit(&self) -> Option<saltpan_proto::TxnId> {
+        let mut committing = self.cluster.committing.subscribe();
+        timeout(Duration::from_millis(500), committing.changed()).await.ok()?.ok()?;
+        let txn = *committing.borrow();
+        let scenario = &self.cluster.scenario;
+        sleep(
+            self.chance
+                .millis(0..4 * (scenario.network_delay_ms.end + scenario.disk_latency_ms.end)),
+        )
+        .await;
+        txn
+    }
+
+    /// Too short to be noticed, about as long as a lease, or long enough for repair to start.
+    fn draw_length(&self) -> Duration {
+        self.chance
+            .millis([0..500, 1000..7000, 1000..7000, 10_000..20_000][self.chance.index(4)].clone())
+    }
+
+    fn announce(&self, fault: &str, detail: std::fmt::Arguments) {
+        tracing::info!(target: "sim", "{fault}: {detail}");
+        self.cluster.history().count(format!("faults: {fault}"), 1);
+    }
+}

@@ -1,0 +1,226 @@
+//! The programs on a node, which act out scripts and record every call.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use saltpan_engine::{BeginRequest, Transaction, Urgency};
+use saltpan_proto::directory::LockOwner;
+use saltpan_proto::{Declared, Error, Result, Version};
+use saltpan_runtime::fake::Chance;
+use tokio::time::{sleep, timeout};
+
+use crate::arrays::{Array, Purpose, Slice, Tile};
+use crate::cluster::{Cluster, Node, operator};
+use crate::history::{Begun, Moment, Seen, Step, Txn};
+use crate::script::{Action, Ending, Script, draw_bytes, draw_part};
+
+/// What a node allows an end call, so as to answer its program within ten seconds.
+const COMMIT_WITHIN: Duration = Duration::from_millis(9500);
+const PULSE_REST_MS: Range<u64> = 300..1200;
+
+pub async fn start_all(cluster: Arc<Cluster>, node: Node) {
+    let _ = cluster.arrays.subscribe().wait_for(Option::is_some).await;
+    for index in 0..=cluster.scenario.programs_per_node {
+        let program = Program::new(cluster.clone(), node.clone());
+        node.engine.host().spawn(program.run(index == 0));
+    }
+}
+
+pub struct Program {
+    cluster: Arc<Cluster>,
+    node: Node,
+    chance: Chance,
+}
+
+impl Program {
+    pub fn new(cluster: Arc<Cluster>, node: Node) -> Self {
+        Self { chance: cluster.world.chance(), cluster, node }
+    }
+
+    /// A pulse program only writes a row of its own, so it waits for nothing but the pool itself.
+    async fn run(self, is_pulse: bool) {
+        let own_row = Slice::of(self.node.number..self.node.number + 1);
+        while !self.cluster.is_winding_down() {
+            let (script, rest_ms) = match is_pulse {
+                true => (
+                    Script::plain(Tile::of_rows(Array::Pulse, Purpose::Write, own_row)),
+                    PULSE_REST_MS,
+                ),
+                false => (Script::draw(&self.chance), self.cluster.scenario.rest_ms.clone()),
+            };
+            let _ = self.perform(script).await;
+            sleep(self.chance.millis(rest_ms) + Duration::from_millis(1)).await;
+        }
+    }
+
+    pub async fn perform(&self, script: Script) -> Result<()> {
+        let (record, txn) = self.begin(script.tiles.clone(), None).await?;
+        for (pause, action) in script.actions {
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
+            match action {
+                Action::ReadAtSameVersion(range) => {
+                    let (record, txn) =
+                        self.begin(vec![script.tiles[range]], Some(txn.version())).await?;
+                    self.read(&record, &txn, 0, 0..len_of(&txn, 0)).await?;
+                }
+                action => self.act(&record, &txn, action).await?,
+            }
+        }
+        match script.ending {
+            Ending::Commit => self.commit(&record, &txn).await?,
+            Ending::Abort => txn.abort().await,
+            Ending::Drop => return Ok(()),
+            Ending::DieCommitting(after) => {
+                return timeout(after, self.commit(&record, &txn)).await.unwrap_or(Ok(()));
+            }
+        }
+        if let Some(pause) = script.lingers {
+            sleep(pause).await;
+            self.act(&record, &txn, Action::ReadAll(self.chance.index(script.tiles.len()))).await?;
+        }
+        Ok(())
+    }
+
+    async fn begin(&self, tiles: Vec<Tile>, at: Option<Version>) -> Result<(Record, Transaction)> {
+        let ids =
+            self.cluster.arrays.borrow().clone().expect("programs start after the arrays are made");
+        let declare =
+            |tile: &Tile| Declared { array: ids[tile.array as usize], intent: tile.intent() };
+        let ranges = tiles.iter().map(declare).collect();
+        let record = Record::open(&self.cluster, self.node.number, tiles, at);
+        let owner = LockOwner { pid: 1, thread: record.index as u64 };
+        let begun =
+            self.node.engine.begin(BeginRequest { user: operator(), owner, ranges, at }).await;
+        let summary = begun.as_ref().map_err(Error::clone).map(|txn| Begun {
+            id: txn.id(),
+            version: txn.version(),
+            lens: (0..txn.ranges().len()).map(|range| len_of(txn, range)).collect(),
+        });
+        record.note(|txn, now| {
+            tracing::debug!(target: "sim", "begin {:?} gave {summary:?}", txn.tiles);
+            txn.begun = Some((now, summary));
+        });
+        Ok((record, begun?))
+    }
+
+    async fn act(&self, record: &Record, txn: &Transaction, action: Action) -> Result<()> {
+        let (all, part) =
+            (|range| 0..len_of(txn, range), |range| draw_part(&self.chance, len_of(txn, range)));
+        match action {
+            Action::ReadAll(range) | Action::ReadAtSameVersion(range) => {
+                self.read(record, txn, range, all(range)).await
+            }
+            Action::ReadPart(range) => self.read(record, txn, range, part(range)).await,
+            Action::WriteAll(range) => self.write(record, txn, range, vec![all(range)]).await,
+            Action::WriteParts(range) => {
+                let parts = (0..=self.chance.index(3)).map(|_| part(range)).collect();
+                self.write(record, txn, range, parts).await
+            }
+            Action::Clear(range) => {
+                txn.clear(range)?;
+                record.note(|txn, _| txn.steps.push(Step::Clear { range }));
+                Ok(())
+            }
+        }
+    }
+
+    async fn read(
+        &self,
+        record: &Record,
+        txn: &Transaction,
+        range: usize,
+        bytes: Range<usize>,
+    ) -> Result<()> {
+        let urgency = if self.chance.percent(70) { Urgency::Demand } else { Urgency::Ahead };
+        let reading = async {
+            let plan = txn.plan(range, bytes.start as u64..bytes.end as u64).await?;
+            // Not zeros, so that a byte which the read forgets to fill shows.
+            let mut out = vec![0xa5; bytes.len()];
+            txn.read(&plan, &mut out, urgency).await?;
+            Ok(Seen { bytes: out, cache_key: plan.key() })
+        };
+        let result: Result<Seen> = reading.await;
+        let error = result.as_ref().err().cloned();
+        tracing::debug!(target: "sim", "{} read {bytes:?} of range {range}: {error:?}", txn.id());
+        record.note(|txn, returned| txn.steps.push(Step::Read { range, bytes, returned, result }));
+        error.map_or(Ok(()), Err)
+    }
+
+    async fn write(
+        &self,
+        record: &Record,
+        txn: &Transaction,
+        range: usize,
+        parts: Vec<Range<usize>>,
+    ) -> Result<()> {
+        let parts: Vec<_> = parts
+            .into_iter()
+            .map(|part| (part.start, draw_bytes(&self.chance, part.len())))
+            .collect();
+        let runs: Vec<_> =
+            parts.iter().map(|(offset, bytes)| (*offset as u64, &bytes[..])).collect();
+        txn.write(range, &runs).await?;
+        let steps = parts.into_iter().map(|(offset, bytes)| Step::Write { range, offset, bytes });
+        record.note(|txn, _| txn.steps.extend(steps));
+        Ok(())
+    }
+
+    async fn commit(&self, record: &Record, txn: &Transaction) -> Result<()> {
+        record.note(|txn, now| txn.commit_called = Some(now));
+        if !txn.id().is_read_only() {
+            self.cluster.committing.send_replace(Some(txn.id()));
+        }
+        let result = txn.commit(COMMIT_WITHIN).await;
+        tracing::debug!(target: "sim", "{} ended with {result:?}", txn.id());
+        record.note(|txn, now| txn.commit_returned = Some((now, result.clone())));
+        result.map(drop)
+    }
+}
+
+fn len_of(txn: &Transaction, range: usize) -> usize {
+    txn.ranges()[range].selection.len() as usize
+}
+
+/// One transaction's place in the history. Dropping it, as a kill does too, marks it as over.
+struct Record {
+    cluster: Arc<Cluster>,
+    index: usize,
+}
+
+impl Record {
+    fn open(cluster: &Arc<Cluster>, node: usize, tiles: Vec<Tile>, at: Option<Version>) -> Self {
+        let called = cluster.moment();
+        let transactions = &mut cluster.history().transactions;
+        transactions.push(Txn {
+            node,
+            tiles,
+            at,
+            called,
+            begun: None,
+            steps: Vec::new(),
+            commit_called: None,
+            commit_returned: None,
+            is_over: false,
+            outcomes: Vec::new(),
+            landed: None,
+        });
+        Self { cluster: cluster.clone(), index: transactions.len() - 1 }
+    }
+
+    fn note(&self, change: impl FnOnce(&mut Txn, Moment)) {
+        let now = self.cluster.moment();
+        change(&mut self.cluster.history().transactions[self.index], now);
+    }
+}
+
+impl Drop for Record {
+    fn drop(&mut self) {
+        // The history is gone once the run has ended.
+        if let Some(txn) = self.cluster.history().transactions.get_mut(self.index) {
+            txn.is_over = true;
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! One seed, from an empty pool to the verdict.
+
+use std::hash::{Hash, Hasher};
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Arc;
+use std::time::Duration;
+
+use saltpan_proto::{ArrayId, CatalogChange, Error};
+use saltpan_runtime::fake::{Chance, World};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::arrays::Array;
+use crate::cluster::{Cluster, Node, operator};
+use crate::history::{History, Step};
+use crate::nemesis::Nemesis;
+use crate::scenario::Scenario;
+use crate::{Promise, Report, Violation, arbiter, checker, finale, health};
+
+/// Runs the simulation of one seed. The same seed and code give the same report.
+pub fn run(seed: u64) -> Report {
+    let simulation = AssertUnwindSafe(|| World::run(seed, simulate));
+    let (history, ending) = panic::catch_unwind(simulation).unwrap_or_else(|panic| {
+        let text = panic
+            .downcast_ref::<String>()
+            .map(String::as_str)
+            .or(panic.downcast_ref::<&str>().copied());
+        (History::default(), Promise::Sound.broken(format!("a panic: {}", text.unwrap_or("?"))))
+    });
+    let checked = checker::check(&history);
+    Report {
+        seed,
+        trace: trace(&history),
+        longest_stall: checker::longest_stall(&history).0,
+        longest_recovery: history.longest_recovery,
+        // A wrong byte says more than the stuck pool that may follow from it.
+        violation: checked.and(ending).err(),
+        counts: tally(history),
+    }
+}
+
+async fn simulate(world: World) -> (History, Result<(), Violation>) {
+    let chance = world.chance();
+    let scenario = Scenario::draw(&chance);
+    tracing::info!(target: "sim", "{scenario:?}");
+    let cluster = Stopping(Cluster::new(&world, scenario));
+    let ending = async {
+        set_up(&cluster.0, &chance).await?;
+        world.spawn(arbiter::run(cluster.0.clone()));
+        Nemesis::new(&cluster.0).run().await?;
+        finale::run(&cluster.0).await
+    };
+    let ending = ending.await;
+    cluster.stop();
+    let mut history = cluster.0.history();
+    history.load.end = history.load.end.min(world.now());
+    history.count("simulated seconds", world.now().as_secs());
+    (std::mem::take(&mut *history), ending)
+}
+
+/// The nodes' tasks refer to the cluster and it to them, so it must let go even after a panic.
+struct Stopping(Arc<Cluster>);
+
+impl Stopping {
+    fn stop(&self) {
+        self.0.numbers().for_each(|node| self.0.kill(node));
+    }
+}
+
+impl Drop for Stopping {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+async fn set_up(cluster: &Arc<Cluster>, chance: &Chance) -> Result<(), Violation> {
+    cluster.found().await;
+    cluster.numbers().for_each(|node| cluster.start(node));
+    health::await_protection(cluster, chance).await?;
+    let mut ids = Vec::new();
+    for array in Array::ALL {
+        match cluster.on_any(chance, |node| create(node, array)).await {
+            Some(Ok(id)) => ids.push(id),
+            other => return Promise::Progress.broken(format!("creating {array:?} gave {other:?}")),
+        }
+    }
+    cluster.arrays.send_replace(Some(ids));
+    cluster.history().load = cluster.world.now()..Duration::MAX;
+    Ok(())
+}
+
+async fn create(node: Node, array: Array) -> Result<ArrayId, Error> {
+    node.engine
+        .catalog(&operator(), CatalogChange::Create { spec: array.spec(), mode: 0o600 })
+        .await?;
+    Ok(node.engine.array(&array.name()).await?.id)
+}
+
+fn trace(history: &History) -> u64 {
+    let mut hasher = Xxh3Default::new();
+    (&history.disturbances, &history.counts).hash(&mut hasher);
+    for txn in &history.transactions {
+        (txn.node, &txn.tiles, txn.called, txn.commit_called).hash(&mut hasher);
+        format!("{:?}", (&txn.begun, &txn.commit_returned, &txn.outcomes)).hash(&mut hasher);
+        for step in &txn.steps {
+            if let Step::Read { returned, result, .. } = step {
+                (returned, result.as_ref().ok().map(|seen| seen.cache_key)).hash(&mut hasher);
+            }
+        }
+    }
+    hasher.finish()
+}
+
+fn tally(mut history: History) -> std::collections::BTreeMap<String, u64> {
+    let kind = |error: &Error| {
+        format!("{error:?}")
+            .split(|c: char| !c.is_alphabetic())
+            .next()
+            .unwrap_or_default()
+            .to_owned()
+    };
+    for txn in std::mem::take(&mut history.transactions) {
+        match (&txn.begun, &txn.commit_returned) {
+            (Some((_, Err(error))), _) => history.count(format!("begins: {}", kind(error)), 1),
+            (_, Some((_, Err(error)))) => history.count(format!("ends: {}", kind(error)), 1),
+            (_, Some(_)) if txn.writer_id().is_some() => history.count("ends: committed", 1),
+            _ => {}
+        }
+        history.count("ends: committed unheard", txn.landed.is_some().into());
+        history.count("outcomes asked", txn.outcomes.len() as u64);
+        for step in &txn.steps {
+            match step {
+                Step::Read { result: Ok(_), .. } => history.count("reads: checked", 1),
+                Step::Read { result: Err(error), .. } => {
+                    history.count(format!("reads: {}", kind(error)), 1)
+                }
+                _ => {}
+            }
+        }
+    }
+    history.counts
+}

@@ -1,0 +1,57 @@
+//! The kind of pool and of load that a seed gets. Seeds differ in kind, not only in timing, because
+//! a bug that needs an unusual mix is seldom met by an average one.
+
+use std::ops::Range;
+
+use saltpan_runtime::fake::Chance;
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub nodes: usize,
+    pub domains: usize,
+    pub data_shards: u8,
+    /// Far below a real node's, so that small arrays make many extents, copied and coded.
+    pub shard_bytes: u64,
+    pub least_coded_bytes: u64,
+    pub network_delay_ms: Range<u64>,
+    pub disk_latency_ms: Range<u64>,
+    pub programs_per_node: usize,
+    /// Between one transaction of a program and its next.
+    pub rest_ms: Range<u64>,
+    pub episodes: usize,
+    /// Whether it ends by destroying more than the pool can survive.
+    pub ends_in_ruin: bool,
+}
+
+impl Scenario {
+    pub fn draw(chance: &Chance) -> Self {
+        let nodes = if chance.percent(8) {
+            1 + chance.index(4)
+        } else {
+            [5, 5, 6, 7, 7, 8, 8, 9][chance.index(8)]
+        };
+        let shard_bytes = [8, 16, 32, 96][chance.index(4)] << 10;
+        Self {
+            nodes,
+            domains: if nodes > 6 && chance.percent(25) { 6 } else { nodes },
+            data_shards: [1, 2, 3, 6, 6][chance.index(5)],
+            shard_bytes,
+            least_coded_bytes: shard_bytes / 2,
+            network_delay_ms: 0..[2, 3, 12][chance.index(3)],
+            disk_latency_ms: 0..[2, 3, 20][chance.index(3)],
+            programs_per_node: 1 + chance.index(2),
+            rest_ms: 0..[600, 2000, 6000][chance.index(3)],
+            episodes: 2 + chance.index(3),
+            ends_in_ruin: chance.percent(10),
+        }
+    }
+
+    pub fn voters(&self) -> usize {
+        self.nodes.min(5)
+    }
+
+    /// How many nodes may be lost at once.
+    pub fn tolerated_losses(&self) -> usize {
+        (self.voters() - 1) / 2
+    }
+}

@@ -1,0 +1,165 @@
+//! What a program's next transaction will be. Pure.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use saltpan_runtime::fake::Chance;
+
+use crate::arrays::{Array, Purpose, Slice, Tile};
+
+pub struct Script {
+    pub tiles: Vec<Tile>,
+    /// Each with the pause before it.
+    pub actions: Vec<(Duration, Action)>,
+    pub ending: Ending,
+    /// How long after its end a view of it is read once more.
+    pub lingers: Option<Duration>,
+}
+
+/// Each names a range.
+#[derive(Clone, Copy)]
+pub enum Action {
+    ReadAll(usize),
+    ReadPart(usize),
+    /// Reads it in a second transaction, begun at this one's version.
+    ReadAtSameVersion(usize),
+    WriteAll(usize),
+    WriteParts(usize),
+    Clear(usize),
+}
+
+#[derive(Clone, Copy)]
+pub enum Ending {
+    Commit,
+    Abort,
+    /// The program dies with the transaction open.
+    Drop,
+    /// The program dies this long into its end call.
+    DieCommitting(Duration),
+}
+
+impl Script {
+    /// Reads or writes all of one range, and commits.
+    pub fn plain(tile: Tile) -> Self {
+        let action =
+            if tile.purpose == Purpose::Read { Action::ReadAll(0) } else { Action::WriteAll(0) };
+        Self {
+            tiles: vec![tile],
+            actions: vec![(Duration::ZERO, action)],
+            ending: Ending::Commit,
+            lingers: None,
+        }
+    }
+
+    pub fn draw(chance: &Chance) -> Self {
+        let is_read_only = chance.percent(35);
+        let mut tiles: Vec<Tile> = Vec::new();
+        for _ in 0..[1, 1, 2, 3, 4][chance.index(5)] {
+            let tile = draw_tile(chance, is_read_only);
+            if !tiles.iter().any(|other| may_clash(&tile, other)) {
+                tiles.push(tile);
+            }
+        }
+        // Slow ones are open when faults strike, and slow readers outlive many versions.
+        let pause_ms = match chance.index(20) {
+            0..=3 if is_read_only => 0..6000,
+            0 => 0..2000,
+            _ => 0..0,
+        };
+        let mut actions = Vec::new();
+        for range in (0..tiles.len()).chain((0..chance.index(3)).map(|_| chance.index(tiles.len())))
+        {
+            let drawn = draw_actions(chance, range, tiles[range].purpose);
+            actions
+                .extend(drawn.into_iter().map(|action| (chance.millis(pause_ms.clone()), action)));
+        }
+        let ending = match chance.index(20) {
+            0..=1 => Ending::Abort,
+            2 => Ending::Drop,
+            3..=4 => Ending::DieCommitting(chance.millis(0..30)),
+            _ => Ending::Commit,
+        };
+        Self { tiles, actions, ending, lingers: chance.percent(10).then(|| chance.millis(0..5000)) }
+    }
+}
+
+/// A transaction's locked ranges may not overlap each other.
+fn may_clash(a: &Tile, b: &Tile) -> bool {
+    let locks = |tile: &Tile| matches!(tile.purpose, Purpose::Write | Purpose::Update);
+    let meet = |a: Slice, b: Slice| a.start < b.stop && b.start < a.stop;
+    a.array == b.array && locks(a) && locks(b) && meet(a.rows, b.rows) && meet(a.columns, b.columns)
+}
+
+fn draw_tile(chance: &Chance, is_read_only: bool) -> Tile {
+    let array =
+        [Array::Field, Array::Field, Array::Bytes, Array::Scratch, Array::Log][chance.index(5)];
+    let purpose = match chance.index(10) {
+        _ if is_read_only => Purpose::Read,
+        0..=6 if array == Array::Log => Purpose::Append,
+        0..=3 => Purpose::Write,
+        4..=8 => Purpose::Update,
+        _ => Purpose::Read,
+    };
+    let (rows, columns, item_bytes) = array.geometry();
+    if purpose == Purpose::Append {
+        let most_rows = if chance.percent(5) { 80 } else { 4 };
+        return Tile::of_rows(array, purpose, Slice::of(0..1 + chance.index(most_rows)));
+    }
+    if chance.percent(if purpose == Purpose::Read { 30 } else { 6 }) {
+        return Tile::of_rows(array, purpose, Slice::ALL);
+    }
+    let rows = draw_slice(chance, if array == Array::Log { 60 } else { rows }, true);
+    let columns = if chance.percent(40) && item_bytes > 1 {
+        Slice::ALL
+    } else {
+        draw_slice(chance, columns, item_bytes > 1)
+    };
+    Tile { array, purpose, rows, columns }
+}
+
+/// Low positions are hot.
+fn draw_slice(chance: &Chance, length: usize, may_stride: bool) -> Slice {
+    let start = chance.index(1 + chance.index(length));
+    let stop = start + 1 + chance.index(1 + chance.index(length - start));
+    let may_stride = may_stride || stop - start < 100;
+    Slice {
+        start,
+        stop,
+        step: if may_stride && chance.percent(30) { 2 + chance.index(3) } else { 1 },
+    }
+}
+
+fn draw_actions(chance: &Chance, range: usize, purpose: Purpose) -> Vec<Action> {
+    let read = if chance.percent(60) { Action::ReadAll(range) } else { Action::ReadPart(range) };
+    let write = match chance.index(12) {
+        0 => Action::Clear(range),
+        1..=4 => Action::WriteParts(range),
+        _ => Action::WriteAll(range),
+    };
+    match purpose {
+        Purpose::Read if chance.percent(10) => vec![Action::ReadAtSameVersion(range)],
+        Purpose::Read => vec![read],
+        Purpose::Update => vec![read, write],
+        _ if chance.percent(25) => vec![write, read],
+        _ => vec![write],
+    }
+}
+
+/// Some of `0..len`.
+pub fn draw_part(chance: &Chance, len: usize) -> Range<usize> {
+    let start = chance.index(len);
+    start..len.min(start + 1 + chance.index(len - start))
+}
+
+/// Bytes that no other write has, or now and then zeros, which the pool keeps as holes.
+pub fn draw_bytes(chance: &Chance, len: usize) -> Bytes {
+    let (mut bytes, salt) = (vec![0; len.next_multiple_of(8)], chance.bits() | 1);
+    if !chance.percent(4) {
+        for (place, word) in (1u64..).zip(bytes.chunks_exact_mut(8)) {
+            word.copy_from_slice(&salt.wrapping_mul(place).to_be_bytes());
+        }
+    }
+    bytes.truncate(len);
+    bytes.into()
+}
