@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use saltpan_proto::directory::{ArrayWrite, Commit};
+use saltpan_proto::planted::Bug;
 use saltpan_proto::{
     ArrayId, Error, Extent, ExtentId, Intent, Life, NodeId, Piece, Result, Selection, Source, TxnId,
 };
@@ -122,7 +123,9 @@ impl Directory {
             };
             new.check_pieces(&write.pieces, limit, array.spec.scratch)?;
         }
-        self.check_fence(commit.txn, array, &in_place)?;
+        if !Bug::NoFencing.is_planted() {
+            self.check_fence(commit.txn, array, &in_place)?;
+        }
         in_place.sort_by_key(|bytes| bytes.start);
         if in_place.windows(2).any(|pair| pair[0].end > pair[1].start) {
             return Err(malformed("two of its writes overlap"));

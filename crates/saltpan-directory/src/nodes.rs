@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::{Applied, Member, Membership, NodeState};
+use saltpan_proto::planted::Bug;
 use saltpan_proto::{Error, Extent, Life, NodeId, Result, TOLERATED_LOSSES, User, Version};
 use serde::{Deserialize, Serialize};
 
@@ -158,7 +159,9 @@ impl Directory {
     }
 
     fn end_life(&mut self, node: NodeId, life: Life) {
-        self.outcomes.end_life(node, life);
+        if !Bug::NoFencing.is_planted() {
+            self.outcomes.end_life(node, life);
+        }
         self.locks.release_node(node, self.version);
     }
 

@@ -8,6 +8,7 @@ mod extent;
 mod ids;
 mod index;
 pub mod local;
+pub mod planted;
 mod selection;
 pub mod status;
 mod transaction;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use saltpan_engine::{BeginRequest, Transaction, Urgency};
 use saltpan_proto::directory::LockOwner;
-use saltpan_proto::{Declared, Error, Result, Version};
+use saltpan_proto::{CatalogChange, Declared, Error, Result, Version};
 use saltpan_runtime::fake::Chance;
 use tokio::time::{sleep, timeout};
 
@@ -24,6 +24,12 @@ pub async fn start_all(cluster: Arc<Cluster>, node: Node) {
     for index in 0..=cluster.scenario.programs_per_node {
         let program = Program::new(cluster.clone(), node.clone());
         node.engine.host().spawn(program.run(index == 0));
+    }
+    while cluster.scenario.bloats_log && !cluster.is_winding_down() {
+        let attrs = format!("{{{}}}", " ".repeat(200_000));
+        let change = CatalogChange::SetAttrs { name: Array::Pulse.name(), attrs, replacing: None };
+        let _ = node.engine.catalog(&operator(), change).await;
+        sleep(Duration::from_millis(node.engine.host().random() % 6000)).await;
     }
 }
 

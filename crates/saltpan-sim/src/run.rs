@@ -18,7 +18,7 @@ use crate::{Promise, Report, Violation, arbiter, checker, finale, health};
 
 /// Runs the simulation of one seed. The same seed and code give the same report.
 pub fn run(seed: u64) -> Report {
-    let simulation = AssertUnwindSafe(|| World::run(seed, simulate));
+    let simulation = AssertUnwindSafe(|| World::run(seed, async |world| simulate(seed, world).await));
     let (history, ending) = panic::catch_unwind(simulation).unwrap_or_else(|panic| {
         let text = panic
             .downcast_ref::<String>()
@@ -38,9 +38,9 @@ pub fn run(seed: u64) -> Report {
     }
 }
 
-async fn simulate(world: World) -> (History, Result<(), Violation>) {
+async fn simulate(seed: u64, world: World) -> (History, Result<(), Violation>) {
     let chance = world.chance();
-    let scenario = Scenario::draw(&chance);
+    let scenario = Scenario::draw(seed, &chance);
     tracing::info!(target: "sim", "{scenario:?}");
     let cluster = Stopping(Cluster::new(&world, scenario));
     let ending = async {

@@ -18,13 +18,15 @@ pub struct Scenario {
     pub programs_per_node: usize,
     /// Between one transaction of a program and its next.
     pub rest_ms: Range<u64>,
+    /// Whether large records make the voters write images of the directory, and trim their logs.
+    pub bloats_log: bool,
     pub episodes: usize,
     /// Whether it ends by destroying more than the pool can survive.
     pub ends_in_ruin: bool,
 }
 
 impl Scenario {
-    pub fn draw(chance: &Chance) -> Self {
+    pub fn draw(seed: u64, chance: &Chance) -> Self {
         let nodes = if chance.percent(8) {
             1 + chance.index(4)
         } else {
@@ -41,6 +43,7 @@ impl Scenario {
             disk_latency_ms: 0..[2, 3, 20][chance.index(3)],
             programs_per_node: 1 + chance.index(2),
             rest_ms: 0..[600, 2000, 6000][chance.index(3)],
+            bloats_log: seed % 5 == 2,
             episodes: 2 + chance.index(3),
             ends_in_ruin: chance.percent(10),
         }

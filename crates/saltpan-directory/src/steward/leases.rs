@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use saltpan_proto::directory::{Heartbeat, Pin, Upkeep};
+use saltpan_proto::planted::Bug;
 use saltpan_proto::{Life, NodeId, ShardKey, Version};
 
 use crate::Directory;
@@ -113,7 +114,7 @@ impl Leases {
             horizon = horizon.min(lease.report.as_ref()?.horizon);
         }
         let pins = self.pins().map(|(_, pin, _)| pin).filter(|pin| pin.version < horizon);
-        Some((horizon, pins.collect()))
+        Some((horizon, pins.filter(|_| !Bug::EarlyCollection.is_planted()).collect()))
     }
 
     pub fn queue_garbage(&mut self, node: NodeId, key: ShardKey) {

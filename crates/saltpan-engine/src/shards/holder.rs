@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use saltpan_flash::Durability;
+use saltpan_proto::planted::Bug;
 use saltpan_proto::{ShardKey, ShardName};
 use saltpan_runtime::{Handler, Message};
 
@@ -66,6 +67,7 @@ async fn offer(node: &Node, bytes: u64) -> Result<Reply, Failure> {
 
 async fn put(node: &Node, key: ShardKey, shard: Bytes, synced: bool) -> Result<Reply, Failure> {
     let bytes = shard.len() as u64;
+    let synced = synced && !Bug::AckBeforeSync.is_planted();
     let durability = if synced { Durability::Synced } else { Durability::Unsynced };
     node.store.put(key, shard, durability).await?;
     node.unjudged.add([key], node.host.now());

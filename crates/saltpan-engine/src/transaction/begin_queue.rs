@@ -8,6 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{Answer, BeginQuery, Begun, Query};
+use saltpan_proto::planted::Bug;
 use saltpan_proto::{Error, Result, Version};
 use tokio::sync::{Notify, oneshot};
 
@@ -57,7 +58,13 @@ pub(crate) async fn ask_in_batches(node: Arc<Node>) {
             continue;
         }
         node.count("begin_batches", 1);
-        match node.ask(Query::Begin(queries)).await {
+        let stale =
+            Bug::StaleBegin.is_planted().then(|| Freshness::AtLeast(node.pins.newest_known()));
+        match node
+            .control
+            .ask(Query::Begin(queries), stale.unwrap_or(Freshness::Newest), PATIENCE)
+            .await
+        {
             Ok(Answer::Begin(answers)) => replies
                 .into_iter()
                 .zip(answers)

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use saltpan_proto::directory::{Applied, ArrayWrite, Command, Commit, Pin};
+use saltpan_proto::planted::Bug;
 use saltpan_proto::{Committed, Error, Intent, Life, NodeId, Outcome, Result, Source};
 use tokio::time::{Instant, timeout_at};
 
@@ -63,7 +64,7 @@ async fn protect_and_publish(txn: &Transaction, job: &Job) -> Result<Committed> 
     }
     txn.outgoing.landed().await?;
     loop {
-        if job.has_lapsed() {
+        if job.has_lapsed() && !Bug::NoFencing.is_planted() {
             return Err(Error::Refused(
                 "its node was out of touch with the pool for too long, and lost its locks".into(),
             ));

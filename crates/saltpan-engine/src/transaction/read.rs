@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use saltpan_proto::planted::Bug;
 use saltpan_proto::{BLOCK_BYTES, Error, Result};
 
 use super::plan::{Origin, Part, Plan};
@@ -102,6 +103,9 @@ async fn fetch_window<'a>(
         Origin::Committed(location) => fetch(node, location, window.bytes.clone(), urgency).await,
         Origin::Own(fresh) => fresh.read(window.bytes.clone(), urgency).await,
     };
+    if Bug::ZerosForLost.is_planted() && matches!(fetched, Err(FetchError::Lost(_))) {
+        return (window, Ok(vec![vec![0; window.bytes.clone().count()].into()]));
+    }
     (window, fetched)
 }
 

@@ -1,0 +1,45 @@
+//! Bugs planted on purpose, to show that the simulation's checker can fail.
+//!
+//! Only the simulation's own tests turn the feature `planted` on. Without it [`Bug::is_planted`] is
+//! the constant `false`, and none of the wrong code is in the binary.
+
+/// A way to break a promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// A holder acknowledges a shard that it has not synced.
+    AckBeforeSync,
+    /// A writer that has lost its lease, and so its locks, still commits.
+    NoFencing,
+    /// A begin takes the word of any voter, without a quorum.
+    StaleBegin,
+    /// Bytes that are lost read as zeros.
+    ZerosForLost,
+    /// Old versions are collected whoever is reading them.
+    EarlyCollection,
+}
+
+#[cfg(feature = "planted")]
+thread_local! {
+    static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
+}
+
+#[cfg(feature = "planted")]
+impl Bug {
+    /// Plants it for the rest of this thread's life.
+    pub fn plant(self) {
+        PLANTED.set(Some(self));
+    }
+
+    /// Whether the code is to go wrong in this way.
+    pub fn is_planted(self) -> bool {
+        PLANTED.get() == Some(self)
+    }
+}
+
+#[cfg(not(feature = "planted"))]
+impl Bug {
+    /// Whether the code is to go wrong in this way: never.
+    pub const fn is_planted(self) -> bool {
+        false
+    }
+}

@@ -1,0 +1,95 @@
+//! The pool keeps its promises, seed after seed; and when it does not, the checker says so.
+
+use std::num::NonZeroUsize;
+use std::sync::OnceLock;
+
+use saltpan_proto::planted::Bug;
+use saltpan_sim::{Promise, Summary, run, run_all};
+
+/// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
+const ONCE_FAILED: &[u64] = &[145];
+
+fn threads() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get).min(12)
+}
+
+fn assert_all_pass(summary: &Summary) {
+    let failures: Vec<_> = summary.failures().collect();
+    assert!(failures.is_empty(), "replay with `saltpan-sim SEED --log info`: {failures:#?}");
+}
+
+#[test]
+fn every_promise_holds_under_every_fault() {
+    let summary = run_all(0..200, threads(), run);
+    assert_all_pass(&summary);
+    // A run that never comes near the edge proves nothing.
+    let counts = summary.counts();
+    for path in [
+        "begins: RangeLost",
+        "drains finished",
+        "ends: Refused",
+        "ends: committed unheard",
+        "nodes: commits_topped_up",
+        "nodes: compacted_bytes",
+        "nodes: damaged_shards",
+        "nodes: degraded_read_bytes",
+        "nodes: leases_lost",
+        "nodes: repaired_bytes",
+        "reads: RangeLost",
+        "victims: the leader",
+    ] {
+        assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
+    }
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    assert_all_pass(&run_all(ONCE_FAILED.iter().copied(), threads(), run));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let (first, again) = (run_all(0..8, threads(), run).0, run_all((0..8).rev(), 2, run).0);
+    assert_eq!(first, again);
+    assert!(first.windows(2).all(|pair| pair[0].trace != pair[1].trace));
+}
+
+/// Tries seeds until one shows the bug as a breach of this promise. These seeds pass without it.
+fn assert_caught(bug: Bug, promise: Promise) {
+    let caught = OnceLock::new();
+    run_all((0..200).take_while(|_| caught.get().is_none()), threads(), |seed| {
+        bug.plant();
+        let report = run(seed);
+        if let Some(violation) = report.violation.as_ref().filter(|found| found.promise == promise)
+        {
+            caught.get_or_init(|| println!("{bug:?} is caught by seed {seed}: {violation}"));
+        }
+        report
+    });
+    assert!(caught.get().is_some(), "{bug:?} went unnoticed");
+}
+
+#[test]
+fn acknowledging_before_the_sync_is_caught() {
+    assert_caught(Bug::AckBeforeSync, Promise::Saved);
+}
+
+#[test]
+fn committing_without_fencing_is_caught() {
+    assert_caught(Bug::NoFencing, Promise::Serialized);
+}
+
+#[test]
+fn a_stale_begin_is_caught() {
+    assert_caught(Bug::StaleBegin, Promise::Visible);
+}
+
+#[test]
+fn zeros_for_lost_bytes_are_caught() {
+    assert_caught(Bug::ZerosForLost, Promise::Visible);
+}
+
+#[test]
+fn hazard_3_collecting_under_a_reader_is_caught() {
+    assert_caught(Bug::EarlyCollection, Promise::Progress);
+}
