@@ -11,6 +11,7 @@ use saltpan_proto::{NodeId, Result, codec};
 use saltpan_runtime::Unreachable;
 use tokio::time::{sleep, timeout};
 
+use super::fitness::Fitness;
 use super::queries::Question;
 use super::reseat::Roster;
 use super::{Event, Replica, Responder, decline};
@@ -37,6 +38,7 @@ pub(super) struct Leadership {
     rounds: u64,
     probing: BTreeSet<NodeId>,
     pub roster: Roster,
+    pub fitness: Fitness,
 }
 
 pub(super) struct Waiter {
@@ -118,9 +120,10 @@ impl Replica {
     pub(super) fn confirm_lead(&mut self) {
         if let Some(leadership) = &mut self.leadership
             && leadership.steward.is_some()
-            && leadership.confirming.is_empty()
-            && !leadership.unconfirmed.is_empty()
+            && !leadership.fitness.is_confirming()
+            && (!leadership.unconfirmed.is_empty() || leadership.fitness.wants_round(self.ticks))
         {
+            leadership.fitness.handle_round_began(self.ticks);
             std::mem::swap(&mut leadership.confirming, &mut leadership.unconfirmed);
             leadership.rounds += 1;
             self.raft.read_index(leadership.round_name());
@@ -130,6 +133,7 @@ impl Replica {
     pub(super) fn handle_confirmation(&mut self, state: &ReadState) {
         let Some(leadership) = &mut self.leadership else { return };
         if state.request_ctx == leadership.round_name() {
+            leadership.fitness.handle_round_ended(self.ticks);
             for question in std::mem::take(&mut leadership.confirming) {
                 self.answer_at(state.index, question);
             }

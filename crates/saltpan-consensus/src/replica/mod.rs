@@ -5,6 +5,7 @@
 
 mod apply;
 mod election;
+mod fitness;
 mod leader;
 mod log;
 mod peers;
@@ -106,6 +107,8 @@ pub(crate) struct Replica {
     was_whole: bool,
     run: u64,
     ticks: u64,
+    /// The tick at which it last gave up the lead for being slow.
+    gave_way_at: Option<u64>,
     announced_term: u64,
     /// The index from which this node has been in every group of voters.
     voter_since: Option<u64>,
@@ -176,6 +179,7 @@ impl Replica {
             was_whole: marks.whole,
             run: shared.host.random() | 1,
             ticks: 0,
+            gave_way_at: None,
             announced_term: 0,
             voter_since: None,
             events,
@@ -266,6 +270,7 @@ impl Replica {
         self.ticks += 1;
         self.writer.tick();
         self.tick_election()?;
+        self.tick_fitness();
         self.review_leadership();
         self.tick_steward();
         self.review_seats();
