@@ -9,6 +9,7 @@ use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{Answer, Applied, Command, Query};
 use saltpan_proto::{Error, ExtentId, Result};
 use saltpan_runtime::{Counter, Host, Network};
+use tokio::sync::Notify;
 
 use crate::Config;
 use crate::budget::Budget;
@@ -39,6 +40,8 @@ pub(crate) struct Node {
     pub inbox: Inbox,
     /// Shards that have arrived, and that the directory has not yet listed or condemned.
     pub unjudged: Unjudged,
+    /// Wakes the scrub.
+    pub damage_found: Notify,
     /// Extents being filled or sent.
     pub outbox: Budget,
     /// Bytes on their way here.
@@ -65,6 +68,7 @@ impl Node {
             maps: Mutex::new(MapCache::new(config.memory_bytes)),
             inbox: Inbox::new(config.transfer_bytes()),
             unjudged: Unjudged::default(),
+            damage_found: Notify::new(),
             outbox: Budget::new(config.outbox_bytes()),
             fetching: Budget::new(2 * config.transfer_bytes()),
             serving: Budget::new(config.transfer_bytes()),

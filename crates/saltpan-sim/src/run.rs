@@ -18,7 +18,8 @@ use crate::{Promise, Report, Violation, arbiter, checker, finale, health};
 
 /// Runs the simulation of one seed. The same seed and code give the same report.
 pub fn run(seed: u64) -> Report {
-    let simulation = AssertUnwindSafe(|| World::run(seed, async |world| simulate(seed, world).await));
+    let simulation =
+        AssertUnwindSafe(|| World::run(seed, async |world| simulate(seed, world).await));
     let (history, ending) = panic::catch_unwind(simulation).unwrap_or_else(|panic| {
         let text = panic
             .downcast_ref::<String>()

@@ -5,20 +5,24 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use saltpan_proto::directory::{Membership, NodeState};
 use saltpan_proto::{
     Error, Extent, ExtentId, Holder, Layout, Life, NodeId, Result, ShardKey, TxnId,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
-use super::peer::{self, Failure};
+use super::peer::{self, Failure, SMALL_BYTES};
 use super::placement::Candidates;
 use super::{Protection, coding};
 use crate::node::{Node, PATIENCE, RETRY_PAUSE};
 
 /// Collection may be about to make room.
 const WAIT_FOR_SPACE: Duration = Duration::from_secs(3);
+/// How far a holder of a small shard may lag behind the others before another takes its place. A
+/// large one may be waiting for credit, which is no fault, and is dear to send again.
+const MAX_LAG: Duration = Duration::from_millis(500);
 
 /// An extent's holders, and the life in which each acknowledged its shard.
 #[derive(Clone, Debug)]
@@ -162,7 +166,7 @@ impl Protector<'_> {
         loop {
             let failed_nodes = failed.iter().map(|&(id, _)| id);
             if let Some(targets) = self.choose(&mut placed, failed_nodes.collect()) {
-                failed.extend(self.send(&mut placed, &targets, bytes).await);
+                failed.extend(self.send(&mut placed, &targets, bytes, &failed).await);
                 if placed.is_full() {
                     return Ok(placed);
                 }
@@ -231,18 +235,34 @@ impl Protector<'_> {
         placed: &mut Placed,
         targets: &[NodeId],
         bytes: &Bytes,
+        failed_before: &[(NodeId, Failure)],
     ) -> Vec<(NodeId, Failure)> {
         let (id, layout) = (placed.extent.id, placed.extent.layout);
         let synced = self.protection == Protection::Saved;
-        let puts: Vec<_> = (coding::cut(bytes, layout).into_iter().enumerate())
+        let mut puts: FuturesUnordered<_> = (coding::cut(bytes, layout).into_iter().enumerate())
             .filter(|(position, _)| placed.extent.holders[*position].is_none())
             .map(|(position, shard)| async move {
                 let key = ShardKey { name: layout.shard_name(id, position), placed_by: self.job };
                 (position, peer::put(self.node, targets[position], key, shard, synced).await)
             })
             .collect();
-        let mut failed = Vec::new();
-        for (position, result) in join_all(puts).await {
+        let (mut failed, started) = (Vec::new(), Instant::now());
+        let mut late_at = None;
+        loop {
+            let next = match late_at.take() {
+                Some(deadline) => timeout_at(deadline, puts.next()).await,
+                None => Ok(puts.next().await),
+            };
+            let (position, result) = match next {
+                Ok(Some(answer)) => answer,
+                Ok(None) => return failed,
+                Err(_) if self.drop_laggards(placed, targets, failed_before, &mut failed) => {
+                    return failed;
+                }
+                Err(_) => continue,
+            };
+            let is_small = layout.shard_bytes(placed.extent.len) <= SMALL_BYTES;
+            late_at = is_small.then(|| Instant::now() + started.elapsed() + MAX_LAG);
             match result {
                 Ok(life) => {
                     placed.extent.holders[position] =
@@ -252,6 +272,31 @@ impl Protector<'_> {
                 Err(failure) => failed.push((targets[position], failure)),
             }
         }
-        failed
+    }
+
+    /// Counts the targets that have not answered as `failed`, if others could take their place.
+    fn drop_laggards(
+        &self,
+        placed: &Placed,
+        targets: &[NodeId],
+        failed_before: &[(NodeId, Failure)],
+        failed: &mut Vec<(NodeId, Failure)>,
+    ) -> bool {
+        let unfilled = targets.iter().zip(placed.kept()).filter(|(_, holder)| holder.is_none());
+        let unfilled: Vec<_> = unfilled.map(|(&id, _)| id).collect();
+        let membership = self.node.roster.membership();
+        let mut avoid = suspects(self.node, &membership);
+        avoid.extend(failed_before.iter().map(|(id, _)| id).chain(&unfilled));
+        if self.choose(&mut placed.clone(), avoid).is_none() {
+            return false;
+        }
+        for id in unfilled {
+            if failed.iter().all(|&(other, _)| other != id) {
+                self.node.roster.suspect(id, self.node.host.now());
+                self.node.count("laggards_replaced", 1);
+                failed.push((id, Failure::Unresponsive));
+            }
+        }
+        true
     }
 }

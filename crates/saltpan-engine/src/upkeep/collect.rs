@@ -69,6 +69,8 @@ pub(super) async fn judge_for_ever(node: Arc<Node>) {
             );
             node.count("damaged_shards", damaged.len() as u64);
             node.unjudged.ask_at(damaged, now);
+            // A pass that is under way is not made to start again by its own finds.
+            node.damage_found.notify_waiters();
         }
         for keys in node.unjudged.take_due(now).chunks(BATCH) {
             let undecided = judge(&node, keys).await.unwrap_or_else(|_| keys.to_vec());

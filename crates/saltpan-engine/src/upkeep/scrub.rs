@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
 
 pub(super) async fn scrub_for_ever(node: Arc<Node>) {
     loop {
-        sleep(node.config.scrub_rest).await;
+        // Damage seldom comes alone, so finding some cuts the rest short.
+        let _ = timeout(node.config.scrub_rest, node.damage_found.notified()).await;
         let mut owed = Duration::ZERO;
         for key in node.store.keys() {
             // The store drops a shard that fails, and hands its key to the collector.
@@ -21,5 +22,6 @@ pub(super) async fn scrub_for_ever(node: Arc<Node>) {
                 sleep(std::mem::take(&mut owed)).await;
             }
         }
+        node.count("scrub_passes", 1);
     }
 }
