@@ -237,6 +237,10 @@ impl Platform for Traced {
         });
     }
 
+    fn spawn_computation(&self, work: Box<dyn FnOnce() + Send>) {
+        self.0.spawn_computation(work);
+    }
+
     fn random(&self) -> u64 {
         self.0.random()
     }
