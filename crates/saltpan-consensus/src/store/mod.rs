@@ -16,7 +16,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use saltpan_proto::{Error, PoolId, codec};
-use saltpan_runtime::{Disk, File};
+use saltpan_runtime::{Buffer, Disk, File};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use contents::{Batch, Contents, Image, Marks, position_of, seats_in};
@@ -29,6 +29,7 @@ use crate::seats::Seats;
 const FILES: [&str; 2] = ["directory-log-0", "directory-log-1"];
 /// A new image is due when the batches take more than this, and more than the last image did.
 const MIN_LOG_BYTES: u64 = 4 << 20;
+const ZEROS_BYTES: usize = 256 << 10;
 const PART_BYTES: usize = (1 << 20) - HEADER_BYTES;
 
 #[derive(Debug, thiserror::Error)]
@@ -150,6 +151,9 @@ impl Store {
                 offset += size_bytes;
             }
             reserve(&files, offset).await;
+            if generation <= FILES.len() as u64 {
+                write_zeros(&*files[file], offset).await?;
+            }
             files[file].sync().await?;
             Ok(Cursor { file, generation, image_bytes: offset, carried_to: None, offset })
         })
@@ -169,6 +173,14 @@ async fn reserve(files: &[Arc<dyn File>; 2], image_bytes: u64) {
             tracing::warn!(%error, "cannot set flash aside for the directory's log");
         }
     }
+}
+
+/// Writes a new file's log space once. The first write to flash that is only allocated changes the
+/// file system's own records, and each batch's sync would have to wait for its journal.
+async fn write_zeros(file: &dyn File, offset: u64) -> io::Result<()> {
+    let mut zeros = Buffer::new(ZEROS_BYTES);
+    zeros.fill(0);
+    file.write_at(offset, vec![zeros.freeze(); MIN_LOG_BYTES as usize / ZEROS_BYTES]).await
 }
 
 /// A whole file; no bytes if there is none.
