@@ -2,14 +2,12 @@
 
 use std::fs;
 
-use rustix::mm::UserfaultfdFlags;
 use rustix::process::{Resource, getrlimit};
 
 use super::Finding::{self, Broken, Good, Warning};
 
 /// The first to let unprivileged programs use userfaultfd, for their own faults.
 const LEAST_KERNEL: (u32, u32) = (5, 11);
-const UFFD_USER_MODE_ONLY: u32 = 1;
 const LEAST_MAPPINGS: u64 = 65_530;
 /// Four lanes each way to each of 1,024 peers, and as many again for programs and files.
 const LEAST_OPEN_FILES: u64 = 16_384;
@@ -20,18 +18,21 @@ pub fn kernel() -> Finding {
     if (numbers.next().unwrap_or(0), numbers.next().unwrap_or(0)) >= LEAST_KERNEL {
         Good(format!("Linux {release}"))
     } else {
-        Warning(format!("Linux {release} lets only root use flat views; upgrade to 5.11 or later"))
+        Warning(format!(
+            "Linux {release} keeps userfaultfd from most users; upgrade to 5.11 or later"
+        ))
     }
 }
 
 pub fn userfaultfd() -> Finding {
-    let flags = UserfaultfdFlags::CLOEXEC | UserfaultfdFlags::from_bits_retain(UFFD_USER_MODE_ONLY);
-    // SAFETY: the descriptor is closed at once, with no memory registered.
-    match unsafe { rustix::mm::userfaultfd(flags) } {
-        Ok(_) => Good("this user may handle its own page faults".into()),
-        Err(error) => Warning(format!(
-            "refused ({error}), so views larger than memory may not work; allow the userfaultfd system call in the container's or the service's seccomp filter"
-        )),
+    match saltpan_client::fault_mechanism() {
+        Ok("userfaultfd") => Good("flat views use it".into()),
+        Ok(_) => Warning(
+            "flat views fall back on a SIGSEGV handler, which programs must then leave alone; \
+             allow the userfaultfd system call in the seccomp filter, or upgrade the kernel"
+                .into(),
+        ),
+        Err(error) => Broken(format!("flat views do not work here: {error}")),
     }
 }
 
