@@ -1,6 +1,7 @@
 """Each figure that is reported: which measurements it needs, its formula, and its target."""
 
 import inspect
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from statistics import median
@@ -218,6 +219,13 @@ def _(field_06x, field_12x, campaign, field_4x):
         for counters in phases
         for gains in (counters["stencil"], counters["analyses"])
     )
+
+
+@row("prefetch", "The analyses' flash reads ÷ the least if all memory were cache")
+def _(setup, campaign):
+    uncached = campaign["pool"]["field_bytes"] - setup["nodes"] * setup["memory_bytes"]
+    read = campaign["pool"]["counters"]["analyses"].get("flash_read_bytes", 0)
+    return read / (setup["sweeps"] * uncached) if uncached > 0 else math.nan
 
 
 @row("prefetch", "k-means's last sweep ÷ its second, worst of the same", at_most=1)

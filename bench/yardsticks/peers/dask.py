@@ -55,7 +55,7 @@ def _cluster(setup: Setup, caps: Caps, memory_bytes: int, dir: Path) -> Iterator
         def watch() -> None:
             all_ran_at = time.monotonic()
             while not finished.wait(0.5):
-                if len(cluster.scheduler.running) == setup.nodes:
+                if len(cluster.scheduler.running) == len(cluster.scheduler.workers):
                     all_ran_at = time.monotonic()
                 if caps.oom_kills() or time.monotonic() - all_ran_at > PAUSE_LIMIT_S:
                     starved.set()

@@ -48,7 +48,7 @@ class Prober:
         calls = {"commit_s": self.commit, "synced_write_s": self.disk.synced_write}
         calls |= {"read_s": self.read, "direct_read_s": self.disk.read}
         seconds = {name: [] for name in calls}
-        while go_on(len(seconds["commit_s"])):
+        while not seconds["commit_s"] or go_on(len(seconds["commit_s"])):
             for name, call in calls.items():
                 started = time.perf_counter()
                 call()
@@ -75,7 +75,9 @@ def during_campaign(setup: Setup) -> dict:
     def listen() -> None:
         for line in campaign.stderr:
             said.append(line)
-            steps.get(line.partition("] ")[2].split(" ")[0].strip(","), threading.Event()).set()
+            for word, step in steps.items():
+                if f"] {word}" in line:
+                    step.set()
         for step in steps.values():
             step.set()
 

@@ -1,0 +1,53 @@
+"""The yardsticks at a tiny scale: their answers are right, and the limit is worked out as told."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from bench.yardsticks import limits
+from standins import COMMAND
+
+ROOT = Path(__file__).parent.parent
+GIB = 1 << 30
+
+
+def test_a_limit_is_the_least_traffic_of_the_layout_at_the_disk_s_best_rates():
+    pool = {"field_bytes": 4 * GIB, "settings": {"nodes": 8, "sweeps": 30, "scratch": False}}
+    pool["counters"] = {"load": {"flash_written_bytes": 5.5 * GIB}}
+    plain = {
+        f"{job}_sweeps": [{"seconds": s} for s in (9, 1, 1)] for job in ("stencil", "clustering")
+    }
+    disk = {"read_bytes_per_s": 4 * GIB, "write_bytes_per_s": 2 * GIB}
+
+    def phases(read_and_write_rates):
+        trials = {"trials": {"both": [read_and_write_rates]}}
+        return limits.phase_limits({"pool": pool}, disk | trials, plain, GIB // 4)
+
+    assert limits.layout({"pool": pool}) == "Reed-Solomon 6+2"
+    in_turn = phases((GIB, GIB / 2))
+    assert in_turn["stencil"] == pytest.approx({"arithmetic_s": 30, "flash_s": 15 + 80})
+    assert in_turn["analyses"] == pytest.approx({"arithmetic_s": 30, "flash_s": 15})
+    assert phases((4 * GIB, 2 * GIB))["stencil"]["flash_s"] == pytest.approx(80)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the peers run in cgroups, which takes root here")
+def test_the_peers_get_the_pool_s_answers(public_dir, tmp_path):
+    rows = ["limit", "mmap", "dask", "icechunk", "pooled", "interactive"]
+    small = ["--nodes=3", "--scale=0.02", "--sweeps=2", "--runs=1", f"--dir={public_dir}"]
+    command = [
+        sys.executable,
+        "-m",
+        "bench.yardsticks",
+        f"--saltpan={COMMAND}",
+        f"--out={tmp_path}",
+    ]
+    subprocess.run([*command, *rows, *small], cwd=ROOT, check=True)
+    (run,) = json.loads((tmp_path / "results.json").read_text())["runs"]
+    assert all(run[name]["correct"] for name in ["campaign", "plain", "mmap", "dask", "icechunk"])
+    assert "Dask + Zarr's time" in (tmp_path / "table.md").read_text()
+    assert (tmp_path / "times.png").exists()
+    assert os.listdir(public_dir) == []
