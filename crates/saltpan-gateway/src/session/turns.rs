@@ -15,6 +15,8 @@ pub(super) struct Turns {
 #[derive(Default)]
 struct Queue {
     issued: u64,
+    /// Turns that were taken and have not done their writing, whether or not they still can.
+    unfulfilled: u64,
     /// The last unfinished turn that writes each block; under None, the whole range.
     last: HashMap<Option<u64>, u64>,
 }
@@ -24,6 +26,7 @@ impl Turns {
     pub fn take(self: &Arc<Self>, block: Option<u64>) -> Turn {
         let mut queue = self.queue.lock();
         queue.issued += 1;
+        queue.unfulfilled += 1;
         let number = queue.issued;
         queue.last.insert(block, number);
         Turn { turns: self.clone(), block, number }
@@ -39,6 +42,11 @@ impl Turns {
     /// Ready once all the turns taken so far are over.
     pub fn after_all(&self) -> impl Future<Output = ()> + use<> {
         self.after(self.queue.lock().issued)
+    }
+
+    /// Whether every turn has done its writing. One that was cut short is over, but has not.
+    pub fn all_fulfilled(&self) -> bool {
+        self.queue.lock().unfulfilled == 0
     }
 
     fn after(&self, number: u64) -> impl Future<Output = ()> + use<> {
@@ -57,6 +65,10 @@ pub(super) struct Turn {
 impl Turn {
     pub async fn come(&self) {
         self.turns.after(self.number - 1).await;
+    }
+
+    pub fn fulfil(self) {
+        self.turns.queue.lock().unfulfilled -= 1;
     }
 }
 

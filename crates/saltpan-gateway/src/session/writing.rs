@@ -44,7 +44,7 @@ pub(super) fn store(
         turn.come().await;
         let written = shared.engine.write(range, &runs).await;
         written.inspect_err(|error| shared.spoil(error))?;
-        drop(turn);
+        turn.fulfil();
         let bytes = runs.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         session.account.add(Figure::StoredBytes, bytes);
         keep_written(&session, shared, range, block, bytes).await;
@@ -113,6 +113,7 @@ pub(super) fn clear(session: &Session, at: RangeRef) -> Result<Work> {
     let work = async move {
         turn.come().await;
         shared.engine.clear(range).inspect_err(|error| shared.spoil(error))?;
+        turn.fulfil();
         Ok(Reply::Done)
     };
     Ok(txn.unless_forgotten(work.boxed()))
@@ -124,9 +125,11 @@ pub(super) fn commit(session: &Session, handle: Handle, within: Duration) -> Res
     let (stored, within) = (after_stores(&txn), within.min(MAX_COMMIT_TIME));
     let deadline = Instant::now() + within;
     let work = async move {
-        let late = Error::Refused("its bytes could not be written in time".into());
-        let flaw = timeout(within, stored).await.map_or(Some(late), |()| txn.spoilt().cloned());
-        let committed = match flaw {
+        let _ = timeout(within, stored).await;
+        if !txn.ranges.iter().all(|range| range.turns.all_fulfilled()) {
+            txn.spoil(&Error::Refused("its bytes could not be written in time".into()));
+        }
+        let committed = match txn.spoilt().cloned() {
             None => txn.engine.commit(deadline.saturating_duration_since(Instant::now())).await,
             Some(flaw) => {
                 // Not waited for, since whatever held the stores up may hold this up too.

@@ -48,6 +48,25 @@ fn a_commit_sent_behind_a_bad_store_is_refused() {
 }
 
 #[test]
+fn hanging_up_behind_a_commit_leaves_all_of_its_stores_or_none() {
+    let pool = Pool::start(1);
+    let mut reader = pool.connect(0);
+    let array = reader.filled("a", 12);
+    for seed in 2..30 {
+        let mut writer = pool.connect(0);
+        let range = writer.begin(array, write_all()).unwrap();
+        (0..12).for_each(|block| _ = writer.send_store(range, seed, block.into(), block));
+        writer.send(Call::Commit { txn: range.txn, within_ms: 10_000 });
+        std::thread::sleep(Duration::from_micros(seed * seed * 30));
+        drop(writer);
+        let range = reader.begin(array, Intent::Update(Index::default())).unwrap();
+        let found = reader.load(range, 0, 6..7).unwrap()[0];
+        reader.sweep(range, 12, found.into());
+        reader.commit(range).unwrap();
+    }
+}
+
+#[test]
 fn hanging_up_or_forgetting_aborts_and_frees_the_locks() {
     let pool = Pool::start(1);
     let (mut first, mut second, mut third) = (pool.connect(0), pool.connect(0), pool.connect(0));
