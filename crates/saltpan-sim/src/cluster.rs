@@ -1,5 +1,6 @@
 //! The simulated machines, and starting and stopping the nodes on them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -39,6 +40,8 @@ pub struct Cluster {
     pub network: FakeNetwork,
     pub disks: Vec<FakeDisk>,
     processes: Mutex<Vec<Option<Process>>>,
+    /// Nodes whose disks were damaged while they were stopped.
+    pub unscrubbed: Mutex<BTreeSet<usize>>,
     history: Mutex<History>,
     /// In the order of `Array::ALL`. Programs start once it is set.
     pub arrays: watch::Sender<Option<Vec<ArrayId>>>,
@@ -81,6 +84,7 @@ impl Cluster {
             processes: Mutex::new(disks.iter().map(|_| None).collect()),
             disks,
             scenario,
+            unscrubbed: Mutex::default(),
             history: Mutex::default(),
             arrays: watch::Sender::new(None),
             committing: watch::Sender::new(None),

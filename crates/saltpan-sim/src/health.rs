@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::status::{DirectoryStatus, PoolStatus};
-use saltpan_runtime::fake::Chance;
+use saltpan_runtime::fake::{Chance, FakeHost};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, operator};
@@ -56,6 +56,23 @@ pub async fn await_protection(cluster: &Cluster, chance: &Chance) -> Result<Dura
         }
     };
     Ok(eventually(Promise::Protected, look).await?.saturating_sub(LOOK_EVERY * (GOOD_LOOKS - 1)))
+}
+
+/// Flipped bits are a loss that status cannot show until the node's own scrub has come by them.
+pub async fn await_scrubs(cluster: &Cluster, chance: &Chance) -> Result<(), Violation> {
+    let hosts: Vec<_> = (cluster.numbers())
+        .filter_map(|node| cluster.host(node).filter(|_| cluster.unscrubbed.lock().remove(&node)))
+        .collect();
+    if !hosts.is_empty() {
+        let has_scrubbed =
+            |host: &FakeHost| host.host().metrics().counter("scrub_passes").get() > 0;
+        let look = async || {
+            hosts.iter().all(has_scrubbed).then_some(()).ok_or("no scrub has ended".into())
+        };
+        eventually(Promise::Protected, look).await?;
+        await_protection(cluster, chance).await?;
+    }
+    Ok(())
 }
 
 async fn find_fault(cluster: &Cluster, chance: &Chance) -> Result<(), String> {

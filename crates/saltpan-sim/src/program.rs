@@ -25,6 +25,9 @@ pub async fn start_all(cluster: Arc<Cluster>, node: Node) {
         let program = Program::new(cluster.clone(), node.clone());
         node.engine.host().spawn(program.run(index == 0));
     }
+    if cluster.scenario.has_rarities {
+        node.engine.host().spawn(Program::new(cluster.clone(), node.clone()).keep_snapshots());
+    }
     while cluster.scenario.bloats_log && !cluster.is_winding_down() {
         let attrs = format!("{{{}}}", " ".repeat(200_000));
         let change = CatalogChange::SetAttrs { name: Array::Pulse.name(), attrs, replacing: None };
@@ -57,6 +60,36 @@ impl Program {
             };
             let _ = self.perform(script).await;
             sleep(self.chance.millis(rest_ms) + Duration::from_millis(1)).await;
+        }
+    }
+
+    /// Names a snapshot of its own, reads it much later, and lets it go.
+    async fn keep_snapshots(self) {
+        let (engine, name) = (&self.node.engine, format!("of-node-{}", self.node.number));
+        while !self.cluster.is_winding_down() {
+            let array = Array::ALL[self.chance.index(Array::ALL.len())];
+            let _ = engine
+                .catalog(
+                    &operator(),
+                    CatalogChange::CreateSnapshot { name: name.clone(), prefix: array.name() },
+                )
+                .await;
+            sleep(self.chance.millis(1..10_000)).await;
+            let snapshots = engine.snapshots().await.unwrap_or_default();
+            if let Some(snapshot) = snapshots.iter().find(|snapshot| snapshot.name == name)
+                && snapshot.arrays.iter().any(|kept| kept.spec.name == array.name())
+                && let Ok((record, txn)) = self
+                    .begin(
+                        vec![Tile::of_rows(array, Purpose::Read, Slice::ALL)],
+                        Some(snapshot.version),
+                    )
+                    .await
+            {
+                let _ = self.act(&record, &txn, Action::ReadAll(0)).await;
+            }
+            let _ = engine
+                .catalog(&operator(), CatalogChange::DeleteSnapshot { name: name.clone() })
+                .await;
         }
     }
 

@@ -20,6 +20,8 @@ pub struct Scenario {
     pub rest_ms: Range<u64>,
     /// Whether large records make the voters write images of the directory, and trim their logs.
     pub bloats_log: bool,
+    /// Whether it has named snapshots, all disks full at once, and commits hidden from a majority.
+    pub has_rarities: bool,
     pub episodes: usize,
     /// Whether it ends by destroying more than the pool can survive.
     pub ends_in_ruin: bool,
@@ -43,7 +45,9 @@ impl Scenario {
             disk_latency_ms: 0..[2, 3, 20][chance.index(3)],
             programs_per_node: 1 + chance.index(2),
             rest_ms: 0..[600, 2000, 6000][chance.index(3)],
+            // Taken from the seed, not drawn, so that seeds which once failed keep their other draws.
             bloats_log: seed % 5 == 2,
+            has_rarities: seed % 10 == 1,
             episodes: 2 + chance.index(3),
             ends_in_ruin: chance.percent(10),
         }

@@ -7,7 +7,10 @@ use saltpan_proto::planted::Bug;
 use saltpan_sim::{Promise, Summary, run, run_all};
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
-const ONCE_FAILED: &[u64] = &[145, 268, 356, 363, 446, 528, 634, 1024, 1229, 1506, 1995];
+const ONCE_FAILED: &[u64] = &[
+    145, 268, 356, 363, 441, 446, 528, 531, 634, 711, 771, 831, 841, 891, 1001, 1021, 1024, 1229,
+    1506, 1995,
+];
 
 fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get).min(12)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use saltpan_proto::NodeId;
 use saltpan_proto::directory::NodeState;
-use saltpan_runtime::fake::{Chance, Conditions, DiskImage, FakeDisk};
+use saltpan_runtime::fake::{Chance, Conditions, DiskImage};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, SCRUB_REST, address, operator};
@@ -49,7 +49,8 @@ pub enum Loss {
 impl Loss {
     pub const LASTING: [Self; 3] = [Self::Wipe, Self::RollBack, Self::Damage];
 
-    pub fn inflict(self, disk: &FakeDisk, backups: &[DiskImage], chance: &Chance) {
+    pub fn inflict(self, cluster: &Cluster, node: usize, backups: &[DiskImage], chance: &Chance) {
+        let disk = &cluster.disks[node];
         match self {
             Self::Nothing => {}
             Self::Power => disk.cut_power(),
@@ -58,6 +59,7 @@ impl Loss {
                 disk.roll_back(chance.pick(backups).expect("every episode starts with a backup"))
             }
             Self::Damage => {
+                cluster.unscrubbed.lock().insert(node);
                 (0..=chance.index(20)).for_each(|_| drop(disk.flip_bit(|_| true)));
                 if let Some((file, size)) =
                     chance.pick(&disk.files()).filter(|_| chance.percent(50))
@@ -122,7 +124,12 @@ impl Strike<'_> {
             Fault::Flap => {
                 for _ in 0..4 {
                     cluster.kill(node);
-                    [Loss::Nothing, Loss::Power][chance.index(2)].inflict(disk, &[], chance);
+                    [Loss::Nothing, Loss::Power][chance.index(2)].inflict(
+                        cluster,
+                        node,
+                        &[],
+                        chance,
+                    );
                     cluster.start(node);
                     sleep(chance.millis(0..length.as_millis() as u64 / 3)).await;
                 }
@@ -199,7 +206,7 @@ impl Strike<'_> {
         let is_silent = loss == Loss::Power || (loss != Loss::Nothing && self.chance.percent(40));
         self.set_cuts(is_silent, is_silent, is_silent);
         self.cluster.kill(self.node);
-        loss.inflict(&self.cluster.disks[self.node], self.backups, self.chance);
+        loss.inflict(self.cluster, self.node, self.backups, self.chance);
         self.see_locks_freed().await?;
         self.set_cuts(false, is_silent, is_silent);
         self.cluster.start(self.node);

@@ -61,6 +61,8 @@ impl Nemesis {
         }
         match self.chance.index(20) {
             0..=2 => self.black_out().await,
+            8..=10 if scenario.has_rarities => self.fill_all_disks().await,
+            11..=15 if scenario.has_rarities && scenario.nodes > 5 => self.hide_commits().await,
             3 => self.split().await,
             4 => self.storm().await,
             _ if scenario.tolerated_losses() == 0 => self.black_out().await,
@@ -76,6 +78,7 @@ impl Nemesis {
 
     async fn await_recovery(&self) -> Result<(), Violation> {
         let took = health::await_protection(&self.cluster, &self.chance).await?;
+        health::await_scrubs(&self.cluster, &self.chance).await?;
         tracing::info!(target: "sim", "the pool is well again after {took:.3?}");
         self.victims.take();
         let mut history = self.cluster.history();
@@ -172,10 +175,7 @@ impl Nemesis {
         for _ in 0..[1, 1, 2][self.chance.index(3)] {
             self.await_commit().await;
             self.announce("BlackOut", format_args!("{losers:?} come back wrong"));
-            for node in self.cluster.numbers() {
-                self.cluster.kill(node);
-                self.cluster.disks[node].cut_power();
-            }
+            self.cut_all_power();
             losers.drain(..).for_each(|node| self.inflict_lasting_loss(node));
             let spread_ms = [0, 1000, 12_000][self.chance.index(3)];
             let restart = async |node| {
@@ -184,6 +184,45 @@ impl Nemesis {
             };
             join_all(self.cluster.numbers().map(restart)).await;
             sleep(self.chance.millis(0..1500)).await;
+        }
+    }
+
+    async fn fill_all_disks(&self) {
+        let length = self.draw_length();
+        self.announce("FillAllDisks", format_args!("for {length:?}"));
+        self.cluster.excuse(Excuse::Outage);
+        self.cluster.disks.iter().for_each(|disk| disk.set_full(true));
+        sleep(length).await;
+        self.cluster.disks.iter().for_each(|disk| disk.set_full(false));
+    }
+
+    /// Three voters commit without the other two. After a power cut, two of the three have old disks
+    /// and the third is cut off, so that a majority answers and knows nothing of those commits.
+    /// Only the other nodes' record can show that, so there must be others, and time to save it.
+    async fn hide_commits(&self) {
+        let mut voters = self.cluster.running();
+        voters.retain(|node| node.control.role().voter);
+        voters.sort_by_cached_key(|_| self.chance.bits());
+        let voters: Vec<_> = voters.iter().map(|node| node.number).collect();
+        let [behind @ .., old_a, old_b, hidden] = &voters[..] else { return };
+        self.announce(
+            "HideCommits",
+            format_args!("{behind:?} lag, {old_a} and {old_b} forget, {hidden} hides"),
+        );
+        self.cluster.excuse(Excuse::Outage);
+        let copies = [*old_a, *old_b].map(|node| (node, self.cluster.disks[node].copy()));
+        behind.iter().for_each(|&node| self.cluster.kill(node));
+        sleep(self.chance.millis(2000..4000)).await;
+        self.cut_all_power();
+        copies.iter().for_each(|(node, copy)| self.cluster.disks[*node].roll_back(copy));
+        self.cluster.numbers().for_each(|node| self.cluster.start(node));
+        self.cut_for(self.draw_length(), |from, to| from == *hidden || to == *hidden).await;
+    }
+
+    fn cut_all_power(&self) {
+        for node in self.cluster.numbers() {
+            self.cluster.kill(node);
+            self.cluster.disks[node].cut_power();
         }
     }
 
@@ -207,7 +246,7 @@ impl Nemesis {
     fn inflict_lasting_loss(&self, node: usize) {
         let loss = Loss::LASTING[self.chance.index(Loss::LASTING.len())];
         tracing::info!(target: "sim", "node {node} suffers {loss:?}");
-        loss.inflict(&self.cluster.disks[node], &self.backups[node], &self.chance);
+        loss.inflict(&self.cluster, node, &self.backups[node], &self.chance);
     }
 
     /// The leader, another voter, a node that is committing, a holder of that commit, or anyone.
