@@ -120,7 +120,7 @@ impl Agent {
     }
 
     pub async fn keep_writing(self) {
-        loop {
+        while !self.ledger.lock().is_closed {
             let _ = self.write(0, Duration::from_millis(100 + self.host.random() % 3000)).await;
             sleep(Duration::from_millis(1 + self.host.random() % 200)).await;
         }

@@ -15,6 +15,8 @@ pub struct Ledger {
     /// The highest version in any answer, and a name that was acknowledged before it was asked for.
     pub newest: (Version, Option<String>),
     pub reads_checked: u64,
+    /// Stops the background writers.
+    pub is_closed: bool,
 }
 
 impl Ledger {

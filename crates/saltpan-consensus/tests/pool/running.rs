@@ -150,6 +150,35 @@ fn a_drain_ends_only_after_the_vote_and_the_lead_have_moved() {
 }
 
 #[test]
+fn a_drain_waits_for_a_replacement_that_is_slow_to_catch_up() {
+    for_seeds(0..4, async |world| {
+        let pool = Pool::up(world, 6).await;
+        let (voter, spare) = (pool.choose(1, pool.voters())[0], pool.all_but(&pool.voters())[0]);
+        pool.nodes[spare].disk.set_latency_ms(100..150);
+        let node = NodeId(voter as u32);
+        let drain = Command::Drain { node, user: operator() };
+        let submit = async |agent: Agent| agent.control.submit(drain, seconds(5)).await;
+        pool.on(voter, submit).await.unwrap().unwrap();
+        let control = pool.agent(voter).unwrap().control;
+        let is_drained = || control.last_membership().members[&node].state == NodeState::Drained;
+        pool.await_that(seconds(15), "the drain ends", is_drained).await;
+        assert!(!control.role().voter);
+        pool.cut_power(&[voter]);
+        pool.cut_power(&pool.choose(2, pool.all_but(&[voter, spare])));
+        pool.write(spare, seconds(10)).await.unwrap();
+    });
+}
+
+#[test]
+fn an_idle_pool_reports_all_its_voters() {
+    for_seeds(0..8, async |world| {
+        let pool = Pool::found(world, 5, 5).await;
+        pool.ledger.lock().is_closed = true;
+        pool.await_that(seconds(2), "five voters", || pool.voters().len() == 5).await;
+    });
+}
+
+#[test]
 fn a_watch_returns_as_soon_as_its_answer_changes() {
     for_seeds(0..8, async |world| {
         let pool = Pool::up(world, 8).await;
