@@ -3,7 +3,7 @@
 //! A node first becomes a learner, then catches up, then takes a voter's place in one joint change,
 //! so the directory never has fewer voters on the way than before or after.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::NodeId;
 use saltpan_proto::directory::{Membership, NodeState};
@@ -53,20 +53,20 @@ pub(crate) struct Survey<'a> {
     pub membership: &'a Membership,
     /// Nodes that have been down or silent for too long to keep a seat, or to be given one.
     pub lost: &'a BTreeSet<NodeId>,
-    /// Seated nodes that answer and have all but the newest entries, the leader among them.
-    pub caught_up: &'a BTreeSet<NodeId>,
-    /// The leader's own flash has stalled.
-    pub stalled: bool,
+    /// Seated nodes that answer and have all but the newest entries, the leader among them, each
+    /// with the index at which its log ends.
+    pub caught_up: &'a BTreeMap<NodeId, u64>,
 }
 
 impl Survey<'_> {
     pub fn next_step(&self) -> Option<Step> {
         let Self { leader, seats, .. } = *self;
         let is_voter = seats.voters.contains(&leader);
-        if !is_voter || self.is_leaving(leader) || self.stalled {
-            let mut heirs = seats.voters.iter().copied().filter(|&node| node != leader);
-            let heir = heirs.find(|node| self.caught_up.contains(node) && self.is_fit(*node));
-            if let Some(heir) = heir {
+        if !is_voter || self.is_leaving(leader) {
+            let heirs = self.caught_up.iter().filter(|&(&node, _)| {
+                node != leader && seats.voters.contains(&node) && self.is_fit(node)
+            });
+            if let Some((&heir, _)) = heirs.max_by_key(|&(_, index)| index) {
                 return Some(Step::HandOver(heir));
             }
         }
@@ -81,7 +81,8 @@ impl Survey<'_> {
             return Some(Step::AddLearner(node));
         }
         let voters = self.next_voters(&wanted);
-        let can_agree = 2 * voters.intersection(self.caught_up).count() > voters.len();
+        let ready = voters.iter().filter(|node| self.caught_up.contains_key(node)).count();
+        let can_agree = 2 * ready > voters.len();
         (voters != seats.voters && can_agree).then_some(Step::ChangeVoters(voters))
     }
 
@@ -108,7 +109,7 @@ impl Survey<'_> {
     /// takes it, since it may come back; but one that drains goes if nobody is on the way.
     fn next_voters(&self, wanted: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
         let mut voters = self.seats.voters.clone();
-        voters.extend(self.seats.learners().filter(|node| self.caught_up.contains(node)));
+        voters.extend(self.seats.learners().filter(|node| self.caught_up.contains_key(node)));
         let complete = wanted.is_subset(&voters);
         let mut unwanted: Vec<NodeId> = voters.difference(wanted).copied().collect();
         unwanted.retain(|&node| node != self.leader);
@@ -154,9 +155,9 @@ mod tests {
         let lost: BTreeSet<NodeId> = seats.voters.iter().copied().filter(is_down).collect();
         let mut leader = *seats.voters.difference(&lost).next().unwrap();
         for _ in 0..40 {
-            let caught_up = &seats.addresses.keys().copied().filter(|n| !is_down(n)).collect();
-            let survey =
-                Survey { leader, seats, membership, lost: &lost, caught_up, stalled: false };
+            let caught_up =
+                &seats.addresses.keys().copied().filter(|n| !is_down(n)).zip(0..).collect();
+            let survey = Survey { leader, seats, membership, lost: &lost, caught_up };
             match survey.next_step() {
                 None => return leader,
                 Some(Step::HandOver(heir)) => leader = heir,

@@ -1,7 +1,8 @@
 //! The leader's watch over the seats: it gathers what `seating` needs, and carries out its steps.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use raft::ProgressState;
 use raft::prelude::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::{NodeId, codec};
@@ -17,7 +18,11 @@ const SILENT_TICKS: u64 = 160;
 /// Such a node is not given a seat again for this long.
 const SHUN_TICKS: u64 = 600;
 const ANSWERING_TICKS: u64 = 6;
-const STALLED_TICKS: u32 = 60;
+/// Or it may answer heartbeats and write nothing: its flash hangs.
+const STUCK_TICKS: u64 = 400;
+/// Under load nobody ever has the newest entry, and a sync may take many ticks. So a node has
+/// caught up if it has all that was committed this many reviews ago.
+const LAG_REVIEWS: usize = 40;
 
 /// All times are in ticks, so that a pause or a clock jump makes nobody look lost.
 #[derive(Default)]
@@ -27,8 +32,10 @@ pub(super) struct Roster {
     shunned_until: BTreeMap<NodeId, u64>,
     /// A node has not caught up before it has the entry that admitted it.
     admitted_at: BTreeMap<NodeId, u64>,
-    /// The commit index at the last review. Under load, nobody ever has the present one.
-    recent_commit: u64,
+    /// The commit index at each of the last reviews, oldest first.
+    commits: VecDeque<u64>,
+    /// How much of the log each node has, and when that last grew or was enough.
+    headway: BTreeMap<NodeId, (u64, u64)>,
 }
 
 impl Roster {
@@ -43,8 +50,8 @@ impl Replica {
             return;
         };
         let mut roster = std::mem::take(&mut leadership.roster);
-        let lost = self.find_lost(&mut roster);
         let caught_up = self.find_caught_up(&mut roster);
+        let lost = self.find_lost(&mut roster);
         if let Some(leadership) = &mut self.leadership {
             leadership.roster = roster;
         }
@@ -57,7 +64,6 @@ impl Replica {
             membership: self.directory.membership(),
             lost: &lost,
             caught_up: &caught_up,
-            stalled: self.writer.stalled_ticks > STALLED_TICKS,
         };
         if let Some(step) = survey.next_step() {
             tracing::info!(leader = %survey.leader, ?step, "moving the directory's seats");
@@ -75,11 +81,12 @@ impl Replica {
         for &node in self.seats.addresses.keys().filter(|&&node| node != self.shared.config.node) {
             let seated_since = *roster.seated_since.entry(node).or_insert(now);
             let is_silent = now - self.heard_at_tick(node).max(seated_since) > SILENT_TICKS;
+            let is_stuck = roster.headway.get(&node).is_some_and(|(_, at)| now - at > STUCK_TICKS);
             if is_down(&node) {
                 if now - *roster.down_since.entry(node).or_insert(now) > DOWN_TICKS {
                     lost.insert(node);
                 }
-            } else if is_silent {
+            } else if is_silent || is_stuck {
                 roster.shunned_until.insert(node, now + SHUN_TICKS);
             } else {
                 roster.shunned_until.remove(&node);
@@ -89,17 +96,27 @@ impl Replica {
         lost
     }
 
-    fn find_caught_up(&self, roster: &mut Roster) -> BTreeSet<NodeId> {
-        let raft = &self.raft.raft;
-        let recent_commit = std::mem::replace(&mut roster.recent_commit, raft.raft_log.committed);
-        let has_caught_up = |&node: &NodeId| {
-            let matched = raft.prs().get(raft_id(node)).map_or(0, |progress| progress.matched);
-            let admitted_at = roster.admitted_at.get(&node).copied().unwrap_or(1);
-            matched >= recent_commit.max(admitted_at)
-                && self.ticks - self.heard_at_tick(node) <= ANSWERING_TICKS
-        };
-        let others = self.seats.addresses.keys().copied().filter(has_caught_up);
-        others.chain([self.shared.config.node]).collect()
+    fn find_caught_up(&self, roster: &mut Roster) -> BTreeMap<NodeId, u64> {
+        let (raft, now) = (&self.raft.raft, self.ticks);
+        if roster.commits.len() == LAG_REVIEWS {
+            roster.commits.pop_front();
+        }
+        roster.commits.push_back(raft.raft_log.committed);
+        roster.headway.retain(|&node, _| self.seats.contains(node));
+        let mut caught_up = BTreeMap::from([(self.shared.config.node, raft.raft_log.committed)]);
+        for &node in self.seats.addresses.keys().filter(|&&node| node != self.shared.config.node) {
+            let Some(progress) = raft.prs().get(raft_id(node)) else { continue };
+            let admitted_at = roster.admitted_at.get(&node).copied().unwrap_or(0);
+            let has_enough = progress.matched >= roster.commits[0].max(admitted_at);
+            let has_moved = roster.headway.get(&node).is_none_or(|was| was.0 != progress.matched);
+            if has_enough || has_moved || progress.state == ProgressState::Snapshot {
+                roster.headway.insert(node, (progress.matched, now));
+            }
+            if has_enough && now - self.heard_at_tick(node) <= ANSWERING_TICKS {
+                caught_up.insert(node, progress.matched);
+            }
+        }
+        caught_up
     }
 
     fn heard_at_tick(&self, node: NodeId) -> u64 {

@@ -58,8 +58,6 @@ pub(super) struct Writer {
     image_retry_ticks: u32,
     pub waiting: Waiting,
     pub durable: Durable,
-    /// How long the present write has taken.
-    pub stalled_ticks: u32,
 }
 
 impl Writer {
@@ -75,7 +73,6 @@ impl Writer {
             image_retry_ticks: 0,
             waiting: Waiting::default(),
             durable,
-            stalled_ticks: 0,
         }
     }
 
@@ -85,7 +82,6 @@ impl Writer {
     }
 
     pub fn tick(&mut self) {
-        self.stalled_ticks = if self.write.is_some() { self.stalled_ticks + 1 } else { 0 };
         self.image_retry_ticks = self.image_retry_ticks.saturating_sub(1);
     }
 
@@ -169,7 +165,7 @@ impl Writer {
             let Some(write) = &mut self.write else { return Poll::Pending };
             let result = std::task::ready!(write.future.poll_unpin(context));
             let (waiting, durable) = (std::mem::take(&mut write.waiting), write.durable);
-            (self.write, self.stalled_ticks) = (None, 0);
+            self.write = None;
             Poll::Ready(result.map(|()| {
                 self.durable = durable;
                 waiting

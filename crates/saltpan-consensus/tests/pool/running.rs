@@ -260,6 +260,16 @@ fn a_voter_whose_flash_fails_is_replaced_although_it_holds_its_lease() {
 }
 
 #[test]
+fn a_voter_whose_flash_hangs_is_replaced_although_it_answers() {
+    for_seeds(0..2, async |world| {
+        let pool = Pool::up(world, 6).await;
+        let spare = pool.all_but(&pool.voters())[0];
+        pool.nodes[pool.choose(1, pool.voters())[0]].disk.set_latency_ms(600_000..600_001);
+        pool.await_that(seconds(30), "the spare votes", || pool.voters().contains(&spare)).await;
+    });
+}
+
+#[test]
 fn hazard_10_a_leader_whose_flash_stalls_hands_over() {
     for_seeds(0..4, async |world| {
         let pool = Pool::up(world, 5).await;
