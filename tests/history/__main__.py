@@ -1,0 +1,134 @@
+"""Record what clients see while nodes fail, and check it against the promises."""
+
+import argparse
+import json
+import os
+import signal
+import sys
+from pathlib import Path
+
+import saltpan
+
+from . import audit, checks, network, recorder
+from .checks.history import History
+from .client import Client, create_arrays
+from .cluster import Cluster
+from .record import Episode, Harm, Log, read_all
+from .run import run as run_here
+
+_SHOWN = 8  # Violations of each promise.
+
+
+def _post(args: argparse.Namespace, records: Path, node: int) -> recorder.Post:
+    return recorder.Post(records, node, args.nodes, args.seed, args.workers, args.think, args.sync)
+
+
+def _report(records: list[Path], skew_s: float, about: dict) -> int:
+    history = History(read_all(*records))
+    found = checks.violations(history, skew_s)
+    summary = about | checks.summary(history, found)
+    for promise in summary["violations"]:
+        for violation in [each for each in found if each.promise == promise][:_SHOWN]:
+            print(f"VIOLATION of {promise}: {violation.what}")
+    text = json.dumps(summary, indent=2)
+    (records[0] / "summary.json").write_text(text + "\n")
+    print(text)
+    return 1 if found else 0
+
+
+def run(args: argparse.Namespace) -> int:
+    """Do it all on this machine, in a new directory."""
+    if not args.isolated and (isolating := network.isolating_command()):
+        os.execvp(isolating[0], [*isolating, *sys.orig_argv, "--isolated"])
+    if not args.isolated:
+        print("no network faults: they need network namespaces, iproute2 and nftables")
+    dir = args.dir.resolve()
+    net = network.Network(args.nodes) if args.isolated else None
+    cluster = Cluster(dir, args.nodes, args.command, net)
+    posts = [_post(args, dir / "records", node) for node in cluster.nodes]
+    records = run_here(cluster, posts, args.seconds, args.faults)
+    return _report([records], 0, {"seed": args.seed, "nodes": args.nodes})
+
+
+def create(args: argparse.Namespace) -> None:
+    """Create the arrays, once, in this machine's pool."""
+    create_arrays(saltpan.connect())
+
+
+def record(args: argparse.Namespace) -> None:
+    """Load this machine's node until SIGTERM. After a power cut, just start it again."""
+    args.dir.mkdir(parents=True, exist_ok=True)
+    clients = recorder.Recorder(_post(args, args.dir, args.node), args.socket)
+    for number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(number, lambda *_: clients.stop())
+    clients.join()
+
+
+def client(args: argparse.Namespace) -> None:
+    """One client of a recorder, which starts it."""
+    recorder.serve(_post(args, args.dir, args.node), args.role)
+
+
+def note(args: argparse.Namespace) -> None:
+    """Put on record faults that something else made. Times are seconds since 1970."""
+    harms = [Harm(args.kind, node, args.start) for node in args.hit]
+    name = f"{args.kind} {args.hit}"
+    episode = Episode(name, harms, len(args.hit) > 2 and args.kind != "clock", args.undone, args.recovered)
+    episode.record(Log(args.dir, None, "faults"))
+
+
+def last_look(args: argparse.Namespace) -> int:
+    """After the load: ask for the outcomes in doubt under DIR, and read every byte."""
+    pool = saltpan.connect()
+    auditor = Client(pool, Log(args.dir, pool.node, f"{pool.node}-audit"))
+    audit.ask_outcomes(auditor, args.dir)
+    unread = audit.read_everything(auditor)
+    print(f"could not read: {list(map(str, unread))}")
+    return 0
+
+
+def check(args: argparse.Namespace) -> int:
+    """Check all the records under a directory."""
+    return _report([args.dir], args.skew, {"skew_s": args.skew})
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="python -m tests.history", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+
+    def add(work, name: str | None = None):
+        command = commands.add_parser(name or work.__name__, help=work.__doc__, description=work.__doc__)
+        command.set_defaults(work=work)
+        if work is not create:
+            command.add_argument("dir", type=Path, metavar="DIR")
+        if work in (run, record, client):
+            command.add_argument("--nodes", type=int, default=8, help="in the pool")
+            command.add_argument("--seed", type=int, default=1)
+            command.add_argument("--workers", type=int, default=2, help="clients on each node")
+            command.add_argument("--think", type=float, default=0.05, help="their mean rest, in s")
+            command.add_argument("--sync", action="store_true", help="keep records through power cuts")
+        if work in (record, client):
+            command.add_argument("--node", type=int, required=True)
+        return command.add_argument
+
+    option = add(run)
+    option("--seconds", type=float, default=120, help="of faults")
+    option("--faults", type=lambda text: text.split(","), help="only these, such as kill,split")
+    option("--command", help="the saltpan binary that the nodes run")
+    option("--isolated", action="store_true", help=argparse.SUPPRESS)
+    add(create)
+    add(record)("--socket", type=Path, default=os.environ.get("SALTPAN_SOCKET", "/run/saltpan/node.sock"))
+    add(client)("--role", required=True)
+    option = add(note)
+    option("kind", help="such as power-cut, destroy, split, deaf, lossy or clock")
+    option("hit", type=int, nargs="+", metavar="NODE")
+    for moment in ("--start", "--undone", "--recovered"):
+        option(moment, type=float, required=True)
+    add(last_look, "audit")
+    add(check)("--skew", type=float, default=0, help="the most that clocks differed, in s")
+    return parser
+
+
+if __name__ == "__main__":
+    arguments = _parser().parse_args()
+    sys.exit(arguments.work(arguments))

@@ -1,0 +1,157 @@
+"""A record, gathered into transactions, episodes and the deaths of clients."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from ..layout import Tile
+from ..record import Episode, Harm
+
+REFUSALS = {"Refused", "NoSpace", "Unavailable", "aborted"}
+
+
+class Violation(NamedTuple):
+    promise: str
+    what: str
+
+
+class Sight(NamedTuple):
+    """One read. If `own`, it shows the transaction's own writes too."""
+
+    tile: Tile
+    own: bool
+    checksum: int
+    writers: list[int] | None
+
+
+class Answer(NamedTuple):
+    answer: str
+    called: float
+    returned: float
+
+
+@dataclass(eq=False, slots=True)
+class Transaction:
+    stamp: int
+    node: int
+    client: str
+    called: float
+    ranges: list[tuple[str, Tile]]
+    views: bool
+    last: float  # The time of its last event.
+    id: str | None = None
+    begun: float | None = None
+    version: int | None = None
+    sights: list[Sight] = field(default_factory=list)
+    writes: list[tuple[Tile, bool]] = field(default_factory=list)  # False means zeros.
+    ending: float | None = None
+    abort: bool = False
+    dying: bool = False
+    ended: float | None = None
+    result: str | None = None  # None if its client died first.
+    why: str = ""
+    lost: list | None = None
+    committed_version: int | None = None
+    appended_at: int | None = None
+    answers: list[Answer] = field(default_factory=list)
+
+    @property
+    def writer(self) -> bool:
+        return any(intent != "read" for intent, _ in self.ranges)
+
+    @property
+    def locks(self) -> list[Tile]:
+        return [tile for intent, tile in self.ranges if intent in ("write", "update")]
+
+    @property
+    def in_doubt(self) -> bool:
+        """Its commit may have been sent, and its end call did not say how that went."""
+        sent = self.writer and self.ending is not None and not self.abort
+        return sent and self.result in (None, "OutcomeUnknown")
+
+    @property
+    def committed(self) -> bool:
+        if self.in_doubt:
+            return any(answer.answer == "committed" for answer in self.answers)
+        return self.writer and self.result == "ok"
+
+    def __str__(self) -> str:
+        return f"{self.id or self.stamp} of client {self.client} at {self.called:.3f}"
+
+
+class Death(NamedTuple):
+    """A client's process ended, in or after the transaction `last`."""
+
+    client: str
+    node: int
+    time: float
+    status: int | str
+    last: Transaction | None
+
+
+class History:
+    def __init__(self, events: Iterable[dict]) -> None:
+        self.episodes: list[Episode] = []
+        self.deaths: list[Death] = []
+        self.troubles: list[str] = []
+        self.places: dict[int, int] = {}  # The first row of the log in which a stamp was seen.
+        self._by_stamp: dict[int, Transaction] = {}
+        self._latest: dict[str, Transaction | None] = {}
+        self._answers: dict[str, list[Answer]] = defaultdict(list)
+        for event in events:
+            if "stamp" in event:
+                self._add_step(event)
+            else:
+                self._add_other(event)
+        self.transactions = sorted(self._by_stamp.values(), key=lambda txn: txn.called)
+        for txn in self.transactions:
+            txn.answers = self._answers.get(txn.id, [])
+
+    def during(self, start: float, stop: float) -> list[Episode]:
+        """The episodes that the pool had not recovered from, at some time in a span."""
+        return [
+            episode
+            for episode in self.episodes
+            if episode.harms[0].start <= stop and start <= (episode.recovered or math.inf)
+        ]
+
+    def _add_step(self, event: dict) -> None:
+        kind, stamp, time = event["e"], event["stamp"], event["t"]
+        if kind == "call":
+            ranges = [(intent, Tile.decode(tile)) for intent, tile in event["ranges"]]
+            where = event["node"], event["client"]
+            txn = Transaction(stamp, *where, time, ranges, event["views"], time)
+            self._by_stamp[stamp] = self._latest[txn.client] = txn
+        txn = self._by_stamp[stamp]
+        txn.last = time
+        if kind == "begun":
+            txn.begun, txn.id, txn.version = time, event["id"], event["version"]
+        elif kind == "saw":
+            tile = Tile.decode(event["tile"])
+            txn.sights.append(Sight(tile, event["own"], event["checksum"], event["writers"]))
+            for writer, row in event.get("places", ()):
+                self.places[writer] = min(row, self.places.get(writer, row))
+        elif kind == "wrote":
+            txn.writes = [(Tile.decode(tile), stamped) for tile, stamped in event["writes"]]
+        elif kind == "ending":
+            txn.ending, txn.abort, txn.dying = time, event["abort"], event["dying"]
+        elif kind in ("ended", "failed"):
+            txn.ended, txn.result, txn.why = time, event["result"], event.get("why", "")
+            txn.lost, txn.committed_version = event.get("lost"), event.get("version")
+            txn.appended_at = next(iter(event.get("appended_at", ())), None)
+
+    def _add_other(self, event: dict) -> None:
+        kind, client = event["e"], event["client"]
+        if kind == "outcome":
+            self._answers[event["id"]].append(Answer(event["answer"], event["called"], event["t"]))
+        elif kind == "exit":
+            last = self._latest.pop(client, None)
+            self.deaths.append(Death(client, event["node"], event["t"], event["status"], last))
+        elif kind == "trouble":
+            self.troubles.append(event["what"])
+        elif kind == "episode":
+            fields = {name: event[name] for name in Episode.__dataclass_fields__}
+            fields["harms"] = [Harm(**harm) for harm in event["harms"]]
+            self.episodes.append(Episode(**fields))

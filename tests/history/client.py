@@ -1,0 +1,172 @@
+"""Carries out plans through the public interface, and records all that it sends and gets back."""
+
+import os
+import signal
+import threading
+import time
+
+import numpy as np
+
+import saltpan
+
+from . import stamps
+from .layout import ARRAYS, PREFIX, Tile
+from .record import Log
+from .workload import Plan, Step
+
+
+class _AbortError(Exception):
+    pass
+
+
+def create_arrays(pool: saltpan.Pool) -> None:
+    for name, layout in ARRAYS.items():
+        pool.create(PREFIX + name, layout[:2], layout.dtype, scratch=layout.scratch)
+
+
+def _described(error: saltpan.Error) -> dict:
+    fields = {"result": type(error).__name__, "why": str(error)}
+    if isinstance(error, saltpan.RangeLost):
+        fields["lost"] = [error.array, error.bytes.start, error.bytes.stop]
+    return fields
+
+
+class Client:
+    def __init__(self, pool: saltpan.Pool, log: Log) -> None:
+        self.pool = pool
+        self.log = log
+        self.arrays = {name: pool.open(PREFIX + name) for name in ARRAYS}
+        self.log_rows = 0
+
+    def ask(self, id: str) -> bool:
+        """Asks for an outcome. False if the pool cannot answer now."""
+        called = self.log.now()
+        try:
+            answer = self.pool.outcome(id)
+        except saltpan.Unavailable:
+            return False
+        except saltpan.Error as error:
+            answer = f"{type(error).__name__}: {error}"
+        self.log.add("outcome", id=id, answer=answer, called=called)
+        return True
+
+    def run(self, plan: Plan) -> "Attempt":
+        attempt = Attempt(self, plan)
+        attempt.run()
+        return attempt
+
+
+class Attempt:
+    """One transaction. Afterwards, `result` is "ok", "aborted" or the name of an error."""
+
+    def __init__(self, client: Client, plan: Plan) -> None:
+        self.stamp = stamps.new_stamp()
+        self.id: str | None = None
+        self.result: str | None = None
+        self._client = client
+        self._plan = plan
+        self._tiles = [step.tile for step in plan.steps]
+        self._views = None
+        self._ending = False
+        self._timers: list[threading.Timer] = []
+        ranges = map(self._declare, plan.steps)
+        self._txn = client.pool.transaction(*ranges, timeout=plan.timeout_s)
+
+    def run(self) -> None:
+        plan = self._plan
+        ranges = [[step.intent, step.tile.encode()] for step in plan.steps]
+        self._note("call", ranges=ranges, views=plan.views)
+        try:
+            with self._txn if plan.views else self._txn.copying() as opened:
+                self._views = opened if plan.views else None
+                self._work()
+            self._committed()
+        except _AbortError:
+            self._finish(result="aborted")
+        except saltpan.Error as error:
+            self._finish(**_described(error))
+        for timer in self._timers:
+            timer.join()
+        if self.result == "ok" and plan.late_s is not None:
+            time.sleep(plan.late_s)
+            for number, step in enumerate(plan.steps):
+                if step.intent != "append":
+                    self._read(number, "after")
+        self._views = self._txn = None
+
+    def _note(self, kind: str, **fields: object) -> None:
+        self._client.log.add(kind, stamp=self.stamp, **fields)
+
+    def _declare(self, step: Step) -> saltpan.Transaction:
+        array = self._client.arrays[step.tile.array]
+        if step.intent == "append":
+            return array.append(len(step.tile.rows))
+        index = np.s_[step.tile.rows.start :] if step.tile.array == "log" else step.tile.index
+        return getattr(array, step.intent)(index, **self._plan.hints or {})
+
+    def _work(self) -> None:
+        plan, txn = self._plan, self._txn
+        self.id = txn.id
+        self._note("begun", id=txn.id, version=txn.version)
+        time.sleep(plan.hold_s)
+        writes = []
+        for number, step in enumerate(plan.steps):
+            if step.intent == "update":
+                self._read(number, "before")
+            if step.intent != "read":
+                writes += self._write(number)
+        self._note("wrote", writes=writes)
+        for number, step in enumerate(plan.steps):
+            if step.intent == "read" or step.read_back:
+                self._read(number, "after")
+        self._ending = True
+        self._note("ending", abort=plan.abort, dying=plan.die_after_s is not None)
+        self._after(plan.ask_after_s, self._client.ask, txn.id)
+        self._after(plan.die_after_s, os.kill, os.getpid(), signal.SIGKILL)
+        if plan.abort:
+            raise _AbortError
+
+    def _after(self, delay_s: float | None, call, *args: object) -> None:
+        if delay_s is not None:
+            self._timers.append(threading.Timer(delay_s, call, args))
+            self._timers[-1].start()
+
+    def _read(self, number: int, when: str) -> None:
+        tile = self._tiles[number]
+        if tile.array == "log":
+            tile = Tile.of_rows("log", tile.rows.start, tile.rows.start + self._txn.shapes[number][0])
+            self._client.log_rows = max(self._client.log_rows, tile.rows.stop)
+        summary = stamps.Summary()
+        for row, chunk in stamps.chunks(tile):
+            if self._views:
+                values = self._views[number][row : row + len(chunk.rows)]
+            else:
+                shape = len(chunk.rows), len(chunk.columns)
+                values = np.full(shape, 0xA5, ARRAYS[tile.array].dtype)
+                self._txn.read_into(values, start=row * shape[1], range=number)
+            summary.add(values, chunk)
+        own = when == "after" and self._plan.steps[number].locks
+        fields = summary.fields(places=tile.array == "log")
+        self._note("saw", tile=tile.encode(), own=own, **fields)
+
+    def _write(self, number: int) -> list:
+        """Returns the effects in order, each a tile and whether it gets the stamp or zeros."""
+        step = self._plan.steps[number]
+        for row, chunk in stamps.chunks(step.tile, *step.written):
+            values = stamps.stored(self.stamp, chunk)
+            if self._views:
+                self._views[number][row : row + len(chunk.rows)] = values
+            else:
+                self._txn.write_from(values, start=row * len(chunk.columns), range=number)
+        written = step.tile.part(*step.written)
+        cleared = self._views and step.intent == "write" and written != step.tile
+        return [[step.tile.encode(), False]] * bool(cleared) + [[written.encode(), True]]
+
+    def _committed(self) -> None:
+        appended_at = list(self._txn.appended_at or ())
+        self._client.log_rows = max([self._client.log_rows, *appended_at])
+        self._finish(result="ok", version=self._txn.committed_version, appended_at=appended_at)
+
+    def _finish(self, **fields: object) -> None:
+        self.result = fields["result"]
+        self._note("ended" if self._ending else "failed", **fields)

@@ -1,0 +1,150 @@
+"""One machine's clients: a process for each, started again whenever it dies."""
+
+import itertools
+import os
+import random
+import signal
+import subprocess
+import sys
+import threading
+import time
+import traceback
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import saltpan
+
+from . import workload
+from .client import Client
+from .record import Log
+
+_GRACE_S = 12  # Longer than any end call may take.
+
+
+@dataclass
+class Post:
+    """Where a recorder works, and how hard."""
+
+    records: Path
+    node: int
+    nodes: int
+    seed: int
+    workers: int = 2
+    think_s: float = 0.05
+    sync: bool = False
+
+    def log(self, role: str) -> Log:
+        return Log(self.records, self.node, f"{self.node}-{role}", sync=self.sync)
+
+
+class Recorder:
+    """Keeps the clients of the node at `socket` running until `stop`."""
+
+    def __init__(self, post: Post, socket: Path) -> None:
+        self._post = post
+        self._env = os.environ | {
+            "SALTPAN_SOCKET": str(socket),
+            "PYTHONPATH": os.pathsep.join([str(Path(__file__).parents[1]), *sys.path]),
+            "OPENBLAS_NUM_THREADS": "1",
+        }
+        self._stopping = threading.Event()
+        roles = ["probes", *(f"worker{n}" for n in range(post.workers))]
+        self._threads = [threading.Thread(target=self._keep, args=[role]) for role in roles]
+        for thread in self._threads:
+            thread.start()
+
+    def stop(self) -> None:
+        """Asks the clients to finish their transactions."""
+        self._stopping.set()
+
+    def join(self) -> None:
+        for thread in self._threads:
+            thread.join()
+
+    def _keep(self, role: str) -> None:
+        post = self._post
+        for life in itertools.count():
+            command = [sys.executable, "-m", "history", "client", post.records, "--role", role]
+            command += ["--node", post.node, "--nodes", post.nodes, "--think", post.think_s]
+            command += ["--seed", post.seed * 1_000_000 + life, *["--sync"] * post.sync]
+            with (post.records / f"{post.node}-{role}.err").open("a") as errors:
+                # A client stops when its input closes, so none outlives its recorder.
+                process = subprocess.Popen(
+                    map(str, command), env=self._env, stdin=subprocess.PIPE, stderr=errors
+                )
+            self._watch(process, role)
+            if self._stopping.wait(0.1):
+                return
+
+    def _watch(self, process: subprocess.Popen, role: str) -> None:
+        while process.poll() is None and not self._stopping.wait(0.1):
+            pass
+        process.stdin.close()
+        try:
+            status = process.wait(_GRACE_S)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            process.wait()
+            status = "stopped"
+        self._post.log(role).add("exit", status=status)
+
+
+def _connect(log: Log) -> Client:
+    while True:
+        try:
+            return Client(saltpan.connect(), log)
+        except saltpan.Unavailable:
+            time.sleep(0.1)
+
+
+def _last_id(log: Log) -> list[str]:
+    """The transaction that this client's last life died in."""
+    with log.path.open("rb") as file:
+        file.seek(max(0, file.seek(0, os.SEEK_END) - 50_000))
+        _, found, rest = file.read().rpartition(b'"id":"')
+    id, closed, _ = rest.partition(b'"')
+    return [id.decode()] if found and closed and b"\n" not in id else []
+
+
+def _loop(log: Log, draw: random.Random, next_plan: Callable, think_s: float, stop) -> None:
+    try:
+        client = _connect(log)
+        questions, recent = deque(_last_id(log), maxlen=100), deque(maxlen=1000)
+        while not stop.wait(draw.uniform(0, 2 * think_s)):
+            plan = next_plan(client)
+            attempt = client.run(plan)
+            if attempt.id and any(step.intent != "read" for step in plan.steps):
+                recent.append(attempt.id)
+                # Some are left open, since asking is itself what refuses them.
+                if attempt.result == "OutcomeUnknown" and draw.random() < 0.7:
+                    questions.append(attempt.id)
+            if attempt.id is None:
+                stop.wait(0.1)  # Its node may be gone.
+            if recent and draw.random() < 0.02:
+                questions.append(draw.choice(recent))
+            if attempt.result == "ok" and questions and client.ask(questions[0]):
+                questions.popleft()
+    except BaseException:
+        traceback.print_exc()
+        os._exit(1)
+
+
+def serve(post: Post, role: str) -> None:
+    """The life of one client process."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    draw = random.Random(f"{post.seed}/{post.node}/{role}")
+    loops = {role: (lambda client: workload.mixed(draw, client.log_rows), post.think_s)}
+    if role == "probes":
+        loops = {
+            "pulse": (lambda _: workload.pulse(post.node), 0.1),
+            "ring": (lambda _: workload.ring(post.node, post.nodes), 0.01),
+        }
+    stop = threading.Event()
+    for name, (next_plan, think_s) in loops.items():
+        arguments = post.log(name), draw, next_plan, think_s, stop
+        threading.Thread(target=_loop, args=arguments).start()
+    sys.stdin.read()
+    stop.set()
+    signal.alarm(2 * _GRACE_S)

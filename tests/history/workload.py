@@ -1,0 +1,153 @@
+"""What a client does next: a seeded, skewed mix of transactions. No I/O."""
+
+import random
+from dataclasses import dataclass
+
+from .layout import ARRAYS, Tile
+
+
+@dataclass
+class Step:
+    """One declared range."""
+
+    intent: str
+    tile: Tile
+    written: tuple[int, int] = (0, 0)  # The rows that it stores to, counted from its first.
+    read_back: bool = False
+
+    @property
+    def locks(self) -> bool:
+        return self.intent in ("write", "update")
+
+
+@dataclass
+class Plan:
+    """One transaction."""
+
+    steps: list[Step]
+    views: bool = True  # Otherwise, copy calls.
+    hints: dict | None = None
+    timeout_s: float | None = 3
+    hold_s: float = 0  # Between the begin and the first access.
+    late_s: float | None = None  # Reads its views again, this long after the end.
+    abort: bool = False
+    ask_after_s: float | None = None  # Asks for its outcome while the end call runs.
+    die_after_s: float | None = None  # Kills the program while the end call runs.
+
+
+def _skewed(draw: random.Random, count: int) -> int:
+    """Half of the draws fall in the first eighth."""
+    return int(count * draw.random() ** 3)
+
+
+def _span(draw: random.Random, size: int, longest: int, step: int = 1) -> range:
+    length = min(size, round(longest ** draw.random()))
+    start = _skewed(draw, size - length + 1)
+    return range(start, start + length, step)
+
+
+def _rows(draw: random.Random, array: str, least: int, most: int) -> Tile:
+    count = draw.randint(least, most)
+    start = _skewed(draw, ARRAYS[array].rows - count + 1)
+    return Tile.of_rows(array, start, start + count)
+
+
+def _box(draw: random.Random, array: str, rows: int, columns: int, steps=(1, 1)) -> Tile:
+    layout = ARRAYS[array]
+    return Tile(
+        array,
+        _span(draw, layout.rows, rows, steps[0]),
+        _span(draw, layout.columns, columns, steps[1]),
+    )
+
+
+_TILES = [
+    (250, lambda draw: _box(draw, "bytes", 1, 4099)),
+    (40, lambda draw: _box(draw, "bytes", 8, 200, (draw.randint(1, 2), draw.randint(1, 3)))),
+    (100, lambda draw: _box(draw, "region", 4, 300_007)),
+    (250, lambda draw: _box(draw, "grid", 64, 517)),
+    (80, lambda draw: _box(draw, "grid", 64, 64, (draw.randint(1, 4), draw.randint(1, 5)))),
+    (60, lambda draw: _box(draw, "field", 400, 600, (draw.randint(1, 7), 1))),
+    (60, lambda draw: _rows(draw, "field", 1, 40)),  # Either side of erasure coding's 512 KiB.
+    (4, lambda draw: _rows(draw, "region", 2, 40)),
+    (3, lambda draw: _rows(draw, "field", 100, 300)),
+    (1, lambda draw: _rows(draw, "field", 500, 1100)),
+]
+
+
+def _tile(draw: random.Random) -> Tile:
+    weights, makers = zip(*_TILES, strict=True)
+    return draw.choices(makers, weights)[0](draw)
+
+
+def _step(draw: random.Random, intent: str, tile: Tile) -> Step:
+    if intent == "read":
+        return Step(intent, tile)
+    rows = len(tile.rows)
+    first = draw.randrange(rows)
+    written = (0, rows) if draw.random() < 0.7 else (first, draw.randint(first + 1, rows))
+    return Step(intent, tile, written, read_back=intent != "append" and draw.random() < 0.15)
+
+
+def _append(draw: random.Random) -> Step:
+    rows = 15_000 if draw.random() < 0.003 else draw.randint(1, 30)
+    return Step("append", Tile.of_rows("log", 0, rows), (0, rows))
+
+
+def _writing_steps(draw: random.Random) -> list[Step]:
+    steps: list[Step] = []
+    for _ in range(draw.choice([1, 1, 1, 2, 2, 3, 5])):
+        intents = ["write", "update", "read"] if steps else ["write", "update"]
+        step = _step(draw, draw.choice(intents), _tile(draw))
+        if not (step.locks and any(s.locks and s.tile.overlaps(step.tile) for s in steps)):
+            steps.append(step)
+    return steps + [_append(draw)] * (draw.random() < 0.1)
+
+
+def _steps(draw: random.Random, log_rows: int) -> list[Step]:
+    choice = draw.random()
+    if choice < 0.43:
+        return _writing_steps(draw)
+    if choice < 0.50:
+        return [_append(draw)]
+    if choice < 0.51:
+        intent = draw.choice(["read", "write", "update"])
+        return [_step(draw, intent, _rows(draw, "scratch", 1, 30))]
+    reads = [Step("read", _tile(draw)) for _ in range(draw.choice([1, 1, 2, 4]))]
+    if choice < 0.57:  # Ranges of the log run to its end, wherever that is.
+        reads.append(Step("read", Tile.of_rows("log", max(0, log_rows - 100), log_rows)))
+    elif choice < 0.60:
+        reads.append(Step("read", _rows(draw, "vault", 1, 20)))
+    return reads
+
+
+def mixed(draw: random.Random, log_rows: int) -> Plan:
+    """The main load. The log is known to have at least `log_rows`."""
+
+    def rarely(chance: float, least: float, most: float) -> float | None:
+        return draw.uniform(least, most) if draw.random() < chance else None
+
+    plan = Plan(_steps(draw, log_rows), views=draw.random() < 0.6)
+    plan.hints = draw.choice([{}, {}, {"sweeps": 3}, {"pattern": "random"}])
+    if all(step.intent == "read" for step in plan.steps):
+        plan.hold_s = rarely(0.003, 2, 15) or 0
+        plan.late_s = rarely(0.003, 2, 15) if plan.views else None
+        return plan
+    plan.hold_s = rarely(0.005, 0.1, 2) or 0
+    plan.late_s = rarely(0.02, 0, 0.5) if plan.views else None
+    plan.abort = draw.random() < 0.08
+    plan.ask_after_s = rarely(0.03, 0, 0.01)
+    plan.die_after_s = rarely(0.004, 0, 0.01)
+    return plan
+
+
+def pulse(node: int) -> Plan:
+    """A commit that waits for no lock: gaps between these are the pool's stalls."""
+    return Plan([Step("update", Tile.of_rows("pulse", node, node + 1), (0, 1))], views=False)
+
+
+def ring(node: int, nodes: int) -> Plan:
+    """Holds locks that both neighbours want, so that nodes die with waiters behind them."""
+    cells = sorted({node, (node + 1) % nodes})
+    steps = [Step("update", Tile.of_rows("ring", cell, cell + 1), (0, 1)) for cell in cells]
+    return Plan(steps, views=False, timeout_s=None, hold_s=0.15)
