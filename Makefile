@@ -9,10 +9,10 @@ VENV ?= .venv
 BIN := $(VENV)/bin
 # Each pytest worker runs a whole pool, so more than a few only slow each other down.
 WORKERS ?= $(shell n=$$(nproc); echo $$((n < 8 ? 3 : 6)))
-DEBIAN_PACKAGES := gfortran pkg-config ferret-datasets prometheus shellcheck systemd tmux
+DEBIAN_PACKAGES := gfortran iproute2 nftables pkg-config ferret-datasets prometheus shellcheck systemd tmux
 SCRIPTS := .ci/run .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch
 
-.PHONY: test test-rust test-python lint lint-rust lint-python lint-deploy format demo install packages
+.PHONY: test test-rust test-python test-planted lint lint-rust lint-python lint-deploy format demo install packages
 
 test: packages
 	$(MAKE) -j2 --keep-going --output-sync=target test-rust test-python
@@ -22,6 +22,11 @@ test-rust:
 
 test-python: install
 	$(BIN)/pytest -n $(WORKERS) --dist worksteal --durations 10
+
+# Shows that the history checker catches bugs that are planted in real nodes.
+test-planted: install
+	cargo build --locked --release -p saltpan-cli --features saltpan-proto/planted --target-dir target/planted
+	SALTPAN_PLANTED_COMMAND=$(abspath target/planted/release/saltpan) $(BIN)/pytest -n 2 -k planted tests/test_history.py
 
 lint: lint-rust lint-python lint-deploy
 

@@ -73,7 +73,9 @@ def note(args: argparse.Namespace) -> None:
     """Put on record faults that something else made. Times are seconds since 1970."""
     harms = [Harm(args.kind, node, args.start) for node in args.hit]
     name = f"{args.kind} {args.hit}"
-    episode = Episode(name, harms, len(args.hit) > 2 and args.kind != "clock", args.undone, args.recovered)
+    episode = Episode(
+        name, harms, len(args.hit) > 2 and args.kind != "clock", args.undone, args.recovered
+    )
     episode.record(Log(args.dir, None, "faults"))
 
 
@@ -97,7 +99,9 @@ def _parser() -> argparse.ArgumentParser:
     commands = parser.add_subparsers(required=True)
 
     def add(work, name: str | None = None):
-        command = commands.add_parser(name or work.__name__, help=work.__doc__, description=work.__doc__)
+        command = commands.add_parser(
+            name or work.__name__, help=work.__doc__, description=work.__doc__
+        )
         command.set_defaults(work=work)
         if work is not create:
             command.add_argument("dir", type=Path, metavar="DIR")
@@ -106,18 +110,22 @@ def _parser() -> argparse.ArgumentParser:
             command.add_argument("--seed", type=int, default=1)
             command.add_argument("--workers", type=int, default=2, help="clients on each node")
             command.add_argument("--think", type=float, default=0.05, help="their mean rest, in s")
-            command.add_argument("--sync", action="store_true", help="keep records through power cuts")
+            command.add_argument(
+                "--sync", action="store_true", help="keep records through power cuts"
+            )
         if work in (record, client):
             command.add_argument("--node", type=int, required=True)
         return command.add_argument
 
     option = add(run)
-    option("--seconds", type=float, default=120, help="of faults")
+    option("--seconds", type=float, default=0, help="of faults; by default, one of each kind")
     option("--faults", type=lambda text: text.split(","), help="only these, such as kill,split")
     option("--command", help="the saltpan binary that the nodes run")
     option("--isolated", action="store_true", help=argparse.SUPPRESS)
     add(create)
-    add(record)("--socket", type=Path, default=os.environ.get("SALTPAN_SOCKET", "/run/saltpan/node.sock"))
+    add(record)(
+        "--socket", type=Path, default=os.environ.get("SALTPAN_SOCKET", "/run/saltpan/node.sock")
+    )
     add(client)("--role", required=True)
     option = add(note)
     option("kind", help="such as power-cut, destroy, split, deaf, lossy or clock")

@@ -134,7 +134,9 @@ class Attempt:
     def _read(self, number: int, when: str) -> None:
         tile = self._tiles[number]
         if tile.array == "log":
-            tile = Tile.of_rows("log", tile.rows.start, tile.rows.start + self._txn.shapes[number][0])
+            tile = Tile.of_rows(
+                "log", tile.rows.start, tile.rows.start + self._txn.shapes[number][0]
+            )
             self._client.log_rows = max(self._client.log_rows, tile.rows.stop)
         summary = stamps.Summary()
         for row, chunk in stamps.chunks(tile):

@@ -36,12 +36,16 @@ class Cluster:
         self.dir = dir
         self.nodes = range(size)
         self.network = net
-        self.command = command or shutil.which("saltpan", path=Path(sys.executable).parent) or "saltpan"
+        self.command = (
+            command or shutil.which("saltpan", path=Path(sys.executable).parent) or "saltpan"
+        )
         self._processes: dict[int, subprocess.Popen] = {}
         for part in ("conf", "run", "log"):
             (dir / part).mkdir(parents=True)
         source = Path(__file__).with_name("spoiler.c")
-        subprocess.run(["cc", "-O2", "-shared", "-fPIC", source, "-o", dir / "spoiler.so", "-ldl"], check=True)
+        subprocess.run(
+            ["cc", "-O2", "-shared", "-fPIC", source, "-o", dir / "spoiler.so", "-ldl"], check=True
+        )
         self._configure()
         init = [self.command, "init", "--config", self._config(0)]
         subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
@@ -90,8 +94,16 @@ class Cluster:
 
     def start(self, *nodes: int) -> None:
         for node in nodes:
-            command = ["setpriv", "--pdeathsig=KILL", *(self.network.entering(node) if self.network else [])]
-            command += ["env", f"LD_PRELOAD={self.dir / 'spoiler.so'}", f"SPOILER={self._knobs(node)}"]
+            command = [
+                "setpriv",
+                "--pdeathsig=KILL",
+                *(self.network.entering(node) if self.network else []),
+            ]
+            command += [
+                "env",
+                f"LD_PRELOAD={self.dir / 'spoiler.so'}",
+                f"SPOILER={self._knobs(node)}",
+            ]
             command += [self.command, "node", "--config", self._config(node)]
             with (self.dir / "log" / f"node-{node}.log").open("a") as log:
                 self._processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
@@ -132,7 +144,11 @@ class Cluster:
         up = {node["id"] for node in status["nodes"] if node["state"] == "up"}
         answering = [node for node in status["nodes"] if node["answering"] and node["id"] in up]
         voters = sum(node["voter"] for node in answering)
-        return up == set(self.nodes) - gone and len(answering) == len(up) and voters == min(VOTERS, len(up))
+        return (
+            up == set(self.nodes) - gone
+            and len(answering) == len(up)
+            and voters == min(VOTERS, len(up))
+        )
 
 
 def wait_until(holds: Callable[[], object], seconds: float) -> bool:

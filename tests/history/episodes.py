@@ -45,7 +45,9 @@ class Nemesis:
         singles = [kind for kind in kinds or self._faults if kind in self._faults]
         chosen = [specials[kind] for kind in kinds or specials if kind in specials]
         self._kinds = _deck(self._draw, singles)
-        self._scripts = _deck(self._draw, chosen + [self._pair] * len(singles))
+        scripts = chosen + [self._pair] * -(-len(singles) // 2)
+        self._scripts = _deck(self._draw, scripts)
+        self.round = len(scripts)  # In so many episodes, every kind of fault comes up.
         self._holds = _deck(self._draw, _HOLDS_S)
         self._episode = Episode("")
         self._pending: list[faults.Fault] = []
@@ -114,7 +116,9 @@ class Nemesis:
         taken = {harm.node for harm in self._episode.harms}
         status = self._cluster.status(min(set(self._cluster.nodes) - taken)) or {"nodes": []}
         wanted = self._draw.choices(aims, k=count)
-        roles = {role: [n["id"] for n in status["nodes"] if n[role]] for role in ("leader", "voter")}
+        roles = {
+            role: [n["id"] for n in status["nodes"] if n[role]] for role in ("leader", "voter")
+        }
         roles["any"] = self._cluster.nodes
         if "holder" in wanted:
             wanted = ["holder" if aim != "leader" else aim for aim in wanted]
@@ -194,7 +198,7 @@ class Nemesis:
         time.sleep(6)
 
     def finish(self) -> None:
-        """With the load stopped: all is read back after a last power cut, and then some destroyed."""
+        """With the load stopped: kills all, reads everything back, then destroys some of it."""
         self.play(lambda: self._kill_all(wiped=2))
         client = self.client(0)
         audit.ask_outcomes(client, self._log.path.parent)
@@ -218,7 +222,9 @@ class Nemesis:
 
         def lost() -> bool:
             status = cluster.status(survivors[0])
-            down = status and all(n["state"] == "down" for n in status["nodes"] if n["id"] in victims)
+            down = status and all(
+                n["state"] == "down" for n in status["nodes"] if n["id"] in victims
+            )
             return down and status["lost_bytes"] and status["lost"]
 
         if not wait_until(lost, _RECOVERY_LIMIT_S):

@@ -57,7 +57,9 @@ def back_up(cluster: Cluster, node: int) -> None:
     """Copies a running node's flash, for `rollback`, unless there is a copy already."""
     if not _older(cluster, node).exists():
         # A file may vanish meanwhile, which makes for a worse disk, and no worse a test.
-        subprocess.run(["cp", "-a", cluster.flash(node), _older(cluster, node)], capture_output=True)
+        subprocess.run(
+            ["cp", "-a", cluster.flash(node), _older(cluster, node)], capture_output=True
+        )
 
 
 def rollback(cluster: Cluster, node: int, draw: random.Random) -> Fault:
@@ -112,7 +114,7 @@ def failing_disk(cluster: Cluster, node: int, draw: random.Random) -> Fault:
 
 
 def clock(cluster: Cluster, node: int, draw: random.Random) -> Fault:
-    """Moves the time of day. (To a node, `pause` is a jump too.)"""
+    """Moves the time of day. To the other clocks, `pause` is a jump."""
     offset_s = draw.choice([-1, 1]) * draw.choice([30, 3600, 3 * 86_400, 400 * 86_400])
     cluster.turn(node, "clock_offset_s", offset_s)
     yield
@@ -191,7 +193,10 @@ def holders(cluster: Cluster, mark: bytes) -> list[int]:
     return [
         node
         for node in cluster.nodes
-        if any(path.stat().st_size and holds(path) for path in cluster.flash(node).glob("shards/small*"))
+        if any(
+            path.stat().st_size and holds(path)
+            for path in cluster.flash(node).glob("shards/small*")
+        )
     ]
 
 

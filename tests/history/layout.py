@@ -67,4 +67,6 @@ def _meet(a: range, b: range) -> bool:
     # What they share repeats with a period of at most the product of their steps.
     first = max(a.start, b.start)
     stop = min(a.stop, b.stop, first + a.step * b.step)
-    return any(n in b for n in a[len(range(a.start, first, a.step)) : len(range(a.start, stop, a.step))])
+    return any(
+        n in b for n in a[len(range(a.start, first, a.step)) : len(range(a.start, stop, a.step))]
+    )

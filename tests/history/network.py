@@ -1,11 +1,11 @@
-"""A network namespace for each node, routed through this process's own, where packets can be harmed.
+"""A network namespace for each node, routed through this process's, which can harm packets.
 
 This process must itself be in a namespace of its own: see `isolating_command`.
 """
 
+import fcntl
 import itertools
 import os
-import fcntl
 import queue
 import random
 import shutil
@@ -62,7 +62,8 @@ class Network:
         holder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         holder.stdout.readline()
         _shell(f"""
-            ip link add name to{node} mtu {_MTU} type veth peer name eth0 mtu {_MTU} netns {holder.pid}
+            ip link add name to{node} mtu {_MTU} type veth \
+                peer name eth0 mtu {_MTU} netns {holder.pid}
             ip address add 10.0.{node}.1/24 dev to{node}; ip link set to{node} up""")
         script = f"""
             ip address add {address(node)}/24 dev eth0; ip link set eth0 up; ip link set lo up
@@ -84,7 +85,9 @@ class Network:
     def delay(self, node: int, delay_s: float) -> Callable:
         """Holds a node's packets back, each way, by up to twice `delay_s`."""
         self._line.delay_s = delay_s
-        rules = [f"{end} {address(node)} priority 20 lookup {_DELAYED_TABLE}" for end in ("from", "to")]
+        rules = [
+            f"{end} {address(node)} priority 20 lookup {_DELAYED_TABLE}" for end in ("from", "to")
+        ]
         _shell(";".join(f"ip rule add {rule}" for rule in rules))
         return lambda: _shell(";".join(f"ip rule delete {rule}" for rule in rules))
 

@@ -1,5 +1,6 @@
 """A whole run on this machine: a pool, recorders on every node, faults, and the audit."""
 
+import itertools
 import shutil
 import time
 from pathlib import Path
@@ -18,10 +19,14 @@ def _under_load(cluster: Cluster, nemesis: Nemesis, posts: list[Post], seconds: 
     try:
         started = time.monotonic()
         time.sleep(3)
-        while time.monotonic() - started < seconds:
+        for played in itertools.count():
+            if played >= nemesis.round and time.monotonic() - started >= seconds:
+                break
             episode = nemesis.play()
             elapsed_s, recovery_s = time.monotonic() - started, episode.recovered - episode.undone
-            print(f"{elapsed_s:6.0f} s  {episode.name}; healthy {recovery_s:.1f} s later", flush=True)
+            print(
+                f"{elapsed_s:6.0f} s  {episode.name}; healthy {recovery_s:.1f} s later", flush=True
+            )
             time.sleep(1)
     finally:
         for recorder in recorders:
@@ -42,7 +47,9 @@ def run(cluster: Cluster, posts: list[Post], seconds: float, kinds: list[str] | 
         _under_load(cluster, nemesis, posts, seconds)
         nemesis.finish()
     except (TroubleError, saltpan.Error) as trouble:
-        log.add("trouble", what=f"{trouble}", status=[cluster.status(node) for node in cluster.nodes])
+        log.add(
+            "trouble", what=f"{trouble}", status=[cluster.status(node) for node in cluster.nodes]
+        )
     finally:
         cluster.stop()
         for flash in cluster.dir.glob("node-*"):

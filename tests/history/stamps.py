@@ -1,9 +1,9 @@
 """Bytes that say who wrote them.
 
-Each transaction has a random stamp, and stores `stamp * odd(place)` in every element that it writes.
-Multiplying by the inverse gives the stamp back, zeros give zero, and bytes from any other place give
-noise. So the record needs only a checksum of the stamps, and the checker can say whose they were.
-An element of one byte holds only the stamp's last byte.
+Each transaction has a random stamp, and stores `stamp * odd(place)` in each element it writes.
+Multiplying by the inverse gives the stamp back, zeros give zero, and bytes from any other place
+give noise. So the record needs only a checksum of the stamps, and the checker can say whose they
+were. An element of one byte holds only the stamp's last byte.
 """
 
 import functools

@@ -1,7 +1,7 @@
-//! Bugs planted on purpose, to show that the simulation's checker can fail.
+//! Bugs planted on purpose, to show that the checkers can fail.
 //!
-//! Only the simulation's own tests turn the feature `planted` on. Without it [`Bug::is_planted`] is
-//! the constant `false`, and none of the wrong code is in the binary.
+//! Only tests turn the feature `planted` on. Without it [`Bug::is_planted`] is the constant `false`,
+//! and none of the wrong code is in the binary.
 
 /// A way to break a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,11 +20,20 @@ pub enum Bug {
 
 #[cfg(feature = "planted")]
 thread_local! {
-    static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
+    static PLANTED: std::cell::Cell<Option<Bug>> = Bug::from_environment().into();
 }
 
 #[cfg(feature = "planted")]
 impl Bug {
+    /// The one that `$SALTPAN_PLANTED` names, which is how a real process gets one.
+    fn from_environment() -> Option<Self> {
+        use Bug::*;
+        let name = std::env::var("SALTPAN_PLANTED").ok()?;
+        [AckBeforeSync, NoFencing, StaleBegin, ZerosForLost, EarlyCollection]
+            .into_iter()
+            .find(|bug| format!("{bug:?}") == name)
+    }
+
     /// Plants it for the rest of this thread's life.
     pub fn plant(self) {
         PLANTED.set(Some(self));

@@ -34,7 +34,11 @@ def _longest(waits: Iterable[service.Wait]) -> dict | None:
 def _spread(seconds: list[float]) -> dict | None:
     if not seconds:
         return None
-    return {"count": len(seconds), "median": round(median(seconds), 2), "most": round(max(seconds), 2)}
+    return {
+        "count": len(seconds),
+        "median": round(median(seconds), 2),
+        "most": round(max(seconds), 2),
+    }
 
 
 def summary(history: History, found: list[Violation]) -> dict:
@@ -49,7 +53,9 @@ def summary(history: History, found: list[Violation]) -> dict:
         "transactions": len(txns),
         "commits": len(commits),
         "results": dict(Counter(txn.result or "client died" for txn in txns)),
-        "in_doubt": dict(Counter(txn.answers[0].answer for txn in txns if txn.in_doubt and txn.answers)),
+        "in_doubt": dict(
+            Counter(txn.answers[0].answer for txn in txns if txn.in_doubt and txn.answers)
+        ),
         "outcomes_asked": sum(len(txn.answers) for txn in txns),
         "reads_checked": sum(len(txn.sights) for txn in txns),
         "read_bytes": _bytes(sight.tile for txn in txns for sight in txn.sights),
@@ -66,5 +72,7 @@ def summary(history: History, found: list[Violation]) -> dict:
         "seconds_to_full_protection_with_nodes_gone": _spread(
             [episode.repair_s for episode in episodes if episode.repair_s]
         ),
-        "seconds_to_full_health_after_faults_end": _spread([e.recovered - e.undone for e in recovered]),
+        "seconds_to_full_health_after_faults_end": _spread(
+            [e.recovered - e.undone for e in recovered]
+        ),
     }

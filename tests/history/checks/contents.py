@@ -133,7 +133,9 @@ class _Replay:
 
     def _compare(self, reader: Transaction) -> None:
         touching = [f for f in self._floating if any(_touches(f, s) for s in reader.sights)]
-        possible = sorted((f for f in touching if self._floating[f] < reader.version), key=self._place)
+        possible = sorted(
+            (f for f in touching if self._floating[f] < reader.version), key=self._place
+        )
         counts = range(len(possible), -1, -1)
         guesses = (guess for n in counts for guess in itertools.combinations(possible, n))
         fits = [

@@ -82,11 +82,13 @@ def commit_gaps(history: History) -> Iterator[Wait]:
         for gap in itertools.pairwise([pulses[0].called, *times, last]):
             for start, stop in _served_spans(history, node, *gap):
                 context = _context(history, start, stop)
-                yield Wait(stop - start, f"node {node} committed nothing from {start:.3f} ({context})")
+                yield Wait(
+                    stop - start, f"node {node} committed nothing from {start:.3f} ({context})"
+                )
 
 
 def lock_waits(history: History) -> Iterator[Wait]:
-    """Waits for the ring's locks, counted from the last fault, while all harmed nodes are silent."""
+    """Waits for the ring's locks, counted from the last fault that silenced a node."""
     exits = {death.node: death.time for death in history.deaths if death.client.endswith("probes")}
     for node, turns in _probes(history, "ring").items():
         times = [txn.begun for txn in turns if txn.begun]
@@ -98,7 +100,9 @@ def lock_waits(history: History) -> Iterator[Wait]:
                 if all(harm.kind != "lossy" for harm in harms):
                     start = max([start, *(harm.start for harm in harms if harm.kind in _SILENT)])
                     context = _context(history, start, stop)
-                    yield Wait(stop - start, f"node {node} got no lock from {start:.3f} ({context})")
+                    yield Wait(
+                        stop - start, f"node {node} got no lock from {start:.3f} ({context})"
+                    )
 
 
 def check_bounds(history: History) -> Iterator[Violation]:

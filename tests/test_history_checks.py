@@ -1,0 +1,285 @@
+"""The checker can fail: each promise is broken in a doctored record, beside one that keeps it."""
+
+import itertools
+import signal
+from dataclasses import asdict
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from history import checks, stamps
+from history.checks.history import History
+from history.layout import ARRAYS, Tile
+from history.record import Episode, Harm, Log, read_all
+
+A = Tile("grid", range(0, 4), range(0, 10))
+B = Tile("grid", range(10, 20, 3), range(5, 50, 2))
+BYTES = Tile("bytes", range(1, 2), range(4090, 4093))
+
+
+class Record:
+    """Writes events as clients would. A transaction takes a second, unless told otherwise."""
+
+    def __init__(self):
+        self.events = []
+        self.now = 100.0
+        self._stamps = itertools.count(1)
+
+    def add(self, kind, node=0, client="0-worker0", **fields):
+        self.events.append({"e": kind, "t": self.now, "node": node, "client": client, **fields})
+
+    def run(self, at, ranges, *, saw=(), end_s=0.5, result="ok", client="0-worker0", **ended):
+        stamp = next(self._stamps)
+        who = {"stamp": stamp, "client": client}
+        self.add("call", ranges=[[i, tile.encode()] for i, tile in ranges], views=True, **who)
+        self.now += 0.25
+        if at is not None:
+            self.add("begun", id=f"t{stamp}", version=at, **who)
+            for tile, values in saw:
+                summary = stamps.Summary()
+                summary.add(values, tile)
+                fields = summary.fields(places=tile.array == "log")
+                self.add("saw", tile=tile.encode(), own=False, **fields, **who)
+            writes = [[tile.encode(), True] for intent, tile in ranges if intent != "read"]
+            self.add("wrote", writes=writes, **who)
+            self.add("ending", abort=result == "aborted", dying=False, **who)
+        self.now += end_s
+        if result:
+            self.add("failed" if at is None else "ended", result=result, **ended, **who)
+        self.now += 0.25
+        return stamp
+
+    def write(self, *tiles, at, made=None, **how):
+        return self.run(at, [("write", tile) for tile in tiles], version=made, **how)
+
+    def append(self, rows, *, at, made=None, row=None, **how):
+        tile = Tile.of_rows("log", 0, rows)
+        return self.run(at, [("append", tile)], version=made, appended_at=[row], **how)
+
+    def read(self, *seen, at):
+        """Each is a tile, and its writer or its values."""
+        saw = [(t, stamps.stored(v, t) if isinstance(v, int) else v) for t, v in seen]
+        self.run(at, [("read", tile) for tile, _ in seen], saw=saw)
+
+    def read_log(self, *appends, at):
+        parts = [stamps.stored(stamp, Tile.of_rows("log", 0, rows)) for stamp, rows in appends]
+        values = np.concatenate(parts)
+        self.read((Tile.of_rows("log", 0, len(values)), values), at=at)
+
+    def outcome(self, stamp, answer):
+        self.add("outcome", id=f"t{stamp}", answer=answer, called=self.now)
+        self.now += 1
+
+    def fault(self, kind, *nodes, seconds=60):
+        harms = [Harm(kind, node, self.now) for node in nodes]
+        ends = self.now + seconds
+        self.add("episode", **asdict(Episode(kind, harms, len(nodes) > 2, ends, ends)))
+
+    def broken(self, skew_s=0):
+        return {each.promise for each in checks.violations(History(self.events), skew_s)}
+
+
+@pytest.fixture
+def record():
+    return Record()
+
+
+@pytest.mark.parametrize("tile", [A, B, BYTES])
+@pytest.mark.parametrize(("seen", "broken"), [(2, None), (1, "Saved or Visible"), (0, "Loud")])
+def test_a_read_shows_the_last_commit_not_an_older_one_or_zeros(record, tile, seen, broken):
+    record.write(tile, at=1, made=2)
+    record.write(tile, at=3, made=4)
+    record.read((tile, seen), at=4)
+    assert record.broken() == {broken} - {None}
+
+
+@pytest.mark.parametrize("tile", [A, BYTES])
+@pytest.mark.parametrize("harm", [lambda v: v[:, ::-1], lambda v: v ^ (v == v.max())])
+def test_one_wrong_bit_or_misplaced_bytes_are_caught(record, tile, harm):
+    stamp = record.write(tile, at=1, made=2)
+    record.read((tile, harm(stamps.stored(stamp, tile))), at=2)
+    assert record.broken() == {"Saved or Visible"}
+
+
+def test_half_of_a_transaction_is_caught(record):
+    first = record.write(A, B, at=1, made=2)
+    second = record.write(A, B, at=3, made=4)
+    record.read((A, second), (B, first), at=4)
+    assert record.broken() == {"Saved or Visible"}
+
+
+def test_a_stale_begin_is_caught_unless_clocks_could_explain_it(record):
+    record.write(A, at=1, made=2)
+    record.read((A, 0), at=1)
+    assert record.broken(skew_s=0.2) == {"Visible"}
+    assert record.broken(skew_s=0.3) == set()
+
+
+def test_a_begin_may_not_be_older_than_one_that_had_returned(record):
+    stamp = record.write(A, at=1, made=2, end_s=5)
+    record.now -= 4
+    record.read((A, stamp), at=2)
+    assert record.broken() == set()
+    record.read((A, 0), at=1)
+    assert record.broken() == {"Visible"}
+
+
+@pytest.mark.parametrize(("columns", "broken"), [(6, set()), (7, {"Serialized"})])
+def test_holders_of_one_byte_take_turns(record, columns, broken):
+    record.write(B, at=1, made=4, end_s=5)
+    record.now -= 5
+    record.write(Tile("grid", range(13, 14), range(columns, 30, 4)), at=2, made=3)
+    assert record.broken() == broken
+
+
+@pytest.mark.parametrize("result", ["Refused", "Unavailable", "aborted"])
+def test_what_was_refused_never_appears(record, result):
+    record.fault("kill", 5)
+    stamp = record.write(A, at=1, result=result)
+    record.read((A, 0), at=3)
+    assert record.broken() == set()
+    record.read((A, stamp), at=5)
+    assert record.broken() == {"Refused"}
+
+
+@pytest.mark.parametrize(
+    ("result", "answers", "broken"),
+    [
+        ("OutcomeUnknown", ["committed", "committed"], set()),
+        ("OutcomeUnknown", ["refused", "committed"], {"Outcome"}),
+        ("OutcomeUnknown", [], {"Outcome"}),
+        (None, ["NotFound"], {"Outcome"}),
+        ("ok", ["refused"], {"Outcome"}),
+        ("Refused", ["committed"], {"Outcome"}),
+    ],
+)
+def test_outcome_is_final(record, result, answers, broken):
+    record.fault("kill", 5)
+    stamp = record.write(A, at=1, made=2, result=result)
+    for answer in answers:
+        record.outcome(stamp, answer)
+    assert record.broken() == broken
+
+
+@pytest.mark.parametrize(
+    ("sights", "fine"),
+    [
+        ([(0, 0), (1, 1)], True),
+        ([(1, 1), (1, 1)], True),
+        ([(1, 1), (0, 0)], False),
+        ([(1, 0), (1, 1)], False),
+    ],
+)
+def test_a_commit_in_doubt_appears_once_and_whole(record, sights, fine):
+    stamp = record.write(A, B, at=1, result=None)
+    for version, (a, b) in enumerate(sights, 2):
+        record.read((A, a * stamp), (B, b * stamp), at=version)
+    record.outcome(stamp, "committed")
+    assert (record.broken() == set()) == fine
+
+
+def test_a_commit_in_doubt_is_visible_once_outcome_says_so(record):
+    record.outcome(record.write(A, at=1, result=None), "committed")
+    record.read((A, 0), at=5)
+    assert record.broken() == {"Loud"}
+
+
+def test_a_commit_in_doubt_cannot_land_on_the_next_holder(record):
+    late = record.write(A, at=1, result=None)
+    record.write(A, at=3, made=4)
+    record.read((A, late), at=6)
+    record.outcome(late, "committed")
+    assert record.broken() == {"Saved or Visible"}
+
+
+@pytest.mark.parametrize(("row", "broken"), [(5, set()), (2, {"Serialized"}), (6, {"Serialized"})])
+def test_appends_leave_no_hole_and_never_overlap(record, row, broken):
+    first = record.append(2, at=1, made=2, row=0)
+    doubtful = record.append(3, at=2, result=None)
+    record.outcome(doubtful, "committed")
+    last = record.append(1, at=3, made=4, row=row)
+    record.read_log((first, 2), (doubtful, 3), (last, 1), at=4)
+    assert record.broken() == broken
+
+
+def test_a_log_that_is_too_short_is_caught(record):
+    first = record.append(2, at=1, made=2, row=0)
+    record.append(1, at=2, made=3, row=2)
+    record.read_log((first, 2), at=3)
+    assert record.broken() == {"Saved or Visible"}
+
+
+@pytest.mark.parametrize(
+    ("kind", "node", "broken"),
+    [("pause", 0, set()), ("pause", 1, {"Bounded"}), ("isolate", 0, {"Bounded"})],
+)
+def test_only_its_own_stopped_node_excuses_a_slow_end_call(record, kind, node, broken):
+    record.fault(kind, node)
+    record.write(A, at=1, made=2, end_s=10.1)
+    assert record.broken() == broken
+
+
+def test_an_end_call_that_never_returns_is_caught(record):
+    record.outcome(record.write(A, at=1, result=None, end_s=12), "refused")
+    record.add("exit", status="stopped")
+    assert record.broken() == {"Bounded"}
+
+
+@pytest.mark.parametrize(("probe", "promise"), [("pulse", "Progress"), ("ring", "Locks freed")])
+@pytest.mark.parametrize(("down", "owed"), [((1, 2), True), ((0, 1), False), ((1, 2, 3), False)])
+def test_the_others_go_on_while_two_are_down(record, probe, promise, down, owed):
+    record.write(A, at=1, made=2, client=f"0-{probe}")
+    record.fault("kill", *down)
+    for _ in range(11):
+        record.write(A, at=None, result="Unavailable", client=f"0-{probe}")
+    record.write(A, at=3, made=4, client=f"0-{probe}")
+    assert record.broken() == ({promise} if owed else set())
+
+
+@pytest.mark.parametrize(
+    ("down", "array", "broken"),
+    [((1, 2), "grid", {"Saved"}), ((1, 2, 3), "grid", set()), ((1, 2, 3), "field", {"Loud"})],
+)
+def test_bytes_are_lost_only_beyond_two_losses(record, down, array, broken):
+    record.fault("kill", *down)
+    record.run(None, [("read", A)], result="RangeLost", lost=[f"history/{array}", 0, 8])
+    assert record.broken() == broken
+
+
+@pytest.mark.parametrize(("down", "broken"), [((1, 2), {"Unharmed"}), ((1, 2, 3), set())])
+def test_two_other_losses_never_kill_a_program(record, down, broken):
+    record.fault("kill", *down)
+    record.run(1, [("read", A)], result=None)
+    record.add("exit", status=-signal.SIGBUS)
+    assert record.broken() == broken
+
+
+def test_a_healthy_pool_refuses_nothing(record):
+    record.write(A, at=1, result="Refused")
+    assert record.broken() == {"Unharmed"}
+
+
+_axes = st.builds(range, st.integers(0, 40), st.integers(0, 90), st.integers(1, 7))
+
+
+@given(_axes, _axes)
+def test_tiles_overlap_when_they_share_an_element(a, b):
+    columns = range(ARRAYS["grid"].columns)
+    assert Tile("grid", a, columns).overlaps(Tile("grid", b, columns)) == bool(set(a) & set(b))
+
+
+def test_a_record_may_be_torn_only_by_a_power_cut(tmp_path):
+    def tear(log):
+        with log.path.open("a") as file:
+            file.write('{"e": "cal')
+
+    tear(Log(tmp_path, 0, "client"))
+    restarted = Log(tmp_path, 0, "client")
+    assert [event["e"] for event in read_all(tmp_path)] == ["start", "start"]
+    tear(restarted)
+    restarted.add("trouble", what="swallowed")
+    restarted.add("trouble", what="behind a damaged line")
+    with pytest.raises(ValueError, match="damaged"):
+        list(read_all(tmp_path))
