@@ -108,8 +108,7 @@ pub(crate) unsafe fn forbid(addresses: Range<usize>) -> Result<()> {
     unsafe { mm::mmap_anonymous(start, addresses.len(), Rights::None.flags(), flags) }.map(drop)
 }
 
-/// Replaces what is at some addresses with a part of a file, or with zeros, and fills in the page
-/// tables so that the program takes no faults there.
+/// Replaces what is at some addresses with a part of a file, or with zeros.
 ///
 /// # Safety
 /// The caller must own the addresses.
@@ -119,7 +118,7 @@ pub(crate) unsafe fn place(
     rights: Rights,
 ) -> Result<()> {
     let (start, bytes) = (pointer(addresses.start), addresses.len());
-    let flags = MapFlags::FIXED | MapFlags::POPULATE;
+    let flags = MapFlags::FIXED;
     // SAFETY: the caller's promise.
     unsafe {
         match source {
@@ -130,4 +129,14 @@ pub(crate) unsafe fn place(
         }
     }?;
     hide_from_children(addresses)
+}
+
+/// Fills in page tables, so that the program takes no faults there. Reading is enough: shared
+/// memory that may be written is then mapped writable.
+pub(crate) fn populate(addresses: Range<usize>) {
+    // SAFETY: this changes nothing that the program can see. So it does not matter if it fails, as
+    // it does before Linux 5.14.
+    let _ = unsafe {
+        mm::madvise(pointer(addresses.start), addresses.len(), Advice::LinuxPopulateRead)
+    };
 }

@@ -5,9 +5,12 @@ use super::threads::BLOCKS_PER_INSTRUCTION;
 use super::trail::TrailLimits;
 use super::window::Window;
 use crate::memory::Want;
+use crate::view::RESIDENT_BLOCKS;
 
 /// Fewer slots than this could not run every instruction. The node never allows fewer.
 const FLOOR_SLOTS: u64 = BLOCKS_PER_INSTRUCTION as u64;
+/// For small views whose transactions have ended.
+const LINGERING_SLOTS: u64 = RESIDENT_BLOCKS;
 const DEFAULT_MAX_MAP_COUNT: u64 = 65_530;
 
 /// What follows from the size of the node.
@@ -67,7 +70,9 @@ impl Budget {
         let pinned = pinned_slots(windows.iter().map(|window| &**window));
         let room = u64::from(room).min(self.max_slots);
         let limit = room.max(FLOOR_SLOTS + pinned);
-        let affordable_depth = ((limit - pinned) / streams.max(1)).saturating_sub(2);
+        let moving: usize = windows.iter().map(|w| w.streams.active_since(busy_since)).sum();
+        let affordable_depth = ((limit - pinned) / moving.max(1) as u64).saturating_sub(2);
+        choose_resident(windows);
         let mut flowing = pinned + threads.saturating_sub(1) as u64;
         let mut own_flowing = Vec::with_capacity(windows.len());
         for window in windows.iter_mut() {
@@ -95,6 +100,17 @@ impl Budget {
         let slots = |count: u64| count.max(least).min(self.max_slots) as u32;
         let want = Want { least: slots(least), flowing: slots(flowing), most: slots(most) };
         Shares { want, limit: limit as usize, busy_since }
+    }
+}
+
+/// Small views are resident while they are open. So are the last few to end, which a program may
+/// be about to save; the others must cost nothing, however many it keeps.
+fn choose_resident(oldest_first: &mut [&mut Window]) {
+    let mut lingering = 0;
+    for window in oldest_first.iter_mut().rev() {
+        let slots = window.small_slots();
+        lingering += slots.filter(|_| window.ended).unwrap_or(0);
+        window.resident = slots.is_some() && (!window.ended || lingering <= LINGERING_SLOTS);
     }
 }
 

@@ -16,7 +16,7 @@ use crate::memory::Slot;
 use crate::session::RemoteRange;
 use crate::trap::Span;
 use crate::view::Backdrop;
-use crate::{BLOCK_BYTES, Error, Result, background};
+use crate::{BLOCK_BYTES, Error, Result, background, mapping};
 
 /// What one page of page tables covers, two levels up. Replacing that much at once frees both.
 const TABLE_SPAN_BYTES: usize = 1 << 30;
@@ -73,6 +73,8 @@ pub(super) struct Frames {
     discarded: RangeSet<u64>,
     store_failure: Option<Error>,
     mappings: u64,
+    /// Blocks that were mapped and have no page-table entries yet.
+    bare: Vec<u64>,
     pub(super) fetching: usize,
     pub(super) storing: usize,
     /// Cache slots that are held or asked for.
@@ -98,6 +100,7 @@ impl Frames {
             discarded: RangeSet::new(),
             store_failure: None,
             mappings: 0,
+            bare: Vec::new(),
             fetching: 0,
             storing: 0,
             borrowed: 0,
@@ -234,9 +237,20 @@ impl Frames {
         };
         must(self.span.show(addresses, source.map(|(file, start)| (file, start + in_slot))));
         self.mappings += 1;
+        self.bare.push(block);
         (held.mapped, held.shown) = (Some(self.mappings), true);
         held.exposed = self.span.is_writable();
         true
+    }
+
+    /// Fills in the page tables of the blocks that were just mapped. It is most of the cost of
+    /// mapping, so a thread that waits for one of them is woken first.
+    pub(super) fn populate(&mut self) {
+        for block in std::mem::take(&mut self.bare) {
+            if self.is_mapped(block) {
+                mapping::populate(self.place_of(block).0);
+            }
+        }
     }
 
     /// Makes the page at an address raise SIGBUS.

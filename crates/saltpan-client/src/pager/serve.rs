@@ -33,8 +33,8 @@ pub(super) struct Server {
     /// In order of arrival.
     waiting: Vec<(BlockRef, Fault)>,
     threads: Threads,
-    /// The last fault on a block that was mapped already: its thread, address and mapping.
-    futile: Option<(u32, usize, u64)>,
+    /// The last fault on a block that was mapped already: its thread, address, view and mapping.
+    futile: Option<(u32, usize, u64, u64)>,
     /// Calls of closed views that are still to be answered.
     orphans: usize,
     /// Counts faults.
@@ -109,7 +109,7 @@ impl Server {
         // Once is a race with the mapping. Twice is an access that the mapping forbids.
         if let Some(mapping) = window.frames.mapping_of(block).filter(|_| fault.may_be_forbidden())
         {
-            let this = (fault.thread, fault.address, mapping);
+            let this = (fault.thread, fault.address, view, mapping);
             if self.futile.replace(this) == Some(this) {
                 let bytes = window.describe(block);
                 background::complain(&format!("the view of {bytes} is read-only"));
@@ -241,6 +241,7 @@ impl Server {
                     let _ = pin.done.take().map(|done| done.try_send(Ok(())));
                 }
             }
+            window.frames.populate();
         }
     }
 
@@ -330,7 +331,8 @@ impl Server {
         }
 
         let behind = self.windows.iter().flat_map(|(&view, window)| {
-            let oldest = window.oldest_behind(excess, |block| may_go(view, window, block));
+            let oldest = window
+                .oldest_behind(excess, shares.busy_since, |block| may_go(view, window, block));
             oldest.into_iter().map(move |(stamp, block)| (stamp, BlockRef { view, block }))
         });
         self.evict_first(behind.collect(), excess);

@@ -9,7 +9,7 @@ use super::frames::Frames;
 use super::streams::{Reach, Streams};
 use super::trail::{Stamp, Trail, TrailLimits};
 use crate::view::{RESIDENT_BLOCKS, ViewSpec};
-use crate::{Error, Opened, Result};
+use crate::{Error, Hints, Opened, Result};
 
 /// The most that an end call may find dirty, so that it stays short.
 const MAX_DIRTY_BLOCKS: u64 = 512;
@@ -35,6 +35,10 @@ pub(super) struct Window {
     pub(super) reach: Reach,
     /// There is room for all of it.
     pub(super) whole: bool,
+    /// It is small, and is kept mapped as a matter of course.
+    pub(super) resident: bool,
+    /// Its transaction has ended.
+    pub(super) ended: bool,
 
     trail: Trail,
     blocks: u64,
@@ -53,12 +57,16 @@ impl Window {
             limits.whole = limits.whole.min(MAX_DIRTY_BLOCKS);
             limits.moving = limits.moving.min(MAX_DIRTY_BLOCKS);
         }
+        // A small view is fetched at once, so there is nothing to foresee.
+        let hints = Hints { random: spec.hints.random || blocks <= RESIDENT_BLOCKS, ..spec.hints };
         Self {
-            streams: Streams::new(blocks, spec.hints, now),
+            streams: Streams::new(blocks, hints, now),
             pins: BTreeMap::new(),
             flushed: None,
             reach: Reach { depth: 0, slow: frames.is_at_node(0) },
             whole: false,
+            resident: false,
+            ended: false,
 
             trail: Trail::new(blocks, limits, temporary || spec.hints.sweeps > 1),
             frames,
@@ -69,9 +77,9 @@ impl Window {
         }
     }
 
-    /// Whether it is kept resident as a matter of course.
-    fn is_small(&self) -> bool {
-        self.blocks <= RESIDENT_BLOCKS
+    /// How many slots it takes, if it is small.
+    pub(super) fn small_slots(&self) -> Option<u64> {
+        (self.blocks <= RESIDENT_BLOCKS).then_some(self.blocks)
     }
 
     /// Takes in that the program is at a block, and says whether that was evicted lately.
@@ -133,7 +141,7 @@ impl Window {
         if self.frames.is_writable() {
             self.frames.revoke_writes();
         }
-        self.flushed = Some(flushed);
+        (self.flushed, self.ended) = (Some(flushed), true);
         self.streams.reset();
         self.trail.release();
     }
@@ -154,6 +162,7 @@ impl Window {
     pub(super) fn map_ahead(&mut self) {
         for block in self.streams.before_tripwires(self.reach) {
             self.frames.map(block);
+            self.frames.populate();
         }
     }
 
@@ -165,7 +174,7 @@ impl Window {
 
     /// How many slots it needs to stream at full speed, if streams were given this reach.
     pub(super) fn flowing_slots(&self, reach: Reach) -> u64 {
-        if self.is_small() {
+        if self.resident {
             return self.blocks;
         }
         let streams = self.streams.len() as u64;
@@ -192,28 +201,30 @@ impl Window {
     pub(super) fn surplus(&self) -> Vec<u64> {
         let link = &self.frames.range().txn.link;
         let stranded = self.frames.store_failure().is_some() || link.check().is_err();
-        if self.whole || self.is_small() || stranded {
+        if self.whole || self.resident || stranded {
             return Vec::new();
         }
-        let ahead = self.held_ahead();
+        let ahead = self.held_ahead(0);
         let surplus = (self.trail.len() - ahead.len()).saturating_sub(self.trail.length() as usize);
         let behind = self.trail.oldest_first().filter(|(_, block)| !ahead.contains(block));
         behind.map(|(_, block)| block).take(surplus).collect()
     }
 
-    /// Up to `count` blocks behind the streams that pass a test, oldest first.
+    /// Up to `count` blocks that pass a test, oldest first, leaving out those ahead of the streams
+    /// that have moved since a tick.
     pub(super) fn oldest_behind(
         &self,
         count: usize,
+        since: u64,
         may_go: impl Fn(u64) -> bool,
     ) -> Vec<(Stamp, u64)> {
-        let ahead = self.held_ahead();
+        let ahead = self.held_ahead(since);
         let behind = self.trail.oldest_first().filter(|(_, block)| !ahead.contains(block));
         behind.filter(|&(_, block)| may_go(block)).take(count).collect()
     }
 
-    fn held_ahead(&self) -> HashSet<u64> {
-        let coming = self.streams.coming(self.reach, 0).map(|(_, block)| block);
+    fn held_ahead(&self, since: u64) -> HashSet<u64> {
+        let coming = self.streams.coming(self.reach, since).map(|(_, block)| block);
         coming.filter(|&block| self.trail.contains(block)).collect()
     }
 

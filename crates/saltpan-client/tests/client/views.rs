@@ -313,3 +313,39 @@ fn temporaries_start_as_zeros_and_spill_only_when_they_must() {
         eventually("the node forgets them", || node.state().transactions == 0);
     });
 }
+
+#[test]
+fn hazard_13_views_that_linger_hold_next_to_no_memory() {
+    check(|| {
+        let (node, pool) = Node::start(100);
+        let read = |nth: u64| {
+            let txn = begin(&pool, Intent::Read, 0..(2 + nth % 2 * 10) * MIB);
+            txn.view(0).inspect(|view| sweep(view, 0)).unwrap()
+        };
+        let views: Vec<View> = (0..40).map(read).collect();
+        eventually("their blocks are given back", || node.state().lent_now <= 9);
+        views.iter().for_each(|view| sweep(view, 0));
+    });
+}
+
+#[test]
+fn threads_sweep_their_own_parts_in_either_direction() {
+    check(|| {
+        let (node, pool) = Node::start(64);
+        let txn = begin(&pool, Intent::Update, 0..128 * MIB);
+        let view = &txn.view(0).unwrap();
+        std::thread::scope(|scope| {
+            for thread in 0..4 {
+                scope.spawn(move || {
+                    let pages = (0..8192).map(|at| if thread % 2 == 0 { at } else { 8191 - at });
+                    for word in pages.map(|page| (thread * 8192 + page) * 512) {
+                        store(view, word, !load(view, word));
+                    }
+                });
+            }
+        });
+        txn.commit().unwrap();
+        let expected = |word| if word % 512 == 0 { !original(word) } else { original(word) };
+        assert!(words(&node.committed(0..128 * MIB)).eq((0..128 * WORDS_PER_MIB).map(expected)));
+    });
+}
