@@ -79,6 +79,9 @@ win an election above it.
 
 ## Bugs found
 
+`SALTPAN_SEEDS=500..600 cargo test -p saltpan-consensus --test pool -- --skip full_disks` passed at
+f31d36e, as seeds 0 to 499 had at earlier commits. No run has lost a command or given a stale answer.
+
 | Found by | Bug | Fix |
 |---|---|---|
 | Pool test, all 8 seeds | After a rebuild in a pool of five, the survivor's census waited for the three lost nodes and told the operator to rebuild. | A rebuild ends every life, and rewrites the witness record. Nodes then also report their shards again. |
