@@ -185,7 +185,11 @@ fn hazard_8_a_forked_child_sees_no_zeros_keeps_no_locks_and_can_connect_anew() {
         for word in [0, 40 * WORDS_PER_MIB] {
             let status = fork(|| {
                 // Were the view's addresses free, this would fill them with zeros.
-                let _zeros = std::hint::black_box(vec![0u8; 49 * MIB as usize]);
+                let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
+                // SAFETY: the address is only a hint, so nothing is replaced.
+                unsafe {
+                    libc::mmap(view.as_ptr().cast(), view.len(), libc::PROT_READ, flags, -1, 0)
+                };
                 load(&view, word);
             })();
             assert_eq!(libc::WTERMSIG(status), libc::SIGSEGV);
