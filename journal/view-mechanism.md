@@ -83,3 +83,9 @@ those addresses off, and closes the child's copies of the socket. The first test
 Up to 256 KiB a view is a private copy: no faults, no pager, and its store travels with the commit,
 so a small write is two round trips to the node. Up to 8 MiB it is mapped before it is returned, so
 that system calls work on it.
+
+## A limit
+
+With 47-bit addresses a position-independent executable sits two thirds of the way up, so the largest
+free run is about 90 TB. One 60 TB view fits and two do not: the first must be dropped, and the error
+says so.

@@ -22,7 +22,12 @@ NOBODY = 65534
 
 # Flash needs direct I/O and real space, and /tmp is often in memory.
 _ROOT = os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")
-_PRELUDE = "import os, sys, time\nimport numpy as np, saltpan\n"
+_PRELUDE = """import os, sys, time
+import numpy as np, saltpan
+def peak_mib():  # Not ru_maxrss, which starts at the size of the process that ran this one.
+    with open("/proc/self/status") as status:
+        return int(status.read().partition("VmHWM:")[2].split()[0]) >> 10
+"""
 # The interpreter may live where only root can look, so the user changes after the imports.
 _BECOME = """
 import concurrent.futures.thread, ctypes, numpy.random, resource

@@ -8,8 +8,7 @@ import pytest
 from standins import MIB
 
 PEAK = """
-        import resource
-        assert resource.getrusage(0).ru_maxrss >> 10 < 256, "the program alone broke the cap"
+        assert peak_mib() < 256, "the program alone broke the cap"
 """
 
 

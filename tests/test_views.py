@@ -162,19 +162,19 @@ def test_a_view_can_be_assigned_to_another_array(stand_ins, pool):
 
 def test_a_60_tb_array_is_quick_and_small_to_touch(stand_ins, unprivileged):
     code = """
-        import resource
         started = time.monotonic()
         a = pool.create("huge", (15_000, 1_000, 1_000, 1_000), "f4")
         places = [(0, 0, 0, 0), (7_000, 500, 1, 2), (14_999, 999, 999, 999)]
         a[places[0]] = 1
         with a.update() as y:
             y[places[1]], y[places[2]] = 2, 3
+        del y  # A process has addresses for one view of this size.
         with a.read() as x:
             assert x.nbytes == 60e12
             assert [x[place] for place in places] == [1, 2, 3]
             assert x[9_000, 3, :4].sum() == 0
         assert a[:, 500, 1, 2].sum() == 2
-        print(time.monotonic() - started, resource.getrusage(0).ru_maxrss >> 10)
+        print(time.monotonic() - started, peak_mib())
     """
     seconds, peak_mib = map(float, stand_ins.run(0, code, uid=unprivileged).split())
     assert seconds < 10

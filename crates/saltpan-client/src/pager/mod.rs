@@ -35,13 +35,39 @@ struct BlockRef {
 /// What the pager hears. Its queue is bounded by what can be outstanding: a fault for each thread,
 /// an answer for each slot, and a few events for each view and pin.
 enum Event {
-    Open { view: u64, span: Span, spec: ViewSpec },
-    Fault { view: u64, fault: Fault },
-    Answer { block: BlockRef, reply: Result<Reply>, slot: Option<Slot> },
-    Pin { view: u64, pin: u64, blocks: Range<u64>, done: SyncSender<Result<()>> },
-    Unpin { view: u64, pin: u64 },
-    Freeze { view: u64, flushed: SyncSender<Result<()>> },
-    Close { view: u64 },
+    Open {
+        view: u64,
+        span: Span,
+        spec: ViewSpec,
+    },
+    Fault {
+        view: u64,
+        fault: Fault,
+    },
+    Answer {
+        block: BlockRef,
+        reply: Result<Reply>,
+        slot: Option<Slot>,
+    },
+    Pin {
+        view: u64,
+        pin: u64,
+        blocks: Range<u64>,
+        done: SyncSender<Result<()>>,
+    },
+    Unpin {
+        view: u64,
+        pin: u64,
+    },
+    Freeze {
+        view: u64,
+        flushed: SyncSender<Result<()>>,
+    },
+    Close {
+        view: u64,
+    },
+    /// Answered once the events before it have been taken in.
+    CatchUp(SyncSender<()>),
     RoomChanged,
     Stop,
 }
@@ -82,11 +108,21 @@ impl Pager {
 
     /// Reserves the addresses of a view that is not empty, and starts to serve it.
     pub(crate) fn open(&self, spec: ViewSpec) -> Result<Paged> {
-        let (view, faults) = (self.link.fresh_id(), self.events.clone());
+        let view = self.link.fresh_id();
         let pages = frames::pages_of(spec.range.grid);
         let rights = if spec.writable { Rights::ReadWrite } else { Rights::Read };
-        let route = move |fault| drop(faults.send(Event::Fault { view, fault }));
-        let span = Span::reserve((pages.end - pages.start) as usize, rights, route)?;
+        let reserve = || {
+            let faults = self.events.clone();
+            let route = move |fault| drop(faults.send(Event::Fault { view, fault }));
+            Span::reserve((pages.end - pages.start) as usize, rights, route)
+        };
+        // A vast view that was dropped a moment ago may not have given up its addresses yet.
+        let span = reserve().or_else(|_| {
+            let (caught_up, answer) = mpsc::sync_channel(1);
+            let _ = self.events.send(Event::CatchUp(caught_up));
+            let _ = answer.recv();
+            reserve()
+        })?;
         let address = span.addresses().start + (spec.range.grid.lead - pages.start) as usize;
         let _ = self.events.send(Event::Open { view, span, spec });
         Ok(Paged { address, view, events: self.events.clone(), pins: AtomicU64::new(0) })

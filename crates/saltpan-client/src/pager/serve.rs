@@ -95,6 +95,7 @@ impl Server {
                     fault.disown();
                 }
             }
+            Event::CatchUp(caught_up) => drop(caught_up.try_send(())),
             Event::RoomChanged | Event::Stop => {}
         }
     }

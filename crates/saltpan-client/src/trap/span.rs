@@ -8,7 +8,7 @@ use rustix::io::Result as SystemResult;
 
 use super::{Fault, Mechanism, Trap};
 use crate::mapping::{self, Mapping, Rights};
-use crate::{Result, fork, lock, system_error};
+use crate::{Error, Result, fork, lock};
 
 /// Reserved addresses. At every instant each of them either shows the right bytes or traps.
 pub(crate) struct Span {
@@ -26,8 +26,10 @@ impl Span {
     ) -> Result<Self> {
         let trap = Trap::get()?;
         let mapping = trap.arm(bytes, rights).map_err(|error| {
-            let doing = format!("reserve {bytes} bytes of address space for a view");
-            system_error(&doing, error)
+            Error::Unavailable(format!(
+                "cannot reserve {bytes} bytes of address space for a view: {error}; a process has \
+                 about 90 TB in one piece, so drop views that are no longer needed, or open a part"
+            ))
         })?;
         fork::withhold_span(mapping.addresses());
         trap.add_route(mapping.addresses(), Box::new(route));

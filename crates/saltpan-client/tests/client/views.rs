@@ -83,6 +83,10 @@ fn hazard_9_sixty_terabytes_open_at_once_and_leave_no_page_tables_behind() {
         // Left behind, they would take 8 KiB for each place.
         assert!(page_tables_kib() < before + 500, "{before} KiB grew to {}", page_tables_kib());
         assert!(std::fs::read_to_string("/proc/self/maps").unwrap().lines().count() < 200);
+        drop((view, txn));
+        // There are addresses for only one of these at a time.
+        (0..20)
+            .for_each(|_| drop(begin(&pool, Intent::Read, 0..60_000_000_000_000).view(0).unwrap()));
     });
 }
 
