@@ -41,6 +41,10 @@ reason the totals are `null` without a quorum, never 0.
 The other way round, a node that restarts within its lease is `up` in the directory throughout. Each node
 therefore reports whether its present process has joined, and `up` waits for that.
 
+Three `up`s run at once showed a third way to flatter. Two of them had nothing to start, so waited for
+nothing, and returned "healthy: 0 of 5 nodes up". `up` now waits for any node that is joining, whoever
+started it, and a pool with one is not called healthy.
+
 ## Founding once
 
 Founding twice gives empty voters a directory that calls all data garbage. The pool's id is derived from

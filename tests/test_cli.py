@@ -89,6 +89,15 @@ def test_many_pools_start_at_once():
         list(threads.map(start_and_commit, range(6)))
 
 
+def test_racing_ups_found_one_pool_and_each_waits_for_it(public_dir):
+    command = [COMMAND, "--pool", public_dir / "pool"]
+    up = [*command, "up", "--nodes", "5"]
+    racers = [subprocess.Popen(up, stdout=subprocess.PIPE, text=True) for _ in range(3)]
+    said = [racer.communicate(timeout=120)[0] for racer in racers]
+    subprocess.run([*command, "down"], check=True)
+    assert all("5 of 5 nodes up, 5 voters" in text for text in said), said
+
+
 def test_a_killed_node_shows_at_once_and_can_be_restarted_at_once(start_pool):
     stand_ins = start_pool(6)
     before = stand_ins.status()["nodes"][5]

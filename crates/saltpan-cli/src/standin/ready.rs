@@ -82,7 +82,10 @@ fn lack(report: &Report, awaited: &[NodeId], only: Option<NodeId>) -> Option<Str
             NodeState::Joining | NodeState::Down => false,
         })
     };
-    match awaited.iter().find(|id| !is_settled(id)) {
+    // Another `up` may have started nodes a moment ago.
+    let joining =
+        report.nodes.iter().filter(|node| only.is_none() && node.state == NodeState::Joining);
+    match awaited.iter().find(|id| !is_settled(id)).or(joining.map(|node| &node.id).next()) {
         Some(id) => Some(format!("node {id} has not joined")),
         None if report.voters() < report.voters_wanted() => {
             Some(format!("only {} of {} voters answer", report.voters(), report.voters_wanted()))

@@ -216,6 +216,7 @@ impl Report {
                 ));
             }
         };
+        complain(|node| node.state == NodeState::Joining, "still joining: give them a moment");
         complain(
             |node| node.state == NodeState::Down,
             "down: start with `saltpan up`, or on real machines `systemctl start saltpan`",
