@@ -144,7 +144,7 @@ class Array:
             index: The range, such as `np.s_[lo:hi]`.
             sweeps: How many times the program will pass over it.
             pattern: "random" if fetching ahead would be wasted.
-            timeout: Seconds to wait for locks, or for a pool in trouble, before raising `Unavailable`.
+            timeout: Seconds to wait for locks or a pool in trouble, before raising `Unavailable`.
         """
         return self._declare("read", index, sweeps, pattern, timeout)
 
