@@ -174,6 +174,10 @@ def test_copy_calls_leave_unwritten_bytes_alone(pool):
         transaction.write_from([7, 8], start=1, range=1)
         transaction.read_into(out, start=3)
         assert out.tolist() == [1, 1, 1]
+        transaction.read_into(out[:2], start=1, range=1)
+        assert out.tolist() == [7, 8, 1]
+        with pytest.raises(ValueError, match="has not been written"):
+            transaction.read_into(out, range=1)
         with pytest.raises(IndexError):
             transaction.write_from([1, 2], start=3, range=1)
     assert array[:].tolist() == [1, 1, 1, 7, 8, 1, 1, 1]

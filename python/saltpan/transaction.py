@@ -133,7 +133,10 @@ class Transaction(Generic[Views_co]):
         self._end(commit=True)
 
     def read_into(self, out: NDArray[Any], *, start: int = 0, range: int = 0) -> None:
-        """Fill `out` from a range, beginning at its element `start`, counted in C order."""
+        """Fill `out` from a range, beginning at its element `start`, counted in C order.
+
+        Of a `write` range, only what this transaction has written can be read.
+        """
         dtype = self._ranges[range].array.dtype
         if out.dtype != dtype:
             raise TypeError(f"cannot read {dtype} into an array of {out.dtype}")

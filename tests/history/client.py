@@ -117,8 +117,10 @@ class Attempt:
                 writes += self._write(number)
         self._note("wrote", writes=writes)
         for number, step in enumerate(plan.steps):
-            if step.intent == "read" or step.read_back:
+            if step.intent == "read":
                 self._read(number, "after")
+            elif step.read_back:
+                self._read_back(number)
         self._ending = True
         self._note("ending", abort=plan.abort, dying=plan.die_after_s is not None)
         self._after(plan.ask_after_s, self._client.ask, txn.id)
@@ -131,15 +133,26 @@ class Attempt:
             self._timers.append(threading.Timer(delay_s, call, args))
             self._timers[-1].start()
 
-    def _read(self, number: int, when: str) -> None:
+    def _read_back(self, number: int) -> None:
+        try:
+            self._read(number, "after")
+        except ValueError:
+            # A write-only range may decline to show the bytes that keep their value, but not lie.
+            step = self._plan.steps[number]
+            if self._views or step.intent != "write" or step.written == (0, len(step.tile.rows)):
+                raise
+            self._read(number, "after", step.written)
+
+    def _read(self, number: int, when: str, rows: tuple[int, int] | None = None) -> None:
         tile = self._tiles[number]
         if tile.array == "log":
             tile = Tile.of_rows(
                 "log", tile.rows.start, tile.rows.start + self._txn.shapes[number][0]
             )
             self._client.log_rows = max(self._client.log_rows, tile.rows.stop)
+        rows = rows or (0, len(tile.rows))
         summary = stamps.Summary()
-        for row, chunk in stamps.chunks(tile):
+        for row, chunk in stamps.chunks(tile, *rows):
             if self._views:
                 values = self._views[number][row : row + len(chunk.rows)]
             else:
@@ -149,7 +162,7 @@ class Attempt:
             summary.add(values, chunk)
         own = when == "after" and self._plan.steps[number].locks
         fields = summary.fields(places=tile.array == "log")
-        self._note("saw", tile=tile.encode(), own=own, **fields)
+        self._note("saw", tile=tile.part(*rows).encode(), own=own, **fields)
 
     def _write(self, number: int) -> list:
         """Returns the effects in order, each a tile and whether it gets the stamp or zeros."""

@@ -1,9 +1,10 @@
 //! A transaction, from begin to end.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard};
 use std::time::{Duration, Instant};
 
+use rangemap::RangeSet;
 use saltpan_proto::local::{BlockGrid, Call, Reply};
 
 use crate::fork::Parental;
@@ -48,12 +49,25 @@ struct OpenRange {
     hints: Hints,
     /// Copy calls hold this shared, so that a view is never made halfway through one.
     view: RwLock<Option<View>>,
-    copied_to: AtomicBool,
+    /// The bytes of a write-only range that copy calls have written.
+    copied_to: Mutex<RangeSet<u64>>,
 }
 
 impl OpenRange {
     fn view(&self) -> RwLockReadGuard<'_, Option<View>> {
         self.view.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Unwritten bytes of a write-only range keep a value that was never fetched, and that the user
+    /// may have no right to read. Zeros in their place would be wrong data.
+    fn check_readable(&self, bytes: Range<u64>) -> Result<()> {
+        if matches!(self.intent, Intent::Write(_))
+            && lock(&self.copied_to).gaps(&bytes).next().is_some()
+        {
+            let problem = "a write range cannot be read where it has not been written; use update";
+            return Err(Error::BadValue(problem.into()));
+        }
+        Ok(())
     }
 }
 
@@ -72,7 +86,7 @@ impl Transaction {
                 intent: declared.intent.clone(),
                 hints: *hints,
                 view: RwLock::default(),
-                copied_to: AtomicBool::new(false),
+                copied_to: Mutex::default(),
             }
         };
         let ranges = (0..).zip(declared.iter().zip(&opened)).map(range).collect();
@@ -95,13 +109,17 @@ impl Transaction {
         &self.opened
     }
 
-    /// Copies bytes of a range out, the transaction's own writes included.
+    /// Copies bytes of a range out, the transaction's own writes included. Of a write-only
+    /// range, only what has been written can be read.
     pub fn read_into(&self, range: usize, packed_offset: u64, out: &mut [u8]) -> Result<()> {
         let open = self.open()?;
         let range = open.range(range, packed_offset, out.len())?;
         match &*range.view() {
             Some(view) if range.intent.writes() => view.read(packed_offset, out),
-            _ => copy::read(&range.remote, packed_offset, out),
+            _ => {
+                range.check_readable(packed_offset..packed_offset + out.len() as u64)?;
+                copy::read(&range.remote, packed_offset, out)
+            }
         }
     }
 
@@ -121,7 +139,10 @@ impl Transaction {
                 view.write(packed_offset, bytes).inspect_err(|error| open.remote.fail(error))
             }
             None => {
-                range.copied_to.store(true, Ordering::Relaxed);
+                if !range.intent.reads() && !bytes.is_empty() {
+                    let end = packed_offset + bytes.len() as u64;
+                    lock(&range.copied_to).insert(packed_offset..end);
+                }
                 copy::write(&range.remote, packed_offset, bytes)
             }
         }
@@ -140,7 +161,7 @@ impl Transaction {
         if let Some(view) = &*place {
             return Ok(view.clone());
         }
-        let untouched = !range.intent.reads() && !range.copied_to.load(Ordering::Relaxed);
+        let untouched = !range.intent.reads() && lock(&range.copied_to).is_empty();
         let spec = ViewSpec {
             range: range.remote.clone(),
             opened: opened.cloned(),
