@@ -30,7 +30,7 @@ detects working sets. For a stencil with 4 MiB planes over 200 MiB:
 The same signal finds a program that sweeps again without having said so: from the third sweep a
 view that fits has no faults, and from the second if sweeps were declared. A resident view then ran
 at 13.4, 23.9, 13.6 and 18.9 GB/s against a plain array's 15.5, 20.7, 14.5 and 22.7 (a machine with
-a load of 45 to 100). The node grants a whole view all or nothing, since half of one evicted in LRU
+a load of 45 to 100; `bench/results/view-rates.txt`). The node grants a whole view all or nothing, since half of one evicted in LRU
 order hits nothing.
 
 ## Never a livelock
@@ -38,7 +38,8 @@ order hits nothing.
 One instruction can need four blocks, and the allowance can be four slots for any number of threads.
 A block is kept until the thread that faulted on it has used some processor time. A thread that
 faults again on one of its last four blocks is struggling, and the struggling thread with the lowest
-id keeps all four, so somebody always finishes.
+id keeps all four, so somebody always finishes. Without that last rule, the test of 16 threads in four
+slots was still running when it was stopped after 150 s; with it the whole suite takes about 12 s.
 
 ## What went wrong
 
