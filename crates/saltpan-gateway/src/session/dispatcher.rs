@@ -6,10 +6,8 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
-use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
-use futures::FutureExt;
 use saltpan_memory::Want;
 use saltpan_proto::local::{Call, MAX_FRAME_BYTES, ToNode, ToProgram};
 use saltpan_proto::{BLOCK_BYTES, Error};
@@ -86,6 +84,7 @@ impl Dispatcher<'_> {
         let ceiling = self.session.gateway.config.memory_bytes / BLOCK_BYTES * 3 / 4;
         let least = u64::from(want.least).min(ceiling) as u32;
         self.session.attachment.want(Want { least, ..want });
+        tracing::debug!(pid = self.session.pid, ?want, allowance = self.session.allowance());
     }
 
     async fn start(&mut self, id: u64, call: Call, frame_bytes: usize) {
@@ -97,12 +96,10 @@ impl Dispatcher<'_> {
             return;
         };
         let cancel = calls::waits(&call).then(|| self.cancellable.entry(id).or_default().clone());
-        let work = AssertUnwindSafe(calls::start(self.session, call, cancel));
+        let work = calls::start(self.session, call, cancel);
         let answers = self.answers.clone();
         self.calls.spawn(async move {
-            let reply = work.catch_unwind().await.unwrap_or_else(|_| {
-                Err(Error::Unavailable("the node failed on this call; see its log".into()))
-            });
+            let reply = work.await;
             let _ = answers.send((ToProgram::Reply { id, reply }, Some(permit))).await;
             id
         });
