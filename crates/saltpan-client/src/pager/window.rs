@@ -13,8 +13,9 @@ use crate::{Error, Hints, Opened, Result};
 
 /// The most that an end call may find dirty, so that it stays short.
 const MAX_DIRTY_BLOCKS: u64 = 512;
-/// Evicted blocks that a writer may have on their way to the node.
-const WRITE_BEHIND_BLOCKS: u64 = 2;
+/// Evicted blocks that a writer may have on their way to the node. The node's outbox is the buffer
+/// that keeps flash busy: a longer queue here only shrinks the cache and lengthens the end call.
+const WRITE_BEHIND_BLOCKS: u64 = 4;
 /// How long a fault waits for a pool that is unavailable: several elections' worth.
 const RETRY_FOR: Duration = Duration::from_secs(30);
 const RETRY_EVERY: Duration = Duration::from_millis(100);
@@ -131,9 +132,13 @@ impl Window {
         error.or_else(|| Some(Error::Unavailable("the node has no memory for it".into())))
     }
 
-    /// Whether fetches are to wait a little, after one that failed.
+    /// Whether fetches are to wait a little: after one that failed, or for stores to catch up.
     pub(super) fn is_backing_off(&self) -> bool {
-        self.retry.is_some_and(|(_, next)| Instant::now() < next)
+        self.is_backed_up() || self.retry.is_some_and(|(_, next)| Instant::now() < next)
+    }
+
+    fn is_backed_up(&self) -> bool {
+        self.frames.is_writable() && self.frames.storing as u64 >= WRITE_BEHIND_BLOCKS
     }
 
     /// The end call: no more writes, and no more reason to hold memory.
@@ -168,7 +173,8 @@ impl Window {
 
     /// The blocks to fetch for the streams that have moved since a tick, each after its distance.
     pub(super) fn missing_ahead(&self, since: u64) -> impl Iterator<Item = (u64, u64)> {
-        let coming = (!self.declined).then(|| self.streams.coming(self.reach, since));
+        let paused = self.declined || self.is_backed_up();
+        let coming = (!paused).then(|| self.streams.coming(self.reach, since));
         coming.into_iter().flatten().filter(|&(_, block)| !self.frames.holds(block))
     }
 
