@@ -44,15 +44,7 @@ impl DirectDisk {
     /// Opens the directory at `path`, making it if need be. Only its owner may read what it creates.
     /// Where the file system has no direct I/O, the page cache is dropped behind every call.
     pub fn open(path: &Path, metrics: Metrics) -> io::Result<Arc<dyn Disk>> {
-        create_durably(path)?;
-        Ok(Arc::new(Self(Arc::new(Device {
-            directory: rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?,
-            bulk_reads: Arc::new(Semaphore::new(BULK_READS_AT_ONCE)),
-            bulk_writes: Arc::new(Semaphore::new(BULK_WRITES_AT_ONCE)),
-            other_calls: Arc::new(Semaphore::new(OTHER_CALLS_AT_ONCE)),
-            read_bytes: metrics.counter("flash_read_bytes"),
-            written_bytes: metrics.counter("flash_written_bytes"),
-        }))))
+        Ok(Arc::new(Self(Device::open(path, &metrics)?)))
     }
 
     async fn call<T: Send + 'static>(
@@ -61,6 +53,20 @@ impl DirectDisk {
     ) -> io::Result<T> {
         let device = self.0.clone();
         in_turn(&self.0.other_calls, move || call(&device.directory)).await
+    }
+}
+
+impl Device {
+    fn open(path: &Path, metrics: &Metrics) -> io::Result<Arc<Self>> {
+        create_durably(path)?;
+        Ok(Arc::new(Self {
+            directory: rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?,
+            bulk_reads: Arc::new(Semaphore::new(BULK_READS_AT_ONCE)),
+            bulk_writes: Arc::new(Semaphore::new(BULK_WRITES_AT_ONCE)),
+            other_calls: Arc::new(Semaphore::new(OTHER_CALLS_AT_ONCE)),
+            read_bytes: metrics.counter("flash_read_bytes"),
+            written_bytes: metrics.counter("flash_written_bytes"),
+        }))
     }
 }
 
@@ -131,7 +137,12 @@ impl Disk for DirectDisk {
 
     async fn free_bytes(&self) -> io::Result<u64> {
         let space = self.call(|directory| rustix::fs::fstatvfs(directory)).await?;
-        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+        // A file system that gives no size at all is full only when it says ENOSPC.
+        Ok(if space.f_blocks == 0 {
+            u64::MAX
+        } else {
+            space.f_bavail.saturating_mul(space.f_frsize)
+        })
     }
 }
 
@@ -296,4 +307,44 @@ fn aligned_slices(mut part: Bytes) -> impl Iterator<Item = Bytes> {
             copy.freeze()
         })
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::mm;
+
+    use super::*;
+
+    #[test]
+    fn without_direct_io_the_bytes_are_the_same_and_none_stay_cached() {
+        // Beside the test's binary, since /tmp may be memory, which is all cache.
+        let binary = std::env::current_exe().unwrap();
+        let directory = tempfile::tempdir_in(binary.parent().unwrap()).unwrap();
+        let device = Device::open(directory.path(), &Metrics::default()).unwrap();
+        let file =
+            Descriptor::new(tempfile::tempfile_in(&directory).unwrap().into(), false, device);
+        let bytes: Bytes = (0..5_000_000u32).map(|at| (at % 251) as u8).collect();
+        file.write(0, vec![bytes.clone()]).unwrap();
+        assert!(file.read(0, bytes.len()).unwrap() == bytes);
+        assert_eq!(cached_pages(&file.fd, bytes.len()), 0);
+    }
+
+    fn cached_pages(fd: &OwnedFd, len: usize) -> usize {
+        let mut residence = vec![0; len.div_ceil(PAGE_BYTES)];
+        // SAFETY: the mapping is new, is never touched, and has as many pages as `residence` has bytes.
+        unsafe {
+            let start = mm::mmap(
+                std::ptr::null_mut(),
+                len,
+                mm::ProtFlags::READ,
+                mm::MapFlags::SHARED,
+                fd,
+                0,
+            )
+            .unwrap();
+            assert_eq!(libc::mincore(start, len, residence.as_mut_ptr()), 0);
+            mm::munmap(start, len).unwrap();
+        }
+        residence.iter().filter(|page| *page & 1 == 1).count()
+    }
 }

@@ -42,5 +42,6 @@ pub trait File: Send + Sync + 'static {
     /// Sets flash aside for these bytes, growing the file with zeros if need be.
     async fn allocate(&self, bytes: Range<u64>) -> io::Result<()>;
     /// Gives these bytes' flash back to the file system. They then read as zeros.
+    /// A file system that cannot do that gives an error, and keeps them as they are.
     async fn punch(&self, bytes: Range<u64>) -> io::Result<()>;
 }

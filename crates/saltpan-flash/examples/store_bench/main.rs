@@ -3,7 +3,6 @@
 //! `cargo run --release -p saltpan-flash --example store_bench -- DIR [ROUNDS]` needs 4 GB in DIR.
 
 mod bare;
-mod files;
 mod workloads;
 
 use std::ops::Range;
@@ -58,10 +57,8 @@ fn main() -> Result<()> {
     for _ in 0..arguments.next().map_or(Ok(3), |rounds| rounds.parse())? {
         workloads::sweeps::<bare::BareFile>("bare", &parent)?;
         workloads::sweeps::<ShardStore>("slabs", &parent)?;
-        workloads::sweeps::<files::FileStore>("files", &parent)?;
         workloads::tiny::<bare::BareFile>("bare", &parent)?;
         workloads::tiny::<ShardStore>("slabs", &parent)?;
-        workloads::tiny::<files::FileStore>("files", &parent)?;
     }
     Ok(())
 }

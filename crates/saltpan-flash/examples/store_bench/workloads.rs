@@ -144,6 +144,12 @@ async fn bystander(store: &impl Store, is_watched: bool, is_done: &Cell<bool>) -
     Ok(format!(" (4 KiB put {}, read {})", spread(puts), spread(reads)))
 }
 
+fn heap_bytes() -> usize {
+    // SAFETY: it only reads the allocator's own figures.
+    let heap = unsafe { libc::mallinfo2() };
+    heap.uordblks + heap.hblkhd
+}
+
 /// One node takes 100,000 shards of 4 KiB, and is then timed one call at a time.
 pub fn tiny<S: Store>(label: &str, parent: &Path) -> Result<()> {
     let directory = tempfile::tempdir_in(parent)?;
@@ -162,13 +168,16 @@ pub fn tiny<S: Store>(label: &str, parent: &Path) -> Result<()> {
             parts.push(timed(store.read(0, offset..offset + 4096)).await?);
         }
         drop(store);
+        let (heap_before, started) = (heap_bytes(), Instant::now());
+        let _reopened = open().await?;
         println!(
-            "tiny   {label:5} {:.0} puts/s | put {} | read {} | 4 KiB of bulk {} | reopen {} ms",
+            "tiny   {label:5} {:.0} puts/s | put {} | read {} | 4 KiB of bulk {} | reopen {} ms, {} B a shard",
             TINY_SHARDS as f64 / filling.as_secs_f64(),
             spread(puts),
             spread(reads),
             spread(parts),
-            timed(open()).await?.as_millis()
+            started.elapsed().as_millis(),
+            heap_bytes().saturating_sub(heap_before) / TINY_SHARDS as usize
         );
         Ok(())
     })
