@@ -1,0 +1,67 @@
+# What the simulation found
+
+The first 2,000 seeds gave 11 failures. None was a wrong byte; I had expected those to come first. Ten
+were stalls of more than 10 s on a node that no fault had touched, and all ten came from a node that was
+*slow* rather than dead. Every seed below is kept in `crates/saltpan-sim/tests/seeds.rs`.
+
+## 1. A holder with a slow disk held up everyone's commits (145, 356, 363 and others)
+
+It answers pings and keeps its lease, so a put to it ran into the 6 s limit. It was then a suspect for 3 s,
+and after that was chosen again. Commits took 4 to 6 s each, for as long as the disk was slow.
+
+A shorter limit would also fire when all disks are busy, as in a flush storm. So the test is relative: a
+holder of a *small* shard is replaced once it lags the others by their own time plus 0.5 s, if another node
+can take its place (`shards/protect.rs`). That also cuts the wait for a silent holder from 2 s to about
+0.5 s. Large shards keep the 6 s: their holders may be waiting for credit, and replacing one of a stripe as
+wide as the pool means coding and sending the whole extent again.
+
+## 2. A leader with a slow disk kept the lead (268, 528, 634, 1229, 1506)
+
+The followers commit without it, but raft-rs applies only what the leader has synced itself. The leader
+did hand over when one write took 3 s, but many writes of 2 s never tripped that, and neither could it
+hand over while a change of voters was pending, which its own disk was holding up. The longest stall was
+19.5 s. Now it gives way when an entry that a quorum has synced has been missing from its own flash for
+0.8 s (`replica/fitness.rs`). If all disks are slow together, that never happens.
+
+## 3. A leader on a bad link kept the lead (446)
+
+Enough heartbeats got through for Raft, but begins on other nodes timed out after 8 s. The leader now times
+its rounds of confirmation, which touch no flash, and gives way when all of them have been slow for 1.5 s. It
+steps down if the hand-over itself does not get through. Since a new leader is no cure for a slow network,
+each node does this at most every 30 s.
+
+| Each seed's longest commit stall | Seeds | Median | 99% | Worst | Failures |
+|---|---|---|---|---|---|
+| Before 1 to 3 | 200 to 1,999 | 2.73 s | 9.14 s | 19.53 s | 10 |
+| After | 600 to 3,999 | 1.40 s | 6.25 s | 8.94 s | 0 |
+
+The three were fixed together, so the figures do not tell them apart. The checker's own questions about
+outcomes refuse slow transactions, which lengthened some of these stalls; they were left as they were.
+
+## 4. Damage that nobody had found yet (1024)
+
+A node came back with flipped bits. Status said that all was protected, two more nodes were struck, and a
+stripe had three bad shards. The node had already found 12 other damaged shards, yet waited for its next
+scrub. Now any find starts a scrub at once, and with that alone the seed passed.
+
+The test was wrong as well: if *no* damage has been found, status cannot know, and two more faults make
+three losses. It now waits for the damaged node's own first scrub, as it already did for bits that flip in a
+running node, and fails if that scrub does not come or misses something. `docs/consistency.md` had claimed
+too much, and now says so.
+
+## 5. Open: two old disks and a hidden third voter (441, 531, 711, 771, 831, 841, 891, 1001, 1021)
+
+Two voters stop, three go on committing, the power goes, two of the three come back with the disks of the
+earlier moment, and the third is cut off. The four that answer resume, and **acknowledged commits are lost**.
+The guard is the other nodes' record of the newest commit. Eight of these seeds had five nodes, so there were
+no others; in the ninth the old disks were 0.7 s behind, and the record had not been saved yet.
+
+Nothing that the four can see tells this from a power cut at the earlier moment with one voter destroyed, which
+the pool promises to ride out. It is a third fault, and the only cure is to wait for all five voters after every
+power cut. That was not done, and the limit is stated in `docs/consistency.md`. The episode was **narrowed** to
+what the design does claim, a pool with other nodes and disks 2 s or more behind, so these nine seeds now pass
+for that reason and not because of a fix.
+
+## Before the simulation: the shard store
+
+Its own property test lost an acknowledged shard on the first run. See [extent-store.md](extent-store.md).
