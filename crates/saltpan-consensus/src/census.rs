@@ -99,11 +99,19 @@ impl Census<'_> {
         self.reports.get(&node).map_or(Activity::Absent, |report| report.activity)
     }
 
-    /// An empty or damaged log is no evidence of what was committed.
+    /// An empty or damaged log is no evidence of what was committed. Nor is an old one, while a
+    /// voter is silent: that may only be slow to start, and have the one copy of a commit.
     fn holds_log(&self, node: NodeId) -> bool {
+        let all_answer = self.knowledge.seats.all_voters().all(|voter| self.answered(voter));
         self.reports.get(&node).is_some_and(|Report { holding, .. }| {
-            holding.whole && holding.last.epoch() == self.knowledge.committed.epoch()
+            holding.whole
+                && holding.last.epoch() == self.knowledge.committed.epoch()
+                && (all_answer || !self.has_gone_back(node, holding.last))
         })
+    }
+
+    fn has_gone_back(&self, node: NodeId, last: Position) -> bool {
+        self.reports.values().any(|report| report.holding.reach.of(node) > last.index)
     }
 
     /// The other nodes that were running when the directory last was.
@@ -150,7 +158,8 @@ mod tests {
         let report = |(node, log): (u32, &Option<u64>)| {
             let (node, index) = (NodeId(node), (*log)?);
             let last = Position { term: index.min(1), index };
-            let holding = Holding { term: 3 * last.term, last, whole: index > 0 };
+            let holding =
+                Holding { term: 3 * last.term, last, whole: index > 0, ..Holding::default() };
             Some((node, Report { node, holding, ..Report::default() }))
         };
         (0..).zip(logs).filter_map(report).collect()
@@ -193,6 +202,17 @@ mod tests {
         );
         assert_eq!(judge(&[0], &[], &reports(&[Some(0)])), None);
         assert_eq!(judge(&[], &[], &reports(&[Some(0)])), None);
+    }
+
+    #[test]
+    fn with_one_disk_empty_and_one_known_to_be_old_a_silent_voter_is_waited_for() {
+        // Nodes 2 to 4 committed entry 10. Node 0 heard that node 3 had synced entry 8.
+        let with_fifth = |fifth| {
+            let mut logs = reports(&[Some(9), Some(9), Some(0), Some(5), fifth]);
+            logs.get_mut(&NodeId(0)).unwrap().holding.reach.learn([(NodeId(3), 8)]);
+            judge(FIVE, &[], &logs).map(|conditions| conditions.floor.index)
+        };
+        assert_eq!((with_fifth(None), with_fifth(Some(10))), (None, Some(10)));
     }
 
     #[test]

@@ -14,6 +14,7 @@ mod config;
 mod knowledge;
 mod operator;
 mod position;
+mod reach;
 mod replica;
 mod seating;
 mod seats;

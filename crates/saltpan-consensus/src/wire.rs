@@ -7,6 +7,7 @@ use saltpan_proto::directory::{
 use saltpan_proto::{NodeId, Result, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::reach::Reach;
 use crate::seats::Seats;
 use crate::{Freshness, Position};
 
@@ -93,6 +94,8 @@ pub(crate) struct Envelope {
     pub from_run: u64,
     /// The receiver's run, as far as the sender knows.
     pub to_run: u64,
+    /// Present if the sender leads.
+    pub reach: Option<Reach>,
     pub messages: Vec<Bytes>,
 }
 
@@ -125,6 +128,8 @@ pub(crate) struct Holding {
     pub last: Position,
     /// False from when the log was found empty or damaged until it has caught up.
     pub whole: bool,
+    /// What it says of the other voters' logs.
+    pub reach: Reach,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

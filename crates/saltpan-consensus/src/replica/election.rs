@@ -58,7 +58,7 @@ impl Replica {
         if self.raft.raft.election_elapsed == 0 {
             self.draw_timeout();
         }
-        if self.has_caught_up() && self.writer.is_idle() {
+        if self.has_caught_up() && self.writer.is_idle() && !self.is_standing_back() {
             // Raft draws its own timeout from the thread's generator, which no seed can replay.
             self.raft.raft.set_randomized_election_timeout(self.election.timeout_ticks);
             self.raft.tick();

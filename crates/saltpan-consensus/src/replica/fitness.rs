@@ -16,6 +16,8 @@ const MAX_SLOW_LINK_TICKS: u64 = 30;
 const ROUND_EVERY_TICKS: u64 = 10;
 /// A hand-over needs the link that may be at fault. After this long the leader just steps down.
 const HAND_OVER_TICKS: u64 = 10;
+/// It has the longest log, and would often win the lead straight back.
+const STAND_BACK_TICKS: u64 = 80;
 /// If all are equally slow, a new leader is no cure. So each node tries that only this often.
 const RESPITE_TICKS: u64 = 600;
 
@@ -65,6 +67,10 @@ impl Fitness {
 }
 
 impl Replica {
+    pub(super) fn is_standing_back(&self) -> bool {
+        self.gave_way_at.is_some_and(|then| self.ticks - then < STAND_BACK_TICKS)
+    }
+
     pub(super) fn tick_fitness(&mut self) {
         let Some(fitness) = self.leadership.as_mut().map(|leadership| &mut leadership.fitness)
         else {

@@ -34,6 +34,7 @@ use transfer::{Arrival, Transfers};
 use writer::{Durable, Writer};
 
 use crate::census::Conditions;
+use crate::reach::Reach;
 use crate::seats::{Seats, raft_id};
 use crate::shared::Shared;
 use crate::store::{Contents, Image, Store};
@@ -105,6 +106,7 @@ pub(crate) struct Replica {
     /// See [`Conditions::floor`].
     floor: Position,
     was_whole: bool,
+    reach: Reach,
     run: u64,
     ticks: u64,
     /// The tick at which it last gave up the lead for being slow.
@@ -177,6 +179,7 @@ impl Replica {
             is_imaging: false,
             floor: conditions.floor,
             was_whole: marks.whole,
+            reach: marks.reach,
             run: shared.host.random() | 1,
             ticks: 0,
             gave_way_at: None,

@@ -38,6 +38,9 @@ impl Replica {
         if self.peers.insert(envelope.from, peer).is_none_or(|known| known.run != peer.run) {
             self.forget_progress(from);
         }
+        if let Some(reach) = envelope.reach {
+            self.reach.learn(reach.voters());
+        }
         for bytes in &envelope.messages {
             // Parsed by copying, so that an entry does not keep a whole network buffer alive.
             let Ok(mut message) = Message::parse_from_bytes(bytes) else { continue };
@@ -118,6 +121,7 @@ impl Replica {
             address: self.shared.config.address.clone(),
             from_run: self.run,
             to_run: self.peers.get(&to).map_or(0, |peer| peer.run),
+            reach: self.leadership.is_some().then_some(self.reach),
             messages,
         };
         Some(Parcel { address, request: self.shared.request(Call::Raft(envelope)) })

@@ -2,12 +2,13 @@
 
 use std::io;
 
+use raft::StateRole;
 use raft::prelude::MessageType;
 
 use super::Replica;
 use super::writer::Waiting;
 use crate::Role;
-use crate::seats::node_of;
+use crate::seats::{node_of, raft_id};
 use crate::store::Marks;
 use crate::wire::{Activity, Holding, Leader};
 
@@ -20,6 +21,7 @@ impl Replica {
     /// Ends a turn: does all that the turn's events have made possible.
     pub(super) fn advance(&mut self) -> io::Result<()> {
         self.review_leadership();
+        self.note_reach();
         self.propose_staged();
         self.handle_readies();
         self.apply_some()?;
@@ -45,6 +47,19 @@ impl Replica {
             // A census must hear of every entry that another node may have acknowledged.
             self.publish();
             self.handle_ready();
+        }
+    }
+
+    fn note_reach(&mut self) {
+        let raft = &self.raft.raft;
+        if raft.state == StateRole::Leader {
+            // What is not committed may yet be replaced by something shorter.
+            let synced = |node| {
+                raft.prs()
+                    .get(raft_id(node))
+                    .map_or(0, |progress| progress.matched.min(raft.raft_log.committed))
+            };
+            self.reach.learn(self.seats.voters.iter().map(|&node| (node, synced(node))));
         }
     }
 
@@ -81,8 +96,8 @@ impl Replica {
     }
 
     fn start_writing(&mut self) {
-        let Holding { term, whole, .. } = self.holding();
-        let marks = Marks { term, whole, commit: self.raft.raft.raft_log.committed };
+        let Holding { term, whole, reach, .. } = self.holding();
+        let marks = Marks { term, whole, reach, commit: self.raft.raft.raft_log.committed };
         self.writer.start(self.raft.store(), marks);
     }
 
@@ -97,7 +112,7 @@ impl Replica {
 
     fn holding(&self) -> Holding {
         let whole = self.was_whole || self.has_caught_up();
-        Holding { term: self.raft.raft.term, last: self.last(), whole }
+        Holding { term: self.raft.raft.term, last: self.last(), whole, reach: self.reach }
     }
 
     /// Shows the replica's state to the node's other tasks.

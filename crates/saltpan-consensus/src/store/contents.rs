@@ -7,6 +7,7 @@ use saltpan_proto::codec;
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
+use crate::reach::Reach;
 use crate::seats::Seats;
 use crate::wire::Holding;
 
@@ -31,6 +32,7 @@ pub(crate) struct Marks {
     pub commit: u64,
     /// See [`Holding::whole`].
     pub whole: bool,
+    pub reach: Reach,
 }
 
 /// One write to the log. Its entries replace any at or after the first of them.
@@ -75,7 +77,12 @@ impl Contents {
 
     /// A whole log that is only this image.
     pub fn starting_at(image: Image) -> Self {
-        let marks = Marks { term: image.position.term, commit: image.position.index, whole: true };
+        let marks = Marks {
+            term: image.position.term,
+            commit: image.position.index,
+            whole: true,
+            ..Marks::default()
+        };
         Self { image, entries: Vec::new(), marks }
     }
 
@@ -84,7 +91,12 @@ impl Contents {
     }
 
     pub fn holding(&self) -> Holding {
-        Holding { term: self.marks.term, last: self.last(), whole: self.marks.whole }
+        Holding {
+            term: self.marks.term,
+            last: self.last(),
+            whole: self.marks.whole,
+            reach: self.marks.reach,
+        }
     }
 
     pub fn committed_entries(&self) -> &[Entry] {
