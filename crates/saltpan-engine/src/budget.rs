@@ -28,6 +28,11 @@ impl Budget {
         self.free.clone().acquire_many_owned(bytes).await.expect("the semaphore is never closed")
     }
 
+    /// Takes `bytes` if they are free now.
+    pub fn try_reserve(&self, bytes: u64) -> Option<Reservation> {
+        self.free.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()
+    }
+
     /// Whether anyone is waiting.
     pub fn is_contended(&self) -> bool {
         self.waiting.load(Ordering::Relaxed) > 0

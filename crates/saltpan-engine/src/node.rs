@@ -44,6 +44,8 @@ pub(crate) struct Node {
     pub damage_found: Notify,
     /// Extents being filled or sent.
     pub outbox: Budget,
+    /// A little more, so that a small write need not queue behind large ones or behind repair.
+    pub small_outbox: Budget,
     /// Bytes on their way here.
     pub fetching: Budget,
     /// Bytes read from this flash for others.
@@ -70,6 +72,7 @@ impl Node {
             unjudged: Unjudged::default(),
             damage_found: Notify::new(),
             outbox: Budget::new(config.outbox_bytes()),
+            small_outbox: Budget::new(config.outbox_bytes() / 32),
             fetching: Budget::new(2 * config.transfer_bytes()),
             serving: Budget::new(config.transfer_bytes()),
             lookups: host.metrics().counter("lookups"),

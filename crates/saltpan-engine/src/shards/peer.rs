@@ -16,7 +16,7 @@ use super::Load;
 use crate::node::Node;
 
 /// Transfers up to this size need no credit, and take the urgent lane.
-pub(super) const SMALL_BYTES: u64 = 64 << 10;
+pub(crate) const SMALL_BYTES: u64 = 64 << 10;
 /// The network notices a silent peer sooner. This catches a live peer whose disk hangs.
 const DISK_WITHIN: Duration = Duration::from_secs(6);
 

@@ -50,7 +50,13 @@ impl Fresh {
     ) -> Arc<Self> {
         let node = &outgoing.node;
         let capacity = planned_extent_bytes(node, protection).min(most_bytes);
-        let room = node.outbox.reserve(protection.bytes_in_flight(capacity)).await;
+        let bytes = protection.bytes_in_flight(capacity);
+        let small_room =
+            (capacity <= peer::SMALL_BYTES).then(|| node.small_outbox.try_reserve(bytes));
+        let room = match small_room.flatten() {
+            Some(room) => room,
+            None => node.outbox.reserve(bytes).await,
+        };
         let stage =
             Mutex::new(Stage::Filling { buffer: Buffer::new(capacity as usize), len: 0, room });
         let fresh = Arc::new(Self {
