@@ -11,6 +11,8 @@ BIN := $(VENV)/bin
 WORKERS ?= $(shell n=$$(nproc); echo $$((n < 8 ? 3 : 6)))
 DEBIAN_PACKAGES := gfortran iproute2 nftables pkg-config ferret-datasets prometheus shellcheck systemd tmux
 SCRIPTS := .ci/run .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch
+# Cargo would otherwise take make's two jobs for its own limit.
+APART := MAKEFLAGS= MFLAGS=
 
 .PHONY: test test-rust test-python test-planted lint lint-rust lint-python lint-deploy format demo install packages
 
@@ -18,10 +20,10 @@ test: packages
 	$(MAKE) -j2 --keep-going --output-sync=target test-rust test-python
 
 test-rust:
-	cargo test --locked --workspace --no-fail-fast
+	$(APART) cargo test --locked --workspace --no-fail-fast
 
 test-python: install
-	$(BIN)/pytest -n $(WORKERS) --dist worksteal --durations 10
+	$(APART) $(BIN)/pytest -n $(WORKERS) --dist worksteal --durations 10
 
 # Shows that the history checker catches bugs that are planted in real nodes.
 test-planted: install
@@ -53,7 +55,7 @@ demo: install
 
 # The package and the command, into the virtual environment. Cargo rebuilds only what has changed.
 install: $(VENV)/locked
-	$(BIN)/pip install --quiet --no-build-isolation --no-deps --force-reinstall .
+	$(APART) $(BIN)/pip install --quiet --no-build-isolation --no-deps --force-reinstall .
 
 packages:
 	.ci/install-packages $(DEBIAN_PACKAGES)
