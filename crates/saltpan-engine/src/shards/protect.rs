@@ -247,7 +247,10 @@ impl Protector<'_> {
             })
             .collect();
         let (mut failed, started) = (Vec::new(), Instant::now());
-        let mut late_at = None;
+        let is_small = layout.shard_bytes(placed.extent.len) <= SMALL_BYTES;
+        // A lone replacement has no others to lag behind. Each gets longer, in case all are slow.
+        let retries = failed_before.len() as u32;
+        let mut late_at = (is_small && retries > 0).then(|| started + MAX_LAG * (1 + retries));
         loop {
             let next = match late_at.take() {
                 Some(deadline) => timeout_at(deadline, puts.next()).await,
@@ -261,7 +264,6 @@ impl Protector<'_> {
                 }
                 Err(_) => continue,
             };
-            let is_small = layout.shard_bytes(placed.extent.len) <= SMALL_BYTES;
             late_at = is_small.then(|| Instant::now() + started.elapsed() + MAX_LAG);
             match result {
                 Ok(life) => {
