@@ -203,8 +203,7 @@ fn allocate(bytes: usize, on_heap: impl FnOnce() -> *mut c_void) -> *mut c_void 
         return on_heap();
     };
     let fits = ledger().heap_bytes[purpose as usize].saturating_add(bytes) <= heap_share_bytes;
-    // With no node to spill to, as in a forked child, do what NumPy would have done without us.
-    let spilled = if fits { None } else { pool.spill(bytes as u64).ok() };
+    let spilled = if fits { None } else { spill(&pool, bytes, heap_share_bytes) };
     let (address, large) = match spilled {
         Some(view) => (view.as_ptr().cast(), Large::Spilled(view)),
         None => (on_heap(), Large::OnHeap { bytes, purpose }),
@@ -213,6 +212,17 @@ fn allocate(bytes: usize, on_heap: impl FnOnce() -> *mut c_void) -> *mut c_void 
         ledger().insert(address, large);
     }
     address
+}
+
+/// `None` with no node to spill to, as in a forked child: NumPy then does what it would without us.
+fn spill(pool: &Pool, bytes: usize, heap_share_bytes: usize) -> Option<View> {
+    // glibc keeps tens of MiB of freed arrays, which would come out of this one's window.
+    #[cfg(target_env = "gnu")]
+    if bytes > heap_share_bytes {
+        // SAFETY: it only hands free pages back to the kernel.
+        unsafe { libc::malloc_trim(0) };
+    }
+    pool.spill(bytes as u64).ok()
 }
 
 unsafe extern "C" fn malloc(context: usize, bytes: usize) -> *mut c_void {
