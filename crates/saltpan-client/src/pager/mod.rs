@@ -9,6 +9,7 @@ mod serve;
 mod streams;
 mod threads;
 mod trail;
+mod turns;
 mod window;
 
 use std::ops::Range;

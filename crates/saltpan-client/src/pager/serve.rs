@@ -5,13 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, Sender, SyncSender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use saltpan_proto::local::{Reply, ToNode};
 
 use super::budget::{self, Budget, Shares};
 use super::frames::{Answered, Frames};
 use super::threads::Threads;
+use super::turns::Turns;
 use super::window::{Pin, Window};
 use super::{BlockRef, Event, Stalls};
 use crate::link::Link;
@@ -33,6 +34,7 @@ pub(super) struct Server {
     /// In order of arrival.
     waiting: Vec<(BlockRef, Fault)>,
     threads: Threads,
+    turns: Turns,
     /// The last fault on a block that was mapped already: its thread, address, view and mapping.
     futile: Option<(u32, usize, u64, u64)>,
     /// Calls of closed views that are still to be answered.
@@ -51,6 +53,7 @@ impl Server {
             windows: BTreeMap::new(),
             waiting: Vec::new(),
             threads: Threads::default(),
+            turns: Turns::default(),
             futile: None,
             orphans: 0,
             now: 0,
@@ -121,7 +124,8 @@ impl Server {
         let refault = window.handle_touch(block, self.now);
         self.stalls.faults.fetch_add(1, Ordering::Relaxed);
         self.stalls.refaults.fetch_add(refault.into(), Ordering::Relaxed);
-        self.threads.handle_fault(fault.thread, BlockRef { view, block });
+        let again = self.threads.handle_fault(fault.thread, BlockRef { view, block });
+        self.turns.handle_fault(fault.thread, again, Instant::now());
         self.waiting.push((BlockRef { view, block }, fault));
     }
 
@@ -199,6 +203,8 @@ impl Server {
         let mut windows: Vec<_> = self.windows.values_mut().collect();
         let shares = self.budget.share(&mut windows, room, self.threads.len(), self.now);
         self.report(&shares);
+        let is_stalled = |thread| self.waiting.iter().any(|(_, fault)| fault.thread == thread);
+        let queued = self.turns.poll(shares.limit, is_stalled, Instant::now());
         self.fetch_demanded(&shares);
         self.windows.values_mut().for_each(Window::map_ahead);
 
@@ -215,7 +221,7 @@ impl Server {
         let starved = self.fetch_demanded(&shares);
         self.read_ahead(&shares);
         self.report(&shares);
-        unshed || starved
+        unshed || starved || queued
     }
 
     fn report(&self, shares: &Shares) {
@@ -253,7 +259,8 @@ impl Server {
             pins.flat_map(|pin| pin.blocks.clone()).map(move |block| BlockRef { view, block })
         });
         let mut seen = HashSet::new();
-        let all = self.waiting.iter().map(|(at, _)| *at).chain(pinned);
+        let served = self.waiting.iter().filter(|(_, fault)| !self.turns.holds_back(fault.thread));
+        let all = served.map(|(at, _)| *at).chain(pinned);
         all.filter(|at| !self.windows[&at.view].frames.holds(at.block) && seen.insert(*at))
             .collect()
     }

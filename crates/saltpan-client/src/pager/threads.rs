@@ -41,7 +41,8 @@ impl Threads {
         self.0.len()
     }
 
-    pub(super) fn handle_fault(&mut self, id: u32, block: BlockRef) {
+    /// Takes in a fault, and says whether it was on one of the thread's last few blocks.
+    pub(super) fn handle_fault(&mut self, id: u32, block: BlockRef) -> bool {
         let fresh = || Thread { recent: VecDeque::new(), struggling: false, state: State::Waiting };
         let thread = self.0.entry(id).or_insert_with(fresh);
         let again = thread.recent.iter().position(|&recent| recent == block);
@@ -52,6 +53,7 @@ impl Threads {
         }
         thread.recent.push_back(block);
         (thread.struggling, thread.state) = (again.is_some(), State::Waiting);
+        thread.struggling
     }
 
     /// To be called just before a thread is woken.
