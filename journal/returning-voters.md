@@ -39,6 +39,8 @@ node. It resumes (`census.rs`) with the highest term and the newest voter's log 
 1. A majority answers, and those with a *whole* log meet every quorum; during a change of voters, in
    both groups. A log that was found empty or damaged is not whole until it has reached a floor, and
    that mark is on flash. Such a node is no evidence, but may then vote, bound by the floor.
+   While a voter is silent, nor is a log that is shorter than another voter recorded it to be
+   (`reach.rs`; the simulation lost a commit without this, see `simulation-bugs.md`).
 2. No node knows of a commit beyond the floor. Every message carries the newest commit that its sender
    knows, and every node saves that twice a second (`witness.rs`).
 3. If a voter is silent, or there are fewer than five: at most two nodes are silent, or most of the

@@ -2,9 +2,10 @@
 
 The first 2,000 seeds gave 11 failures. None was a wrong byte; I had expected those to come first. Ten
 were stalls of more than 10 s on a node that no fault had touched, and all ten came from a node that was
-*slow* rather than dead. Every seed below is kept in `crates/saltpan-sim/tests/seeds.rs`.
+*slow* rather than dead. The first 10,000 after those fixes gave three more, one of them a lost commit
+(6 and 7). Every seed below is kept in `crates/saltpan-sim/tests/seeds.rs`.
 
-## 1. A holder with a slow disk held up everyone's commits (145, 356, 363 and others)
+## 1. A holder with a slow disk held up everyone's commits (356, 363, and a part of others)
 
 It answers pings and keeps its lease, so a put to it ran into the 6 s limit. It was then a suspect for 3 s,
 and after that was chosen again. Commits took 4 to 6 s each, for as long as the disk was slow.
@@ -15,7 +16,7 @@ can take its place (`shards/protect.rs`). That also cuts the wait for a silent h
 0.5 s. Large shards keep the 6 s: their holders may be waiting for credit, and replacing one of a stripe as
 wide as the pool means coding and sending the whole extent again.
 
-## 2. A leader with a slow disk kept the lead (268, 528, 634, 1229, 1506)
+## 2. A leader with a slow disk kept the lead (145, 268, 528, 634, 1229, 1506, 1995)
 
 The followers commit without it, but raft-rs applies only what the leader has synced itself. The leader
 did hand over when one write took 3 s, but many writes of 2 s never tripped that, and neither could it
@@ -28,7 +29,8 @@ hand over while a change of voters was pending, which its own disk was holding u
 Enough heartbeats got through for Raft, but begins on other nodes timed out after 8 s. The leader now times
 its rounds of confirmation, which touch no flash, and gives way when all of them have been slow for 1.5 s. It
 steps down if the hand-over itself does not get through. Since a new leader is no cure for a slow network,
-each node does this at most every 30 s.
+each node does this at most every 30 s. Seed 6069 later showed that it could win the lead straight back, since
+it has the longest log; it now stands back for 4 s.
 
 | Each seed's longest commit stall | Seeds | Median | 99% | Worst | Failures |
 |---|---|---|---|---|---|
@@ -61,6 +63,28 @@ the pool promises to ride out. It is a third fault, and the only cure is to wait
 power cut. That was not done, and the limit is stated in `docs/consistency.md`. The episode was **narrowed** to
 what the design does claim, a pool with other nodes and disks 2 s or more behind, so these nine seeds now pass
 for that reason and not because of a fix.
+
+## 6. A lost commit, with only two losses (2117)
+
+The power went 1 ms after a commit that only the leader and two others had synced. The leader came back wiped,
+one of the others rolled back, and the third was sound, but the last to boot, by 3.8 s. After 3 s the census took
+it for lost and resumed one entry short. The argument for the census had assumed that a silent voter is one of
+the two faulty ones; a slow boot is no fault. The other nodes' record was too old to help.
+
+Waiting longer only moves the edge, and holds up every restart with a dead voter. Distrusting any voter that is
+behind would stop the pool for good when two are destroyed and the third merely lagged. What was missing was
+*proof* that a disk has gone back. So the leader now tells the voters how far each has synced, they write that
+with every batch (`reach.rs`), and while a voter is silent, a log that is shorter than that counts as no log. With
+the same interleaving, the seed now waits for the fifth voter and keeps the commit. A disk that goes back by less
+than the others have heard of, a batch or two, still passes; that is the case of 5.
+
+## 7. A small write behind a stuck chore (4492)
+
+A write of 8 bytes took 10 s beside a node with a slow disk. By the job numbers, a chore had just started on its
+node, and chores hold their room in the outbox while they read. Small extents now have a little room of their own.
+The same seed then stalled 7 s elsewhere: a holder died, its *replacement* was the slow node, and a lone put has no
+others to lag behind. A replacement now gets 1 s, the next 1.5 s, and so on; the seed's longest stall is 2.1 s.
+Reads from a slow holder still wait 6 s before they try another.
 
 ## Before the simulation: the shard store
 
