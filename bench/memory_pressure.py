@@ -14,12 +14,25 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 from standins import COMMAND, MIB, StandIns, running
 
+# Its view is wholly mapped, so the node must ask for the memory back.
+RESIDENT = """
+import mmap, time, numpy, saltpan
+with saltpan.connect().open("a").read(slice(150 << 20), sweeps=30) as x:
+    start = time.monotonic()
+    while time.monotonic() - start < 1:
+        x.view("i8").sum()
+    memory = mmap.mmap(-1, 160_000_000, mmap.MAP_PRIVATE)
+    memory.madvise(mmap.{advice})
+    numpy.frombuffer(memory, "u1")[:] = 1
+"""
 GREEDY = {
     "100 MB in small pieces": "x = [bytearray(10_000) for _ in range(10_000)]",
     "import xarray, sklearn": "import xarray, sklearn.cluster",
     "np.ones, 100 MB": "import numpy; x = numpy.ones(100_000_000, 'u1')",
     "np.ones, 180 MB": "import numpy; x = numpy.ones(180_000_000, 'u1')",
     "mmap populated, 180 MB": "import mmap; x = mmap.mmap(-1, 180_000_000, 0x8022)",
+    "resident view, 160 MB": RESIDENT.format(advice="MADV_NOHUGEPAGE"),
+    "the same in huge pages": RESIDENT.format(advice="MADV_HUGEPAGE"),
 }
 
 
