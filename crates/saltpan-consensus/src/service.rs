@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use saltpan_proto::Version;
-use saltpan_runtime::{Handler, Message, Service};
+use saltpan_runtime::{Handler, Lane, Message, Service, Unreachable};
 use tokio::sync::oneshot;
 
 use crate::shared::Shared;
@@ -17,6 +18,12 @@ impl Handler for Shared {
             return std::future::ready(Message::default()).boxed();
         };
         self.knowledge.lock().learn_commit(committed);
+        if let Call::Relay { leader, request } = call {
+            return Box::pin(async move {
+                let reply = self.relay(&leader, request).await;
+                self.response(seats_since, reply)
+            });
+        }
         let (responder, reply) = oneshot::channel();
         // Before the future starts, so that Raft's messages keep their order.
         self.dispatch(call, responder);
@@ -29,6 +36,11 @@ impl Handler for Shared {
 }
 
 impl Shared {
+    async fn relay(&self, leader: &str, head: Bytes) -> Reply {
+        let outcome = self.call(leader, Lane::Control, Message { head, body: Bytes::new() }).await;
+        outcome.unwrap_or_else(|why| Reply::Declined { maybe_logged: why == Unreachable::Lost })
+    }
+
     fn dispatch(&self, call: Call, responder: oneshot::Sender<Reply>) {
         match &call {
             Call::Poll { node, address, membership } => {

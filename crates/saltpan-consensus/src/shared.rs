@@ -37,12 +37,20 @@ pub(crate) struct Local {
     pub trouble: Option<String>,
 }
 
+/// The way to a leader that does not answer this node. Both are addresses.
+#[derive(Clone)]
+pub(crate) struct Detour {
+    pub leader: String,
+    pub via: String,
+}
+
 pub(crate) struct Shared {
     pub host: Host,
     pub network: Arc<dyn Network>,
     pub config: Config,
     pub knowledge: Mutex<Knowledge>,
     pub leader: watch::Sender<Option<Leader>>,
+    pub detour: Mutex<Option<Detour>>,
     pub local: Mutex<Local>,
     /// Wakes the supervisor: this node may have been given a seat.
     pub summons: Notify,
@@ -62,6 +70,7 @@ impl Shared {
             config,
             knowledge: Mutex::new(known),
             leader: watch::Sender::new(None),
+            detour: Mutex::default(),
             local: Mutex::default(),
             summons: Notify::new(),
             news: Notify::new(),
@@ -87,6 +96,7 @@ impl Shared {
     pub async fn call(&self, to: &str, lane: Lane, request: Message) -> Result<Reply, Unreachable> {
         let response = self.network.call(to, lane, Service::Directory, request).await?;
         let response: Response = response.decode().map_err(|_| Unreachable::Lost)?;
+        self.detour.lock().take_if(|detour| detour.leader == to);
         self.knowledge.lock().learn_commit(response.committed);
         if let Some(seats) = &response.seats {
             self.learn_seats(seats);

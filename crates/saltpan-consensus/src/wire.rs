@@ -60,6 +60,11 @@ pub(crate) enum Call {
         address: String,
         membership: Option<Version>,
     },
+    /// An encoded [`Request`] to pass on, from a node that cannot reach the leader itself.
+    Relay {
+        leader: String,
+        request: Bytes,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

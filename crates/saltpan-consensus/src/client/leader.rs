@@ -6,7 +6,7 @@ use saltpan_runtime::{Lane, Message, Unreachable};
 use tokio::time::{sleep, timeout};
 
 use super::scout;
-use crate::shared::Shared;
+use crate::shared::{Detour, Shared};
 use crate::wire::{Admission, Call, Reply};
 use crate::{NoAnswer, Position};
 
@@ -14,6 +14,14 @@ use crate::{NoAnswer, Position};
 const DOUBT_AFTER: Duration = Duration::from_millis(300);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const MAX_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Route {
+    /// For a replica, which is of no use without a link of its own to the leader.
+    Direct,
+    /// Through a voter if need be, so that one bad link takes no node out of service.
+    AnyWay,
+}
 
 /// Sends a request until a leader takes it. `hold` is how long a sound leader may sit on it.
 pub(super) async fn call_leader(
@@ -23,7 +31,8 @@ pub(super) async fn call_leader(
     within: Duration,
 ) -> Result<Reply, NoAnswer> {
     let mut maybe_logged = false;
-    let reply = timeout(within, persist(shared, request, hold, &mut maybe_logged)).await;
+    let reply = persist(shared, request, Route::AnyWay, hold, &mut maybe_logged);
+    let reply = timeout(within, reply).await;
     reply.map_err(|_| NoAnswer { maybe_logged, why: shared.diagnosis.lock().clone() })
 }
 
@@ -32,14 +41,20 @@ pub(crate) async fn admission(shared: &Shared, committed: Position) -> Admission
     loop {
         let (node, address) = (shared.config.node, shared.config.address.clone());
         let request = shared.request(Call::Admit { node, address, committed });
-        match persist(shared, request, Duration::ZERO, &mut false).await {
+        match persist(shared, request, Route::Direct, Duration::ZERO, &mut false).await {
             Reply::Admission(admission) => return admission,
             _ => sleep(MAX_PAUSE).await,
         }
     }
 }
 
-async fn persist(shared: &Shared, request: Message, hold: Duration, logged: &mut bool) -> Reply {
+async fn persist(
+    shared: &Shared,
+    request: Message,
+    route: Route,
+    hold: Duration,
+    logged: &mut bool,
+) -> Reply {
     let mut leaders = shared.leader.subscribe();
     let mut pause = FIRST_PAUSE;
     loop {
@@ -49,9 +64,9 @@ async fn persist(shared: &Shared, request: Message, hold: Duration, logged: &mut
             let logged_before = std::mem::replace(logged, true);
             let outcome = tokio::select! {
                 biased;
-                outcome = shared.call(&address, Lane::Control, request.clone()) => outcome,
+                outcome = send(shared, &address, &request, route) => outcome,
                 _ = leaders.changed() => continue,
-                outcome = doubt(shared, hold) => outcome,
+                outcome = doubt(shared, &address, route, hold) => outcome,
             };
             match outcome {
                 Ok(Reply::Declined { maybe_logged }) => *logged = logged_before || maybe_logged,
@@ -66,9 +81,45 @@ async fn persist(shared: &Shared, request: Message, hold: Duration, logged: &mut
     }
 }
 
+async fn send(
+    shared: &Shared,
+    leader: &str,
+    request: &Message,
+    route: Route,
+) -> Result<Reply, Unreachable> {
+    if route == Route::Direct {
+        return shared.call(leader, Lane::Control, request.clone()).await;
+    }
+    let detour = shared.detour.lock().clone();
+    let Some(detour) = detour.filter(|detour| detour.leader == leader) else {
+        let outcome = shared.call(leader, Lane::Control, request.clone()).await;
+        return outcome.inspect_err(|_| choose_detour(shared, leader));
+    };
+    // The scout finds out when the leader answers again, or that there is another.
+    shared.doubt.notify_one();
+    let relay = Call::Relay { leader: detour.leader, request: request.head.clone() };
+    let outcome = shared.call(&detour.via, Lane::Control, shared.request(relay)).await;
+    if matches!(outcome, Err(_) | Ok(Reply::Declined { .. })) {
+        choose_detour(shared, leader);
+    }
+    outcome
+}
+
+/// Sends later calls through some voter, until the leader next answers this node itself.
+fn choose_detour(shared: &Shared, leader: &str) {
+    let mut voters = Vec::from_iter(shared.knowledge.lock().voter_addresses());
+    voters.retain(|voter| voter != leader && *voter != shared.config.address);
+    let chosen = (shared.host.random() as usize).checked_rem(voters.len());
+    *shared.detour.lock() =
+        chosen.map(|chosen| Detour { leader: leader.to_owned(), via: voters.swap_remove(chosen) });
+}
+
 /// Keeps the scout busy once an answer is overdue. Never returns.
-async fn doubt<T>(shared: &Shared, hold: Duration) -> T {
+async fn doubt<T>(shared: &Shared, leader: &str, route: Route, hold: Duration) -> T {
     sleep(hold + DOUBT_AFTER).await;
+    if route == Route::AnyWay {
+        choose_detour(shared, leader);
+    }
     loop {
         shared.doubt.notify_one();
         sleep(scout::ROUND).await;

@@ -265,7 +265,7 @@ impl Replica {
                 self.handle_ask(query, freshness, hold_ms, responder);
             }
             Call::Heartbeat(heartbeat) => self.handle_heartbeat(heartbeat, responder),
-            Call::Poll { .. } => decline(responder),
+            Call::Poll { .. } | Call::Relay { .. } => decline(responder),
         }
     }
 

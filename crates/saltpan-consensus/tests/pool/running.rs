@@ -84,6 +84,29 @@ fn a_leader_that_is_cut_off_never_answers_as_the_newest() {
 }
 
 #[test]
+fn nodes_that_are_cut_off_from_the_leader_alone_go_on_committing() {
+    for_seeds(0..8, async |world| {
+        let pool = Pool::up(world, 8).await;
+        let leader = pool.leader().unwrap();
+        let mut cut_off = pool.all_but(&pool.voters());
+        cut_off.extend(pool.voters().into_iter().find(|&voter| voter != leader));
+        for &node in &cut_off {
+            pool.network.cut(&address(leader), &address(node));
+        }
+        sleep(seconds(6)).await;
+        for _ in 0..10 {
+            for &node in &cut_off {
+                pool.write(node, seconds(1)).await.unwrap();
+            }
+            sleep(seconds(1)).await;
+        }
+        pool.network.heal();
+        pool.await_health(seconds(10)).await;
+        pool.check_ledger().await;
+    });
+}
+
+#[test]
 fn the_pool_survives_two_more_losses_once_its_voters_are_replaced() {
     for_seeds(0..4, async |world| {
         let mut pool = Pool::up(world, 9).await;
