@@ -95,8 +95,14 @@ impl Bench {
         let nodes = (0..LAYOUT.width() as u32).map(|at| NodeId((txn.node.0 + at * 37) % NODES));
         let holders = nodes.clone().map(|node| Some(Holder { node, placed_by: txn })).collect();
         let lives = nodes.map(|node| (node, self.life(node))).collect();
-        let extents =
-            vec![Extent { id, len: EXTENT_BYTES, layout: LAYOUT, holders, generation: 0 }];
+        let extents = vec![Extent {
+            id,
+            len: EXTENT_BYTES,
+            layout: LAYOUT,
+            holders,
+            slot_bytes: None,
+            generation: 0,
+        }];
         let pieces = vec![Piece { bytes, source: Source::Extent { id, offset: 0 } }];
         let writes = vec![ArrayWrite { array: FIELD, appended_rows: None, pieces }];
         let applied =

@@ -48,9 +48,10 @@ pub(crate) fn malformed(problem: &str) -> Error {
 
 /// Turns down a descriptor that no extent may have.
 pub(crate) fn check_shape(extent: &Extent) -> Result<()> {
-    let Extent { len, layout, holders, .. } = extent;
+    let Extent { len, slot_bytes, layout, holders, .. } = extent;
     let mut nodes = BTreeSet::new();
     if !(1..=u64::from(u32::MAX)).contains(len)
+        || slot_bytes.is_some_and(|slot| !(1..=saltpan_proto::FRAME_BYTES).contains(&slot.into()))
         || layout.data == 0
         || layout.width() != holders.len()
         || holders.len() > usize::from(u8::MAX)

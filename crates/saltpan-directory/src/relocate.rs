@@ -25,7 +25,9 @@ impl Directory {
         let present: BTreeSet<_> = record.extent.shards().collect();
         let (placed, kept): (Vec<_>, Vec<_>) =
             extent.shards().partition(|(_, key)| key.placed_by == txn);
-        if extent.len != record.extent.len || kept.iter().any(|shard| !present.contains(shard)) {
+        if (extent.len, extent.slot_bytes) != (record.extent.len, record.extent.slot_bytes)
+            || kept.iter().any(|shard| !present.contains(shard))
+        {
             return Err(malformed(
                 "it changes an extent's size, or lists a shard that is not there",
             ));

@@ -23,7 +23,10 @@ pub struct Config {
     pub data_shards: u8,
     /// The size of a full extent's shards.
     pub shard_bytes: u64,
-    /// Smaller extents are copied, not coded: for them, the number of writes costs more than bytes.
+    /// Whether extents that shrink are stored compressed.
+    pub compress: bool,
+    /// Smaller extents are neither compressed nor coded: for them, the number of writes costs more
+    /// than the bytes.
     pub least_coded_bytes: u64,
     /// How fast the background scrub reads.
     pub scrub_bytes_per_s: u64,
@@ -45,6 +48,7 @@ impl Config {
             // Extents are built in memory. Large nodes can afford the 60 MiB ones that keep the map
             // of 60 TB under a million entries.
             shard_bytes: (memory_bytes / 256 / BLOCK_BYTES).clamp(1, 10) * BLOCK_BYTES,
+            compress: true,
             least_coded_bytes: 512 << 10,
             scrub_bytes_per_s: 16 << 20,
             scrub_rest: Duration::from_secs(300),

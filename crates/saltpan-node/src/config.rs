@@ -61,6 +61,8 @@ pub struct Config {
     pub data_threads: Option<NonZeroUsize>,
     /// The most data shards in a Reed–Solomon stripe. With 1, everything is kept as three copies.
     pub data_shards: Option<u8>,
+    /// Whether to compress extents that shrink.
+    pub compress: Option<bool>,
     /// The size of a full extent's shards.
     pub shard_size: Option<Size>,
     /// How much the background scrub reads each second.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ExtentId, NodeId, PAGE_BYTES, TxnId};
+use crate::{ExtentId, FRAME_BYTES, NodeId, PAGE_BYTES, TxnId};
 
 /// How an extent is cut into shards, one for each holder. Any `data` of them give all its bytes.
 ///
@@ -81,6 +81,9 @@ pub struct Extent {
     pub id: ExtentId,
     /// Its size in bytes.
     pub len: u64,
+    /// If it is compressed, the room that each frame of [`FRAME_BYTES`] takes. It is the
+    /// compressed bytes that are cut into shards.
+    pub slot_bytes: Option<u32>,
     /// How it is cut.
     pub layout: Layout,
     /// One for each shard; `None` where the holder reported that it no longer has it.
@@ -92,7 +95,25 @@ pub struct Extent {
 impl Extent {
     /// The size of each of its shards.
     pub fn shard_bytes(&self) -> u64 {
-        self.layout.shard_bytes(self.len)
+        self.layout.shard_bytes(self.stored_len())
+    }
+
+    /// Its size after compression.
+    pub fn stored_len(&self) -> u64 {
+        self.stored(0..self.len).end
+    }
+
+    /// The stored bytes that it takes to read `bytes`.
+    pub fn stored(&self, bytes: Range<u64>) -> Range<u64> {
+        let Some(slot_bytes) = self.slot_bytes.map(u64::from) else { return bytes };
+        bytes.start / FRAME_BYTES * slot_bytes..bytes.end.div_ceil(FRAME_BYTES) * slot_bytes
+    }
+
+    /// The bytes that cannot be read without `stored`.
+    fn needing(&self, stored: Range<u64>) -> Range<u64> {
+        let Some(slot_bytes) = self.slot_bytes.map(u64::from) else { return stored };
+        let end = stored.end.div_ceil(slot_bytes) * FRAME_BYTES;
+        stored.start / slot_bytes * FRAME_BYTES..end.min(self.len)
     }
 
     /// Each holder's node and what it keeps.
@@ -111,12 +132,20 @@ impl Extent {
             return Vec::new();
         }
         let shard_bytes = self.shard_bytes();
-        (0u64..)
-            .zip(&self.holders[..data])
-            .filter(|(_, holder)| !present(holder))
-            .map(|(index, _)| index * shard_bytes..((index + 1) * shard_bytes).min(self.len))
-            .filter(|bytes| !bytes.is_empty())
-            .collect()
+        let mut lost: Vec<Range<u64>> = Vec::new();
+        for (index, _) in (0u64..).zip(&self.holders[..data]).filter(|(_, holder)| !present(holder))
+        {
+            let stored = index * shard_bytes..((index + 1) * shard_bytes).min(self.stored_len());
+            if stored.is_empty() {
+                break;
+            }
+            match (self.needing(stored), lost.last_mut()) {
+                // A frame may lie in two shards.
+                (bytes, Some(last)) if bytes.start < last.end => last.end = bytes.end,
+                (bytes, _) => lost.push(bytes),
+            }
+        }
+        lost
     }
 }
 

@@ -27,6 +27,9 @@ pub const PAGE_BYTES: u64 = 4096;
 /// The unit in which flat views are fetched, cached and mapped.
 pub const BLOCK_BYTES: u64 = 1 << 20;
 
+/// The unit in which an extent is compressed.
+pub const FRAME_BYTES: u64 = 64 << 10;
+
 /// How many simultaneous node losses saved data survives.
 pub const TOLERATED_LOSSES: u8 = 2;
 

@@ -14,6 +14,7 @@ const PAGE_BYTES: usize = saltpan_proto::PAGE_BYTES as usize;
 const MAX_HEAP_BYTES: usize = 64 << 10;
 /// Mappings come in multiples of this, so that near sizes can stand in for each other.
 const SIZE_STEP_BYTES: usize = 128 << 10;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 const MAX_IDLE_BYTES: usize = 16 << 20;
 
 /// Freed mappings, oldest first.
@@ -28,7 +29,11 @@ pub struct Buffer {
 impl Buffer {
     /// A buffer of `len` bytes with arbitrary contents.
     pub fn new(len: usize) -> Self {
-        let step = if len <= MAX_HEAP_BYTES { PAGE_BYTES } else { SIZE_STEP_BYTES };
+        let step = match len {
+            ..=MAX_HEAP_BYTES => PAGE_BYTES,
+            ..=HUGE_PAGE_BYTES => SIZE_STEP_BYTES,
+            _ => HUGE_PAGE_BYTES,
+        };
         let size = len.max(1).next_multiple_of(step);
         let recycled = (size > MAX_HEAP_BYTES).then(|| {
             let mut idle = IDLE.lock();
@@ -117,6 +122,10 @@ impl Allocation {
         };
         let start =
             NonNull::new(start).unwrap_or_else(|| alloc::handle_alloc_error(Self::layout(size)));
+        if size >= HUGE_PAGE_BYTES {
+            // SAFETY: the range was just mapped, and the advice changes none of its contents.
+            let _ = unsafe { mm::madvise(start.as_ptr().cast(), size, mm::Advice::LinuxHugepage) };
+        }
         Self { start, size }
     }
 

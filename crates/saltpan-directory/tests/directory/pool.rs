@@ -136,6 +136,7 @@ impl Pool {
             len,
             layout: Layout { data, spare: nodes.len() as u8 - data },
             holders: nodes.iter().map(holder).collect(),
+            slot_bytes: None,
             generation: 0,
         }
     }

@@ -14,7 +14,7 @@ use saltpan_runtime::Buffer;
 use tokio::time::{Instant, sleep};
 
 use super::peer::{self, Failure, SMALL_BYTES};
-use super::{Location, Urgency, coding};
+use super::{Location, Urgency, coding, compression};
 use crate::node::{Node, RETRY_PAUSE};
 
 /// A read that fails kills a program with an open view. So while the holders may yet answer, it
@@ -28,6 +28,13 @@ pub(crate) enum FetchError {
     Unavailable(String),
 }
 
+impl FetchError {
+    /// The checksums passed, so only a fault in memory or in the code leads here.
+    pub fn undecodable() -> Self {
+        Self::Unavailable("its compressed bytes do not decode; please report this".into())
+    }
+}
+
 /// The `bytes` of an extent, in parts.
 pub(crate) async fn fetch(
     node: &Arc<Node>,
@@ -35,12 +42,41 @@ pub(crate) async fn fetch(
     bytes: Range<u64>,
     urgency: Urgency,
 ) -> Result<Vec<Bytes>, FetchError> {
+    let stored = fetch_stored(node, location, bytes.clone(), urgency).await?;
+    let extent = location.extent();
+    let Some(slot_bytes) = extent.slot_bytes else { return Ok(stored) };
+    let slots = if let [whole] = &stored[..] { whole.clone() } else { joined(&stored) };
+    let plain = compression::expand(&slots, slot_bytes, extent.len, bytes);
+    Ok(vec![plain.ok_or_else(FetchError::undecodable)?])
+}
+
+fn joined(parts: &[Bytes]) -> Bytes {
+    let mut whole = Buffer::new(parts.iter().map(Bytes::len).sum());
+    copy_in(parts, &mut &mut whole[..]);
+    whole.freeze()
+}
+
+/// Copies `parts` to the front of `out`, and moves it past them.
+pub(crate) fn copy_in(parts: &[Bytes], out: &mut &mut [u8]) {
+    for part in parts {
+        out.split_off_mut(..part.len()).expect("the buffer was made to fit").copy_from_slice(part);
+    }
+}
+
+/// The stored bytes behind the `bytes` of an extent, in parts.
+async fn fetch_stored(
+    node: &Arc<Node>,
+    location: &Arc<Location>,
+    bytes: Range<u64>,
+    urgency: Urgency,
+) -> Result<Vec<Bytes>, FetchError> {
+    let stored = location.extent().stored(bytes.clone());
     let give_up = Instant::now() + KEEP_TRYING_FOR;
     let mut refreshed = false;
     loop {
         let extent = location.extent();
         let reader = Reader { node, location, extent: &extent, urgency };
-        let reads: Vec<_> = parts_of(&extent, bytes.clone())
+        let reads: Vec<_> = parts_of(&extent, stored.clone())
             .map(|(position, part)| reader.read(position, part))
             .collect();
         if let Ok(parts) = try_join_all(reads).await {
@@ -60,7 +96,7 @@ pub(crate) async fn fetch(
                         lost.start.max(bytes.start)..lost.end.min(bytes.end),
                     ));
                 }
-                if !listed && reader.holders_all_answer(&bytes).await {
+                if !listed && reader.holders_all_answer(&stored).await {
                     let why = "its version is gone, because this node was out of touch with the pool for too long";
                     return Err(FetchError::Unavailable(why.into()));
                 }
@@ -75,20 +111,17 @@ pub(crate) async fn fetch(
     }
 }
 
-/// All of an extent, in one buffer.
+/// All of an extent as it is stored, in one buffer.
 pub(crate) async fn fetch_whole(
     node: &Arc<Node>,
     location: &Arc<Location>,
 ) -> Result<Bytes, FetchError> {
-    let len = location.extent().len;
-    let (mut whole, mut filled) = (Buffer::new(len as usize), 0);
-    for start in (0..len).step_by(2 * BLOCK_BYTES as usize) {
-        for slice in
-            fetch(node, location, start..len.min(start + 2 * BLOCK_BYTES), Urgency::Ahead).await?
-        {
-            whole[filled..filled + slice.len()].copy_from_slice(&slice);
-            filled += slice.len();
-        }
+    let extent = location.extent();
+    let mut whole = Buffer::new(extent.stored_len() as usize);
+    let mut rest = &mut whole[..];
+    for start in (0..extent.len).step_by(2 * BLOCK_BYTES as usize) {
+        let bytes = start..extent.len.min(start + 2 * BLOCK_BYTES);
+        copy_in(&fetch_stored(node, location, bytes, Urgency::Ahead).await?, &mut rest);
     }
     Ok(whole.freeze())
 }
@@ -111,7 +144,7 @@ async fn refresh(node: &Node, location: &Location) -> saltpan_proto::Result<bool
     Ok(extents.pop().map(|extent| location.update(extent)).is_some())
 }
 
-/// Cuts a range of an extent into ranges of its data shards, none longer than a block.
+/// Cuts a range of stored bytes into ranges of its data shards, none longer than a block.
 fn parts_of(extent: &Extent, bytes: Range<u64>) -> impl Iterator<Item = (usize, Range<u64>)> {
     let shard_bytes = extent.shard_bytes();
     let mut next = bytes.start;

@@ -1,6 +1,7 @@
 //! Extents as shards on nodes: choosing holders, sending, holding, and fetching back.
 
 mod coding;
+mod compression;
 mod fetch;
 mod holder;
 mod inbox;
@@ -9,10 +10,11 @@ pub(crate) mod peer;
 mod placement;
 mod protect;
 
-pub(crate) use fetch::{FetchError, KEEP_TRYING_FOR, fetch, fetch_whole};
+pub(crate) use compression::Stored;
+pub(crate) use fetch::{FetchError, KEEP_TRYING_FOR, copy_in, fetch, fetch_whole};
 pub(crate) use holder::Holder;
 pub(crate) use inbox::Inbox;
 pub(crate) use location::Location;
 pub use peer::Urgency;
 pub(crate) use placement::{Load, Protection};
-pub(crate) use protect::{Placed, Protector, has_lapsed, planned_extent_bytes};
+pub(crate) use protect::{Placed, Protector, has_lapsed, planned_extent_bytes, prepare};

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::peer::{self, Failure, SMALL_BYTES};
 use super::placement::Candidates;
-use super::{Protection, coding};
+use super::{Protection, Stored, coding};
 use crate::node::{Node, PATIENCE, RETRY_PAUSE};
 
 /// Collection may be about to make room.
@@ -34,10 +34,11 @@ pub(crate) struct Placed {
 
 impl Placed {
     /// An extent that is nowhere yet.
-    pub fn nowhere(id: ExtentId, len: u64) -> Self {
+    pub fn nowhere(id: ExtentId, stored: &Stored) -> Self {
         Self::listed(Extent {
             id,
-            len,
+            len: stored.len,
+            slot_bytes: stored.slot_bytes,
             layout: Layout::copies(1),
             holders: vec![None],
             generation: 0,
@@ -141,6 +142,15 @@ pub(crate) fn planned_extent_bytes(node: &Node, protection: Protection) -> u64 {
     )
 }
 
+/// A new extent's bytes as they should be stored.
+pub(crate) async fn prepare(node: &Node, plain: Bytes) -> Stored {
+    let worth_trying = node.config.compress && plain.len() as u64 >= node.config.least_coded_bytes;
+    let stored = if worth_trying { Stored::compress(plain).await } else { Stored::verbatim(plain) };
+    node.count("extents_plain_bytes", stored.len);
+    node.count("extents_stored_bytes", stored.bytes.len() as u64);
+    stored
+}
+
 fn suspects(node: &Node, membership: &Membership) -> BTreeSet<NodeId> {
     let now = node.host.now();
     membership.members.keys().copied().filter(|&id| node.roster.is_suspect(id, now)).collect()
@@ -158,7 +168,7 @@ pub(crate) struct Protector<'a> {
 }
 
 impl Protector<'_> {
-    /// Fills every vacancy of `placed`, whose contents are `bytes`. A holder that fails is replaced
+    /// Fills every vacancy of `placed`, whose stored bytes are `bytes`. A holder that fails is replaced
     /// at once. If too few nodes are left for the extent's layout, it is cut anew.
     pub async fn protect(&self, mut placed: Placed, bytes: &Bytes) -> Result<Placed> {
         let mut failed: Vec<(NodeId, Failure)> = Vec::new();
@@ -214,7 +224,7 @@ impl Protector<'_> {
         if keeps_layout && let Some(targets) = candidates.fill(&kept, self.near, random) {
             return Some(targets);
         }
-        let len = placed.extent.len;
+        let len = placed.extent.stored_len();
         let worth_cutting_in =
             (2 * len / config.least_coded_bytes).clamp(1, config.data_shards.into()) as u8;
         let mut recut = placed.clone();
@@ -247,7 +257,7 @@ impl Protector<'_> {
             })
             .collect();
         let (mut failed, started) = (Vec::new(), Instant::now());
-        let is_small = layout.shard_bytes(placed.extent.len) <= SMALL_BYTES;
+        let is_small = placed.extent.shard_bytes() <= SMALL_BYTES;
         // A lone replacement has no others to lag behind. Each gets longer, in case all are slow.
         let retries = failed_before.len() as u32;
         let mut late_at = (is_small && retries > 0).then(|| started + MAX_LAG * (1 + retries));

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rangemap::RangeMap;
@@ -26,6 +27,8 @@ pub(super) enum Written {
 pub(super) struct Draft {
     len: u64,
     protection: Protection,
+    /// All that was written, counting overwrites.
+    taken_bytes: AtomicU64,
     written: Mutex<RangeMap<u64, Written>>,
     /// The extent that takes the next bytes. Locked for a whole write, so writes keep their order.
     filling: tokio::sync::Mutex<Option<Arc<Fresh>>>,
@@ -37,6 +40,7 @@ impl Draft {
         Self {
             len: opened.selection.len(),
             protection,
+            taken_bytes: AtomicU64::new(0),
             written: Mutex::default(),
             filling: tokio::sync::Mutex::default(),
         }
@@ -56,16 +60,25 @@ impl Draft {
                     .and_then(|extent| Some((extent.clone(), extent.append(bytes)?)))
                 else {
                     *filling = None;
-                    *filling = Some(Fresh::open(outgoing, self.protection, self.len).await);
+                    *filling =
+                        Some(Fresh::open(outgoing, self.protection, self.likely_rest(bytes)).await);
                     outgoing.check_open()?;
                     continue;
                 };
                 let (len, shift) = (taken.end - taken.start, taken.start as i64 - offset as i64);
                 self.written.lock().insert(offset..offset + len, Written::In { extent, shift });
+                self.taken_bytes.fetch_add(len, Ordering::Relaxed);
                 (offset, bytes) = (offset + len, &bytes[len as usize..]);
             }
         }
         Ok(())
+    }
+
+    /// How much more is likely to come, starting with `next`. Sizing the last extent to this sends
+    /// it off as soon as the range is complete.
+    fn likely_rest(&self, next: &[u8]) -> u64 {
+        let rest = self.len.saturating_sub(self.taken_bytes.load(Ordering::Relaxed));
+        if rest < next.len() as u64 { self.len } else { rest }
     }
 
     /// Writes zeros wherever nothing has been written.

@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::Either;
 use parking_lot::Mutex;
 use saltpan_flash::{Durability, StoreError};
 use saltpan_proto::{Error, ExtentId, Holder, Life, NodeId, Result, ShardKey};
@@ -18,8 +19,8 @@ use super::outgoing::Outgoing;
 use crate::Urgency;
 use crate::budget::Reservation;
 use crate::shards::{
-    FetchError, Location, Placed, Protection, Protector, fetch, fetch_whole, peer,
-    planned_extent_bytes,
+    FetchError, Location, Placed, Protection, Protector, Stored, fetch, fetch_whole, peer,
+    planned_extent_bytes, prepare,
 };
 
 /// An extent that has not grown for this long gives its room up to writers who wait.
@@ -36,7 +37,7 @@ pub(super) struct Fresh {
 
 enum Stage {
     Filling { buffer: Buffer, len: usize, room: Reservation },
-    Sealed(Bytes),
+    Sealed(Stored),
     Placed(Placed, Arc<Location>),
     Failed(Error),
 }
@@ -96,20 +97,22 @@ impl Fresh {
     pub fn seal(self: &Arc<Self>) {
         let mut stage = self.stage.lock();
         let (mut buffer, len, room) =
-            match std::mem::replace(&mut *stage, Stage::Sealed(Bytes::new())) {
+            match std::mem::replace(&mut *stage, Stage::Sealed(Stored::verbatim(Bytes::new()))) {
                 Stage::Filling { buffer, len, room } if len > 0 => (buffer, len, room),
                 Stage::Filling { .. } => return,
                 later => return *stage = later,
             };
         buffer.truncate(len);
         let bytes = buffer.freeze();
-        *stage = Stage::Sealed(bytes.clone());
+        *stage = Stage::Sealed(Stored::verbatim(bytes.clone()));
         // Counted before the lock is released, or a commit could find it neither filling nor in flight.
         let in_flight = self.outgoing.start_placing();
         drop(stage);
         let this = self.clone();
         self.outgoing.node.host.spawn(async move {
-            let placed = this.place(Placed::nowhere(this.id, len as u64), bytes).await;
+            let stored = prepare(&this.outgoing.node, bytes).await;
+            *this.stage.lock() = Stage::Sealed(stored.clone());
+            let placed = this.place(Placed::nowhere(this.id, &stored), stored.bytes).await;
             *this.stage.lock() = match placed {
                 Ok(placed) => Stage::Placed(placed.clone(), Location::new(placed.extent)),
                 Err(error) => Stage::Failed(this.outgoing.fail(error)),
@@ -183,15 +186,22 @@ impl Fresh {
         urgency: Urgency,
     ) -> Result<Vec<Bytes>, FetchError> {
         let within = bytes.start as usize..bytes.end as usize;
-        let location = match &*self.stage.lock() {
+        let sealed_or_placed = match &*self.stage.lock() {
             Stage::Filling { buffer, .. } => {
-                return Ok(vec![Bytes::copy_from_slice(&buffer[within])]);
+                let mut copy = Buffer::new(within.len());
+                copy.copy_from_slice(&buffer[within]);
+                return Ok(vec![copy.freeze()]);
             }
-            Stage::Sealed(sealed) => return Ok(vec![sealed.slice(within)]),
             Stage::Failed(error) => return Err(FetchError::Unavailable(error.to_string())),
-            Stage::Placed(_, location) => location.clone(),
+            Stage::Sealed(stored) => Either::Left(stored.clone()),
+            Stage::Placed(_, location) => Either::Right(location.clone()),
         };
-        fetch(&self.outgoing.node, &location, bytes, urgency).await
+        match sealed_or_placed {
+            Either::Left(stored) => {
+                Ok(vec![stored.read(bytes).ok_or_else(FetchError::undecodable)?])
+            }
+            Either::Right(location) => fetch(&self.outgoing.node, &location, bytes, urgency).await,
+        }
     }
 }
 

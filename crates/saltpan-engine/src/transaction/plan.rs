@@ -115,7 +115,8 @@ impl Plan {
         let part = self.parts.first()?;
         let Origin::Committed(location) = &part.origin else { return None };
         let extent = location.extent();
-        let position = self.extent_offset(part, part.packed.start) / extent.shard_bytes();
+        let offset = self.extent_offset(part, part.packed.start);
+        let position = extent.stored(offset..offset).start / extent.shard_bytes();
         extent.holders[position as usize].map(|holder| holder.node)
     }
 

@@ -12,7 +12,7 @@ use saltpan_runtime::Buffer;
 use crate::Urgency;
 use crate::membership::Job;
 use crate::node::Node;
-use crate::shards::{Location, Placed, Protection, Protector, fetch};
+use crate::shards::{Location, Placed, Protection, Protector, copy_in, fetch, prepare};
 use crate::transaction::lives_of;
 
 const FETCHED_AT_ONCE: usize = 16;
@@ -39,10 +39,10 @@ pub(super) async fn compact(
     }
     let _room = node.outbox.reserve(protection.bytes_in_flight(len)).await;
     let (job, id) = (Job::start_chore(node).await?, node.new_extent_id());
-    let packed = pack(node, &runs, len).await?.freeze();
+    let stored = prepare(node, pack(node, &runs, len).await?.freeze()).await;
     let protector =
         Protector { node, job: job.id(), protection, near: node.config.node, shun: &[] };
-    let placed = [protector.protect(Placed::nowhere(id, len), &packed).await?];
+    let placed = [protector.protect(Placed::nowhere(id, &stored), &stored.bytes).await?];
 
     let (mut pieces, mut offset) = (Vec::<Piece>::new(), 0);
     for (bytes, ..) in runs {
@@ -86,12 +86,10 @@ async fn pack(node: &Arc<Node>, runs: &[Run], len: u64) -> Result<Buffer> {
         })
         .collect();
     let mut fetches = stream::iter(fetches).buffered(FETCHED_AT_ONCE);
-    let (mut packed, mut filled) = (Buffer::new(len as usize), 0);
+    let mut packed = Buffer::new(len as usize);
+    let mut rest = &mut packed[..];
     while let Some(fetched) = fetches.next().await {
-        for slice in fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))? {
-            packed[filled..filled + slice.len()].copy_from_slice(&slice);
-            filled += slice.len();
-        }
+        copy_in(&fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?, &mut rest);
     }
     Ok(packed)
 }
