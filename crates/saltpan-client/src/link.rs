@@ -225,8 +225,8 @@ impl Link {
                         answered(reply);
                     }
                 }
-                Ok(Some(ToProgram::Allowance { slots })) => {
-                    self.memory.handle_allowance(self, slots)
+                Ok(Some(ToProgram::Allowance { slots, streaming })) => {
+                    self.memory.handle_allowance(self, slots, streaming)
                 }
                 Ok(None) => break filled,
                 Err(error) => break Err(error),

@@ -50,6 +50,8 @@ pub(crate) struct Memory {
 #[derive(Default)]
 struct Ledger {
     allowance: u32,
+    /// How many of the node's programs are streaming.
+    streaming: u32,
     /// Free workspace slots that still have their pages. Reusing one saves 256 page faults.
     warm: Vec<u32>,
     /// The fewest that there have been since the last tidying: these were not needed.
@@ -156,6 +158,11 @@ impl Memory {
         ledger.allowance.saturating_sub(ledger.copy_slots())
     }
 
+    /// How many programs share the node's read-ahead.
+    pub(crate) fn streaming_programs(&self) -> u32 {
+        lock(&self.ledger).streaming.max(1)
+    }
+
     /// Whether the node has yet to say if it grants what is wanted, or has said so since `room` was
     /// read.
     pub(crate) fn is_room_in_doubt(&self, room: u32) -> bool {
@@ -188,9 +195,9 @@ impl Memory {
         CopyShare { memory: self, most }
     }
 
-    pub(crate) fn handle_allowance(&self, link: &Link, slots: u32) {
+    pub(crate) fn handle_allowance(&self, link: &Link, slots: u32, streaming: u32) {
         let mut ledger = lock(&self.ledger);
-        (ledger.allowance, ledger.asked_at) = (slots, None);
+        (ledger.allowance, ledger.streaming, ledger.asked_at) = (slots, streaming, None);
         ledger.raise_want(link);
         self.keep_within_allowance(&mut ledger);
         drop(ledger);

@@ -63,11 +63,11 @@ impl Config {
     /// Room for extents that are being filled or sent.
     pub(crate) fn outbox_bytes(&self) -> u64 {
         // An end call waits for its outbox to empty, so that must not take long.
-        (self.memory_bytes / 6).min(1 << 30).max(2 * self.extent_bytes(self.data_shards))
+        (self.memory_bytes / 10).min(1 << 30).max(3 * self.extent_bytes(self.data_shards))
     }
 
     /// Room for each of: shards arriving, shards being served, and fetches under way.
     pub(crate) fn transfer_bytes(&self) -> u64 {
-        (self.memory_bytes / 24).min(512 << 20).max(2 * self.extent_bytes(1))
+        (self.memory_bytes / 32).min(512 << 20).max(2 * self.extent_bytes(1))
     }
 }

@@ -24,10 +24,18 @@ pub(crate) struct Program {
     pub workspace: Arc<Workspace>,
 }
 
+/// What a program is told of its share.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Allowance {
+    pub slots: u32,
+    /// How many programs are streaming.
+    pub streaming: u32,
+}
+
 struct Share {
     program: Program,
     want: Want,
-    allowance: watch::Sender<u32>,
+    allowance: watch::Sender<Allowance>,
 }
 
 #[derive(Default)]
@@ -50,7 +58,7 @@ impl Programs {
         }
         let number = register.next_number;
         register.next_number += 1;
-        let (sender, mut allowance) = watch::channel(0);
+        let (sender, mut allowance) = watch::channel(Allowance::default());
         register.shares.insert(number, Share { program, want: Want::default(), allowance: sender });
         register.share_out();
         allowance.mark_unchanged();
@@ -75,10 +83,17 @@ impl Programs {
 
 impl Register {
     fn share_out(&mut self) {
-        let asked: Vec<_> =
-            self.shares.values().map(|share| (share.want, *share.allowance.borrow())).collect();
+        let asked: Vec<_> = self
+            .shares
+            .values()
+            .map(|share| (share.want, share.allowance.borrow().slots))
+            .collect();
+        let streaming = asked.iter().filter(|(want, _)| want.flowing > want.least).count() as u32;
         for (share, slots) in self.shares.values().zip(allowances(self.room_slots, &asked)) {
-            share.allowance.send_if_modified(|old| std::mem::replace(old, slots) != slots);
+            // Only programs that hold something care how many stream.
+            let new =
+                Allowance { slots, streaming: if share.want.least > 0 { streaming } else { 0 } };
+            share.allowance.send_if_modified(|old| std::mem::replace(old, new) != new);
         }
     }
 }
@@ -87,7 +102,7 @@ impl Register {
 pub(crate) struct Attachment {
     programs: Arc<Programs>,
     pub number: u64,
-    pub allowance: watch::Receiver<u32>,
+    pub allowance: watch::Receiver<Allowance>,
 }
 
 impl Attachment {

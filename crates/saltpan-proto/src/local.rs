@@ -172,7 +172,8 @@ pub enum ToProgram {
     /// The answer to a call.
     Reply { id: u64, reply: Result<Reply> },
     /// How many slots the program may hold from now on. It should shrink to this promptly.
-    Allowance { slots: u32 },
+    /// `streaming` programs, itself included, share the read-ahead that keeps the node busy.
+    Allowance { slots: u32, streaming: u32 },
 }
 
 /// The answer to a [`Call`].

@@ -29,10 +29,12 @@ pub struct Buffer {
 impl Buffer {
     /// A buffer of `len` bytes with arbitrary contents.
     pub fn new(len: usize) -> Self {
-        let step = match len {
-            ..=MAX_HEAP_BYTES => PAGE_BYTES,
-            ..=HUGE_PAGE_BYTES => SIZE_STEP_BYTES,
-            _ => HUGE_PAGE_BYTES,
+        let step = if len <= MAX_HEAP_BYTES {
+            PAGE_BYTES
+        } else if len <= HUGE_PAGE_BYTES {
+            SIZE_STEP_BYTES
+        } else {
+            HUGE_PAGE_BYTES
         };
         let size = len.max(1).next_multiple_of(step);
         let recycled = (size > MAX_HEAP_BYTES).then(|| {

@@ -51,6 +51,11 @@ impl Budget {
         }
     }
 
+    /// One program's budget, when this many stream on its node.
+    pub(super) fn among(self, programs: u32) -> Self {
+        Self { ahead_slots: (self.ahead_slots / u64::from(programs)).max(4), ..self }
+    }
+
     /// Sets each window's reach, and whether it stays whole.
     pub(super) fn share(
         &self,

@@ -201,7 +201,8 @@ impl Server {
         self.serve_waiters();
         let room = self.link.memory.room_for_views();
         let mut windows: Vec<_> = self.windows.values_mut().collect();
-        let shares = self.budget.share(&mut windows, room, self.threads.len(), self.now);
+        let budget = self.budget.among(self.link.memory.streaming_programs());
+        let shares = budget.share(&mut windows, room, self.threads.len(), self.now);
         self.report(&shares);
         let is_stalled = |thread| self.waiting.iter().any(|(_, fault)| fault.thread == thread);
         let queued = self.turns.poll(shares.limit, is_stalled, Instant::now());

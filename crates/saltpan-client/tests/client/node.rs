@@ -131,7 +131,10 @@ impl Node {
     pub fn set_room(&self, room: u32) {
         let mut state = self.state();
         state.room = room;
-        state.sockets.iter().for_each(|socket| send(socket, &ToProgram::Allowance { slots: room }));
+        state
+            .sockets
+            .iter()
+            .for_each(|socket| send(socket, &ToProgram::Allowance { slots: room, streaming: 1 }));
     }
 
     /// Drops every connection, as a restart would.
@@ -223,7 +226,7 @@ impl Connection {
             }
             ToNode::Want { flowing, most, .. } => {
                 let slots = if most <= state.room { most } else { flowing.min(state.room) };
-                send(socket, &ToProgram::Allowance { slots: slots.max(4) });
+                send(socket, &ToProgram::Allowance { slots: slots.max(4), streaming: 1 });
             }
             ToNode::Forget { txn } => {
                 state.transactions -= usize::from(self.txns.remove(&txn).is_some());

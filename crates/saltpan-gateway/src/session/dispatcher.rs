@@ -19,6 +19,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use super::{Session, calls, wire};
+use crate::programs::Allowance;
 
 /// A call counts as one unit in flight, and one more for each of these in its frame.
 const UNIT_BYTES: usize = 16 << 10;
@@ -109,15 +110,15 @@ impl Dispatcher<'_> {
 async fn write_answers(
     mut writer: WriteHalf<'_>,
     mut queued: mpsc::Receiver<Answer>,
-    mut allowance: watch::Receiver<u32>,
+    mut allowance: watch::Receiver<Allowance>,
 ) -> io::Result<Infallible> {
     loop {
         let mut frames = Vec::new();
         tokio::select! {
             biased;
             Ok(()) = allowance.changed() => {
-                let slots = *allowance.borrow_and_update();
-                wire::append(&mut frames, &ToProgram::Allowance { slots });
+                let Allowance { slots, streaming } = *allowance.borrow_and_update();
+                wire::append(&mut frames, &ToProgram::Allowance { slots, streaming });
             }
             Some((answer, _)) = queued.recv() => wire::append(&mut frames, &answer),
         }

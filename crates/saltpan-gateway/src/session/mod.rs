@@ -122,7 +122,7 @@ impl Session {
     }
 
     fn allowance(&self) -> u32 {
-        *self.attachment.allowance.borrow()
+        self.attachment.allowance.borrow().slots
     }
 
     /// The node frees no page of a workspace, so it touches none in one that has outgrown all reason.

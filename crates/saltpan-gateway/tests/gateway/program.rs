@@ -88,7 +88,7 @@ impl Program {
         self.socket.read_exact(&mut encoded).expect("a message");
         match codec::decode(&encoded).expect("a good message") {
             ToProgram::Reply { id, reply } => self.early.insert(id, reply).is_some(),
-            ToProgram::Allowance { slots } => {
+            ToProgram::Allowance { slots, .. } => {
                 self.allowance = slots;
                 true
             }
