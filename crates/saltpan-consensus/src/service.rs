@@ -92,7 +92,7 @@ impl Shared {
             let seats = &knowledge.seats;
             (knowledge.committed, (seats.since > known_seats).then(|| seats.clone()))
         };
-        let leader = self.leader.borrow().clone();
+        let leader = self.leader.lock().clone();
         Message::new(&Response { committed, seats, leader, reply })
     }
 }

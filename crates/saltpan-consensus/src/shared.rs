@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use saltpan_proto::Version;
 use saltpan_proto::directory::Membership;
 use saltpan_runtime::{Host, Lane, Message, Network, Service, Unreachable};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 use crate::Config;
 use crate::knowledge::Knowledge;
@@ -49,7 +49,9 @@ pub(crate) struct Shared {
     pub network: Arc<dyn Network>,
     pub config: Config,
     pub knowledge: Mutex<Knowledge>,
-    pub leader: watch::Sender<Option<Leader>>,
+    pub leader: Mutex<Option<Leader>>,
+    /// Not a `watch`: one task may have many calls waiting, and that would wake them in random order.
+    pub leader_changed: Notify,
     pub detour: Mutex<Option<Detour>>,
     pub local: Mutex<Local>,
     /// Wakes the supervisor: this node may have been given a seat.
@@ -69,7 +71,8 @@ impl Shared {
             network,
             config,
             knowledge: Mutex::new(known),
-            leader: watch::Sender::new(None),
+            leader: Mutex::default(),
+            leader_changed: Notify::new(),
             detour: Mutex::default(),
             local: Mutex::default(),
             summons: Notify::new(),
@@ -137,13 +140,12 @@ impl Shared {
     }
 
     pub fn learn_leader(&self, leader: Leader) {
-        self.leader.send_if_modified(|known| {
-            let is_news = known.as_ref().is_none_or(|known| known.term < leader.term);
-            if is_news {
-                *known = Some(leader);
-            }
-            is_news
-        });
+        let mut known = self.leader.lock();
+        if known.as_ref().is_none_or(|known| known.term < leader.term) {
+            *known = Some(leader);
+            drop(known);
+            self.leader_changed.notify_waiters();
+        }
     }
 
     /// Every address at which a node of the pool might answer.

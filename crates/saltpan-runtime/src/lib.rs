@@ -2,7 +2,8 @@
 //!
 //! Everything that the simulation replays reaches the world through this crate alone. Such code
 //! spawns with [`Host::spawn`], draws with [`Host::random`], waits with `tokio::time`, writes
-//! `biased;` in every `select!`, and never iterates over a `HashMap`.
+//! `biased;` in every `select!`, and never iterates over a `HashMap`. Nor do two futures of one
+//! `FuturesUnordered` wait on the same `watch` channel, which would wake them in random order.
 
 mod buffer;
 mod disk;

@@ -1,5 +1,6 @@
 //! Calls that only the leader can answer. They never search for it: the scout does that for all.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use saltpan_runtime::{Lane, Message, Unreachable};
@@ -55,17 +56,17 @@ async fn persist(
     hold: Duration,
     logged: &mut bool,
 ) -> Reply {
-    let mut leaders = shared.leader.subscribe();
     let mut pause = FIRST_PAUSE;
     loop {
-        let address = leaders.borrow_and_update().as_ref().map(|leader| leader.address.clone());
+        let mut changed = pin!(shared.leader_changed.notified());
+        let address = shared.leader.lock().as_ref().map(|leader| leader.address.clone());
         if let Some(address) = address {
             // Set first, since the caller may give up while the request is under way.
             let logged_before = std::mem::replace(logged, true);
             let outcome = tokio::select! {
                 biased;
                 outcome = send(shared, &address, &request, route) => outcome,
-                _ = leaders.changed() => continue,
+                () = &mut changed => continue,
                 outcome = doubt(shared, &address, route, hold) => outcome,
             };
             match outcome {
@@ -76,7 +77,7 @@ async fn persist(
             }
         }
         shared.doubt.notify_one();
-        let _ = timeout(pause, leaders.changed()).await;
+        let _ = timeout(pause, changed).await;
         pause = MAX_PAUSE.min(2 * pause);
     }
 }

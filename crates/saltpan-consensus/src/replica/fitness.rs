@@ -18,7 +18,8 @@ const ROUND_EVERY_TICKS: u64 = 10;
 const HAND_OVER_TICKS: u64 = 10;
 /// It has the longest log, and would often win the lead straight back.
 const STAND_BACK_TICKS: u64 = 80;
-/// If all are equally slow, a new leader is no cure. So each node tries that only this often.
+/// If all are equally slow, a new leader is no cure. So a node that has never seen a quick round
+/// in this leadership gives way only this often.
 const RESPITE_TICKS: u64 = 600;
 
 /// What one leadership has seen of itself.
@@ -30,6 +31,7 @@ pub(super) struct Fitness {
     last_round_ended: u64,
     /// When the first of an unbroken run of slow rounds began.
     slow_since: Option<u64>,
+    has_been_quick: bool,
     giving_way_since: Option<u64>,
 }
 
@@ -50,6 +52,7 @@ impl Fitness {
         let began = self.round_began.take().unwrap_or(now);
         self.slow_since =
             (now - began > SLOW_ROUND_TICKS).then(|| self.slow_since.unwrap_or(began));
+        self.has_been_quick |= self.slow_since.is_none();
         self.last_round_ended = now;
     }
 
@@ -88,7 +91,8 @@ impl Replica {
             self.seats.voters.iter().map(|&node| raft_id(node)).filter(|&id| id != raft.id);
         let heir = others.max_by_key(|&id| raft.prs().get(id).map(|progress| progress.matched));
         if let (Some(why), Some(heir)) = (complaint, heir)
-            && self.gave_way_at.is_none_or(|then| now - then > RESPITE_TICKS)
+            && (fitness.has_been_quick
+                || self.gave_way_at.is_none_or(|then| now - then > RESPITE_TICKS))
         {
             tracing::warn!(node = %self.shared.config.node, "the leader gives way, because {why}");
             (fitness.giving_way_since, self.gave_way_at) = (Some(now), Some(now));

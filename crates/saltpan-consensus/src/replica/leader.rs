@@ -9,7 +9,7 @@ use saltpan_directory::Steward;
 use saltpan_proto::directory::{Applied, Command, Heartbeat, Upkeep};
 use saltpan_proto::{NodeId, Result, codec};
 use saltpan_runtime::Unreachable;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::fitness::Fitness;
 use super::queries::Question;
@@ -18,7 +18,9 @@ use super::{Event, Replica, Responder, decline};
 use crate::Position;
 use crate::wire::{Admission, Record, Reply};
 
-const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+/// A probe that is lost after this long met silence, not a broken connection. Every new leader
+/// restarts the leases, so waiting those out could keep a frozen node's locks for over 10 s.
+const PROBE_SILENCE: Duration = Duration::from_millis(1500);
 const PROBE_PAUSE: Duration = Duration::from_millis(200);
 
 /// Lasts for one term. Dropping it tells every waiting caller to try again.
@@ -171,8 +173,13 @@ impl Replica {
         let (shared, events) = (self.shared.clone(), self.events.clone());
         let address = member.address.clone();
         self.shared.host.spawn(async move {
-            let outcome = timeout(PROBE_TIMEOUT, shared.poll(&address, false)).await;
-            if matches!(outcome, Ok(Err(Unreachable::NotSent))) {
+            let started = Instant::now();
+            let is_gone = match shared.poll(&address, false).await {
+                Err(Unreachable::NotSent) => true,
+                Err(Unreachable::Lost) => started.elapsed() >= PROBE_SILENCE,
+                Ok(_) => false,
+            };
+            if is_gone {
                 let _ = events.send(Event::Refused(node)).await;
             }
             sleep(PROBE_PAUSE).await;
