@@ -124,7 +124,13 @@ async fn find_missing_copy(cluster: &Cluster) -> Result<(), String> {
             .then_some(())
             .ok_or_else(|| format!("only domains {domains:?} have good shards of {extent:?}"))
     };
-    join_all(extents.iter().map(is_protected)).await.into_iter().collect()
+    join_all(extents.iter().map(is_protected)).await.into_iter().collect::<Result<(), _>>()?;
+    for extent in extents {
+        let cut = if extent.layout.data > 1 { "coded" } else { "copied" };
+        let form = if extent.slot_bytes.is_some() { "compressed" } else { "plain" };
+        cluster.history().count(format!("extents at the end: {cut}, {form}"), 1);
+    }
+    Ok(())
 }
 
 async fn find_leak(cluster: &Cluster, chance: &Chance) -> Result<(), String> {

@@ -152,12 +152,19 @@ pub fn draw_part(chance: &Chance, len: usize) -> Range<usize> {
     start..len.min(start + 1 + chance.index(len - start))
 }
 
-/// Bytes that no other write has, or now and then zeros, which the pool keeps as holes.
+/// Bytes that no other write has, half of them smooth enough to be compressed; or now and then
+/// zeros, which the pool keeps as holes.
 pub fn draw_bytes(chance: &Chance, len: usize) -> Bytes {
     let (mut bytes, salt) = (vec![0; len.next_multiple_of(8)], chance.bits() | 1);
+    let is_smooth = salt & 2 == 0;
     if !chance.percent(4) {
         for (place, word) in (1u64..).zip(bytes.chunks_exact_mut(8)) {
-            word.copy_from_slice(&salt.wrapping_mul(place).to_be_bytes());
+            let value = if is_smooth {
+                salt.wrapping_add(place).to_le_bytes()
+            } else {
+                salt.wrapping_mul(place).to_be_bytes()
+            };
+            word.copy_from_slice(&value);
         }
     }
     bytes.truncate(len);
