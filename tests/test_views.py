@@ -179,3 +179,8 @@ def test_a_60_tb_array_is_quick_and_small_to_touch(stand_ins, unprivileged):
     seconds, peak_mib = map(float, stand_ins.run(0, code, uid=unprivileged).split())
     assert seconds < 10
     assert peak_mib < 128
+
+
+def test_a_copy_of_60_tb_is_turned_down(pool):
+    with pytest.raises(MemoryError, match="open a view"):
+        pool.create("huge", 60 * 10**12, "u1")[:]

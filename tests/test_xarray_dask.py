@@ -80,6 +80,7 @@ def test_dask_never_takes_two_versions_for_one(pool):
     assert not open_ocean(pool, snapshot="start").a.any()
 
 
+@pytest.mark.filterwarnings("ignore:Times can't be serialized")
 def test_a_region_is_encoded_like_the_rest(pool):
     expected = sample()
     write_dataset(expected, "ocean", pool=pool)

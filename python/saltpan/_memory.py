@@ -1,6 +1,7 @@
 """How much of the heap NumPy's large arrays may take before they spill."""
 
 import functools
+import math
 import os
 from collections.abc import Iterator
 from pathlib import Path
@@ -10,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from saltpan import _native
+from saltpan.account import format_bytes
 
 _MOST_FOR_TEMPORARIES_BYTES = 1 << 30
 _LIMIT_FILES = {"": "memory.max", "memory": "memory.limit_in_bytes"}
@@ -27,14 +29,25 @@ def empty_copy(
     connection: _native.Connection, shape: tuple[int, ...], dtype: np.dtype[Any]
 ) -> NDArray[Any]:
     """Room for a copy out of the pool: ordinary memory, unless that would risk the cap."""
-    share = process_limit_bytes() * 3 // 8
+    # NumPy would turn it down too. Spilled, a careless `huge[:]` would run until flash was full.
+    if (size := math.prod(shape) * dtype.itemsize) > _machine_bytes():
+        raise MemoryError(
+            f"a copy of {format_bytes(size)} is larger than this machine's memory; "
+            "open a view instead: `with array.read() as x`"
+        )
+    share = _process_limit_bytes() * 3 // 8
     return _native.allocate_copy(connection, share, lambda: np.empty(shape, dtype))
 
 
 @functools.cache
-def process_limit_bytes() -> int:
+def _process_limit_bytes() -> int:
     """The most memory that the kernel would let this process have."""
-    return min([os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *_cgroup_limits()])
+    return min([_machine_bytes(), *_cgroup_limits()])
+
+
+@functools.cache
+def _machine_bytes() -> int:
+    return os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 
 
 def _cgroup_limits() -> Iterator[int]:
