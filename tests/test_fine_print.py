@@ -1,0 +1,146 @@
+"""Promises that the documents make in passing. docs/promises.md lists them all."""
+
+import re
+import signal
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from standins import MIB, wait_until
+
+ROOT = Path(__file__).parents[1]
+
+
+def test_every_test_that_the_list_of_promises_names_exists():
+    named = re.findall(r"`(\S+)::(\w+)`", (ROOT / "docs" / "promises.md").read_text())
+    assert len(named) > 100
+    for place, name in named:
+        crate = ROOT / "crates" / f"saltpan-{place}"
+        files = crate.rglob("*.rs") if crate.is_dir() else [ROOT / "tests" / place]
+        defined = re.compile(rf"(fn |def test_){name}\(")
+        assert any(defined.search(file.read_text()) for file in files), f"{place}::{name}"
+
+
+@pytest.mark.parametrize("racks", [(0, 1), (2, 4)])
+def test_two_whole_failure_domains_may_be_lost(start_pool, racks):
+    stand_ins = start_pool(10)
+    stand_ins.command("down")
+    for node in range(10):
+        with (stand_ins.dir / "conf" / f"node-{node}.toml").open("a") as config:
+            config.write(f'domain = "rack{node // 2}"\n')
+    stand_ins.up()
+    stand_ins.wait_for_health()
+
+    def votes_are_spread():
+        return len({node["domain"] for node in stand_ins.status()["nodes"] if node["voter"]}) == 5
+
+    wait_until(votes_are_spread, "a voter in each rack")
+    values = np.frombuffer(np.random.default_rng(1).bytes(10 * 3 * MIB), "u1").reshape(10, -1)
+    stand_ins.connect().create("a", values.shape, "u1")
+    for node, row in enumerate(values):
+        array = stand_ins.connect(node).open("a")
+        array[node, :1000] = row[:1000]  # Copied,
+        array[node, 1000:] = row[1000:]  # and erasure coded.
+    stand_ins.kill(*(2 * rack + nth for rack in racks for nth in (0, 1)), wipe=True)
+    array = stand_ins.connect(6).open("a")
+    assert np.array_equal(array[:], values)
+    array[0] = 1
+
+
+def test_the_end_call_of_a_large_transaction_is_bounded_as_two_nodes_freeze(start_pool):
+    stand_ins = start_pool(8)
+    size = 512 * MIB  # Twice its node's memory.
+    array = stand_ins.connect(7).create("a", size, "u1")
+    leader = stand_ins.leader()
+    program = stand_ins.start(
+        7,
+        """
+        transaction = pool.open("a").write()
+        try:
+            with transaction as y:
+                y[:] = 7
+                print(transaction.id)
+                input()
+                called = time.monotonic()
+        except (saltpan.Refused, saltpan.OutcomeUnknown):
+            pass
+        print(time.monotonic() - called)
+        """,
+    )
+    id = program.hear()
+    stand_ins.signal(signal.SIGSTOP, leader, (leader + 1) % 5)
+    program.tell()
+    assert float(program.finish()) < 10
+    expected = {"committed": 7, "refused": 0}[array.pool.outcome(id)]
+    with array.read() as x:
+        assert x.min() == x.max() == expected
+
+
+def test_a_user_who_may_only_write_sees_none_of_the_bytes(stand_ins, pool, second_user):
+    pool.create("drop", 2 * MIB, "u1", mode=0o602)[:] = 7
+    code = """
+        drop = pool.open("drop")
+        for declared in (drop.read, drop.update):
+            try:
+                declared().__enter__()
+            except saltpan.PermissionDenied:
+                print("denied")
+        with drop.write().copying() as transaction:
+            transaction.write_from([1])
+            try:
+                transaction.read_into(np.empty(2, "u1"))
+            except ValueError:
+                print("declined")
+        try:
+            with drop.write() as y:
+                print(y.max())
+                raise KeyError
+        except KeyError:
+            print(y.max())
+    """
+    assert stand_ins.run(0, code, uid=second_user).split() == [
+        *["denied"] * 2,
+        "declined",
+        "0",
+        "0",
+    ]
+    assert pool.open("drop")[:2].tolist() == [1, 7]
+
+
+def test_an_open_view_outlasts_a_chmod_and_the_arrays_deletion(stand_ins, pool, second_user):
+    array = pool.create("a", 64 * MIB, "u1", mode=0o644)
+    array[:] = 7
+    code = """
+        with pool.open("a").read(pattern="random") as x:
+            print("open")
+            input()
+            print(x.min(), x.max())
+    """
+    program = stand_ins.start(1, code, uid=second_user)
+    program.hear()
+    array.chmod(0o600)
+    pool.delete("a")
+    time.sleep(3)  # Time enough to collect it.
+    program.tell()
+    assert program.finish() == "7 7"
+
+
+def test_a_strided_read_fetches_only_the_blocks_that_it_needs(stand_ins, pool):
+    array = pool.create("a", (64, MIB), "u1")
+    array[:] = 7
+    before = stand_ins.total("flash_read_bytes")
+    with stand_ins.connect(1).open("a").read(np.s_[::16]) as x:
+        assert x.min() == 7
+    assert stand_ins.total("flash_read_bytes") - before < 16 * MIB
+
+
+def test_reading_writes_nothing_to_the_directorys_log(stand_ins, pool):
+    array = pool.create("a", 8, "u1")
+    versions = set()
+    for _ in range(300):
+        transaction = array.read()
+        with transaction:
+            versions.add(transaction.version)
+    assert len(versions) < 30  # Upkeep makes a few.
