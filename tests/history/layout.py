@@ -8,6 +8,7 @@ class Layout(NamedTuple):
     columns: int
     dtype: str
     scratch: bool = False
+    repeats: int = 1  # A writer stores each value this many times along a row.
 
 
 # No row is a multiple of a page or a block, so nearly every range is unaligned.
@@ -16,6 +17,7 @@ ARRAYS = {
     "region": Layout(40, 300_007, "u1"),  # Large ranges that start and end at any byte.
     "grid": Layout(256, 517, "u8"),  # Hot, overlapping and strided tiles.
     "field": Layout(2048, 5003, "u8"),  # Up to tens of MiB, with a cold end.
+    "smooth": Layout(512, 5003, "u8", repeats=300),  # The only one that can be compressed.
     "scratch": Layout(64, 5003, "u8", scratch=True),
     "log": Layout(0, 5, "u8"),  # Grows by appends.
     "vault": Layout(1024, 375, "u8"),  # A row for each commit whose holders are attacked.

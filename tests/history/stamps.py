@@ -35,6 +35,7 @@ def _factors(array: str, axis: int) -> tuple[np.ndarray, np.ndarray]:
     layout = ARRAYS[array]
     noise = random.Random(f"{array}/{axis}").randbytes(8 * layout[axis])
     odd = np.frombuffer(noise, "u8").astype(layout.dtype) | 1
+    odd = odd.repeat(layout.repeats if axis else 1)[: len(odd)]
     inverse = odd.copy()
     for _ in range(5):  # Newton's method doubles the bits that are right.
         inverse *= 2 - odd * inverse

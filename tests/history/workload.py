@@ -69,6 +69,9 @@ _TILES = [
     (80, lambda draw: _box(draw, "grid", 64, 64, (draw.randint(1, 4), draw.randint(1, 5)))),
     (60, lambda draw: _box(draw, "field", 400, 600, (draw.randint(1, 7), 1))),
     (60, lambda draw: _rows(draw, "field", 1, 40)),  # Either side of erasure coding's 512 KiB.
+    (30, lambda draw: _box(draw, "smooth", 100, 5003, (draw.randint(1, 3), 1))),
+    (30, lambda draw: _rows(draw, "smooth", 1, 40)),
+    (2, lambda draw: _rows(draw, "smooth", 100, 400)),
     (4, lambda draw: _rows(draw, "region", 2, 40)),
     (3, lambda draw: _rows(draw, "field", 100, 300)),
     (1, lambda draw: _rows(draw, "field", 500, 1100)),
