@@ -51,10 +51,8 @@ static int64_t own_bytes(file f) { return (own.hi - own.lo) * f.row_bytes; }
 static uint64_t own_digest(file f) { return digest(own_rows(f), own.lo * f.row_bytes, own_bytes(f)); }
 
 /* Without this, the first store to each page would read the old one from the disk. */
-static void *discard_own_rows(file f) {
-    if (advised("discard"))
-        must(!fallocate(f.fd, FALLOC_FL_ZERO_RANGE, own.lo * f.row_bytes, own_bytes(f)), "fallocate");
-    return own_rows(f);
+static void discard(file f) {
+    must(!fallocate(f.fd, FALLOC_FL_ZERO_RANGE, 0, o->rows * f.row_bytes), "fallocate");
 }
 
 static void sync_own_rows(file f) {
@@ -92,9 +90,14 @@ static void load(void) {
 static void stencil(void) {
     for (int sweep = 1; sweep <= p.stencil_sweeps; sweep++) {
         double begun = now();
+        if (advised("discard")) {
+            /* It locks the whole file, so one rank does it while the others wait. */
+            if (t->rank < VARIABLES) discard(field_after(sweep, (variable)t->rank));
+            barrier(t);
+        }
         for (variable v = 0; v < VARIABLES; v++)
             diffuse(o, own.lo, own.hi, own_rows(field_after(sweep - 1, v)),
-                    discard_own_rows(field_after(sweep, v)));
+                    own_rows(field_after(sweep, v)));
         double computed = now();
         for (variable v = 0; is_saved(sweep) && v < VARIABLES; v++) sync_own_rows(field_after(sweep, v));
         report_sweep(t, sweep, begun, computed);
