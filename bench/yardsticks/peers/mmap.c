@@ -1,6 +1,6 @@
 /* The campaign as it is written without a pool: MPI ranks over mmap'ed files, with the same kernels.
  *
- * Usage: mmap JOB DIR LIBMPI ROWS COLUMNS SEED STENCIL_SWEEPS CLUSTER_SWEEPS SAVE_EVERY ADVICE
+ * Usage: mmap JOB DIR LIBMPI ROWS COLUMNS SEED STENCIL_SWEEPS CLUSTER_SWEEPS SAVE_EVERY
  *
  * A saved sweep is synced, once, on one disk. On a tmpfs this is the campaign on plain memory. */
 #define _GNU_SOURCE
@@ -19,7 +19,6 @@
 static problem p;
 static const ocean *const o = &p.ocean;
 static int save_every;
-static const char *advice;
 static team *t;
 static slab own;
 
@@ -33,27 +32,21 @@ static void must(bool worked, const char *what) {
     if (!worked) die("%s: %s", what, strerror(errno));
 }
 
-static bool advised(const char *what) { return strstr(advice, what) != NULL; }
-
 static file map_file(const char *name, int64_t rows, int64_t row_bytes) {
     file f = {open(name, O_RDWR | O_CREAT, 0644), NULL, row_bytes};
     size_t bytes = (size_t)(rows * row_bytes);
     must(f.fd >= 0 && ftruncate(f.fd, (off_t)bytes) == 0, name);
     f.data = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, f.fd, 0);
     must(f.data != MAP_FAILED, name);
-    if (advised("sequential")) madvise(f.data, bytes, MADV_SEQUENTIAL);
-    if (advised("huge")) madvise(f.data, bytes, MADV_HUGEPAGE);
+    /* The best that was found: see journal/yardsticks.md. */
+    madvise(f.data, bytes, MADV_SEQUENTIAL);
+    madvise(f.data, bytes, MADV_HUGEPAGE);
     return f;
 }
 
 static void *own_rows(file f) { return f.data + own.lo * f.row_bytes; }
 static int64_t own_bytes(file f) { return (own.hi - own.lo) * f.row_bytes; }
 static uint64_t own_digest(file f) { return digest(own_rows(f), own.lo * f.row_bytes, own_bytes(f)); }
-
-/* Without this, the first store to each page would read the old one from the disk. */
-static void discard(file f) {
-    must(!fallocate(f.fd, FALLOC_FL_ZERO_RANGE, 0, o->rows * f.row_bytes), "fallocate");
-}
 
 static void sync_own_rows(file f) {
     int64_t lead = own.lo * f.row_bytes % sysconf(_SC_PAGESIZE);
@@ -90,11 +83,6 @@ static void load(void) {
 static void stencil(void) {
     for (int sweep = 1; sweep <= p.stencil_sweeps; sweep++) {
         double begun = now();
-        if (advised("discard")) {
-            /* It locks the whole file, so one rank does it while the others wait. */
-            if (t->rank < VARIABLES) discard(field_after(sweep, (variable)t->rank));
-            barrier(t);
-        }
         for (variable v = 0; v < VARIABLES; v++)
             diffuse(o, own.lo, own.hi, own_rows(field_after(sweep - 1, v)),
                     own_rows(field_after(sweep, v)));
@@ -148,11 +136,10 @@ int main(int argc, char **argv) {
         void (*run)(void);
     } JOBS[] = {{"load", load},           {"stencil", stencil},   {"clustering", clustering},
                 {"density", density_job}, {"sections", sections}, {"check", check}};
-    if (argc != 11) die("see the top of mmap.c for its arguments");
+    if (argc != 10) die("see the top of mmap.c for its arguments");
     must(!chdir(argv[2]), argv[2]);
     p = (problem){{atoll(argv[4]), atoll(argv[5]), strtoull(argv[6], NULL, 10)}, atoi(argv[7]), atoi(argv[8])};
     save_every = atoi(argv[9]);
-    advice = argv[10];
     t = join_mpi(argv[1], argv[3]);
     own = share(t, o->rows);
     report_start(t);

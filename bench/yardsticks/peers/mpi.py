@@ -14,12 +14,10 @@ from .build import compiled
 from .caps import Caps, in_least_memory
 
 ANALYSES = ["clustering", "density", "sections"]
-# See journal/yardsticks.md for the others that were tried.
-ADVICE = "discard,sequential,huge"
 
 
 def _campaign(
-    setup: Setup, parent: Path, on_node: Callable[[int], list[str]], scratch: bool, advice: str
+    setup: Setup, parent: Path, on_node: Callable[[int], list[str]], scratch: bool
 ) -> dict:
     program = compiled("mmap.c", setup.work)
     mpi = Path(sys.prefix)
@@ -33,7 +31,7 @@ def _campaign(
     ]
 
     def command(job: str, dir: str) -> list[str]:
-        rank = [program, job, dir, mpi / "lib/libmpi.so.12", *numbers, advice]
+        rank = [program, job, dir, mpi / "lib/libmpi.so.12", *numbers]
         groups = [["-n", 2, *on_node(node), *rank, ":"] for node in range(setup.nodes)]
         return [str(word) for group in [[mpi / "bin/mpiexec"], *groups] for word in group][:-1]
 
@@ -56,16 +54,16 @@ def _campaign(
         run(["check"])
         report = json.loads(setup.saltpan("bench", "report", "--json", log.name))
     report["phases_s"] |= phases
-    return report | {"wall_s": sum(phases.values()), "advice": advice}
+    return report | {"wall_s": sum(phases.values())}
 
 
-def over_mmap(setup: Setup, scratch: bool = False, advice: str = ADVICE) -> dict:
+def over_mmap(setup: Setup, scratch: bool = False) -> dict:
     def run(caps: Caps, _: int) -> dict:
-        return _campaign(setup, setup.work, caps.on_node, scratch, advice)
+        return _campaign(setup, setup.work, caps.on_node, scratch)
 
-    name = f"MPI over mmap ({advice}{', scratch' * scratch})"
+    name = "MPI over mmap" + ", on scratch files" * scratch
     return in_least_memory(name, setup.nodes, setup.memory_bytes, run)
 
 
 def on_plain_memory(setup: Setup) -> dict:
-    return _campaign(setup, Path("/dev/shm"), lambda _: [], False, "")
+    return _campaign(setup, Path("/dev/shm"), lambda _: [], scratch=False)
