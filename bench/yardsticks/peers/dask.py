@@ -17,6 +17,7 @@ from pathlib import Path
 import dask
 import dask.array as da
 import numpy as np
+import zarr
 from distributed import Client, LocalCluster
 
 from ..setup import MIB, Setup
@@ -26,8 +27,8 @@ from .kernels import LEVELS, SECTION_STRIDE, WATER_MASSES, Kernels
 from .stores import Icechunk, Zarr
 
 VARIABLES = ["temperature", "salinity"]
-# Dask advises chunks as large as leave room for about ten of them for each thread.
-CHUNKS_IN_MEMORY = 32
+# Dask advises large chunks, but room for several of them for each thread.
+CHUNKS_IN_MEMORY = 16
 WORKER_ENVIRONMENT = {
     "MALLOC_TRIM_THRESHOLD_": "65536",
     "OMP_NUM_THREADS": "1",
@@ -95,9 +96,11 @@ class _Campaign:
         self.chunks = da.core.normalize_chunks((max(chunk_rows, 1), -1, -1), shape)
         self.meta = np.empty((0, 0, 0), "f4")
 
+    def stored_field(self, sweep: int) -> list[zarr.Array]:
+        return [self.store.open(f"{name}-{sweep % 2}") for name in VARIABLES]
+
     def field(self, sweep: int) -> list[da.Array]:
-        arrays = [self.store.open(f"{name}-{sweep % 2}") for name in VARIABLES]
-        return [da.from_zarr(array, inline_array=True) for array in arrays]
+        return [da.from_zarr(array, inline_array=True) for array in self.stored_field(sweep)]
 
     def save_field(self, sweep: int, field: list[da.Array]) -> None:
         self.store.save(
@@ -112,13 +115,15 @@ class _Campaign:
         self.save_field(0, field)
 
     def sweep(self, sweep: int) -> None:
-        def diffuse(with_halo, kernels=self.kernels, block_info=None):
-            return kernels.diffuse(np.ascontiguousarray(with_halo), *_rows(block_info))
+        # Each task reads its own halo. `map_overlap`, which passes them between workers, is slower.
+        def diffused(old: zarr.Array, kernels: Kernels = self.kernels) -> da.Array:
+            def diffuse(block_info=None):
+                lo, hi = _rows(block_info)
+                return kernels.diffuse(old[max(lo - 1, 0) : hi + 1], lo, hi)
 
-        halos = [da.overlap.overlap(a, {0: 1}, "none") for a in self.field(sweep - 1)]
-        self.save_field(
-            sweep, [a.map_blocks(diffuse, chunks=self.chunks, meta=self.meta) for a in halos]
-        )
+            return da.map_blocks(diffuse, chunks=self.chunks, meta=self.meta)
+
+        self.save_field(sweep, [diffused(old) for old in self.stored_field(sweep - 1)])
 
     def clustering(self) -> None:
         field, history = self.field(self.sweeps), [self.kernels.first_water_masses()]

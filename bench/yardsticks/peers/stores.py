@@ -15,17 +15,11 @@ icechunk.set_logs_filter("error")
 
 
 def _array(store, name: str, like: da.Array) -> zarr.Array:
+    """An array that exists is written over by the workers: the client would delete it serially."""
     # Noisy float32 hardly compresses, and looking for empty chunks costs a pass over each.
-    return zarr.create_array(
-        store,
-        name=name,
-        shape=like.shape,
-        chunks=like.chunksize,
-        dtype=like.dtype,
-        compressors=None,
-        config={"write_empty_chunks": True},
-        overwrite=True,
-    )
+    options = {"chunks": like.chunksize, "dtype": like.dtype, "compressors": None}
+    array = zarr.open_group(store).require_array(name, shape=like.shape, **options)
+    return array.with_config({"write_empty_chunks": True})
 
 
 class Zarr:
@@ -62,11 +56,11 @@ class Icechunk:
             session = self.repository.writable_session("main")
             for name, array in arrays.items():
                 _array(session.store, name, array)
-            session.commit("Make room")
+            if session.has_uncommitted_changes:
+                session.commit("Make arrays")
             session = self.repository.writable_session("main")
         fork = session.fork()
-        targets = [zarr.open_array(fork.store, path=name) for name in arrays]
-        targets = [target.with_config({"write_empty_chunks": True}) for target in targets]
+        targets = [_array(fork.store, name, array) for name, array in arrays.items()]
         session.merge(icechunk.dask.store_dask(sources=list(arrays.values()), targets=targets))
         with self.turn:
             session.commit("Save", rebase_with=icechunk.ConflictDetector())
