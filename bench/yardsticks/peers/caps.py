@@ -23,6 +23,12 @@ class Caps:
         enter = 'echo $$ > "$0/cgroup.procs" && exec "$@"'
         return ["/bin/sh", "-c", enter, str(self.groups[node])]
 
+    def peak_bytes(self) -> int:
+        """The most that any node used: a check that the caps held."""
+        names = ["memory.peak", "memory.max_usage_in_bytes"]
+        files = [group / name for group in self.groups for name in names]
+        return max((int(file.read_text()) for file in files if file.exists()), default=0)
+
     def oom_kills(self) -> int:
         names = ["memory.events", "memory.oom_control"]
         files = [group / name for group in self.groups for name in names]
@@ -84,7 +90,7 @@ def in_least_memory(
         given = int(memory_bytes * LADDER[step])
         with capped(nodes, given) as caps:
             try:
-                result = run(caps, given)
+                result = run(caps, given) | {"memory_peak_bytes": caps.peak_bytes()}
             except Exception as error:
                 if not (caps.oom_kills() or isinstance(error, OutOfMemoryError)):
                     raise

@@ -140,8 +140,9 @@ class _Campaign:
 
     def density(self) -> None:
         cells = self.each_block(self.kernels.find_anomalies, self.field(self.sweeps)[0])
-        points = dask.delayed(self.kernels.label_all_cells)(*cells).compute()
-        self.store.save({"points": da.from_array(points, chunks=(1 << 18, 2))})
+        points = dask.delayed(self.kernels.label_all_cells)(*cells).persist()
+        shape = (dask.delayed(len)(points).compute(), 2)
+        self.store.save({"points": da.from_delayed(points, shape, "i8")})
 
     def sections(self) -> None:
         chunks = (self.chunks[0], (-(-self.kernels.columns // SECTION_STRIDE),), (LEVELS,))
