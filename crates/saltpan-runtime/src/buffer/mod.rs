@@ -1,0 +1,151 @@
+//! Page-aligned buffers for direct I/O.
+//!
+//! All but the smallest are carved from huge pages that stay in memory between uses. A transfer then
+//! reaches the device as one or two segments instead of one for every page, and streaming takes no
+//! page faults.
+
+mod arena;
+
+use std::alloc::{self, Layout};
+use std::ops::{Deref, DerefMut};
+use std::ptr::{self, NonNull};
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::mm::{self, Advice, MapFlags, ProtFlags};
+
+use self::arena::{Arena, HUGE_PAGE_BYTES};
+
+const PAGE_BYTES: usize = saltpan_proto::PAGE_BYTES as usize;
+const MAX_HEAP_BYTES: usize = 32 << 10;
+/// Larger buffers come in multiples of this, so that the gaps between them stay usable.
+const SIZE_STEP_BYTES: usize = 32 << 10;
+/// The arena grows by this many addresses at a time, and never gives them back.
+const REGION_BYTES: usize = 256 << 20;
+const MAX_IDLE_BYTES: usize = 12 << 20;
+
+static ARENA: LazyLock<Mutex<Arena>> = LazyLock::new(Mutex::default);
+
+/// Page-aligned bytes. **A new buffer may hold another user's old bytes**: fill all of it.
+pub struct Buffer {
+    start: NonNull<u8>,
+    size: usize,
+    len: usize,
+}
+
+// SAFETY: a buffer is plain memory with one owner, like a `Box<[u8]>`.
+unsafe impl Send for Buffer {}
+// SAFETY: likewise; shared references only read it.
+unsafe impl Sync for Buffer {}
+
+impl Buffer {
+    /// A buffer of `len` bytes with arbitrary contents.
+    pub fn new(len: usize) -> Self {
+        let step = if len <= MAX_HEAP_BYTES { PAGE_BYTES } else { SIZE_STEP_BYTES };
+        let size = len.max(1).next_multiple_of(step);
+        let start = if size > MAX_HEAP_BYTES {
+            carve(size)
+        } else {
+            // SAFETY: `size` is not zero.
+            NonNull::new(unsafe { alloc::alloc_zeroed(layout(size)) })
+        };
+        Self { start: start.unwrap_or_else(|| alloc::handle_alloc_error(layout(size))), size, len }
+    }
+
+    /// Shortens the buffer, and frees the room that it no longer needs.
+    pub fn truncate(&mut self, len: usize) {
+        self.len = self.len.min(len);
+        let size = self.len.max(MAX_HEAP_BYTES + 1).next_multiple_of(SIZE_STEP_BYTES);
+        if size < self.size {
+            give_back(self.start.addr().get() + size, self.size - size);
+            self.size = size;
+        }
+    }
+
+    /// Makes the buffer immutable and cheap to share. It is freed when the last clone is dropped.
+    pub fn freeze(self) -> Bytes {
+        Bytes::from_owner(self)
+    }
+
+    /// Returns the memory that no buffer is using to the kernel.
+    pub fn release_idle() {
+        release_surplus(&mut ARENA.lock(), 0);
+    }
+}
+
+impl Deref for Buffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        // SAFETY: the memory is ours, at least `len` long, and was zeroed when it was first made.
+        unsafe { std::slice::from_raw_parts(self.start.as_ptr(), self.len) }
+    }
+}
+
+impl DerefMut for Buffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        // SAFETY: as in `deref`, and `&mut self` makes this the only reference.
+        unsafe { std::slice::from_raw_parts_mut(self.start.as_ptr(), self.len) }
+    }
+}
+
+impl AsRef<[u8]> for Buffer {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        if self.size > MAX_HEAP_BYTES {
+            give_back(self.start.addr().get(), self.size);
+        } else {
+            // SAFETY: `new` allocated it with this layout, and nothing refers to it any more.
+            unsafe { alloc::dealloc(self.start.as_ptr(), layout(self.size)) };
+        }
+    }
+}
+
+fn layout(size: usize) -> Layout {
+    Layout::from_size_align(size, PAGE_BYTES).expect("a buffer is far smaller than isize::MAX")
+}
+
+fn carve(size: usize) -> Option<NonNull<u8>> {
+    let mut arena = ARENA.lock();
+    let start = match arena.take(size) {
+        Some(start) => start,
+        None => {
+            arena.extend(map_region(size.next_multiple_of(REGION_BYTES))?);
+            arena.take(size)?
+        }
+    };
+    NonNull::new(ptr::with_exposed_provenance_mut(start))
+}
+
+fn map_region(bytes: usize) -> Option<std::ops::Range<usize>> {
+    let (protection, flags) =
+        (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
+    let padded = bytes + HUGE_PAGE_BYTES;
+    // SAFETY: a fresh anonymous mapping at an address of the kernel's choice aliases nothing.
+    let region = unsafe { mm::mmap_anonymous(ptr::null_mut(), padded, protection, flags) }.ok()?;
+    // SAFETY: the advice changes no contents. Without huge pages, all works but more slowly.
+    let _ = unsafe { mm::madvise(region, padded, Advice::LinuxHugepage) };
+    let start = region.expose_provenance().next_multiple_of(HUGE_PAGE_BYTES);
+    Some(start..start + bytes)
+}
+
+fn give_back(start: usize, bytes: usize) {
+    let mut arena = ARENA.lock();
+    arena.give_back(start..start + bytes);
+    release_surplus(&mut arena, MAX_IDLE_BYTES);
+}
+
+fn release_surplus(arena: &mut Arena, kept_bytes: usize) {
+    while let Some(page) = arena.poll_surplus(kept_bytes) {
+        let page = ptr::with_exposed_provenance_mut(page);
+        // SAFETY: the page is in a region of the arena and in no buffer, and the arena is locked, so
+        // it stays so. It reads as zeros afterwards.
+        let _ = unsafe { mm::madvise(page, HUGE_PAGE_BYTES, Advice::LinuxDontNeed) };
+    }
+}
