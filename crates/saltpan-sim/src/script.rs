@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use saltpan_runtime::fake::Chance;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::arrays::{Array, Purpose, Slice, Tile};
 
@@ -162,7 +163,7 @@ pub fn draw_bytes(chance: &Chance, len: usize) -> Bytes {
             let value = if is_smooth {
                 salt.wrapping_add(place).to_le_bytes()
             } else {
-                salt.wrapping_mul(place).to_be_bytes()
+                xxh3_64_with_seed(&place.to_le_bytes(), salt).to_le_bytes()
             };
             word.copy_from_slice(&value);
         }
