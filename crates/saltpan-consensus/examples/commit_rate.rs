@@ -94,6 +94,7 @@ async fn start(id: NodeId, dir: &Path, key: &PoolKey, runtime: &Handle) -> Resul
         address,
         domain,
         capacity_bytes: 1 << 50,
+        directory_bytes: 1 << 40,
     };
     let Applied::Joined(life) = control.submit(join, WITHIN).await?? else {
         return Err("cannot join".into());

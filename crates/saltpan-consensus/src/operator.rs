@@ -137,7 +137,7 @@ async fn write_alone(
     directory: &Directory,
 ) -> Result<()> {
     let seats = Seats::alone(config.node, &config.address, start.index);
-    let contents = Contents::starting_at(Image::new(start, seats, directory));
+    let contents = Contents::starting_at(Image::new(start, seats, &directory.freeze()));
     Store::create(disk, config.pool, recovered, &contents).await.map_err(StoreError::Io)?;
     Ok(())
 }

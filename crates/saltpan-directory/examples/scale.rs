@@ -65,7 +65,15 @@ impl Bench {
         for node in (0..NODES).map(NodeId) {
             let (address, domain) = (format!("node-{node}:7000"), node.to_string());
             let (after, capacity_bytes) = (Life(0), 1 << 40);
-            bench.apply(Command::Join { node, after, nonce: 1, address, domain, capacity_bytes });
+            bench.apply(Command::Join {
+                node,
+                after,
+                nonce: 1,
+                address,
+                domain,
+                capacity_bytes,
+                directory_bytes: 1 << 40,
+            });
             bench.apply(Command::Ready { node, life: bench.life(node) });
         }
         for (fresh_id, shape) in
@@ -187,7 +195,13 @@ fn main() {
     );
 
     let start = Instant::now();
-    let snapshot = codec::encode(&bench.directory);
+    let frozen = bench.directory.freeze();
+    println!(
+        "reckoned: {} MiB; frozen in {:.2?}",
+        bench.directory.footprint_bytes() >> 20,
+        start.elapsed()
+    );
+    let snapshot = codec::encode(&frozen);
     let encoded = start.elapsed();
     let restored: Directory = codec::decode(&snapshot).expect("it decodes");
     let decoded = start.elapsed() - encoded;
@@ -196,7 +210,7 @@ fn main() {
         snapshot.len() >> 20
     );
     assert!(restored == bench.directory);
-    drop((restored, snapshot));
+    drop((restored, snapshot, frozen));
 
     bench.maps();
     bench.locks();

@@ -78,6 +78,9 @@ impl Directory {
         if let Some(stale) = self.unprotected(&commit.extents, &new, &commit.lives) {
             return Ok(Attempt::Stale(stale));
         }
+        if !self.has_room_to_commit(&commit.writes, &commit.extents) {
+            return Ok(Attempt::Crowded);
+        }
 
         let ids = self.stage(commit.extents, &new);
         let appended_at = commit.writes.iter().filter_map(|write| self.write(write)).collect();

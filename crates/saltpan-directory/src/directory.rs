@@ -23,6 +23,11 @@ pub struct Directory {
     pub(crate) outcomes: Outcomes,
 }
 
+/// A directory as it once was. It encodes as that directory did, and is good for nothing else.
+#[derive(Debug, Serialize)]
+#[serde(transparent)]
+pub struct Frozen(Directory);
+
 /// What a command means for the world outside the directory.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Effects {
@@ -36,6 +41,8 @@ pub(crate) enum Attempt {
     Published(Vec<u64>),
     /// Nothing changed, and it may be tried again with other holders.
     Stale(Vec<NodeId>),
+    /// Nothing changed, and it may be tried again when the directory has shrunk.
+    Crowded,
 }
 
 impl Directory {
@@ -47,6 +54,19 @@ impl Directory {
     /// Who is in the pool.
     pub fn membership(&self) -> &Membership {
         &self.nodes.membership
+    }
+
+    /// A copy to encode while this one goes on changing. The maps and extents are shared, not copied.
+    pub fn freeze(&self) -> Frozen {
+        Frozen(Self {
+            version: self.version,
+            nodes: self.nodes.clone(),
+            catalog: self.catalog.clone(),
+            arrays: self.arrays.clone(),
+            extents: self.extents.frozen(),
+            locks: self.locks.clone(),
+            outcomes: self.outcomes.clone(),
+        })
     }
 
     /// Passes over log entries that hold no command.
@@ -69,13 +89,22 @@ impl Directory {
     fn dispatch(&mut self, command: Command) -> Result<Applied> {
         let done = |()| Applied::Done;
         match command {
-            Command::Join { node, after, nonce, address, domain, capacity_bytes } => {
+            Command::Join {
+                node,
+                after,
+                nonce,
+                address,
+                domain,
+                capacity_bytes,
+                directory_bytes,
+            } => {
                 let (life, state) = (Life(self.version.0), NodeState::Joining);
                 self.join(
                     node,
                     after,
                     nonce,
                     Member { address, domain, life, state, capacity_bytes },
+                    directory_bytes,
                 )
             }
             Command::Missing { node, shards } => {
@@ -150,6 +179,7 @@ impl Directory {
             Fate::Undecided => {
                 let answer = match attempt(self) {
                     Ok(Attempt::Stale(nodes)) => return Ok(Applied::StaleHolders(nodes)),
+                    Ok(Attempt::Crowded) => return Ok(Applied::Crowded),
                     Ok(Attempt::Published(appended_at)) => {
                         Ok(Committed { version: self.version, appended_at })
                     }

@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range};
+use std::sync::Arc;
 
 use saltpan_proto::{ArrayId, Extent, ExtentId, NodeId, ShardKey, Version};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::arrays::set_member;
+use crate::holdings::Holdings;
+use crate::leaves::{Keyed, Leaves};
 use crate::nodes::Standing;
 use crate::spans::{SpanIndex, hull, length};
 
@@ -41,11 +44,15 @@ impl Record {
     }
 }
 
-/// What one node should have. It holds at most one shard of an extent.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-struct Holdings {
-    extents: BTreeSet<ExtentId>,
-    bytes: u64,
+/// The id is repeated beside the pointer, so that a search reads no record but the one it wants.
+type Filed = (ExtentId, Arc<Record>);
+
+impl Keyed for Filed {
+    type Key = ExtentId;
+
+    fn key(&self) -> ExtentId {
+        self.0
+    }
 }
 
 /// What follows from each record and the nodes' standing.
@@ -99,10 +106,10 @@ impl Health {
 /// A snapshot holds the records and the standing; the indexes are built anew from them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub(crate) struct Extents {
-    records: BTreeMap<ExtentId, Box<Record>>,
+    records: Leaves<Filed>,
     standing: Standing,
     #[serde(skip)]
-    holdings: BTreeMap<NodeId, Holdings>,
+    holdings: Holdings,
     #[serde(skip)]
     health: Health,
     #[serde(skip)]
@@ -116,12 +123,12 @@ impl<'de> Deserialize<'de> for Extents {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         #[derive(Deserialize)]
         struct Stored {
-            records: BTreeMap<ExtentId, Box<Record>>,
+            records: Leaves<Filed>,
             standing: Standing,
         }
         let Stored { records, standing } = Stored::deserialize(deserializer)?;
         let mut extents = Self { standing, ..Self::default() };
-        for record in records.values() {
+        for (_, record) in records.iter() {
             crate::commit::check_shape(&record.extent).map_err(serde::de::Error::custom)?;
             extents.index(record, true);
         }
@@ -131,7 +138,20 @@ impl<'de> Deserialize<'de> for Extents {
 
 impl Extents {
     pub fn get(&self, id: ExtentId) -> Option<&Record> {
-        self.records.get(&id).map(Box::as_ref)
+        self.records.get(id).map(|(_, record)| &**record)
+    }
+
+    fn get_mut(&mut self, id: ExtentId) -> Option<&mut Record> {
+        self.records.get_mut(id).map(|(_, record)| Arc::make_mut(record))
+    }
+
+    /// A copy that shares the records and has no indexes: good only for a snapshot.
+    pub fn frozen(&self) -> Self {
+        Self { records: self.records.clone(), standing: self.standing.clone(), ..Self::default() }
+    }
+
+    pub fn shards(&self) -> u64 {
+        self.holdings.shards()
     }
 
     pub fn count(&self) -> u64 {
@@ -152,14 +172,12 @@ impl Extents {
     }
 
     pub fn held_bytes(&self, node: NodeId) -> u64 {
-        self.holdings.get(&node).map_or(0, |holdings| holdings.bytes)
+        self.holdings.bytes(node)
     }
 
     /// The extents of which `node` holds a shard, in order.
     pub fn held_by(&self, node: NodeId, from: Bound<ExtentId>) -> impl Iterator<Item = &Record> {
-        let holdings = self.holdings.get(&node).into_iter();
-        let ids = holdings.flat_map(move |held| held.extents.range((from, Bound::Unbounded)));
-        ids.filter_map(|&id| self.get(id))
+        self.holdings.of(node, from).filter_map(|id| self.get(id))
     }
 
     pub fn is_listed(&self, node: NodeId, key: ShardKey) -> bool {
@@ -191,12 +209,12 @@ impl Extents {
             live_bytes: 0,
             kept_bytes: 0,
         };
-        self.records.insert(record.extent.id, Box::new(record));
+        self.records.insert((record.extent.id, Arc::new(record)));
     }
 
     /// Notes that `bytes` of `array` are now mapped to a staged extent.
     pub fn refer(&mut self, id: ExtentId, array: ArrayId, bytes: &Range<u64>) {
-        let Some(record) = self.records.get_mut(&id) else { return };
+        let Some(record) = self.get_mut(id) else { return };
         record.live_bytes += length(bytes);
         record.kept_bytes += length(bytes);
         match record.uses.iter_mut().find(|(user, _)| *user == array) {
@@ -209,20 +227,22 @@ impl Extents {
     /// gives `outdated_bytes`, and only those count as waste: padding would be there again after
     /// another rewrite.
     pub fn publish(&mut self, id: ExtentId, outdated_bytes: Option<u64>) {
-        let Some(mut record) = self.records.remove(&id) else { return };
-        if record.kept_bytes == 0 {
-            return self.freed.extend(record.extent.shards());
-        }
+        let Some(record) = self.get_mut(id) else { return };
         if let Some(outdated_bytes) = outdated_bytes {
             record.useful_bytes = record.live_bytes + outdated_bytes;
         }
-        self.index(&record, true);
-        self.records.insert(id, record);
+        let Some((_, record)) = self.records.get(id).cloned() else { return };
+        if record.kept_bytes == 0 {
+            self.records.remove(id);
+            self.freed.extend(record.extent.shards());
+        } else {
+            self.index(&record, true);
+        }
     }
 
     /// Notes that only older versions map `bytes` of an extent.
     pub fn retire(&mut self, id: ExtentId, bytes: u64, version: Version) {
-        let Some(record) = self.records.get_mut(&id) else { return };
+        let Some(record) = self.get_mut(id) else { return };
         record.live_bytes -= bytes;
         record.touched = version;
         self.wasteful.remove(&id);
@@ -230,11 +250,12 @@ impl Extents {
 
     /// Notes that no version maps those retired bytes any more.
     pub fn release(&mut self, id: ExtentId, bytes: u64) {
-        let Some(record) = self.records.get_mut(&id) else { return };
+        let Some(record) = self.get_mut(id) else { return };
         record.kept_bytes -= bytes;
         if record.kept_bytes > 0 {
-            set_member(&mut self.wasteful, id, record.is_wasteful());
-        } else if let Some(record) = self.records.remove(&id) {
+            let is_wasteful = record.is_wasteful();
+            set_member(&mut self.wasteful, id, is_wasteful);
+        } else if let Some((_, record)) = self.records.remove(id) {
             self.index(&record, false);
             self.freed.extend(record.extent.shards());
         }
@@ -242,14 +263,15 @@ impl Extents {
 
     /// Gives an extent the layout and holders of `new`, and frees the shards that it drops.
     pub fn replace(&mut self, new: Extent, moved: Option<Version>) {
-        let Some(mut record) = self.records.remove(&new.id) else { return };
+        let Some((id, record)) = self.records.remove(new.id) else { return };
+        let mut record = Arc::unwrap_or_clone(record);
         self.index(&record, false);
         let dropped = record.extent.shards().filter(|&old| new.shards().all(|kept| kept != old));
         self.freed.extend(dropped);
         record.moved = moved.unwrap_or(record.moved);
         record.extent = Extent { generation: record.extent.generation.wrapping_add(1), ..new };
         self.index(&record, true);
-        self.records.insert(record.extent.id, record);
+        self.records.insert((id, Arc::new(record)));
     }
 
     /// Unlists a shard that its holder no longer has.
@@ -267,31 +289,27 @@ impl Extents {
     /// when the number of copies wanted changes, which takes a pool of under three nodes.
     pub fn set_standing(&mut self, new: Standing) {
         let old = std::mem::replace(&mut self.standing, new);
-        let affected: BTreeSet<_> =
-            if old.wanted_spares(false) == self.standing.wanted_spares(false) {
-                let changed =
-                    self.holdings.iter().filter(|&(&node, _)| old.differs(&self.standing, node));
-                changed.flat_map(|(_, held)| &held.extents).collect()
-            } else {
-                self.records.keys().collect()
-            };
-        for record in affected.into_iter().filter_map(|id| self.records.get(id)) {
+        let affected: BTreeSet<_> = if old.wanted_spares(false)
+            == self.standing.wanted_spares(false)
+        {
+            let changed = self.holdings.nodes().filter(|&node| old.differs(&self.standing, node));
+            changed.flat_map(|node| self.holdings.of(node, Bound::Unbounded)).collect()
+        } else {
+            self.records.iter().map(Filed::key).collect()
+        };
+        for (_, record) in affected.into_iter().filter_map(|id| self.records.get(id)) {
             self.health.count(record, &old, false);
             self.health.count(record, &self.standing, true);
         }
     }
 
     fn index(&mut self, record: &Record, add: bool) {
-        let (id, shard_bytes) = (record.extent.id, record.extent.shard_bytes());
-        for holder in record.extent.holders.iter().flatten() {
-            let held = self.holdings.entry(holder.node).or_default();
-            set_member(&mut held.extents, id, add);
-            held.bytes = if add { held.bytes + shard_bytes } else { held.bytes - shard_bytes };
-            if held.extents.is_empty() {
-                self.holdings.remove(&holder.node);
-            }
+        if add {
+            self.holdings.add(&record.extent);
+        } else {
+            self.holdings.remove(&record.extent);
         }
         self.health.count(record, &self.standing, add);
-        set_member(&mut self.wasteful, id, add && record.is_wasteful());
+        set_member(&mut self.wasteful, record.extent.id, add && record.is_wasteful());
     }
 }

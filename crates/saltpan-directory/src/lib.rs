@@ -10,6 +10,9 @@ mod catalog;
 mod commit;
 mod directory;
 mod extents;
+mod footprint;
+mod holdings;
+mod leaves;
 mod locking;
 mod locks;
 mod nodes;
@@ -20,5 +23,5 @@ mod spans;
 mod status;
 mod steward;
 
-pub use directory::{Directory, Effects};
+pub use directory::{Directory, Effects, Frozen};
 pub use steward::Steward;

@@ -18,6 +18,8 @@ const MAX_FILL_PERCENT: u128 = 90;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tenure {
     nonce: u64,
+    /// The memory that it would give the directory as a voter.
+    directory_bytes: u64,
     pub leased: bool,
     /// When the drain that is under way was asked for. It outlasts the node's life.
     pub drain: Option<Version>,
@@ -29,6 +31,8 @@ pub(crate) struct Tenure {
 pub(crate) struct Nodes {
     pub membership: Membership,
     pub tenures: BTreeMap<NodeId, Tenure>,
+    /// The least that any member would give the directory, since any may have to vote.
+    pub room_bytes: u64,
 }
 
 impl Nodes {
@@ -48,6 +52,12 @@ impl Nodes {
     pub fn up(&self) -> impl Iterator<Item = (NodeId, &Member)> {
         let members = self.membership.members.iter().map(|(&node, member)| (node, member));
         members.filter(|(_, member)| member.state == NodeState::Up)
+    }
+
+    fn least_room_bytes(&self) -> u64 {
+        let members = self.tenures.iter();
+        let staying = members.filter(|&(&node, _)| self.state(node) != Some(NodeState::Drained));
+        staying.map(|(_, tenure)| tenure.directory_bytes).min().unwrap_or(0)
     }
 
     fn standing(&self) -> Standing {
@@ -106,6 +116,7 @@ impl Directory {
         after: Life,
         nonce: u64,
         member: Member,
+        directory_bytes: u64,
     ) -> Result<Applied> {
         let last = self.nodes.last_life(node);
         if after != last {
@@ -124,7 +135,9 @@ impl Directory {
         let life = member.life;
         self.outcomes.start_life(node, life);
         self.nodes.membership.members.insert(node, member);
-        self.change_member(node, |_, tenure| (tenure.nonce, tenure.leased) = (nonce, true));
+        self.change_member(node, |_, tenure| {
+            (tenure.nonce, tenure.leased, tenure.directory_bytes) = (nonce, true, directory_bytes);
+        });
         Ok(Applied::Joined(life))
     }
 
@@ -255,6 +268,7 @@ impl Directory {
         let Some(member) = self.nodes.membership.members.get_mut(&node) else { return };
         change(&mut member.state, self.nodes.tenures.entry(node).or_default());
         self.nodes.membership.changed = self.version;
+        self.nodes.room_bytes = self.nodes.least_room_bytes();
         self.extents.set_standing(self.nodes.standing());
     }
 }

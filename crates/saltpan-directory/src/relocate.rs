@@ -63,12 +63,16 @@ impl Directory {
         if let Some(stale) = self.unprotected(&extents, &new, lives) {
             return Ok(Attempt::Stale(stale));
         }
+        let pieces = joined(pieces.to_vec());
+        if !self.has_room_to_remap(&pieces, &extents) {
+            return Ok(Attempt::Crowded);
+        }
 
         let mut outdated_bytes: BTreeMap<_, u64> =
             self.stage(extents, &new).into_iter().map(|extent| (extent, 0)).collect();
         let mut edit = Edit { array: id, version: self.version, extents: &mut self.extents };
         self.arrays.update(id, |array| {
-            for piece in &joined(pieces.to_vec()) {
+            for piece in &pieces {
                 let outdated = array.map.remap(&mut edit, piece, read_at);
                 if let Source::Extent { id, .. } = piece.source {
                     *outdated_bytes.entry(id).or_default() += outdated;

@@ -15,6 +15,8 @@ pub struct Config {
     pub domain: String,
     /// What it shares with its programs.
     pub memory_bytes: u64,
+    /// How much of that the directory may take if this node votes.
+    pub directory_bytes: u64,
     /// Its process, for status.
     pub pid: u32,
     /// Its flash directory, for status.
@@ -42,6 +44,7 @@ impl Config {
             address,
             domain: format!("node-{node}"),
             memory_bytes,
+            directory_bytes: memory_bytes / 4,
             pid: 0,
             dir: String::new(),
             data_shards: 6,

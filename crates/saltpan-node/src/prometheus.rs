@@ -147,5 +147,6 @@ impl Page {
 fn is_level(name: &str) -> bool {
     name.starts_with("memory_")
         || ["used_bytes", "capacity_bytes"].iter().any(|end| name.ends_with(end))
-        || ["cache_bytes", "flash_cache_bytes", "connections", "ready"].contains(&name)
+        || ["cache_bytes", "flash_cache_bytes", "directory_bytes", "connections", "ready"]
+            .contains(&name)
 }

@@ -164,6 +164,7 @@ impl Cluster {
             shard_bytes: self.scenario.shard_bytes,
             least_coded_bytes: self.scenario.least_coded_bytes,
             scrub_rest: SCRUB_REST,
+            directory_bytes: 64 << 20,
             ..saltpan_engine::Config::new(NodeId(number as u32), address(number), 2 << 20)
         }
     }

@@ -1,15 +1,13 @@
 //! Applies committed entries to the directory, and makes images of it.
 //!
-//! An image of a large directory takes seconds to encode. The directory is lent to another thread
-//! for that: entries wait, but Raft, leases and questions go on, so the leader stays the leader.
+//! An image of a large directory takes seconds to encode. Another thread encodes a frozen copy, so
+//! nothing waits for it.
 
 use std::io;
-use std::sync::Arc;
 
 use protobuf::Message as _;
 use raft::prelude::{ConfChangeV2, Entry};
 use raft::{INVALID_ID, StateRole};
-use saltpan_directory::Directory;
 use saltpan_proto::{Version, codec};
 
 use super::{Event, Replica};
@@ -36,7 +34,7 @@ impl Replica {
     }
 
     pub(super) fn can_apply(&self) -> bool {
-        !self.unapplied.is_empty() && !self.is_imaging
+        !self.unapplied.is_empty()
     }
 
     pub(super) fn apply_some(&mut self) -> io::Result<()> {
@@ -54,7 +52,7 @@ impl Replica {
             } else if !entry.data.is_empty() {
                 self.apply_record(codec::decode(&entry.data).map_err(io::Error::other)?);
             }
-            self.directory_mut().advance(Version(entry.index));
+            self.directory.advance(Version(entry.index));
         }
         self.note_applied();
         Ok(())
@@ -63,6 +61,7 @@ impl Replica {
     /// Tells everything that waits on the directory that it has changed.
     pub(super) fn note_applied(&mut self) {
         self.shared.learn_membership(self.directory.membership());
+        self.footprint.set(self.directory.footprint_bytes());
         self.report_applied();
         self.review_leadership();
         self.review_questions();
@@ -74,17 +73,13 @@ impl Replica {
         self.raft.advance_apply_to(index);
     }
 
-    fn directory_mut(&mut self) -> &mut Directory {
-        Arc::get_mut(&mut self.directory).expect("it is lent only while no entry is applied")
-    }
-
     fn apply_record(&mut self, record: Record) {
         let command = match record {
             Record::Command(command) => command,
             Record::Admit(node) => return self.answer_admission(self.applied, node),
         };
         let version = Version(self.applied.index);
-        let (applied, effects) = self.directory_mut().apply(version, command);
+        let (applied, effects) = self.directory.apply(version, command);
         if let Some(steward) = self.leadership.as_mut().and_then(|l| l.steward.as_mut()) {
             steward.handle_applied(self.shared.host.now(), &self.directory, &effects);
         }
@@ -106,12 +101,12 @@ impl Replica {
     /// Starts on an image, if the store or another replica needs one.
     pub(super) fn start_image(&mut self) {
         let is_needed = self.writer.wants_image() || self.needs_offer();
-        if !is_needed || self.is_imaging {
+        if !is_needed || self.imaging.is_some() {
             return;
         }
-        self.is_imaging = true;
+        self.imaging = Some(self.applied.index);
         let (position, seats, directory) =
-            (self.applied, self.seats.clone(), self.directory.clone());
+            (self.applied, self.seats.clone(), self.directory.freeze());
         let (host, events) = (self.shared.host.clone(), self.events.clone());
         self.shared.host.spawn(async move {
             let image = host.compute(move || Image::new(position, seats, &directory)).await;
@@ -120,9 +115,9 @@ impl Replica {
     }
 
     pub(super) fn handle_image_made(&mut self, image: Image) {
-        self.is_imaging = false;
-        // The leader's image may have replaced the directory meanwhile.
-        if image.position != self.applied {
+        self.imaging = None;
+        // The leader's image may have replaced the log meanwhile.
+        if !self.raft.store().reaches_back_to(image.position.index) {
             return;
         }
         if self.needs_offer() {

@@ -43,6 +43,11 @@ impl MemoryLog {
         (self.base, self.entries, self.size_bytes) = (base, VecDeque::new(), 0);
     }
 
+    /// Whether every entry after `index` is here.
+    pub fn reaches_back_to(&self, index: u64) -> bool {
+        self.base.index <= index
+    }
+
     pub fn entries_from(&self, index: u64) -> impl Iterator<Item = &Entry> {
         self.entries.range(self.slot(index)..)
     }

@@ -22,6 +22,7 @@ use std::sync::Arc;
 use raft::prelude::{Entry, HardState, RaftState, RawNode};
 use saltpan_directory::Directory;
 use saltpan_proto::{NodeId, codec};
+use saltpan_runtime::Counter;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -98,11 +99,13 @@ pub(crate) struct Replica {
     shared: Arc<Shared>,
     raft: RawNode<MemoryLog>,
     /// The directory and the seats are those of the entry `applied`.
-    directory: Arc<Directory>,
+    directory: Directory,
+    footprint: Counter,
     seats: Seats,
     applied: Position,
     unapplied: VecDeque<Entry>,
-    is_imaging: bool,
+    /// The index of the image that is being encoded. The entries after it must stay in memory.
+    imaging: Option<u64>,
     /// See [`Conditions::floor`].
     floor: Position,
     was_whole: bool,
@@ -144,6 +147,7 @@ pub(crate) async fn run(
         (local.inbox, local.role, local.activity) = (None, Role::default(), Activity::Absent);
     }
     replica.leadership = None;
+    replica.footprint.set(0);
     Ok((exit, replica.writer.close().await))
 }
 
@@ -172,11 +176,12 @@ impl Replica {
         }
         Ok(Self {
             raft: raft.map_err(io::Error::other)?,
-            directory: Arc::new(directory),
+            directory,
+            footprint: shared.host.metrics().counter("directory_bytes"),
             seats: image.seats,
             applied: image.position,
             unapplied: VecDeque::new(),
-            is_imaging: false,
+            imaging: None,
             floor: conditions.floor,
             was_whole: marks.whole,
             reach: marks.reach,

@@ -103,6 +103,7 @@ impl Replica {
 
     fn trim_log(&mut self) {
         let up_to = self.raft.raft.raft_log.applied.min(self.writer.needs_entries_after());
+        let up_to = up_to.min(self.imaging.unwrap_or(u64::MAX));
         let log = self.raft.mut_store();
         let offer = log.offer.as_ref().map(|image| (image.position.index, image.directory.len()));
         let (offered, image_bytes) = offer.unwrap_or((u64::MAX, 0));

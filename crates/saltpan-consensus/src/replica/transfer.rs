@@ -1,7 +1,6 @@
 //! Sends an image of the directory to a replica that the log no longer reaches, a chunk at a time
 //! and on a bulk lane, so that heartbeats never wait for it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use raft::SnapshotStatus;
@@ -134,7 +133,7 @@ impl Replica {
         let Arrival { message, image, directory, responder } = *arrival;
         let _ = self.raft.step(message);
         let _ = responder.send(Reply::Received);
-        let mut unused = Arc::new(directory);
+        let mut unused = directory;
         if self.raft.snap().is_some_and(|snapshot| position_of(snapshot) == image.position) {
             std::mem::swap(&mut self.directory, &mut unused);
             (self.seats, self.applied) = (image.seats.clone(), image.position);

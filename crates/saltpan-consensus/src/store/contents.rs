@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use raft::prelude::{Entry, EntryType};
-use saltpan_directory::Directory;
+use saltpan_directory::{Directory, Frozen};
 use saltpan_proto::codec;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ pub(crate) struct Image {
 }
 
 impl Image {
-    pub fn new(position: Position, seats: Seats, directory: &Directory) -> Self {
+    pub fn new(position: Position, seats: Seats, directory: &Frozen) -> Self {
         Self { position, seats, directory: codec::encode(directory) }
     }
 }
@@ -71,7 +71,8 @@ pub(crate) struct Contents {
 
 impl Contents {
     pub fn empty() -> Self {
-        let image = Image::new(Position::default(), Seats::default(), &Directory::default());
+        let image =
+            Image::new(Position::default(), Seats::default(), &Directory::default().freeze());
         Self { image, entries: Vec::new(), marks: Marks::default() }
     }
 

@@ -54,6 +54,7 @@ impl Agent {
             address: address.into(),
             domain: domain.into(),
             capacity_bytes: 1 << 30,
+            directory_bytes: 1 << 40,
         };
         let Ok(Ok(Applied::Joined(life))) = self.control.submit(join, WITHIN).await else {
             return None;

@@ -6,6 +6,7 @@ use std::ops::Range;
 use saltpan_proto::{ExtentId, Piece, Source, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::leaves::{Keyed, Leaves};
 use crate::spans::{hull, intersection, length};
 
 /// Compaction works on one aligned window at a time.
@@ -27,6 +28,15 @@ pub(crate) struct Segment {
     pub born: Version,
     /// When a program last wrote them: before `born` if compaction has moved them since.
     pub written: Version,
+}
+
+/// By end, so that one descent finds the first segment of a range.
+impl Keyed for Segment {
+    type Key = u64;
+
+    fn key(&self) -> u64 {
+        self.bytes().end
+    }
 }
 
 impl Segment {
@@ -68,8 +78,7 @@ pub(crate) struct Window {
 /// Disjoint segments. Bytes in none of them are zeros.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LiveMap {
-    /// By end, so that one descent finds the first segment of a range.
-    segments: BTreeMap<u64, Segment>,
+    segments: Leaves<Segment>,
     bytes: u64,
     windows: BTreeMap<u64, Window>,
     fragmented: BTreeSet<u64>,
@@ -86,8 +95,15 @@ impl LiveMap {
 
     /// The segments within `bytes`, ascending and clipped.
     pub fn within(&self, bytes: Range<u64>) -> impl Iterator<Item = Segment> + '_ {
-        let after = self.segments.range(bytes.start.saturating_add(1)..);
-        after.map_while(move |(_, segment)| segment.clip(&bytes))
+        let after = self.segments.from(bytes.start.saturating_add(1));
+        after.map_while(move |segment| segment.clip(&bytes))
+    }
+
+    /// How many segments lie wholly within `bytes`.
+    pub fn covered(&self, bytes: &Range<u64>) -> usize {
+        let after = self.segments.from(bytes.start.saturating_add(1));
+        let ending = after.take_while(|segment| segment.bytes().end <= bytes.end);
+        ending.filter(|segment| segment.start >= bytes.start).count()
     }
 
     /// Adds a segment where there is none.
@@ -105,15 +121,15 @@ impl LiveMap {
                 self.fragmented.insert(number);
             }
         }
-        self.segments.insert(segment.bytes().end, segment);
+        self.segments.insert(segment);
     }
 
     /// Takes out exactly `bytes`. What is left of a segment stays as old as it was.
     pub fn cut(&mut self, bytes: &Range<u64>) -> Vec<Segment> {
         let taken: Vec<_> = self.within(bytes.clone()).collect();
         for part in &taken {
-            let end = self.segments.range(part.start + 1..).next().map(|(&end, _)| end);
-            let Some(whole) = end.and_then(|end| self.segments.remove(&end)) else { continue };
+            let end = self.segments.from(part.start + 1).next().map(Segment::key);
+            let Some(whole) = end.and_then(|end| self.segments.remove(end)) else { continue };
             for rest in [0..bytes.start, bytes.end..u64::MAX] {
                 whole.clip(&rest).into_iter().for_each(|rest| self.insert(rest));
             }
@@ -156,8 +172,8 @@ impl LiveMap {
     /// From the first fragment of a window to its last. Large neighbours need no rewriting.
     pub fn fragments_span(&self, number: u64) -> Option<Range<u64>> {
         let window = number * WINDOW_BYTES..(number + 1) * WINDOW_BYTES;
-        let touching = self.segments.range(window.start + 1..).map(|(_, segment)| segment);
-        touching
+        self.segments
+            .from(window.start + 1)
             .take_while(|segment| segment.start < window.end)
             .filter(|segment| segment.start >= window.start && segment.is_fragment())
             .map(Segment::bytes)

@@ -3,16 +3,44 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use saltpan_proto::Version;
+use saltpan_proto::{ExtentId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::live::Segment;
 use crate::extents::Extents;
+use crate::leaves::{Keyed, Leaves};
 use crate::spans::{earliest_start, size_class};
 
 /// Size class (see [`crate::spans`]), start and birth. Segments with one start never live at the
 /// same time, so one descent finds the only one that a version can see.
 type Key = (u8, u64, Version);
+
+/// A [`Segment`] that no longer needs to say when it was written, and so has room for its death.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Dead {
+    start: u64,
+    extent: ExtentId,
+    offset: u32,
+    len: u32,
+    born: Version,
+    /// The first version that no longer has it.
+    died: Version,
+}
+
+impl Dead {
+    fn segment(&self) -> Segment {
+        let Self { start, extent, offset, len, born, .. } = *self;
+        Segment { start, extent, offset, len, born, written: born }
+    }
+}
+
+impl Keyed for Dead {
+    type Key = Key;
+
+    fn key(&self) -> Key {
+        (size_class(&self.segment().bytes()), self.start, self.born)
+    }
+}
 
 /// Segments that only pins keep.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,8 +51,7 @@ struct Parked {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Retired {
-    /// Each with the first version that no longer has it.
-    segments: BTreeMap<Key, (Segment, Version)>,
+    segments: Leaves<Dead>,
     /// Those that the horizon has not passed, in order of death.
     recent: VecDeque<(Version, Key)>,
     /// The others, by the first and last pin that see them. They are not looked at again until one
@@ -38,9 +65,10 @@ impl Retired {
     }
 
     pub fn insert(&mut self, segment: Segment, died: Version) {
-        let key = (size_class(&segment.bytes()), segment.start, segment.born);
-        self.recent.push_back((died, key));
-        self.segments.insert(key, (segment, died));
+        let Segment { start, extent, offset, len, born, .. } = segment;
+        let dead = Dead { start, extent, offset, len, born, died };
+        self.recent.push_back((died, dead.key()));
+        self.segments.insert(dead);
     }
 
     /// The earliest death that no collection has dealt with.
@@ -58,8 +86,8 @@ impl Retired {
         found: &mut Vec<Segment>,
     ) {
         let (mut from, mut visited) = ((0, 0), 0);
-        while let Some((&(class, start, _), _)) =
-            self.segments.range((from.0, from.1, Version(0))..).next()
+        while let Some((class, start, _)) =
+            self.segments.from((from.0, from.1, Version(0))).next().map(Dead::key)
         {
             let earliest = earliest_start(class, bytes.start);
             if class != from.0 || start < earliest {
@@ -73,12 +101,11 @@ impl Retired {
                 (from, visited) = ((class + 1, 0), 0);
                 continue;
             }
-            let mut born =
-                self.segments.range((class, start, Version(0))..=(class, start, version));
-            if let Some((_, (segment, died))) = born.next_back()
-                && version < *died
+            if let Some(dead) = self.segments.up_to((class, start, version))
+                && dead.key() >= (class, start, Version(0))
+                && version < dead.died
             {
-                found.extend(segment.clip(bytes));
+                found.extend(dead.segment().clip(bytes));
             }
             visited += usize::from(start >= bytes.start);
             from = (class, start + 1);
@@ -98,8 +125,8 @@ impl Retired {
             still_pinned
         });
         for key in keys {
-            let Some((segment, died)) = self.segments.get(&key) else { continue };
-            let mut seeing = pins.range(segment.born..*died);
+            let Some(segment) = self.segments.get(key) else { continue };
+            let mut seeing = pins.range(segment.born..segment.died);
             if let Some(&first) = seeing.next() {
                 let last = seeing.next_back().map_or(first, |&last| last);
                 let parked = self.parked.entry((first, last)).or_default();
@@ -107,7 +134,7 @@ impl Retired {
                 parked.flash_bytes += extents.flash_bytes(segment.extent, segment.len.into());
             } else {
                 extents.release(segment.extent, segment.len.into());
-                self.segments.remove(&key);
+                self.segments.remove(key);
             }
         }
     }

@@ -77,6 +77,7 @@ impl Pool {
             address: format!("node-{node}:1"),
             domain: node.to_string(),
             capacity_bytes: 1 << 30,
+            directory_bytes: 1 << 40,
         }
     }
 

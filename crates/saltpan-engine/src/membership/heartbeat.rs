@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{Answer, Applied, Command, Heartbeat, Query};
 use saltpan_proto::{Life, Result};
 use tokio::time::{sleep, timeout};
@@ -52,6 +53,7 @@ async fn join(node: &Node) -> Result<Life> {
         address: config.address.clone(),
         domain: config.domain.clone(),
         capacity_bytes: node.store.capacity_bytes(),
+        directory_bytes: config.directory_bytes,
     };
     match node.submit(command).await? {
         Applied::Joined(life) => Ok(life),
@@ -72,7 +74,7 @@ async fn refresh_membership(node: &Node) -> Result<()> {
 /// A node cannot know that its disk is current, so it says what it lacks before it counts as a copy.
 /// Never returns.
 async fn enter_service(node: &Node, life: Life) {
-    retry(|| upkeep::audit(node)).await;
+    retry(|| upkeep::audit(node, Freshness::Newest)).await;
     retry(|| node.submit(Command::Ready { node: node.config.node, life })).await;
     retry(|| refresh_membership(node)).await;
     node.lease.set_life(Some(life));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use saltpan_proto::directory::{Applied, ArrayWrite, Command, Commit, Pin};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{Committed, Error, Intent, Life, NodeId, Outcome, Result, Source};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Transaction;
 use crate::membership::Job;
@@ -17,6 +17,8 @@ use crate::shards::Placed;
 const LAST_WORD: Duration = Duration::from_millis(700);
 /// An abort waits this long for its locks to be freed; after that they are freed in the background.
 const ABORT_WITHIN: Duration = Duration::from_secs(5);
+/// The pause before a record for which the directory had no room is sent again.
+const CROWDED_PAUSE: Duration = Duration::from_millis(400);
 
 pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Committed> {
     let deadline = Instant::now() + within;
@@ -28,8 +30,8 @@ pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Commit
     };
     // A view that outlives the transaction goes on reading its extents, at the commit's version.
     let _floor = txn.node.pins.floor();
-    let published =
-        timeout_at(deadline - LAST_WORD.min(within / 2), protect_and_publish(txn, job)).await;
+    let stop_at = deadline - LAST_WORD.min(within / 2);
+    let published = timeout_at(stop_at, protect_and_publish(txn, job, stop_at)).await;
     let too_slow = || {
         Error::Refused(
             "it could not be saved in time; see `saltpan status`, and run it again".into(),
@@ -58,7 +60,7 @@ pub(super) async fn abort(txn: &Transaction) {
     }
 }
 
-async fn protect_and_publish(txn: &Transaction, job: &Job) -> Result<Committed> {
+async fn protect_and_publish(txn: &Transaction, job: &Job, stop_at: Instant) -> Result<Committed> {
     for range in &txn.ranges {
         range.draft.finish().await;
     }
@@ -84,11 +86,26 @@ async fn protect_and_publish(txn: &Transaction, job: &Job) -> Result<Committed> 
                 let doubt = |id, life| stale.contains(&id) && vouched.contains(&(id, life));
                 txn.outgoing.mend(&doubt).await?;
             }
+            Ok(Ok(Applied::Crowded)) => wait_for_room(txn, stop_at).await?,
             Ok(Ok(other)) => return Err(unexpected(other)),
             Ok(Err(error)) => return Err(error),
             Err(silence) => return Err(Error::Refused(silence.why)),
         }
     }
+}
+
+/// Holds the writer back, which also gives compaction the quiet that it waits for.
+async fn wait_for_room(txn: &Transaction, stop_at: Instant) -> Result<()> {
+    txn.node.count("commits_held_back", 1);
+    if Instant::now() + 2 * CROWDED_PAUSE >= stop_at {
+        return Err(Error::NoSpace(
+            "the arrays are in more pieces than the directory has memory for; write longer runs, \
+             delete arrays or snapshots, or give every node more memory"
+                .into(),
+        ));
+    }
+    sleep(CROWDED_PAUSE).await;
+    Ok(())
 }
 
 /// Makes a refusal final. A record that was sent may still land, and then only the directory can

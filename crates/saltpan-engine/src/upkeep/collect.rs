@@ -112,11 +112,12 @@ async fn report_missing(node: &Node, mut listed: Vec<ShardKey>) -> Result<()> {
 
 /// Compares everything on this flash with the directory's list: reports what is missing, and has
 /// what is unlisted judged.
-pub(crate) async fn audit(node: &Node) -> Result<()> {
+pub(crate) async fn audit(node: &Node, freshness: Freshness) -> Result<()> {
     let mut unlisted = BTreeSet::from_iter(node.store.keys());
     let mut after = None;
     loop {
-        let listed = match node.ask(Query::Holdings { node: node.config.node, after }).await? {
+        let query = Query::Holdings { node: node.config.node, after };
+        let listed = match node.control.ask(query, freshness, PATIENCE).await? {
             Answer::Holdings(listed) => listed,
             other => return Err(unexpected(other)),
         };
@@ -137,8 +138,10 @@ pub(super) async fn audit_for_ever(node: Arc<Node>) {
         let interval =
             LEAST_AUDIT_INTERVAL + AUDIT_INTERVAL_PER_SHARD * node.store.keys().len() as u32;
         sleep(interval + Duration::from_millis(node.host.random() % 5000)).await;
+        // Any voter will do: what a stale list gets wrong is checked again before anything changes.
+        let freshness = Freshness::AtLeast(node.pins.newest_known());
         if node.lease.life().is_some()
-            && let Err(error) = audit(&node).await
+            && let Err(error) = audit(&node, freshness).await
         {
             debug!(%error, "an audit was cut short");
         }

@@ -22,6 +22,8 @@ pub enum Command {
         address: String,
         domain: String,
         capacity_bytes: u64,
+        /// The memory that it would give the directory as a voter.
+        directory_bytes: u64,
     },
     /// The node no longer has these shards, or they are damaged.
     Missing { node: NodeId, shards: Vec<ShardKey> },
@@ -36,8 +38,8 @@ pub enum Command {
     Catalog { txn: TxnId, user: User, change: CatalogChange, fresh_id: ArrayId },
     /// Takes all of a transaction's locks at once, or queues for them. Answers `Granted` or `Queued`.
     Lock(LockRequest),
-    /// Publishes a transaction and frees its locks. Answers `Committed` or `StaleHolders`; any error
-    /// is a final refusal.
+    /// Publishes a transaction and frees its locks. Answers `Committed`, `StaleHolders` or
+    /// `Crowded`; any error is a final refusal.
     Commit(Commit),
     /// Refuses a transaction unless it has committed, and frees its locks. Answers `Outcome`. Its
     /// shards stay until it is closed or its node's life ends, for views that outlive it.
@@ -131,4 +133,7 @@ pub enum Applied {
     /// replace them and send it again.
     StaleHolders(Vec<NodeId>),
     Outcome(Outcome),
+    /// The voters have no memory for this record. The transaction is still undecided: send it again
+    /// once compaction and collection have had time to make room.
+    Crowded,
 }

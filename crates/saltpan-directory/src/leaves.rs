@@ -1,0 +1,218 @@
+//! A sorted collection that wastes no room, and that is cheap to copy.
+//!
+//! `BTreeMap` leaves its nodes half empty when keys come in order, as a commit's do, and stores each
+//! key beside a value that already holds it. Here items lie in short vectors of just their size.
+//! Copies share those until one of them changes, which is how an image is made without a pause.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+
+use serde::de::{SeqAccess, Visitor};
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+const MAX_LEAF: usize = 64;
+const GROWTH: usize = 4;
+
+/// An item that knows its place in the order.
+pub(crate) trait Keyed: Clone {
+    type Key: Copy + Ord;
+
+    fn key(&self) -> Self::Key;
+}
+
+#[derive(Clone)]
+pub(crate) struct Leaves<T: Keyed> {
+    /// None is empty. Each is filed under a key above all earlier items, and not above its own.
+    leaves: BTreeMap<T::Key, Arc<Vec<T>>>,
+    len: usize,
+}
+
+impl<T: Keyed> Leaves<T> {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.leaves.values().flat_map(|leaf| leaf.iter())
+    }
+
+    /// The items from `key` on, in order.
+    pub fn from(&self, key: T::Key) -> impl Iterator<Item = &T> {
+        let first = self
+            .leaf(key)
+            .map_or(&[][..], |leaf| &leaf[leaf.partition_point(|item| item.key() < key)..]);
+        let later = std::iter::once(key)
+            .flat_map(|key| self.leaves.range((Excluded(key), Unbounded)))
+            .flat_map(|(_, leaf)| leaf.iter());
+        first.iter().chain(later)
+    }
+
+    /// The last item that is not after `key`.
+    pub fn up_to(&self, key: T::Key) -> Option<&T> {
+        let mut leaves = self.leaves.range(..=key).rev();
+        leaves.find_map(|(_, leaf)| leaf[..leaf.partition_point(|item| item.key() <= key)].last())
+    }
+
+    pub fn get(&self, key: T::Key) -> Option<&T> {
+        let leaf = self.leaf(key)?;
+        Some(&leaf[leaf.binary_search_by_key(&key, T::key).ok()?])
+    }
+
+    /// The caller must not change the item's key.
+    pub fn get_mut(&mut self, key: T::Key) -> Option<&mut T> {
+        let (_, leaf) = self.leaves.range_mut(..=key).next_back()?;
+        let at = leaf.binary_search_by_key(&key, T::key).ok()?;
+        Some(&mut Arc::make_mut(leaf)[at])
+    }
+
+    /// Adds an item, in place of any with the same key.
+    pub fn insert(&mut self, item: T) {
+        let key = item.key();
+        if self.leaves.first_key_value().is_none_or(|(&first, _)| key < first) {
+            let first = self.leaves.pop_first().map(|(_, leaf)| leaf);
+            self.leaves.insert(key, first.unwrap_or_default());
+        }
+        let Some((_, leaf)) = self.leaves.range_mut(..=key).next_back() else { return };
+        let leaf = Arc::make_mut(leaf);
+        let at = match leaf.binary_search_by_key(&key, T::key) {
+            Ok(at) => return leaf[at] = item,
+            Err(at) => at,
+        };
+        if leaf.len() == leaf.capacity() {
+            leaf.reserve_exact(GROWTH);
+        }
+        leaf.insert(at, item);
+        self.len += 1;
+        if leaf.len() > MAX_LEAF {
+            let upper = leaf.split_off(MAX_LEAF / 2);
+            leaf.shrink_to_fit();
+            self.leaves.insert(upper[0].key(), Arc::new(upper));
+        }
+    }
+
+    pub fn remove(&mut self, key: T::Key) -> Option<T> {
+        let (&filed, leaf) = self.leaves.range_mut(..=key).next_back()?;
+        let at = leaf.binary_search_by_key(&key, T::key).ok()?;
+        let leaf = Arc::make_mut(leaf);
+        let item = leaf.remove(at);
+        self.len -= 1;
+        if leaf.capacity() > leaf.len() + 2 * GROWTH {
+            leaf.shrink_to_fit();
+        }
+        if leaf.len() < MAX_LEAF / 4 {
+            self.dissolve(filed);
+        }
+        Some(item)
+    }
+
+    /// Gives a short leaf's items to the leaf before it.
+    fn dissolve(&mut self, filed: T::Key) {
+        let is_first = self.leaves.range(..filed).next().is_none();
+        if is_first && !self.leaves[&filed].is_empty() {
+            return;
+        }
+        let items = self.leaves.remove(&filed).map(Arc::unwrap_or_clone).unwrap_or_default();
+        self.len -= items.len();
+        items.into_iter().for_each(|item| self.insert(item));
+    }
+
+    fn leaf(&self, key: T::Key) -> Option<&[T]> {
+        self.leaves.range(..=key).next_back().map(|(_, leaf)| leaf.as_slice())
+    }
+}
+
+impl<T: Keyed> Default for Leaves<T> {
+    fn default() -> Self {
+        Self { leaves: BTreeMap::new(), len: 0 }
+    }
+}
+
+impl<T: Keyed + PartialEq> PartialEq for Leaves<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.iter().eq(other.iter())
+    }
+}
+
+impl<T: Keyed + Eq> Eq for Leaves<T> {}
+
+impl<T: Keyed + fmt::Debug> fmt::Debug for Leaves<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_list().entries(self.iter()).finish()
+    }
+}
+
+impl<T: Keyed + Serialize> Serialize for Leaves<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut items = serializer.serialize_seq(Some(self.len))?;
+        self.iter().try_for_each(|item| items.serialize_element(item))?;
+        items.end()
+    }
+}
+
+impl<'de, T: Keyed + Deserialize<'de>> Deserialize<'de> for Leaves<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(Self::default())
+    }
+}
+
+impl<'de, T: Keyed + Deserialize<'de>> Visitor<'de> for Leaves<T> {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a sequence")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Self, A::Error> {
+        while let Some(item) = items.next_element()? {
+            self.insert(item);
+        }
+        Ok(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    impl Keyed for (u16, u8) {
+        type Key = u16;
+
+        fn key(&self) -> u16 {
+            self.0
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+
+        #[test]
+        fn it_agrees_with_a_b_tree_and_leaves_its_copies_alone(
+            steps in prop::collection::vec((0..600u16, 1..80u16, any::<Option<u8>>()), 0..80),
+        ) {
+            let (mut leaves, mut model) = (Leaves::default(), BTreeMap::new());
+            for (first, count, value) in steps {
+                let (copy, before) = (leaves.clone(), model.clone());
+                for key in first..first + count {
+                    match value {
+                        Some(value) => (leaves.insert((key, value)), model.insert(key, value)).0,
+                        None => assert_eq!(leaves.remove(key), model.remove_entry(&key)),
+                    }
+                }
+                prop_assert!(copy.iter().copied().eq(before));
+                prop_assert_eq!(leaves.len(), model.len());
+                prop_assert!(leaves.leaves.len() <= 1 + model.len() / (MAX_LEAF / 4));
+                for key in [0, first, first + count] {
+                    let pair = |(&key, &value): (&u16, &u8)| (key, value);
+                    prop_assert!(leaves.from(key).copied().eq(model.range(key..).map(pair)));
+                    let last = model.range(..=key).next_back().map(pair);
+                    prop_assert_eq!(leaves.up_to(key).copied(), last);
+                }
+            }
+        }
+    }
+}
