@@ -22,18 +22,14 @@ use anyhow::{Context, Result};
 pub use demo::{DemoArgs, demo};
 // The C code links against its functions.
 use saltpan_c as _;
+pub use standins::Standins;
 
 use crate::report::Report;
 
-/// The arguments of `saltpan bench`.
-#[derive(Debug, clap::Args)]
-pub struct BenchArgs {
-    #[command(subcommand)]
-    command: Command,
-}
-
+/// The subcommands of `saltpan bench` that are about the campaign.
+#[allow(missing_docs, reason = "the fields are only passed on to `bench`")]
 #[derive(Debug, clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// Run the campaign on a temporary stand-in pool, check every answer, and report by phase.
     Campaign {
         #[command(flatten)]
@@ -53,8 +49,9 @@ enum Command {
     },
 }
 
+/// Where a report goes.
 #[derive(Debug, clap::Args)]
-struct Output {
+pub struct Output {
     /// Print the report as JSON.
     #[arg(long)]
     json: bool,
@@ -75,9 +72,9 @@ impl Output {
     }
 }
 
-/// Runs `saltpan bench`.
-pub fn bench(args: BenchArgs) -> Result<()> {
-    match args.command {
+/// Runs one of them.
+pub fn bench(command: Command) -> Result<()> {
+    match command {
         Command::Campaign { settings, output } => output.deliver(&campaign::run(&settings)?),
         Command::Rank(rank) => rank.run(),
         Command::Report { logs, output } => {

@@ -75,6 +75,7 @@ impl Standins {
         Ok(pool)
     }
 
+    /// Where the pool is.
     pub fn dir(&self) -> &Path {
         &self.dir
     }

@@ -58,8 +58,8 @@ pub enum Command {
     Export(HandedOver),
     /// Run a small job on a temporary pool through two node losses, and check its answers
     Demo(saltpan_campaign::DemoArgs),
-    /// Measure the pool on its main job, the campaign
-    Bench(saltpan_campaign::BenchArgs),
+    /// Measure the pool: on its main job, the campaign, and at scale
+    Bench(saltpan_bench::BenchArgs),
     /// Return once a node can be switched off with no loss of protection
     Drain {
         /// The node

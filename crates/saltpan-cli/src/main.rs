@@ -69,7 +69,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Drain { node, cancel: true } => drain::cancel(&target, node),
         Command::Catalog(command) => catalog::run(&target, command),
         Command::Demo(args) => saltpan_campaign::demo(args),
-        Command::Bench(args) => saltpan_campaign::bench(args),
+        Command::Bench(args) => saltpan_bench::bench(args),
         Command::Import(rest) => python::hand_over(&target, "import", &rest.args),
         Command::Export(rest) => python::hand_over(&target, "export", &rest.args),
     }

@@ -1,0 +1,145 @@
+//! The clients' loops. A cell holds its row's number and how often it has been written.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use saltpan_client::{ArrayId, Axis, Index, Intent, Pool, Transaction};
+
+use super::freshness::tick_now;
+use crate::arrays::begin;
+use crate::log::Log;
+
+pub const ROW_BYTES: u64 = 64 << 20;
+const CELL_BYTES: usize = 16;
+/// A prime larger than any number of rows. It scatters the popular ones over the array.
+const SCATTER: u64 = 2_654_435_761;
+/// One begin in this many reads what this worker last committed.
+const CHASE_ONE_IN: u64 = 16;
+
+pub struct Cells {
+    pub array: ArrayId,
+    pub rows: u64,
+    /// Row `r` is written only by client `r % all_clients`, so no commit waits for a lock.
+    pub all_clients: u64,
+    /// The row and count of this worker's last commit to have returned.
+    pub last_commit: Mutex<Option<(u64, u64)>>,
+}
+
+/// One of `0..count`: the `k`th most popular with a chance near `1/k`.
+fn zipf(count: u64) -> u64 {
+    let rank = ((count + 1) as f64).powf(rand::random()) as u64 - 1;
+    rank * SCATTER % count
+}
+
+fn cell_of(row: u64) -> Index {
+    Index(vec![Axis::At(row as i64), Axis::range(0, CELL_BYTES as i64)])
+}
+
+/// Reads a cell, and checks that it is this row's and has been written at least `least` times.
+fn read(txn: &Transaction, offset: u64, (row, least): (u64, u64), log: &mut Log) -> Result<()> {
+    let mut cell = [0; CELL_BYTES];
+    txn.read_into(0, offset, &mut cell)?;
+    let cell = u128::from_le_bytes(cell);
+    let (found, count) = ((cell >> 64) as u64, cell as u64);
+    log.check(found == row && count >= least, || {
+        format!("row {row}, written {least} times or more, read as row {found}, {count} times")
+    });
+    Ok(())
+}
+
+impl Cells {
+    fn last_commit(&self) -> MutexGuard<'_, Option<(u64, u64)>> {
+        self.last_commit.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Reads popular cells in one transaction over the whole array.
+    pub fn look_up_until(&self, pool: &Pool, until: Instant, log: &mut Log) -> Result<()> {
+        let txn = begin(pool, self.array, Intent::Read(Index::default()))?;
+        while let Some(started) = Some(Instant::now()).filter(|&now| now < until) {
+            let row = zipf(self.rows);
+            read(&txn, row * ROW_BYTES, (row, 1), log)?;
+            log.record("lookup", started.elapsed());
+        }
+        Ok(())
+    }
+
+    pub fn begin_until(&self, pool: &Pool, until: Instant, log: &mut Log) -> Result<()> {
+        while let Some(started) = Some(Instant::now()).filter(|&now| now < until) {
+            let chased = self.last_commit().filter(|_| rand::random_range(0..CHASE_ONE_IN) == 0);
+            let (wanted, tick) = (chased.unwrap_or_else(|| (zipf(self.rows), 1)), tick_now());
+            let txn = begin(pool, self.array, Intent::Read(cell_of(wanted.0)))?;
+            log.note_begun(tick, txn.version().0);
+            read(&txn, 0, wanted, log)?;
+            log.record("begin_and_read", started.elapsed());
+        }
+        Ok(())
+    }
+}
+
+/// A client, and what it has committed to its rows since they were loaded.
+pub struct Committer {
+    pub pool: Pool,
+    number: u64,
+    counts: BTreeMap<u64, u64>,
+}
+
+impl Committer {
+    pub fn new(pool: Pool, number: u64) -> Self {
+        Self { pool, number, counts: BTreeMap::new() }
+    }
+
+    pub fn load(&self, cells: &Cells, log: &mut Log) -> Result<()> {
+        log.mark("load");
+        for row in (self.number..cells.rows).step_by(cells.all_clients as usize) {
+            log.time("load_commit", || self.write(cells, row, 1))?;
+        }
+        log.mark("load");
+        Ok(())
+    }
+
+    /// Returns the commit's version.
+    fn write(&self, cells: &Cells, row: u64, count: u64) -> saltpan_client::Result<u64> {
+        let txn = begin(&self.pool, cells.array, Intent::Write(cell_of(row)))?;
+        txn.write_from(0, 0, &(u128::from(row) << 64 | u128::from(count)).to_le_bytes())?;
+        Ok(txn.commit()?.version.0)
+    }
+
+    /// Times each whole transaction, begin included, under `name`.
+    pub fn commit_until(
+        &mut self,
+        cells: &Cells,
+        until: Instant,
+        pause: Duration,
+        name: &str,
+        log: &mut Log,
+    ) {
+        let (own_rows, failed) =
+            ((cells.rows - self.number).div_ceil(cells.all_clients), format!("failed_{name}"));
+        while Instant::now() < until {
+            let row = zipf(own_rows) * cells.all_clients + self.number;
+            let count = self.counts.get(&row).map_or(2, |count| count + 1);
+            let written = log.time(name, || self.write(cells, row, count));
+            if let Some(version) = log.tolerate(&failed, written) {
+                log.note_committed(tick_now(), version);
+                self.counts.insert(row, count);
+                *cells.last_commit() = Some((row, count));
+            }
+            std::thread::sleep(pause);
+        }
+    }
+
+    /// Checks that no commit was lost.
+    pub fn read_back(&self, cells: &Cells, log: &mut Log) -> Result<()> {
+        for (&row, &count) in &self.counts {
+            read(
+                &begin(&self.pool, cells.array, Intent::Read(cell_of(row)))?,
+                0,
+                (row, count),
+                log,
+            )?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,176 @@
+//! The directory under load: lookups, begins and small commits on a large map.
+//!
+//! The array has a row of 64 MiB for each entry, and only a small *cell* at the start of each row is
+//! written. So the map, its extents and its address space are those of a vast dataset, and the flash
+//! that it takes is not.
+
+mod clients;
+mod freshness;
+
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use self::clients::{Cells, Committer, ROW_BYTES};
+use crate::log::Log;
+use crate::losses::{self, Victims};
+use crate::report::Report;
+use crate::snapshot::Interval;
+use crate::team::Team;
+
+const END_LIMIT_MS: f64 = 10_000.0;
+/// In the phases that are not about commits, one committer on each node goes on at this pace.
+const BACKGROUND_PAUSE: Duration = Duration::from_millis(50);
+const PHASES: [Phase; 3] = [Phase::Lookups, Phase::Begins, Phase::Commits];
+
+#[derive(Clone, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
+pub struct Directory {
+    /// How many entries the map has, each with an extent of its own. 900000 stand for 60 TB.
+    #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u64).range(1..1 << 30))]
+    entries: u64,
+    /// How many clients each worker has: threads, each with a connection of its own.
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u64).range(1..=256))]
+    clients: u64,
+    /// How long each phase runs.
+    #[arg(long, default_value_t = 10)]
+    seconds: u64,
+    /// By how much the machines' clocks may differ, for the check of freshness between them.
+    #[arg(long, default_value_t = 0)]
+    clock_skew_ms: u64,
+    /// Add a phase of commits in which the leader and another voter are killed.
+    #[arg(long)]
+    kill_two: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    /// Small reads inside transactions that stay open.
+    Lookups,
+    /// A transaction for each small read.
+    Begins,
+    Commits,
+    /// One committer on each node, while two voters die.
+    Failover,
+}
+
+impl Phase {
+    fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+}
+
+impl Directory {
+    pub fn work(&self, team: &mut Team) -> Result<Log> {
+        let all_clients = team.workers * self.clients;
+        ensure!(self.entries >= all_clients, "give at least {all_clients} --entries");
+        let array = team.array("cells", &[self.entries, ROW_BYTES])?;
+        let cells = Cells { array, rows: self.entries, all_clients, last_commit: Mutex::default() };
+        let committers =
+            team.share(all_clients).map(|number| Ok(Committer::new(team.connect()?, number)));
+        let mut committers: Vec<_> = committers.collect::<Result<_>>()?;
+        let mut log = Log::default();
+        team.snapshot("empty", &mut log)?;
+        log.merge(Log::of_threads(&mut committers, |client, log| client.load(&cells, log))?);
+        team.snapshot("load", &mut log)?;
+        for phase in PHASES {
+            log.merge(self.run(phase, &cells, &mut committers)?);
+            team.snapshot(&phase.name(), &mut log)?;
+        }
+        if self.kill_two {
+            self.fail_over(team, &cells, &mut committers, &mut log)?;
+        }
+        if team.present.contains(&team.worker) {
+            log.merge(Log::of_threads(&committers, |client, log| client.read_back(&cells, log))?);
+            team.finish()?;
+        }
+        Ok(log)
+    }
+
+    fn run(&self, phase: Phase, cells: &Cells, committers: &mut [Committer]) -> Result<Log> {
+        let (name, until) = (phase.name(), Instant::now() + Duration::from_secs(self.seconds));
+        Log::of_threads(committers.iter_mut().enumerate(), |(place, client), log| {
+            log.mark(&name);
+            match (phase, place) {
+                (Phase::Commits, _) => {
+                    client.commit_until(cells, until, Duration::ZERO, "commit", log)
+                }
+                (_, 0) => {
+                    client.commit_until(
+                        cells,
+                        until,
+                        BACKGROUND_PAUSE,
+                        &format!("commit_during_{name}"),
+                        log,
+                    );
+                }
+                (Phase::Lookups, _) => cells.look_up_until(&client.pool, until, log)?,
+                (Phase::Begins, _) => cells.begin_until(&client.pool, until, log)?,
+                (Phase::Failover, _) => {}
+            }
+            log.mark(&name);
+            Ok(())
+        })
+    }
+
+    fn fail_over(
+        &self,
+        team: &mut Team,
+        cells: &Cells,
+        committers: &mut [Committer],
+        log: &mut Log,
+    ) -> Result<()> {
+        let victims = Victims::choose(team, true)?;
+        victims.dismiss(team);
+        if victims.includes(team.worker) {
+            return victims.strike(team.worker, Duration::from_secs(self.seconds) / 5, log);
+        }
+        std::thread::scope(|scope| {
+            let commits = scope.spawn(|| self.run(Phase::Failover, cells, committers));
+            if team.is_head() {
+                victims.watch_recovery(&team.pool, log)?;
+            }
+            log.merge(commits.join().map_err(|_| anyhow::anyhow!("a client panicked"))??);
+            anyhow::Ok(())
+        })?;
+        team.meet()
+    }
+
+    pub fn report(&self, log: &Log, report: &mut Report) {
+        let skew = Duration::from_millis(self.clock_skew_ms);
+        report.check(freshness::holds(log, skew), "a begin missed a commit that had returned");
+        report.check(log.count("failed_commit") == 0, "a commit failed without a fault");
+        let rate = |count: u64, phase| count as f64 / log.seconds(phase, phase);
+        let (lookups, begins) = (log.latency("lookup").count, log.latency("begin_and_read").count);
+        report.figure("load_commits_per_s", rate(log.latency("load_commit").count, "load"));
+        report.figure("lookups_per_s", rate(lookups, "lookups"));
+        report.figure("begins_per_s", rate(begins, "begins"));
+        report.figure("commits_per_s", rate(log.latency("commit").count, "commits"));
+
+        let names = ["empty", "load", "lookups", "begins", "commits"];
+        let intervals = names.windows(2).filter_map(|pair| Interval::new(log, pair[0], pair[1]));
+        let intervals: Vec<_> = intervals.collect();
+        for (name, interval) in names[1..].iter().zip(&intervals) {
+            report.figure(&format!("{name}_leader_cores"), interval.leader_cores("cpu_us"));
+            let directory_cores = interval.leader_cores("directory_cpu_us");
+            report.figure(&format!("{name}_leader_directory_thread_cores"), directory_cores);
+        }
+        let [load, looking, beginning, _] = &intervals[..] else { return };
+        let share =
+            |interval: &Interval, name, of: u64| interval.gains(name).sum() as f64 / of as f64;
+        report.figure("lookups_share_at_a_voter", share(looking, "map_pages_fetched", lookups));
+        report.figure("begins_questions_to_leader_each", share(beginning, "begin_batches", begins));
+        report.figure("map_entries", load.after.map_entries);
+        report.figure("extents", load.after.extents);
+        let grown = load.gains("memory_used_bytes");
+        let others = load.gains("memory_used_bytes").without(&load.after.voters).mean();
+        let directory_bytes = grown.of(load.after.leader) as f64 - others;
+        report.figure("leader_bytes_per_entry", directory_bytes / self.entries as f64);
+        if self.kill_two {
+            let stall_ms = log.latency("commit_during_failover").max_ms;
+            report.check(stall_ms <= END_LIMIT_MS, "a failover stalled a commit for over 10 s");
+            losses::report(log, report);
+        }
+    }
+}

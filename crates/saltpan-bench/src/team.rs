@@ -1,0 +1,183 @@
+//! The workers of one run, and how they meet through the pool.
+//!
+//! Each arrival at a meeting is an append. The commit tells the last one that it is the last, and it
+//! alone writes what the others wait for, so a meeting costs the pool the same for each worker
+//! however many there are.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use saltpan_client::{ArrayId, ArraySpec, CatalogChange, Error, Index, Intent, Outcome, Pool};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::arrays::begin;
+use crate::log::Log;
+use crate::snapshot::Snapshot;
+
+const MEET_WITHIN: Duration = Duration::from_secs(600);
+/// How long calls are repeated while the pool gets over a loss.
+const PERSIST_FOR: Duration = Duration::from_secs(30);
+/// Nodes publish some counters only a few times a second.
+const COUNTERS_LAG: Duration = Duration::from_millis(250);
+
+pub struct Team {
+    pub pool: Pool,
+    pub worker: u64,
+    pub workers: u64,
+    /// The workers that still come to meetings. The first is the *head*.
+    pub present: Vec<u64>,
+    prefix: String,
+    arrivals: ArrayId,
+    /// The number of arrivals at the last meeting that is over.
+    release: ArrayId,
+    arrivals_due: u64,
+    made: Vec<String>,
+}
+
+/// Repeats a call for as long as it changes nothing.
+fn persist<T>(call: impl Fn() -> saltpan_client::Result<T>) -> Result<T> {
+    let started = Instant::now();
+    loop {
+        match call() {
+            Err(Error::Unavailable(_) | Error::Refused(_)) if started.elapsed() < PERSIST_FOR => {
+                std::thread::sleep(Duration::from_millis(100));
+            }
+            result => return Ok(result?),
+        }
+    }
+}
+
+fn open_or_create(pool: &Pool, name: &str, shape: &[u64], attrs: &str) -> Result<ArrayId> {
+    let (shape, dtype, attrs) = (shape.into(), "|u1".into(), attrs.into());
+    let spec = ArraySpec { name: name.into(), shape, dtype, item_bytes: 1, scratch: false, attrs };
+    let array = persist(|| match pool.create(spec.clone(), 0o600) {
+        Err(Error::AlreadyExists(_)) => pool.open(name),
+        created => created,
+    });
+    Ok(array?.id)
+}
+
+impl Team {
+    pub fn join(prefix: &str, worker: u64, workers: u64) -> Result<Self> {
+        let pool = Pool::connect()?;
+        Ok(Self {
+            arrivals: open_or_create(&pool, &format!("{prefix}/arrivals"), &[0], "{}")?,
+            release: open_or_create(&pool, &format!("{prefix}/release"), &[8], "{}")?,
+            pool,
+            worker,
+            workers,
+            present: (0..workers).collect(),
+            prefix: prefix.into(),
+            arrivals_due: 0,
+            made: Vec::new(),
+        })
+    }
+
+    pub fn is_head(&self) -> bool {
+        self.present.first() == Some(&self.worker)
+    }
+
+    /// Another connection to this worker's node, as a program of its own would have.
+    pub fn connect(&self) -> Result<Pool> {
+        Ok(Pool::connect_socket(self.pool.socket())?)
+    }
+
+    /// This worker's share of `count` things. Consecutive things go to different workers.
+    pub fn share(&self, count: u64) -> impl Iterator<Item = u64> + use<> {
+        let place = self.present.iter().position(|&worker| worker == self.worker);
+        (place.map_or(count, |place| place as u64)..count).step_by(self.present.len())
+    }
+
+    /// An array of bytes that all the workers share.
+    pub fn array(&mut self, name: &str, shape: &[u64]) -> Result<ArrayId> {
+        let name = format!("{}/{name}", self.prefix);
+        self.made.push(name.clone());
+        open_or_create(&self.pool, &name, shape, "{}")
+    }
+
+    /// Returns when all who are present have called it.
+    pub fn meet(&mut self) -> Result<()> {
+        self.arrivals_due += self.present.len() as u64;
+        let (pool, due) = (&self.pool, self.arrivals_due);
+        let arrived = persist(|| {
+            let txn = begin(pool, self.arrivals, Intent::Append(1))?;
+            match txn.commit() {
+                Ok(committed) => Ok(committed.appended_at[0] + 1),
+                Err(Error::OutcomeUnknown(id)) if pool.outcome(id)? == Outcome::Refused => {
+                    Err(Error::Refused("the arrival was lost".into()))
+                }
+                Err(Error::OutcomeUnknown(_)) => Ok(pool.open(&self.name("arrivals"))?.spec.rows()),
+                Err(error) => Err(error),
+            }
+        })?;
+        anyhow::ensure!(
+            arrived <= due,
+            "this pool has had a run of that name; give a new --prefix"
+        );
+        if arrived == due {
+            return persist(|| {
+                let txn = begin(pool, self.release, Intent::Write(Index::default()))?;
+                txn.write_from(0, 0, &due.to_le_bytes())?;
+                txn.commit().map(drop)
+            });
+        }
+        self.wait_for_release()
+    }
+
+    fn wait_for_release(&self) -> Result<()> {
+        let (pool, started) = (&self.pool, Instant::now());
+        loop {
+            let (released, seen) = persist(|| {
+                let txn = begin(pool, self.release, Intent::Read(Index::default()))?;
+                let mut word = [0; 8];
+                txn.read_into(0, 0, &mut word)?;
+                Ok((u64::from_le_bytes(word), txn.version()))
+            })?;
+            if released >= self.arrivals_due {
+                return Ok(());
+            }
+            let left = MEET_WITHIN.checked_sub(started.elapsed());
+            let left = left.context("some workers never came; see their output")?;
+            // Whatever ends the wait, the next read tells what has happened.
+            let _ = pool.wait_for_change(self.release, Index::default(), seen, Some(left));
+        }
+    }
+
+    /// Gives every worker what the head has worked out. It must serialize as a JSON object.
+    pub fn announce<T: Serialize + DeserializeOwned>(
+        &mut self,
+        name: &str,
+        decide: impl FnOnce(&Pool) -> Result<T>,
+    ) -> Result<T> {
+        let name = self.name(name);
+        if self.is_head() {
+            open_or_create(&self.pool, &name, &[0], &serde_json::to_string(&decide(&self.pool)?)?)?;
+        }
+        self.meet()?;
+        Ok(serde_json::from_str(&persist(|| self.pool.open(&name))?.spec.attrs)?)
+    }
+
+    /// Meets, and has the head note every node's counters while the others wait.
+    pub fn snapshot(&mut self, name: &str, log: &mut Log) -> Result<()> {
+        self.meet()?;
+        if self.is_head() {
+            std::thread::sleep(COUNTERS_LAG);
+            log.snapshots.insert(name.into(), Snapshot::take(&self.pool)?);
+        }
+        self.meet()
+    }
+
+    /// Meets for the last time, and deletes the experiment's arrays.
+    pub fn finish(&mut self) -> Result<()> {
+        self.meet()?;
+        for name in self.made.iter().filter(|_| self.is_head()) {
+            self.pool.change(CatalogChange::Delete { name: name.clone() })?;
+        }
+        Ok(())
+    }
+
+    fn name(&self, name: &str) -> String {
+        format!("{}/{name}", self.prefix)
+    }
+}
