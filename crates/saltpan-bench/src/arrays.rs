@@ -17,9 +17,10 @@ pub fn begin(pool: &Pool, array: ArrayId, intent: Intent) -> Result<Transaction>
     pool.begin(&[(Declared { array, intent }, Hints::default())], BeginOptions::default())
 }
 
-/// The word that belongs at an offset. It is never zero, and differs at every offset.
+/// The word that belongs at an offset. It is never zero, never repeats, and does not compress.
 fn word_at(offset: u64) -> u64 {
-    (offset + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    let mixed = (offset + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9)
 }
 
 fn chunks(bytes: &Range<u64>) -> impl Iterator<Item = (u64, usize)> {

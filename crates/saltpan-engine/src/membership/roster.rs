@@ -1,15 +1,15 @@
 //! Who is in the pool, as last heard, and what this node has seen of each of them since.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use saltpan_proto::NodeId;
 use saltpan_proto::directory::Membership;
+use saltpan_proto::{NodeId, Version};
 use tokio::sync::watch;
 
-use crate::shards::Load;
+use crate::shards::{Load, Rings};
 
 /// How long a peer that failed a call is passed over. A dead one loses its lease meanwhile.
 const SUSPECT_FOR: Duration = Duration::from_secs(3);
@@ -17,6 +17,8 @@ const SUSPECT_FOR: Duration = Duration::from_secs(3);
 pub(crate) struct Roster {
     membership: watch::Sender<Arc<Membership>>,
     peers: Mutex<BTreeMap<NodeId, Peer>>,
+    /// With the version of the membership that they were laid out for.
+    rings: Mutex<(Version, Arc<Rings>)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -27,11 +29,23 @@ struct Peer {
 
 impl Roster {
     pub fn new(membership: Membership) -> Self {
-        Self { membership: watch::Sender::new(Arc::new(membership)), peers: Mutex::default() }
+        Self {
+            membership: watch::Sender::new(Arc::new(membership)),
+            peers: Mutex::default(),
+            rings: Mutex::default(),
+        }
     }
 
     pub fn membership(&self) -> Arc<Membership> {
         self.membership.borrow().clone()
+    }
+
+    pub fn rings(&self, membership: &Membership) -> Arc<Rings> {
+        let mut cached = self.rings.lock();
+        if cached.0 != membership.changed {
+            *cached = (membership.changed, Arc::new(Rings::of(membership)));
+        }
+        cached.1.clone()
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Arc<Membership>> {
@@ -68,6 +82,11 @@ impl Roster {
 
     pub fn is_suspect(&self, node: NodeId, now: Duration) -> bool {
         self.peers.lock().get(&node).is_some_and(|peer| now < peer.suspect_until)
+    }
+
+    pub fn suspects(&self, now: Duration) -> BTreeSet<NodeId> {
+        let peers = self.peers.lock();
+        peers.iter().filter(|(_, peer)| now < peer.suspect_until).map(|(&id, _)| id).collect()
     }
 
     pub fn load(&self, node: NodeId) -> Load {

@@ -16,5 +16,5 @@ pub(crate) use holder::Holder;
 pub(crate) use inbox::Inbox;
 pub(crate) use location::Location;
 pub use peer::Urgency;
-pub(crate) use placement::{Load, Protection};
+pub(crate) use placement::{Load, Protection, Rings};
 pub(crate) use protect::{Placed, Protector, has_lapsed, planned_extent_bytes, prepare};

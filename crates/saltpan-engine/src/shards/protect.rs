@@ -134,7 +134,8 @@ pub(crate) fn planned_extent_bytes(node: &Node, protection: Protection) -> u64 {
     let membership = node.roster.membership();
     let candidates = Candidates {
         membership: &membership,
-        avoid: &suspects(node, &membership),
+        rings: &node.roster.rings(&membership),
+        avoid: &node.roster.suspects(node.host.now()),
         load: &|id| node.roster.load(id),
     };
     node.config.extent_bytes(
@@ -149,11 +150,6 @@ pub(crate) async fn prepare(node: &Node, plain: Bytes) -> Stored {
     node.count("extents_plain_bytes", stored.len);
     node.count("extents_stored_bytes", stored.bytes.len() as u64);
     stored
-}
-
-fn suspects(node: &Node, membership: &Membership) -> BTreeSet<NodeId> {
-    let now = node.host.now();
-    membership.members.keys().copied().filter(|&id| node.roster.is_suspect(id, now)).collect()
 }
 
 /// Places shards on behalf of one job.
@@ -205,10 +201,11 @@ impl Protector<'_> {
     fn choose(&self, placed: &mut Placed, mut avoid: BTreeSet<NodeId>) -> Option<Vec<NodeId>> {
         let membership = self.node.roster.membership();
         avoid.extend(self.shun);
-        let wary = &avoid | &suspects(self.node, &membership);
+        let wary = &avoid | &self.node.roster.suspects(self.node.host.now());
         [wary, avoid].iter().find_map(|avoid| {
             let candidates = Candidates {
                 membership: &membership,
+                rings: &self.node.roster.rings(&membership),
                 avoid,
                 load: &|id| self.node.roster.load(id),
             };
@@ -296,8 +293,7 @@ impl Protector<'_> {
     ) -> bool {
         let unfilled = targets.iter().zip(placed.kept()).filter(|(_, holder)| holder.is_none());
         let unfilled: Vec<_> = unfilled.map(|(&id, _)| id).collect();
-        let membership = self.node.roster.membership();
-        let mut avoid = suspects(self.node, &membership);
+        let mut avoid = self.node.roster.suspects(self.node.host.now());
         avoid.extend(failed_before.iter().map(|(id, _)| id).chain(&unfilled));
         if self.choose(&mut placed.clone(), avoid).is_none() {
             return false;

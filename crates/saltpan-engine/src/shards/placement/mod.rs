@@ -47,9 +47,43 @@ pub(crate) struct Load {
     pub full_percent: u8,
 }
 
+/// The order of the members on each ring. It changes only with the membership.
+#[derive(Default)]
+pub(crate) struct Rings([Vec<NodeId>; RINGS as usize]);
+
+impl Rings {
+    /// Nodes that are down keep their places, so that copysets stay the same when one fails.
+    pub fn of(membership: &Membership) -> Self {
+        Self(std::array::from_fn(|ring| {
+            let members = membership.members.iter();
+            let staying = members.filter(|(_, member)| member.state != NodeState::Drained);
+            let mut order: Vec<_> = staying.map(|(&id, _)| id).collect();
+            order.sort_by_cached_key(|&id| rank(id, ring as u64));
+            order
+        }))
+    }
+
+    /// Once round a ring, from the start of the copyset of `width` that `anchor` is in.
+    fn around(&self, ring: u64, anchor: NodeId, width: usize) -> impl Iterator<Item = NodeId> {
+        let order = &self.0[ring as usize];
+        let at = order.binary_search_by_key(&rank(anchor, ring), |&id| rank(id, ring)).unwrap_or(0);
+        let (before, after) = order.split_at(at - at % width);
+        after.iter().chain(before).copied()
+    }
+
+    fn members(&self) -> &[NodeId] {
+        &self.0[0]
+    }
+}
+
+fn rank(id: NodeId, ring: u64) -> u64 {
+    xxh3_64_with_seed(&id.0.to_le_bytes(), ring)
+}
+
 /// The nodes to choose from.
 pub(crate) struct Candidates<'a> {
     pub membership: &'a Membership,
+    pub rings: &'a Rings,
     /// Nodes that are `Up`, but not to be given shards now.
     pub avoid: &'a BTreeSet<NodeId>,
     pub load: &'a dyn Fn(NodeId) -> Load,
@@ -59,7 +93,11 @@ impl Candidates<'_> {
     /// The best layout that can be placed now, with at most `most_data` data shards.
     pub fn layout(&self, protection: Protection, most_data: u8) -> Option<Layout> {
         let spare = self.spares_due(protection);
-        let room = self.domains_of(self.eligible()).len().checked_sub(spare.into())?;
+        let (by_domain, mut domains) = (self.has_enough_domains(), BTreeSet::new());
+        let apart = self
+            .members()
+            .filter(|&id| self.is_eligible(id) && domains.insert(self.domain(id, by_domain)));
+        let room = apart.take(usize::from(most_data + spare)).count().checked_sub(spare.into())?;
         // Parity is worth its cost only where it replaces two whole copies.
         let most_data = if spare < TOLERATED_LOSSES { 1 } else { most_data };
         (room > 0).then(|| Layout { data: room.min(most_data.into()) as u8, spare })
@@ -70,7 +108,7 @@ impl Candidates<'_> {
         match protection {
             Protection::Scratch => 0,
             Protection::Saved => {
-                self.members().count().saturating_sub(1).min(TOLERATED_LOSSES.into()) as u8
+                self.rings.members().len().saturating_sub(1).min(TOLERATED_LOSSES.into()) as u8
             }
         }
     }
@@ -92,8 +130,10 @@ impl Candidates<'_> {
             std::cmp::min_by_key(first?, second?, |set| self.worst(set, |load| load.backlog_bytes));
 
         // A lone writer would fill its own copysets while the rest of the pool stood empty.
-        let eligible: Vec<_> = self.eligible().collect();
-        let stranger = *eligible.get(draw(2) as usize % eligible.len().max(1)).unwrap_or(&near);
+        let members = self.rings.members();
+        let (before, after) = members.split_at(draw(2) as usize % members.len().max(1));
+        let stranger =
+            *after.iter().chain(before).find(|&&id| self.is_eligible(id)).unwrap_or(&near);
         let away = self.fill_from_ring(kept, stranger, draw(3) % RINGS)?;
         let fullness = |set: &[NodeId]| self.worst(set, |load| load.full_percent);
         Some(if fullness(&home) > fullness(&away).saturating_add(FULLNESS_MARGIN_PERCENT) {
@@ -110,17 +150,11 @@ impl Candidates<'_> {
         anchor: NodeId,
         ring: u64,
     ) -> Option<Vec<NodeId>> {
-        // Nodes that are down keep their places, so that copysets stay the same when one fails.
-        let mut order: Vec<_> = self.members().collect();
-        order.sort_by_cached_key(|id| xxh3_64_with_seed(&id.0.to_le_bytes(), ring));
-        let at = order.iter().position(|&id| id == anchor).unwrap_or(0);
-        order.rotate_left(at - at % kept.len());
-
         let mut taken = self.domains_of(kept.iter().flatten().copied());
         let by_domain = self.has_enough_domains();
         let vacancies = kept.iter().filter(|holder| holder.is_none()).count();
         let mut chosen: Vec<_> = std::iter::once(anchor)
-            .chain(order)
+            .chain(self.rings.around(ring, anchor, kept.len()))
             .filter(|&id| self.is_eligible(id) && taken.insert(self.domain(id, by_domain)))
             .take(vacancies)
             .collect();
@@ -136,13 +170,7 @@ impl Candidates<'_> {
     }
 
     fn members(&self) -> impl Iterator<Item = NodeId> + '_ {
-        let staying =
-            self.membership.members.iter().filter(|(_, member)| member.state != NodeState::Drained);
-        staying.map(|(&id, _)| id)
-    }
-
-    fn eligible(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.members().filter(|&id| self.is_eligible(id))
+        self.rings.members().iter().copied()
     }
 
     fn is_eligible(&self, id: NodeId) -> bool {
@@ -178,13 +206,16 @@ enum Domain<'a> {
 }
 
 #[cfg(test)]
+mod study;
+
+#[cfg(test)]
 mod tests {
     use saltpan_proto::Life;
     use saltpan_proto::directory::Member;
 
     use super::*;
 
-    fn pool(nodes: u32, domains: u32, down: &[u32]) -> Membership {
+    pub fn pool(nodes: u32, domains: u32, down: &[u32]) -> Membership {
         let member = |id: u32| Member {
             address: String::new(),
             domain: (id % domains).to_string(),
@@ -200,7 +231,8 @@ mod tests {
 
     fn among(membership: &Membership) -> Candidates<'_> {
         static NOBODY: BTreeSet<NodeId> = BTreeSet::new();
-        Candidates { membership, avoid: &NOBODY, load: &|_| Load::default() }
+        let rings = Box::leak(Box::new(Rings::of(membership)));
+        Candidates { membership, rings, avoid: &NOBODY, load: &|_| Load::default() }
     }
 
     #[test]

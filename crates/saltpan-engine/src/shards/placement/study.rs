@@ -1,0 +1,98 @@
+//! What the production placement does on 512 and 1,024 nodes. To see the figures:
+//!
+//!     cargo test --release -p saltpan-engine --lib study -- --nocapture
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use saltpan_proto::NodeId;
+use saltpan_proto::directory::Membership;
+
+use super::tests::pool;
+use super::{Candidates, Load, Rings};
+
+const WIDTH: usize = 8;
+/// 60 TB in extents of 60 MiB puts about 15,000 shards on each of 512 nodes. 
+const SHARDS_REPAIRED: u64 = 15_000;
+
+struct Study {
+    nodes: u32,
+    membership: Membership,
+    rings: Rings,
+}
+
+impl Study {
+    fn new(nodes: u32, down: &[u32]) -> Self {
+        let membership = pool(nodes, nodes, down);
+        Self { nodes, rings: Rings::of(&membership), membership }
+    }
+
+    /// Nobody's load is known, which is the worst case.
+    fn place(&self, kept: &[Option<NodeId>], near: NodeId, random: u64) -> Vec<NodeId> {
+        let (membership, rings) = (&self.membership, &self.rings);
+        let candidates =
+            Candidates { membership, rings, avoid: &BTreeSet::new(), load: &|_| Load::default() };
+        candidates.fill(kept, near, random).unwrap()
+    }
+
+    /// 1,000 writers, dealt round the nodes, each with four extents.
+    fn busiest_over_mean(&self) -> f64 {
+        let writes = (0..4000).map(|extent| (NodeId(extent / 4 % self.nodes), extent.into()));
+        let shards =
+            writes.flat_map(|(node, random)| self.place(&[None; WIDTH], node, random)).counts();
+        *shards.values().max().unwrap() as f64 * f64::from(self.nodes) / (4000 * WIDTH) as f64
+    }
+
+    fn copysets(&self, widths: &[usize]) -> BTreeSet<Vec<NodeId>> {
+        let writes = (0..u64::from(self.nodes) * 32).cartesian_product(widths);
+        let place = |(random, &width)| {
+            self.place(&vec![None; width], NodeId(random as u32 % self.nodes), random)
+        };
+        writes.map(place).map(|set| set.into_iter().sorted().collect()).collect()
+    }
+
+    /// The chance that three nodes drawn at random hold shards of one extent.
+    fn fatal_percent(&self, copysets: &BTreeSet<Vec<NodeId>>) -> f64 {
+        let triples = copysets.iter().flat_map(|set| set.iter().tuple_combinations::<(_, _, _)>());
+        let nodes = f64::from(self.nodes);
+        100.0 * triples.unique().count() as f64 / (nodes * (nodes - 1.0) * (nodes - 2.0) / 6.0)
+    }
+}
+
+/// Repairs the loss of node 0. Returns how many shards each node reads out, and takes in.
+fn repair(nodes: u32, copysets: &mut BTreeSet<Vec<NodeId>>) -> [BTreeMap<NodeId, u64>; 2] {
+    let (after, dead) = (Study::new(nodes, &[0]), NodeId(0));
+    let harmed: Vec<_> = copysets.extract_if(.., |set| set.contains(&dead)).collect();
+    let [mut sources, mut targets] = [BTreeMap::new(), BTreeMap::new()];
+    for (random, set) in (0..SHARDS_REPAIRED).zip(harmed.iter().cycle()) {
+        let kept: Vec<_> = set.iter().map(|&id| (id != dead).then_some(id)).collect();
+        let near = *kept.iter().flatten().nth(random as usize / harmed.len() % (WIDTH - 1)).unwrap();
+        let holders = after.place(&kept, near, random);
+        for &id in &holders {
+            *if set.contains(&id) { &mut sources } else { &mut targets }.entry(id).or_default() +=
+                1;
+        }
+        copysets.insert(holders.into_iter().sorted().collect());
+    }
+    [sources, targets]
+}
+
+#[test]
+fn a_storm_is_spread_and_few_triple_losses_matter() {
+    for nodes in [512, 1024] {
+        let study = Study::new(nodes, &[]);
+        let (busiest, mut copysets) = (study.busiest_over_mean(), study.copysets(&[WIDTH]));
+        let full = study.fatal_percent(&copysets);
+        let mixed = study.fatal_percent(&study.copysets(&[3, 4, 5, 6, 7, WIDTH]));
+        let [sources, targets] = repair(nodes, &mut copysets);
+        println!(
+            "{nodes} nodes: busiest/mean {busiest:.2}; three losses destroy data {full:.3}% of the time \
+             with 6+2 alone, {mixed:.3}% with every width, {:.3}% with 6+2 after one repair, \
+             which reads from {} nodes and writes to {}",
+            study.fatal_percent(&copysets),
+            sources.len(),
+            targets.len()
+        );
+        assert!(mixed < 0.25, "{mixed}");
+    }
+}

@@ -1,0 +1,99 @@
+"""The experiments on scale at small size, and a map that outgrows the voters."""
+
+import json
+import os
+import subprocess
+
+import pytest
+
+from standins import COMMAND
+
+
+def bench(dir, *arguments):
+    """Runs an experiment, which checks its own answers, and returns its figures."""
+    command = [COMMAND, "bench", *arguments, "--json", f"--dir={dir}"]
+    report = json.loads(subprocess.check_output(command, timeout=600))
+    assert report["failures"] == []
+    assert os.listdir(dir) == []
+    return report["figures"]
+
+
+@pytest.mark.parametrize("way", [[], ["--last-moment"]])
+def test_hazard_10_a_storm_commits_and_is_spread_evenly(tmp_path, way):
+    figures = bench(tmp_path, "storm", "--writers=64", "--each=2MiB", *way)
+    assert figures["committed"] == 64
+    assert figures["busiest_over_mean"] <= 1.25
+
+
+def test_a_storm_survives_the_leader_and_another_voter(tmp_path):
+    figures = bench(tmp_path, "storm", "--writers=32", "--last-moment", "--kill-two")
+    assert figures["committed"] >= 24
+    assert figures["kill_to_repaired_s"] > 0
+
+
+def test_lookups_stay_on_the_node_and_begins_are_fresh(tmp_path):
+    options = ["--nodes=7", "--entries=500", "--clients=3", "--seconds=2", "--kill-two"]
+    figures = bench(tmp_path, "directory", *options)
+    assert figures["map_entries"] >= 500
+    assert figures["lookups_share_at_a_voter"] < 0.5
+
+
+def test_hazard_14_readers_of_a_hot_range_serve_each_other(tmp_path):
+    # With three copies and no relay, each holder would send it more than four times.
+    figures = bench(tmp_path, "hot", "--nodes=16", "--range=4MiB", "--set=data_shards=1")
+    assert figures["most_sent_by_one_node_over_size"] < 4
+
+
+def test_an_idle_node_sends_little_but_heartbeats(tmp_path):
+    figures = bench(tmp_path, "control", "--rounds=10", "--settle-s=2", "--idle-s=3")
+    assert figures["idle_node_messages_per_s"] < 10
+
+
+def test_workers_are_started_one_by_one_and_summarized(stand_ins, tmp_path):
+    def worker(node):
+        team = [f"--worker={node}", "--workers=3", "--prefix=by-hand"]
+        on_node = [COMMAND, "exec", f"--node={node}", "--"]
+        with open(tmp_path / f"{node}.log", "w") as log:
+            command = [*on_node, COMMAND, "bench", "hot", "--range=1MiB", *team]
+            return subprocess.Popen(command, env=stand_ins.env, stdout=log)
+
+    assert [each.wait(300) for each in [worker(node) for node in range(3)]] == [0, 0, 0]
+    logs = sorted(tmp_path.iterdir())
+    report = json.loads(stand_ins.command("bench", "summarize", "--json", *logs).stdout)
+    assert report["latencies"]["whole_read"]["count"] == 3
+    partial = stand_ins.command("bench", "summarize", *logs[:2], check=False)
+    assert partial.returncode != 0
+    assert "only 2 of 3 workers" in partial.stderr
+
+
+def test_hazard_7_tiles_of_short_runs_kill_nobody(start_pool):
+    stand_ins = start_pool(5)
+    code = """
+        a = pool.create("tiles", (50, 1000, 1600), "i4")
+        tiles = [np.s_[:, y:y + 100, x:x + 200] for y in range(0, 1000, 100)
+                 for x in range(0, 1600, 200)]
+        for number, tile in enumerate(tiles):
+            a[tile] = number + 1
+        print(all((a[tile] == number + 1).all() for number, tile in enumerate(tiles)))
+    """
+    assert stand_ins.run(0, code) == "True"
+    assert stand_ins.total("oom_kills") == 0
+    assert max(stand_ins.counters("memory_peak_bytes")[1:]) < 128 << 20
+
+
+def test_hazard_7_a_map_that_cannot_shrink_is_refused_before_it_kills_a_voter(start_pool):
+    stand_ins = start_pool(5)
+    code = """
+        a = pool.create("combs", (100, 50_000, 2), "u1")
+        try:
+            for row in range(100):
+                a[row, :, 0] = 1
+        except saltpan.NoSpace as error:
+            print(error)
+        assert a[0].sum() == 50_000
+        pool.delete("combs")
+        pool.create("again", (50_000, 2), "u1")[:, 0] = 1
+    """
+    assert "more pieces than the directory has memory for" in stand_ins.run(0, code)
+    assert stand_ins.total("oom_kills") == 0
+    assert max(stand_ins.counters("memory_peak_bytes")[1:]) < 128 << 20
