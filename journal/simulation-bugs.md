@@ -3,7 +3,7 @@
 The first 2,000 seeds gave 11 failures. None was a wrong byte; I had expected those to come first. Ten
 were stalls of more than 10 s on a node that no fault had touched, and all ten came from a node that was
 *slow* rather than dead. The first 10,000 after those fixes gave three more, one of them a lost commit
-(6 and 7). Every seed below is kept in `crates/saltpan-sim/tests/seeds.rs`.
+(6, 7 and the end of 3), and the next 10,000 two (8 and 9). Every seed below is kept in `crates/saltpan-sim/tests/seeds.rs`.
 
 ## 1. A holder with a slow disk held up everyone's commits (356, 363, and a part of others)
 
@@ -29,7 +29,7 @@ hand over while a change of voters was pending, which its own disk was holding u
 Enough heartbeats got through for Raft, but begins on other nodes timed out after 8 s. The leader now times
 its rounds of confirmation, which touch no flash, and gives way when all of them have been slow for 1.5 s. It
 steps down if the hand-over itself does not get through. Since a new leader is no cure for a slow network,
-each node does this at most every 30 s. Seed 6069 later showed that it could win the lead straight back, since
+each node does this at most every 30 s (but see 9). Seed 6069 later showed that it could win the lead straight back, since
 it has the longest log; it now stands back for 4 s.
 
 | Each seed's longest commit stall | Seeds | Median | 99% | Worst | Failures |
@@ -85,6 +85,26 @@ node, and chores hold their room in the outbox while they read. Small extents no
 The same seed then stalled 7 s elsewhere: a holder died, its *replacement* was the slow node, and a lone put has no
 others to lag behind. A replacement now gets 1 s, the next 1.5 s, and so on; the seed's longest stall is 2.1 s.
 Reads from a slow holder still wait 6 s before they try another.
+
+## 8. A frozen node's locks outlasted 10 s (4405)
+
+The leader froze, its successor was on a bad link and gave way, and each new leader restarts the 4 s leases. Now a
+probe that meets 1.5 s of silence ends a lease, as a refused connection already did. The fix changed the seed's
+interleaving, so its passing shows little. Enough changes of leader in a row can still break the bound.
+
+## 9. The rest between two givings-way was too blunt (6653)
+
+A leader had given way in a storm, was elected again, and 10 s later its disk turned slow: the 30 s rule of 3 held
+it in place. The rule now binds only a leader that has not seen one quick round since it was elected.
+
+## 10. Two faults of the simulation itself
+
+- The replay test failed once in eight seeds. Several calls in one task waited on one `watch` channel for a new
+  leader, and were woken in random order; the scheduler orders tasks, not the futures within one. That channel is
+  now a `Notify`, which is first in, first out.
+- When extents came to be compressed, the check that every path is taken reported no coded extent that was *not*
+  compressed. The "random" bytes were multiples of one number, which differences shrink to nothing. Half are now
+  hashes, and half are smooth on purpose.
 
 ## Before the simulation: the shard store
 

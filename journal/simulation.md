@@ -45,7 +45,7 @@ pool is protected again, so a status that lies loses data, and is caught.
 ## The checker can fail
 
 Five bugs can be planted (`saltpan_proto::planted`; only the simulation's tests compile them in). Each must
-be reported as the promise that it breaks. The first seeds that reported them, on 12 threads:
+be reported as the promise that it breaks. The first seeds that reported them, when they were planted:
 
 | Bug | Seed | Reported as |
 |---|---|---|
