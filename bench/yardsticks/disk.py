@@ -1,5 +1,6 @@
 """What the disk can do with nothing in the way. Each rate is the best of a few ways to ask."""
 
+import contextlib
 import mmap
 import os
 import random
@@ -18,8 +19,10 @@ SYNC_EVERY_BYTES = 32 * MIB
 
 
 def _noise(size: int) -> mmap.mmap:
-    """Page-aligned, as direct I/O needs, and of no use to a disk that compresses."""
-    buffer = mmap.mmap(-1, size)
+    """In huge pages, which a disk takes fastest, and of no use to a disk that compresses."""
+    buffer = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):
+        buffer.madvise(mmap.MADV_HUGEPAGE)
     buffer.write(os.urandom(size))
     return buffer
 
