@@ -146,7 +146,7 @@ class StandIns:
         python = [sys.executable, "-u", "-c", source, *map(str, args)]
         program = Program(
             [COMMAND, "exec", "--node", str(node), "--", *python],
-            env=self.env | {"OPENBLAS_NUM_THREADS": "1"},
+            env={"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"} | self.env,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,

@@ -208,23 +208,23 @@ def test_a_cached_range_costs_no_traffic_to_reread_or_to_overwrite(start_pool):
     sent = data_sent_by(lambda: array.__setitem__(..., expected[::-1]))
     assert sent < sent_with_no_caches + expected.size / 4
 
-    # Nor is anything invalidated: a small commit goes to its two other holders, and the voters.
+    # Nor is anything invalidated: a commit to a scratch array concerns only its node and the
+    # voters. Heartbeats quicken while anything commits, so the control is an array nobody caches.
+    flags = [array.pool.create(name, 8, "u1", scratch=True) for name in ("cached", "control")]
     bystanders = [node for node, voter in enumerate(stand_ins.counters("voter")) if not voter]
-
-    def messages_from_bystanders(action):
+    rounds = [], []
+    for side in [0, 1, 1, 0] * 2:
+        flags[0][:] = 1
+        assert all(copy.pool.open("cached")[:].all() for copy in cached)
         before, started = stand_ins.counters("control_messages_sent"), time.monotonic()
-        action()
+        for value in range(50):
+            flags[side][:] = value
         after = stand_ins.counters("control_messages_sent")
-        return sum(after[n] - before[n] for n in bystanders if n), time.monotonic() - started
-
-    def commit_nothing_new():
-        for _ in range(200):
-            with array.update():
-                pass
-
-    busy, seconds = messages_from_bystanders(commit_nothing_new)
-    idle, idle_seconds = messages_from_bystanders(lambda: time.sleep(seconds))
-    assert busy - idle * seconds / idle_seconds < 100
+        messages = sum(after[node] - before[node] for node in bystanders)
+        rounds[side].append((messages, time.monotonic() - started))
+    usual_per_s = np.divide(*np.sum(rounds[1], axis=0))
+    # One message for each commit, to even one bystander, would add 50 to every round.
+    assert min(messages - usual_per_s * seconds for messages, seconds in rounds[0]) < 25, rounds
 
 
 def test_rewriting_thirty_times_holds_about_two_versions(start_pool):

@@ -1,6 +1,7 @@
 """`saltpan import` and `saltpan export`, which the native command hands to Python."""
 
 import argparse
+import logging
 import os
 import signal
 import sys
@@ -66,6 +67,8 @@ def main(argv: Sequence[str] | None = None) -> int:
     args = _parser().parse_args(argv)
     # A scheduler ends a job with SIGTERM. Clean up as for Ctrl-C.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    # After an error, Zarr abandons its other reads, and asyncio would report each one.
+    logging.getLogger("asyncio").disabled = True
     try:
         print(_run(args))
     except KeyboardInterrupt:
