@@ -38,7 +38,7 @@ it has the longest log; it now stands back for 4 s.
 | After | 600 to 3,999 | 1.40 s | 6.25 s | 8.94 s | 0 |
 
 The three were fixed together, so the figures do not tell them apart. The checker's own questions about
-outcomes refuse slow transactions, which lengthened some of these stalls; they were left as they were.
+outcomes refuse slow transactions, which lengthened some of these stalls in both rows (see 10).
 
 ## 4. Damage that nobody had found yet (1024)
 
@@ -97,7 +97,7 @@ interleaving, so its passing shows little. Enough changes of leader in a row can
 A leader had given way in a storm, was elected again, and 10 s later its disk turned slow: the 30 s rule of 3 held
 it in place. The rule now binds only a leader that has not seen one quick round since it was elected.
 
-## 10. Two faults of the simulation itself
+## 10. Three faults of the simulation itself
 
 - The replay test failed once in eight seeds. Several calls in one task waited on one `watch` channel for a new
   leader, and were woken in random order; the scheduler orders tasks, not the futures within one. That channel is
@@ -105,6 +105,10 @@ it in place. The rule now binds only a leader that has not seen one quick round 
 - When extents came to be compressed, the check that every path is taken reported no coded extent that was *not*
   compressed. The "random" bytes were multiples of one number, which differences shrink to nothing. Half are now
   hashes, and half are smooth on purpose.
+- Seed 4635 stalled for 10.7 s because the simulation asked for the outcome of three probe commits in a row while
+  they were open, and so refused them; behind a leader on a lossy link they had taken 3.0, 1.4 and 1.3 s. The test was
+  **changed**: it no longer asks about a probe that is open. The 10 s limit is the same, and it still asks about any
+  other open transaction. That leader kept the lead throughout, so not every bad link is noticed.
 
 ## Before the simulation: the shard store
 

@@ -10,7 +10,9 @@ use saltpan_proto::{Committed, Error, Outcome, TxnId};
 use saltpan_runtime::fake::Chance;
 use tokio::time::sleep;
 
+use crate::arrays::Array;
 use crate::cluster::{Cluster, Node, operator};
+use crate::history::Txn;
 
 pub async fn run(cluster: Arc<Cluster>) {
     let chance = cluster.world.chance();
@@ -21,8 +23,14 @@ pub async fn run(cluster: Arc<Cluster>) {
         if count > 0 && !cluster.is_winding_down() {
             chosen.extend([chance.index(count), count - 1 - chance.index(count.min(4))]);
         }
+        chosen.retain(|&index| !is_open_pulse(&cluster.history().transactions[index]));
         join_all(chosen.into_iter().map(|index| ask(&cluster, &chance, index))).await;
     }
+}
+
+/// Asking would refuse it, and the stall that a pulse measures would be of the arbiter's making.
+fn is_open_pulse(txn: &Txn) -> bool {
+    !txn.is_over && txn.tiles[0].array == Array::Pulse
 }
 
 pub fn in_doubt(cluster: &Cluster) -> Vec<usize> {
