@@ -23,4 +23,4 @@ mod script;
 
 pub use batch::run_all;
 pub use report::{Promise, Report, Summary, Violation};
-pub use run::run;
+pub use run::{run, run_with};

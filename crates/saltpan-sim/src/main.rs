@@ -22,13 +22,16 @@ struct Arguments {
     /// How many to run at once [default: one for each core].
     #[arg(long)]
     threads: Option<NonZeroUsize>,
+    /// How many nodes the pool has [default: drawn from the seed, up to 9].
+    #[arg(long)]
+    nodes: Option<NonZeroUsize>,
     /// Prints the log of a single seed, such as `info` or `info,sim=debug`.
     #[arg(long, conflicts_with = "count")]
     log: Option<String>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, threads, log } = Arguments::parse();
+    let Arguments { seed, count, threads, nodes, log } = Arguments::parse();
     if let Some(filter) = log {
         let timer: fn(&mut Writer<'_>) -> fmt::Result = simulated_time;
         tracing_subscriber::fmt()
@@ -41,7 +44,7 @@ fn main() -> ExitCode {
         threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
     let (seeds, started) = (seed..seed.saturating_add(count), Instant::now());
     let summary = saltpan_sim::run_all(seeds.clone(), threads, |seed| {
-        let report = saltpan_sim::run(seed);
+        let report = saltpan_sim::run_with(seed, nodes.map(NonZeroUsize::get));
         report.violation.iter().for_each(|violation| println!("seed {seed}: {violation}"));
         report
     });

@@ -18,8 +18,13 @@ use crate::{Promise, Report, Violation, arbiter, checker, finale, health};
 
 /// Runs the simulation of one seed. The same seed and code give the same report.
 pub fn run(seed: u64) -> Report {
+    run_with(seed, None)
+}
+
+/// As [`run`], but with this many nodes if given, rather than the few that the seed draws.
+pub fn run_with(seed: u64, nodes: Option<usize>) -> Report {
     let simulation =
-        AssertUnwindSafe(|| World::run(seed, async |world| simulate(seed, world).await));
+        AssertUnwindSafe(|| World::run(seed, async |world| simulate(seed, nodes, world).await));
     let (history, ending) = panic::catch_unwind(simulation).unwrap_or_else(|panic| {
         let text = panic
             .downcast_ref::<String>()
@@ -39,9 +44,16 @@ pub fn run(seed: u64) -> Report {
     }
 }
 
-async fn simulate(seed: u64, world: World) -> (History, Result<(), Violation>) {
+async fn simulate(
+    seed: u64,
+    nodes: Option<usize>,
+    world: World,
+) -> (History, Result<(), Violation>) {
     let chance = world.chance();
-    let scenario = Scenario::draw(seed, &chance);
+    let mut scenario = Scenario::draw(seed, &chance);
+    if let Some(nodes) = nodes {
+        scenario = scenario.grown_to(nodes);
+    }
     tracing::info!(target: "sim", "{scenario:?}");
     let cluster = Stopping(Cluster::new(&world, scenario));
     let ending = async {

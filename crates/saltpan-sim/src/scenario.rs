@@ -53,6 +53,13 @@ impl Scenario {
         }
     }
 
+    /// The same kind of pool with this many nodes. Its programs rest for longer, since the arrays
+    /// for which they compete are no larger.
+    pub fn grown_to(self, nodes: usize) -> Self {
+        let rest_ms = 0..self.rest_ms.end.max(100 * nodes as u64);
+        Self { nodes, domains: nodes, programs_per_node: 1, rest_ms, ..self }
+    }
+
     pub fn voters(&self) -> usize {
         self.nodes.min(5)
     }

@@ -5,7 +5,10 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use saltpan_client::{ArrayId, Axis, Index, Intent, Pool, Transaction};
+use saltpan_client::{
+    ArrayId, Axis, BLOCK_BYTES, BeginOptions, Declared, Hints, Index, Intent, Pool, Transaction,
+    Version,
+};
 
 use super::freshness::tick_now;
 use crate::arrays::begin;
@@ -17,6 +20,8 @@ const CELL_BYTES: usize = 16;
 const SCATTER: u64 = 2_654_435_761;
 /// One begin in this many reads what this worker last committed.
 const CHASE_ONE_IN: u64 = 16;
+/// One lookup in this many reads the cell itself.
+const CELL_ONE_IN: u64 = 16;
 
 pub struct Cells {
     pub array: ArrayId,
@@ -54,13 +59,32 @@ impl Cells {
         self.last_commit.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Reads popular cells in one transaction over the whole array.
-    pub fn look_up_until(&self, pool: &Pool, until: Instant, log: &mut Log) -> Result<()> {
-        let txn = begin(pool, self.array, Intent::Read(Index::default()))?;
+    /// Begins reading the whole array.
+    pub fn open(&self, pool: &Pool, at: Option<Version>) -> Result<Transaction> {
+        let whole = Declared { array: self.array, intent: Intent::Read(Index::default()) };
+        let hints = Hints { random: true, ..Hints::default() };
+        Ok(pool.begin(&[(whole, hints)], BeginOptions { at, timeout: None })?)
+    }
+
+    /// Reads in popular rows, all in one transaction. Most reads are of the zeros beside the cell:
+    /// they need the map just as much, and do not wait for flash.
+    pub fn look_up_until(
+        &self,
+        txn: &Transaction,
+        until: Instant,
+        name: &str,
+        log: &mut Log,
+    ) -> Result<()> {
         while let Some(started) = Some(Instant::now()).filter(|&now| now < until) {
             let row = zipf(self.rows);
-            read(&txn, row * ROW_BYTES, (row, 1), log)?;
-            log.record("lookup", started.elapsed());
+            if rand::random_range(0..CELL_ONE_IN) == 0 {
+                read(txn, row * ROW_BYTES, (row, 1), log)?;
+            } else {
+                let mut beside = [1; CELL_BYTES];
+                txn.read_into(0, row * ROW_BYTES + BLOCK_BYTES, &mut beside)?;
+                log.check(beside == [0; CELL_BYTES], || format!("row {row} has stray bytes"));
+            }
+            log.record(name, started.elapsed());
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use saltpan_client::{Transaction, Version};
 use serde::{Deserialize, Serialize};
 
 use self::clients::{Cells, Committer, ROW_BYTES};
@@ -23,7 +24,7 @@ use crate::team::Team;
 const END_LIMIT_MS: f64 = 10_000.0;
 /// In the phases that are not about commits, one committer on each node goes on at this pace.
 const BACKGROUND_PAUSE: Duration = Duration::from_millis(50);
-const PHASES: [Phase; 3] = [Phase::Lookups, Phase::Begins, Phase::Commits];
+const PHASES: [Phase; 4] = [Phase::Warming, Phase::Lookups, Phase::Begins, Phase::Commits];
 
 #[derive(Clone, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
 pub struct Directory {
@@ -46,7 +47,9 @@ pub struct Directory {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
-    /// Small reads inside transactions that stay open.
+    /// As the next, while the nodes have yet to fetch the map.
+    Warming,
+    /// Small reads inside transactions that stay open, all at one version, as a job's are.
     Lookups,
     /// A transaction for each small read.
     Begins,
@@ -74,8 +77,11 @@ impl Directory {
         team.snapshot("empty", &mut log)?;
         log.merge(Log::of_threads(&mut committers, |client, log| client.load(&cells, log))?);
         team.snapshot("load", &mut log)?;
+        let mut pinned = Some(cells.open(&team.pool, None)?);
         for phase in PHASES {
-            log.merge(self.run(phase, &cells, &mut committers)?);
+            pinned.take_if(|_| phase == Phase::Begins);
+            let at = pinned.as_ref().map(Transaction::version);
+            log.merge(self.run(phase, at, &cells, &mut committers)?);
             team.snapshot(&phase.name(), &mut log)?;
         }
         if self.kill_two {
@@ -88,7 +94,13 @@ impl Directory {
         Ok(log)
     }
 
-    fn run(&self, phase: Phase, cells: &Cells, committers: &mut [Committer]) -> Result<Log> {
+    fn run(
+        &self,
+        phase: Phase,
+        at: Option<Version>,
+        cells: &Cells,
+        committers: &mut [Committer],
+    ) -> Result<Log> {
         let (name, until) = (phase.name(), Instant::now() + Duration::from_secs(self.seconds));
         Log::of_threads(committers.iter_mut().enumerate(), |(place, client), log| {
             log.mark(&name);
@@ -105,7 +117,9 @@ impl Directory {
                         log,
                     );
                 }
-                (Phase::Lookups, _) => cells.look_up_until(&client.pool, until, log)?,
+                (Phase::Warming | Phase::Lookups, _) => {
+                    cells.look_up_until(&cells.open(&client.pool, at)?, until, &name, log)?;
+                }
                 (Phase::Begins, _) => cells.begin_until(&client.pool, until, log)?,
                 (Phase::Failover, _) => {}
             }
@@ -127,7 +141,7 @@ impl Directory {
             return victims.strike(team.worker, Duration::from_secs(self.seconds) / 5, log);
         }
         std::thread::scope(|scope| {
-            let commits = scope.spawn(|| self.run(Phase::Failover, cells, committers));
+            let commits = scope.spawn(|| self.run(Phase::Failover, None, cells, committers));
             if team.is_head() {
                 victims.watch_recovery(&team.pool, log)?;
             }
@@ -142,13 +156,15 @@ impl Directory {
         report.check(freshness::holds(log, skew), "a begin missed a commit that had returned");
         report.check(log.count("failed_commit") == 0, "a commit failed without a fault");
         let rate = |count: u64, phase| count as f64 / log.seconds(phase, phase);
-        let (lookups, begins) = (log.latency("lookup").count, log.latency("begin_and_read").count);
+        let (lookups, begins) = (log.latency("lookups").count, log.latency("begin_and_read").count);
         report.figure("load_commits_per_s", rate(log.latency("load_commit").count, "load"));
+        let cold = log.latency("warming").count;
+        report.figure("warming_lookups_per_s", rate(cold, "warming"));
         report.figure("lookups_per_s", rate(lookups, "lookups"));
         report.figure("begins_per_s", rate(begins, "begins"));
         report.figure("commits_per_s", rate(log.latency("commit").count, "commits"));
 
-        let names = ["empty", "load", "lookups", "begins", "commits"];
+        let names = ["empty", "load", "warming", "lookups", "begins", "commits"];
         let intervals = names.windows(2).filter_map(|pair| Interval::new(log, pair[0], pair[1]));
         let intervals: Vec<_> = intervals.collect();
         for (name, interval) in names[1..].iter().zip(&intervals) {
@@ -156,9 +172,10 @@ impl Directory {
             let directory_cores = interval.leader_cores("directory_cpu_us");
             report.figure(&format!("{name}_leader_directory_thread_cores"), directory_cores);
         }
-        let [load, looking, beginning, _] = &intervals[..] else { return };
+        let [load, warming, looking, beginning, _] = &intervals[..] else { return };
         let share =
             |interval: &Interval, name, of: u64| interval.gains(name).sum() as f64 / of as f64;
+        report.figure("warming_share_at_a_voter", share(warming, "map_pages_fetched", cold));
         report.figure("lookups_share_at_a_voter", share(looking, "map_pages_fetched", lookups));
         report.figure("begins_questions_to_leader_each", share(beginning, "begin_batches", begins));
         report.figure("map_entries", load.after.map_entries);

@@ -99,6 +99,21 @@ pub(crate) struct ArrayMap {
 struct Pages {
     by_start: BTreeMap<u64, Arc<Page>>,
     weight: usize,
+    /// How many bytes the last page that was cut short covered.
+    reach_bytes: u64,
+}
+
+impl Pages {
+    /// What to ask for: up to the next cached page, and from the last one if that is near, so that
+    /// reads in any order fetch each piece once and in few pages.
+    fn gap_around(&self, wanted: &Range<u64>) -> Range<u64> {
+        let before =
+            self.by_start.range(..=wanted.start).next_back().map(|(_, page)| page.covers.end);
+        let start = before
+            .filter(|end| (*end..end.saturating_add(self.reach_bytes)).contains(&wanted.start));
+        let after = self.by_start.range(wanted.start + 1..).next().map(|(&start, _)| start);
+        start.unwrap_or(wanted.start)..after.unwrap_or(u64::MAX).min(wanted.end)
+    }
 }
 
 impl ArrayMap {
@@ -123,15 +138,32 @@ impl ArrayMap {
             return Ok(page);
         }
         let _turn = self.fetching.lock().await;
-        if let Some(page) = self.cached(wanted.start) {
-            return Ok(page);
+        loop {
+            if let Some(page) = self.cached(wanted.start) {
+                return Ok(page);
+            }
+            let bytes = self.pages.lock().gap_around(&wanted);
+            let page = self.fetch(node, version, bytes.clone()).await?;
+            let covers = page.covers.clone();
+            let page = self.insert(page);
+            if covers.contains(&wanted.start) {
+                if covers.end < bytes.end {
+                    self.pages.lock().reach_bytes = covers.end - covers.start;
+                }
+                return Ok(page);
+            }
+            // The map is denser here than was guessed.
+            self.pages.lock().reach_bytes = 0;
         }
+    }
+
+    async fn fetch(&self, node: &Node, version: Version, bytes: Range<u64>) -> Result<Page> {
         node.count("map_pages_fetched", 1);
-        let query = Query::Map { array: self.array, version, bytes: wanted.clone() };
+        let start = bytes.start;
+        let query = Query::Map { array: self.array, version, bytes };
         match node.control.ask(query, Freshness::AtLeast(version), KEEP_TRYING_FOR).await? {
-            Answer::Map(page) if page.covers.contains(&wanted.start) => {
-                Ok(self
-                    .insert(Page::of(page).ok_or_else(|| unexpected("a map without its extents"))?))
+            Answer::Map(page) if page.covers.contains(&start) => {
+                Page::of(page).ok_or_else(|| unexpected("a map without its extents"))
             }
             other => Err(unexpected(other)),
         }

@@ -4,33 +4,49 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use saltpan_proto::directory::Chore;
+use tokio::sync::Semaphore;
 use tracing::debug;
 
 use super::{compact, repair};
 use crate::node::Node;
 
 const AT_ONCE: u32 = 2;
+/// Moving a small extent is all waiting, so while those come, many are asked for.
+const SMALL_AT_ONCE: u32 = 32;
+const SMALL_BYTES: u64 = 64 << 10;
 
 /// The chores of one life.
 pub(crate) struct Chores {
     node: Arc<Node>,
     state: Arc<Mutex<State>>,
+    large_turns: Arc<Semaphore>,
 }
 
 #[derive(Default)]
 struct State {
     running: u32,
+    last_were_small: bool,
     done: Vec<u64>,
+}
+
+fn is_small(chore: &Chore) -> bool {
+    matches!(chore, Chore::Reprotect { extent, .. } if extent.len <= SMALL_BYTES)
 }
 
 impl Chores {
     pub fn new(node: Arc<Node>) -> Self {
-        Self { node, state: Arc::default() }
+        Self {
+            node,
+            state: Arc::default(),
+            large_turns: Arc::new(Semaphore::new(AT_ONCE as usize)),
+        }
     }
 
     pub fn wanted(&self) -> u32 {
         if self.node.lease.life().is_some() {
-            AT_ONCE.saturating_sub(self.state.lock().running)
+            let state = self.state.lock();
+            if state.last_were_small { SMALL_AT_ONCE } else { AT_ONCE }
+                .saturating_sub(state.running)
         } else {
             0
         }
@@ -46,10 +62,18 @@ impl Chores {
     }
 
     pub fn start(&self, chores: Vec<(u64, Chore)>) {
+        if !chores.is_empty() {
+            self.state.lock().last_were_small = chores.iter().all(|(_, chore)| is_small(chore));
+        }
         for (number, chore) in chores {
+            let turns = (!is_small(&chore)).then(|| self.large_turns.clone());
             self.state.lock().running += 1;
             let (node, state) = (self.node.clone(), self.state.clone());
             self.node.host.spawn(async move {
+                let _turn = match &turns {
+                    Some(turns) => turns.acquire().await.ok(),
+                    None => None,
+                };
                 let result = match chore {
                     Chore::Reprotect { extent, scratch, vacate, prefer } => {
                         repair::reprotect(&node, extent, scratch, vacate, prefer).await

@@ -12,7 +12,7 @@ use super::tests::pool;
 use super::{Candidates, Load, Rings};
 
 const WIDTH: usize = 8;
-/// 60 TB in extents of 60 MiB puts about 15,000 shards on each of 512 nodes. 
+/// 60 TB in extents of 60 MiB puts about 15,000 shards on each of 512 nodes.
 const SHARDS_REPAIRED: u64 = 15_000;
 
 struct Study {
@@ -66,7 +66,8 @@ fn repair(nodes: u32, copysets: &mut BTreeSet<Vec<NodeId>>) -> [BTreeMap<NodeId,
     let [mut sources, mut targets] = [BTreeMap::new(), BTreeMap::new()];
     for (random, set) in (0..SHARDS_REPAIRED).zip(harmed.iter().cycle()) {
         let kept: Vec<_> = set.iter().map(|&id| (id != dead).then_some(id)).collect();
-        let near = *kept.iter().flatten().nth(random as usize / harmed.len() % (WIDTH - 1)).unwrap();
+        let near =
+            *kept.iter().flatten().nth(random as usize / harmed.len() % (WIDTH - 1)).unwrap();
         let holders = after.place(&kept, near, random);
         for &id in &holders {
             *if set.contains(&id) { &mut sources } else { &mut targets }.entry(id).or_default() +=
