@@ -21,6 +21,8 @@ pub(crate) struct Tenure {
     /// The memory that it would give the directory as a voter.
     directory_bytes: u64,
     pub leased: bool,
+    /// The version of the last change to the member.
+    changed: Version,
     /// When the drain that is under way was asked for. It outlasts the node's life.
     pub drain: Option<Version>,
     /// When it last came into service holding nothing. It is owed a share of older data.
@@ -52,6 +54,14 @@ impl Nodes {
     pub fn up(&self) -> impl Iterator<Item = (NodeId, &Member)> {
         let members = self.membership.members.iter().map(|(&node, member)| (node, member));
         members.filter(|(_, member)| member.state == NodeState::Up)
+    }
+
+    /// The membership without those members that have been as they are since `known`.
+    pub fn changes_since(&self, known: Version) -> Membership {
+        let members = self.membership.members.iter().zip(self.tenures.values());
+        let changed = members.filter(|(_, tenure)| tenure.changed > known);
+        let members = changed.map(|((&node, member), _)| (node, member.clone())).collect();
+        Membership { changed: self.membership.changed, members }
     }
 
     fn least_room_bytes(&self) -> u64 {
@@ -266,7 +276,9 @@ impl Directory {
 
     fn change_member(&mut self, node: NodeId, change: impl FnOnce(&mut NodeState, &mut Tenure)) {
         let Some(member) = self.nodes.membership.members.get_mut(&node) else { return };
-        change(&mut member.state, self.nodes.tenures.entry(node).or_default());
+        let tenure = self.nodes.tenures.entry(node).or_default();
+        change(&mut member.state, tenure);
+        tenure.changed = self.version;
         self.nodes.membership.changed = self.version;
         self.nodes.room_bytes = self.nodes.least_room_bytes();
         self.extents.set_standing(self.nodes.standing());

@@ -110,8 +110,12 @@ async fn send(
 fn choose_detour(shared: &Shared, leader: &str) {
     let mut voters = Vec::from_iter(shared.knowledge.lock().voter_addresses());
     voters.retain(|voter| voter != leader && *voter != shared.config.address);
-    let chosen = (shared.host.random() as usize).checked_rem(voters.len());
-    *shared.detour.lock() =
+    // In turn after the first, or a voter that is cut off too could be drawn until the lease ended.
+    let mut detour = shared.detour.lock();
+    let last = detour.as_ref().and_then(|last| voters.iter().position(|voter| *voter == last.via));
+    let turn = last.map_or_else(|| shared.host.random() as usize, |last| last + 1);
+    let chosen = turn.checked_rem(voters.len());
+    *detour =
         chosen.map(|chosen| Detour { leader: leader.to_owned(), via: voters.swap_remove(chosen) });
 }
 

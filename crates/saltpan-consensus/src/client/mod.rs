@@ -115,12 +115,22 @@ impl Control {
     /// Renews the node's lease with the leader.
     pub async fn heartbeat(&self, beat: Heartbeat, within: Duration) -> Result<HeartbeatReply> {
         let request = self.shared.request(Call::Heartbeat(beat));
-        let Reply::Heartbeat(reply) = self.ask_leader(request, Duration::ZERO, within).await?
+        let Reply::Heartbeat(mut reply) = self.ask_leader(request, Duration::ZERO, within).await?
         else {
             return Err(mismatch());
         };
-        if let Some(membership) = &reply.membership {
-            self.shared.learn_membership(membership);
+        if let Some(changes) = reply.membership.take() {
+            // The caller has its membership from here, so this one is at least as new.
+            let mut membership = self.last_membership();
+            if changes.changed > membership.changed {
+                membership.changed = changes.changed;
+                if !reply.alive {
+                    membership.members.clear();
+                }
+                membership.members.extend(changes.members);
+                self.shared.learn_membership(&membership);
+            }
+            reply.membership = Some(membership);
         }
         Ok(reply)
     }

@@ -11,9 +11,9 @@ mod repair;
 
 use std::time::Duration;
 
-use saltpan_proto::NodeId;
 use saltpan_proto::directory::{Heartbeat, HeartbeatReply, Upkeep};
 use saltpan_proto::status::DirectoryStatus;
+use saltpan_proto::{NodeId, Version};
 
 use self::chores::Chores;
 use self::leases::Leases;
@@ -79,12 +79,15 @@ impl Steward {
         let Heartbeat { node, life, chores_wanted, .. } = heartbeat;
         let (version, membership) = (directory.version(), directory.membership());
         let leased = directory.nodes.is_alive(node, life);
+        // What an earlier life knew may have been undone by a rebuild.
+        let known = if leased { heartbeat.membership } else { Version(0) };
         let mut reply = HeartbeatReply {
             // A later life began in an entry that this leader has yet to apply.
             alive: leased || life.0 > version.0,
             version,
             hurry: false,
-            membership: (membership.changed > heartbeat.membership).then(|| membership.clone()),
+            membership: (membership.changed > heartbeat.membership)
+                .then(|| directory.nodes.changes_since(known)),
             garbage: Vec::new(),
             chores: Vec::new(),
         };

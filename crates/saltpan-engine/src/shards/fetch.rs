@@ -57,7 +57,7 @@ fn joined(parts: &[Bytes]) -> Bytes {
 }
 
 /// Copies `parts` to the front of `out`, and moves it past them.
-pub(crate) fn copy_in(parts: &[Bytes], out: &mut &mut [u8]) {
+pub(super) fn copy_in(parts: &[Bytes], out: &mut &mut [u8]) {
     for part in parts {
         out.split_off_mut(..part.len()).expect("the buffer was made to fit").copy_from_slice(part);
     }

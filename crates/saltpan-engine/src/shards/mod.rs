@@ -11,7 +11,7 @@ mod placement;
 mod protect;
 
 pub(crate) use compression::Stored;
-pub(crate) use fetch::{FetchError, KEEP_TRYING_FOR, copy_in, fetch, fetch_whole};
+pub(crate) use fetch::{FetchError, KEEP_TRYING_FOR, fetch, fetch_whole};
 pub(crate) use holder::Holder;
 pub(crate) use inbox::Inbox;
 pub(crate) use location::Location;

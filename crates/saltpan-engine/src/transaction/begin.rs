@@ -45,8 +45,9 @@ pub(crate) async fn begin(
             format!("node {} is being drained; run the program on another node", node.config.node);
         return Err(Error::Unavailable(why));
     }
-    let pins_at = |version| {
-        let arrays = request.ranges.iter().map(move |range| Pin { array: range.array, version });
+    let pins_at = |version, needs_it: fn(&Intent) -> bool| {
+        let ranges = request.ranges.iter().filter(|range| needs_it(&range.intent));
+        let arrays = ranges.map(move |range| Pin { array: range.array, version });
         node.pins.pin(arrays, request.owner.pid)
     };
     let (job, at, _floor) = if any(Intent::locks) {
@@ -61,9 +62,10 @@ pub(crate) async fn begin(
         (None, request.at, node.pins.floor())
     };
     // A floor does not hold a version that is older than itself.
-    let _early = at.map(pins_at);
+    let _early = at.map(|version| pins_at(version, |_| true));
     let (begun, maps) = retry(|| resolve(node, &request, at)).await?;
-    let pins = pins_at(begun.version);
+    // A writer that held the old version could be waiting for the room that it takes.
+    let pins = pins_at(begun.version, Intent::reads);
     node.pins.observe(begun.version);
     node.count("begins", 1);
 

@@ -12,7 +12,7 @@ use saltpan_runtime::Buffer;
 use crate::Urgency;
 use crate::membership::Job;
 use crate::node::Node;
-use crate::shards::{Location, Placed, Protection, Protector, copy_in, fetch, prepare};
+use crate::shards::{Location, Placed, Protection, Protector, fetch, prepare};
 use crate::transaction::lives_of;
 
 const FETCHED_AT_ONCE: usize = 16;
@@ -79,17 +79,59 @@ async fn written_runs(
     Ok(runs)
 }
 
+/// Runs that follow each other in one extent, to be fetched as one.
+struct Batch {
+    location: Arc<Location>,
+    span: Range<u64>,
+    /// The length of each, and where it goes in the output.
+    runs: Vec<(usize, usize)>,
+}
+
+/// The runs of a strided write are far apart in the array, but side by side in their extent.
+fn batches(runs: &[Run]) -> Vec<Batch> {
+    let (mut placed, mut next) = (Vec::new(), 0);
+    for (bytes, location, offset) in runs {
+        let len = bytes.end - bytes.start;
+        placed.push((location, *offset..offset + len, next));
+        next += len as usize;
+    }
+    placed.sort_by_key(|(location, source, _)| (location.id(), source.start));
+    let mut batches = Vec::<Batch>::new();
+    for (location, source, to) in placed {
+        let run = ((source.end - source.start) as usize, to);
+        match batches.last_mut() {
+            Some(last) if last.location.id() == location.id() && source.start == last.span.end => {
+                last.span.end = source.end;
+                last.runs.push(run);
+            }
+            _ => batches.push(Batch { location: location.clone(), span: source, runs: vec![run] }),
+        }
+    }
+    batches
+}
+
 async fn pack(node: &Arc<Node>, runs: &[Run], len: u64) -> Result<Buffer> {
-    let fetches: Vec<_> = (runs.iter())
-        .map(|(bytes, location, offset)| {
-            fetch(node, location, *offset..offset + (bytes.end - bytes.start), Urgency::Ahead)
-        })
+    let batches = batches(runs);
+    let fetches: Vec<_> = (batches.iter())
+        .map(|batch| fetch(node, &batch.location, batch.span.clone(), Urgency::Ahead))
         .collect();
-    let mut fetches = stream::iter(fetches).buffered(FETCHED_AT_ONCE);
+    let mut fetches = stream::iter(fetches).buffered(FETCHED_AT_ONCE).zip(stream::iter(&batches));
     let mut packed = Buffer::new(len as usize);
-    let mut rest = &mut packed[..];
-    while let Some(fetched) = fetches.next().await {
-        copy_in(&fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?, &mut rest);
+    while let Some((fetched, batch)) = fetches.next().await {
+        let fetched = fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
+        let mut parts = fetched.iter().map(|part| &part[..]);
+        let mut part = &[][..];
+        for &(len, to) in &batch.runs {
+            let mut out = &mut packed[to..to + len];
+            while !out.is_empty() {
+                if part.is_empty() {
+                    part = parts.next().expect("a fetch gives all that was asked for");
+                }
+                let copied = part.len().min(out.len());
+                out[..copied].copy_from_slice(&part[..copied]);
+                (out, part) = (&mut out[copied..], &part[copied..]);
+            }
+        }
     }
     Ok(packed)
 }

@@ -48,7 +48,8 @@ pub struct HeartbeatReply {
     pub version: Version,
     /// Garbage or chores are waiting on reports, so send the next one soon.
     pub hurry: bool,
-    /// The membership, if it is newer than the node's.
+    /// The membership, if it is newer than the node's. To a node that has a lease, the leader sends
+    /// only the members that have changed, and the node's client adds the others.
     pub membership: Option<Membership>,
     /// Shards that the node may delete. Best effort: nodes also ask.
     pub garbage: Vec<ShardKey>,
