@@ -21,6 +21,9 @@ const PULSE_REST_MS: Range<u64> = 300..1200;
 
 pub async fn start_all(cluster: Arc<Cluster>, node: Node) {
     let _ = cluster.arrays.subscribe().wait_for(Option::is_some).await;
+    if !cluster.scenario.competes(node.number) {
+        return Program::new(cluster, node).run(true).await;
+    }
     for index in 0..=cluster.scenario.programs_per_node {
         let program = Program::new(cluster.clone(), node.clone());
         node.engine.host().spawn(program.run(index == 0));

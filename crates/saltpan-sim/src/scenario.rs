@@ -5,6 +5,9 @@ use std::ops::Range;
 
 use saltpan_runtime::fake::Chance;
 
+/// As many as the largest pool that a seed draws.
+const MOST_COMPETING: usize = 9;
+
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub nodes: usize,
@@ -53,11 +56,15 @@ impl Scenario {
         }
     }
 
-    /// The same kind of pool with this many nodes. Its programs rest for longer, since the arrays
-    /// for which they compete are no larger.
+    /// The same kind of pool with this many nodes.
     pub fn grown_to(self, nodes: usize) -> Self {
-        let rest_ms = 0..self.rest_ms.end.max(100 * nodes as u64);
-        Self { nodes, domains: nodes, programs_per_node: 1, rest_ms, ..self }
+        Self { nodes, domains: nodes, ..self }
+    }
+
+    /// Whether a node runs the programs that compete for locks. Their arrays are tiny, so more of
+    /// them would only make a queue that outlasts the run.
+    pub fn competes(&self, node: usize) -> bool {
+        node.is_multiple_of(self.nodes.div_ceil(MOST_COMPETING))
     }
 
     pub fn voters(&self) -> usize {

@@ -9,7 +9,7 @@ use saltpan_proto::{Committed, Error, Intent, Life, NodeId, Outcome, Result, Sou
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Transaction;
-use crate::membership::Job;
+use crate::membership::{Floor, Job};
 use crate::node::unexpected;
 use crate::shards::Placed;
 
@@ -29,9 +29,9 @@ pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Commit
         return Ok(Committed { version: txn.version, appended_at: Vec::new() });
     };
     // A view that outlives the transaction goes on reading its extents, at the commit's version.
-    let _floor = txn.node.pins.floor();
+    let mut floor = txn.node.pins.floor();
     let stop_at = deadline - LAST_WORD.min(within / 2);
-    let published = timeout_at(stop_at, protect_and_publish(txn, job, stop_at)).await;
+    let published = timeout_at(stop_at, protect_and_publish(txn, job, &mut floor, stop_at)).await;
     let too_slow = || {
         Error::Refused(
             "it could not be saved in time; see `saltpan status`, and run it again".into(),
@@ -60,7 +60,12 @@ pub(super) async fn abort(txn: &Transaction) {
     }
 }
 
-async fn protect_and_publish(txn: &Transaction, job: &Job, stop_at: Instant) -> Result<Committed> {
+async fn protect_and_publish(
+    txn: &Transaction,
+    job: &Job,
+    floor: &mut Floor,
+    stop_at: Instant,
+) -> Result<Committed> {
     for range in &txn.ranges {
         range.draft.finish().await;
     }
@@ -73,6 +78,7 @@ async fn protect_and_publish(txn: &Transaction, job: &Job, stop_at: Instant) -> 
         }
         let record = record(txn)?;
         let vouched = record.lives.clone();
+        let next_floor = txn.node.pins.floor();
         txn.outgoing.mark_proposed();
         match txn.node.control.submit(Command::Commit(record), Duration::from_secs(60)).await {
             Ok(Ok(Applied::Committed(committed))) => return Ok(committed),
@@ -86,7 +92,11 @@ async fn protect_and_publish(txn: &Transaction, job: &Job, stop_at: Instant) -> 
                 let doubt = |id, life| stale.contains(&id) && vouched.contains(&(id, life));
                 txn.outgoing.mend(&doubt).await?;
             }
-            Ok(Ok(Applied::Crowded)) => wait_for_room(txn, stop_at).await?,
+            Ok(Ok(Applied::Crowded)) => {
+                // The floor moves up, or it would hold up the collection that makes the room.
+                *floor = next_floor;
+                wait_for_room(txn, stop_at).await?;
+            }
             Ok(Ok(other)) => return Err(unexpected(other)),
             Ok(Err(error)) => return Err(error),
             Err(silence) => return Err(Error::Refused(silence.why)),
