@@ -431,6 +431,27 @@ def test_lost_ranges_heal_when_a_copy_returns(start_pool):
     check(stand_ins, victims[0], "a", data)
 
 
+def test_lost_ranges_heal_when_a_disk_returns_to_a_node_that_started_without_it(start_pool):
+    stand_ins = start_pool(8)
+    data = fill(stand_ins, "a", range(8))
+    victims, reader = nodes_where(stand_ins, "voter", False), stand_ins.leader()
+    disks = [stand_ins.dir / f"node-{node}" for node in victims]
+    stand_ins.kill(*victims)
+    for disk in disks:
+        disk.rename(disk.with_suffix(".unmounted"))
+    stand_ins.up()
+    with pytest.raises(saltpan.RangeLost):
+        check(stand_ins, reader, "a", data)
+
+    stand_ins.kill(victims[0], wipe=True)
+    disks[0].with_suffix(".unmounted").rename(disks[0])
+    stand_ins.up()
+    check(stand_ins, reader, "a", data)
+    stand_ins.wait_for_health()
+    stand_ins.kill(victims[0], reader, wipe=True)
+    check(stand_ins, victims[1], "a", data)
+
+
 def test_hazard_2_three_wiped_voters_stop_the_pool_until_it_is_rebuilt(start_pool):
     stand_ins = start_pool(8)
     data = fill(stand_ins, "a", range(3))

@@ -111,6 +111,10 @@ impl Directory {
                 shards.into_iter().for_each(|key| self.extents.forget_shard(node, key));
                 Ok(Applied::Done)
             }
+            Command::Found { node, shards } => {
+                self.take_back(node, &shards);
+                Ok(Applied::Done)
+            }
             Command::Ready { node, life } => self.ready(node, life).map(done),
             Command::Drain { node, user } => self.drain(node, &user).map(done),
             Command::Undrain { node, user } => self.undrain(node, &user).map(done),

@@ -154,6 +154,11 @@ impl Extents {
         self.holdings.shards()
     }
 
+    /// An extent, if too few of its shards are in service to read all of it.
+    pub fn unreadable(&self, id: ExtentId) -> Option<&Extent> {
+        self.get(id).map(|record| &record.extent).filter(|it| self.standing.spares_left(it) < 0)
+    }
+
     pub fn count(&self) -> u64 {
         self.records.len() as u64
     }
@@ -274,7 +279,8 @@ impl Extents {
         self.records.insert((id, Arc::new(record)));
     }
 
-    /// Unlists a shard that its holder no longer has.
+    /// Unlists a shard that its holder no longer has. It is not freed: an order to delete it could
+    /// reach the holder after its disk has come back.
     pub fn forget_shard(&mut self, node: NodeId, key: ShardKey) {
         if let Some(record) = self.get(key.name.extent).filter(|_| self.is_listed(node, key)) {
             let mut extent = record.extent.clone();
@@ -282,6 +288,7 @@ impl Extents {
                 holder.take_if(|holder| holder.node == node);
             }
             self.replace(extent, None);
+            self.freed.retain(|&freed| freed != (node, key));
         }
     }
 

@@ -11,6 +11,7 @@ mod commit;
 mod directory;
 mod extents;
 mod footprint;
+mod found;
 mod holdings;
 mod leaves;
 mod locking;

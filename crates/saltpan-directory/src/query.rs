@@ -62,14 +62,18 @@ impl Directory {
         keys.filter(|&key| Some(key) > after).take(HOLDINGS_PAGE).collect()
     }
 
-    /// A shard becomes listed only by the command that commits whoever placed it. So once that can
-    /// no longer happen, a shard that is not listed never will be.
+    /// A shard is published only by the command that commits whoever placed it. So once that can no
+    /// longer happen, a shard that is not listed is garbage, unless it may be a last copy.
     fn verdict(&self, node: NodeId, key: ShardKey) -> Verdict {
         let txn = key.placed_by;
         let life_ended =
             txn.life <= self.nodes.last_life(txn.node) && !self.nodes.is_alive(txn.node, txn.life);
         if self.extents.is_listed(node, key) {
             Verdict::Listed
+        } else if self.with_found(node, key).is_some() {
+            Verdict::Wanted
+        } else if self.extents.unreadable(key.name.extent).is_some() {
+            Verdict::Undecided
         } else if life_ended || self.outcomes.is_closed(txn) {
             Verdict::Garbage
         } else {

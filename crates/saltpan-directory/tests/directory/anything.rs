@@ -32,6 +32,7 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
     let mut commands = vec![
         pool.join_command(1),
         Command::Missing { node, shards: vec![key] },
+        Command::Found { node, shards: vec![key] },
         Command::Drain { node, user: user(0) },
         Command::Undrain { node, user: user(0) },
         Command::Lock(LockRequest { txn: waiter, user: user(1), owner, ranges: ranges.clone() }),

@@ -95,6 +95,38 @@ fn hazard_5_a_late_delete_or_report_cannot_touch_a_shard_that_was_put_back() {
 }
 
 #[test]
+fn a_shard_that_could_bring_lost_bytes_back_is_kept_and_taken_back() {
+    let mut pool = Pool::new(5);
+    let array = pool.create(spec("a", &[100]));
+    let shards: Vec<_> = pool.write(array, 0..100).shards().collect();
+    let missing = |(node, key)| Command::Missing { node, shards: vec![key] };
+    let found = |(node, key)| Command::Found { node, shards: vec![key] };
+
+    pool.must(missing(shards[0]));
+    pool.must(found(shards[0]));
+    assert_eq!(pool.verdict(shards[0]), Verdict::Garbage, "repair sees to a readable extent");
+
+    // The others have yet to say what they hold, and turn out to hold nothing.
+    for node in [1, 2] {
+        pool.must(pool.join_command(node));
+    }
+    assert_eq!(pool.verdict(shards[0]), Verdict::Wanted);
+    shards[1..].iter().for_each(|&shard| _ = pool.must(missing(shard)));
+    assert_eq!(pool.garbage, []);
+    assert!(matches!(pool.begin(array, index(0..100), None), Err(Error::RangeLost { .. })));
+
+    let mut other_cut = shards[0];
+    other_cut.1.name.data = 2;
+    pool.must(found(other_cut));
+    assert_eq!(pool.verdict(other_cut), Verdict::Undecided);
+
+    pool.must(found(shards[0]));
+    assert_eq!(pool.verdict(shards[0]), Verdict::Listed);
+    assert!(pool.begin(array, index(0..100), None).is_ok());
+    pool.restore();
+}
+
+#[test]
 fn hazard_6_a_refusal_is_final_and_keeps_the_shards_until_the_close() {
     let (mut pool, commit) = prepared();
     let (txn, shard) = (commit.txn, first_shard(&commit.extents[0]));

@@ -81,25 +81,40 @@ pub(super) async fn judge_for_ever(node: Arc<Node>) {
 
 /// Acts on the directory's verdicts, and returns the shards that have none yet.
 async fn judge(node: &Node, keys: &[ShardKey]) -> Result<Vec<ShardKey>> {
-    let query = Query::Verdicts { node: node.config.node, shards: keys.to_vec() };
-    let verdicts = match node
-        .control
-        .ask(query, Freshness::AtLeast(node.pins.newest_known()), PATIENCE)
-        .await?
-    {
-        Answer::Verdicts(verdicts) if verdicts.len() == keys.len() => verdicts,
-        other => return Err(unexpected(other)),
-    };
-    let judged = |wanted| {
-        keys.iter()
-            .zip(&verdicts)
-            .filter(|(_, verdict)| **verdict == wanted)
-            .map(|(&key, _)| key)
-            .collect::<Vec<_>>()
-    };
-    delete(node, &judged(Verdict::Garbage)).await;
-    report_missing(node, judged(Verdict::Listed)).await?;
-    Ok(judged(Verdict::Undecided))
+    let verdicts = Verdicts::ask(node, keys, Freshness::AtLeast(node.pins.newest_known())).await?;
+    delete(node, &verdicts.of(Verdict::Garbage)).await;
+    report_missing(node, verdicts.of(Verdict::Listed)).await?;
+    // Those found are judged once more, in case an earlier order to delete them crossed the report.
+    let found = report_found(node, verdicts.of(Verdict::Wanted)).await?;
+    Ok([verdicts.of(Verdict::Undecided), found].concat())
+}
+
+struct Verdicts(Vec<(ShardKey, Verdict)>);
+
+impl Verdicts {
+    async fn ask(node: &Node, keys: &[ShardKey], freshness: Freshness) -> Result<Self> {
+        let query = Query::Verdicts { node: node.config.node, shards: keys.to_vec() };
+        match node.control.ask(query, freshness, PATIENCE).await? {
+            Answer::Verdicts(verdicts) if verdicts.len() == keys.len() => {
+                Ok(Self(keys.iter().copied().zip(verdicts).collect()))
+            }
+            other => Err(unexpected(other)),
+        }
+    }
+
+    fn of(&self, wanted: Verdict) -> Vec<ShardKey> {
+        self.0.iter().filter(|(_, verdict)| *verdict == wanted).map(|&(key, _)| key).collect()
+    }
+}
+
+/// Reports those of the `wanted` shards that are here, and returns them.
+async fn report_found(node: &Node, mut wanted: Vec<ShardKey>) -> Result<Vec<ShardKey>> {
+    wanted.retain(|key| node.store.contains(key));
+    if !wanted.is_empty() {
+        node.submit(Command::Found { node: node.config.node, shards: wanted.clone() }).await?;
+        node.count("shards_taken_back", wanted.len() as u64);
+    }
+    Ok(wanted)
 }
 
 async fn report_missing(node: &Node, mut listed: Vec<ShardKey>) -> Result<()> {
@@ -110,8 +125,8 @@ async fn report_missing(node: &Node, mut listed: Vec<ShardKey>) -> Result<()> {
     Ok(())
 }
 
-/// Compares everything on this flash with the directory's list: reports what is missing, and has
-/// what is unlisted judged.
+/// Compares everything on this flash with the directory's list: reports what is missing and what
+/// would bring lost bytes back, and has the rest of what is unlisted judged.
 pub(crate) async fn audit(node: &Node, freshness: Freshness) -> Result<()> {
     let mut unlisted = BTreeSet::from_iter(node.store.keys());
     let mut after = None;
@@ -127,6 +142,12 @@ pub(crate) async fn audit(node: &Node, freshness: Freshness) -> Result<()> {
             unlisted.remove(key);
         }
         report_missing(node, listed).await?;
+    }
+    let unlisted: Vec<_> = unlisted.into_iter().collect();
+    // Now, so that the bytes are back by the time that a joining node is in service.
+    for keys in unlisted.chunks(BATCH) {
+        let verdicts = Verdicts::ask(node, keys, freshness).await?;
+        report_found(node, verdicts.of(Verdict::Wanted)).await?;
     }
     node.unjudged.ask_at(unlisted, node.host.now());
     Ok(())

@@ -63,6 +63,9 @@ pub enum Command {
     },
     /// What the leader decides by its clock and the heartbeats.
     Upkeep(Upkeep),
+    /// The node has these shards after all, as when its own disk is put back. Those that are still
+    /// [`Wanted`](super::Verdict::Wanted) are listed.
+    Found { node: NodeId, shards: Vec<ShardKey> },
 }
 
 /// Decisions that need a clock. The leader makes them and logs them, so the state machine has none.

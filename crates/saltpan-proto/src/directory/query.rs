@@ -96,13 +96,17 @@ pub struct MapPage {
     pub extents: Vec<Extent>,
 }
 
-/// Whether a shard is needed. `Garbage` is final, so even a voter that lags may say it.
+/// Whether a shard is needed. Nothing will rely on a shard that was once `Garbage`, so even a voter
+/// that lags may say it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     /// An extent lists it.
     Listed,
-    /// Whoever placed it may yet publish it, or this voter has not heard of its life.
+    /// Whoever placed it may yet publish it, this voter has not heard of its life, or its extent
+    /// cannot be read just now.
     Undecided,
-    /// No extent lists it, and none ever will.
+    /// No extent lists it, and no transaction ever will.
     Garbage,
+    /// Its extent is lost, and lacks this shard: report it as `Found`.
+    Wanted,
 }

@@ -1,0 +1,36 @@
+//! Taking back the shards of lost extents from a disk that has returned.
+
+use saltpan_proto::directory::NodeState;
+use saltpan_proto::{Extent, Holder, NodeId, ShardKey};
+
+use crate::Directory;
+
+impl Directory {
+    pub(crate) fn take_back(&mut self, node: NodeId, shards: &[ShardKey]) {
+        for &key in shards {
+            if let Some(extent) = self.with_found(node, key) {
+                self.extents.replace(extent, None);
+            }
+        }
+    }
+
+    /// The shard's extent with `node` as one more holder, if it is lost and that would help. The
+    /// bytes are right whatever the disk's age, since a name stands for the same bytes for ever.
+    pub(crate) fn with_found(&self, node: NodeId, key: ShardKey) -> Option<Extent> {
+        let extent = self.extents.unreadable(key.name.extent)?;
+        let is_away = |node| {
+            matches!(self.nodes.state(node), None | Some(NodeState::Down | NodeState::Drained))
+        };
+        if is_away(node) || extent.shards().any(|(holder, _)| holder == node) {
+            return None;
+        }
+        let places = extent.holders.iter().enumerate().filter(|&(position, holder)| {
+            extent.layout.shard_name(extent.id, position) == key.name
+                && holder.is_none_or(|holder| is_away(holder.node))
+        });
+        let (position, _) = places.min_by_key(|(_, holder)| holder.is_some())?;
+        let mut extent = extent.clone();
+        extent.holders[position] = Some(Holder { node, placed_by: key.placed_by });
+        Some(extent)
+    }
+}
