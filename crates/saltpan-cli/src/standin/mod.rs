@@ -48,6 +48,10 @@ pub fn exec(dir: &Path, id: NodeId, command: &[OsString]) -> Result<()> {
             "saltpan: if memory runs out, the node may be killed before this program: {error}"
         );
     }
+    // In huge pages a program fills the cap faster than its node can take memory back.
+    if node.cgroup.is_some() {
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
     let (program, args) = command.split_first().context("name a program to run")?;
     let error = Command::new(program)
         .args(args)
