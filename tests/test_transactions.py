@@ -1,5 +1,6 @@
 """Atomicity, locks, timeouts and waiting, from several nodes."""
 
+import itertools
 import pickle
 import signal
 import threading
@@ -225,3 +226,52 @@ def test_a_commit_to_a_node_that_dies_has_an_outcome_elsewhere(start_pool):
     stand_ins.up()
     wait_until(lambda: stand_ins.status()["nodes"][4]["state"] == "up", "node 4")
     assert array[0] == 0  # The same objects work again.
+
+
+def test_a_second_user_cannot_refuse_a_transaction_by_guessing_its_id(stand_ins, pool, second_user):
+    array = pool.create("a", 1, "i4", mode=0o666)
+    code = """
+        node, life, sequence = input().split(".")
+        for guess in (int(sequence), int(sequence) + 1):
+            try:
+                print(pool.outcome(f"{node}.{life}.{guess}"))
+            except saltpan.Error as error:
+                print(type(error).__name__)
+        print(pool.outcome(input()))
+        own = pool.open("a").append(1)
+        own.__enter__()
+        print(pool.outcome(own.id))
+    """
+    program = stand_ins.start(1, code, uid=second_user)
+    transaction = array.update()
+    with transaction as y:
+        y[0] = 1
+        program.tell(transaction.id)
+        assert (program.hear(), program.hear()) == ("PermissionDenied", "NotFound")
+    array[0] = 2
+    program.tell(transaction.id)
+    assert program.finish().split() == ["committed", "refused"]
+
+
+def test_catalog_changes_cut_short_by_their_nodes_death_have_outcomes(start_pool):
+    stand_ins = start_pool(5)
+    pool, other = stand_ins.connect(4), stand_ins.connect(0)
+    made, failures = [], {}
+
+    def create_until_it_fails(thread):
+        for name in (f"{thread}/{count}" for count in itertools.count()):
+            try:
+                made.append(pool.create(name, 1).name)
+            except saltpan.Error as error:
+                failures[name] = error
+                return
+
+    with ThreadPoolExecutor(16) as threads:
+        creators = threads.map(create_until_it_fails, range(16))
+        wait_until(lambda: len(made) > 100, "some arrays")
+        stand_ins.kill(4)
+        list(creators)
+    unknown = {name for name in failures if isinstance(failures[name], saltpan.OutcomeUnknown)}
+    assert unknown
+    made += [name for name in unknown if other.outcome(failures[name].id) == "committed"]
+    assert other.list() == sorted(made)

@@ -167,7 +167,10 @@ class Pool:
         return Transaction(self, declared, shortest, single=False)
 
     def outcome(self, id: str) -> Literal["committed", "refused"]:
-        """The final word on a transaction, for at least a day. Asking refuses one still open."""
+        """The final word on a transaction, for at least a day.
+
+        Asking refuses one that is still open, which only its own user or an operator may do.
+        """
         return self._connection().outcome(id)
 
     def snapshot(self, prefix: str = "") -> Snapshot:

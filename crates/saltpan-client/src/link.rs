@@ -161,6 +161,17 @@ impl Link {
         }
     }
 
+    /// Waits for what the node itself says to a call. `None` if that is never heard.
+    pub(crate) fn verdict(
+        &self,
+        answer: &Receiver<Result<Reply>>,
+        patience: Patience,
+    ) -> Option<Result<Reply>> {
+        let answer = self.wait(answer, patience).ok()?;
+        let is_silence = answer.as_ref().is_err_and(|error| self.broken.get() == Some(error));
+        (!is_silence).then_some(answer)
+    }
+
     /// Hangs up, after which the node may reuse every slot that it lent.
     pub(crate) fn close(&self) {
         self.flush();

@@ -114,8 +114,11 @@ impl Pool {
     pub fn create(&self, spec: ArraySpec, mode: u16) -> Result<ArrayInfo> {
         spec.check()?;
         let name = spec.name.clone();
-        self.change(CatalogChange::Create { spec, mode })?;
-        self.open(&name)
+        let id = self.change_with_id(CatalogChange::Create { spec, mode })?;
+        self.open(&name).map_err(|error| match error {
+            Error::Unavailable(_) => Error::OutcomeUnknown(id),
+            error => error,
+        })
     }
 
     /// Looks an array up, at the newest version.
@@ -128,9 +131,20 @@ impl Pool {
         ask!(self, Call::Arrays { prefix: prefix.into() }, Reply::Arrays(arrays) => arrays)
     }
 
-    /// Changes the catalog. If the node is lost meanwhile, the change may or may not have happened.
+    /// Changes the catalog. If the answer is lost, the error is [`Error::OutcomeUnknown`].
     pub fn change(&self, change: CatalogChange) -> Result<()> {
-        ask!(self, Call::Catalog(change), Reply::Done => ())
+        self.change_with_id(change).map(drop)
+    }
+
+    fn change_with_id(&self, change: CatalogChange) -> Result<TxnId> {
+        let session = self.session()?;
+        let (link, patience) = (&session.link, Patience::interruptible(Some(ANSWER_LIMIT)));
+        let ticket = match link.call(Call::Ticket, patience)? {
+            Reply::Ticket(ticket) => ticket,
+            other => return Err(unexpected(&other)),
+        };
+        let (_, answer) = link.ask(Call::Catalog { ticket, change });
+        link.verdict(&answer, patience).ok_or(Error::OutcomeUnknown(ticket))?.map(|_| ticket)
     }
 
     /// The named snapshots.
@@ -138,7 +152,8 @@ impl Pool {
         ask!(self, Call::Snapshots, Reply::Snapshots(snapshots) => snapshots)
     }
 
-    /// The final word on a transaction. One that is still undecided is refused by asking.
+    /// The final word on a transaction. One that is still undecided is refused by asking, so only
+    /// its own user or an operator may ask while it is open.
     pub fn outcome(&self, id: TxnId) -> Result<Outcome> {
         ask!(self, Call::Outcome { id }, Reply::Outcome(outcome) => outcome)
     }

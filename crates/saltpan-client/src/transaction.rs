@@ -196,9 +196,9 @@ impl Transaction {
         }
         let within = deadline.saturating_duration_since(Instant::now() + ANSWER_MARGIN);
         let (_, answer) = link.ask(Call::Commit { txn, within_ms: within.as_millis() as u64 });
-        match link.wait(&answer, Patience::until(deadline)) {
-            Ok(Ok(Reply::Committed(committed))) => Ok(committed),
-            Ok(Err(error)) if link.check().err().as_ref() != Some(&error) => Err(error),
+        match link.verdict(&answer, Patience::until(deadline)) {
+            Some(Ok(Reply::Committed(committed))) => Ok(committed),
+            Some(Err(error)) => Err(error),
             _ => Err(Error::OutcomeUnknown(self.id)),
         }
     }

@@ -12,16 +12,29 @@ use saltpan_proto::{
     User, Version,
 };
 use saltpan_runtime::{Host, Network, Service};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use crate::membership::{Job, keep_lease};
+use crate::membership::{Issued, Job, keep_lease};
 use crate::node::{Node, PATIENCE, unexpected};
-use crate::shards::Holder;
+use crate::shards::{Holder, peer};
 use crate::{BeginRequest, Config, Transaction, status, transaction, upkeep};
 
 /// One node's part in the pool. Clones share it.
 #[derive(Clone)]
 pub struct Engine(Arc<Node>);
+
+/// The right to make one catalog change, under an id that is known beforehand.
+pub struct Ticket {
+    job: Job,
+    user: User,
+}
+
+impl Ticket {
+    /// The id by which to ask for the change's outcome.
+    pub fn id(&self) -> TxnId {
+        self.job.id()
+    }
+}
 
 impl Engine {
     /// Starts serving shards, and joins the pool in the background.
@@ -103,9 +116,19 @@ impl Engine {
 
     /// Changes the catalog.
     pub async fn catalog(&self, user: &User, change: CatalogChange) -> Result<()> {
-        let job = Job::start(&self.0).await?;
+        self.redeem(self.ticket(user).await?, change).await
+    }
+
+    /// The first half of [`Self::catalog`], for a caller who may not hear the answer.
+    pub async fn ticket(&self, user: &User) -> Result<Ticket> {
+        Ok(Ticket { job: Job::start_for(&self.0, Some(user.uid)).await?, user: user.clone() })
+    }
+
+    /// The second half.
+    pub async fn redeem(&self, ticket: Ticket, change: CatalogChange) -> Result<()> {
+        let Ticket { job, user } = ticket;
         let fresh_id = ArrayId(self.0.host.random());
-        let command = Command::Catalog { txn: job.id(), user: user.clone(), change, fresh_id };
+        let command = Command::Catalog { txn: job.id(), user, change, fresh_id };
         match self.0.control.submit(command, PATIENCE).await {
             Ok(Ok(_)) => {
                 job.mark_committed();
@@ -144,13 +167,33 @@ impl Engine {
 
     /// The final word on a transaction. Asking refuses one that is still undecided. A read-only
     /// transaction has nothing to refuse, and counts as committed.
-    pub async fn outcome(&self, txn: TxnId) -> Result<Outcome> {
+    pub async fn outcome(&self, user: &User, txn: TxnId) -> Result<Outcome> {
         if txn.is_read_only() {
             return Ok(Outcome::Committed);
+        }
+        if !user.operator {
+            self.check_may_refuse(user, txn).await?;
         }
         match self.0.submit(Command::Refuse { txn }).await? {
             Applied::Outcome(outcome) => Ok(outcome),
             other => Err(unexpected(other)),
+        }
+    }
+
+    /// Ids can be guessed, and only a transaction's own node knows whose it is. If that node is
+    /// silent, the question is most likely the honest one, and must get its final answer.
+    async fn check_may_refuse(&self, user: &User, txn: TxnId) -> Result<()> {
+        const WITHIN: Duration = Duration::from_secs(1);
+        match timeout(WITHIN, peer::whose(&self.0, txn)).await.ok().flatten() {
+            Some(Issued::NotYet) => {
+                Err(Error::NotFound(format!("no transaction {txn} has begun; check the id")))
+            }
+            Some(Issued::To(uid)) if uid != Some(user.uid) => {
+                Err(Error::PermissionDenied(format!(
+                    "transaction {txn} is someone else's, and asking would refuse it; ask once it has ended"
+                )))
+            }
+            _ => Ok(()),
         }
     }
 

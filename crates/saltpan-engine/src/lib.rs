@@ -17,6 +17,6 @@ mod transaction;
 mod upkeep;
 
 pub use config::Config;
-pub use engine::Engine;
+pub use engine::{Engine, Ticket};
 pub use shards::Urgency;
 pub use transaction::{BeginRequest, Outline, Plan, Transaction};

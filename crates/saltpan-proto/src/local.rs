@@ -119,8 +119,8 @@ pub enum ToNode {
 pub enum Call {
     /// The first message. Answers `Welcome`.
     Hello { protocol: u32 },
-    /// Answers `Done`.
-    Catalog(CatalogChange),
+    /// Makes the change that a `Ticket` of this connection was drawn for. Answers `Done`.
+    Catalog { ticket: TxnId, change: CatalogChange },
     /// Answers `Array`.
     Array { name: String },
     /// Answers `Arrays`.
@@ -164,6 +164,9 @@ pub enum Call {
     Drain { node: NodeId },
     /// Puts a draining or drained node back in service. Answers `Done`.
     Undrain { node: NodeId },
+    /// Draws the id of a catalog change, so that the program can ask for its outcome if the node is
+    /// lost meanwhile. Answers `Ticket`.
+    Ticket,
 }
 
 /// From a node to a program.
@@ -206,4 +209,5 @@ pub enum Reply {
     Version(Version),
     Account(Counters),
     Status(PoolStatus),
+    Ticket(TxnId),
 }

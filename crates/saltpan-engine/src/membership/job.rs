@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{Applied, Command, LockOwner, Query};
-use saltpan_proto::{Error, Life, Result, TxnId};
+use saltpan_proto::{Error, Life, Result, TxnId, User};
 use tokio::time::{sleep, timeout};
 
 use crate::node::{Node, PATIENCE, RETRY_PAUSE, unexpected};
@@ -18,19 +18,29 @@ pub(crate) struct Job {
     id: TxnId,
     /// Set if it may hold locks.
     owner: Option<LockOwner>,
+    /// Whether a drain of this node waits for it.
+    holds_up_drain: bool,
     ended: AtomicBool,
     committed: AtomicBool,
 }
 
 impl Job {
-    pub async fn start(node: &Arc<Node>) -> Result<Self> {
-        let life = Self::wait_for_service(node).await?;
+    /// A write transaction.
+    pub async fn start(node: &Arc<Node>, user: &User) -> Result<Self> {
+        let mut job = Self::start_for(node, Some(user.uid)).await?;
         node.lease.open_writers.fetch_add(1, Ordering::Relaxed);
-        let id = node.lease.next_id(node.config.node, life);
+        job.holds_up_drain = true;
+        Ok(job)
+    }
+
+    /// A job that a drain of this node need not wait for: a user's, or the pool's own.
+    pub async fn start_for(node: &Arc<Node>, uid: Option<u32>) -> Result<Self> {
+        let life = Self::wait_for_service(node).await?;
         Ok(Self {
             node: node.clone(),
-            id,
+            id: node.lease.next_id(node.config.node, life, uid),
             owner: None,
+            holds_up_drain: false,
             ended: false.into(),
             committed: false.into(),
         })
@@ -38,19 +48,18 @@ impl Job {
 
     /// A job that will ask for locks. It waits until its thread's earlier jobs have let go of
     /// theirs, or the directory would see a thread that waits for itself.
-    pub async fn start_locking(node: &Arc<Node>, owner: LockOwner) -> Result<Self> {
+    pub async fn start_locking(node: &Arc<Node>, user: &User, owner: LockOwner) -> Result<Self> {
         let mut releasing = node.lease.releasing.subscribe();
         if timeout(PATIENCE, releasing.wait_for(|owners| !owners.contains(&owner))).await.is_err() {
             return Err(why_not_in_service(node).await);
         }
-        let mut job = Self::start(node).await?;
+        let mut job = Self::start(node, user).await?;
         job.owner = Some(owner);
         Ok(job)
     }
 
-    /// A job that a drain of this node need not wait for.
     pub async fn start_chore(node: &Arc<Node>) -> Result<Self> {
-        Self::start(node).await.inspect(Self::mark_ended)
+        Self::start_for(node, None).await
     }
 
     /// Sends a chore's one record. If that fails, the chore is handed out again.
@@ -95,7 +104,8 @@ impl Job {
     /// The job will write no more, so a drain need not wait for it.
     pub fn mark_ended(&self) {
         if !self.ended.swap(true, Ordering::Relaxed) {
-            self.node.lease.open_writers.fetch_sub(1, Ordering::Relaxed);
+            self.node.lease.retire(self.id);
+            self.node.lease.open_writers.fetch_sub(self.holds_up_drain.into(), Ordering::Relaxed);
         }
     }
 

@@ -8,6 +8,6 @@ mod roster;
 
 pub(crate) use heartbeat::keep_lease;
 pub(crate) use job::Job;
-pub(crate) use lease::Lease;
+pub(crate) use lease::{Issued, Lease};
 pub(crate) use pins::{Floor, Pinned, Pins};
 pub(crate) use roster::Roster;

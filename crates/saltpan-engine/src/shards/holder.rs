@@ -47,6 +47,7 @@ async fn answer(node: &Node, request: Request, body: Bytes) -> Result<Message, F
             return Ok(Message::default());
         }
         Request::Report => Reply::Report(status::own_report(node)),
+        Request::Whose { txn } => Reply::Issued(node.lease.issued(txn)),
     };
     Ok(Message::new(&reply))
 }

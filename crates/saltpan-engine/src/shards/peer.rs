@@ -7,12 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use saltpan_flash::StoreError;
 use saltpan_proto::status::NodeReport;
-use saltpan_proto::{Life, NodeId, ShardKey, ShardName};
+use saltpan_proto::{Life, NodeId, ShardKey, ShardName, TxnId};
 use saltpan_runtime::{Lane, Message, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::Load;
+use crate::membership::Issued;
 use crate::node::Node;
 
 /// Transfers up to this size need no credit, and take the urgent lane.
@@ -43,6 +44,8 @@ pub(super) enum Request {
     Discard { key: ShardKey },
     /// Answered by `Report`.
     Report,
+    /// Answered by `Issued`.
+    Whose { txn: TxnId },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,6 +62,7 @@ pub(super) enum Reply {
     Bytes,
     Report(NodeReport),
     Failed(Failure),
+    Issued(Issued),
 }
 
 /// Why a holder is of no use just now.
@@ -160,6 +164,14 @@ pub(crate) fn discard(node: &Arc<Node>, holder: NodeId, key: ShardKey) {
 pub(crate) async fn report(node: &Node, peer: NodeId) -> Option<NodeReport> {
     match call(node, peer, Lane::Urgent, Message::new(&Request::Report)).await {
         Ok((Reply::Report(report), _)) => Some(report),
+        _ => None,
+    }
+}
+
+/// What a transaction's own node says of its id.
+pub(crate) async fn whose(node: &Node, txn: TxnId) -> Option<Issued> {
+    match call(node, txn.node, Lane::Urgent, Message::new(&Request::Whose { txn })).await {
+        Ok((Reply::Issued(issued), _)) => Some(issued),
         _ => None,
     }
 }

@@ -56,7 +56,7 @@ pub(crate) async fn begin(
         })?;
         (Some(job), Some(granted), floor)
     } else if writes {
-        (Some(Job::start(node).await?), None, node.pins.floor())
+        (Some(Job::start(node, &request.user).await?), None, node.pins.floor())
     } else {
         Job::wait_for_service(node).await?;
         (None, request.at, node.pins.floor())
@@ -147,7 +147,7 @@ async fn lock(
     request: &BeginRequest,
     leave_queue_at: Option<Instant>,
 ) -> Result<Option<(Job, Version, Floor)>> {
-    let job = Job::start_locking(node, request.owner).await?;
+    let job = Job::start_locking(node, &request.user, request.owner).await?;
     let mut floor = node.pins.floor();
     let lock = LockRequest {
         txn: job.id(),

@@ -87,11 +87,14 @@ fn with_timeout(work: Work, timeout_ms: Option<u64>, what_for: &'static str) -> 
 async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
     let (engine, user) = (&session.gateway.engine, &session.user);
     match call {
-        Call::Catalog(change) => engine.catalog(user, change).await.map(|()| Reply::Done),
+        Call::Ticket => Ok(Reply::Ticket(session.tickets.keep(engine.ticket(user).await?))),
+        Call::Catalog { ticket, change } => {
+            engine.redeem(session.tickets.take(ticket)?, change).await.map(|()| Reply::Done)
+        }
         Call::Array { name } => engine.array(&name).await.map(Reply::Array),
         Call::Arrays { prefix } => engine.arrays(&prefix).await.map(Reply::Arrays),
         Call::Snapshots => engine.snapshots().await.map(Reply::Snapshots),
-        Call::Outcome { id } => engine.outcome(id).await.map(Reply::Outcome),
+        Call::Outcome { id } => engine.outcome(user, id).await.map(Reply::Outcome),
         Call::WaitForChange { array, index, since, .. } => {
             engine.wait_for_change(user, array, index, since).await.map(Reply::Version)
         }

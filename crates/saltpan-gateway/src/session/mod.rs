@@ -6,6 +6,7 @@ mod dispatcher;
 mod loans;
 mod range;
 mod reading;
+mod tickets;
 mod transaction;
 mod turns;
 mod wire;
@@ -22,6 +23,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 
 use self::loans::Loans;
+use self::tickets::Tickets;
 use self::transaction::Transactions;
 use crate::account::Account;
 use crate::programs::{Attachment, Program};
@@ -42,6 +44,7 @@ struct Session {
     attachment: Attachment,
     account: Arc<Account>,
     loans: Loans,
+    tickets: Tickets,
     transactions: Transactions,
 }
 
@@ -112,6 +115,7 @@ impl Session {
             attachment: gateway.programs.attach(program)?,
             account: Arc::new(Account::of_connection(gateway.account.clone())),
             loans: Loans::default(),
+            tickets: Tickets::default(),
             transactions: Transactions::default(),
             gateway,
             user,

@@ -122,6 +122,11 @@ impl Program {
         self.allowance
     }
 
+    pub fn change(&mut self, change: CatalogChange) -> Result<Reply> {
+        let Reply::Ticket(ticket) = self.call(Call::Ticket)? else { panic!("not a ticket") };
+        self.call(Call::Catalog { ticket, change })
+    }
+
     pub fn create(&mut self, name: &str, blocks: u64, mode: u16) -> ArrayId {
         let spec = ArraySpec {
             name: name.into(),
@@ -131,7 +136,7 @@ impl Program {
             scratch: false,
             attrs: "{}".into(),
         };
-        self.call(Call::Catalog(CatalogChange::Create { spec, mode })).expect("created");
+        self.change(CatalogChange::Create { spec, mode }).expect("created");
         match self.call(Call::Array { name: name.into() }) {
             Ok(Reply::Array(array)) => array.id,
             other => panic!("{other:?}"),

@@ -77,7 +77,7 @@ fn supplementary_groups_count() {
         group: Some(2000),
         mode: None,
     };
-    owner.call(Call::Catalog(change)).unwrap();
+    owner.change(change).unwrap();
     for (group, admitted) in [(2000, true), (2001, false)] {
         as_second_user(group, || {
             let begun = pool.connect(0).begin(array, Intent::Read(Index::default()));
