@@ -57,12 +57,12 @@ fn parity(data: &[Bytes], spare: usize) -> Vec<Bytes> {
     parity.into_iter().map(Buffer::freeze).collect()
 }
 
-/// Part of data shard `wanted`, from the same part of `layout.data` other shards, each given with
-/// its position. The part is aligned to [`SYMBOL_BYTES`].
-pub(crate) fn rebuild(layout: Layout, wanted: usize, others: &[(usize, Bytes)]) -> Bytes {
+/// Part of each data shard in `wanted`, from the same part of `layout.data` other shards, each given
+/// with its position. The part is aligned to [`SYMBOL_BYTES`].
+pub(crate) fn rebuild(layout: Layout, wanted: &[usize], others: &[(usize, Bytes)]) -> Vec<Bytes> {
     let (data, spare) = (usize::from(layout.data), usize::from(layout.spare));
     let len = others[0].1.len();
-    let mut rebuilt = Buffer::new(len);
+    let mut rebuilt: Vec<_> = wanted.iter().map(|_| Buffer::new(len)).collect();
     let mut decoder =
         ReedSolomonDecoder::new(data, spare, len.min(DECODE_STRIP_BYTES)).expect(SHAPE_IS_VALID);
     for start in (0..len).step_by(DECODE_STRIP_BYTES) {
@@ -76,10 +76,12 @@ pub(crate) fn rebuild(layout: Layout, wanted: usize, others: &[(usize, Bytes)]) 
             .expect(SHAPE_IS_VALID);
         }
         let decoded = decoder.decode().expect(SHAPE_IS_VALID);
-        rebuilt[strip]
-            .copy_from_slice(decoded.restored_original(wanted).expect("it was not given"));
+        for (&position, shard) in wanted.iter().zip(&mut rebuilt) {
+            let restored = decoded.restored_original(position).expect("it was not given");
+            shard[strip.clone()].copy_from_slice(restored);
+        }
     }
-    rebuilt.freeze()
+    rebuilt.into_iter().map(Buffer::freeze).collect()
 }
 
 #[cfg(test)]
@@ -109,7 +111,7 @@ mod tests {
                 .map(|position| (position, shards[position].slice(part.clone())))
                 .take(data.into())
                 .collect();
-            prop_assert_eq!(rebuild(layout, wanted, &others), shards[wanted].slice(part));
+            prop_assert_eq!(rebuild(layout, &[wanted], &others), [shards[wanted].slice(part)]);
         }
     }
 }

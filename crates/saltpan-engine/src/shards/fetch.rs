@@ -15,11 +15,15 @@ use tokio::time::{Instant, sleep};
 
 use super::peer::{self, Failure, SMALL_BYTES};
 use super::{Location, Urgency, coding, compression};
+use crate::budget::Reservation;
 use crate::node::{Node, RETRY_PAUSE};
 
 /// A read that fails kills a program with an open view. So while the holders may yet answer, it
 /// outlasts a partition or a restart of the pool.
 pub(crate) const KEEP_TRYING_FOR: Duration = Duration::from_secs(60);
+
+/// How much of each shard a read of a whole extent takes at a time.
+const STRIPE_BYTES: u64 = BLOCK_BYTES / 2;
 
 #[derive(Debug)]
 pub(crate) enum FetchError {
@@ -118,6 +122,10 @@ pub(crate) async fn fetch_whole(
 ) -> Result<Bytes, FetchError> {
     let extent = location.extent();
     let mut whole = Buffer::new(extent.stored_len() as usize);
+    let reader = Reader { node, location, extent: &extent, urgency: Urgency::Ahead };
+    if extent.layout.data > 1 && reader.read_stripes(&mut whole).await.is_ok() {
+        return Ok(whole.freeze());
+    }
     let mut rest = &mut whole[..];
     for start in (0..extent.len).step_by(2 * BLOCK_BYTES as usize) {
         let bytes = start..extent.len.min(start + 2 * BLOCK_BYTES);
@@ -203,32 +211,65 @@ impl Reader<'_> {
         let layout = self.extent.layout;
         let aligned = part.start - part.start % coding::SYMBOL_BYTES
             ..part.end.next_multiple_of(coding::SYMBOL_BYTES);
-        let _room = self
-            .node
-            .fetching
-            .reserve((aligned.end - aligned.start) * (u64::from(layout.data) + 1))
-            .await;
-        let read = |position| {
-            let aligned = aligned.clone();
-            async move { self.read_shard(position, aligned).await.map(|bytes| (position, bytes)) }
+        let _room = self.room_to_decode(&aligned).await;
+        let others = self.by_preference().into_iter().filter(|&position| position != wanted);
+        let others = self.read_enough(others, &aligned).await?;
+        self.node.count("degraded_read_bytes", part.end - part.start);
+        let skip = (part.start - aligned.start) as usize;
+        Ok(coding::rebuild(layout, &[wanted], &others)[0]
+            .slice(skip..skip + (part.end - part.start) as usize))
+    }
+
+    /// All of a coded extent. Reading shard by shard would fetch the others again for each one
+    /// that is missing.
+    async fn read_stripes(&self, whole: &mut [u8]) -> Result<(), Failure> {
+        let (data, shard_bytes) = (usize::from(self.extent.layout.data), self.extent.shard_bytes());
+        let mut order = self.by_preference();
+        order.sort_by_cached_key(|&position| (self.doubt(position), position >= data));
+        for start in (0..shard_bytes).step_by(STRIPE_BYTES as usize) {
+            let part = start..shard_bytes.min(start + STRIPE_BYTES);
+            let _room = self.room_to_decode(&part).await;
+            let mut parts = self.read_enough(order.iter().copied(), &part).await?;
+            let missing: Vec<_> =
+                (0..data).filter(|&wanted| parts.iter().all(|&(got, _)| got != wanted)).collect();
+            if !missing.is_empty() {
+                let rebuilt = coding::rebuild(self.extent.layout, &missing, &parts);
+                parts.extend(missing.into_iter().zip(rebuilt));
+            }
+            // Parity and padding lie past the end.
+            for (position, bytes) in parts {
+                let at = whole.len().min(position * shard_bytes as usize + start as usize);
+                let len = bytes.len().min(whole.len() - at);
+                whole[at..at + len].copy_from_slice(&bytes[..len]);
+            }
+        }
+        Ok(())
+    }
+
+    async fn room_to_decode(&self, part: &Range<u64>) -> Reservation {
+        let shards = u64::from(self.extent.layout.data) + 1;
+        self.node.fetching.reserve((part.end - part.start) * shards).await
+    }
+
+    /// The same part of as many shards as decoding takes: the first of `untried` that answer.
+    async fn read_enough(
+        &self,
+        mut untried: impl Iterator<Item = usize>,
+        part: &Range<u64>,
+    ) -> Result<Vec<(usize, Bytes)>, Failure> {
+        let needed = usize::from(self.extent.layout.data);
+        let read = |position| async move {
+            self.read_shard(position, part.clone()).await.map(|bytes| (position, bytes))
         };
-        let mut untried = self.by_preference().into_iter().filter(|&position| position != wanted);
-        let mut reads: FuturesUnordered<_> =
-            untried.by_ref().take(layout.data.into()).map(read).collect();
-        let mut others = Vec::new();
+        let mut reads: FuturesUnordered<_> = untried.by_ref().take(needed).map(read).collect();
+        let mut parts = Vec::new();
         while let Some(result) = reads.next().await {
             match result {
-                Ok(other) => others.push(other),
+                Ok(part) => parts.push(part),
                 Err(failure) => reads.push(read(untried.next().ok_or(failure)?)),
             }
         }
-        if others.len() < layout.data.into() {
-            return Err(Failure::Absent);
-        }
-        self.node.count("degraded_read_bytes", part.end - part.start);
-        let skip = (part.start - aligned.start) as usize;
-        Ok(coding::rebuild(layout, wanted, &others)
-            .slice(skip..skip + (part.end - part.start) as usize))
+        if parts.len() < needed { Err(Failure::Absent) } else { Ok(parts) }
     }
 
     async fn read_shard(&self, position: usize, part: Range<u64>) -> Result<Bytes, Failure> {

@@ -49,6 +49,7 @@ impl Fresh {
         protection: Protection,
         most_bytes: u64,
     ) -> Arc<Self> {
+        outgoing.give_way().await;
         let node = &outgoing.node;
         let capacity = planned_extent_bytes(node, protection).min(most_bytes);
         let bytes = protection.bytes_in_flight(capacity);

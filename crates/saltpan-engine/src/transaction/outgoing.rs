@@ -12,6 +12,8 @@ use super::fresh::Fresh;
 use crate::node::Node;
 
 const MENDED_AT_ONCE: usize = 4;
+/// How long each new extent gives way to a top-up.
+const GIVE_WAY_FOR: Duration = Duration::from_millis(300);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Outgoing {
@@ -19,6 +21,7 @@ pub(super) struct Outgoing {
     pub id: TxnId,
     state: Mutex<State>,
     in_flight: watch::Sender<usize>,
+    topping_up: watch::Sender<bool>,
 }
 
 #[derive(Default)]
@@ -41,7 +44,8 @@ impl Drop for InFlight {
 
 impl Outgoing {
     pub fn new(node: Arc<Node>, id: TxnId) -> Arc<Self> {
-        Arc::new(Self { node, id, state: Mutex::default(), in_flight: watch::Sender::new(0) })
+        let (in_flight, topping_up) = (watch::Sender::new(0), watch::Sender::new(false));
+        Arc::new(Self { node, id, state: Mutex::default(), in_flight, topping_up })
     }
 
     /// Fails if the transaction has ended, or can no longer commit.
@@ -99,6 +103,14 @@ impl Outgoing {
         self.state.lock().failure.clone().map_or(Ok(()), Err)
     }
 
+    /// Slows the writer while its earlier extents are being topped up. Its stores may take as long
+    /// as they must, and its end call may not.
+    pub async fn give_way(&self) {
+        if *self.topping_up.borrow() {
+            let _ = timeout(GIVE_WAY_FOR, self.topping_up.subscribe().wait_for(|&is| !is)).await;
+        }
+    }
+
     /// Replaces or reconfirms, in every extent, the holders that are in `doubt`.
     pub async fn mend(&self, doubt: &(dyn Fn(NodeId, Life) -> bool + Sync)) -> Result<()> {
         let needs_it = |extent: &Arc<Fresh>| {
@@ -127,7 +139,9 @@ async fn top_up(outgoing: Weak<Outgoing>) {
         // An extent that was in flight at the change is looked at once it has landed.
         if changed || unchecked {
             let now = membership.borrow_and_update().clone();
+            outgoing.topping_up.send_replace(true);
             let mended = outgoing.mend(&|id, life| crate::shards::has_lapsed(&now, id, life)).await;
+            outgoing.topping_up.send_replace(false);
             unchecked = changed || mended.is_err();
         }
     }
