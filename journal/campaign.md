@@ -53,7 +53,9 @@ waits for that commit or its refusal.
 If each rank wrote its own word and watched all the others, a barrier would read a small extent from
 every rank on every rank, each time it woke. Instead each rank appends to one array, and the barrier
 is over when that reaches a known length. Appends take no locks, and a length comes with any begin, so
-no data is read. The same array carries k-means's sums.
+no data is read. The same array carries k-means's sums. On a busy machine, all ranks had left a meeting
+31 ms after the last end call with 16 ranks at full size, and 29 ms after it with 256 ranks on a small
+field (medians). Every append wakes every waiter, so that run made 23,224 begin calls in five sweeps.
 
 MPI is loaded at run time through the MPICH ABI, so that building saltpan needs none.
 
