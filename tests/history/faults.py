@@ -150,6 +150,13 @@ def partial(cluster: Cluster, node: int, draw: random.Random) -> Fault:
     return cut(cluster, [node], draw.sample(others, draw.randrange(1, len(others))))
 
 
+def stranded(cluster: Cluster, node: int, draw: random.Random) -> Fault:
+    """Reaches one voter: enough to keep its lease and its locks, but not to save anything."""
+    status = cluster.status(node) or {"nodes": []}
+    voters = [each["id"] for each in status["nodes"] if each["voter"] and each["id"] != node]
+    return cut(cluster, [node], _others(cluster, node, *draw.sample(voters, min(1, len(voters)))))
+
+
 def deaf(cluster: Cluster, node: int, draw: random.Random) -> Fault:
     mend = cluster.network.drop(_others(cluster, node), [node])
     yield
@@ -205,4 +212,4 @@ def _named(*faults) -> dict:
 
 
 OF_NODES = _named(kill, pause, wipe, rollback, flip, full_disk, failing_disk, clock, drain)
-OF_NETWORK = _named(isolate, partial, deaf, mute, firewall, lossy)
+OF_NETWORK = _named(isolate, partial, stranded, deaf, mute, firewall, lossy)
