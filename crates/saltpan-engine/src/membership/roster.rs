@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -22,6 +23,7 @@ pub(crate) struct Roster {
     stranded: Mutex<Option<Range<Duration>>>,
     /// With the version of the membership that they were laid out for.
     rings: Mutex<(Version, Arc<Rings>)>,
+    placements: AtomicU64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -37,6 +39,7 @@ impl Roster {
             peers: Mutex::default(),
             stranded: Mutex::default(),
             rings: Mutex::default(),
+            placements: AtomicU64::new(0),
         }
     }
 
@@ -50,6 +53,10 @@ impl Roster {
             *cached = (membership.changed, Arc::new(Rings::of(membership)));
         }
         cached.1.clone()
+    }
+
+    pub fn next_turn(&self) -> u64 {
+        self.placements.fetch_add(1, Ordering::Relaxed)
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Arc<Membership>> {

@@ -140,6 +140,7 @@ pub(crate) fn planned_extent_bytes(node: &Node, protection: Protection) -> u64 {
         rings: &node.roster.rings(&membership),
         avoid: &node.roster.suspects(node.host.now()),
         load: &|id| node.roster.load(id),
+        turn: 0,
     };
     node.config.extent_bytes(
         candidates.layout(protection, node.config.data_shards).map_or(1, |layout| layout.data),
@@ -224,6 +225,7 @@ impl Protector<'_> {
                 rings: &self.node.roster.rings(&membership),
                 avoid,
                 load: &|id| self.node.roster.load(id),
+                turn: self.node.roster.next_turn(),
             };
             self.choose_among(&candidates, placed)
         })

@@ -1,7 +1,7 @@
 //! Choosing an extent's layout and holders. Pure.
 //!
 //! The members are laid round a few fixed rings, and each ring is cut into *copysets* as wide as
-//! the layout. An extent goes to the less loaded of two copysets. Three simultaneous losses then
+//! the layout. A writer uses its copysets in turn, unless another is much less loaded. Three simultaneous losses then
 //! destroy data only if they fall in one copyset, and each node talks to few others.
 
 use std::collections::BTreeSet;
@@ -87,6 +87,8 @@ pub(crate) struct Candidates<'a> {
     /// Nodes that are `Up`, but not to be given shards now.
     pub avoid: &'a BTreeSet<NodeId>,
     pub load: &'a dyn Fn(NodeId) -> Load,
+    /// Counts this node's placements. Taking the rings in turn loads them more evenly than chance.
+    pub turn: u64,
 }
 
 impl Candidates<'_> {
@@ -125,9 +127,11 @@ impl Candidates<'_> {
             .filter(|_| kept.contains(&Some(near)))
             .unwrap_or(near);
         let [first, second] =
-            [0, 1].map(|salt| self.fill_from_ring(kept, anchor, draw(salt) % RINGS));
-        let home =
-            std::cmp::min_by_key(first?, second?, |set| self.worst(set, |load| load.backlog_bytes));
+            [self.turn, draw(1)].map(|ring| self.fill_from_ring(kept, anchor, ring % RINGS));
+        let (first, second) = (first?, second?);
+        // What is known of a backlog is old, so only a large difference counts.
+        let backlog = |set: &[NodeId]| self.worst(set, |load| load.backlog_bytes);
+        let home = if backlog(&first) / 2 > backlog(&second) { second } else { first };
 
         // A lone writer would fill its own copysets while the rest of the pool stood empty.
         let members = self.rings.members();
@@ -232,7 +236,7 @@ mod tests {
     fn among(membership: &Membership) -> Candidates<'_> {
         static NOBODY: BTreeSet<NodeId> = BTreeSet::new();
         let rings = Box::leak(Box::new(Rings::of(membership)));
-        Candidates { membership, rings, avoid: &NOBODY, load: &|_| Load::default() }
+        Candidates { membership, rings, avoid: &NOBODY, load: &|_| Load::default(), turn: 0 }
     }
 
     #[test]
@@ -262,8 +266,9 @@ mod tests {
         let membership = pool(64, 64, &[]);
         let (mut shards, mut copysets) = ([0; 64], BTreeSet::new());
         for random in 0..6400 {
-            let holders =
-                among(&membership).fill(&[None; 8], NodeId(random % 64), random.into()).unwrap();
+            let holders = Candidates { turn: u64::from(random / 64), ..among(&membership) }
+                .fill(&[None; 8], NodeId(random % 64), random.into())
+                .unwrap();
             holders.iter().for_each(|id| shards[id.0 as usize] += 1);
             copysets.insert(BTreeSet::from_iter(holders));
         }

@@ -27,11 +27,16 @@ impl Study {
         Self { nodes, rings: Rings::of(&membership), membership }
     }
 
-    /// Nobody's load is known, which is the worst case.
+    /// Nobody's load is known.
     fn place(&self, kept: &[Option<NodeId>], near: NodeId, random: u64) -> Vec<NodeId> {
         let (membership, rings) = (&self.membership, &self.rings);
-        let candidates =
-            Candidates { membership, rings, avoid: &BTreeSet::new(), load: &|_| Load::default() };
+        let candidates = Candidates {
+            membership,
+            rings,
+            avoid: &BTreeSet::new(),
+            load: &|_| Load::default(),
+            turn: random,
+        };
         candidates.fill(kept, near, random).unwrap()
     }
 
@@ -45,9 +50,8 @@ impl Study {
 
     fn copysets(&self, widths: &[usize]) -> BTreeSet<Vec<NodeId>> {
         let writes = (0..u64::from(self.nodes) * 32).cartesian_product(widths);
-        let place = |(random, &width)| {
-            self.place(&vec![None; width], NodeId(random as u32 % self.nodes), random)
-        };
+        let place =
+            |(random, &width)| self.place(&vec![None; width], NodeId(random as u32 / 32), random);
         writes.map(place).map(|set| set.into_iter().sorted().collect()).collect()
     }
 
@@ -66,9 +70,8 @@ fn repair(nodes: u32, copysets: &mut BTreeSet<Vec<NodeId>>) -> [BTreeMap<NodeId,
     let [mut sources, mut targets] = [BTreeMap::new(), BTreeMap::new()];
     for (random, set) in (0..SHARDS_REPAIRED).zip(harmed.iter().cycle()) {
         let kept: Vec<_> = set.iter().map(|&id| (id != dead).then_some(id)).collect();
-        let near =
-            *kept.iter().flatten().nth(random as usize / harmed.len() % (WIDTH - 1)).unwrap();
-        let holders = after.place(&kept, near, random);
+        let near = *kept.iter().flatten().nth(random as usize % (WIDTH - 1)).unwrap();
+        let holders = after.place(&kept, near, random / harmed.len() as u64);
         for &id in &holders {
             *if set.contains(&id) { &mut sources } else { &mut targets }.entry(id).or_default() +=
                 1;
@@ -94,6 +97,6 @@ fn a_storm_is_spread_and_few_triple_losses_matter() {
             sources.len(),
             targets.len()
         );
-        assert!(mixed < 0.25, "{mixed}");
+        assert!(busiest <= 1.25 && mixed < 0.25);
     }
 }
