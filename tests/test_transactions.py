@@ -275,3 +275,12 @@ def test_catalog_changes_cut_short_by_their_nodes_death_have_outcomes(start_pool
     assert unknown
     made += [name for name in unknown if other.outcome(failures[name].id) == "committed"]
     assert other.list() == sorted(made)
+
+
+@pytest.mark.parametrize("intent", ["write", "update"])
+def test_a_transaction_may_have_thousands_of_ranges(pool, intent):
+    array = pool.create("a", (3000, 2), "i8")
+    with pool.transaction(*(getattr(array, intent)((row, 0)) for row in range(3000))) as views:
+        for row, view in enumerate(views):
+            view[...] = row
+    assert array[:].tolist() == [[row, 0] for row in range(3000)]

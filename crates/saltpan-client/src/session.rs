@@ -1,16 +1,23 @@
 //! One life of a connection, and the things that the node keeps for it.
 
+use std::collections::VecDeque;
 use std::path::Path;
+use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use saltpan_proto::local::{BlockGrid, Call, Handle, RangeRef, Reply, ToNode};
 
 use crate::fork::PrivateFd;
+use crate::interrupt::Patience;
 use crate::link::{Link, unexpected};
 use crate::memory::Memory;
 use crate::pager::{Paged, Pager, Stalls};
 use crate::view::ViewSpec;
 use crate::{Error, PoolId, Result, lock, wire};
+
+/// Each write that nobody waits for holds a slot, and counts as a call in flight.
+const MAX_WRITES_BEHIND: usize = 32;
 
 /// A connection. Pools, transactions and views keep it, and the last of them hangs up.
 pub(crate) struct Session {
@@ -65,6 +72,8 @@ pub(crate) struct Remote {
     pub(crate) handle: Handle,
     /// The first write that went wrong. After one, the transaction must not commit.
     failure: Mutex<Option<Error>>,
+    /// The writes that nobody has waited for, oldest first.
+    behind: Mutex<VecDeque<Receiver<()>>>,
 }
 
 impl Remote {
@@ -73,6 +82,7 @@ impl Remote {
             link: Arc::clone(link),
             handle: link.fresh_id(),
             failure: Mutex::default(),
+            behind: Mutex::default(),
         })
     }
 
@@ -88,13 +98,25 @@ impl Remote {
     /// Queues a write whose answer nobody waits for, and keeps `held` until then. The node
     /// finishes it before it commits, and refuses the commit if it failed.
     pub(crate) fn write_behind(self: &Arc<Self>, call: Call, held: impl Send + 'static) {
-        let remote = Arc::downgrade(self);
+        let (remote, (answered, answer)) = (Arc::downgrade(self), mpsc::sync_channel(1));
+        lock(&self.behind).push_back(answer);
         self.link.queue(call, move |reply| {
             drop(held);
             if let (Err(error), Some(remote)) = (reply, remote.upgrade()) {
                 remote.fail(&error);
             }
+            let _ = answered.send(());
         });
+    }
+
+    /// Waits until few of those writes are unanswered, so that more can be queued.
+    pub(crate) fn catch_up(&self, deadline: Instant) -> Result<()> {
+        let oldest: Vec<_> = {
+            let mut behind = lock(&self.behind);
+            let excess = behind.len().saturating_sub(MAX_WRITES_BEHIND);
+            behind.drain(..excess).collect()
+        };
+        oldest.iter().try_for_each(|answer| self.link.wait(answer, Patience::until(deadline)))
     }
 }
 

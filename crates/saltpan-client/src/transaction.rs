@@ -283,6 +283,7 @@ impl Open {
             if let Ok(view) = range.view.try_read() {
                 flushes.extend(view.iter().filter(|view| chosen(view)).map(View::freeze));
             }
+            outcome = outcome.and_then(|()| self.remote.catch_up(deadline));
         }
         flushes.into_iter().try_for_each(|flush| flush?.wait(deadline)).and(outcome)
     }
