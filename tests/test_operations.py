@@ -497,3 +497,17 @@ def test_a_mostly_overwritten_extent_does_not_pin_its_flash(start_pool):
     wait_until(lambda: stand_ins.total("flash_used_bytes") < 48 * MIB * 2, "dead flash to go")
     assert (array[:, :100] == 1).all()
     assert (array[:, 100:] == 2).all()
+
+
+@pytest.mark.parametrize("overwrite_half", [False, True])
+def test_hazard_7_compacting_65536_single_bytes_kills_no_node(start_pool, overwrite_half):
+    stand_ins = start_pool(5)
+    array = stand_ins.connect().create("a", (65_536, 4), "u1")
+    expected = np.zeros(array.shape, "u1")
+    array[:, 1] = expected[:, 1] = np.arange(65_536) % 251 + 1
+    if overwrite_half:  # No two neighbours in an extent are then both alive.
+        array[::2, :3] = expected[::2, :3] = 7
+    wait_until(lambda: stand_ins.total("compacted_bytes") or stand_ins.total("oom_kills"), "either")
+    assert stand_ins.total("oom_kills") == 0
+    assert max(stand_ins.counters("memory_peak_bytes")) < 128 * MIB
+    assert np.array_equal(array[:], expected)

@@ -116,10 +116,9 @@ impl Outgoing {
         let needs_it = |extent: &Arc<Fresh>| {
             extent.placed().is_some_and(|placed| placed.lives().any(|(id, life)| doubt(id, life)))
         };
-        let mends: Vec<_> = (self.extents().into_iter().filter(needs_it))
-            .map(|extent| async move { extent.mend(doubt).await })
-            .collect();
-        stream::iter(mends).buffer_unordered(MENDED_AT_ONCE).try_collect().await
+        let extents: Vec<_> = self.extents().into_iter().filter(needs_it).collect();
+        let mends = stream::iter(extents).map(|extent| async move { extent.mend(doubt).await });
+        mends.buffer_unordered(MENDED_AT_ONCE).try_collect().await
     }
 }
 

@@ -112,10 +112,11 @@ fn batches(runs: &[Run]) -> Vec<Batch> {
 
 async fn pack(node: &Arc<Node>, runs: &[Run], len: u64) -> Result<Buffer> {
     let batches = batches(runs);
-    let fetches: Vec<_> = (batches.iter())
-        .map(|batch| fetch(node, &batch.location, batch.span.clone(), Urgency::Ahead))
-        .collect();
-    let mut fetches = stream::iter(fetches).buffered(FETCHED_AT_ONCE).zip(stream::iter(&batches));
+    // Made only as they are started: a fetch takes kilobytes, and a window may need 100,000.
+    let fetches = stream::iter(batches).map(|batch| async move {
+        (fetch(node, &batch.location, batch.span.clone(), Urgency::Ahead).await, batch)
+    });
+    let mut fetches = fetches.buffered(FETCHED_AT_ONCE);
     let mut packed = Buffer::new(len as usize);
     while let Some((fetched, batch)) = fetches.next().await {
         let fetched = fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
