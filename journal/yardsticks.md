@@ -5,7 +5,7 @@ A ratio against a badly tuned peer is worth nothing. Every time below is for the
 kept the load average between 70 and 200**, and each line is one run, so only large gaps mean anything.
 All of them gave the reference's answers.
 
-The first guess was that the peers would need more than 256 MiB a node. None did.
+The first guess was that the peers would need more than 256 MiB a node. None did, once its chunks were small enough.
 
 ## MPI over `mmap`
 
@@ -23,8 +23,8 @@ A store to a mapped page first reads the old page from the disk, so zeroing the 
 
 ## Dask with Zarr
 
-The kernels are the campaign's C, called on whole chunks without the GIL. Nothing is compressed, empty
-chunks are not looked for, and `MALLOC_TRIM_THRESHOLD_` is set as Dask's documents advise.
+The kernels are the campaign's C, called on whole chunks without the GIL. In the first table nothing is
+compressed. Empty chunks are not looked for, and `MALLOC_TRIM_THRESHOLD_` is set as Dask's documents advise.
 
 | Stencil | Chunk | Output | Sweeps, s |
 |---|--:|---|---|
@@ -41,11 +41,30 @@ The first version was more than twice as slow as the last. Making the output ane
 above 16 MiB were not tried. With Icechunk under the same tasks, the sweeps took 5.1, 6.5 and 5.6 s.
 The chosen variants' last runs are in `bench/results/peers-3-sweeps.json`.
 
+### Its best codec
+
+Once the pool compressed, Zarr had to be offered the same. Blosc with byte shuffle stored the
+temperature in 1/1.34 of its size.
+
+| Codec | Halos | Memory a node, and chunk | Stencil sweeps, s | Analyses, s |
+|---|---|---|---|--:|
+| None | from the store | 256 MiB, 16 MiB | 7.0, 9.7, 9.5 | 11.1 |
+| LZ4 | from the store | 256 MiB, 16 MiB | out of memory | |
+| LZ4 | from the store | 256 MiB, 8 MiB | 8.4, 8.4, 9.7 | 15.2 |
+| LZ4 | `map_overlap`'s | 256 MiB, 8 MiB | 11.9, 10.0, 10.0 | 14.4 |
+| LZ4 | from the store | 384 MiB, 24 MiB | 6.4, 5.9, 6.0 | 8.3 |
+| LZ4 | `map_overlap`'s | 384 MiB, 24 MiB | 4.9, 5.3, 5.9 | 6.9 |
+| Zstandard, level 1 | `map_overlap`'s | 384 MiB, 24 MiB | 6.7, 12.1, 10.2 | 7.5 |
+
+The first line is the variant that took 4.5 s a sweep earlier, so the noise is as large as any gap here.
+Instead of choosing, the `dask` row runs the first and the third, and counts the faster.
+
 ## The limit
 
-The layout is read from the bytes that the load wrote, not from the configuration, so the limit follows
-whatever the pool really did. The first version took the nearest layout, and at small size the padding
-made 6+2 look like 5+2, which lengthened the limit in the pool's favour. It now rounds down.
+The layout was first told from the bytes that the load wrote. At small size the padding made 6+2 look
+like 5+2, which lengthened the limit in the pool's favour, and compression ended the idea. It now comes
+from `data_shards`. The least traffic is divided by the compression that the run achieved, so a pool
+gets no closer to its limit by compressing.
 
 The disk is also measured reading and writing at once. If it gains by that, the limit overlaps the two.
 

@@ -16,8 +16,9 @@ GIB = 1 << 30
 
 
 def test_a_limit_is_the_least_traffic_of_the_layout_at_the_disk_s_best_rates():
-    pool = {"field_bytes": 4 * GIB, "settings": {"nodes": 8, "sweeps": 30, "scratch": False}}
-    pool["counters"] = {"load": {"flash_written_bytes": 5.5 * GIB}}
+    settings = {"nodes": 8, "sweeps": 30, "scratch": False, "set": []}
+    counters = {"stencil": {}, "analyses": {}}
+    pool = {"field_bytes": 4 * GIB, "settings": settings, "counters": counters}
     plain = {
         f"{job}_sweeps": [{"seconds": s} for s in (9, 1, 1)] for job in ("stencil", "clustering")
     }
@@ -33,6 +34,13 @@ def test_a_limit_is_the_least_traffic_of_the_layout_at_the_disk_s_best_rates():
     assert in_turn["analyses"] == pytest.approx({"arithmetic_s": 30, "flash_s": 15})
     assert phases((4 * GIB, 2 * GIB))["stencil"]["flash_s"] == pytest.approx(80)
 
+    settings["set"] = ["data_shards=1"]
+    counters["stencil"] = {"extents_plain_bytes": 6, "extents_stored_bytes": 3}
+    counters["analyses"] = {"hit_peer_flash_bytes": 9, "flash_read_bytes": 3}
+    compressed_copies = phases((GIB, GIB / 2))
+    assert compressed_copies["stencil"]["flash_s"] == pytest.approx((15 + 180) / 2)
+    assert compressed_copies["analyses"]["flash_s"] == pytest.approx(15 / 3)
+
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the peers run in cgroups, which takes root here")
 def test_the_peers_get_the_pool_s_answers(public_dir, tmp_path):
@@ -47,7 +55,10 @@ def test_the_peers_get_the_pool_s_answers(public_dir, tmp_path):
     ]
     subprocess.run([*command, *rows, *small], cwd=ROOT, check=True)
     (run,) = json.loads((tmp_path / "results.json").read_text())["runs"]
-    assert all(run[name]["correct"] for name in ["campaign", "plain", "mmap", "dask", "icechunk"])
+    assert all(
+        run[name]["correct"]
+        for name in ["campaign", "plain", "mmap", "dask", "dask_lz4", "icechunk"]
+    )
     assert "Dask + Zarr's time" in (tmp_path / "table.md").read_text()
     assert (tmp_path / "times.png").exists()
     assert os.listdir(public_dir) == []

@@ -15,9 +15,10 @@ SYSTEMS = {
     "baseline": "saltpan's baseline commit",
     "mmap": "MPI over mmap",
     "dask": "Dask + Zarr",
+    "dask_lz4": "Dask + Zarr with LZ4",
     "icechunk": "Dask + Icechunk",
 }
-PEERS = {name: SYSTEMS[name] for name in ["mmap", "dask", "icechunk"]}
+PEERS = {name: SYSTEMS[name] for name in ["mmap", "dask", "dask_lz4", "icechunk"]}
 PEERS["mmap_scratch"] = "MPI over mmap, on scratch files"
 PHASES = {"stencil": "#1f6f8b", "analyses": "#e0a458"}
 

@@ -6,16 +6,32 @@ of every node's memory counts as cache, and halos, checksums and the directory a
 
 from statistics import median
 
-# Bytes on flash for each byte saved: three copies, or Reed-Solomon with two parity shards.
-LAYOUTS = {"3 copies": 3.0} | {f"Reed-Solomon {k}+2": (k + 2) / k for k in range(2, 17)}
+DEFAULT_DATA_SHARDS = 6
+PARITY_SHARDS = 2
+
+
+def data_shards(campaign: dict) -> int:
+    """How many of a large extent's shards are data. With one, the others are copies."""
+    settings = campaign["pool"]["settings"]
+    given = dict(setting.split("=", 1) for setting in settings["set"])
+    wanted = int(given.get("data_shards", DEFAULT_DATA_SHARDS))
+    return max(min(wanted, settings["nodes"] - PARITY_SHARDS), 1)
 
 
 def layout(campaign: dict) -> str:
-    """The layout that a campaign used, told from what its load wrote: padding can only add."""
-    pool = campaign["pool"]
-    written = pool["counters"]["load"]["flash_written_bytes"] / pool["field_bytes"]
-    possible = list(LAYOUTS)[: max(pool["settings"]["nodes"] - 2, 1)]
-    return next((name for name in possible if LAYOUTS[name] <= written), possible[-1])
+    data = data_shards(campaign)
+    return f"Reed-Solomon {data}+{PARITY_SHARDS}" if data > 1 else "3 copies"
+
+
+def compression(campaign: dict, phase: str) -> float:
+    """How many of the field's bytes each stored byte stood for in a phase."""
+    stencil, analyses = (campaign["pool"]["counters"][name] for name in ("stencil", "analyses"))
+    written = stencil.get("extents_plain_bytes", 1) / stencil.get("extents_stored_bytes", 1)
+    if phase == "stencil":
+        return written
+    # The last sweep is smoother than the average one, which shows in what reading it cost.
+    delivered = sum(analyses.get(f"hit_{tier}_flash_bytes", 0) for tier in ("local", "peer"))
+    return max(written, delivered / analyses.get("flash_read_bytes", 1))
 
 
 def traffic_s(disk: dict, read_bytes: float, written_bytes: float) -> float:
@@ -34,13 +50,23 @@ def traffic_s(disk: dict, read_bytes: float, written_bytes: float) -> float:
     return min(in_turn(read_bytes, written_bytes), *overlapped)
 
 
-def phase_limits(campaign: dict, disk: dict, plain: dict, memory_bytes: int) -> dict:
-    """The seconds of arithmetic and of flash traffic in each phase of a campaign with no losses."""
+def phase_limits(
+    campaign: dict, disk: dict, plain: dict, memory_bytes: int, compressed: bool = True
+) -> dict:
+    """The seconds of arithmetic and of flash traffic in each phase of a campaign with no losses.
+
+    Without `compressed`, these are the limits of a pool that stores every byte as it is.
+    """
     settings, field = campaign["pool"]["settings"], campaign["pool"]["field_bytes"]
     sweeps = settings["sweeps"]
     saves = -(-sweeps // 10) if settings["scratch"] else sweeps
     uncached = max(field - settings["nodes"] * memory_bytes, 0)
-    written = saves * field * LAYOUTS[layout(campaign)] + (sweeps - saves) * uncached
+    expansion = 1 + PARITY_SHARDS / data_shards(campaign)
+    written = saves * field * expansion + (sweeps - saves) * uncached
+
+    def flash_s(phase: str, written_bytes: float) -> float:
+        ratio = compression(campaign, phase) if compressed else 1
+        return traffic_s(disk, sweeps * uncached / ratio, written_bytes / ratio)
 
     def arithmetic_s(job: str) -> float:
         # The median leaves out the first touch of fresh pages.
@@ -49,11 +75,11 @@ def phase_limits(campaign: dict, disk: dict, plain: dict, memory_bytes: int) -> 
     return {
         "stencil": {
             "arithmetic_s": arithmetic_s("stencil"),
-            "flash_s": traffic_s(disk, sweeps * uncached, written),
+            "flash_s": flash_s("stencil", written),
         },
         # The density scan and the sections could ride along with one of k-means's sweeps.
         "analyses": {
             "arithmetic_s": arithmetic_s("clustering"),
-            "flash_s": traffic_s(disk, sweeps * uncached, 0),
+            "flash_s": flash_s("analyses", 0),
         },
     }

@@ -32,5 +32,6 @@ MEASUREMENTS: dict[str, Callable[[Setup], object]] = {
     "busy": latency.during_campaign,
     "icechunk_commits": dask.small_commits,
     "dask": lambda setup: dask.with_store(setup, stores.Zarr),
+    "dask_lz4": lambda setup: dask.with_store(setup, stores.CompressedZarr),
     "icechunk": lambda setup: dask.with_store(setup, stores.Icechunk),
 }

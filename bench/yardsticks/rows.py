@@ -58,8 +58,10 @@ def both_phases(busy: dict, name: str) -> list[float]:
     return busy["stencil"][name] + busy["analyses"][name]
 
 
-def limit_s(setup: dict, campaign: dict, disk: dict, plain: dict) -> dict[str, float]:
-    phases = limits.phase_limits(campaign, disk, plain, setup["memory_bytes"])
+def limit_s(
+    setup: dict, campaign: dict, disk: dict, plain: dict, compressed: bool = True
+) -> dict[str, float]:
+    phases = limits.phase_limits(campaign, disk, plain, setup["memory_bytes"], compressed)
     return {phase: max(parts.values()) for phase, parts in phases.items()}
 
 
@@ -93,6 +95,17 @@ def _(setup, campaign, disk, plain):
     return campaign["wall_s"] / sum(limit_s(setup, campaign, disk, plain).values())
 
 
+@row("limit", "The campaign ÷ the limit of a pool that does not compress")
+def _(setup, campaign, disk, plain):
+    limit = limit_s(setup, campaign, disk, plain, compressed=False)
+    return campaign["wall_s"] / sum(limit.values())
+
+
+@row("limit", "The stencil's bytes ÷ what was stored of them, before parity")
+def _(campaign):
+    return limits.compression(campaign, "stencil")
+
+
 @row("limit", "The stencil ÷ its limit")
 def _(setup, campaign, disk, plain):
     return campaign["phases_s"]["stencil"] / limit_s(setup, campaign, disk, plain)["stencil"]
@@ -108,9 +121,9 @@ def _(baseline, campaign):
     return baseline["wall_s"] / campaign["wall_s"]
 
 
-@row("dask", "Dask + Zarr's time ÷ ours", at_least=2)
-def _(dask, campaign):
-    return dask["wall_s"] / campaign["wall_s"]
+@row("dask", "Dask + Zarr's time ÷ ours, with LZ4 or without if faster", at_least=2)
+def _(dask, dask_lz4, campaign):
+    return min(dask["wall_s"], dask_lz4["wall_s"]) / campaign["wall_s"]
 
 
 @row("icechunk", "Dask + Icechunk's time ÷ ours, stencil")
@@ -142,6 +155,12 @@ def _(mmap_scratch, scratch):
 def _(field_4x, disk):
     sweep_s = median(sweep["seconds"] for sweep in field_4x["clustering_sweeps"])
     return field_4x["pool"]["field_bytes"] / sweep_s / disk["read_bytes_per_s"]
+
+
+@row("read-rate", "Bytes really read from flash in those sweeps ÷ the same")
+def _(field_4x, disk):
+    read = field_4x["pool"]["counters"]["analyses"].get("flash_read_bytes", 0)
+    return read / field_4x["phases_s"]["analyses"] / disk["read_bytes_per_s"]
 
 
 @row("resident", "Sweeps of a resident view ÷ a plain array's rate", at_least=0.9)
@@ -225,7 +244,8 @@ def _(field_06x, field_12x, campaign, field_4x):
 def _(setup, campaign):
     uncached = campaign["pool"]["field_bytes"] - setup["nodes"] * setup["memory_bytes"]
     read = campaign["pool"]["counters"]["analyses"].get("flash_read_bytes", 0)
-    return read / (setup["sweeps"] * uncached) if uncached > 0 else math.nan
+    least = setup["sweeps"] * uncached / limits.compression(campaign, "analyses")
+    return read / least if least > 0 else math.nan
 
 
 @row("prefetch", "k-means's last sweep ÷ its second, worst of the same", at_most=1)

@@ -27,8 +27,6 @@ from .kernels import LEVELS, SECTION_STRIDE, WATER_MASSES, Kernels
 from .stores import Icechunk, Zarr
 
 VARIABLES = ["temperature", "salinity"]
-# Dask advises large chunks, but room for several of them for each thread.
-CHUNKS_IN_MEMORY = 16
 WORKER_ENVIRONMENT = {
     "MALLOC_TRIM_THRESHOLD_": "65536",
     "OMP_NUM_THREADS": "1",
@@ -196,7 +194,9 @@ def with_store(setup: Setup, kind: type[Zarr | Icechunk]) -> dict:
             tempfile.TemporaryDirectory(dir=setup.work) as dir,
             _cluster(setup, caps, memory_bytes, Path(dir, "spill")),
         ):
-            return _run(setup, kind(Path(dir, "store")), max(memory_bytes // CHUNKS_IN_MEMORY, MIB))
+            return _run(
+                setup, kind(Path(dir, "store")), max(memory_bytes // kind.CHUNKS_IN_MEMORY, MIB)
+            )
 
     return in_least_memory(f"Dask with {kind.__name__}", setup.nodes, setup.memory_bytes, run)
 

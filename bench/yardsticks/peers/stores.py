@@ -1,4 +1,4 @@
-"""The two places where Dask keeps its arrays. Neither compresses, and neither syncs."""
+"""The places where Dask keeps its arrays. None of them syncs."""
 
 import datetime
 import threading
@@ -10,20 +10,25 @@ import icechunk
 import icechunk.dask
 import numpy as np
 import zarr
+from zarr.codecs import BloscCodec
 
 icechunk.set_logs_filter("error")
 
 
-def _array(store, name: str, like: da.Array) -> zarr.Array:
+def _array(store, name: str, like: da.Array, codec: BloscCodec | None = None) -> zarr.Array:
     """An array that exists is written over by the workers: the client would delete it serially."""
-    # Noisy float32 hardly compresses, and looking for empty chunks costs a pass over each.
-    options = {"chunks": like.chunksize, "dtype": like.dtype, "compressors": None}
+    options = {"chunks": like.chunksize, "dtype": like.dtype, "compressors": codec}
     array = zarr.open_group(store).require_array(name, shape=like.shape, **options)
+    # Looking for empty chunks costs a pass over each.
     return array.with_config({"write_empty_chunks": True})
 
 
 class Zarr:
     """Files in a directory. A write is neither atomic nor isolated."""
+
+    # Dask advises large chunks, but room for several of them for each thread.
+    CHUNKS_IN_MEMORY = 16
+    CODEC = None
 
     def __init__(self, dir: Path) -> None:
         self.store = zarr.storage.LocalStore(dir)
@@ -33,15 +38,24 @@ class Zarr:
         return zarr.open_array(self.store, path=name, mode="r")
 
     def save(self, arrays: dict[str, da.Array]) -> None:
-        targets = [_array(self.store, name, array) for name, array in arrays.items()]
+        targets = [_array(self.store, name, array, self.CODEC) for name, array in arrays.items()]
         da.store(list(arrays.values()), targets, lock=False)
 
     def collect_garbage(self) -> None:
         """There are no old versions."""
 
 
+class CompressedZarr(Zarr):
+    """With the fastest codec that was tried, which needs room for buffers of its own."""
+
+    CHUNKS_IN_MEMORY = 32
+    CODEC = BloscCodec(cname="lz4", shuffle="shuffle", typesize=4)
+
+
 class Icechunk:
     """A repository in a directory. Each save is one commit of all the workers' chunks."""
+
+    CHUNKS_IN_MEMORY = Zarr.CHUNKS_IN_MEMORY
 
     def __init__(self, dir: Path) -> None:
         self.repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(dir)))
