@@ -66,7 +66,7 @@ impl Victims {
     /// Watches until the pool has five voters again, and nothing is under-protected.
     pub fn watch_recovery(&self, pool: &Pool, log: &mut Log) -> Result<()> {
         let (started, mut has_voters, mut is_repaired) = (Instant::now(), false, false);
-        while !self.nodes.is_empty() && !(has_voters && is_repaired) {
+        while !(self.nodes.is_empty() || has_voters && is_repaired) {
             ensure!(
                 started.elapsed() < RECOVER_WITHIN,
                 "the pool did not recover; report this bug"
