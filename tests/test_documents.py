@@ -1,22 +1,25 @@
-"""Every Python snippet in the documents runs, and so does every Python example.
+"""The documents' snippets and the Python examples run, and all that the documents point at exists.
 
-A document's snippets are one program, attached to a node of a fresh pool. Lines of its shell
-snippets that import, export or list are run in their turn.
+A document's Python snippets are one program, attached to a node of a fresh pool. Lines of its
+shell snippets that import, export or list are run in their turn.
 """
 
 import re
+import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
+from standins import StandIns
+
 ROOT = Path(__file__).parent.parent
 FENCE = re.compile(r"^( *)```(\w+)\n(.*?)^\1```", re.MULTILINE | re.DOTALL)
 RUNNABLE = re.compile(r"^saltpan (?:import|export|ls)\b.*", re.MULTILINE)
+README = ROOT / "README.md"
+PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")])
 DOCUMENTS = [
-    path
-    for path in [*ROOT.glob("README.md"), *sorted(ROOT.glob("docs/**/*.md"))]
-    if "```python" in path.read_text()
+    page for page in PAGES if page.parent.name != "journal" and "```python" in page.read_text()
 ]
 
 
@@ -45,3 +48,53 @@ def test_the_snippets_run(start_pool, public_dir, monkeypatch, document):
 @pytest.mark.parametrize("example", sorted(ROOT.glob("examples/*.py")), ids=lambda path: path.name)
 def test_the_example_runs(stand_ins, example):
     print(stand_ins.command("exec", "--node", 1, "--", sys.executable, example).stdout)
+
+
+def test_the_readmes_commands_run(public_dir):
+    blocks = [body for _, language, body in FENCE.findall(README.read_text()) if language == "sh"]
+    # The tests are already inside `make test` and after `pip install`, and test_campaign.py runs
+    # the demo. So make only says what it would do.
+    script = re.sub("(?m)^pip .*", "", "".join(blocks)).replace("make ", "make --dry-run ")
+    stand_ins = StandIns(public_dir / "readme-pool")
+    env = stand_ins.env | {"USER": f"{public_dir.name}/readme"}
+    try:
+        done = subprocess.run(
+            ["sh", "-ec", script],
+            input=program_of(README),
+            cwd=ROOT,
+            env=env,
+            capture_output=True,
+            text=True,
+        )
+    finally:
+        stand_ins.command("down", check=False)
+    assert done.returncode == 0, done.stderr
+    assert "\n14.039" in done.stdout
+
+
+def anchors_of(page):
+    headings = re.findall(r"(?m)^#+ (.*)", FENCE.sub("", page.read_text()))
+    return [re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings]
+
+
+@pytest.mark.parametrize("page", PAGES, ids=lambda page: str(page.relative_to(ROOT)))
+def test_every_link_resolves(page):
+    prose = re.sub("`[^`]*`", "", FENCE.sub("", page.read_text()))
+    for path, anchor in re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", prose):
+        target = page.parent / path if path else page
+        assert target.exists(), path
+        assert not anchor or anchor in anchors_of(target), f"{path}#{anchor}"
+
+
+def test_the_map_of_the_code_names_every_crate_and_only_files_that_exist():
+    text = (ROOT / "docs/architecture.md").read_text()
+    for crate in ROOT.glob("crates/saltpan-*"):
+        assert f"`{crate.name.removeprefix('saltpan-')}`" in text
+    for crate, file in re.findall(r"(?<!\[)`(?!crates/)(\w+)/([\w/]+\.rs)`", text):
+        assert (ROOT / f"crates/saltpan-{crate}/src/{file}").exists()
+
+
+def test_the_journals_index_has_every_entry():
+    index = ROOT / "journal/README.md"
+    entries = [entry.name for entry in ROOT.glob("journal/*.md") if entry != index]
+    assert [entry for entry in entries if f"({entry})" not in index.read_text()] == []

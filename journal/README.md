@@ -1,0 +1,56 @@
+# The journal
+
+One file for each design decision: the problem, the options and their numbers, the choice, and the
+wrong guesses. An entry describes the code as it was then; [docs/](../docs/architecture.md) describes it
+as it is. Raw figures are in [bench/results](../bench/results).
+
+## Transactions and the directory
+
+| Entry | The question |
+|---|---|
+| [commit-protocol](commit-protocol.md) | How is a commit saved, atomic, fenced and over in 10 s? |
+| [versioned-map](versioned-map.md) | How is a map of a million entries kept at many versions? |
+| [range-locks](range-locks.md) | How are locks exact to the byte, fair, and cheap? |
+| [collection](collection.md) | When may an old version go, if reads are not logged? |
+| [consensus-library](consensus-library.md) | Which Raft library, and what is built around it? |
+| [returning-voters](returning-voters.md) | How does a voter come back, when its disk may be old? |
+
+## Flash and network
+
+| Entry | The question |
+|---|---|
+| [extent-store](extent-store.md) | A file for each shard, or slabs? |
+| [network](network.md) | How do nodes prove the key, share sockets, and tell busy from frozen? |
+
+## Memory and views
+
+| Entry | The question |
+|---|---|
+| [view-mechanism](view-mechanism.md) | How does a flat view get and lose its blocks, without privilege? |
+| [view-window](view-window.md) | Which blocks does a view keep mapped? |
+| [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |
+| [eviction](eviction.md) | What is evicted, when LRU hits nothing? |
+| [pooled-memory](pooled-memory.md) | How does a job use the memory of idle nodes? |
+| [numpy-temporaries](numpy-temporaries.md) | Where does `x.std()` put its temporary? |
+
+## Tools
+
+| Entry | The question |
+|---|---|
+| [datasets](datasets.md) | How do netCDF, Zarr and xarray map onto arrays? |
+| [stand-ins-and-status](stand-ins-and-status.md) | How do `up` and `status` avoid hopeful answers? |
+
+## Checking
+
+| Entry | The question |
+|---|---|
+| [simulation](simulation.md) | How does a whole pool run in one thread, from a seed? |
+| [simulation-bugs](simulation-bugs.md) | What did that find? |
+
+## Measuring
+
+| Entry | The question |
+|---|---|
+| [campaign](campaign.md) | How does the main job get exact answers on any number of ranks? |
+| [baseline](baseline.md) | What did the first complete version take? |
+| [yardsticks](yardsticks.md) | How were the peers made as fast as they can be? |
