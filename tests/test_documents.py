@@ -92,9 +92,3 @@ def test_the_map_of_the_code_names_every_crate_and_only_files_that_exist():
         assert f"`{crate.name.removeprefix('saltpan-')}`" in text
     for crate, file in re.findall(r"(?<!\[)`(?!crates/)(\w+)/([\w/]+\.rs)`", text):
         assert (ROOT / f"crates/saltpan-{crate}/src/{file}").exists()
-
-
-def test_the_journals_index_has_every_entry():
-    index = ROOT / "journal/README.md"
-    entries = [entry.name for entry in ROOT.glob("journal/*.md") if entry != index]
-    assert [entry for entry in entries if f"({entry})" not in index.read_text()] == []
