@@ -21,6 +21,8 @@ pub(crate) struct Record {
     pub extent: Extent,
     /// Only scratch arrays use it.
     pub scratch: bool,
+    /// Two of its holders share a failure domain, so it is less safe than their number says.
+    pub crowded: bool,
     /// For each array that it was written for, a span that holds all the bytes mapped to it.
     pub uses: Vec<(ArrayId, Range<u64>)>,
     pub born: Version,
@@ -73,13 +75,14 @@ impl Health {
         let extent = &record.extent;
         let left = standing.spares_left(extent);
         let wanted = standing.wanted_spares(record.scratch);
-        let mut exposed_bytes = if left < wanted { extent.len } else { 0 };
+        let is_short = left < wanted || record.crowded;
+        let mut exposed_bytes = if is_short { extent.len } else { 0 };
         if left < 0 {
             let lost = extent.unreadable(|node| standing.serves(node));
             exposed_bytes -= lost.iter().map(length).sum::<u64>();
             set_member(&mut self.partly_readable, extent.id, add && exposed_bytes > 0);
             record.uses.iter().for_each(|used| self.count_unreadable(extent.id, used, add));
-        } else if left < wanted || standing.leaving_holder(extent).is_some() {
+        } else if is_short || standing.leaving_holder(extent).is_some() {
             set_member(&mut self.needing_repair, (left, extent.id), add);
         }
         if add {
@@ -207,6 +210,7 @@ impl Extents {
             useful_bytes: extent.len,
             extent,
             scratch,
+            crowded: false,
             uses: Vec::with_capacity(1),
             born: version,
             touched: version,
@@ -267,12 +271,13 @@ impl Extents {
     }
 
     /// Gives an extent the layout and holders of `new`, and frees the shards that it drops.
-    pub fn replace(&mut self, new: Extent, moved: Option<Version>) {
+    pub fn replace(&mut self, new: Extent, crowded: bool, moved: Option<Version>) {
         let Some((id, record)) = self.records.remove(new.id) else { return };
         let mut record = Arc::unwrap_or_clone(record);
         self.index(&record, false);
         let dropped = record.extent.shards().filter(|&old| new.shards().all(|kept| kept != old));
         self.freed.extend(dropped);
+        record.crowded = crowded;
         record.moved = moved.unwrap_or(record.moved);
         record.extent = Extent { generation: record.extent.generation.wrapping_add(1), ..new };
         self.index(&record, true);
@@ -287,7 +292,7 @@ impl Extents {
             for holder in &mut extent.holders {
                 holder.take_if(|holder| holder.node == node);
             }
-            self.replace(extent, None);
+            self.replace(extent, record.crowded, None);
             self.freed.retain(|&freed| freed != (node, key));
         }
     }

@@ -9,7 +9,9 @@ impl Directory {
     pub(crate) fn take_back(&mut self, node: NodeId, shards: &[ShardKey]) {
         for &key in shards {
             if let Some(extent) = self.with_found(node, key) {
-                self.extents.replace(extent, None);
+                // Repair may since have used this node's domain. The bytes come first.
+                let crowded = self.nodes.crowding_holder(&extent).is_some();
+                self.extents.replace(extent, crowded, None);
             }
         }
     }

@@ -64,6 +64,17 @@ impl Nodes {
         Membership { changed: self.membership.changed, members }
     }
 
+    /// A holder in the same failure domain as another, if the pool has domains enough to avoid that.
+    pub fn crowding_holder(&self, extent: &Extent) -> Option<NodeId> {
+        let (members, mut taken) = (&self.membership.members, BTreeSet::new());
+        let mut holders = extent.shards().map(|(node, _)| node);
+        let crowding =
+            holders.find(|node| members.get(node).is_some_and(|it| !taken.insert(&it.domain)))?;
+        let staying = members.values().filter(|member| member.state != NodeState::Drained);
+        let domains: BTreeSet<_> = staying.map(|member| &member.domain).collect();
+        (domains.len() >= FULL_COPIES).then_some(crowding)
+    }
+
     fn least_room_bytes(&self) -> u64 {
         let members = self.tenures.iter();
         let staying = members.filter(|&(&node, _)| self.state(node) != Some(NodeState::Drained));

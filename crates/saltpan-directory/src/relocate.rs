@@ -38,7 +38,8 @@ impl Directory {
         let wanted = standing.wanted_spares(record.scratch);
         let floor = standing.spares_left(&record.extent).clamp(0, wanted);
         if stale.is_empty() && standing.spares_left(&extent) >= floor {
-            self.extents.replace(extent, Some(self.version));
+            let crowded = record.crowded && self.nodes.crowding_holder(&extent).is_some();
+            self.extents.replace(extent, crowded, Some(self.version));
             return Ok(Attempt::Published(Vec::new()));
         }
         stale.extend(kept.iter().map(|&(node, _)| node).filter(|&node| !standing.serves(node)));

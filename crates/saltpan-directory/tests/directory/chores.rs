@@ -65,6 +65,31 @@ fn a_missing_shard_is_repaired_at_once_and_failures_back_off() {
 }
 
 #[test]
+fn a_shard_that_is_taken_back_beside_another_in_its_domain_is_moved_on() {
+    let mut pool = Pool::new(5);
+    let mut join = pool.join_command(5);
+    let Command::Join { domain, .. } = &mut join else { unreachable!() };
+    *domain = "0".into();
+    pool.must(join);
+    pool.must(Command::Ready { node: NodeId(5), life: pool.life(5) });
+    let array = pool.create(spec("a", &[100]));
+    let (_, key) = pool.write(array, 0..100).shards().last().unwrap();
+
+    // As after a power cut: node 5 kept an older copy, and is back before the holders.
+    pool.must(Command::Missing { node: NodeId(2), shards: vec![key] });
+    (0..2).for_each(|node| pool.expire(node));
+    pool.must(Command::Found { node: NodeId(5), shards: vec![key] });
+    (0..2).for_each(|node| pool.start(node));
+    assert_eq!(pool.status().under_protected_bytes, 100, "three copies, in two domains");
+    pool.restore();
+
+    let mut leader = Leader::new(pool);
+    leader.run_ms(1000);
+    let status = leader.pool.status();
+    assert_eq!((status.under_protected_bytes, status.held_bytes[&NodeId(5)]), (0, 0));
+}
+
+#[test]
 fn data_of_a_small_pool_gains_copies_when_the_pool_grows() {
     let mut pool = Pool::new(1);
     let array = pool.create(spec("a", &[100]));
