@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+import saltpan
 from standins import MIB, wait_until
 
 ROOT = Path(__file__).parents[1]
@@ -144,3 +145,14 @@ def test_reading_writes_nothing_to_the_directorys_log(stand_ins, pool):
         with transaction:
             versions.add(transaction.version)
     assert len(versions) < 30  # Upkeep makes a few.
+
+
+def test_a_snapshot_that_was_made_is_never_reported_as_unavailable(pool, monkeypatch):
+    def cut_off(name):
+        raise saltpan.Unavailable("as if the node had died between the two calls")
+
+    pool.create("a", 1)
+    monkeypatch.setattr(pool, "open_snapshot", cut_off)
+    with pytest.raises(saltpan.OutcomeUnknown) as raised:
+        pool.create_snapshot("kept")
+    assert (pool.outcome(raised.value.id), pool.list_snapshots()) == ("committed", ["kept"])

@@ -19,7 +19,7 @@ from numpy.typing import DTypeLike, NDArray
 from saltpan import _encoding, _native
 from saltpan.account import Account
 from saltpan.array import DIMENSIONS_KEY, Array, Pin
-from saltpan.errors import Error, NotFound, Unavailable
+from saltpan.errors import Error, NotFound, OutcomeUnknown, Unavailable
 from saltpan.snapshot import Snapshot
 from saltpan.transaction import Transaction
 
@@ -188,8 +188,12 @@ class Pool:
 
     def create_snapshot(self, name: str, prefix: str = "") -> Snapshot:
         """Keep the newest version of the arrays under `prefix` until the snapshot is deleted."""
-        self._change("CreateSnapshot", name=_checked_name(name), prefix=prefix.rstrip("/"))
-        return self.open_snapshot(name)
+        id = self._change("CreateSnapshot", name=_checked_name(name), prefix=prefix.rstrip("/"))
+        try:
+            return self.open_snapshot(name)
+        except Unavailable as error:  # Which would say that nothing had changed.
+            message = f"contact was lost once snapshot {name!r} was made; open it when it is back"
+            raise OutcomeUnknown(message, id) from error
 
     def open_snapshot(self, name: str) -> Snapshot:
         """The snapshot of this name."""
@@ -232,8 +236,8 @@ class Pool:
             self._native, self._pid = fresh, os.getpid()
         return self._native
 
-    def _change(self, kind: str, **fields: object) -> None:
-        self._connection().change(json.dumps({kind: fields}))
+    def _change(self, kind: str, **fields: object) -> str:
+        return self._connection().change(json.dumps({kind: fields}))
 
     def _arrays(self, prefix: str) -> builtins.list[_native.ArrayInfo]:
         listed = self._connection().list(prefix.rstrip("/"))

@@ -136,7 +136,8 @@ impl Pool {
         self.change_with_id(change).map(drop)
     }
 
-    fn change_with_id(&self, change: CatalogChange) -> Result<TxnId> {
+    /// [`Self::change`], for a caller with a further step that may fail after the change is made.
+    pub fn change_with_id(&self, change: CatalogChange) -> Result<TxnId> {
         let session = self.session()?;
         let (link, patience) = (&session.link, Patience::interruptible(Some(ANSWER_LIMIT)));
         let ticket = match link.call(Call::Ticket, patience)? {

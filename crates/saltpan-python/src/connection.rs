@@ -50,10 +50,10 @@ impl Connection {
         waiting(py, || self.pool.create(spec, mode)).map(Into::into)
     }
 
-    /// `change` is a `CatalogChange` in JSON.
-    fn change(&self, py: Python<'_>, change: &str) -> PyResult<()> {
+    /// `change` is a `CatalogChange` in JSON. Returns its id.
+    fn change(&self, py: Python<'_>, change: &str) -> PyResult<String> {
         let change: CatalogChange = serde_json::from_str(change).map_err(bad_value)?;
-        waiting(py, || self.pool.change(change))
+        waiting(py, || self.pool.change_with_id(change)).map(|id| id.to_string())
     }
 
     fn open(&self, py: Python<'_>, name: &str) -> PyResult<ArrayInfo> {
