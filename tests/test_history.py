@@ -46,6 +46,8 @@ def test_the_promises_hold_through_every_kind_of_fault(kinds):
     assert summary["commits"] > 500
     assert summary["reads_checked"] > 1000
     assert summary["results"]["RangeLost"] > 0
+    assert summary["catalog_changes"]["ok"] > 100
+    assert summary["snapshot_reads"] > 100
 
 
 @needs_network

@@ -33,7 +33,8 @@ class Record:
     def run(self, at, ranges, *, saw=(), end_s=0.5, result="ok", client="0-worker0", **ended):
         stamp = next(self._stamps)
         who = {"stamp": stamp, "client": client}
-        self.add("call", ranges=[[i, tile.encode()] for i, tile in ranges], views=True, **who)
+        declared = [[intent, tile.encode()] for intent, tile in ranges]
+        self.add("call", ranges=declared, views=True, snapshot=ended.pop("snapshot", None), **who)
         self.now += 0.25
         if at is not None:
             self.add("begun", id=f"t{stamp}", version=at, **who)
@@ -58,10 +59,10 @@ class Record:
         tile = Tile.of_rows("log", 0, rows)
         return self.run(at, [("append", tile)], version=made, appended_at=[row], **how)
 
-    def read(self, *seen, at):
+    def read(self, *seen, at, **how):
         """Each is a tile, and its writer or its values."""
         saw = [(t, stamps.stored(v, t) if isinstance(v, int) else v) for t, v in seen]
-        self.run(at, [("read", tile) for tile, _ in seen], saw=saw)
+        self.run(at, [("read", tile) for tile, _ in seen], saw=saw, **how)
 
     def read_log(self, *appends, at):
         parts = [stamps.stored(stamp, Tile.of_rows("log", 0, rows)) for stamp, rows in appends]
@@ -70,6 +71,17 @@ class Record:
 
     def outcome(self, stamp, answer):
         self.add("outcome", id=f"t{stamp}", answer=answer, called=self.now)
+        self.now += 1
+
+    def change(self, effect, result="ok", id=None):
+        self.add("change", shelf="s", effect=effect)
+        self.now += 1
+        if result:
+            self.add("changed", shelf="s", result=result, id=id)
+        self.now += 1
+
+    def look(self, what, found):
+        self.add("look", shelf="s", what=what, found=found, called=self.now - 0.1)
         self.now += 1
 
     def fault(self, kind, *nodes, seconds=60):
@@ -259,6 +271,62 @@ def test_two_other_losses_never_kill_a_program(record, down, broken):
 def test_a_healthy_pool_refuses_nothing(record):
     record.write(A, at=1, result="Refused")
     assert record.broken() == {"Unharmed"}
+
+
+@pytest.mark.parametrize(("end_s", "broken"), [(15.5, set()), (16.5, {"Bounded"})])
+def test_an_end_call_is_excused_only_the_time_that_its_program_was_frozen(record, end_s, broken):
+    stamp = record.write(A, at=1, made=2, end_s=end_s)
+    record.now -= 12
+    record.add("freezing", stamp=stamp, seconds=6)
+    assert record.broken() == broken
+
+
+@pytest.mark.parametrize(
+    ("result", "answer", "may_find"),
+    [
+        ("ok", None, {2}),
+        ("Unavailable", None, {1}),
+        ("OutcomeUnknown", "committed", {2}),
+        ("OutcomeUnknown", "refused", {1}),
+        (None, None, {1, 2}),
+    ],
+)
+@pytest.mark.parametrize("found", [None, 1, 2])
+def test_a_change_to_the_catalog_shows_if_it_happened(record, result, answer, may_find, found):
+    record.fault("kill", 5)
+    record.change({"board": 1})
+    record.change({"board": 2}, result, id=answer and "t0")
+    if answer:
+        record.outcome(0, answer)
+    record.look("board", found)
+    assert record.broken() == (set() if found in may_find else {"Catalog"})
+
+
+@pytest.mark.parametrize(("names", "fine"), [("a", True), ("b", True), ("ab", False), ("", False)])
+def test_a_rename_is_seen_whole(record, names, fine):
+    record.change({"array/a": 1})
+    record.change({"array/a": None, "array/b": 1})
+    record.now -= 1.5
+    record.look("array/", [f"array/{name}" for name in names])
+    assert (record.broken() == set()) == fine
+
+
+@pytest.mark.parametrize(
+    ("reads", "broken"),
+    [
+        ([(3, 1), (3, 1)], set()),
+        ([(3, 2)], {"Saved or Visible"}),
+        ([(1, 0)], {"Visible"}),
+        ([(3, 1), (5, 2)], {"Catalog"}),
+    ],
+)
+def test_a_snapshot_shows_the_moment_of_its_creation(record, reads, broken):
+    record.write(A, at=1, made=2)
+    record.change({"snapshot/1": 1})
+    record.write(A, at=4, made=5)
+    for version, writer in reads:
+        record.read((A, writer), at=version, snapshot="shelves/s/1")
+    assert record.broken() == broken
 
 
 _axes = st.builds(range, st.integers(0, 40), st.integers(0, 90), st.integers(1, 7))

@@ -5,6 +5,7 @@ command. `python -m tests.history --help` lists the commands, and docs/promises.
 
     layout, stamps     the arrays, and bytes that say who wrote them
     workload, client   what to do next, and doing it
+    shelf              a client of the catalog: names, attributes and snapshots
     record, recorder   the record's format, and one machine's clients
     audit              the last look: every byte, and every open question
     cluster, network   nodes on this machine, each with a network, a clock and a disk to spoil

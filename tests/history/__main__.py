@@ -83,7 +83,7 @@ def last_look(args: argparse.Namespace) -> int:
     """After the load: ask for the outcomes in doubt under DIR, and read every byte."""
     pool = saltpan.connect()
     auditor = Client(pool, Log(args.dir, pool.node, f"{pool.node}-audit"))
-    audit.ask_outcomes(auditor, args.dir)
+    audit.ask_questions(auditor, args.dir)
     unread = audit.read_everything(auditor)
     print(f"could not read: {list(map(str, unread))}")
     return 0

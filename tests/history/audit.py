@@ -1,9 +1,10 @@
-"""The last look at a pool: every byte, and the outcome of every transaction left in doubt."""
+"""The last look at a pool: every byte, every name, and every outcome left in doubt."""
 
 import random
 from collections.abc import Iterator
 from pathlib import Path
 
+from . import shelf
 from .checks.history import History
 from .client import Client
 from .layout import ARRAYS, Tile
@@ -32,11 +33,16 @@ def read_everything(client: Client) -> list[Tile]:
     return [tile for tile in tiles if not read(client, tile)]
 
 
-def ask_outcomes(client: Client, *records: Path) -> None:
-    """Asks about all that did not plainly commit, and a sample of those that did."""
-    writers = [txn for txn in History(read_all(*records)).transactions if txn.id and txn.writer]
+def ask_questions(client: Client, *records: Path) -> None:
+    """Asks about all that did not plainly commit and a sample of the rest; looks at each shelf."""
+    history = History(read_all(*records))
+    writers = [txn for txn in history.transactions if txn.id and txn.writer]
     doubtful = [txn for txn in writers if txn.result not in ("ok", "aborted")]
-    for txn in doubtful + random.sample(writers, min(_ASKED_AGAIN, len(writers))):
-        if not client.ask(txn.id):
+    doubtful += [change for changes in history.changes.values() for change in changes if change.id]
+    for each in doubtful + random.sample(writers, min(_ASKED_AGAIN, len(writers))):
+        if not client.ask(each.id):
             client.log.add("trouble", what="outcome did not answer in the audit")
             return
+    for name in history.changes:
+        for what in shelf.everything():
+            shelf.look(client, name, what)

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import threading
 import time
 
@@ -10,7 +11,7 @@ import numpy as np
 import saltpan
 
 from . import stamps
-from .layout import ARRAYS, PREFIX, Tile
+from .layout import ARRAYS, BOARD, PREFIX, Tile
 from .record import Log
 from .workload import Plan, Step
 
@@ -22,6 +23,7 @@ class _AbortError(Exception):
 def create_arrays(pool: saltpan.Pool) -> None:
     for name, layout in ARRAYS.items():
         pool.create(PREFIX + name, layout[:2], layout.dtype, scratch=layout.scratch)
+    pool.create(BOARD, 1)
 
 
 def _described(error: saltpan.Error) -> dict:
@@ -38,20 +40,20 @@ class Client:
         self.arrays = {name: pool.open(PREFIX + name) for name in ARRAYS}
         self.log_rows = 0
 
-    def ask(self, id: str) -> bool:
-        """Asks for an outcome. False if the pool cannot answer now."""
+    def ask(self, id: str) -> str | None:
+        """Asks for an outcome. None if the pool cannot answer now."""
         called = self.log.now()
         try:
             answer = self.pool.outcome(id)
         except saltpan.Unavailable:
-            return False
+            return None
         except saltpan.Error as error:
             answer = f"{type(error).__name__}: {error}"
         self.log.add("outcome", id=id, answer=answer, called=called)
-        return True
+        return answer
 
-    def run(self, plan: Plan) -> "Attempt":
-        attempt = Attempt(self, plan)
+    def run(self, plan: Plan, snapshot: saltpan.Snapshot | None = None) -> "Attempt":
+        attempt = Attempt(self, plan, snapshot)
         attempt.run()
         return attempt
 
@@ -59,12 +61,13 @@ class Client:
 class Attempt:
     """One transaction. Afterwards, `result` is "ok", "aborted" or the name of an error."""
 
-    def __init__(self, client: Client, plan: Plan) -> None:
+    def __init__(self, client: Client, plan: Plan, snapshot: saltpan.Snapshot | None) -> None:
         self.stamp = stamps.new_stamp()
         self.id: str | None = None
         self.result: str | None = None
         self._client = client
         self._plan = plan
+        self._snapshot = snapshot
         self._tiles = [step.tile for step in plan.steps]
         self._views = None
         self._ending = False
@@ -75,7 +78,8 @@ class Attempt:
     def run(self) -> None:
         plan = self._plan
         ranges = [[step.intent, step.tile.encode()] for step in plan.steps]
-        self._note("call", ranges=ranges, views=plan.views)
+        named = {"snapshot": self._snapshot.name} if self._snapshot else {}
+        self._note("call", ranges=ranges, views=plan.views, **named)
         try:
             with self._txn if plan.views else self._txn.copying() as opened:
                 self._views = opened if plan.views else None
@@ -98,10 +102,11 @@ class Attempt:
         self._client.log.add(kind, stamp=self.stamp, **fields)
 
     def _declare(self, step: Step) -> saltpan.Transaction:
-        array = self._client.arrays[step.tile.array]
+        name = step.tile.array
+        array = self._snapshot[PREFIX + name] if self._snapshot else self._client.arrays[name]
         if step.intent == "append":
             return array.append(len(step.tile.rows))
-        index = np.s_[step.tile.rows.start :] if step.tile.array == "log" else step.tile.index
+        index = np.s_[step.tile.rows.start :] if name == "log" else step.tile.index
         return getattr(array, step.intent)(index, **self._plan.hints or {})
 
     def _work(self) -> None:
@@ -109,6 +114,7 @@ class Attempt:
         self.id = txn.id
         self._note("begun", id=txn.id, version=txn.version)
         time.sleep(plan.hold_s)
+        self._after(plan.freeze_after_s, self._freeze)
         writes = []
         for number, step in enumerate(plan.steps):
             if step.intent == "update":
@@ -132,6 +138,12 @@ class Attempt:
         if delay_s is not None:
             self._timers.append(threading.Timer(delay_s, call, args))
             self._timers[-1].start()
+
+    def _freeze(self) -> None:
+        """Stops the whole program, its fault handler included, as a debugger or Ctrl-Z does."""
+        seconds, pid = self._plan.frozen_s, os.getpid()
+        self._note("freezing", seconds=seconds)
+        subprocess.run(["sh", "-c", f"kill -STOP {pid}; sleep {seconds}; kill -CONT {pid}"])
 
     def _read_back(self, number: int) -> None:
         try:

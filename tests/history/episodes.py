@@ -201,7 +201,7 @@ class Nemesis:
         """With the load stopped: kills all, reads everything back, then destroys some of it."""
         self.play(lambda: self._kill_all(wiped=2))
         client = self.client(0)
-        audit.ask_outcomes(client, self._log.path.parent)
+        audit.ask_questions(client, self._log.path.parent)
         unread = audit.read_everything(client)
         if any(not ARRAYS[tile.array].scratch for tile in unread):
             raise TroubleError(f"the audit could not read {list(map(str, unread))}")

@@ -25,6 +25,8 @@ ARRAYS = {
     "ring": Layout(64, 1, "u8"),  # Each node locks its own cell and the next node's.
 }
 PREFIX = "history/"
+SHELVES = "shelves/"  # See shelf.py.
+BOARD = "board"
 
 
 class Tile(NamedTuple):

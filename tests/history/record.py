@@ -7,6 +7,9 @@ Every event has a kind `e`, the `node` and `client` that it happened on, and a t
     saw, wrote      a summary of what was read; what was written
     failed          an error before the end call
     ending, ended   the end call, on record before it is made, and its `result`
+    freezing        the program is about to be stopped for some `seconds`
+    change, changed a change to a shelf of the catalog, and its `result`
+    look            what a shelf was found to hold
     outcome         an answer of `pool.outcome`
     episode         faults, and when the pool had recovered from them (see `Episode`)
 """

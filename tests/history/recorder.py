@@ -12,11 +12,12 @@ import traceback
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import saltpan
 
-from . import workload
+from . import shelf, workload
 from .client import Client
 from .record import Log
 
@@ -50,7 +51,7 @@ class Recorder:
             "OPENBLAS_NUM_THREADS": "1",
         }
         self._stopping = threading.Event()
-        roles = ["probes", *(f"worker{n}" for n in range(post.workers))]
+        roles = ["probes", "shelf", *(f"worker{n}" for n in range(post.workers))]
         self._threads = [threading.Thread(target=self._keep, args=[role]) for role in roles]
         for thread in self._threads:
             thread.start()
@@ -108,24 +109,34 @@ def _last_id(log: Log) -> list[str]:
     return [id.decode()] if found and closed and b"\n" not in id else []
 
 
-def _loop(log: Log, draw: random.Random, next_plan: Callable, think_s: float, stop) -> None:
+def _transact(next_plan: Callable, think_s: float, log: Log, draw: random.Random, stop) -> None:
+    client = _connect(log)
+    questions, recent = deque(_last_id(log), maxlen=100), deque(maxlen=1000)
+    while not stop.wait(draw.uniform(0, 2 * think_s)):
+        plan = next_plan(client)
+        attempt = client.run(plan)
+        if attempt.id and any(step.intent != "read" for step in plan.steps):
+            recent.append(attempt.id)
+            # Some are left open, since asking is itself what refuses them.
+            if attempt.result == "OutcomeUnknown" and draw.random() < 0.7:
+                questions.append(attempt.id)
+        if attempt.id is None:
+            stop.wait(0.1)  # Its node may be gone.
+        if recent and draw.random() < 0.02:
+            questions.append(draw.choice(recent))
+        if attempt.result == "ok" and questions and client.ask(questions[0]):
+            questions.popleft()
+
+
+def _keep_shelf(log: Log, draw: random.Random, stop: threading.Event) -> None:
+    owner = shelf.Owner(_connect(log), draw, stop)
+    while not stop.wait(draw.uniform(0, 0.4)):
+        owner.take_turn()
+
+
+def _or_die(loop: Callable, *args: object) -> None:
     try:
-        client = _connect(log)
-        questions, recent = deque(_last_id(log), maxlen=100), deque(maxlen=1000)
-        while not stop.wait(draw.uniform(0, 2 * think_s)):
-            plan = next_plan(client)
-            attempt = client.run(plan)
-            if attempt.id and any(step.intent != "read" for step in plan.steps):
-                recent.append(attempt.id)
-                # Some are left open, since asking is itself what refuses them.
-                if attempt.result == "OutcomeUnknown" and draw.random() < 0.7:
-                    questions.append(attempt.id)
-            if attempt.id is None:
-                stop.wait(0.1)  # Its node may be gone.
-            if recent and draw.random() < 0.02:
-                questions.append(draw.choice(recent))
-            if attempt.result == "ok" and questions and client.ask(questions[0]):
-                questions.popleft()
+        loop(*args)
     except BaseException:
         traceback.print_exc()
         os._exit(1)
@@ -135,16 +146,16 @@ def serve(post: Post, role: str) -> None:
     """The life of one client process."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     draw = random.Random(f"{post.seed}/{post.node}/{role}")
-    loops = {role: (lambda client: workload.mixed(draw, client.log_rows), post.think_s)}
+    work = partial(_transact, lambda client: workload.mixed(draw, client.log_rows), post.think_s)
+    loops = {role: _keep_shelf if role == "shelf" else work}
     if role == "probes":
         loops = {
-            "pulse": (lambda _: workload.pulse(post.node), 0.1),
-            "ring": (lambda _: workload.ring(post.node, post.nodes), 0.01),
+            "pulse": partial(_transact, lambda _: workload.pulse(post.node), 0.1),
+            "ring": partial(_transact, lambda _: workload.ring(post.node, post.nodes), 0.01),
         }
     stop = threading.Event()
-    for name, (next_plan, think_s) in loops.items():
-        arguments = post.log(name), draw, next_plan, think_s, stop
-        threading.Thread(target=_loop, args=arguments).start()
+    for name, loop in loops.items():
+        threading.Thread(target=_or_die, args=[loop, post.log(name), draw, stop]).start()
     sys.stdin.read()
     stop.set()
     signal.alarm(2 * _GRACE_S)

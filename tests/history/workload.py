@@ -33,6 +33,8 @@ class Plan:
     abort: bool = False
     ask_after_s: float | None = None  # Asks for its outcome while the end call runs.
     die_after_s: float | None = None  # Kills the program while the end call runs.
+    freeze_after_s: float | None = None  # Stops the program, this long after its first access.
+    frozen_s: float = 0
 
 
 def _skewed(draw: random.Random, count: int) -> int:
@@ -135,13 +137,28 @@ def mixed(draw: random.Random, log_rows: int) -> Plan:
     if all(step.intent == "read" for step in plan.steps):
         plan.hold_s = rarely(0.003, 2, 15) or 0
         plan.late_s = rarely(0.003, 2, 15) if plan.views else None
-        return plan
+        return _maybe_frozen(draw, plan)
     plan.hold_s = rarely(0.005, 0.1, 2) or 0
     plan.late_s = rarely(0.02, 0, 0.5) if plan.views else None
     plan.abort = draw.random() < 0.08
     plan.ask_after_s = rarely(0.03, 0, 0.01)
     plan.die_after_s = rarely(0.004, 0, 0.01)
+    return plan if plan.die_after_s is not None else _maybe_frozen(draw, plan)
+
+
+def _maybe_frozen(draw: random.Random, plan: Plan) -> Plan:
+    """Large transactions are frozen more often: they have memory that their node wants back."""
+    elements = sum(len(step.tile.rows) * len(step.tile.columns) for step in plan.steps)
+    if draw.random() < (0.05 if elements > 500_000 else 0.001):
+        plan.freeze_after_s, plan.frozen_s = draw.uniform(0, 0.02), draw.choice([1, 1, 5, 11])
     return plan
+
+
+def of_snapshot(draw: random.Random, log_rows: int) -> Plan:
+    """A read of a snapshot, whose log has `log_rows`."""
+    log = Tile.of_rows("log", max(0, log_rows - 100), log_rows)
+    tiles = [_tile(draw), _tile(draw), *[log] * (draw.random() < 0.2)]
+    return Plan([Step("read", tile) for tile in tiles], views=draw.random() < 0.5)
 
 
 def pulse(node: int) -> Plan:

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from statistics import median
 
 from ..layout import ARRAYS, Tile
-from . import contents, order, service
+from . import catalog, contents, order, service
 from .history import History, Violation
 
 
@@ -15,6 +15,7 @@ def violations(history: History, skew_s: float = 0) -> list[Violation]:
         *order.check_real_time(history, skew_s),
         *order.check_outcomes(history),
         *contents.check_contents(history, skew_s),
+        *catalog.check_catalog(history, skew_s),
         *service.check_bounds(history),
         *service.check_errors(history),
         *service.check_deaths(history),
@@ -45,6 +46,7 @@ def summary(history: History, found: list[Violation]) -> dict:
     """What was done to the pool, and how it fared."""
     txns, episodes = history.transactions, history.episodes
     commits = [txn for txn in txns if txn.committed]
+    changes = [change for changes in history.changes.values() for change in changes]
     harms = [harm for episode in episodes for harm in episode.harms]
     recovered = [episode for episode in episodes if episode.recovered]
     return {
@@ -60,6 +62,10 @@ def summary(history: History, found: list[Violation]) -> dict:
         "reads_checked": sum(len(txn.sights) for txn in txns),
         "read_bytes": _bytes(sight.tile for txn in txns for sight in txn.sights),
         "committed_bytes": _bytes(tile for txn in commits for tile, _ in txn.writes),
+        "snapshot_reads": sum(len(txn.sights) for txn in txns if txn.snapshot),
+        "catalog_changes": dict(Counter(change.result or "client died" for change in changes)),
+        "catalog_looks": sum(map(len, history.looks.values())),
+        "programs_frozen": sum(bool(txn.frozen) for txn in txns),
         "client_exits": dict(Counter(str(death.status) for death in history.deaths)),
         "episodes": len(episodes),
         "episodes_beyond_two_losses": sum(episode.beyond for episode in episodes),

@@ -90,7 +90,7 @@ class _Replay:
     def begin(self, txn: Transaction) -> None:
         for floater in list(self._floating):
             answered = min(a.returned for a in floater.answers if a.answer == "committed")
-            if answered + self._skew_s < txn.called:
+            if answered + self._skew_s < txn.as_of:
                 self._land(floater, txn.version, "outcome had called it committed")
         for holder in list(self._holders) if (locks := txn.locks) else ():
             if not any(a.overlaps(b) for a in holder.locks for b in locks):

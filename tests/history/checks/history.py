@@ -1,12 +1,13 @@
-"""A record, gathered into transactions, episodes and the deaths of clients."""
+"""A record, gathered into transactions, catalog changes, episodes and the deaths of clients."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from ..layout import Tile
+from ..layout import SHELVES, Tile
 from ..record import Episode, Harm
 
 REFUSALS = {"Refused", "NoSpace", "Unavailable", "aborted"}
@@ -41,6 +42,9 @@ class Transaction:
     ranges: list[tuple[str, Tile]]
     views: bool
     last: float  # The time of its last event.
+    as_of: float  # It must show every commit before this: its call, or its snapshot's creation.
+    snapshot: str | None = None
+    frozen: tuple[float, float] | None = None  # From when to when its program was stopped.
     id: str | None = None
     begun: float | None = None
     version: int | None = None
@@ -81,6 +85,41 @@ class Transaction:
         return f"{self.id or self.stamp} of client {self.client} at {self.called:.3f}"
 
 
+@dataclass
+class Change:
+    """One change to a shelf of the catalog."""
+
+    shelf: str
+    effect: dict[str, int | None]
+    called: float
+    returned: float = math.inf
+    result: str | None = None  # None if its client died first.
+    why: str = ""
+    id: str | None = None
+    answers: list[Answer] = field(default_factory=list)
+
+    @property
+    def happened(self) -> bool | None:
+        if self.result in (None, "OutcomeUnknown"):
+            return self.answers[0].answer == "committed" if self.answers else None
+        return self.result == "ok"
+
+    @property
+    def over(self) -> float:
+        """When it was first known how it went."""
+        if self.result == "OutcomeUnknown":
+            return min((answer.returned for answer in self.answers), default=math.inf)
+        return self.returned
+
+
+class Look(NamedTuple):
+    shelf: str
+    what: str
+    found: list[str] | int | None
+    called: float
+    returned: float
+
+
 class Death(NamedTuple):
     """A client's process ended, in or after the transaction `last`."""
 
@@ -96,6 +135,9 @@ class History:
         self.episodes: list[Episode] = []
         self.deaths: list[Death] = []
         self.troubles: list[str] = []
+        self.changes: dict[str, list[Change]] = defaultdict(list)  # By shelf.
+        self.looks: dict[str, list[Look]] = defaultdict(list)
+        self._snapshots: dict[str, float] = {}  # When each was asked for.
         self.places: dict[int, int] = {}  # The first row of the log in which a stamp was seen.
         self._by_stamp: dict[int, Transaction] = {}
         self._latest: dict[str, Transaction | None] = {}
@@ -103,11 +145,15 @@ class History:
         for event in events:
             if "stamp" in event:
                 self._add_step(event)
+            elif "shelf" in event:
+                self._add_to_shelf(event)
             else:
                 self._add_other(event)
         self.transactions = sorted(self._by_stamp.values(), key=lambda txn: txn.called)
         for txn in self.transactions:
             txn.answers = self._answers.get(txn.id, [])
+        for change in itertools.chain(*self.changes.values()):
+            change.answers = self._answers.get(change.id, [])
 
     def during(self, start: float, stop: float) -> list[Episode]:
         """The episodes that the pool had not recovered from, at some time in a span."""
@@ -122,7 +168,9 @@ class History:
         if kind == "call":
             ranges = [(intent, Tile.decode(tile)) for intent, tile in event["ranges"]]
             where = event["node"], event["client"]
-            txn = Transaction(stamp, *where, time, ranges, event["views"], time)
+            snapshot = event.get("snapshot")
+            as_of = self._snapshots[snapshot] if snapshot else time
+            txn = Transaction(stamp, *where, time, ranges, event["views"], time, as_of, snapshot)
             self._by_stamp[stamp] = self._latest[txn.client] = txn
         txn = self._by_stamp[stamp]
         txn.last = time
@@ -135,12 +183,29 @@ class History:
                 self.places[writer] = min(row, self.places.get(writer, row))
         elif kind == "wrote":
             txn.writes = [(Tile.decode(tile), stamped) for tile, stamped in event["writes"]]
+        elif kind == "freezing":
+            txn.frozen = time, time + event["seconds"]
         elif kind == "ending":
             txn.ending, txn.abort, txn.dying = time, event["abort"], event["dying"]
         elif kind in ("ended", "failed"):
             txn.ended, txn.result, txn.why = time, event["result"], event.get("why", "")
             txn.lost, txn.committed_version = event.get("lost"), event.get("version")
             txn.appended_at = next(iter(event.get("appended_at", ())), None)
+
+    def _add_to_shelf(self, event: dict) -> None:
+        kind, shelf, time = event["e"], event["shelf"], event["t"]
+        if kind == "look":
+            found = sorted(event["found"]) if event["what"].endswith("/") else event["found"]
+            self.looks[shelf].append(Look(shelf, event["what"], found, event["called"], time))
+        elif kind == "change":
+            self.changes[shelf].append(Change(shelf, event["effect"], time))
+            for key in event["effect"]:
+                if key.startswith("snapshot/"):
+                    self._snapshots.setdefault(SHELVES + key.replace("snapshot", shelf), time)
+        elif kind == "changed":
+            change = self.changes[shelf][-1]
+            change.returned, change.result = time, event["result"]
+            change.why, change.id = event.get("why", ""), event.get("id")
 
     def _add_other(self, event: dict) -> None:
         kind, client = event["e"], event["client"]

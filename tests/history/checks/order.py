@@ -37,7 +37,7 @@ def check_real_time(history: History, skew_s: float) -> Iterator[Violation]:
     facts += [(t.begun, versions[bisect.bisect(versions, t.version) - 1], t) for t in begun]
     known = _Newest(facts)
     for txn in begun:
-        version, witness = known.before(txn.called - skew_s)
+        version, witness = known.before(txn.as_of - skew_s)
         if txn.version < version:
             yield Violation(
                 "Visible", f"{txn} began at version {txn.version}, after {witness} had {version}"

@@ -52,7 +52,11 @@ def end_calls(history: History, *, unharmed: bool = False) -> Iterator[Wait]:
             span = txn.node, txn.ending, stop
             if not (_excused(history, *span) if unharmed else _harmed(history, *span, _STOPPED)):
                 context = _context(history, txn.ending, stop)
-                yield Wait(stop - txn.ending, f"the end call of {txn}: {txn.result} ({context})")
+                # A program cannot be handed its answer while it is frozen.
+                froze, thawed = txn.frozen or (math.inf, math.inf)
+                frozen_s = max(0, min(stop, thawed) - max(txn.ending, froze))
+                seconds = stop - txn.ending - frozen_s
+                yield Wait(seconds, f"the end call of {txn}: {txn.result} ({context})")
 
 
 def _served_spans(history: History, node: int, start: float, stop: float) -> Iterator[tuple]:

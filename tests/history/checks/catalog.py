@@ -1,0 +1,56 @@
+"""Checks names, attributes and snapshots. `contents` checks the bytes that snapshots show.
+
+A shelf's changes come one after another, so a look must show the state after one of them: no
+earlier than the last that was over before the look, and no later than the last that had started.
+"""
+
+import bisect
+from collections import defaultdict
+from collections.abc import Iterator
+
+from .history import Change, History, Look, Violation
+
+
+def _seen(state: dict[str, int], what: str) -> list[str] | int | None:
+    if what.endswith("/"):
+        return sorted(key for key in state if key.startswith(what))
+    return state.get(what)
+
+
+def _check_shelf(changes: list[Change], looks: list[Look], skew_s: float) -> Iterator[Violation]:
+    # One whose owner died in it is the last, and is never over.
+    changes = [change for change in changes if change.happened is not False]
+    states = [{}]
+    for change in changes:
+        states.append({key: n for key, n in (states[-1] | change.effect).items() if n is not None})
+    started, over = [c.called for c in changes], [c.over for c in changes]
+    for look in looks:
+        first = bisect.bisect_left(over, look.called - skew_s)
+        last = bisect.bisect_right(started, look.returned + skew_s)
+        allowed = [_seen(state, look.what) for state in states[first : last + 1]]
+        if look.found not in allowed:
+            yield Violation("Catalog", f"{look} should have found one of {allowed}")
+
+
+def _check_result(history: History, change: Change) -> Iterator[Violation]:
+    answers = {answer.answer for answer in change.answers}
+    if change.result == "OutcomeUnknown" and answers not in ({"committed"}, {"refused"}):
+        yield Violation("Outcome", f"outcome said {answers or 'nothing'} of {change}")
+    elif change.result not in (None, "ok", "Unavailable", "OutcomeUnknown"):
+        yield Violation("Catalog", f"{change} was valid")
+    elif change.result not in (None, "ok") and not history.during(change.called, change.returned):
+        yield Violation("Unharmed", f"{change} had no fault to blame")
+
+
+def check_catalog(history: History, skew_s: float) -> Iterator[Violation]:
+    for shelf, changes in history.changes.items():
+        yield from _check_shelf(changes, history.looks[shelf], skew_s)
+        for change in changes:
+            yield from _check_result(history, change)
+    versions = defaultdict(set)
+    for txn in history.transactions:
+        if txn.snapshot and txn.begun:
+            versions[txn.snapshot].add(txn.version)
+    for snapshot, seen in versions.items():
+        if len(seen) > 1:
+            yield Violation("Catalog", f"snapshot {snapshot} was at versions {sorted(seen)}")

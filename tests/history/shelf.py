@@ -1,0 +1,131 @@
+"""A client of the catalog. It changes a shelf of names that is its own, and looks at everyone's.
+
+A shelf is a mapping with one writer, so the checker knows every state that it has been in:
+
+    array/NAME      an array under the shelf's prefix; the value is its attribute "n"
+    snapshot/NAME   a snapshot of the workload's arrays, which its owner keeps reading
+    board           the shelf's attribute on one array that all shelves share
+"""
+
+import random
+import threading
+import uuid
+from collections.abc import Callable
+from functools import partial
+
+import saltpan
+
+from . import workload
+from .client import Client
+from .layout import BOARD, PREFIX, SHELVES
+
+_NAMES = ["a", "b", "c", "d"]
+_TURNS_PER_SNAPSHOT = 100  # On average. Enough that it meets a few episodes.
+
+
+def look(client: Client, shelf: str, what: str) -> None:
+    """Records the value of a key, or the names under "array/" or "snapshot/"."""
+    pool, start, called = client.pool, f"{SHELVES}{shelf}/", client.log.now()
+    try:
+        if what == "board":
+            found = pool.open(BOARD).attrs.get(shelf)
+        elif what.endswith("/"):
+            names = pool.list(start) if what == "array/" else pool.list_snapshots()
+            found = [what + name.removeprefix(start) for name in names if name.startswith(start)]
+        else:
+            try:
+                array = pool.open(start + what.removeprefix("array/"))
+            except saltpan.NotFound:
+                array = None
+            found = array and array.attrs["n"]
+    except (saltpan.Unavailable, saltpan.NotFound):  # It may be renamed as it is looked at.
+        return
+    client.log.add("look", shelf=shelf, what=what, found=found, called=called)
+
+
+def everything() -> list[str]:
+    """All that `look` can look at."""
+    return ["board", "array/", "snapshot/", *(f"array/{name}" for name in _NAMES)]
+
+
+class Owner:
+    def __init__(self, client: Client, draw: random.Random, stop: threading.Event) -> None:
+        self._client = client
+        self._pool = client.pool
+        self._draw = draw
+        self._stop = stop
+        # Each life has a new shelf, since the last may have ended in the middle of a change.
+        self._shelf = f"{client.pool.node}-{uuid.uuid4().hex[:8]}"
+        self._state: dict[str, int] = {}
+        self._changes = 0
+
+    def take_turn(self) -> None:
+        draw = self._draw
+        self._changes += 1
+        draw.choice([self._change_arrays, self._change_arrays, self._post])(self._changes)
+        if not self._stop.is_set():
+            self._use_snapshot()
+        try:
+            shelves = [*self._pool.open(BOARD).attrs, self._shelf]
+        except saltpan.Unavailable:
+            return
+        for shelf in (self._shelf, draw.choice(shelves[-20:])):
+            look(self._client, shelf, draw.choice(everything()))
+
+    def _path(self, key: str) -> str:
+        return f"{SHELVES}{self._shelf}/{key.partition('/')[2]}"
+
+    def _change_arrays(self, n: int) -> None:
+        one, other = (f"array/{name}" for name in self._draw.sample(_NAMES, 2))
+        pool, path, state, choice = self._pool, self._path(one), self._state, self._draw.random()
+        if one not in state:
+            self._change({one: n}, lambda: pool.create(path, 1, attrs={"n": n}))
+        elif choice < 0.2:
+            self._change({one: None}, lambda: pool.delete(path))
+        elif choice < 0.6:
+            self._change({one: n}, lambda: pool.open(path).attrs.update(n=n))
+        else:
+            names = {path: self._path(other)} | (
+                {self._path(other): path} if other in state else {}
+            )
+            self._change({one: state.get(other), other: state[one]}, partial(pool.rename, names))
+
+    def _post(self, n: int) -> None:
+        self._change({"board": n}, lambda: self._pool.open(BOARD).attrs.update({self._shelf: n}))
+
+    def _use_snapshot(self) -> None:
+        key = next((key for key in self._state if key.startswith("snapshot/")), None)
+        if key is None:
+            key = f"snapshot/{self._changes}"
+            self._change({key: 1}, partial(self._pool.create_snapshot, self._path(key), PREFIX))
+        elif self._draw.random() < 1 / _TURNS_PER_SNAPSHOT:
+            self._change({key: None}, partial(self._pool.delete_snapshot, self._path(key)))
+        else:
+            try:
+                snapshot = self._pool.open_snapshot(self._path(key))
+            except saltpan.Unavailable:
+                return
+            log_rows = len(snapshot[PREFIX + "log"])
+            self._client.run(workload.of_snapshot(self._draw, log_rows), snapshot)
+
+    def _change(self, effect: dict[str, int | None], make: Callable[[], object]) -> None:
+        """Makes a change, and finds out whether it happened. None removes a key."""
+        log = self._client.log
+        log.add("change", shelf=self._shelf, effect=effect)
+        try:
+            make()
+            log.add("changed", shelf=self._shelf, result="ok")
+        except saltpan.Error as error:
+            id = error.id if isinstance(error, saltpan.OutcomeUnknown) else None
+            log.add(
+                "changed", shelf=self._shelf, result=type(error).__name__, why=str(error), id=id
+            )
+            if not id or self._settle(id) != "committed":
+                return
+        self._state = {key: n for key, n in (self._state | effect).items() if n is not None}
+
+    def _settle(self, id: str) -> str | None:
+        while not self._stop.wait(0.1):
+            if answer := self._client.ask(id):
+                return answer
+        return None
