@@ -1,6 +1,7 @@
 """libsaltpan as a user meets it: installed, found by pkg-config, and called from C and Fortran."""
 
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -31,6 +32,7 @@ def build(prefix, tmp_path):
         else:
             flags.append(f"-Wl,-rpath,{prefix / 'lib'}")
         compiler = ["gfortran", "-fcheck=bounds"] if fortran else ["cc", "-std=c11", "-Wextra"]
+        flags.append(f"-I{tmp_path}")
         program = tmp_path / Path(source).stem
         command = [*compiler, "-O2", "-Wall", "-Werror", ROOT / source, *flags, "-o", program]
         subprocess.run(command, check=True, cwd=tmp_path)
@@ -70,6 +72,17 @@ def test_the_fortran_example_works_on_more_than_its_node_s_memory(build, stand_i
 @pytest.mark.parametrize("source", ["tests/native/calls.c", "tests/native/calls.f90"])
 def test_every_call_and_its_failures(build, stand_ins, source):
     assert stand_ins.command("exec", "--node", 0, "--", build(source)).stdout.strip() == "ok"
+
+
+@pytest.mark.parametrize(("language", "suffix"), [("c", "c"), ("fortran", "f90")])
+def test_the_documents_snippet_runs(build, stand_ins, pool, tmp_path, language, suffix):
+    document = (ROOT / "docs/c-and-fortran.md").read_text()
+    [snippet] = re.findall(f"```{language}\n(.*?)```", document, re.DOTALL)
+    (tmp_path / "snippet.inc").write_text(snippet)
+    u, v = (pool.create(name, (7, 1, 1), "f4") for name in "uv")
+    u[:, 0, 0] = range(7)
+    stand_ins.command("exec", "--node", 0, "--", build(f"tests/native/snippet.{suffix}"))
+    assert v[:, 0, 0].tolist() == [0, 0, 4, 6, 8, 0, 0]
 
 
 def test_a_program_with_no_node_says_what_to_do(build, tmp_path):
