@@ -190,6 +190,7 @@ def assert_fails_in_one_line(stand_ins, *args, saying):
     done = stand_ins.command(*args, check=False)
     assert done.returncode != 0
     assert len(done.stderr.splitlines()) == 1, done.stderr
+    assert done.stderr.startswith("saltpan: ")
     assert saying in done.stderr
 
 

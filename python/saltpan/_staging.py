@@ -26,7 +26,9 @@ def staged(pool: Pool, name: str, dataset: Dataset) -> Iterator[list[Array]]:
     if not dataset.variables:
         raise ValueError("the dataset has no variables")
     if taken := pool.list(name):
-        raise AlreadyExists(f"{taken[0]!r} exists; pick another name, or remove what is under it")
+        raise AlreadyExists(
+            f"{taken[0]!r} exists; pick another name, or run `saltpan rm -r {name}`"
+        )
     remove_abandoned(pool)
     claim = pool.create(f"{STAGING_PREFIX}/{secrets.token_hex(8)}", 1, "u1", mode=0o600)
     try:

@@ -1,7 +1,21 @@
 """A job's account of its own run."""
 
 _BINARY_UNITS = ("B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB")
-_SECONDS_PER_UNIT = {"ns": 1e-9, "us": 1e-6, "ms": 1e-3}
+_LABELS = {
+    "hit_memory_bytes": "read from this node's memory",
+    "hit_peer_memory_bytes": "  from a peer's memory",
+    "hit_flash_cache_bytes": "  from this node's flash cache",
+    "hit_local_flash_bytes": "  from this node's flash",
+    "hit_peer_flash_bytes": "  from peers' flash",
+    "hit_zeros_bytes": "  never written, so zeros",
+    "program_written_bytes": "written",
+    "prefetched_blocks": "blocks fetched ahead",
+    "prefetch_wasted_blocks": "  and never used",
+    "prefetch_declined_blocks": "blocks not fetched ahead, for want of room",
+    "faults": "faults",
+    "refaults": "  on blocks evicted just before",
+    "stalled_us": "stalled, summed over threads",
+}
 
 
 def format_bytes(count: int) -> str:
@@ -20,15 +34,13 @@ class Account(dict[str, int]):
         return Account({name: count - earlier.get(name, 0) for name, count in self.items()})
 
     def __str__(self) -> str:
-        rows = [_row(name, count) for name, count in self.items()]
+        names = [name for name in _LABELS | self if name in self]
+        rows = [(_LABELS.get(name, name), _figure(name, self[name])) for name in names]
         width = max((len(label) for label, _ in rows), default=0)
-        return "\n".join(f"{label:<{width}}  {value:>10}" for label, value in rows)
+        return "\n".join(f"{label:<{width}}  {figure:>10}" for label, figure in rows)
 
 
-def _row(name: str, count: int) -> tuple[str, str]:
-    *words, unit = name.split("_")
-    if unit == "bytes":
-        return " ".join(words), format_bytes(count)
-    if unit in _SECONDS_PER_UNIT:
-        return " ".join(words), f"{count * _SECONDS_PER_UNIT[unit]:.3f} s"
-    return " ".join([*words, unit]), f"{count:,}"
+def _figure(name: str, count: int) -> str:
+    if name.endswith("_bytes"):
+        return format_bytes(count)
+    return f"{count / 1e6:.3f} s" if name.endswith("_us") else f"{count:,}"

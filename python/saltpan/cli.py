@@ -15,17 +15,17 @@ from saltpan.account import format_bytes
 
 class _Parser(argparse.ArgumentParser):
     def error(self, message: str) -> NoReturn:
-        self.exit(2, f"error: {message}; see `{self.prog} --help`\n")
+        self.exit(2, f"saltpan: {message}; see `{self.prog} --help`\n")
 
 
 def _parser() -> argparse.ArgumentParser:
     parser = _Parser(prog="saltpan")
     commands = parser.add_subparsers(dest="command", required=True)
     load = commands.add_parser("import", description="Load a netCDF file or a Zarr store.")
-    load.add_argument("file", metavar="FILE")
+    load.add_argument("file", metavar="FILE", help="a netCDF file, or a Zarr store's directory")
     load.add_argument("name", metavar="NAME", help="each variable becomes the array NAME/variable")
     save = commands.add_parser("export", description="Write the arrays under NAME, at one version.")
-    save.add_argument("name", metavar="NAME")
+    save.add_argument("name", metavar="NAME", help="the array NAME/variable becomes a variable")
     save.add_argument(
         "file", metavar="FILE", help="a Zarr store if it ends in .zarr, else netCDF-4"
     )
@@ -43,6 +43,10 @@ def _parser() -> argparse.ArgumentParser:
     return parser
 
 
+def _count(arrays: Sequence[str]) -> str:
+    return f"{len(arrays)} array{'s' * (len(arrays) != 1)}"
+
+
 def _run(args: argparse.Namespace) -> str:
     from saltpan import transfer
 
@@ -54,11 +58,11 @@ def _run(args: argparse.Namespace) -> str:
     if args.command == "import":
         names = transfer.import_dataset(pool, args.file, args.name, **options)
         size = format_bytes(sum(pool.open(name).nbytes for name in names))
-        done = f"imported {len(names)} arrays ({size}) under {args.name.rstrip('/')}/"
+        done = f"imported {_count(names)} ({size}) under {args.name.rstrip('/')}/"
     else:
         options |= {"snapshot": args.snapshot, "overwrite": args.overwrite}
         names = transfer.export_dataset(pool, args.name, args.file, **options)
-        done = f"exported {len(names)} arrays to {args.file}"
+        done = f"exported {_count(names)} to {args.file}"
     return f"{done} in {time.monotonic() - started:.1f} s"
 
 
@@ -72,15 +76,20 @@ def main(argv: Sequence[str] | None = None) -> int:
     try:
         print(_run(args))
     except KeyboardInterrupt:
-        print(f"error: interrupted; run the {args.command} again", file=sys.stderr)
-        return 128 + signal.SIGINT
+        return _fail(f"interrupted; run the {args.command} again", 128 + signal.SIGINT)
     except ModuleNotFoundError as error:
-        print(f"error: {error}; run `pip install '.[all]'` in saltpan's source", file=sys.stderr)
-        return 1
+        return _fail(
+            f"{args.command} needs optional packages, and {error.name} is not installed; "
+            "run `pip install '.[all]'` in saltpan's source"
+        )
     except (saltpan.Error, OSError, RuntimeError, TypeError, ValueError) as error:
-        print("error:", *str(error).split(), file=sys.stderr)
-        return 1
+        return _fail(str(error))
     return 0
+
+
+def _fail(message: str, status: int = 1) -> int:
+    print("saltpan:", *message.split(), file=sys.stderr)
+    return status
 
 
 if __name__ == "__main__":

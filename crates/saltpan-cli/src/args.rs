@@ -10,12 +10,13 @@ use crate::catalog::CatalogCommand;
 use crate::founding::RebuildArgs;
 use crate::standin::UpArgs;
 
-/// One big array over the memory and flash of many nodes
+/// Shared arrays on a cluster's memory and flash, used through transactions
 #[derive(Parser)]
 #[command(name = "saltpan", version)]
 pub struct Args {
-    /// The directory of a pool of stand-in nodes. Without one, this machine's own node is used
-    #[arg(long, global = true, env = "SALTPAN_POOL", value_name = "DIR")]
+    /// A pool of stand-ins [default: $SALTPAN_POOL, or else this machine's own node]
+    #[arg(long, global = true, env = "SALTPAN_POOL", hide_env = true)]
+    #[arg(value_name = "DIR", display_order = 100)]
     pub pool: Option<PathBuf>,
     #[command(subcommand)]
     pub command: Command,

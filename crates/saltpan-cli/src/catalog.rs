@@ -27,6 +27,7 @@ pub enum CatalogCommand {
         /// Also every array under each name
         #[arg(short, long)]
         recursive: bool,
+        /// The arrays
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
     },
@@ -35,6 +36,7 @@ pub enum CatalogCommand {
         /// In octal, such as 640
         #[arg(value_parser = mode)]
         mode: u16,
+        /// The arrays
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
     },
@@ -42,11 +44,13 @@ pub enum CatalogCommand {
     Chown {
         /// USER, USER:GROUP or :GROUP
         owner: String,
+        /// The arrays
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
     },
     /// Show what each user stores, or limit one user
     Quota {
+        /// The user to limit, by name or number
         #[arg(requires = "limit")]
         user: Option<String>,
         /// A size, or "none"
@@ -60,11 +64,19 @@ pub enum CatalogCommand {
 #[derive(Subcommand)]
 pub enum SnapshotCommand {
     /// Keep the newest version of the array PREFIX and of those under it
-    Create { name: String, prefix: String },
+    Create {
+        /// What to call the snapshot
+        name: String,
+        /// Such as "ocean", for ocean/temp and ocean/salt
+        prefix: String,
+    },
     /// List snapshots
     Ls,
     /// Let a snapshot go
-    Rm { name: String },
+    Rm {
+        /// The snapshot
+        name: String,
+    },
 }
 
 fn mode(text: &str) -> Result<u16, &'static str> {

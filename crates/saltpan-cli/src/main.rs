@@ -41,7 +41,9 @@ fn main() -> ExitCode {
             let text = error.to_string();
             let problem =
                 text.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
-            return fail(&format!("{problem}; see `saltpan --help`"), EXIT_USAGE);
+            let tip = text.lines().find_map(|line| line.trim().strip_prefix("tip: a similar "));
+            let tip = tip.map_or(String::new(), |tip| format!(" (a similar {tip})"));
+            return fail(&format!("{problem}{tip}; see `saltpan --help`"), EXIT_USAGE);
         }
     };
     match run(args) {

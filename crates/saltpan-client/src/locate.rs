@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use crate::{Error, NodeId, Result};
 
-const SYSTEM_SOCKET: &str = "/run/saltpan/node.sock";
+pub(crate) const SYSTEM_SOCKET: &str = "/run/saltpan/node.sock";
 
 /// The sockets that the environment points to, best first.
 pub(crate) fn from_environment() -> Result<Vec<PathBuf>> {

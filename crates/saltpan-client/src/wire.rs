@@ -18,6 +18,7 @@ use saltpan_proto::local::{Call, MAX_FRAME_BYTES, PROTOCOL, Reply, ToNode, ToPro
 
 use crate::fork::PrivateFd;
 use crate::interrupt::Patience;
+use crate::locate::SYSTEM_SOCKET;
 use crate::{Error, Result};
 
 const READ_BYTES: usize = 64 << 10;
@@ -116,6 +117,9 @@ pub(crate) fn greet(path: &Path) -> Result<Greeted> {
             io::ErrorKind::PermissionDenied => {
                 Error::PermissionDenied(format!("{problem}; ask the pool's operator for access"))
             }
+            _ if path == Path::new(SYSTEM_SOCKET) => Error::Unavailable(format!(
+                "{problem}; start this machine's node, or set SALTPAN_POOL to a pool from `saltpan up`"
+            )),
             _ => Error::Unavailable(format!("{problem}; start it with `saltpan up`")),
         }
     };

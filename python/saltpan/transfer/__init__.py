@@ -55,6 +55,8 @@ def export_dataset(
         raise FileExistsError(f"{str(path)!r} exists; pick another path, or pass --overwrite")
     if not path.parent.is_dir():
         raise FileNotFoundError(f"there is no directory {str(path.parent)!r}; make it first")
+    if not os.access(path.parent, os.W_OK):
+        raise PermissionError(f"you cannot write in {str(path.parent)!r}; pick another directory")
     with pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot) as fixed:
         arrays = fixed.under(name)
         dataset = _dataset.from_arrays(name, arrays)

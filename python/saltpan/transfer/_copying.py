@@ -39,7 +39,7 @@ def copy_variables(
         ThreadPoolExecutor(jobs) as threads,
     ):
         for variable, target in zip(variables, targets, strict=True):
-            bar.set_description(variable.path)
+            bar.set_postfix_str(variable.path)
             chunks = getattr(target, "chunks", None) or variable.storage.get("chunks")
             shape = tile_shape(variable.shape, variable.dtype.itemsize, chunks, tile_bytes)
             if isinstance(target, Array):

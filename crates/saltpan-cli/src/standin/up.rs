@@ -131,7 +131,7 @@ fn cap_memory(pool: &mut StandIns, id: PoolId, stopped: &[NodeId]) {
     }
     if let Some(error) = failure {
         println!(
-            "note: the kernel does not enforce the memory cap (no cgroup: {error}); each node keeps to its budget by itself"
+            "note: the kernel does not enforce the memory cap (no cgroup: {error}); nodes shrink their caches to fit it, but a program can go over"
         );
     }
 }

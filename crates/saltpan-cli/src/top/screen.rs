@@ -24,8 +24,8 @@ const FLOWS: [(&str, &str); 4] = [
 const TIERS: [(&str, &str); 5] = [
     ("memory", "hit_memory_bytes"),
     ("peer memory", "hit_peer_memory_bytes"),
+    ("flash cache", "hit_flash_cache_bytes"),
     ("flash", "hit_local_flash_bytes"),
-    ("copy", "hit_flash_cache_bytes"),
     ("peer flash", "hit_peer_flash_bytes"),
 ];
 
