@@ -45,6 +45,11 @@ Three `up`s run at once showed a third way to flatter. Two of them had nothing t
 nothing, and returned "healthy: 0 of 5 nodes up". `up` now waits for any node that is joining, whoever
 started it, and a pool with one is not called healthy.
 
+A fourth showed as a test that failed now and then. A node hears of later joins by its next heartbeat, up to
+0.4 s after `up` had returned. One that had joined second made two copies, and the directory rightly refused
+its commit. With a commit from each node of a new pool of four, 30 commits were refused in 100 pools. Each node
+now reports how many it knows to be up, and `up` waits until all agree: none was refused in 200 pools.
+
 ## Founding once
 
 Founding twice gives empty voters a directory that calls all data garbage. The pool's id is derived from

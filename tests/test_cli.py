@@ -44,6 +44,14 @@ def test_up_returns_with_every_voter_seated_and_commits_working(start_pool, node
     assert list(stand_ins.connect(0).open("a")[:]) == [1, 2, 3]
 
 
+@pytest.mark.parametrize("attempt", range(8))
+def test_every_node_commits_as_soon_as_up_returns(start_pool, attempt):
+    # Which nodes join early, and so must still hear of the others, is a matter of chance.
+    stand_ins = start_pool(4)
+    for node in range(4):
+        stand_ins.connect(node).create(f"a{node}", 1000, "i4")[:] = attempt
+
+
 def test_down_stops_even_frozen_nodes_and_data_stays(start_pool):
     stand_ins = start_pool(3)
     stand_ins.connect().create("a", 1000, "i4")[:] = 7

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use saltpan_consensus::Freshness;
-use saltpan_proto::directory::{Answer, Query};
+use saltpan_proto::directory::{Answer, NodeState, Query};
 use saltpan_proto::status::{NodeReport, NodeStatus, PoolStatus};
 use tokio::time::timeout;
 
@@ -42,6 +42,9 @@ pub(crate) fn own_report(node: &Node) -> NodeReport {
     let mut counters = node.host.metrics().read();
     counters.insert("flash_used_bytes".into(), node.store.used_bytes());
     counters.insert("flash_capacity_bytes".into(), node.store.capacity_bytes());
+    let membership = node.roster.membership();
+    let up = membership.members.values().filter(|member| member.state == NodeState::Up);
+    counters.insert("nodes_known_up".into(), up.count() as u64);
     NodeReport {
         pid: node.config.pid,
         dir: node.config.dir.clone(),

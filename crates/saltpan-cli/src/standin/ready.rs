@@ -17,7 +17,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// Likewise for `up --node`, when it may take other nodes to make a quorum.
 const PATIENCE_ALONE: Duration = Duration::from_secs(10);
 
-/// Returns once the nodes have joined and the voters are complete. `only` is put back in service.
+/// Returns once the nodes have joined and know of each other, and the voters are complete. `only`
+/// is put back in service.
 pub fn wait(pool: &StandIns, started: &mut [Started], only: Option<NodeId>) -> Result<()> {
     let awaited: Vec<NodeId> = started.iter().map(|node| node.id).chain(only).collect();
     let running = pool.awake().count();
@@ -90,6 +91,17 @@ fn lack(report: &Report, awaited: &[NodeId], only: Option<NodeId>) -> Option<Str
         None if report.voters() < report.voters_wanted() => {
             Some(format!("only {} of {} voters answer", report.voters(), report.voters_wanted()))
         }
-        None => None,
+        None => {
+            behind_on_members(report).map(|id| format!("node {id} does not know all the others"))
+        }
     }
+}
+
+/// A node hears of later joins only by its next heartbeat. Until then it would make too few copies,
+/// and the directory would refuse its commits.
+fn behind_on_members(report: &Report) -> Option<NodeId> {
+    let up = || report.nodes.iter().filter(|node| node.state == NodeState::Up);
+    let nodes_up = up().count() as u64;
+    up().find(|node| node.answering && node.counter("nodes_known_up") < nodes_up)
+        .map(|node| node.id)
 }
