@@ -16,8 +16,8 @@ process. The price: an unrelated thread's large array may spill too.
 
 **System calls.** For an unprivileged user the kernel does not wait for userfaultfd, so `np.save(view)` would raise `OSError`.
 NumPy has a path that copies in small pieces, for files with no descriptor, but no hook to choose it for a plain ndarray, and a
-view must be a plain ndarray. So `numpy.lib.format.write_array` and `read_array` are wrapped. If NumPy stops calling them, the
-result is an `OSError`, not a wrong file. `np.fromfile` is not covered, and the guide says so.
+view must be a plain ndarray. So `numpy.lib.format.write_array` is wrapped. If NumPy stops calling it, the result is an
+`OSError`, not a wrong file. `np.fromfile` was worse, and returned zeros: see [audit.md](audit.md).
 
 ## What scikit-learn showed
 

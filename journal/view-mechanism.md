@@ -58,8 +58,8 @@ handler passes the address to the same listener through a pipe. Every view test 
 
 It is not the slower one: it needs no remap event, and swept 64 MiB from the node's cache at
 3.95 GB/s against 2.56 (`examples/rates.rs`, one run each on a machine with a load of 45, so only a
-hint). It is still the fallback, because a program that installs its own SIGSEGV handler after its
-first view, or blocks the signal, then crashes on a valid access.
+hint). It is still the fallback, because a program that installs its own SIGSEGV handler while it
+uses a view, or blocks the signal, then crashes on a valid access. Each new view puts ours in front again.
 
 The handler also sees stores to read-only views, and cannot portably tell them from loads. A second
 fault at the same address on the same mapping is taken for one. The first version did not ask for

@@ -152,6 +152,46 @@ def test_views_and_copies_work_in_system_calls(stand_ins, pool, unprivileged, pu
     assert_array_equal(pool.open("a")[0], expected[1])
 
 
+def test_a_large_file_is_read_whole_inside_a_transaction(stand_ins, pool, unprivileged, public_dir):
+    pool.create("a", 4, mode=0o666)
+    np.arange(12 * MIB, dtype="i4").tofile(public_dir / "raw")
+    (public_dir / "raw").chmod(0o666)
+    np.save(public_dir / "saved.npy", np.arange(12 * MIB, dtype="i4"))
+    code = """
+        from numpy import fromfile as unwrapped
+        os.chdir(sys.argv[1])
+        def counts_up(x, start, stop):
+            return np.array_equal(x.ravel(), np.arange(start, stop, dtype="i4"))
+        with pool.open("a").read(), open("raw", "rb") as file:
+            assert counts_up(unwrapped("raw", "i4"), 0, 12 << 20)
+            assert counts_up(np.fromfile("raw", "i4"), 0, 12 << 20)
+            assert counts_up(np.fromfile("raw", "i4", 13 << 20, offset=8), 2, 12 << 20)
+            assert counts_up(np.fromfile(file, "(2,)i4", 5 << 20), 0, 10 << 20)
+            assert counts_up(np.fromfile(file, "i4", offset=4), (10 << 20) + 1, 12 << 20)
+            assert counts_up(np.load("saved.npy", allow_pickle=True), 0, 12 << 20)
+            os.truncate("raw", 400 << 20)  # More than the node's memory.
+            assert np.count_nonzero(np.fromfile("raw", "i4")) == (12 << 20) - 1
+    """
+    stand_ins.run(1, code, public_dir, uid=unprivileged)
+
+
+def test_the_fallback_survives_a_handler_that_comes_after_it(stand_ins, pool):
+    pool.create("a", 32 * MIB, "u1")[:] = 1
+    code = """
+        import ctypes, faulthandler
+        os.environ["SALTPAN_FAULTS"] = "signal"
+        for switch in (faulthandler.enable, faulthandler.disable, faulthandler.enable, int):
+            with pool.open("a").read() as x:
+                print(x.min())
+            switch()
+        ctypes.string_at(8)
+    """
+    program = stand_ins.start(0, code)
+    assert program.wait() == -signal.SIGSEGV
+    assert program.stdout.read().split() == ["1"] * 4
+    assert program.stderr.read().count("Fatal Python error") == 1
+
+
 def test_a_view_can_be_assigned_to_another_array(stand_ins, pool):
     pool.create("from", 300 * MIB, "u1")[:] = 3
     target = pool.create("to", 300 * MIB, "u1")

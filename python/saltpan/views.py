@@ -7,7 +7,8 @@ are pinned before they go to one.
 
 import contextlib
 import functools
-from collections.abc import Iterator
+import os
+from collections.abc import Callable, Iterator
 from typing import Any, BinaryIO, TypeVar
 
 import numpy as np
@@ -18,6 +19,8 @@ from numpy.typing import NDArray
 from saltpan import _native
 
 _ArrayT = TypeVar("_ArrayT", bound=NDArray[Any])
+_PIECE_BYTES = 1 << 19
+"""Too small to be spilled."""
 
 
 @contextlib.contextmanager
@@ -52,30 +55,52 @@ def _view_behind(array: NDArray[Any]) -> _native.View | None:
 
 
 class _Stream:
-    """A file without its descriptor. NumPy copies to and from such a thing in small pieces."""
+    """A file without its descriptor. NumPy copies to such a thing in small pieces."""
 
     def __init__(self, file: BinaryIO) -> None:
-        self.read = file.read
         self.write = file.write
 
 
 @functools.cache
 def teach_numpy_to_save() -> None:
-    """Make `np.save` and `np.load` work on views and spilled arrays, instead of raising OSError.
+    """Make `np.save`, `np.load` and `np.fromfile` work on views and spilled arrays.
 
     They hand a whole array to one system call if the file is a real one. NumPy has no hook for a
-    plain ndarray, so its two public functions that decide this are wrapped.
+    plain ndarray, so its two public functions that do this are wrapped.
     """
-    write_array, read_array = npy.write_array, npy.read_array
+    write_array, fromfile = npy.write_array, np.fromfile
 
     @functools.wraps(write_array)
     def write(fp: Any, array: NDArray[Any], *args: Any, **options: Any) -> None:
         write_array(fp if _view_behind(array) is None else _Stream(fp), array, *args, **options)
 
-    @functools.wraps(read_array)
-    def read(fp: Any, *args: Any, **options: Any) -> Any:
-        # A pickled array is never spilled through a system call, and pickle wants the real file.
-        streamed = _native.is_spilling() and not (args or options.get("allow_pickle"))
-        return read_array(_Stream(fp) if streamed else fp, *args, **options)
+    @functools.wraps(fromfile)
+    def read(
+        file: Any, dtype: Any = float, count: int = -1, sep: str = "", offset: int = 0, **rest: Any
+    ) -> Any:
+        if sep or rest or not _native.is_spilling() or not np.dtype(dtype).itemsize:
+            return fromfile(file, dtype, count, sep, offset, **rest)
+        with contextlib.ExitStack() as stack:
+            if isinstance(file, str | bytes | os.PathLike):
+                file = stack.enter_context(open(file, "rb"))
+            fromfile(file, dtype, 0, "", offset)  # Checks the arguments, and moves by the offset.
+            return _read_in_pieces(fromfile, file, np.dtype(dtype), count)
 
-    npy.write_array, npy.read_array = write, read
+    npy.write_array, np.fromfile = write, read  # type: ignore[assignment]
+
+
+def _read_in_pieces(
+    fromfile: Callable[..., NDArray[Any]], file: BinaryIO, dtype: np.dtype[Any], count: int
+) -> NDArray[Any]:
+    if count < 0:
+        start = file.tell()
+        count = max(file.seek(0, os.SEEK_END) - start, 0) // dtype.itemsize
+        file.seek(start)
+    whole, step = np.empty(count, dtype), max(_PIECE_BYTES // dtype.itemsize, 1)
+    for start in range(0, count, step):
+        wanted = min(step, count - start)
+        piece = fromfile(file, dtype, wanted)
+        whole[start : start + len(piece)] = piece
+        if len(piece) < wanted:
+            return whole[: start + len(piece)].copy()
+    return whole

@@ -9,7 +9,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::ffi::{CStr, c_void};
+use std::ffi::{CStr, c_int, c_void};
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use pyo3::ffi;
@@ -22,6 +22,8 @@ use crate::connection::Connection;
 const LARGE_BYTES: usize = saltpan_proto::BLOCK_BYTES as usize;
 /// The place of `PyDataMem_DefaultHandler` in NumPy's table, fixed by its ABI.
 const DEFAULT_HANDLER_SLOT: usize = 306;
+/// Likewise of `PyArray_FromFile`.
+const FROM_FILE_SLOT: usize = 72;
 const CAPSULE_NAME: &CStr = c"mem_handler";
 
 /// NumPy's `PyDataMem_Handler`, version 1.
@@ -69,6 +71,7 @@ struct Ledger {
 }
 
 static NUMPYS_OWN: OnceLock<Handler> = OnceLock::new();
+static FROM_FILE: OnceLock<usize> = OnceLock::new();
 /// Never held across a call that waits or that releases the GIL, so a fork finds it free.
 static LEDGER: Mutex<Ledger> = Mutex::new(Ledger {
     policies: BTreeMap::new(),
@@ -179,6 +182,7 @@ fn install(py: Python<'_>) -> PyResult<()> {
         if own.is_null() {
             return Err(PyErr::fetch(py));
         }
+        FROM_FILE.get_or_init(|| *table.cast::<usize>().add(FROM_FILE_SLOT));
         if NUMPYS_OWN.set(*own).is_ok() {
             let ours = Box::new(Handler { malloc, calloc, realloc, free, ..*own });
             ffi::PyCapsule_SetPointer(capsule, Box::into_raw(ours).cast());
@@ -203,7 +207,8 @@ fn allocate(bytes: usize, on_heap: impl FnOnce() -> *mut c_void) -> *mut c_void 
         return on_heap();
     };
     let fits = ledger().heap_bytes[purpose as usize].saturating_add(bytes) <= heap_share_bytes;
-    let spilled = if fits { None } else { spill(&pool, bytes, heap_share_bytes) };
+    let spilled =
+        if fits || is_for_a_file() { None } else { spill(&pool, bytes, heap_share_bytes) };
     let (address, large) = match spilled {
         Some(view) => (view.as_ptr().cast(), Large::Spilled(view)),
         None => (on_heap(), Large::OnHeap { bytes, purpose }),
@@ -212,6 +217,21 @@ fn allocate(bytes: usize, on_heap: impl FnOnce() -> *mut c_void) -> *mut c_void 
         ledger().insert(address, large);
     }
     address
+}
+
+/// Whether `fromfile` is asking. The kernel cannot write to a spill, and NumPy would not notice: it
+/// would return zeros. `np.fromfile` is wrapped to read in pieces; this is for its other names.
+fn is_for_a_file() -> bool {
+    unsafe extern "C" {
+        fn _Unwind_FindEnclosingFunction(address: *mut c_void) -> *mut c_void;
+    }
+    let mut callers = [std::ptr::null_mut(); 12];
+    // SAFETY: the first call fills at most this many places, and the second only looks addresses up.
+    unsafe {
+        let count = libc::backtrace(callers.as_mut_ptr(), callers.len() as c_int) as usize;
+        let mut functions = callers[..count].iter().map(|&at| _Unwind_FindEnclosingFunction(at));
+        functions.any(|function| Some(&function.addr()) == FROM_FILE.get())
+    }
 }
 
 /// `None` with no node to spill to, as in a forked child: NumPy then does what it would without us.

@@ -1,12 +1,13 @@
 //! Faults through a SIGSEGV handler, for machines that forbid userfaultfd.
 //!
 //! The handler does only what is safe in one: it writes its address to a pipe and sleeps on a
-//! futex. Faults that are not a view's go on to the handler that was there before.
+//! futex. Faults that are not a view's go on to the program's own handler.
 
+use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI32, AtomicPtr, AtomicU32, AtomicU64, Ordering};
 use std::time::Instant;
 
 use rustix::io::{Errno, Result};
@@ -26,7 +27,15 @@ type Report = [[u8; size_of::<usize>()]; 3];
 static REPORTS: AtomicI32 = AtomicI32::new(-1);
 /// The process that `REPORTS` is good for.
 static GENERATION: AtomicU64 = AtomicU64::new(u64::MAX);
+/// The handler that was there before the first view.
 static PREVIOUS: OnceLock<libc::sigaction> = OnceLock::new();
+/// The last that has taken this one's place since, if any. It is leaked.
+static LATER: AtomicPtr<libc::sigaction> = AtomicPtr::new(std::ptr::null_mut());
+
+thread_local! {
+    /// [`LATER`] is running. It may pass the signal back to the handler that it found: this one.
+    static IN_LATER: Cell<bool> = const { Cell::new(false) };
+}
 
 pub(super) struct Signals {
     reports: PrivateFd,
@@ -39,21 +48,33 @@ impl Signals {
         let (reports, handlers_end) = (PrivateFd::adopt(reports), PrivateFd::adopt(handlers_end));
         REPORTS.store(handlers_end.as_fd().as_raw_fd(), Ordering::SeqCst);
         GENERATION.store(fork::generation(), Ordering::SeqCst);
+        let signals = Self { reports, _handlers_end: handlers_end };
+        signals.come_first()?;
+        Ok(signals)
+    }
+
+    /// Puts the handler in front of whichever the program has installed meanwhile.
+    pub(super) fn come_first(&self) -> Result<()> {
+        let ours = handle as *const () as usize;
         // SAFETY: a zeroed `sigaction` is valid, and `handle` is safe in a signal handler.
         unsafe {
             let mut action: libc::sigaction = std::mem::zeroed();
             libc::sigaction(libc::SIGSEGV, std::ptr::null(), &mut action);
-            // In a forked child the handler that is there may be this one.
-            PREVIOUS.get_or_init(|| action);
-            action.sa_sigaction = handle as *const () as usize;
+            if action.sa_sigaction == ours {
+                return Ok(());
+            }
+            if PREVIOUS.set(action).is_err() {
+                LATER.store(Box::into_raw(Box::new(action)), Ordering::SeqCst);
+            }
+            action.sa_sigaction = ours;
             // Another signal's handler may interrupt this one, and touch a view in its turn.
             action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_NODEFER;
             libc::sigemptyset(&mut action.sa_mask);
-            if libc::sigaction(libc::SIGSEGV, &action, std::ptr::null_mut()) != 0 {
-                return Err(Errno::INVAL);
+            match libc::sigaction(libc::SIGSEGV, &action, std::ptr::null_mut()) {
+                0 => Ok(()),
+                _ => Err(Errno::INVAL),
             }
         }
-        Ok(Self { reports, _handlers_end: handlers_end })
     }
 
     /// Waits for a fault.
@@ -124,13 +145,29 @@ fn report(address: usize) -> u32 {
 }
 
 fn pass_on(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
+    // SAFETY: it is null or leaked.
+    match unsafe { LATER.load(Ordering::SeqCst).as_ref() } {
+        Some(later) if !IN_LATER.replace(true) => {
+            run(Some(later), signal, info, context);
+            IN_LATER.set(false);
+        }
+        _ => run(PREVIOUS.get(), signal, info, context),
+    }
+}
+
+fn run(
+    action: Option<&libc::sigaction>,
+    signal: c_int,
+    info: *mut libc::siginfo_t,
+    context: *mut c_void,
+) {
     type Plain = extern "C" fn(c_int);
     type Informed = extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void);
     let is_function =
         |action: &&libc::sigaction| ![libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction);
     // SAFETY: a handler that is a function has the type that its flags say.
     unsafe {
-        match PREVIOUS.get().filter(is_function) {
+        match action.filter(is_function) {
             Some(action) if action.sa_flags & libc::SA_SIGINFO != 0 => {
                 std::mem::transmute::<usize, Informed>(action.sa_sigaction)(signal, info, context);
             }

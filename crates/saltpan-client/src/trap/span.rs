@@ -8,7 +8,7 @@ use rustix::io::Result as SystemResult;
 
 use super::{Fault, Mechanism, Trap};
 use crate::mapping::{self, Mapping, Rights};
-use crate::{Error, Result, fork, lock};
+use crate::{Error, Result, fork, lock, system_error};
 
 /// Reserved addresses. At every instant each of them either shows the right bytes or traps.
 pub(crate) struct Span {
@@ -25,6 +25,9 @@ impl Span {
         route: impl Fn(Fault) + Send + 'static,
     ) -> Result<Self> {
         let trap = Trap::get()?;
+        if let Mechanism::Signal(signals) = &trap.mechanism {
+            signals.come_first().map_err(|error| system_error("catch page faults", error))?;
+        }
         let mapping = trap.arm(bytes, rights).map_err(|error| {
             Error::Unavailable(format!(
                 "cannot reserve {bytes} bytes of address space for a view: {error}; a process has \
