@@ -225,6 +225,9 @@ def test_a_cached_range_costs_no_traffic_to_reread_or_to_overwrite(start_pool):
     usual_per_s = np.divide(*np.sum(rounds[1], axis=0))
     # One message for each commit, to even one bystander, would add 50 to every round.
     assert min(messages - usual_per_s * seconds for messages, seconds in rounds[0]) < 25, rounds
+    # The control would hide a broadcast of every commit. A node beats at most once in 30 ms.
+    most_per_s = len(bystanders) / 0.030
+    assert min(messages - most_per_s * seconds for messages, seconds in rounds[0]) < 25, rounds
 
 
 def test_rewriting_thirty_times_holds_about_two_versions(start_pool):

@@ -79,8 +79,14 @@ impl Census<'_> {
             return Verdict::Resume { conditions, silent };
         }
         let (present, absent): (Vec<_>, Vec<_>) = self.witnesses().partition(|&n| self.answered(n));
+        // Two old disks and the silent voter may have committed while the other two were away.
+        let is_unwitnessed = seats.voters.len() >= VOTERS
+            && present.is_empty()
+            && !self.reports.values().any(|report| report.has_kept_watch);
         silent.extend(&absent);
-        if silent.len() <= usize::from(TOLERATED_LOSSES) || present.len() > absent.len() {
+        let few_are_silent =
+            silent.len() <= usize::from(TOLERATED_LOSSES) || present.len() > absent.len();
+        if few_are_silent && !is_unwitnessed {
             Verdict::Resume { conditions, silent }
         } else {
             Verdict::Wait(format!(
@@ -154,13 +160,14 @@ mod tests {
     use crate::wire::Holding;
 
     /// Node K reports `logs[K]`: the index at which its log ends, 0 if it is empty, or nothing.
+    /// All say that they have kept watch, so that the logs alone decide.
     fn reports(logs: &[Option<u64>]) -> BTreeMap<NodeId, Report> {
         let report = |(node, log): (u32, &Option<u64>)| {
             let (node, index) = (NodeId(node), (*log)?);
             let last = Position { term: index.min(1), index };
             let holding =
                 Holding { term: 3 * last.term, last, whole: index > 0, ..Holding::default() };
-            Some((node, Report { node, holding, ..Report::default() }))
+            Some((node, Report { node, holding, has_kept_watch: true, ..Report::default() }))
         };
         (0..).zip(logs).filter_map(report).collect()
     }
@@ -213,6 +220,16 @@ mod tests {
             judge(FIVE, &[], &logs).map(|conditions| conditions.floor.index)
         };
         assert_eq!((with_fifth(None), with_fifth(Some(10))), (None, Some(10)));
+    }
+
+    #[test]
+    fn hazard_2_with_no_witness_all_five_must_answer() {
+        let unwatched = |logs: &[Option<u64>]| {
+            let mut logs = reports(logs);
+            logs.values_mut().for_each(|report| report.has_kept_watch = false);
+            judge(FIVE, &[], &logs).is_some()
+        };
+        assert_eq!((unwatched(&[Some(9); 4]), unwatched(&[Some(9); 5])), (false, true));
     }
 
     #[test]

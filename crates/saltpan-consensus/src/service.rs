@@ -81,6 +81,7 @@ impl Shared {
             node: self.config.node,
             holding: local.holding,
             activity: local.activity,
+            has_kept_watch: local.has_kept_watch,
             trouble: local.trouble.clone(),
             membership,
         }

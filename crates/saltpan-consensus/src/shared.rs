@@ -31,6 +31,8 @@ pub(crate) struct Local {
     pub inbox: Option<Inbox>,
     pub holding: Holding,
     pub activity: Activity,
+    /// See [`crate::wire::Report::has_kept_watch`].
+    pub has_kept_watch: bool,
     pub role: Role,
     pub applied: u64,
     /// Why the replica cannot run, for the operator.

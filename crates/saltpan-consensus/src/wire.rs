@@ -121,6 +121,8 @@ pub(crate) struct Report {
     pub node: NodeId,
     pub holding: Holding,
     pub activity: Activity,
+    /// It has been neither stopped nor frozen since it last followed a leader, or led.
+    pub has_kept_watch: bool,
     /// Why it cannot take part, for the operator.
     pub trouble: Option<String>,
     pub membership: Option<Membership>,

@@ -13,6 +13,7 @@ mod queries;
 mod ready;
 mod reseat;
 mod transfer;
+mod watch;
 mod writer;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -24,7 +25,7 @@ use saltpan_directory::Directory;
 use saltpan_proto::{NodeId, codec};
 use saltpan_runtime::Counter;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use election::{Election, HEARTBEAT_TICKS, MAX_ELECTION_TICKS, MIN_ELECTION_TICKS, TICK};
 use leader::Leadership;
@@ -32,6 +33,7 @@ use log::MemoryLog;
 use peers::Peer;
 use queries::Queries;
 use transfer::{Arrival, Transfers};
+use watch::Watch;
 use writer::{Durable, Writer};
 
 use crate::census::Conditions;
@@ -121,6 +123,7 @@ pub(crate) struct Replica {
     writer: Writer,
     peers: BTreeMap<NodeId, Peer>,
     election: Election,
+    watch: Watch,
     queries: Queries,
     transfers: Transfers,
     leadership: Option<Leadership>,
@@ -145,6 +148,7 @@ pub(crate) async fn run(
     {
         let mut local = shared.local.lock();
         (local.inbox, local.role, local.activity) = (None, Role::default(), Activity::Absent);
+        local.has_kept_watch = false;
     }
     replica.leadership = None;
     replica.footprint.set(0);
@@ -194,6 +198,7 @@ impl Replica {
             writer,
             peers: BTreeMap::new(),
             election: Election::default(),
+            watch: Watch::default(),
             queries: Queries::default(),
             transfers: Transfers::default(),
             leadership: None,
@@ -277,6 +282,8 @@ impl Replica {
     fn tick(&mut self) -> Result<(), Exit> {
         self.ticks += 1;
         self.writer.tick();
+        let has_leader = self.activity() != Activity::Leaderless;
+        self.shared.local.lock().has_kept_watch = self.watch.tick(Instant::now(), has_leader);
         self.tick_election()?;
         self.tick_fitness();
         self.review_leadership();

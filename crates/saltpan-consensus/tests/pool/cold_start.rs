@@ -59,6 +59,12 @@ fn hazard_2_it_comes_back_from_a_power_cut_with_two_voters_wiped_old_damaged_or_
             pool.cut_power(&pool.all());
         }
         pool.start_all(pool.all_but(&gone)).await;
+        if size == 5 && !gone.is_empty() {
+            // No other node can vouch for the disks, so the operator says that these are lost.
+            assert_stays_stopped(&pool, "start nodes").await;
+            gone.iter().for_each(|&node| pool.nodes[node].disk.wipe());
+            pool.start_all(gone).await;
+        }
         pool.await_health(seconds(20)).await;
     });
 }
@@ -167,6 +173,48 @@ fn hazard_2_two_old_disks_and_a_cut_off_voter_cannot_hide_a_commit() {
         assert_stays_stopped(&pool, &format!("start nodes {holder},")).await;
         pool.start(holder);
         pool.await_health(seconds(10)).await;
+    });
+}
+
+#[test]
+fn hazard_2_five_nodes_hide_no_commit_though_nothing_gives_the_old_disks_away() {
+    for_seeds(0..16, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        let (voters, are_frozen) = (pool.choose(5, pool.voters()), pool.chance.percent(50));
+        let ([away @ .., old_a, old_b, holder], old) = (&voters[..], copy_disks(&pool)) else {
+            panic!("there are five voters")
+        };
+        for &node in away {
+            pool.network.isolate(&address(node));
+            if are_frozen { pool.nodes[node].host.pause() } else { pool.kill(node) }
+        }
+        pool.write(*holder, seconds(4)).await.unwrap();
+        sleep(seconds(1)).await;
+        pool.cut_power(&voters[2..]);
+        pool.network.heal();
+        for &node in away {
+            if are_frozen { pool.nodes[node].host.resume() } else { pool.start(node) }
+        }
+        // One at a time, since the first would already make a majority.
+        for &node in [old_a, old_b] {
+            pool.nodes[node].disk.roll_back(&old[node]);
+            pool.start(node);
+            assert_stays_stopped(&pool, "start nodes").await;
+        }
+        pool.start(*holder);
+        pool.await_health(seconds(10)).await;
+    });
+}
+
+#[test]
+fn a_pool_of_five_goes_on_when_one_of_three_stopped_voters_returns() {
+    for_seeds(0..8, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        let stopped = pool.choose(3, pool.all());
+        pool.cut_power(&stopped);
+        sleep(pool.chance.millis(0..6000)).await;
+        pool.start(stopped[0]);
+        pool.await_health(seconds(15)).await;
     });
 }
 

@@ -264,7 +264,8 @@ fn a_failed_sync_is_never_acknowledged() {
         pool.await_health(seconds(15)).await;
         // What those syncs covered may still read back, until now.
         pool.cut_power(&pool.all());
-        pool.start_all(failing).await;
+        pool.all_but(&failing).iter().for_each(|&node| pool.nodes[node].disk.wipe());
+        pool.start_all(pool.all()).await;
         pool.await_health(seconds(15)).await;
     });
 }

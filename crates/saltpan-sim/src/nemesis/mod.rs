@@ -62,7 +62,7 @@ impl Nemesis {
         match self.chance.index(20) {
             0..=2 => self.black_out().await,
             8..=10 if scenario.has_rarities => self.fill_all_disks().await,
-            11..=15 if scenario.has_rarities && scenario.nodes > 5 => self.hide_commits().await,
+            11..=15 if scenario.has_rarities && scenario.nodes >= 5 => self.hide_commits().await,
             3 => self.split().await,
             4 => self.storm().await,
             _ if scenario.tolerated_losses() == 0 => self.black_out().await,
@@ -198,7 +198,7 @@ impl Nemesis {
 
     /// Three voters commit without the other two. After a power cut, two of the three have old disks
     /// and the third is cut off, so that a majority answers and knows nothing of those commits.
-    /// Only the other nodes' record can show that, so there must be others, and time to save it.
+    /// Only the other nodes' record can show that, if there are others, and it needs time to be saved.
     async fn hide_commits(&self) {
         let mut voters = self.cluster.running();
         voters.retain(|node| node.control.role().voter);
@@ -212,7 +212,8 @@ impl Nemesis {
         self.cluster.excuse(Excuse::Outage);
         let copies = [*old_a, *old_b].map(|node| (node, self.cluster.disks[node].copy()));
         behind.iter().for_each(|&node| self.cluster.kill(node));
-        sleep(self.chance.millis(2000..4000)).await;
+        let least_ms = if self.cluster.scenario.nodes > 5 { 2000 } else { 0 };
+        sleep(self.chance.millis(least_ms..4000)).await;
         self.cut_all_power();
         copies.iter().for_each(|(node, copy)| self.cluster.disks[*node].roll_back(copy));
         self.cluster.numbers().for_each(|node| self.cluster.start(node));

@@ -1,0 +1,65 @@
+# An audit by someone who wrote none of it
+
+The code was read for anything that could lose data or give a wrong answer, and the interface was tried sentence by sentence.
+
+## `np.fromfile` returned zeros
+
+The kernel cannot write to a spilled array, so `fread` fails with `EFAULT`. The guide said that `np.fromfile` might then return
+a short array. It was worse: with no `count`, NumPy ignores how much it read, and returns the **full length, all zeros**.
+`y[:] = np.fromfile(path)` on a file over 32 MiB therefore committed zeros on a stand-in, for root too.
+
+| Tried | Result |
+|---|---|
+| Fail the `realloc` with which NumPy shrinks a short array, if `errno` is `EFAULT` | No help: without `count` it never shrinks. This is how the zeros were found. |
+| Wrap `np.fromfile` to read 512 KiB at a time | Works at any size, but not after `from numpy import fromfile`, or from C. |
+| In the allocator, look for `PyArray_FromFile` on the stack, and do not spill | Right under any name, but a file larger than the cap is then killed for memory. |
+
+The last two are both in. The stack is looked at only when an array is about to spill.
+
+## A pool of five could hide a commit
+
+Two voters are away, three commit, the power goes, two of the three return with older disks, and the third is silent. The four
+resumed, and the commit was lost for good: 7 of 16 seeds of `hazard_2_five_nodes_hide_no_commit…`. Nothing that they can see
+tells this from an earlier power cut that destroyed one voter, so one of two things had to go:
+
+- *Resume.* A power cut and a dead machine, which is common, needs no operator. The rare case loses data in silence.
+- *Wait* until all five answer. The common case needs one command: start that node with an empty directory.
+
+We wait, as the design says: a wait can be ended, and a lost commit cannot be brought back. Larger pools have other nodes to
+ask, and do not wait. Nor does a pool of five in which some voter has been awake since it last had a leader (`replica/watch.rs`),
+or two dead nodes and one restart would stop it. Two tests had demanded that three or four of five resume alone. They now
+start the missing nodes *wiped*, so the data must still come from the same disks. The simulation's episode, which had been
+narrowed to larger pools, covers pools of five again.
+
+**Left:** witnesses that answer but never heard of the commit, because they were cut off, or because it came less than half a
+second before the power cut. That takes at least five faults at once. Closing it would cost a sync on a sixth node in each commit.
+
+## The fallback and later signal handlers
+
+Without userfaultfd, `faulthandler.enable()` after the first view killed the program at its next valid access. Each new view
+now puts our handler in front again, and passes real crashes on. One that is installed *inside* a transaction still kills it,
+loudly; only interposing on `sigaction` would cure that.
+
+## Left as they are
+
+- Bytes that are lost under an open view make their whole 1 MiB block unreachable. The interface promises such a program only
+  an error and SIGBUS. A new begin is exact to the byte, since blocks hold only declared bytes.
+- Two 60 TB views do not fit in one process's addresses. The second begin says so, and changes nothing.
+
+## Decisions that had no entry
+
+**Shards are taken back.** A node that started without its disk reported its shards missing. When the disk came back they were
+unlisted, and so deleted, even as the last copies. Now no shard of an unreadable extent is garbage, and one that would help is
+listed again (`found.rs`). That is safe at any age, because a shard's name stands for the same bytes for ever.
+
+**Catalog changes have an outcome.** `Unavailable` means that nothing changed, which a `create` whose node died cannot know. The
+program first draws an id, a *ticket*, so that it can raise `OutcomeUnknown` with something to ask about. It costs one more local
+round trip. Asking refuses an open transaction and ids can be guessed, so the transaction's node is asked whose it is; if that node
+is silent for a second the question is taken to be honest, since it must get a final answer.
+
+**The top-up slows its writer.** When holders die under a large open write, their shards must be sent again before the commit, and
+the end call has only 10 s. A coded extent is now read once, stripe by stripe, and each new extent gives way for up to 300 ms: stores
+may take as long as they must. `bench/top_up.py` measures it.
+
+**No huge pages under a stand-in's cap.** With them a program fills the cap faster than its node can take memory back, and is
+killed. `saltpan exec` turns them off for the program, and only where a cgroup enforces the cap.
