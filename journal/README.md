@@ -47,6 +47,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [simulation](simulation.md) | How does a whole pool run in one thread, from a seed? |
 | [simulation-bugs](simulation-bugs.md) | What did that find? |
 | [history-checker](history-checker.md) | How are real processes held to the promises, with a small record? |
+| [audit](audit.md) | What did a stranger find by reading it all, and by using it? |
 
 ## Measuring
 
