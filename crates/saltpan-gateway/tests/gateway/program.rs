@@ -15,6 +15,7 @@ use saltpan_proto::local::{Call, Hints, PROTOCOL, RangeRef, Reply, ToNode, ToPro
 use saltpan_proto::{
     ArrayId, ArraySpec, Axis, CatalogChange, Declared, Index, Intent, Result, codec,
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::pool::MIB;
 
@@ -39,9 +40,10 @@ pub fn bytes(range: Range<u64>) -> Index {
     Index(vec![Axis::range(range.start as i64, range.end as i64)])
 }
 
-/// A block's bytes, which differ for every seed and block.
+/// A block's bytes, which differ for every seed and block, and do not compress.
 pub fn pattern(seed: u64, block: u64) -> Vec<u8> {
-    let words = (0..MIB / 8).map(|word| (seed << 48 | block << 24 | word | 1 << 63).to_le_bytes());
+    let noise = |word: u64| xxh3_64(&(seed << 48 | block << 24 | word).to_le_bytes());
+    let words = (0..MIB / 8).map(|word| noise(word).to_le_bytes());
     words.collect::<Vec<_>>().into_flattened()
 }
 

@@ -60,8 +60,9 @@ fn hanging_up_behind_a_commit_leaves_all_of_its_stores_or_none() {
         std::thread::sleep(Duration::from_micros(seed * seed * 30));
         drop(writer);
         let range = reader.begin(array, Intent::Update(Index::default())).unwrap();
-        let found = reader.load(range, 0, 6..7).unwrap()[0];
-        reader.sweep(range, 12, found.into());
+        let start = reader.load(range, 0, 0..8).unwrap();
+        let found = (1..=seed).rfind(|&seed| pattern(seed, 0).starts_with(&start));
+        reader.sweep(range, 12, found.unwrap());
         reader.commit(range).unwrap();
     }
 }

@@ -1,5 +1,6 @@
 //! One user's bytes are out of every other's reach.
 
+use std::collections::HashSet;
 use std::fs::{File, Permissions};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
@@ -59,9 +60,10 @@ fn a_second_user_can_neither_read_a_private_array_nor_find_its_bytes_in_shared_m
             other.tell(&ToNode::GiveBack { slots: vec![slot] });
         }
         assert_ne!(other.cache.metadata().unwrap().ino(), owner.cache.metadata().unwrap().ino());
-        let secret = &pattern(SECRET, 0)[6..8];
+        let secret = (0..CACHE_BLOCKS).flat_map(|block| pattern(SECRET, block)).collect::<Vec<_>>();
+        let secret: HashSet<_> = secret.chunks(8).collect();
         for slot in 0..2 * CACHE_BLOCKS as u32 {
-            assert!(!other.slot(slot).chunks(8).any(|word| &word[6..] == secret), "slot {slot}");
+            assert!(!other.slot(slot).chunks(8).any(|word| secret.contains(word)), "slot {slot}");
         }
     });
 }
