@@ -14,7 +14,7 @@ use saltpan_runtime::Buffer;
 use tokio::time::{Instant, sleep};
 
 use super::peer::{self, Failure, SMALL_BYTES};
-use super::{Location, Urgency, coding, compression};
+use super::{Fetched, Location, Urgency, coding};
 use crate::budget::Reservation;
 use crate::node::{Node, RETRY_PAUSE};
 
@@ -39,32 +39,16 @@ impl FetchError {
     }
 }
 
-/// The `bytes` of an extent, in parts.
+/// The `bytes` of an extent.
 pub(crate) async fn fetch(
     node: &Arc<Node>,
     location: &Arc<Location>,
     bytes: Range<u64>,
     urgency: Urgency,
-) -> Result<Vec<Bytes>, FetchError> {
-    let stored = fetch_stored(node, location, bytes.clone(), urgency).await?;
+) -> Result<Fetched, FetchError> {
+    let parts = fetch_stored(node, location, bytes.clone(), urgency).await?;
     let extent = location.extent();
-    let Some(slot_bytes) = extent.slot_bytes else { return Ok(stored) };
-    let slots = if let [whole] = &stored[..] { whole.clone() } else { joined(&stored) };
-    let plain = compression::expand(&slots, slot_bytes, extent.len, bytes);
-    Ok(vec![plain.ok_or_else(FetchError::undecodable)?])
-}
-
-fn joined(parts: &[Bytes]) -> Bytes {
-    let mut whole = Buffer::new(parts.iter().map(Bytes::len).sum());
-    copy_in(parts, &mut &mut whole[..]);
-    whole.freeze()
-}
-
-/// Copies `parts` to the front of `out`, and moves it past them.
-pub(super) fn copy_in(parts: &[Bytes], out: &mut &mut [u8]) {
-    for part in parts {
-        out.split_off_mut(..part.len()).expect("the buffer was made to fit").copy_from_slice(part);
-    }
+    Ok(Fetched::new(parts, extent.slot_bytes, extent.len, bytes))
 }
 
 /// The stored bytes behind the `bytes` of an extent, in parts.
@@ -129,7 +113,9 @@ pub(crate) async fn fetch_whole(
     let mut rest = &mut whole[..];
     for start in (0..extent.len).step_by(2 * BLOCK_BYTES as usize) {
         let bytes = start..extent.len.min(start + 2 * BLOCK_BYTES);
-        copy_in(&fetch_stored(node, location, bytes, Urgency::Ahead).await?, &mut rest);
+        for part in fetch_stored(node, location, bytes, Urgency::Ahead).await? {
+            rest.split_off_mut(..part.len()).expect("it was made to fit").copy_from_slice(&part);
+        }
     }
     Ok(whole.freeze())
 }

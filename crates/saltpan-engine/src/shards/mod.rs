@@ -10,7 +10,7 @@ pub(crate) mod peer;
 mod placement;
 mod protect;
 
-pub(crate) use compression::Stored;
+pub(crate) use compression::{Fetched, Stored};
 pub(crate) use fetch::{FetchError, KEEP_TRYING_FOR, fetch, fetch_whole};
 pub(crate) use holder::Holder;
 pub(crate) use inbox::Inbox;

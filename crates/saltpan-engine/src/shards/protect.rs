@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use saltpan_codec::Grain;
 use saltpan_proto::directory::{Membership, NodeState};
 use saltpan_proto::{
     Error, Extent, ExtentId, Holder, Layout, Life, NodeId, Result, ShardKey, TxnId,
@@ -148,9 +149,10 @@ pub(crate) fn planned_extent_bytes(node: &Node, protection: Protection) -> u64 {
 }
 
 /// A new extent's bytes as they should be stored.
-pub(crate) async fn prepare(node: &Node, plain: Bytes) -> Stored {
+pub(crate) async fn prepare(node: &Node, plain: Bytes, grain: Grain) -> Stored {
     let worth_trying = node.config.compress && plain.len() as u64 >= node.config.least_coded_bytes;
-    let stored = if worth_trying { Stored::compress(plain).await } else { Stored::verbatim(plain) };
+    let stored =
+        if worth_trying { Stored::compress(plain, grain).await } else { Stored::verbatim(plain) };
     node.count("extents_plain_bytes", stored.len);
     node.count("extents_stored_bytes", stored.bytes.len() as u64);
     stored

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rangemap::RangeMap;
+use saltpan_codec::Grain;
 use saltpan_proto::{Opened, PAGE_BYTES, Piece, Result, Selection, Source};
 
 use super::fresh::Fresh;
@@ -27,6 +28,7 @@ pub(super) enum Written {
 pub(super) struct Draft {
     len: u64,
     protection: Protection,
+    grain: Grain,
     /// All that was written, counting overwrites.
     taken_bytes: AtomicU64,
     written: Mutex<RangeMap<u64, Written>>,
@@ -40,6 +42,7 @@ impl Draft {
         Self {
             len: opened.selection.len(),
             protection,
+            grain: Grain::of(opened),
             taken_bytes: AtomicU64::new(0),
             written: Mutex::default(),
             filling: tokio::sync::Mutex::default(),
@@ -60,8 +63,8 @@ impl Draft {
                     .and_then(|extent| Some((extent.clone(), extent.append(bytes)?)))
                 else {
                     *filling = None;
-                    *filling =
-                        Some(Fresh::open(outgoing, self.protection, self.likely_rest(bytes)).await);
+                    let rest = self.likely_rest(bytes);
+                    *filling = Some(Fresh::open(outgoing, self.protection, self.grain, rest).await);
                     outgoing.check_open()?;
                     continue;
                 };

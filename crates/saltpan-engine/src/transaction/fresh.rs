@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::Either;
 use parking_lot::Mutex;
+use saltpan_codec::Grain;
 use saltpan_flash::{Durability, StoreError};
 use saltpan_proto::{Error, ExtentId, Holder, Life, NodeId, Result, ShardKey};
 use saltpan_runtime::Buffer;
@@ -19,7 +20,7 @@ use super::outgoing::Outgoing;
 use crate::Urgency;
 use crate::budget::Reservation;
 use crate::shards::{
-    FetchError, Location, Placed, Protection, Protector, Stored, fetch, fetch_whole, peer,
+    FetchError, Fetched, Location, Placed, Protection, Protector, Stored, fetch, fetch_whole, peer,
     planned_extent_bytes, prepare,
 };
 
@@ -29,6 +30,7 @@ const IDLE_AFTER: Duration = Duration::from_millis(100);
 pub(super) struct Fresh {
     id: ExtentId,
     protection: Protection,
+    grain: Grain,
     outgoing: Arc<Outgoing>,
     stage: Mutex<Stage>,
     /// The commit and the background top-up take turns.
@@ -47,6 +49,7 @@ impl Fresh {
     pub async fn open(
         outgoing: &Arc<Outgoing>,
         protection: Protection,
+        grain: Grain,
         most_bytes: u64,
     ) -> Arc<Self> {
         outgoing.give_way().await;
@@ -64,6 +67,7 @@ impl Fresh {
         let fresh = Arc::new(Self {
             id: node.new_extent_id(),
             protection,
+            grain,
             outgoing: outgoing.clone(),
             stage,
             mending: <_>::default(),
@@ -111,7 +115,7 @@ impl Fresh {
         drop(stage);
         let this = self.clone();
         self.outgoing.node.host.spawn(async move {
-            let stored = prepare(&this.outgoing.node, bytes).await;
+            let stored = prepare(&this.outgoing.node, bytes, this.grain).await;
             *this.stage.lock() = Stage::Sealed(stored.clone());
             let placed = this.place(Placed::nowhere(this.id, &stored), stored.bytes).await;
             *this.stage.lock() = match placed {
@@ -181,26 +185,20 @@ impl Fresh {
     }
 
     /// Reads some of it back, from wherever it is by now.
-    pub async fn read(
-        &self,
-        bytes: Range<u64>,
-        urgency: Urgency,
-    ) -> Result<Vec<Bytes>, FetchError> {
+    pub async fn read(&self, bytes: Range<u64>, urgency: Urgency) -> Result<Fetched, FetchError> {
         let within = bytes.start as usize..bytes.end as usize;
         let sealed_or_placed = match &*self.stage.lock() {
             Stage::Filling { buffer, .. } => {
                 let mut copy = Buffer::new(within.len());
                 copy.copy_from_slice(&buffer[within]);
-                return Ok(vec![copy.freeze()]);
+                return Ok(Fetched::verbatim(copy.freeze()));
             }
             Stage::Failed(error) => return Err(FetchError::Unavailable(error.to_string())),
             Stage::Sealed(stored) => Either::Left(stored.clone()),
             Stage::Placed(_, location) => Either::Right(location.clone()),
         };
         match sealed_or_placed {
-            Either::Left(stored) => {
-                Ok(vec![stored.read(bytes).ok_or_else(FetchError::undecodable)?])
-            }
+            Either::Left(stored) => Ok(stored.read(bytes)),
             Either::Right(location) => fetch(&self.outgoing.node, &location, bytes, urgency).await,
         }
     }

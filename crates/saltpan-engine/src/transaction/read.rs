@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use saltpan_proto::planted::Bug;
@@ -12,7 +11,7 @@ use saltpan_proto::{BLOCK_BYTES, Error, Result};
 use super::plan::{Origin, Part, Plan};
 use crate::Urgency;
 use crate::node::Node;
-use crate::shards::{FetchError, fetch};
+use crate::shards::{FetchError, Fetched, fetch};
 
 /// Runs that lie closer than this are cheaper to fetch together, gap and all.
 const BRIDGED_GAP_BYTES: u64 = 32 << 10;
@@ -60,10 +59,10 @@ pub(super) async fn read(
         }
         let Some((window, fetched)) = fetches.next().await else { return Ok(()) };
         fetching_bytes -= window.bytes.end - window.bytes.start;
-        let fetched = fetched.map_err(|error| explain(plan, window, error))?;
         let place = (window.packed.start - plan.packed.start) as usize
             ..(window.packed.end - plan.packed.start) as usize;
-        scatter(plan, window, &fetched, &mut out[place]);
+        let copied = fetched.and_then(|fetched| scatter(plan, window, fetched, &mut out[place]));
+        copied.map_err(|error| explain(plan, window, error))?;
     }
 }
 
@@ -98,41 +97,35 @@ async fn fetch_window<'a>(
     node: &Arc<Node>,
     window: &'a Window<'a>,
     urgency: Urgency,
-) -> (&'a Window<'a>, Result<Vec<Bytes>, FetchError>) {
+) -> (&'a Window<'a>, Result<Fetched, FetchError>) {
     let fetched = match &window.part.origin {
         Origin::Committed(location) => fetch(node, location, window.bytes.clone(), urgency).await,
         Origin::Own(fresh) => fresh.read(window.bytes.clone(), urgency).await,
     };
     if Bug::ZerosForLost.is_planted() && matches!(fetched, Err(FetchError::Lost(_))) {
-        return (window, Ok(vec![vec![0; window.bytes.clone().count()].into()]));
+        return (window, Ok(Fetched::verbatim(vec![0; window.bytes.clone().count()].into())));
     }
     (window, fetched)
 }
 
-/// Copies a window's selected bytes out of the `fetched` slices, which lie end to end.
-fn scatter(plan: &Plan, window: &Window, fetched: &[Bytes], mut out: &mut [u8]) {
-    let (mut slices, mut slice, mut slice_start) = (fetched.iter(), &[][..], window.bytes.start);
-    let mut copy = |mut run: Range<u64>| {
-        while !run.is_empty() {
-            while run.start >= slice_start + slice.len() as u64 {
-                slice_start += slice.len() as u64;
-                slice = slices.next().expect("a fetch gives every byte asked for");
-            }
-            let from = &slice[(run.start - slice_start) as usize..];
-            let len = from.len().min((run.end - run.start) as usize);
-            out.split_off_mut(..len)
-                .expect("the window is as long as its runs")
-                .copy_from_slice(&from[..len]);
-            run.start += len as u64;
-        }
-    };
+/// Copies a window's selected bytes out of all that was `fetched` for it.
+fn scatter(
+    plan: &Plan,
+    window: &Window,
+    fetched: Fetched,
+    mut out: &mut [u8],
+) -> Result<(), FetchError> {
     if !window.part.strided {
-        return copy(window.bytes.clone());
+        return fetched.copy_to(out);
     }
-    let shift = window.part.shift;
+    let fetched = fetched.into_bytes()?;
     for run in plan.range.selection.runs_of(window.packed.clone()) {
-        copy(run.start.wrapping_add_signed(shift)..run.end.wrapping_add_signed(shift));
+        let start =
+            (run.start.wrapping_add_signed(window.part.shift) - window.bytes.start) as usize;
+        let run = &fetched[start..start + (run.end - run.start) as usize];
+        out.split_off_mut(..run.len()).expect("a window holds its runs").copy_from_slice(run);
     }
+    Ok(())
 }
 
 fn explain(plan: &Plan, window: &Window, error: FetchError) -> Error {

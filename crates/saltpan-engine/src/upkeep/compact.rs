@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
+use saltpan_codec::Grain;
 use saltpan_proto::directory::{Command, Pin};
 use saltpan_proto::{ArrayId, Error, Piece, Result, Source, Version};
 use saltpan_runtime::Buffer;
@@ -12,7 +13,7 @@ use saltpan_runtime::Buffer;
 use crate::Urgency;
 use crate::membership::Job;
 use crate::node::Node;
-use crate::shards::{Location, Placed, Protection, Protector, fetch, prepare};
+use crate::shards::{Fetched, Location, Placed, Protection, Protector, fetch, prepare};
 use crate::transaction::lives_of;
 
 const FETCHED_AT_ONCE: usize = 16;
@@ -39,7 +40,7 @@ pub(super) async fn compact(
     }
     let _room = node.outbox.reserve(protection.bytes_in_flight(len)).await;
     let (job, id) = (Job::start_chore(node).await?, node.new_extent_id());
-    let stored = prepare(node, pack(node, &runs, len).await?.freeze()).await;
+    let stored = prepare(node, pack(node, &runs, len).await?.freeze(), Grain::default()).await;
     let protector =
         Protector { node, job: job.id(), protection, near: node.config.node, shun: &[] };
     let placed = [protector.protect(Placed::nowhere(id, &stored), &stored.bytes).await?];
@@ -119,19 +120,10 @@ async fn pack(node: &Arc<Node>, runs: &[Run], len: u64) -> Result<Buffer> {
     let mut fetches = fetches.buffered(FETCHED_AT_ONCE);
     let mut packed = Buffer::new(len as usize);
     while let Some((fetched, batch)) = fetches.next().await {
-        let fetched = fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
-        let mut parts = fetched.iter().map(|part| &part[..]);
-        let mut part = &[][..];
+        let fetched = fetched.and_then(Fetched::into_bytes);
+        let mut rest = fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
         for &(len, to) in &batch.runs {
-            let mut out = &mut packed[to..to + len];
-            while !out.is_empty() {
-                if part.is_empty() {
-                    part = parts.next().expect("a fetch gives all that was asked for");
-                }
-                let copied = part.len().min(out.len());
-                out[..copied].copy_from_slice(&part[..copied]);
-                (out, part) = (&mut out[copied..], &part[copied..]);
-            }
+            packed[to..to + len].copy_from_slice(&rest.split_to(len));
         }
     }
     Ok(packed)

@@ -1,0 +1,59 @@
+//! Decoding, which trusts nothing in what it is given.
+
+use bytemuck::{cast_slice, try_cast_slice_mut};
+use multiversion::multiversion;
+
+use crate::recipe::{RECIPE_BYTES, Recipe};
+use crate::word::{Word, as_words, with_word};
+use crate::{packed, planes, predict};
+
+/// Decodes frames, in any order.
+#[derive(Default)]
+pub struct Decoder {
+    aligned: Vec<u64>,
+    plane: Vec<u8>,
+}
+
+impl Decoder {
+    /// Fills `frame`, which is as long as the one that was encoded, and moves `encoded` past it.
+    /// `None` if that is not what an [`Encoder`](crate::Encoder) makes.
+    pub fn decode(&mut self, encoded: &mut &[u8], frame: &mut [u8]) -> Option<()> {
+        let recipe = Recipe::from_bytes(encoded.split_off(..RECIPE_BYTES)?.try_into().ok()?)?;
+        with_word!(recipe.word_bytes, decode(self, recipe, encoded, frame))
+    }
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn decode<W: Word>(
+    work: &mut Decoder,
+    recipe: Recipe,
+    encoded: &mut &[u8],
+    frame: &mut [u8],
+) -> Option<()> {
+    let count = frame.len() / W::BYTES;
+    let (whole, rest) = frame.split_at_mut(count * W::BYTES);
+    if let Ok(words) = try_cast_slice_mut::<_, W>(whole) {
+        decode_words(recipe, encoded, &mut work.plane, words)?;
+    } else {
+        let words = as_words::<W>(&mut work.aligned, count);
+        decode_words(recipe, encoded, &mut work.plane, words)?;
+        whole.copy_from_slice(cast_slice(words));
+    }
+    rest.copy_from_slice(encoded.split_off(..rest.len())?);
+    Some(())
+}
+
+#[inline(always)]
+fn decode_words<W: Word>(
+    recipe: Recipe,
+    encoded: &mut &[u8],
+    plane: &mut Vec<u8>,
+    words: &mut [W],
+) -> Option<()> {
+    match recipe.packed {
+        true => packed::read(encoded, words)?,
+        false => planes::read(encoded, plane, words)?,
+    }
+    predict::from_residues(recipe, words);
+    Some(())
+}

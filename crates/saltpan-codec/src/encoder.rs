@@ -1,0 +1,143 @@
+//! Encoding, and the search for a recipe that suits the data.
+
+use bytemuck::{cast_slice_mut, try_cast_slice};
+use multiversion::multiversion;
+
+use crate::recipe::{RECIPE_BYTES, Recipe, WORD_BYTES};
+use crate::word::{Word, as_words, with_word};
+use crate::{FRAME_BYTES, Grain, LARGEST_ENCODED_BYTES, packed, planes, predict};
+
+/// The sizes of word are tried on this much of a frame.
+const SAMPLE_BYTES: usize = 4 << 10;
+/// The orders along and across rows that are tried.
+const ORDERS: [(u8, u8); 5] = [(1, 0), (2, 0), (0, 1), (1, 1), (2, 2)];
+/// A frame's first row has none before it, so longer rows predict too little.
+const MAX_ROW_BYTES: u64 = FRAME_BYTES as u64 / 2;
+/// A search costs as much as encoding several frames.
+const MAX_SEARCHES: u32 = 8;
+
+/// Encodes frames that are expected to be alike: those of one extent, or one block.
+pub struct Encoder {
+    grain: Grain,
+    recipe: Option<Recipe>,
+    searches: u32,
+    /// The longest that a frame came to just after a search.
+    expected_bytes: usize,
+    work: Work,
+}
+
+struct Work {
+    words: Words,
+    plane: Vec<u8>,
+    encoded: Vec<u8>,
+}
+
+#[derive(Default)]
+struct Words {
+    aligned: Vec<u64>,
+    spare: Vec<u64>,
+    residues: Vec<u64>,
+}
+
+impl Encoder {
+    /// An encoder that has not seen any data yet.
+    pub fn new(grain: Grain) -> Self {
+        // LZ4 asks for room for its worst case.
+        let encoded = vec![0; 2 * FRAME_BYTES];
+        let work = Work { words: Words::default(), plane: Vec::new(), encoded };
+        Self { grain, recipe: None, searches: 0, expected_bytes: 0, work }
+    }
+
+    /// A frame of at most [`FRAME_BYTES`], unless it would take over [`LARGEST_ENCODED_BYTES`].
+    pub fn encode(&mut self, frame: &[u8]) -> Option<&[u8]> {
+        let mut len = self.recipe.map_or(usize::MAX, |recipe| self.work.encode(recipe, frame));
+        // The data has changed its nature: from land to sea, say.
+        if len > self.expected_bytes + self.expected_bytes / 8 && self.searches < MAX_SEARCHES {
+            self.searches += 1;
+            let recipe = *self.recipe.insert(self.work.search(frame, self.grain));
+            len = self.work.encode(recipe, frame);
+            self.expected_bytes = self.expected_bytes.max(len.min(FRAME_BYTES));
+        }
+        (len <= LARGEST_ENCODED_BYTES).then(|| &self.work.encoded[..len])
+    }
+}
+
+impl Work {
+    /// Settles the word, then the prediction, then the way to store.
+    fn search(&mut self, frame: &[u8], Grain { item_bytes, row_bytes }: Grain) -> Recipe {
+        let plain =
+            |word_bytes| Recipe { word_bytes, along: 1, across: 0, row_words: 0, packed: false };
+        let middle = frame.len() / 2 / SAMPLE_BYTES * SAMPLE_BYTES;
+        let sample = &frame[middle..frame.len().min(middle + SAMPLE_BYTES)];
+        let plain = match WORD_BYTES.into_iter().find(|&bytes| u64::from(bytes) == item_bytes) {
+            // An array of bytes may hold anything.
+            Some(word_bytes) if word_bytes > 1 => plain(word_bytes),
+            _ => least(WORD_BYTES.map(plain), |recipe| self.encode(recipe, sample)),
+        };
+
+        let word_bytes = u64::from(plain.word_bytes);
+        let has_rows = (word_bytes + 1..=MAX_ROW_BYTES).contains(&row_bytes)
+            && row_bytes.is_multiple_of(word_bytes);
+        let row_words = if has_rows { (row_bytes / word_bytes) as u16 } else { 0 };
+        let predictions = (ORDERS.into_iter().filter(|&(_, across)| has_rows || across == 0))
+            .map(|(along, across)| Recipe { along, across, row_words, packed: true, ..plain });
+        let packed = least(predictions, |recipe| {
+            with_word!(recipe.word_bytes, packed_len(self, recipe, frame))
+        });
+
+        // Planes are several times slower, so they must be clearly smaller.
+        least([packed, plain], |recipe| {
+            let len = self.encode(recipe, frame);
+            if recipe.packed { len } else { len.saturating_add(len / 16) }
+        })
+    }
+
+    /// Fills `encoded`, and says how far. That is `usize::MAX` if it does not fit.
+    fn encode(&mut self, recipe: Recipe, frame: &[u8]) -> usize {
+        with_word!(recipe.word_bytes, encode(self, recipe, frame)).unwrap_or(usize::MAX)
+    }
+}
+
+fn least(
+    recipes: impl IntoIterator<Item = Recipe>,
+    mut cost: impl FnMut(Recipe) -> usize,
+) -> Recipe {
+    let costed = recipes.into_iter().map(|recipe| (cost(recipe), recipe));
+    costed.min_by_key(|&(cost, _)| cost).expect("there is always a recipe to try").1
+}
+
+/// A frame is its recipe, its residues, and the bytes that make no whole word.
+#[multiversion(targets("x86_64+avx2"))]
+fn encode<W: Word>(work: &mut Work, recipe: Recipe, frame: &[u8]) -> Option<usize> {
+    let residues = work.words.residues::<W>(recipe, frame);
+    let (header, body) = work.encoded.split_at_mut(RECIPE_BYTES);
+    header.copy_from_slice(&recipe.to_bytes());
+    let len = match recipe.packed {
+        true => packed::write(residues, body)?,
+        false => planes::write(residues, &mut work.plane, body)?,
+    };
+    let rest = &frame[size_of_val(residues)..];
+    body.get_mut(len..len + rest.len())?.copy_from_slice(rest);
+    Some(RECIPE_BYTES + len + rest.len())
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn packed_len<W: Word>(work: &mut Work, recipe: Recipe, frame: &[u8]) -> usize {
+    packed::len(work.words.residues::<W>(recipe, frame))
+}
+
+impl Words {
+    #[inline(always)]
+    fn residues<W: Word>(&mut self, recipe: Recipe, frame: &[u8]) -> &[W] {
+        let count = frame.len() / W::BYTES;
+        let whole = &frame[..count * W::BYTES];
+        let words = try_cast_slice(whole).unwrap_or_else(|_| {
+            let aligned = as_words::<W>(&mut self.aligned, count);
+            cast_slice_mut(aligned).copy_from_slice(whole);
+            aligned
+        });
+        let residues = as_words(&mut self.residues, count);
+        predict::to_residues(recipe, words, as_words(&mut self.spare, count), residues);
+        residues
+    }
+}

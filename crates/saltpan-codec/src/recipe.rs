@@ -1,0 +1,35 @@
+//! How a frame was encoded. It is written at the frame's start, so that each can be decoded alone.
+
+pub(crate) const WORD_BYTES: [u8; 4] = [4, 8, 2, 1];
+pub(crate) const RECIPE_BYTES: usize = 4;
+const MAX_ORDER: u8 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Recipe {
+    pub word_bytes: u8,
+    /// How many times the word before is subtracted.
+    pub along: u8,
+    /// How many times the word one row before is.
+    pub across: u8,
+    pub row_words: u16,
+    /// Otherwise the residues are stored as planes.
+    pub packed: bool,
+}
+
+impl Recipe {
+    pub fn to_bytes(self) -> [u8; RECIPE_BYTES] {
+        let steps = self.along | self.across << 2 | u8::from(self.packed) << 4;
+        let [low, high] = self.row_words.to_le_bytes();
+        [self.word_bytes, steps, low, high]
+    }
+
+    pub fn from_bytes([word_bytes, steps, low, high]: [u8; RECIPE_BYTES]) -> Option<Self> {
+        let (along, across, packed) = (steps & 3, steps >> 2 & 3, steps >> 4 == 1);
+        let row_words = u16::from_le_bytes([low, high]);
+        let is_known = WORD_BYTES.contains(&word_bytes)
+            && along.max(across) <= MAX_ORDER
+            && steps >> 4 <= 1
+            && (across == 0 || row_words > 0);
+        is_known.then_some(Self { word_bytes, along, across, row_words, packed })
+    }
+}
