@@ -1,7 +1,7 @@
 //! Hot reads: every node reads one freshly committed range at once.
 
 use anyhow::{Result, ensure};
-use saltpan_node::Size;
+use saltpan_proto::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::arrays::{Found, commit_pattern, inspect};

@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use saltpan_campaign::Standins;
-use saltpan_node::Size;
+use saltpan_proto::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::experiment::Experiment;

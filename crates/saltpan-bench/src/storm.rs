@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use saltpan_client::{ArrayId, Error, Intent, Pool, Transaction};
-use saltpan_node::Size;
+use saltpan_proto::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::arrays::{Found, begin, commit_pattern, index, inspect, write_pattern};

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use saltpan_node::Size;
+use saltpan_proto::Size;
 use serde::Serialize;
 
 use crate::event::{Event, What};

@@ -3,7 +3,7 @@
 use std::ffi::{CString, c_char};
 
 use anyhow::{Result, bail, ensure};
-use saltpan_node::Size;
+use saltpan_proto::Size;
 
 use crate::workload::{Job, Workload};
 

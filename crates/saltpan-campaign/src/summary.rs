@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use saltpan_node::Size;
+use saltpan_proto::Size;
 
 use crate::report::{PoolReport, Report};
 use crate::timing::Sweep;

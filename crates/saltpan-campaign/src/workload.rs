@@ -3,7 +3,7 @@
 use std::fmt;
 
 use anyhow::{Result, ensure};
-use saltpan_node::Size;
+use saltpan_proto::Size;
 use serde::{Deserialize, Serialize};
 
 /// Temperature and salinity, as float32, at each of 256 levels.

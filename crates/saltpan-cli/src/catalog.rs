@@ -5,8 +5,7 @@ use std::io::{self, Write};
 use anyhow::{Result, anyhow, ensure};
 use clap::Subcommand;
 use saltpan_client::Pool;
-use saltpan_node::Size;
-use saltpan_proto::{ArrayInfo, CatalogChange, check_name};
+use saltpan_proto::{ArrayInfo, CatalogChange, Size, check_name};
 
 use crate::accounts::{group_id, group_name, user_id, user_name};
 use crate::table;

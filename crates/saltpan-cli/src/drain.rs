@@ -4,9 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
-use saltpan_node::Size;
-use saltpan_proto::NodeId;
 use saltpan_proto::directory::NodeState;
+use saltpan_proto::{NodeId, Size};
 
 use crate::status::{self, Report};
 use crate::table::count;

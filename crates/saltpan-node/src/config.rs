@@ -6,10 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use saltpan_net::PoolKey;
-use saltpan_proto::NodeId;
+use saltpan_proto::{NodeId, Size};
 use serde::{Deserialize, Serialize};
-
-use crate::Size;
 
 const MIN_MEMORY: Size = Size(64 << 20);
 const MIN_FLASH: Size = Size(8 << 20);

@@ -10,6 +10,7 @@ use saltpan_engine::Engine;
 use saltpan_flash::{ShardStore, StoreConfig};
 use saltpan_gateway::GatewayConfig;
 use saltpan_net::{NetConfig, PoolKey, TcpNetwork};
+use saltpan_proto::Size;
 use saltpan_runtime::{Host, Metrics};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
@@ -17,7 +18,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::flash_dir::{self, FlashDir};
 use crate::prometheus::{self, Sources};
-use crate::{Config, LogFormat, Size, process, socket};
+use crate::{Config, LogFormat, process, socket};
 
 const LARGE_NODE: Size = Size(1 << 30);
 

@@ -6,7 +6,6 @@ mod flash_dir;
 mod offline;
 mod process;
 mod prometheus;
-mod size;
 mod socket;
 
 pub use config::{Config, LogFormat};
@@ -14,5 +13,4 @@ pub use daemon::{PortInUse, run};
 pub use flash_dir::FlashDir;
 pub use offline::{found, inspect, rebuild};
 pub use saltpan_consensus::Inspection;
-pub use size::Size;
 pub use socket::{Presence, presence};

@@ -10,6 +10,7 @@ mod index;
 pub mod local;
 pub mod planted;
 mod selection;
+mod size;
 pub mod status;
 mod transaction;
 
@@ -19,6 +20,7 @@ pub use extent::{Extent, Holder, Layout, Piece, ShardKey, ShardName, Source};
 pub use ids::{ArrayId, ExtentId, Life, NodeId, PoolId, TxnId, Version};
 pub use index::{Axis, Index};
 pub use selection::Selection;
+pub use size::Size;
 pub use transaction::{Committed, Declared, Intent, Opened, Outcome};
 
 /// The unit of direct I/O and of memory mapping.

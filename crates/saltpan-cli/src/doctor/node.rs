@@ -8,7 +8,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use saltpan_node::{Config, Size};
+use saltpan_node::Config;
+use saltpan_proto::Size;
 
 use super::Finding::{self, Broken, Good, Warning};
 use crate::table::count;

@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use saltpan_node::{Config, FlashDir, Size};
-use saltpan_proto::{NodeId, PoolId};
+use saltpan_node::{Config, FlashDir};
+use saltpan_proto::{NodeId, PoolId, Size};
 
 use super::{StandIns, cgroup, launch, layout, ports, process, ready};
 use crate::args::node_id;

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use saltpan_node::{Config, Presence, Size};
+use saltpan_node::{Config, Presence};
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::status::{Counters, DirectoryStatus, NodeReport, NodeStatus, PoolStatus};
-use saltpan_proto::{NodeId, TOLERATED_LOSSES};
+use saltpan_proto::{NodeId, Size, TOLERATED_LOSSES};
 use serde::{Serialize, Serializer};
 
 use crate::table::count;

@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use saltpan_node::Size;
+use saltpan_proto::Size;
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::status::DirectoryStatus;
 

@@ -7,7 +7,7 @@ use ratatui::layout::{Constraint, Layout};
 use ratatui::style::{Color, Stylize};
 use ratatui::text::Line;
 use ratatui::widgets::{Block, Borders, Paragraph, Row, Table};
-use saltpan_node::Size;
+use saltpan_proto::Size;
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::status::LockStatus;
 
