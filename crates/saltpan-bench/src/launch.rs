@@ -6,13 +6,13 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use saltpan_campaign::Standins;
+use saltpan_campaign::{Output, Standins};
 use saltpan_proto::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::experiment::Experiment;
 use crate::log::Log;
-use crate::report::{Output, Report};
+use crate::report::Report;
 use crate::team::Team;
 
 /// Where an experiment runs.
@@ -55,7 +55,7 @@ struct Line {
 impl Site {
     pub fn run(&self, experiment: Experiment, output: &Output) -> Result<()> {
         let Some((worker, workers)) = self.worker.zip(self.workers) else {
-            return output.deliver(&self.run_on_standins()?);
+            return self.run_on_standins()?.deliver(output);
         };
         ensure!(worker < workers, "there is no worker {worker} among {workers}; they count from 0");
         let log = experiment.work(&mut Team::join(&self.prefix, worker, workers)?)?;

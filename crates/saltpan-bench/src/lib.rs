@@ -22,10 +22,10 @@ mod wire;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use saltpan_campaign::Output;
 
 use crate::experiment::Experiment;
 use crate::launch::Site;
-use crate::report::Output;
 
 /// The arguments of `saltpan bench`.
 #[derive(Debug, clap::Args)]
@@ -83,6 +83,6 @@ pub fn bench(args: BenchArgs) -> Result<()> {
         Command::Hot(run) => run.start(Experiment::Hot),
         Command::Control(run) => run.start(Experiment::Control),
         Command::Wire(run) => run.start(Experiment::Wire),
-        Command::Summarize { logs, output } => output.deliver(&launch::summarize(&logs)?),
+        Command::Summarize { logs, output } => launch::summarize(&logs)?.deliver(&output),
     }
 }

@@ -1,10 +1,10 @@
 //! The result of an experiment, as it is shown and saved.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
-use std::path::PathBuf;
+use std::fmt;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
+use saltpan_campaign::Output;
 use serde::Serialize;
 use serde_json::Value;
 
@@ -55,47 +55,27 @@ impl Report {
         self.failures.extend((!holds).then(|| failure.into()));
     }
 
-    fn print(&self) {
-        for (name, value) in &self.figures {
-            match value.as_f64().filter(|_| value.is_f64()) {
-                Some(number) => println!("{name:<44} {number:>16.3}"),
-                None => println!("{name:<44} {:>12}", value.to_string()),
-            }
-        }
-        self.counts.iter().for_each(|(name, count)| println!("{name:<44} {count:>12}"));
-        for (name, Latency { count, median_ms, p99_ms, max_ms }) in &self.latencies {
-            println!(
-                "{name:<44} {count:>12} calls: median {median_ms} ms, slowest 1% {p99_ms} ms, slowest {max_ms} ms"
-            );
-        }
-        self.errors.iter().for_each(|error| println!("{error}"));
+    /// Shows the report even if it is bad news, and only then fails.
+    pub fn deliver(&self, output: &Output) -> Result<()> {
+        output.show(self, self)?;
+        ensure!(self.failures.is_empty(), "{}", self.failures.join("; "));
+        Ok(())
     }
 }
 
-#[derive(Debug, clap::Args)]
-#[command(next_help_heading = "Output")]
-pub struct Output {
-    /// Print the report as JSON.
-    #[arg(long)]
-    json: bool,
-    /// Also save the report, as JSON, in this file.
-    #[arg(long, value_name = "FILE")]
-    save: Option<PathBuf>,
-}
-
-impl Output {
-    /// Shows the report even if it is bad news, and only then fails.
-    pub fn deliver(&self, report: &Report) -> Result<()> {
-        let json = serde_json::to_string_pretty(report)? + "\n";
-        if self.json {
-            print!("{json}");
-        } else {
-            report.print();
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (name, value) in &self.figures {
+            match value.as_f64().filter(|_| value.is_f64()) {
+                Some(number) => writeln!(f, "{name:<44} {number:>16.3}")?,
+                None => writeln!(f, "{name:<44} {:>12}", value.to_string())?,
+            }
         }
-        if let Some(path) = &self.save {
-            fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))?;
+        self.counts.iter().try_for_each(|(name, count)| writeln!(f, "{name:<44} {count:>12}"))?;
+        for (name, Latency { count, median_ms, p99_ms, max_ms }) in &self.latencies {
+            write!(f, "{name:<44} {count:>12} calls: median {median_ms} ms, ")?;
+            writeln!(f, "slowest 1% {p99_ms} ms, slowest {max_ms} ms")?;
         }
-        ensure!(report.failures.is_empty(), "{}", report.failures.join("; "));
-        Ok(())
+        self.errors.iter().try_for_each(|error| writeln!(f, "{error}"))
     }
 }

@@ -7,6 +7,7 @@ mod campaign;
 mod demo;
 mod event;
 mod launcher;
+mod output;
 mod progress;
 mod rank;
 mod report;
@@ -20,6 +21,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 pub use demo::{DemoArgs, demo};
+pub use output::Output;
 // The C code links against its functions.
 use saltpan_c as _;
 pub use standins::Standins;
@@ -49,40 +51,17 @@ pub enum Command {
     },
 }
 
-/// Where a report goes.
-#[derive(Debug, clap::Args)]
-pub struct Output {
-    /// Print the report as JSON.
-    #[arg(long)]
-    json: bool,
-    /// Also save the report, as JSON, in this file.
-    #[arg(long, value_name = "FILE")]
-    save: Option<PathBuf>,
-}
-
-impl Output {
-    /// Shows the report even if it is bad news, and only then fails.
-    fn deliver(&self, report: &Report) -> Result<()> {
-        let json = serde_json::to_string_pretty(report)? + "\n";
-        print!("{}", if self.json { json.clone() } else { summary::Summary(report).to_string() });
-        if let Some(path) = &self.save {
-            fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))?;
-        }
-        report.verdict()
-    }
-}
-
 /// Runs one of them.
 pub fn bench(command: Command) -> Result<()> {
     match command {
-        Command::Campaign { settings, output } => output.deliver(&campaign::run(&settings)?),
+        Command::Campaign { settings, output } => campaign::run(&settings)?.deliver(&output),
         Command::Rank(rank) => rank.run(),
         Command::Report { logs, output } => {
             let mut events = Vec::new();
             for log in logs {
                 events.extend(read_events(&log)?);
             }
-            output.deliver(&Report::from_events(&events)?)
+            Report::from_events(&events)?.deliver(&output)
         }
     }
 }

@@ -7,7 +7,9 @@ use serde::Serialize;
 
 use crate::campaign::Settings;
 use crate::event::{Answers, Event, What};
+use crate::output::Output;
 use crate::standins::Counters;
+use crate::summary::Summary;
 use crate::timing::{self, BarrierWait, Sweep};
 use crate::workload::Job;
 
@@ -87,6 +89,12 @@ impl Report {
             stencil_sweeps,
             clustering_sweeps: timing::sweeps(events, Job::Clustering),
         })
+    }
+
+    /// Shows the report even if it is bad news, and only then fails.
+    pub fn deliver(&self, output: &Output) -> Result<()> {
+        output.show(self, Summary(self))?;
+        self.verdict()
     }
 
     /// Fails if the campaign does not count.
