@@ -76,12 +76,6 @@ impl World {
         })
     }
 
-    /// A world on the current runtime, as in `#[tokio::test(start_paused = true)]`. A panic in any
-    /// host's task stops all of them; [`World::run`] also reports it.
-    pub fn new(seed: u64) -> Self {
-        Self::start(seed).0
-    }
-
     fn start(seed: u64) -> (Self, oneshot::Receiver<Panic>) {
         let world = Self(Arc::new(Shared {
             chance: Chance::new(seed),
