@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
 
 use saltpan_proto::local::{BlockGrid, Call, Handle, RangeRef, Reply, ToNode};
 
@@ -110,13 +109,13 @@ impl Remote {
     }
 
     /// Waits until few of those writes are unanswered, so that more can be queued.
-    pub(crate) fn catch_up(&self, deadline: Instant) -> Result<()> {
+    pub(crate) fn catch_up(&self, patience: Patience) -> Result<()> {
         let oldest: Vec<_> = {
             let mut behind = lock(&self.behind);
             let excess = behind.len().saturating_sub(MAX_WRITES_BEHIND);
             behind.drain(..excess).collect()
         };
-        oldest.iter().try_for_each(|answer| self.link.wait(answer, Patience::until(deadline)))
+        oldest.iter().try_for_each(|answer| self.link.wait(answer, patience))
     }
 }
 

@@ -156,6 +156,8 @@ impl Transaction {
         if let Some(view) = &*range.view() {
             return Ok(view.clone());
         }
+        // Each view of a write-only range queues a call.
+        open.remote.catch_up(Patience::interruptible(None))?;
         let mut place = range.view.write().unwrap_or_else(PoisonError::into_inner);
         self.open()?;
         if let Some(view) = &*place {
@@ -283,7 +285,7 @@ impl Open {
             if let Ok(view) = range.view.try_read() {
                 flushes.extend(view.iter().filter(|view| chosen(view)).map(View::freeze));
             }
-            outcome = outcome.and_then(|()| self.remote.catch_up(deadline));
+            outcome = outcome.and_then(|()| self.remote.catch_up(Patience::until(deadline)));
         }
         flushes.into_iter().try_for_each(|flush| flush?.wait(deadline)).and(outcome)
     }
