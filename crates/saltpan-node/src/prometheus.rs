@@ -1,6 +1,6 @@
 //! The node's figures in Prometheus's text format, at `/metrics`.
 
-use std::fmt::Write;
+use std::fmt::{Display, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -92,7 +92,12 @@ struct Page(String);
 impl Page {
     fn node_figure(&mut self, name: &str, value: u64) {
         let words = name.replace('_', " ");
-        if is_level(name) {
+        if let Some(stem) = name.strip_suffix("_us") {
+            // Prometheus counts time in seconds.
+            let help = format!("This node's {} time, since it started", stem.replace('_', " "));
+            let series = [(String::new(), Duration::from_micros(value).as_secs_f64())];
+            self.family(&format!("{stem}_seconds_total"), "counter", &help, series);
+        } else if is_level(name) {
             self.gauge(name, &format!("This node's {words}, now"), value);
         } else {
             let help = format!("This node's {words}, since it started");
@@ -134,7 +139,7 @@ impl Page {
         name: &str,
         kind: &str,
         help: &str,
-        series: impl IntoIterator<Item = (String, u64)>,
+        series: impl IntoIterator<Item = (String, impl Display)>,
     ) {
         let _ = writeln!(self.0, "# HELP saltpan_{name} {help}.\n# TYPE saltpan_{name} {kind}");
         for (labels, value) in series {
@@ -147,6 +152,13 @@ impl Page {
 fn is_level(name: &str) -> bool {
     name.starts_with("memory_")
         || ["used_bytes", "capacity_bytes"].iter().any(|end| name.ends_with(end))
-        || ["cache_bytes", "flash_cache_bytes", "directory_bytes", "connections", "ready"]
-            .contains(&name)
+        || [
+            "cache_bytes",
+            "flash_cache_bytes",
+            "directory_bytes",
+            "connections",
+            "ready",
+            "nodes_known_up",
+        ]
+        .contains(&name)
 }
