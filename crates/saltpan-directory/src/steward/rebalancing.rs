@@ -1,6 +1,6 @@
 //! Gives a node that came into service empty its share of the data that was there before it.
 //!
-//! Shards move only to such a node, only from a fuller one, and only if they are older than its
+//! Shards move only to such a node, only from one that keeps its own share, and only if they are older than its
 //! arrival, so nothing moves back and forth. Newer data is spread by its writers.
 
 use std::collections::BTreeMap;
@@ -24,9 +24,18 @@ const MAX_LOOKED_AT: usize = 64;
 pub(super) struct Rebalancing {
     /// How full the nodes that are up are, together.
     pool_fill: f64,
-    /// The fullest of them, fullest first.
+    /// The fullest of them.
     sources: Vec<NodeId>,
     cursors: BTreeMap<NodeId, ExtentId>,
+    /// Handed out and not done yet. If these did not count, all would be taken from one node.
+    moves: BTreeMap<ExtentId, Move>,
+}
+
+#[derive(Debug)]
+struct Move {
+    from: NodeId,
+    to: NodeId,
+    bytes: f64,
 }
 
 fn capacity(directory: &Directory, node: NodeId) -> f64 {
@@ -64,11 +73,17 @@ impl Rebalancing {
         }
         let arrived = directory.nodes.tenures.get(&node)?.empty_at;
         let standing = directory.extents.standing();
-        for &source in &self.sources {
+        self.forget_finished(now, directory, jobs);
+        let (share, own_due) = (self.pool_fill * FAIR_SHARE, self.bytes_due(node));
+        if fill(directory, node, own_due + MIN_SHORTFALL_BYTES) > share {
+            return None;
+        }
+        for (source, source_due) in self.fullest_first(directory) {
             let from = self.cursors.remove(&source).map_or(Bound::Unbounded, Bound::Excluded);
             for record in directory.extents.held_by(source, from).take(MAX_LOOKED_AT) {
                 let (extent, job) = (&record.extent, Job::Move(record.extent.id));
                 let shard_bytes = extent.shard_bytes() as f64;
+                let source_left = fill(directory, source, source_due - shard_bytes);
                 self.cursors.insert(source, extent.id);
                 if !record.scratch
                     && record.born < arrived
@@ -76,9 +91,11 @@ impl Rebalancing {
                     && record.live_bytes * 2 > extent.len
                     && standing.spares_left(extent) >= standing.wanted_spares(false)
                     && extent.shards().all(|(holder, _)| holder != node)
-                    && fill(directory, source, -shard_bytes) >= fill(directory, node, shard_bytes)
+                    && source_left >= fill(directory, node, own_due + shard_bytes).max(share)
                     && jobs.is_open(now, job)
                 {
+                    self.moves
+                        .insert(extent.id, Move { from: source, to: node, bytes: shard_bytes });
                     let (extent, vacate, prefer) = (extent.clone(), Some(source), Some(node));
                     return Some((
                         job,
@@ -88,5 +105,25 @@ impl Rebalancing {
             }
         }
         None
+    }
+
+    fn forget_finished(&mut self, now: Duration, directory: &Directory, jobs: &Jobs) {
+        self.moves.retain(|&id, &mut Move { from, .. }| {
+            let record = directory.extents.get(id).filter(|_| !jobs.is_open(now, Job::Move(id)));
+            record.is_some_and(|record| record.extent.shards().any(|(holder, _)| holder == from))
+        });
+    }
+
+    /// What the moves under way will add to a node. Negative if they take from it.
+    fn bytes_due(&self, node: NodeId) -> f64 {
+        let sign = |each: &Move| f64::from(each.to == node) - f64::from(each.from == node);
+        self.moves.values().map(|each| sign(each) * each.bytes).sum()
+    }
+
+    /// The sources, each with its [`Self::bytes_due`]. Many moves can end between two surveys.
+    fn fullest_first(&self, directory: &Directory) -> Vec<(NodeId, f64)> {
+        let mut sources: Vec<_> = self.sources.iter().map(|&id| (id, self.bytes_due(id))).collect();
+        sources.sort_by(|a, b| fill(directory, b.0, b.1).total_cmp(&fill(directory, a.0, a.1)));
+        sources
     }
 }

@@ -112,6 +112,20 @@ fn a_node_that_joins_takes_a_share_and_then_nothing_moves() {
 }
 
 #[test]
+fn nodes_that_join_together_take_evenly_from_the_old_ones() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[96 * MIB]));
+    for number in 0..16 {
+        pool.write_on(array, number * 6 * MIB..(number + 1) * 6 * MIB, 1, &[0, 1, 2]);
+    }
+    (3..6).for_each(|node| pool.start(node));
+    let mut leader = Leader::new(pool);
+    leader.run_ms(60_000);
+    let held_mib: Vec<_> = leader.pool.status().held_bytes.values().map(|b| b / MIB).collect();
+    assert!(held_mib.iter().all(|mib| (42..=54).contains(mib)), "{held_mib:?}, of a fair 48");
+}
+
+#[test]
 fn hazard_7_small_writes_are_compacted_once() {
     let mut pool = Pool::new(3);
     let array = pool.create(spec("a", &[64 * MIB]));
