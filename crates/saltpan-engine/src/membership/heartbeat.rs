@@ -61,7 +61,7 @@ async fn join(node: &Node) -> Result<Life> {
     }
 }
 
-async fn refresh_membership(node: &Node) -> Result<()> {
+pub(crate) async fn refresh_membership(node: &Node) -> Result<()> {
     match node.ask(Query::Membership).await? {
         Answer::Membership(membership) => {
             node.roster.update(membership);
@@ -115,7 +115,7 @@ async fn beat_until_expired(node: &Arc<Node>, life: Life) {
 
         let shortest = shortest_interval(node.roster.membership().members.len());
         sleep(shortest).await;
-        if !reply.hurry {
+        if !reply.hurry && !node.lease.expects_garbage(node.host.now()) {
             let _ = timeout(INTERVAL.saturating_sub(shortest), node.lease.news.notified()).await;
         }
     }

@@ -3,11 +3,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::time::Duration;
 
 use saltpan_proto::directory::LockOwner;
 use saltpan_proto::{Life, NodeId, TxnId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
+
+const HURRY_FOR: Duration = Duration::from_millis(500);
 
 /// What a node knows of an id of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +36,8 @@ pub(crate) struct Lease {
     pub releasing: watch::Sender<Vec<LockOwner>>,
     /// There is news for the leader.
     pub news: Notify,
+    /// Until when heartbeats come quickly, whatever the leader says.
+    hurry_until: parking_lot::Mutex<Duration>,
 }
 
 impl Lease {
@@ -42,6 +47,19 @@ impl Lease {
 
     pub fn set_life(&self, life: Option<Life>) {
         self.life.send_replace(life);
+    }
+
+    /// Notes that a large shard has arrived. Its commit will probably leave an old version to
+    /// collect, which takes three heartbeats from every node; a quick writer must not outrun that.
+    pub fn expect_garbage(&self, now: Duration) {
+        let until = std::mem::replace(&mut *self.hurry_until.lock(), now + HURRY_FOR);
+        if now >= until {
+            self.news.notify_one();
+        }
+    }
+
+    pub fn expects_garbage(&self, now: Duration) -> bool {
+        now < *self.hurry_until.lock()
     }
 
     /// Waits until the node is in service.

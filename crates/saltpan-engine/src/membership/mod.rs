@@ -6,7 +6,7 @@ mod lease;
 mod pins;
 mod roster;
 
-pub(crate) use heartbeat::keep_lease;
+pub(crate) use heartbeat::{keep_lease, refresh_membership};
 pub(crate) use job::Job;
 pub(crate) use lease::{Issued, Lease};
 pub(crate) use pins::{Floor, Pinned, Pins};

@@ -72,6 +72,9 @@ async fn put(node: &Node, key: ShardKey, shard: Bytes, synced: bool) -> Result<R
     let durability = if synced { Durability::Synced } else { Durability::Unsynced };
     node.store.put(key, shard, durability).await?;
     node.unjudged.add([key], node.host.now());
+    if bytes > SMALL_BYTES {
+        node.lease.expect_garbage(node.host.now());
+    }
     node.count("shards_received_bytes", bytes);
     acknowledge(node, key)
 }

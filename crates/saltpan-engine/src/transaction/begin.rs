@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::begin_queue::ask_at;
 use super::outgoing::Outgoing;
 use super::{ArrayMap, Draft, OpenRange, Transaction};
-use crate::membership::{Floor, Job};
+use crate::membership::{Floor, Job, refresh_membership};
 use crate::node::{Node, PATIENCE, RETRY_PAUSE, unexpected};
 
 /// What a program asks for at begin.
@@ -40,7 +40,7 @@ pub(crate) async fn begin(
     if writes && request.at.is_some() {
         return Err(Error::BadValue("an old version can only be read".into()));
     }
-    if writes && is_leaving(node) {
+    if writes && is_leaving(node).await {
         let why =
             format!("node {} is being drained; run the program on another node", node.config.node);
         return Err(Error::Unavailable(why));
@@ -120,10 +120,14 @@ impl OpenRange {
     }
 }
 
-fn is_leaving(node: &Node) -> bool {
-    let membership = node.roster.membership();
-    let own = membership.members.get(&node.config.node);
-    own.is_some_and(|member| matches!(member.state, NodeState::Draining | NodeState::Drained))
+/// The directory is asked before a program is sent away, since the drain may just have been undone.
+async fn is_leaving(node: &Node) -> bool {
+    let as_last_heard = || {
+        let membership = node.roster.membership();
+        let own = membership.members.get(&node.config.node);
+        own.is_some_and(|member| matches!(member.state, NodeState::Draining | NodeState::Drained))
+    };
+    as_last_heard() && (refresh_membership(node).await.is_err() || as_last_heard())
 }
 
 /// Rides out what passes by itself: a failover, a holder that is joining, this node's own rejoin.
