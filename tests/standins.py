@@ -14,6 +14,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 import saltpan
 
 MIB = 1 << 20
@@ -34,6 +36,11 @@ import concurrent.futures.thread, ctypes, numpy.random, resource
 os.setgroups([]); os.setgid({uid}); os.setuid({uid})
 ctypes.CDLL(None).prctl(4, 1)  # PR_SET_DUMPABLE, as after an exec
 """
+
+
+def noise(seed: Any, size: int) -> np.ndarray:
+    """Bytes that do not compress, and so take their full size on flash, in caches and on wires."""
+    return np.frombuffer(np.random.default_rng(seed).bytes(size), "u1")
 
 
 def wait_until(holds: Callable[[], object], what: str, seconds: float = 60) -> None:

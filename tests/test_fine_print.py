@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import saltpan
-from standins import MIB, wait_until
+from standins import MIB, noise, wait_until
 
 ROOT = Path(__file__).parents[1]
 
@@ -38,7 +38,7 @@ def test_two_whole_failure_domains_may_be_lost(start_pool, racks):
         return len({node["domain"] for node in stand_ins.status()["nodes"] if node["voter"]}) == 5
 
     wait_until(votes_are_spread, "a voter in each rack")
-    values = np.frombuffer(np.random.default_rng(1).bytes(10 * 3 * MIB), "u1").reshape(10, -1)
+    values = noise(1, 10 * 3 * MIB).reshape(10, -1)
     stand_ins.connect().create("a", values.shape, "u1")
     for node, row in enumerate(values):
         array = stand_ins.connect(node).open("a")
@@ -59,9 +59,10 @@ def test_the_end_call_of_a_large_transaction_is_bounded_as_two_nodes_freeze(star
         7,
         """
         transaction = pool.open("a").write()
+        block = np.frombuffer(np.random.default_rng(7).bytes(1 << 20), "u1")
         try:
             with transaction as y:
-                y[:] = 7
+                y.reshape(-1, block.size)[:] = block
                 print(transaction.id)
                 input()
                 called = time.monotonic()
@@ -74,9 +75,9 @@ def test_the_end_call_of_a_large_transaction_is_bounded_as_two_nodes_freeze(star
     stand_ins.signal(signal.SIGSTOP, leader, (leader + 1) % 5)
     program.tell()
     assert float(program.finish()) < 10
-    expected = {"committed": 7, "refused": 0}[array.pool.outcome(id)]
+    expected = {"committed": noise(7, MIB), "refused": 0}[array.pool.outcome(id)]
     with array.read() as x:
-        assert x.min() == x.max() == expected
+        assert all((block == expected).all() for block in x.reshape(-1, MIB))
 
 
 def test_a_user_who_may_only_write_sees_none_of_the_bytes(stand_ins, pool, second_user):
@@ -129,11 +130,11 @@ def test_an_open_view_outlasts_a_chmod_and_the_arrays_deletion(stand_ins, pool, 
 
 
 def test_a_strided_read_fetches_only_the_blocks_that_it_needs(stand_ins, pool):
-    array = pool.create("a", (64, MIB), "u1")
-    array[:] = 7
+    values = noise(7, 64 * MIB).reshape(64, MIB)
+    pool.create("a", values.shape, "u1")[:] = values
     before = stand_ins.total("flash_read_bytes")
     with stand_ins.connect(1).open("a").read(np.s_[::16]) as x:
-        assert x.min() == 7
+        assert np.array_equal(x, values[::16])
     assert stand_ins.total("flash_read_bytes") - before < 16 * MIB
 
 

@@ -23,12 +23,17 @@ SWEEPS = """
 
 
 def create(stand_ins, name, size_mib, node=0):
-    """An array whose every block holds its own number, so that a misplaced one shows."""
+    """An array whose every block averages its own number, so that a misplaced one shows.
+
+    It is hidden in noise whose sum wraps to zero, so that no tier can compress it.
+    """
     code = """
-        blocks = int(sys.argv[2])
+        blocks, rng = int(sys.argv[2]), np.random.default_rng(pool.node)
         with pool.create(sys.argv[1], blocks << 17, "i8").write() as x:
             for block in range(blocks):
-                x[block << 17 : block + 1 << 17] = block + 1
+                noise = rng.integers(-(1 << 63), 1 << 63, 1 << 17)
+                noise[:1] -= noise.sum()
+                x[block << 17 : block + 1 << 17] = noise + (block + 1)
     """
     stand_ins.run(node, code, name, size_mib)
 

@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 import saltpan
-from standins import COMMAND, MIB, NOBODY, wait_until
+from standins import COMMAND, MIB, NOBODY, noise, wait_until
 
 # Writes of these sizes give coded extents, copied ones, and a tail of each.
 WRITES = [13 * MIB, 5, 200_000, 3 * MIB + 1, 4096]
@@ -61,14 +61,15 @@ def load(stand_ins, nodes):
 
     def count(node):
         array = stand_ins.connect(node).create(f"load/{node}-{time.time_ns()}", MIB // 4, "i8")
+        step = noise(node, 2 * MIB).view("i8") | 1
         for commits in itertools.count(1):
             with array.update() as x:
-                assert (x == commits - 1).all()
-                x += 1
+                assert (x == (commits - 1) * step).all()
+                x += step
                 started = time.monotonic()
             assert time.monotonic() - started < 10
             if stop.wait(0.02):
-                assert (array[:] == commits).all()
+                assert (array[:] == commits * step).all()
                 return
 
     with ThreadPoolExecutor() as threads:
@@ -119,7 +120,7 @@ def test_hazard_4_a_drain_waits_for_open_transactions_and_strands_none_of_their_
     stand_ins.connect().create("a", (2, 48 * MIB), "u1")
     code = """
         with pool.open("a").write(int(sys.argv[1])) as y:
-            y[:] = 7
+            y[:] = np.frombuffer(np.random.default_rng(7).bytes(y.size), "u1")
             print("written")
             input()
         """
@@ -136,7 +137,8 @@ def test_hazard_4_a_drain_waits_for_open_transactions_and_strands_none_of_their_
     elsewhere.tell()
     elsewhere.finish()
     stand_ins.kill(3, 4, wipe=True)
-    assert stand_ins.run(1, "with pool.open('a').read() as x: print(x.min(), x.max())") == "7 7"
+    with stand_ins.connect(1).open("a").read() as x:
+        assert (x == noise(7, 48 * MIB)).all()
 
 
 def test_up_puts_a_drained_node_back_in_service_running_or_not(start_pool):
@@ -167,7 +169,7 @@ def test_drains_that_would_leave_too_little_are_turned_down(start_pool):
     stand_ins = start_pool(4, "--flash", "64MiB")
     array = stand_ins.connect().create("a", (10, 9 * MIB), "u1")
     for row in range(10):
-        array[row] = 1
+        array[row] = noise(row, 9 * MIB)
     assert "flash" in stand_ins.command("drain", 3, check=False).stderr
     stand_ins.command("rm", "a")
     wait_until(lambda: stand_ins.total("flash_used_bytes") < MIB, "collection")
@@ -215,7 +217,7 @@ def test_a_quick_restart_sets_off_no_copy(start_pool):
     stand_ins = start_pool(8)
     array = stand_ins.connect().create("a", (8, 12 * MIB), "u1")
     for row in range(8):
-        array[row] = 1
+        array[row] = noise(row, 12 * MIB)
     stand_ins.kill(6)
     time.sleep(3)
     stand_ins.up()
@@ -303,20 +305,32 @@ def test_the_scrub_finds_rot_that_nobody_reads_and_it_is_repaired(start_pool):
     check(stand_ins, 4, "a", data)
 
 
+def write_until_full(array):
+    """Write row after row, and return how many were saved."""
+    for row in range(len(array)):
+        try:
+            array[row] = noise(row, array.shape[1])
+        except saltpan.NoSpace:
+            return row
+    return len(array)
+
+
+def check_rows(array, saved):
+    for row in range(saved):
+        assert np.array_equal(array[row], noise(row, array.shape[1]))
+    assert not array[saved].any()
+
+
 def test_full_flash_refuses_writes_while_reads_and_deletes_work(start_pool):
     stand_ins = start_pool(5, "--flash", "64MiB")
     pool = stand_ins.connect()
-    array, rows = pool.create("a", (100, 4 * MIB), "u1"), 0
-    with contextlib.suppress(saltpan.NoSpace):
-        for rows in range(100):
-            array[rows] = rows + 1
+    rows = write_until_full(pool.create("a", (100, 4 * MIB), "u1"))
     assert 35 <= rows <= 48, "five times 64 MiB hold 48 rows of 4 MiB, coded 3 + 2"
     assert max(stand_ins.counters("flash_used_bytes")) <= 64 * MIB
-    reader = stand_ins.connect(3).open("a")
-    assert [reader[row].max() for row in range(rows + 1)] == [*range(1, rows + 1), 0]
+    check_rows(stand_ins.connect(3).open("a"), rows)
     pool.delete("a")
     wait_until(lambda: stand_ins.total("flash_used_bytes") < MIB, "collection")
-    pool.create("b", 32 * MIB, "u1")[:] = 1
+    pool.create("b", 32 * MIB, "u1")[:] = noise(0, 32 * MIB)
 
 
 def test_hazard_10_a_disk_that_really_fills_keeps_room_for_the_directory(start_pool):
@@ -334,16 +348,14 @@ def test_hazard_10_a_disk_that_really_fills_keeps_room_for_the_directory(start_p
         stand_ins.up("--flash", "10GiB", "--memory", "1GiB")
         pool = stand_ins.connect()
         array = pool.create("a", (100, 4 * MIB), "u1")
-        with contextlib.suppress(saltpan.NoSpace):
-            for rows in range(100):
-                array[rows] = rows + 1
+        rows = write_until_full(array)
         assert 10 <= rows < 40
-        assert [array[row].max() for row in range(rows + 1)] == [*range(1, rows + 1), 0]
+        check_rows(array, rows)
         for number in range(300):
             pool.create(f"empty/{number}", 1, "u1")
         pool.delete("a")
         wait_until(lambda: stand_ins.total("flash_used_bytes") < MIB, "collection")
-        pool.create("b", 8 * MIB, "u1")[:] = 1
+        pool.create("b", 8 * MIB, "u1")[:] = noise(0, 8 * MIB)
 
 
 def test_nothing_is_trusted_to_disks_whose_writes_fail(start_pool):
@@ -477,12 +489,12 @@ def test_hazard_2_three_wiped_voters_stop_the_pool_until_it_is_rebuilt(start_poo
 
 def test_hazard_7_small_writes_are_compacted_under_a_writer(start_pool):
     stand_ins = start_pool(5)
-    data, chance = np.ones(8 * MIB, "u1"), random.Random(1)
+    data, chance = noise(1, 8 * MIB).copy(), random.Random(1)
     array = stand_ins.connect().create("a", data.shape, "u1")
     array[:] = data
     for step in range(3000):
         start = chance.randrange(len(data) - 2000)
-        array[start : start + 2000] = data[start : start + 2000] = step % 255
+        array[start : start + 2000] = data[start : start + 2000] = noise(step, 2000)
     assert stand_ins.total("compacted_bytes") > 0
     wait_until(lambda: stand_ins.status()["map_entries"] < 200, "a small map")
     wait_until(lambda: stand_ins.total("flash_used_bytes") < 3 * len(data), "dead flash to go")
@@ -492,11 +504,12 @@ def test_hazard_7_small_writes_are_compacted_under_a_writer(start_pool):
 def test_a_mostly_overwritten_extent_does_not_pin_its_flash(start_pool):
     stand_ins = start_pool(5)
     array = stand_ins.connect().create("a", (16, 3 * MIB), "u1")
-    array[:] = 1
-    array[:, 100:] = 2
+    old, new = noise(1, 2 * 48 * MIB).reshape(2, *array.shape)
+    array[:] = old
+    array[:, 100:] = new[:, 100:]
     wait_until(lambda: stand_ins.total("flash_used_bytes") < 48 * MIB * 2, "dead flash to go")
-    assert (array[:, :100] == 1).all()
-    assert (array[:, 100:] == 2).all()
+    assert np.array_equal(array[:, :100], old[:, :100])
+    assert np.array_equal(array[:, 100:], new[:, 100:])
 
 
 @pytest.mark.parametrize("overwrite_half", [False, True])

@@ -10,14 +10,10 @@ import pytest
 from numpy.testing import assert_array_equal
 
 import saltpan
-from standins import MIB, wait_until
+from standins import MIB, noise, wait_until
 
 NODES = 8
 PAIRS = list(itertools.combinations(range(NODES), 2))
-
-
-def random_bytes(seed, size):
-    return np.frombuffer(np.random.default_rng(seed).bytes(size), "u1")
 
 
 def test_overlapping_unaligned_increments_total_exactly(start_pool):
@@ -138,7 +134,7 @@ def test_every_byte_survives_the_loss_of_any_two_nodes(start_pool, pair):
     stand_ins = start_pool(NODES)
     # From each node, one range small enough to be copied and one large enough to be coded.
     cuts = [0, *itertools.accumulate([1001, 3 * MIB + 7] * NODES)]
-    expected = random_bytes(pair, cuts[-1])
+    expected = noise(pair, cuts[-1])
     stand_ins.connect().create("data", cuts[-1], "u1")
     spans = list(enumerate(itertools.pairwise(cuts)))
     # The doomed nodes write last, and die as soon as their commits have returned.
@@ -186,7 +182,7 @@ def test_every_acknowledged_commit_survives_killing_all_nodes(start_pool):
 
 def test_a_cached_range_costs_no_traffic_to_reread_or_to_overwrite(start_pool):
     stand_ins = start_pool(NODES)
-    expected = random_bytes(0, 24 * MIB)
+    expected = noise(0, 24 * MIB)
     array = stand_ins.connect(0).create("a", expected.size, "u1")
     array[:] = expected
     cached = [stand_ins.connect(node).open("a") for node in range(1, NODES)]
@@ -237,7 +233,7 @@ def test_rewriting_thirty_times_holds_about_two_versions(start_pool):
 
     def rewrite(seed):
         with array.write() as y:
-            y[:] = random_bytes(seed, y.size)
+            y[:] = noise(seed, y.size)
         return stand_ins.total("flash_used_bytes") - empty
 
     one_version = rewrite(0)
@@ -256,7 +252,7 @@ def test_rewriting_thirty_times_holds_about_two_versions(start_pool):
         wait_until(
             lambda: stand_ins.total("flash_used_bytes") - empty < 2.2 * one_version, "collection"
         )
-        assert_array_equal(x, random_bytes(29, x.size))
+        assert_array_equal(x, noise(29, x.size))
 
 
 def test_lost_bytes_are_named_and_the_rest_stays_readable(start_pool):
