@@ -1,6 +1,7 @@
 """Record what clients see while nodes fail, and check it against the promises."""
 
 import argparse
+import gc
 import json
 import os
 import signal
@@ -139,4 +140,6 @@ def _parser() -> argparse.ArgumentParser:
 
 if __name__ == "__main__":
     arguments = _parser().parse_args()
+    if arguments.work is not client:
+        gc.set_threshold(1_000_000)  # A long record is millions of objects, none of them garbage.
     sys.exit(arguments.work(arguments))

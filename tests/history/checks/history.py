@@ -1,5 +1,6 @@
 """A record, gathered into transactions, catalog changes, episodes and the deaths of clients."""
 
+import bisect
 import itertools
 import math
 from collections import defaultdict
@@ -154,14 +155,15 @@ class History:
             txn.answers = self._answers.get(txn.id, [])
         for change in itertools.chain(*self.changes.values()):
             change.answers = self._answers.get(change.id, [])
+        self.episodes.sort(key=lambda episode: episode.harms[0].start)
+        self._starts = [episode.harms[0].start for episode in self.episodes]
+        ends = (episode.recovered or math.inf for episode in self.episodes)
+        self._all_ended = list(itertools.accumulate(ends, max))
 
     def during(self, start: float, stop: float) -> list[Episode]:
         """The episodes that the pool had not recovered from, at some time in a span."""
-        return [
-            episode
-            for episode in self.episodes
-            if episode.harms[0].start <= stop and start <= (episode.recovered or math.inf)
-        ]
+        first, last = bisect.bisect_left(self._all_ended, start), bisect.bisect(self._starts, stop)
+        return [each for each in self.episodes[first:last] if start <= (each.recovered or math.inf)]
 
     def _add_step(self, event: dict) -> None:
         kind, stamp, time = event["e"], event["stamp"], event["t"]

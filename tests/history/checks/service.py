@@ -61,7 +61,7 @@ def end_calls(history: History, *, unharmed: bool = False) -> Iterator[Wait]:
 
 def _served_spans(history: History, node: int, start: float, stop: float) -> Iterator[tuple]:
     """The parts of a span in which a node's clients had a right to service."""
-    for episode in sorted(history.during(start, stop), key=lambda e: e.harms[0].start):
+    for episode in history.during(start, stop):
         harms = [h for h in episode.harms if h.node == node and h.kind not in _HARMLESS]
         if harms := episode.harms if episode.beyond else harms:
             yield start, min(stop, harms[0].start)
