@@ -22,6 +22,7 @@ pub(crate) struct Job {
     holds_up_drain: bool,
     ended: AtomicBool,
     committed: AtomicBool,
+    surrendered: AtomicBool,
 }
 
 impl Job {
@@ -43,6 +44,7 @@ impl Job {
             holds_up_drain: false,
             ended: false.into(),
             committed: false.into(),
+            surrendered: false.into(),
         })
     }
 
@@ -99,6 +101,23 @@ impl Job {
     pub fn refuse_in_background(&self) {
         self.insist(Command::Refuse { txn: self.id });
         self.mark_ended();
+    }
+
+    pub fn may_hold_locks(&self) -> bool {
+        self.owner.is_some() && !self.ended.load(Ordering::Relaxed)
+    }
+
+    /// Frees the locks of a job that is open, but cannot get on.
+    pub fn surrender(&self) {
+        if self.may_hold_locks() {
+            self.surrendered.store(true, Ordering::Relaxed);
+            self.node.count("locks_surrendered", 1);
+            self.refuse_in_background();
+        }
+    }
+
+    pub fn has_surrendered(&self) -> bool {
+        self.surrendered.load(Ordering::Relaxed)
     }
 
     /// The job will write no more, so a drain need not wait for it.

@@ -29,6 +29,7 @@ pub(crate) struct Roster {
 #[derive(Clone, Copy, Default)]
 struct Peer {
     suspect_until: Duration,
+    unreachable_until: Duration,
     load: Load,
 }
 
@@ -93,6 +94,15 @@ impl Roster {
 
     pub fn is_suspect(&self, node: NodeId, now: Duration) -> bool {
         self.peers.lock().get(&node).is_some_and(|peer| now < peer.suspect_until)
+    }
+
+    /// Notes that the network gave up on a peer. One that is merely slow is only a suspect.
+    pub fn note_unreachable(&self, node: NodeId, now: Duration) {
+        self.peers.lock().entry(node).or_default().unreachable_until = now + SUSPECT_FOR;
+    }
+
+    pub fn is_unreachable(&self, node: NodeId, now: Duration) -> bool {
+        self.peers.lock().get(&node).is_some_and(|peer| now < peer.unreachable_until)
     }
 
     pub fn suspects(&self, now: Duration) -> BTreeSet<NodeId> {

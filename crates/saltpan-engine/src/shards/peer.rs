@@ -193,6 +193,9 @@ async fn call(
     let address = address_of(node, peer).ok_or(Failure::Unresponsive)?;
     let answer =
         timeout(DISK_WITHIN, node.network.call(&address, lane, Service::Engine, request)).await;
+    if matches!(answer, Ok(Err(_))) {
+        node.roster.note_unreachable(peer, node.host.now());
+    }
     let decoded =
         answer.ok().and_then(Result::ok).and_then(|reply| Some((reply.decode().ok()?, reply.body)));
     match decoded {

@@ -66,6 +66,12 @@ async fn protect_and_publish(
     floor: &mut Floor,
     stop_at: Instant,
 ) -> Result<Committed> {
+    if job.has_surrendered() {
+        return Err(Error::Refused(
+            "its node could not reach the bytes that it read, and let its locks go; run it again"
+                .into(),
+        ));
+    }
     for range in &txn.ranges {
         range.draft.finish().await;
     }

@@ -9,6 +9,7 @@ mod map;
 mod outgoing;
 mod plan;
 mod read;
+mod stall;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -90,7 +91,20 @@ impl Transaction {
 
     /// Fills `out`, which is as long as the plan, with its bytes.
     pub async fn read(&self, plan: &Plan, out: &mut [u8], urgency: Urgency) -> Result<()> {
-        read::read(&self.node, plan, out, urgency).await
+        self.wait_for(plan, read::read(&self.node, plan, out, urgency)).await
+    }
+
+    /// Waits for some `fetch` of a plan's bytes. If their holders are out of this node's reach, the
+    /// transaction gives up its locks meanwhile, and will be refused.
+    pub async fn wait_for<T>(&self, plan: &Plan, fetch: impl Future<Output = T>) -> T {
+        let Some(job) = self.job.as_ref().filter(|job| job.may_hold_locks()) else {
+            return fetch.await;
+        };
+        tokio::select! {
+            biased;
+            fetched = fetch => fetched,
+            never = stall::surrender_if_cut_off(&self.node, job, plan) => never,
+        }
     }
 
     /// Writes each run at its packed offset. Waits while the node's outbox is full.

@@ -86,7 +86,9 @@ impl Tiers {
         urgency: Urgency,
         purpose: Purpose,
     ) -> Result<Option<Figure>> {
-        let Some(mut filling) = lease.claim_fill().await else { return Ok(None) };
+        let Some(mut filling) = txn.wait_for(plan, lease.claim_fill()).await else {
+            return Ok(None);
+        };
         let frame = filling.frame();
         let tier = match frame.shape() {
             Shape::Whole => {

@@ -6,6 +6,7 @@ mod caching;
 mod pool;
 mod program;
 mod sessions;
+mod stranded;
 mod tiers;
 mod users;
 mod wires;

@@ -14,6 +14,8 @@ pub struct Meddling {
     pub read_delay: Duration,
     pub lenders_are_unreachable: bool,
     pub lenders_flip_a_bit: bool,
+    /// The node at this address reaches the directory, and nothing else.
+    pub stranded: Option<&'static str>,
 }
 
 #[derive(Default)]
@@ -50,6 +52,10 @@ impl Network for Plug {
         let meddling = *self.wires.meddling.lock();
         if service == Service::Cache && meddling.lenders_are_unreachable {
             return Err(Unreachable::Lost);
+        }
+        let is_cut = meddling.stranded.is_some_and(|node| (node == to) != (node == self.address));
+        if is_cut && service != Service::Directory {
+            return Err(Unreachable::NotSent);
         }
         let handler = self.handler(to, service).ok_or(Unreachable::NotSent)?;
         let mut reply =

@@ -1,0 +1,37 @@
+//! A node that keeps its lease, but cannot reach the holders of the bytes.
+
+use std::time::{Duration, Instant};
+
+use saltpan_proto::local::{Call, Reply};
+use saltpan_proto::{Error, Index, Intent};
+
+use crate::pool::Pool;
+use crate::program::pattern;
+use crate::wires::Meddling;
+
+#[test]
+fn a_writer_that_cannot_read_gives_up_its_locks_and_still_gets_the_right_bytes() {
+    for behind_a_reader in [false, true] {
+        let pool = Pool::start(5);
+        pool.meddle(Meddling { stranded: Some("node-0"), ..Meddling::default() });
+        let mut other = pool.connect(1);
+        let array = other.filled("a", 1);
+        let mut stuck = pool.connect(0);
+        let read = stuck.read(array, 1);
+        let range = stuck.begin(array, Intent::Update(Index::default())).unwrap();
+        if behind_a_reader {
+            stuck.send(Call::Borrow { range: read, block: 0, ahead: false });
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        let borrow = stuck.send(Call::Borrow { range, block: 0, ahead: false });
+
+        let started = Instant::now();
+        other.write(array, 1, 2);
+        assert!(started.elapsed() < Duration::from_secs(10));
+
+        pool.meddle(Meddling::default());
+        let Ok(Reply::Lent { slot }) = stuck.answer(borrow) else { panic!("the read failed") };
+        assert!(stuck.slot(slot) == pattern(1, 0));
+        assert!(matches!(stuck.commit(range), Err(Error::Refused(_))));
+    }
+}
