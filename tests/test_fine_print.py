@@ -2,6 +2,7 @@
 
 import re
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -9,7 +10,7 @@ import numpy as np
 import pytest
 
 import saltpan
-from standins import MIB, noise, wait_until
+from standins import COMMAND, MIB, noise, wait_until
 
 ROOT = Path(__file__).parents[1]
 
@@ -157,3 +158,30 @@ def test_a_snapshot_that_was_made_is_never_reported_as_unavailable(pool, monkeyp
     with pytest.raises(saltpan.OutcomeUnknown) as raised:
         pool.create_snapshot("kept")
     assert (pool.outcome(raised.value.id), pool.list_snapshots()) == ("committed", ["kept"])
+
+
+def test_a_commit_whose_record_is_too_large_is_turned_down_and_changes_nothing(start_pool):
+    stand_ins = start_pool(3, memory="1GiB")
+    pool = stand_ins.connect()
+    array = pool.create("combs", (20, 60_000, 2), "u1")
+    transaction = pool.transaction(*(array.write(np.s_[row, :, 0]) for row in range(20)))
+
+    def fill():
+        with transaction as views:
+            for view in views:
+                view[:] = 1
+
+    with pytest.raises(ValueError, match="split it"):
+        fill()
+    assert (pool.outcome(transaction.id), array[:].any()) == ("refused", False)
+    array[0, :, 0] = 1
+
+
+def test_a_drain_goes_on_when_its_command_is_interrupted(start_pool):
+    stand_ins = start_pool(4)
+    with stand_ins.connect(3).create("a", 1).write() as y:  # Holds the drain up.
+        y[:] = 1
+        with subprocess.Popen([COMMAND, "drain", "3"], env=stand_ins.env) as drain:
+            wait_until(lambda: stand_ins.counters("state")[3] == "draining", "the drain to start")
+            drain.send_signal(signal.SIGINT)
+    wait_until(lambda: stand_ins.counters("state")[3] == "drained", "the drain to end")

@@ -72,8 +72,13 @@ class Recorder:
             command += ["--seed", post.seed * 1_000_000 + life, *["--sync"] * post.sync]
             with (post.records / f"{post.node}-{role}.err").open("a") as errors:
                 # A client stops when its input closes, so none outlives its recorder.
+                # In our session, a frozen one would get SIGHUP if the shell that started us ended.
                 process = subprocess.Popen(
-                    map(str, command), env=self._env, stdin=subprocess.PIPE, stderr=errors
+                    map(str, command),
+                    env=self._env,
+                    stdin=subprocess.PIPE,
+                    stderr=errors,
+                    start_new_session=True,
                 )
             self._watch(process, role)
             if self._stopping.wait(0.1):
@@ -144,7 +149,6 @@ def _or_die(loop: Callable, *args: object) -> None:
 
 def serve(post: Post, role: str) -> None:
     """The life of one client process."""
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
     draw = random.Random(f"{post.seed}/{post.node}/{role}")
     work = partial(_transact, lambda client: workload.mixed(draw, client.log_rows), post.think_s)
     loops = {role: _keep_shelf if role == "shelf" else work}
