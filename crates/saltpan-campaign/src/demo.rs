@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Parser;
 
-use crate::campaign::{self, Settings};
+use crate::campaign;
+use crate::settings::Settings;
 use crate::summary::Summary;
 
 const INTRODUCTION: &str = "\

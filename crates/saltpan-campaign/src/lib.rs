@@ -11,6 +11,7 @@ mod output;
 mod progress;
 mod rank;
 mod report;
+mod settings;
 mod standins;
 mod summary;
 mod timing;
@@ -35,7 +36,7 @@ pub enum Command {
     /// Run the campaign on a temporary stand-in pool, check every answer, and report by phase.
     Campaign {
         #[command(flatten)]
-        settings: campaign::Settings,
+        settings: settings::Settings,
         #[command(flatten)]
         output: Output,
     },

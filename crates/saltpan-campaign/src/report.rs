@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 
-use crate::campaign::Settings;
 use crate::event::{Answers, Event, What};
 use crate::output::Output;
+use crate::settings::Settings;
 use crate::standins::Counters;
 use crate::summary::Summary;
 use crate::timing::{self, BarrierWait, Sweep};

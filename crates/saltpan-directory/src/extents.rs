@@ -1,6 +1,6 @@
 //! Every extent: who holds it, how much of it is still mapped, and whether it needs attention.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 
@@ -8,10 +8,10 @@ use saltpan_proto::{ArrayId, Extent, ExtentId, NodeId, ShardKey, Version};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::arrays::set_member;
+use crate::health::{Health, Standing};
 use crate::holdings::Holdings;
 use crate::leaves::{Keyed, Leaves};
-use crate::nodes::Standing;
-use crate::spans::{SpanIndex, hull, length};
+use crate::spans::{hull, length};
 
 /// Fewer dead bytes than this are not worth rewriting an extent for.
 const MIN_WASTE_BYTES: u64 = 64 << 10;
@@ -54,55 +54,6 @@ impl Keyed for Filed {
 
     fn key(&self) -> ExtentId {
         self.0
-    }
-}
-
-/// What follows from each record and the nodes' standing.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Health {
-    /// Readable extents that need other holders, by how many more losses they can take.
-    pub needing_repair: BTreeSet<(i16, ExtentId)>,
-    pub under_protected_bytes: u64,
-    /// Extents with too few shards to read every byte, by where arrays use them.
-    pub unreadable: BTreeMap<ArrayId, SpanIndex<ExtentId>>,
-    /// Those of them that still have a readable data shard.
-    pub partly_readable: BTreeSet<ExtentId>,
-}
-
-impl Health {
-    /// Adds or removes what `record` contributes.
-    fn count(&mut self, record: &Record, standing: &Standing, add: bool) {
-        let extent = &record.extent;
-        let left = standing.spares_left(extent);
-        let wanted = standing.wanted_spares(record.scratch);
-        let is_short = left < wanted || record.crowded;
-        let mut exposed_bytes = if is_short { extent.len } else { 0 };
-        if left < 0 {
-            let lost = extent.unreadable(|node| standing.serves(node));
-            exposed_bytes -= lost.iter().map(length).sum::<u64>();
-            set_member(&mut self.partly_readable, extent.id, add && exposed_bytes > 0);
-            record.uses.iter().for_each(|used| self.count_unreadable(extent.id, used, add));
-        } else if is_short || standing.leaving_holder(extent).is_some() {
-            set_member(&mut self.needing_repair, (left, extent.id), add);
-        }
-        if add {
-            self.under_protected_bytes += exposed_bytes;
-        } else {
-            self.under_protected_bytes -= exposed_bytes;
-        }
-    }
-
-    fn count_unreadable(&mut self, id: ExtentId, used: &(ArrayId, Range<u64>), add: bool) {
-        let (array, span) = used;
-        let index = self.unreadable.entry(*array).or_default();
-        if add {
-            index.insert(span, id);
-        } else {
-            index.remove(span, id);
-        }
-        if index.is_empty() {
-            self.unreadable.remove(array);
-        }
     }
 }
 

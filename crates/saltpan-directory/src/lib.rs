@@ -12,6 +12,7 @@ mod directory;
 mod extents;
 mod footprint;
 mod found;
+mod health;
 mod holdings;
 mod leaves;
 mod locking;

@@ -8,6 +8,7 @@ use saltpan_proto::{Error, Extent, Life, NodeId, Result, TOLERATED_LOSSES, User,
 use serde::{Deserialize, Serialize};
 
 use crate::Directory;
+use crate::health::Standing;
 
 const FULL_COPIES: usize = TOLERATED_LOSSES as usize + 1;
 const MAX_LABEL_BYTES: usize = 512;
@@ -91,41 +92,6 @@ impl Nodes {
             leaving: leaving.map(|(&node, _)| node).collect(),
             spares: in_pool.clamp(1, FULL_COPIES) as i16 - 1,
         }
-    }
-}
-
-/// As much of the membership as the health of an extent depends on.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Standing {
-    serving: BTreeSet<NodeId>,
-    leaving: BTreeSet<NodeId>,
-    spares: i16,
-}
-
-impl Standing {
-    pub fn serves(&self, node: NodeId) -> bool {
-        self.serving.contains(&node)
-    }
-
-    /// How many losses an extent should survive in a pool of this size.
-    pub fn wanted_spares(&self, scratch: bool) -> i16 {
-        if scratch { 0 } else { self.spares }
-    }
-
-    /// How many more losses an extent can take. Negative if it has had too many.
-    pub fn spares_left(&self, extent: &Extent) -> i16 {
-        let serving = extent.holders.iter().flatten().filter(|holder| self.serves(holder.node));
-        serving.count() as i16 - i16::from(extent.layout.data)
-    }
-
-    pub fn leaving_holder(&self, extent: &Extent) -> Option<NodeId> {
-        let mut nodes = extent.holders.iter().flatten().map(|holder| holder.node);
-        nodes.find(|node| self.leaving.contains(node))
-    }
-
-    pub fn differs(&self, other: &Self, node: NodeId) -> bool {
-        self.serves(node) != other.serves(node)
-            || self.leaving.contains(&node) != other.leaving.contains(&node)
     }
 }
 

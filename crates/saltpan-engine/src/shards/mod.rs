@@ -7,6 +7,7 @@ mod holder;
 mod inbox;
 mod location;
 pub(crate) mod peer;
+mod placed;
 mod placement;
 mod protect;
 
@@ -16,5 +17,6 @@ pub(crate) use holder::Holder;
 pub(crate) use inbox::Inbox;
 pub(crate) use location::Location;
 pub use peer::Urgency;
+pub(crate) use placed::{Placed, has_lapsed};
 pub(crate) use placement::{Load, Protection, Rings};
-pub(crate) use protect::{Placed, Protector, has_lapsed, planned_extent_bytes, prepare};
+pub(crate) use protect::{Protector, planned_extent_bytes, prepare};

@@ -8,15 +8,12 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use saltpan_codec::Grain;
-use saltpan_proto::directory::{Membership, NodeState};
-use saltpan_proto::{
-    Error, Extent, ExtentId, Holder, Layout, Life, NodeId, Result, ShardKey, TxnId,
-};
+use saltpan_proto::{Error, Holder, NodeId, Result, ShardKey, TxnId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::peer::{self, Failure, SMALL_BYTES};
 use super::placement::Candidates;
-use super::{Protection, Stored, coding};
+use super::{Placed, Protection, Stored, coding};
 use crate::node::{Node, PATIENCE, RETRY_PAUSE};
 
 /// Collection may be about to make room.
@@ -27,111 +24,6 @@ const WAIT_WHILE_STRANDED: Duration = Duration::from_secs(2);
 /// How far a holder of a small shard may lag behind the others before another takes its place. A
 /// large one may be waiting for credit, which is no fault, and is dear to send again.
 const MAX_LAG: Duration = Duration::from_millis(500);
-
-/// An extent's holders, and the life in which each acknowledged its shard.
-#[derive(Clone, Debug)]
-pub(crate) struct Placed {
-    pub extent: Extent,
-    /// By position. `None` for a vacancy, and for a holder that the directory already lists.
-    lives: Vec<Option<Life>>,
-}
-
-impl Placed {
-    /// An extent that is nowhere yet.
-    pub fn nowhere(id: ExtentId, stored: &Stored) -> Self {
-        Self::listed(Extent {
-            id,
-            len: stored.len,
-            slot_bytes: stored.slot_bytes,
-            layout: Layout::copies(1),
-            holders: vec![None],
-            generation: 0,
-        })
-    }
-
-    /// An extent as the directory lists it.
-    pub fn listed(extent: Extent) -> Self {
-        Self { lives: vec![None; extent.holders.len()], extent }
-    }
-
-    /// The lives that a commit must vouch for.
-    pub fn lives(&self) -> impl Iterator<Item = (NodeId, Life)> + '_ {
-        self.extent
-            .holders
-            .iter()
-            .zip(&self.lives)
-            .filter_map(|(holder, life)| Some(((*holder)?.node, (*life)?)))
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.extent.holders.iter().all(Option::is_some)
-    }
-
-    /// Gives up on the holders that are `unfit`.
-    pub fn vacate(&mut self, unfit: impl Fn(NodeId) -> bool) {
-        for (holder, life) in self.extent.holders.iter_mut().zip(&mut self.lives) {
-            if holder.is_some_and(|holder| unfit(holder.node)) {
-                (*holder, *life) = (None, None);
-            }
-        }
-    }
-
-    /// Asks the holders that are in `doubt` whether they still have their shards. One that has
-    /// restarted and does is kept, which is far cheaper than sending the shard again.
-    pub async fn reconfirm(&mut self, node: &Node, doubt: impl Fn(NodeId, Life) -> bool) {
-        let shards: Vec<_> = self.extent.shards().collect();
-        for (id, key) in shards {
-            let position = self
-                .extent
-                .holders
-                .iter()
-                .position(|holder| holder.is_some_and(|holder| holder.node == id));
-            let Some((position, Some(life))) =
-                position.map(|position| (position, self.lives[position]))
-            else {
-                continue;
-            };
-            if !doubt(id, life) {
-                continue;
-            }
-            let is_up = node
-                .roster
-                .membership()
-                .members
-                .get(&id)
-                .is_some_and(|member| member.state == NodeState::Up);
-            let confirmed = if is_up { peer::confirm(node, id, key).await.ok() } else { None };
-            match confirmed {
-                Some(later) if later > life => self.lives[position] = Some(later),
-                _ => self.vacate(|holder| holder == id),
-            }
-        }
-    }
-
-    fn recut(&mut self, layout: Layout) {
-        // Copies are the same whatever their number, so those that exist stay good.
-        if layout.data != self.extent.layout.data {
-            self.vacate(|_| true);
-        }
-        self.extent.layout = layout;
-        self.extent.holders.resize(layout.width(), None);
-        self.lives.resize(layout.width(), None);
-    }
-
-    fn kept(&self) -> Vec<Option<NodeId>> {
-        self.extent.holders.iter().map(|holder| holder.map(|holder| holder.node)).collect()
-    }
-}
-
-/// Whether an acknowledgement given in `life` is from a node that has since left or restarted.
-pub(crate) fn has_lapsed(membership: &Membership, node: NodeId, life: Life) -> bool {
-    membership.members.get(&node).is_some_and(|member| match member.state {
-        // It will be asked again once it is up.
-        NodeState::Joining => false,
-        NodeState::Up => member.life > life,
-        _ => member.life >= life,
-    })
-}
 
 /// The size at which a new extent would be full, given the nodes that could take it now.
 pub(crate) fn planned_extent_bytes(node: &Node, protection: Protection) -> u64 {
