@@ -55,6 +55,7 @@ demo: install
 
 # The package and the command, into the virtual environment. Cargo rebuilds only what has changed.
 install: $(VENV)/locked
+	@echo "Building saltpan. The first time takes a few minutes."
 	$(APART) $(BIN)/pip install --quiet --no-build-isolation --no-deps --force-reinstall .
 
 packages:

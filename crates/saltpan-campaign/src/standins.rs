@@ -71,7 +71,9 @@ impl Standins {
         janitor.args(["-c", JANITOR]).arg(&saltpan).arg(dir.path());
         let janitor = janitor.stdin(Stdio::piped()).process_group(0).spawn()?;
         let pool = Self { saltpan, dir: dir.keep(), janitor, counters: BTreeMap::new() };
-        pool.run("up", arguments)?;
+        // Such as that the memory cap cannot be enforced here.
+        let said = String::from_utf8(pool.run("up", arguments)?)?;
+        said.lines().filter(|line| line.starts_with("note: ")).for_each(|note| eprintln!("{note}"));
         Ok(pool)
     }
 
@@ -120,7 +122,6 @@ impl Standins {
         let output = command.args([verb, "--pool"]).arg(&self.dir).args(arguments).output()?;
         let complaint = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "`saltpan {verb}` failed: {}", complaint.trim());
-        // Such as that the memory cap cannot be enforced here.
         eprint!("{complaint}");
         Ok(output.stdout)
     }

@@ -11,7 +11,7 @@ use crate::workload::Job;
 const TIMED_PHASES: [&str; 2] = ["stencil", "analyses"];
 
 /// Rows of the table of bytes, and the counter behind each.
-const TIERS: [(&str, &str); 10] = [
+const TIERS: [(&str, &str); 9] = [
     ("used from own memory", "hit_memory_bytes"),
     ("  from a peer's memory", "hit_peer_memory_bytes"),
     ("  from own flash cache", "hit_flash_cache_bytes"),
@@ -21,7 +21,6 @@ const TIERS: [(&str, &str); 10] = [
     ("read from flash", "flash_read_bytes"),
     ("written to flash", "flash_written_bytes"),
     ("sent between nodes", "data_sent_bytes"),
-    ("repaired", "repaired_bytes"),
 ];
 
 pub struct Summary<'a>(pub &'a Report);
@@ -75,7 +74,10 @@ fn pool_figures(f: &mut Formatter<'_>, pool: &PoolReport) -> Result {
     let timed = |name: &str| TIMED_PHASES.iter().map(|phase| gain(phase, name)).sum::<u64>();
     if let Some(losses) = &pool.losses {
         write!(f, "losses         nodes {:?} at {:.1} s", losses.nodes, losses.killed_at_s)?;
-        write!(f, "; resumed at sweep {}", losses.resumed_at_sweep)?;
+        writeln!(f, "; resumed at sweep {}", losses.resumed_at_sweep)?;
+        // Repair may go on after the timed phases.
+        let repaired = Size(pool.counters.keys().map(|phase| gain(phase, "repaired_bytes")).sum());
+        write!(f, "repair         {repaired}")?;
         writeln!(f, "; finished and fully protected at {:.1} s", losses.wall_with_repair_s)?;
     }
     let (wasted, prefetched) = (timed("prefetch_wasted_blocks"), timed("prefetched_blocks"));
