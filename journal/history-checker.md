@@ -1,25 +1,37 @@
 # The history checker
 
 **Problem.** The [simulation](simulation.md) does not run the client, the gateway, the sockets or a real
-disk, and its checker was written with the code. `tests/history/` was written from the documents alone.
-It uses only the Python package and the `saltpan` command, against real processes.
-[docs/promises.md](../docs/promises.md#the-history-checker) has the commands.
+disk, and its checker was written with the code, so it may share the code's mistakes. `tests/history/` was
+written from the documents alone. It uses only the Python package and the `saltpan` command, against real
+processes. [docs/promises.md](../docs/promises.md#the-history-checker) has the commands.
 
-This entry was put together afterwards, from the code and the kept results. No other design was measured.
+The design and the first three bugs are told from the code and its commits. No other design was measured.
 
 ## Checking gigabytes with a small record
 
 A record of every byte read would be as large as the traffic. Instead each transaction draws a random
 *stamp*, and stores `stamp * odd(place)` in each element. A reader multiplies by the inverse: it gets the
 writer's stamp, zero for zeros, and noise for bytes from any other place. It records only a checksum of
-the stamps, and whose they were.
+the stamps, and whose they were. 12 GB of traffic left 49 MB of record, which takes 10 s to check.
 
 ## No search for an order
 
 The pool names a version for each begin and commit. That is only its claim, so `checks/order.py` holds it
-to the clock, and `checks/contents.py` replays the commits in that order and compares every read. A
-commit whose caller never heard back has no known version. It *floats*, until a read, a lock or an
-`outcome` pins it down.
+to the clock, and `checks/contents.py` replays the commits in that order and compares every read. A false
+claim can fail a run, but cannot pass one. A commit whose caller never heard back has no known version.
+It *floats*, until a read, a lock or an `outcome` pins it down.
+
+The catalog gives no versions. So each of its clients changes only a *shelf* of names of its own, one change
+at a time, and looks at everyone's: a look must match the state after one of the changes that it overlapped.
+A snapshot's reads are replayed like any others, and held to the clock as of its creation.
+
+## A pool that always fails would pass
+
+So every error needs an excuse: the caller's own node was struck, or more than two were. Two probes on each
+node measure what the mixed load would hide. The *pulse* commits a cell that nobody else locks, and its gaps
+are the pool's stalls. The *ring* holds locks that both neighbours want, so nodes fail with waiters behind
+them. Faults come in episodes, and the next starts when status says that the pool is protected: a status
+that lies loses data, and is caught.
 
 ## It can fail
 
@@ -33,14 +45,32 @@ in real nodes (`bench/results/history-planted.txt`):
 | Lost bytes read as zeros | 14 of *Loud*, 6 of *Saved* or *Visible* | 8,767 |
 | Versions are collected under readers | 6 programs harmed | 9,557 |
 
-The fifth, acknowledging before the sync, cannot show on one machine: a killed process loses nothing
-that the kernel has.
+The fifth, acknowledging before the sync, cannot show there: a killed process loses nothing that the kernel
+has. The simulation's disks do lose unsynced writes, and `sim::acknowledging_before_the_sync_is_caught`
+catches it in CI, as a `RangeLost` with no excuse.
 
-## Two fixes that came with it
+## What it found
 
-- `0733d13`: copy calls read the unwritten bytes of a write-only range as zeros. That is now an error.
-- `2d32a58`: a node that reached the directory but hardly any holder kept its lease, and so its locks,
-  while its writes waited. They now fail after 2 s.
+1. **Zeros from a write-only range** (`0733d13`). Copy calls read the bytes that the transaction had not
+   written as zeros, though the commit keeps their old value. That is now an error.
+2. **One bad link took a node out of service** (`d6930c2`). Cut off from the leader alone, it lost its lease
+   and could not rejoin. Its calls now go through a voter.
+3. **A stranded writer kept its locks** (`2d32a58`). This was the price of 2: a node that reaches one voter
+   now keeps its lease, but cannot protect anything, and each of its commits held its range for 8 s. After
+   2 s of that, its writes fail at once.
+4. **So did a stranded reader** (`a5c21e6`). An `update` must read first, and a read keeps trying for a
+   minute, since its failure kills a program with a view. CI showed it once. With
+   `--faults partial,stranded --workers 1 --seconds 200`, ring locks were held for as long as the cut lasted,
+   up to 15.0 s; after the fix, 7.1 s. Failing the read would have killed the program, and giving up the
+   lease would have refused all the node's writers. So only that transaction gives up its locks, while its
+   read goes on. My first version went by the peers that the node *suspects*; but a holder that lags by half
+   a second is a suspect, so a busy pool might have refused commits with no fault at all. It goes by
+   connections that failed.
+5. **`create_snapshot` could raise `Unavailable` after making the snapshot** (`e94f165`), if the node died
+   between that and opening it. This was found while writing the catalog's client, not by a run.
+
+Once it was the checker that was wrong: a frozen client died of SIGHUP, as a stopped process does when the
+shell that started its process group ends. Clients now have sessions of their own.
 
 ## On eight machines
 

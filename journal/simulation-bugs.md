@@ -3,7 +3,8 @@
 The first 2,000 seeds gave 11 failures. None was a wrong byte; I had expected those to come first. Ten
 were stalls of more than 10 s on a node that no fault had touched, and all ten came from a node that was
 *slow* rather than dead. The first 10,000 after those fixes gave three more, one of them a lost commit
-(6, 7 and the end of 3), and the next 10,000 two (8 and 9). Every seed below is kept in `crates/saltpan-sim/tests/seeds.rs`.
+(6, 7 and the end of 3), and the next 10,000 two (8 and 9). Number 11 came later.
+Every seed below is kept in `crates/saltpan-sim/tests/seeds.rs`.
 
 ## 1. A holder with a slow disk held up everyone's commits (356, 363, and a part of others)
 
@@ -51,7 +52,7 @@ three losses. It now waits for the damaged node's own first scrub, as it already
 running node, and fails if that scrub does not come or misses something. `docs/consistency.md` had claimed
 too much, and now says so.
 
-## 5. Open: two old disks and a hidden third voter (441, 531, 711, 771, 831, 841, 891, 1001, 1021)
+## 5. Two old disks and a hidden third voter (441, 531, 711, 771, 831, 841, 891, 1001, 1021)
 
 Two voters stop, three go on committing, the power goes, two of the three come back with the disks of the
 earlier moment, and the third is cut off. The four that answer resume, and **acknowledged commits are lost**.
@@ -60,9 +61,10 @@ no others; in the ninth the old disks were 0.7 s behind, and the record had not 
 
 Nothing that the four can see tells this from a power cut at the earlier moment with one voter destroyed, which
 the pool promises to ride out. It is a third fault, and the only cure is to wait for all five voters after every
-power cut. That was not done, and the limit is stated in `docs/consistency.md`. The episode was **narrowed** to
-what the design does claim, a pool with other nodes and disks 2 s or more behind, so these nine seeds now pass
-for that reason and not because of a fix.
+power cut. At first that was not done, and the episode was **narrowed** to a pool with other nodes and disks 2 s or
+more behind, so the nine seeds passed without a fix. [The audit](audit.md) reversed that for pools of five, which now
+wait, and the episode covers them again. **Still open** is the ninth: in a larger pool, disks so little behind that no
+other node has saved a later commit. `docs/consistency.md` states that limit.
 
 ## 6. A lost commit, with only two losses (2117)
 
@@ -109,6 +111,16 @@ it in place. The rule now binds only a leader that has not seen one quick round 
   they were open, and so refused them; behind a leader on a lossy link they had taken 3.0, 1.4 and 1.3 s. The test was
   **changed**: it no longer asks about a probe that is open. The 10 s limit is the same, and it still asks about any
   other open transaction. That leader kept the lead throughout, so not every bad link is noticed.
+
+## 11. Two shards in one failure domain (21181)
+
+One seed in 6,000, in code that had just landed. Repair had replaced a shard, and its old holder had not yet deleted it
+when the power went. While the pool came back the extent was unreadable for a moment, so the old shard was
+[taken back](audit.md), beside one that repair had put in the same domain. The directory counts holders, and had relied on
+writers to keep them apart: status said protected, and the loss of two domains would have lost the bytes.
+
+Declining such a shard could leave bytes lost that need not be. Counting domains for every extent would slow each change
+of membership. So a take-back marks the extent as *crowded*, which counts as under-protected until repair has moved one on.
 
 ## Before the simulation: the shard store
 
