@@ -15,6 +15,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+import saltpan
 from standins import COMMAND, MIB, NOBODY, running, wait_until
 
 FIELDS = {"id", "state", "pid", "dir", "voter", "leader", "memory_peak_bytes", "flash_used_bytes"}
@@ -131,6 +132,17 @@ def test_status_answers_and_advises_when_most_nodes_are_frozen(start_pool):
     assert stand_ins.command("doctor", check=False).returncode != 0
     stand_ins.signal(signal.SIGCONT, 0, 1, 2)
     stand_ins.wait_for_health()
+
+
+def test_once_status_says_down_the_pool_knows_what_is_lost(start_pool):
+    stand_ins = start_pool(5)
+    stand_ins.connect(4).create("a", 30 << 20, "u1", scratch=True)[:] = 1
+    array = stand_ins.connect(0).open("a")
+    stand_ins.kill(4)
+    status = stand_ins.status()
+    assert (status["nodes"][4]["state"], status["lost_bytes"]) == ("down", 30 << 20)
+    with pytest.raises(saltpan.RangeLost), array.read():
+        pass
 
 
 def test_exec_becomes_the_program(stand_ins):

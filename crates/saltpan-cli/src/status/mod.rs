@@ -5,7 +5,7 @@ mod text;
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use saltpan_proto::status::PoolStatus;
@@ -15,10 +15,19 @@ use crate::standin::{StandIns, oom_kills};
 use crate::target::{Target, ask_any, sockets};
 
 const ANSWER_WITHIN: Duration = Duration::from_millis(3500);
+/// The pool hears of a dead process in about a second, or two if it was the leader.
+const NEWS_WITHIN: Duration = Duration::from_millis(2500);
+const ASK_EVERY: Duration = Duration::from_millis(50);
 
 /// A pool in trouble is still reported with success: the trouble is in the report.
 pub fn print(target: &Target, json: bool) -> Result<()> {
-    let report = gather(target.stand_ins()?.as_ref())?;
+    let (stand_ins, started) = (target.stand_ins()?, Instant::now());
+    let mut report = gather(stand_ins.as_ref())?;
+    // Whoever reads that a node is down expects `lost_bytes`, and the next begin, to know it too.
+    while report.is_ahead_of_the_pool && started.elapsed() < NEWS_WITHIN {
+        std::thread::sleep(ASK_EVERY);
+        report = gather(stand_ins.as_ref())?;
+    }
     let mut out = io::BufWriter::new(io::stdout());
     if json {
         writeln!(out, "{}", serde_json::to_string_pretty(&report)?)?;

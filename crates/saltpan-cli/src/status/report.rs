@@ -33,6 +33,9 @@ pub struct Report {
     #[serde(flatten, serialize_with = "totals_or_nulls")]
     pub directory: Option<DirectoryStatus>,
     pub nodes: Vec<Node>,
+    /// A node is gone that the directory still counts on.
+    #[serde(skip)]
+    pub is_ahead_of_the_pool: bool,
 }
 
 #[derive(Clone, Serialize)]
@@ -132,14 +135,17 @@ impl Report {
             Ok(directory) => (Some(directory), Vec::new()),
             Err(why) => (None, vec![why]),
         };
+        let gone: Vec<_> = counted.iter().filter(|id| !nodes[id].state.serves()).collect();
+        let is_ahead_of_the_pool =
+            directory.is_some() && gone.iter().any(|id| nodes[id].state == NodeState::Down);
         if let Some(directory) = &mut directory {
             // Until its lease ends, the directory still counts a dead node's shards as copies.
-            let gone = counted.iter().filter(|id| !nodes[id].state.serves());
-            let doubtful_bytes = gone.filter_map(|id| directory.held_bytes.get(id)).sum();
+            let doubtful_bytes = gone.iter().filter_map(|id| directory.held_bytes.get(id)).sum();
             directory.under_protected_bytes = directory.under_protected_bytes.max(doubtful_bytes);
         }
         let nodes = nodes.into_values().collect();
-        Self { health: "", problems, notes: Vec::new(), directory, nodes }.diagnosed()
+        Self { health: "", problems, notes: Vec::new(), directory, nodes, is_ahead_of_the_pool }
+            .diagnosed()
     }
 
     pub fn node(&self, id: NodeId) -> Option<&Node> {
