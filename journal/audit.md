@@ -32,7 +32,7 @@ start the missing nodes *wiped*, so the data must still come from the same disks
 narrowed to larger pools, covers pools of five again.
 
 **Left:** witnesses that answer but never heard of the commit, because they were cut off, or because it came less than half a
-second before the power cut. That takes at least five faults at once. Closing it would cost a sync on a sixth node in each commit.
+second before the power cut. That takes three faults or more on top of the power cut. Closing it would cost a sync on a sixth node in each commit.
 
 ## The fallback and later signal handlers
 
@@ -40,8 +40,24 @@ Without userfaultfd, `faulthandler.enable()` after the first view killed the pro
 now puts our handler in front again, and passes real crashes on. One that is installed *inside* a transaction still kills it,
 loudly; only interposing on `sigaction` would cure that.
 
+## Three columns filled the directory
+
+On a stand-in, the third write of a 65,536-row column into a filled array gave `NoSpace`. Each splits 65,536 entries, the directory
+has room for about 370,000, and the commit waits up to 9 s for compaction. But that fetched each surviving run by itself, and
+decoded 64 KiB for each. It now reads through gaps of under a page, and does not wait for quiet if a window has 8,192 fragments:
+five columns take 9 s in all (16 s with the first change alone; 32 cores, shared).
+
+## `status` was ahead of the pool
+
+It called a killed stand-in `down` 0.4 to 0.9 s before the directory knew. A script that waited for that, and then began, got no
+`RangeLost`, but SIGBUS. `status` now waits up to 2.5 s for the directory to agree.
+
 ## Left as they are
 
+- A stand-in's directory can still fill: five such columns with unwritten gaps between them, which compaction does not fill, or
+  five `update`s of them in a row, since the waiting transaction itself pins the fragments. The commit raises `NoSpace`.
+- When flash is full, a program that reads back what it could not spill dies of SIGBUS, and says why. One that only writes gets
+  `NoSpace` from its end call.
 - Bytes that are lost under an open view make their whole 1 MiB block unreachable. The interface promises such a program only
   an error and SIGBUS. A new begin is exact to the byte, since blocks hold only declared bytes.
 - Two 60 TB views do not fit in one process's addresses. The second begin says so, and changes nothing.

@@ -68,7 +68,7 @@ impl Segment {
 /// A window in which fragments start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Window {
-    fragments: u32,
+    pub fragments: u32,
     /// The last commit that added a fragment.
     pub touched: Version,
     /// How many commits have added one since it was last compacted.

@@ -15,6 +15,8 @@ use crate::spans::length;
 
 /// A window that this many commits have fragmented is compacted without waiting for quiet.
 const BUSY_COMMITS: u32 = 512;
+/// So is one with this many fragments: they take a third as much memory as its bytes take flash.
+const COSTLY_FRAGMENTS: u32 = 8192;
 const MAX_LOOKED_AT_PER_POLL: usize = 128;
 
 /// Goes round the directory's sets of candidates, a few at each poll.
@@ -55,7 +57,11 @@ pub(super) fn is_window_due(
 ) -> bool {
     let window =
         directory.arrays.get(id).and_then(|array| array.map.live.fragmented_window(number));
-    window.is_some_and(|window| window.touched <= quiet || window.commits >= BUSY_COMMITS)
+    window.is_some_and(|window| {
+        window.touched <= quiet
+            || window.commits >= BUSY_COMMITS
+            || window.fragments >= COSTLY_FRAGMENTS
+    })
 }
 
 pub(super) fn defragment(directory: &Directory, id: ArrayId, number: u64) -> Option<Chore> {

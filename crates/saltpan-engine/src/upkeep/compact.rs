@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use saltpan_codec::Grain;
 use saltpan_proto::directory::{Command, Pin};
-use saltpan_proto::{ArrayId, Error, Piece, Result, Source, Version};
+use saltpan_proto::{ArrayId, BLOCK_BYTES, Error, PAGE_BYTES, Piece, Result, Source, Version};
 use saltpan_runtime::Buffer;
 
 use crate::Urgency;
@@ -80,15 +80,25 @@ async fn written_runs(
     Ok(runs)
 }
 
-/// Runs that follow each other in one extent, to be fetched as one.
+/// Runs that lie close together in one extent, to be fetched as one.
 struct Batch {
     location: Arc<Location>,
     span: Range<u64>,
-    /// The length of each, and where it goes in the output.
-    runs: Vec<(usize, usize)>,
+    /// Where each starts in the span, its length, and where it goes in the output.
+    runs: Vec<(u32, u32, usize)>,
 }
 
-/// The runs of a strided write are far apart in the array, but side by side in their extent.
+impl Batch {
+    /// A gap of under a page is fetched too. No shard is that short, so it hides no lost bytes.
+    fn can_take(&self, location: &Location, source: &Range<u64>) -> bool {
+        self.location.id() == location.id()
+            && (self.span.end..self.span.end + PAGE_BYTES).contains(&source.start)
+            && source.end - self.span.start <= BLOCK_BYTES / 4
+    }
+}
+
+/// The runs of a strided write are far apart in the array, but side by side in their extent; what
+/// it leaves of the bytes under it is nearly so.
 fn batches(runs: &[Run]) -> Vec<Batch> {
     let (mut placed, mut next) = (Vec::new(), 0);
     for (bytes, location, offset) in runs {
@@ -99,13 +109,17 @@ fn batches(runs: &[Run]) -> Vec<Batch> {
     placed.sort_by_key(|(location, source, _)| (location.id(), source.start));
     let mut batches = Vec::<Batch>::new();
     for (location, source, to) in placed {
-        let run = ((source.end - source.start) as usize, to);
+        let len = (source.end - source.start) as u32;
         match batches.last_mut() {
-            Some(last) if last.location.id() == location.id() && source.start == last.span.end => {
+            Some(last) if last.can_take(location, &source) => {
                 last.span.end = source.end;
-                last.runs.push(run);
+                last.runs.push(((source.start - last.span.start) as u32, len, to));
             }
-            _ => batches.push(Batch { location: location.clone(), span: source, runs: vec![run] }),
+            _ => batches.push(Batch {
+                location: location.clone(),
+                span: source,
+                runs: vec![(0, len, to)],
+            }),
         }
     }
     batches
@@ -121,9 +135,9 @@ async fn pack(node: &Arc<Node>, runs: &[Run], len: u64) -> Result<Buffer> {
     let mut packed = Buffer::new(len as usize);
     while let Some((fetched, batch)) = fetches.next().await {
         let fetched = fetched.and_then(Fetched::into_bytes);
-        let mut rest = fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
-        for &(len, to) in &batch.runs {
-            packed[to..to + len].copy_from_slice(&rest.split_to(len));
+        let span = fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
+        for &(from, len, to) in &batch.runs {
+            packed[to..][..len as usize].copy_from_slice(&span[from as usize..][..len as usize]);
         }
     }
     Ok(packed)
