@@ -1,8 +1,9 @@
 //! Choosing an extent's layout and holders. Pure.
 //!
 //! The members are laid round a few fixed rings, and each ring is cut into *copysets* as wide as
-//! the layout. A writer uses its copysets in turn, unless another is much less loaded. Three simultaneous losses then
-//! destroy data only if they fall in one copyset, and each node talks to few others.
+//! the layout. A writer uses its copysets in turn, unless another is much less loaded. Three
+//! simultaneous losses then destroy data only if they fall in one copyset, and each node talks to
+//! few others.
 
 use std::collections::BTreeSet;
 
