@@ -146,8 +146,12 @@ impl Replica {
         let Some(steward) = self.leadership.as_mut().and_then(|l| l.steward.as_mut()) else {
             return decline(responder);
         };
-        let reply = steward.handle_heartbeat(self.shared.host.now(), &self.directory, heartbeat);
+        let now = self.shared.host.now();
+        let reply = steward.handle_heartbeat(now, &self.directory, heartbeat);
         let _ = responder.send(Reply::Heartbeat(reply));
+        if let Some(collect) = steward.poll_collection(now, &self.directory) {
+            self.stage(&Record::Command(Command::Upkeep(collect)), Position::default(), None);
+        }
     }
 
     pub(super) fn tick_steward(&mut self) {

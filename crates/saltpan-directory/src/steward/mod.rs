@@ -24,7 +24,9 @@ use crate::{Directory, Effects};
 /// The most that the steward's clock moves between two calls. After a longer gap it is the leader
 /// that was paused, or its clock that jumped, and the others' silence means nothing.
 const MAX_STEP: Duration = Duration::from_millis(500);
-const COLLECT_EVERY: Duration = Duration::from_millis(100);
+const COLLECT_EVERY: Duration = Duration::from_millis(40);
+/// Finding that nothing can be collected takes a pass over every node's report.
+const LOOK_FOR_GARBAGE_EVERY: Duration = Duration::from_millis(5);
 const TICK_EVERY: Duration = Duration::from_secs(60);
 
 /// Made anew for each leadership. Every `now` is from one clock with any origin.
@@ -33,7 +35,7 @@ pub struct Steward {
     last_now: Duration,
     /// How long it has been running, pauses left out.
     clock: Duration,
-    last_collect: Duration,
+    next_collect: Duration,
     last_tick: Duration,
     awaits_reports: bool,
     leases: Leases,
@@ -49,7 +51,7 @@ impl Steward {
         Self {
             last_now: now,
             clock: Duration::ZERO,
-            last_collect: Duration::ZERO,
+            next_collect: Duration::ZERO,
             last_tick: Duration::ZERO,
             awaits_reports: false,
             leases,
@@ -108,6 +110,7 @@ impl Steward {
     /// Takes note of a command that `directory` has just applied.
     pub fn handle_applied(&mut self, now: Duration, directory: &Directory, effects: &Effects) {
         self.advance(now, directory);
+        self.awaits_reports = self.awaits_reports || directory.arrays.awaits_horizon();
         effects.garbage.iter().for_each(|&(node, key)| self.leases.queue_garbage(node, key));
     }
 
@@ -128,18 +131,31 @@ impl Steward {
         upkeep.extend(self.overtaking.poll(clock, &directory.locks));
         self.chores.poll(clock, directory);
         self.awaits_reports = directory.arrays.awaits_horizon();
-        if clock >= self.last_collect + COLLECT_EVERY
-            && let Some((horizon, pins)) = self.leases.needed_versions(directory)
-            && directory.arrays.would_collect(horizon, &pins)
-        {
-            self.last_collect = clock;
-            upkeep.push(Upkeep::Collect { horizon, pins: pins.into_iter().collect() });
-        }
+        upkeep.extend(self.collection(clock, directory));
         if clock >= self.last_tick + TICK_EVERY {
             self.last_tick = clock;
             upkeep.push(Upkeep::Tick { elapsed_s: TICK_EVERY.as_secs() as u32 });
         }
         upkeep
+    }
+
+    /// The collection that waited for the last heartbeat's report, if any. It need not wait for
+    /// [`Self::poll`] as well.
+    pub fn poll_collection(&mut self, now: Duration, directory: &Directory) -> Option<Upkeep> {
+        let clock = self.advance(now, directory);
+        self.awaits_reports.then(|| self.collection(clock, directory))?
+    }
+
+    fn collection(&mut self, clock: Duration, directory: &Directory) -> Option<Upkeep> {
+        if clock < self.next_collect {
+            return None;
+        }
+        self.next_collect = clock + LOOK_FOR_GARBAGE_EVERY;
+        let (horizon, pins) = self.leases.needed_versions(directory)?;
+        directory.arrays.would_collect(horizon, &pins).then(|| {
+            self.next_collect = clock + COLLECT_EVERY;
+            Upkeep::Collect { horizon, pins: pins.into_iter().collect() }
+        })
     }
 
     /// Adds what only the leader knows: which processes hold old versions.

@@ -14,6 +14,9 @@ use crate::node::{Node, RETRY_PAUSE, unexpected};
 use crate::upkeep::{self, Chores};
 
 const INTERVAL: Duration = Duration::from_millis(400);
+const HURRIED: Duration = Duration::from_millis(30);
+/// While large writes wait for their old versions to be collected.
+const COLLECTING: Duration = Duration::from_millis(10);
 /// A beat that takes longer is overtaken by the next, well inside the lease.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
@@ -113,9 +116,11 @@ async fn beat_until_expired(node: &Arc<Node>, life: Life) {
         chores.forget(&chores_done);
         chores.start(reply.chores);
 
-        let shortest = shortest_interval(node.roster.membership().members.len());
+        let expects_garbage = node.lease.expects_garbage(node.host.now());
+        let wanted = if reply.hurry && expects_garbage { COLLECTING } else { HURRIED };
+        let shortest = wanted.max(shortest_interval(node.roster.membership().members.len()));
         sleep(shortest).await;
-        if !reply.hurry && !node.lease.expects_garbage(node.host.now()) {
+        if !reply.hurry && !expects_garbage {
             let _ = timeout(INTERVAL.saturating_sub(shortest), node.lease.news.notified()).await;
         }
     }
@@ -123,5 +128,5 @@ async fn beat_until_expired(node: &Arc<Node>, life: Life) {
 
 /// Even when every node hurries, the leader hears no more than 2,500 beats a second.
 fn shortest_interval(members: usize) -> Duration {
-    (Duration::from_micros(400) * members as u32).max(Duration::from_millis(30))
+    Duration::from_micros(400) * members as u32
 }
