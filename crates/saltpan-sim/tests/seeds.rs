@@ -8,8 +8,8 @@ use saltpan_sim::{Promise, Summary, run, run_all};
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
 const ONCE_FAILED: &[u64] = &[
-    145, 268, 356, 363, 441, 446, 528, 531, 634, 711, 771, 831, 841, 891, 1001, 1021, 1024, 1229,
-    1506, 1995, 2117, 4405, 4492, 4635, 6069, 6653, 21181,
+    145, 189, 268, 356, 363, 441, 446, 528, 531, 634, 711, 771, 831, 841, 891, 1001, 1021, 1024,
+    1229, 1506, 1995, 2117, 4405, 4492, 4635, 6069, 6653, 21181,
 ];
 
 fn threads() -> usize {

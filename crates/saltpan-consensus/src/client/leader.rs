@@ -100,7 +100,10 @@ async fn send(
     shared.doubt.notify_one();
     let relay = Call::Relay { leader: detour.leader, request: request.head.clone() };
     let outcome = shared.call(&detour.via, Lane::Control, shared.request(relay)).await;
-    if matches!(outcome, Err(_) | Ok(Reply::Declined { .. })) {
+    // If the detour has been dropped meanwhile, the leader answers again. A new one might lead to
+    // the same dead voter.
+    let is_current = || shared.detour.lock().as_ref().is_some_and(|now| now.via == detour.via);
+    if matches!(outcome, Err(_) | Ok(Reply::Declined { .. })) && is_current() {
         choose_detour(shared, leader);
     }
     outcome
