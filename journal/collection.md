@@ -22,6 +22,21 @@ machine, where other rows moved by up to 2.7 times.) Half a second inside the st
 second, would stop the pool. Each parked group also sums its flash, which is how `status` prices an old
 version without a scan.
 
+## A quick writer outran collection
+
+Freeing a version takes three heartbeats from every node: one to learn of the commit, one to report, one to be given
+the garbage. The leader asked for haste only once it had something to collect, and a node heard that by its next
+beat, up to 0.4 s later. Once a rewrite of 32 MiB was well under that, the pool held up to five versions:
+
+| Versions held after each of 29 rewrites | Median | Most |
+|---|---|---|
+| Haste only on the leader's word (one run) | 3.0 | 5.0 |
+| A node that receives a large shard also hurries, for 0.5 s (eight runs) | 2.0–2.1 | 3.0 |
+| **And beats every 10 ms while the leader waits, which collects on the last report** (six runs) | 2.0 | 2.0 |
+
+(`pytest -s -k thirty_times`, 32 cores at a load of 45 to 65.) The leader still hears at most 2,500 beats a second.
+A node that is given no shards still learns late, so a large pool lags a lone writer by half a second.
+
 ## Smaller decisions
 
 - **Extents are counted in bytes, not references.** Splitting a segment then changes no count, and the

@@ -122,6 +122,13 @@ writers to keep them apart: status said protected, and the loss of two domains w
 Declining such a shard could leave bytes lost that need not be. Counting domains for every extent would slow each change
 of membership. So a take-back marks the extent as *crowded*, which counts as under-protected until repair has moved one on.
 
+## 12. One call kept taking a detour through a dead voter (189)
+
+The leader's link was lossy, and a voter had died without a sound. A lock request went through that voter and waited
+2 s. By then the leader answered again and the detour had been dropped, but the failure chose a new one at random:
+the dead voter, four times in a row, until the begin gave up. A failure now moves the detour on only if it is still
+the one in use. The seed's longest stall fell from 8.7 s to 5.0 s.
+
 ## Before the simulation: the shard store
 
 Its own property test lost an acknowledged shard on the first run. See [extent-store.md](extent-store.md).
