@@ -11,16 +11,15 @@ from pathlib import Path
 
 import pytest
 
-from standins import StandIns
+from standins import COMMAND, StandIns
 
 ROOT = Path(__file__).parent.parent
 FENCE = re.compile(r"^( *)```(\w+)\n(.*?)^\1```", re.MULTILINE | re.DOTALL)
 RUNNABLE = re.compile(r"^saltpan (?:import|export|ls)\b.*", re.MULTILINE)
 README = ROOT / "README.md"
-PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")])
-DOCUMENTS = [
-    page for page in PAGES if page.parent.name != "journal" and "```python" in page.read_text()
-]
+MANUALS = [README, *sorted(ROOT.glob("docs/*.md"))]
+PAGES = [*MANUALS, ROOT / "CHANGELOG.md", *sorted(ROOT.glob("journal/*.md"))]
+DOCUMENTS = [page for page in MANUALS if "```python" in page.read_text()]
 
 
 def program_of(document):
@@ -70,6 +69,24 @@ def test_the_readmes_commands_run(public_dir):
         stand_ins.command("down", check=False)
     assert done.returncode == 0, done.stderr
     assert "\n14.039" in done.stdout
+
+
+@pytest.mark.parametrize("page", MANUALS, ids=lambda page: page.name)
+def test_every_command_and_option_exists(page):
+    # Many need root, real machines or an hour, so this is all that can be checked of them.
+    commands = re.findall(r"(?m)(?:^ *|\"|-- )saltpan ([a-z][^#\"\n]*)", code_of(page))
+    for command in commands:
+        words = command.partition(" -- ")[0].split()
+        verb = words[: 2 if words[0] in ("bench", "snapshot") else 1]
+        usage = subprocess.check_output([COMMAND, *verb, "--help"], text=True)
+        options = {word.partition("=")[0] for word in words if word.startswith("--")}
+        assert options <= set(re.findall(r"--[\w-]+", usage)), command
+
+
+def code_of(page):
+    text = page.read_text()
+    blocks = [body for _, language, body in FENCE.findall(text) if language == "sh"]
+    return "\n".join(blocks + re.findall("`([^`\n]*)`", FENCE.sub("", text)))
 
 
 def anchors_of(page):
