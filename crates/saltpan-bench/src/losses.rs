@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use saltpan_client::Pool;
+use saltpan_proto::VOTERS;
 use serde::{Deserialize, Serialize};
 
 use crate::log::Log;
@@ -14,7 +15,6 @@ use crate::report::Report;
 use crate::team::Team;
 
 const LEAST_WORKERS: u64 = 7;
-const VOTERS: usize = 5;
 const RECOVER_WITHIN: Duration = Duration::from_secs(500);
 
 #[derive(Default, Serialize, Deserialize)]

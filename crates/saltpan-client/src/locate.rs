@@ -3,9 +3,9 @@
 use std::env;
 use std::path::{Path, PathBuf};
 
-use crate::{Error, NodeId, Result};
+use saltpan_proto::local::SYSTEM_SOCKET;
 
-pub(crate) const SYSTEM_SOCKET: &str = "/run/saltpan/node.sock";
+use crate::{Error, NodeId, Result};
 
 /// The sockets that the environment points to, best first.
 pub(crate) fn from_environment() -> Result<Vec<PathBuf>> {

@@ -14,11 +14,12 @@ use rustix::net::{
     SocketAddrUnix, SocketFlags, SocketType, sockopt,
 };
 use saltpan_proto::codec;
-use saltpan_proto::local::{Call, MAX_FRAME_BYTES, PROTOCOL, Reply, ToNode, ToProgram};
+use saltpan_proto::local::{
+    Call, MAX_FRAME_BYTES, PROTOCOL, Reply, SYSTEM_SOCKET, ToNode, ToProgram,
+};
 
 use crate::fork::PrivateFd;
 use crate::interrupt::Patience;
-use crate::locate::SYSTEM_SOCKET;
 use crate::{Error, Result};
 
 const READ_BYTES: usize = 64 << 10;

@@ -29,5 +29,5 @@ pub use client::{Control, Freshness, NoAnswer};
 pub use config::Config;
 pub use operator::{Inspection, Rebuilt, found, inspect, rebuild};
 pub use position::Position;
-pub use seats::VOTERS;
+pub use saltpan_proto::VOTERS;
 pub use shared::Role;

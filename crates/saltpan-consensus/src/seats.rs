@@ -6,9 +6,6 @@ use raft::prelude::ConfState;
 use saltpan_proto::NodeId;
 use serde::{Deserialize, Serialize};
 
-/// How many nodes vote in a pool that has enough of them: two may then be lost.
-pub const VOTERS: usize = 5;
-
 /// A Raft configuration, with addresses. Each entry that changes it holds the whole of the new one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Seats {

@@ -76,7 +76,7 @@ fn default_key() -> PathBuf {
 }
 
 fn default_socket() -> PathBuf {
-    "/run/saltpan/node.sock".into()
+    saltpan_proto::local::SYSTEM_SOCKET.into()
 }
 
 impl Config {

@@ -35,5 +35,8 @@ pub const FRAME_BYTES: u64 = 64 << 10;
 /// How many simultaneous node losses saved data survives.
 pub const TOLERATED_LOSSES: u8 = 2;
 
+/// How many nodes vote in a pool that has enough of them: a majority outlasts those losses.
+pub const VOTERS: usize = 2 * TOLERATED_LOSSES as usize + 1;
+
 /// The most separate runs that one write range may have.
 pub const MAX_WRITE_RUNS: u64 = 65_536;

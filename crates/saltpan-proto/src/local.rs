@@ -27,6 +27,9 @@ use crate::{
 /// The version of this protocol.
 pub const PROTOCOL: u32 = 1;
 
+/// Where a real machine's node listens, unless it is told otherwise.
+pub const SYSTEM_SOCKET: &str = "/run/saltpan/node.sock";
+
 /// The largest frame that either side accepts.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
 

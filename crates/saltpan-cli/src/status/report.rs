@@ -5,12 +5,11 @@ use std::collections::BTreeMap;
 use saltpan_node::{Config, Presence};
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::status::{Counters, DirectoryStatus, NodeReport, NodeStatus, PoolStatus};
-use saltpan_proto::{NodeId, Size, TOLERATED_LOSSES};
+use saltpan_proto::{NodeId, Size, VOTERS};
 use serde::{Serialize, Serializer};
 
 use crate::table::count;
 
-const FULL_VOTERS: usize = 2 * TOLERATED_LOSSES as usize + 1;
 /// Every node has these, as zeros if it does not answer.
 const PROMISED_COUNTERS: [&str; 6] = [
     "memory_peak_bytes",
@@ -158,7 +157,7 @@ impl Report {
 
     /// How many voters the nodes that are in service can supply.
     pub fn voters_wanted(&self) -> usize {
-        self.nodes.iter().filter(|node| node.state == NodeState::Up).count().min(FULL_VOTERS)
+        self.nodes.iter().filter(|node| node.state == NodeState::Up).count().min(VOTERS)
     }
 
     fn diagnosed(mut self) -> Self {
