@@ -19,7 +19,7 @@ fn width<W: Word>(group: &[W], bit: usize) -> u8 {
     (u32::BITS - any.leading_zeros()) as u8
 }
 
-/// What [`write`] would take.
+/// What [`write()`] would take.
 #[inline(always)]
 pub(crate) fn len<W: Word>(residues: &[W]) -> usize {
     let mut len = 0;

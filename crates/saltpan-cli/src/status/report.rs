@@ -237,7 +237,8 @@ fn small_pool_cost(members: usize) -> Option<String> {
     let cost = match members {
         1 => "keeps one copy: losing that node loses everything",
         2 => "keeps two copies, and stops while either node is down",
-        3 | 4 => "stops while two nodes are down, and may lose its last commits if both stay lost",
+        3 => "stops while two nodes are down, and may lose its last commits if both stay lost",
+        4 => "keeps data safe from two losses, but stops while two nodes are down",
         _ => return None,
     };
     Some(format!(
