@@ -31,7 +31,7 @@ or two dead nodes and one restart would stop it. Two tests had demanded that thr
 start the missing nodes *wiped*, so the data must still come from the same disks. The simulation's episode, which had been
 narrowed to larger pools, covers pools of five again.
 
-**Left:** witnesses that answer but never heard of the commit, because they were cut off, or because it came less than half a
+**Left:** witnesses that answer but never heard of the commit, because they were cut off, or because it came less than a
 second before the power cut. That takes three faults or more on top of the power cut. Closing it would cost a sync on a sixth node in each commit.
 
 ## The fallback and later signal handlers
