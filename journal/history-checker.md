@@ -57,7 +57,7 @@ catches it in CI, as a `RangeLost` with no excuse.
    and could not rejoin. Its calls now go through a voter.
 3. **A stranded writer kept its locks** (`2d32a58`). This was the price of 2: a node that reaches one voter
    now keeps its lease, but cannot protect anything, and each of its commits held its range for 8 s. After
-   2 s of that, its writes fail at once.
+   2 s of that, its writes were made to fail at once (but see 6).
 4. **So did a stranded reader** (`a5c21e6`). An `update` must read first, and a read keeps trying for a
    minute, since its failure kills a program with a view. CI showed it once. With
    `--faults partial,stranded --workers 1 --seconds 200`, ring locks were held for as long as the cut lasted,
@@ -68,6 +68,9 @@ catches it in CI, as a `RangeLost` with no excuse.
    connections that failed.
 5. **`create_snapshot` could raise `Unavailable` after making the snapshot** (`e94f165`), if the node died
    between that and opening it. This was found while writing the catalog's client, not by a run.
+6. **A commit was refused after the links were back**, twice in 46 episodes, while status said healthy. The
+   network takes up to a second to notice, and the fix for 3 went by what the node had seen before. Each
+   write now waits 1.5 s of its own, which is also less code.
 
 Once it was the checker that was wrong: a frozen client died of SIGHUP, as a stopped process does when the
 shell that started its process group ends. Clients now have sessions of their own.

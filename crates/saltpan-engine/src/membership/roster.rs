@@ -1,7 +1,6 @@
 //! Who is in the pool, as last heard, and what this node has seen of each of them since.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -19,8 +18,6 @@ const SUSPECT_FOR: Duration = Duration::from_secs(3);
 pub(crate) struct Roster {
     membership: watch::Sender<Arc<Membership>>,
     peers: Mutex<BTreeMap<NodeId, Peer>>,
-    /// From when to when this node has kept finding too few peers that answer.
-    stranded: Mutex<Option<Range<Duration>>>,
     /// With the version of the membership that they were laid out for.
     rings: Mutex<(Version, Arc<Rings>)>,
     placements: AtomicU64,
@@ -38,7 +35,6 @@ impl Roster {
         Self {
             membership: watch::Sender::new(Arc::new(membership)),
             peers: Mutex::default(),
-            stranded: Mutex::default(),
             rings: Mutex::default(),
             placements: AtomicU64::new(0),
         }
@@ -108,15 +104,6 @@ impl Roster {
     pub fn suspects(&self, now: Duration) -> BTreeSet<NodeId> {
         let peers = self.peers.lock();
         peers.iter().filter(|(_, peer)| now < peer.suspect_until).map(|(&id, _)| id).collect()
-    }
-
-    /// Notes that too few peers answered, and returns for how long that has been so.
-    pub fn note_stranded(&self, now: Duration) -> Duration {
-        let mut stranded = self.stranded.lock();
-        let ongoing = stranded.as_ref().filter(|span| now < span.end + SUSPECT_FOR);
-        let since = ongoing.map_or(now, |span| span.start);
-        *stranded = Some(since..now);
-        now - since
     }
 
     pub fn load(&self, node: NodeId) -> Load {

@@ -18,9 +18,10 @@ use crate::node::{Node, PATIENCE, RETRY_PAUSE};
 
 /// Collection may be about to make room.
 const WAIT_FOR_SPACE: Duration = Duration::from_secs(3);
-/// A node that reaches the directory but hardly any holder keeps its lease, and so its locks. After
-/// this long its writes fail at once, or each would keep healthy nodes waiting for all of `PATIENCE`.
-const WAIT_WHILE_STRANDED: Duration = Duration::from_secs(2);
+/// A node that reaches the directory but hardly any holder keeps its lease, and so its locks. Its
+/// writes fail after this long, or each would keep healthy nodes waiting for all of `PATIENCE`. Not
+/// sooner, since the network takes up to a second to find that a link is back.
+const WAIT_WHILE_STRANDED: Duration = Duration::from_millis(1500);
 /// How far a holder of a small shard may lag behind the others before another takes its place. A
 /// large one may be waiting for credit, which is no fault, and is dear to send again.
 const MAX_LAG: Duration = Duration::from_millis(500);
@@ -85,7 +86,9 @@ impl Protector<'_> {
                         .into(),
                 ));
             }
-            if self.is_stranded(&failed) {
+            // Two peers may be down without the directory knowing yet. If more, it is this node.
+            let silent = failed.iter().filter(|&&(_, failure)| failure == Failure::Unresponsive);
+            if silent.count() > 2 && stuck_for >= WAIT_WHILE_STRANDED {
                 return Err(Error::Refused(
                     "its node can reach too few others to protect the data; run `saltpan doctor`"
                         .into(),
@@ -99,13 +102,6 @@ impl Protector<'_> {
             failed.clear();
             sleep(RETRY_PAUSE).await;
         }
-    }
-
-    /// Two peers may be down without the directory knowing yet. If more are silent, it is this node.
-    fn is_stranded(&self, failed: &[(NodeId, Failure)]) -> bool {
-        let silent = failed.iter().filter(|&&(_, failure)| failure == Failure::Unresponsive);
-        silent.count() > 2
-            && self.node.roster.note_stranded(self.node.host.now()) >= WAIT_WHILE_STRANDED
     }
 
     /// A holder for every position, changing the layout if it must. Suspects are a last resort.

@@ -12,8 +12,8 @@ use crate::membership::Job;
 use crate::node::Node;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// Long enough for the reader to learn that repair has moved an extent.
-const LOOKS_IN_A_ROW: u32 = 5;
+/// Long enough for the reader to learn that repair has moved an extent, or a link is back.
+const LOOKS_IN_A_ROW: u32 = 6;
 
 /// Watches over a wait for the bytes of `plan`. Never returns.
 pub(super) async fn surrender_if_cut_off<T>(node: &Node, job: &Job, plan: &Plan) -> T {

@@ -35,3 +35,23 @@ fn a_writer_that_cannot_read_gives_up_its_locks_and_still_gets_the_right_bytes()
         assert!(matches!(stuck.commit(range), Err(Error::Refused(_))));
     }
 }
+
+#[test]
+fn a_write_is_refused_only_after_its_own_wait_for_the_links_to_return() {
+    let pool = Pool::start(5);
+    let mut program = pool.connect(0);
+    let array = program.create("a", 1, 0o644);
+    let mut write = || {
+        let range = program.begin(array, Intent::Write(Index::default())).unwrap();
+        program.send_store(range, 1, 0, 0);
+        program.commit(range)
+    };
+    pool.meddle(Meddling { stranded: Some("node-0"), ..Meddling::default() });
+    assert!(matches!(write(), Err(Error::Refused(_))));
+    std::thread::scope(|scope| {
+        let next = scope.spawn(write);
+        std::thread::sleep(Duration::from_millis(300));
+        pool.meddle(Meddling::default());
+        next.join().unwrap().unwrap();
+    });
+}
