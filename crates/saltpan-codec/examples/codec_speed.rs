@@ -4,7 +4,7 @@
 
 use std::time::Instant;
 
-use saltpan_codec::{Decoder, Encoder, FRAME_BYTES, Grain};
+use saltpan_codec::{Decoder, Encoder, FRAME_BYTES, Grain, Learnt};
 
 /// As in a stand-in's extents, every frame of this many bytes counts as its longest.
 const EXTENT_BYTES: usize = 6 << 20;
@@ -20,7 +20,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (mut longest, mut encode_s, mut decode_s) = (0, f64::MAX, f64::MAX);
     for _ in 0..ROUNDS {
         let (started, mut encoder) =
-            (Instant::now(), Encoder::new(Grain { item_bytes: 4, row_bytes }));
+            (Instant::now(), Encoder::new(Grain { item_bytes: 4, row_bytes }, Learnt::default()));
         encoded.clear();
         for frame in plain.chunks(FRAME_BYTES) {
             let frame = encoder.encode(frame).ok_or("it does not shrink")?;

@@ -19,11 +19,17 @@ const MAX_SEARCHES: u32 = 8;
 /// Encodes frames that are expected to be alike: those of one extent, or one block.
 pub struct Encoder {
     grain: Grain,
-    recipe: Option<Recipe>,
+    learnt: Learnt,
     searches: u32,
+    work: Work,
+}
+
+/// What has suited some data so far. An encoder that starts from it is spared a search.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Learnt {
+    recipe: Option<Recipe>,
     /// The longest that a frame came to just after a search.
     expected_bytes: usize,
-    work: Work,
 }
 
 struct Work {
@@ -40,23 +46,30 @@ struct Words {
 }
 
 impl Encoder {
-    /// An encoder that has not seen any data yet.
-    pub fn new(grain: Grain) -> Self {
+    /// An encoder for data like that from which this was `learnt`, if any.
+    pub fn new(grain: Grain, learnt: Learnt) -> Self {
         // LZ4 asks for room for its worst case.
         let encoded = vec![0; 2 * FRAME_BYTES];
         let work = Work { words: Words::default(), plane: Vec::new(), encoded };
-        Self { grain, recipe: None, searches: 0, expected_bytes: 0, work }
+        Self { grain, learnt, searches: 0, work }
+    }
+
+    /// What suits the data so far.
+    pub fn learnt(&self) -> Learnt {
+        self.learnt
     }
 
     /// A frame of at most [`FRAME_BYTES`], unless it would take over [`LARGEST_ENCODED_BYTES`].
     pub fn encode(&mut self, frame: &[u8]) -> Option<&[u8]> {
-        let mut len = self.recipe.map_or(usize::MAX, |recipe| self.work.encode(recipe, frame));
+        let Learnt { recipe, expected_bytes } = self.learnt;
+        let mut len = recipe.map_or(usize::MAX, |recipe| self.work.encode(recipe, frame));
         // The data has changed its nature: from land to sea, say.
-        if len > self.expected_bytes + self.expected_bytes / 8 && self.searches < MAX_SEARCHES {
+        if len > expected_bytes + expected_bytes / 8 && self.searches < MAX_SEARCHES {
             self.searches += 1;
-            let recipe = *self.recipe.insert(self.work.search(frame, self.grain));
+            let recipe = self.work.search(frame, self.grain);
             len = self.work.encode(recipe, frame);
-            self.expected_bytes = self.expected_bytes.max(len.min(FRAME_BYTES));
+            let expected_bytes = expected_bytes.max(len.min(FRAME_BYTES));
+            self.learnt = Learnt { recipe: Some(recipe), expected_bytes };
         }
         (len <= LARGEST_ENCODED_BYTES).then(|| &self.work.encoded[..len])
     }

@@ -16,7 +16,7 @@ mod word;
 use saltpan_proto::Opened;
 
 pub use self::decoder::Decoder;
-pub use self::encoder::Encoder;
+pub use self::encoder::{Encoder, Learnt};
 
 /// The most that is encoded at once.
 pub const FRAME_BYTES: usize = saltpan_proto::FRAME_BYTES as usize;

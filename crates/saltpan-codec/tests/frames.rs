@@ -1,7 +1,7 @@
 //! Whatever is encoded comes back to the bit, and nothing makes the decoder panic.
 
 use proptest::prelude::*;
-use saltpan_codec::{Decoder, Encoder, FRAME_BYTES, Grain};
+use saltpan_codec::{Decoder, Encoder, FRAME_BYTES, Grain, Learnt};
 use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(Clone, Debug)]
@@ -46,7 +46,7 @@ fn any_field() -> impl Strategy<Value = Field> {
 }
 
 fn encoded_len(field: &Field, grain: Grain) -> Option<usize> {
-    Encoder::new(grain).encode(&field.bytes(FRAME_BYTES)).map(<[u8]>::len)
+    Encoder::new(grain, Learnt::default()).encode(&field.bytes(FRAME_BYTES)).map(<[u8]>::len)
 }
 
 #[test]
@@ -77,7 +77,7 @@ proptest! {
     ) {
         let grain = wrong_hint
             .map_or(fields[0].0.grain(), |(item_bytes, row_bytes)| Grain { item_bytes, row_bytes });
-        let (mut encoder, mut decoder) = (Encoder::new(grain), Decoder::default());
+        let (mut encoder, mut decoder) = (Encoder::new(grain, Learnt::default()), Decoder::default());
         for (field, len) in fields {
             let source = [vec![0; from], field.bytes(len)].concat();
             let Some(mut encoded) = encoder.encode(&source[from..]) else { continue };
@@ -93,7 +93,7 @@ proptest! {
         len in 1usize..9000,
         flips in any::<[(usize, u8); 3]>(),
     ) {
-        let mut encoded = Encoder::new(field.grain()).encode(&field.bytes(len)).unwrap().to_vec();
+        let mut encoded = Encoder::new(field.grain(), Learnt::default()).encode(&field.bytes(len)).unwrap().to_vec();
         let encoded_len = encoded.len();
         flips.iter().for_each(|&(at, bits)| encoded[at % encoded_len.min(1 + at % 64)] ^= bits);
         Decoder::default().decode(&mut &encoded[..], &mut vec![0; len]);

@@ -136,6 +136,7 @@ pub(crate) struct Wanted<'a> {
     pub arena: &'a Arc<Arena>,
     pub key: Key,
     pub len: u64,
+    pub shape: Shape,
     /// Given for a whole block of an array.
     pub place: Option<(Place, &'a Plan)>,
     pub purpose: Purpose,
@@ -154,7 +155,7 @@ impl Blocks {
         Self { host, memory_bytes, cache: Mutex::new(Cache::new(0)), arenas: Mutex::default() }
     }
 
-    /// A user's arena, or that of the blocks kept for peers, which no program is ever given.
+    /// A user's arena, or that of the compressed blocks and those kept for peers, which no program is ever given.
     pub fn arena(&self, uid: Option<u32>) -> io::Result<Arc<Arena>> {
         let mut arenas = self.arenas.lock();
         if let Some(arena) = arenas.get(&uid).and_then(Weak::upgrade) {
@@ -210,9 +211,9 @@ impl Blocks {
 
     /// The wanted block, or else memory reserved for it, if its claim is strong enough.
     pub fn reserve(self: &Arc<Self>, wanted: &Wanted, claim: Claim) -> Option<Lease> {
-        let Wanted { arena, key, len, place, purpose } = *wanted;
+        let Wanted { arena, key, len, shape, place, purpose } = *wanted;
         let bytes = u64::from(key.lead)..u64::from(key.lead) + len;
-        let charge_bytes = Arena::charge_bytes(self.memory_bytes, &bytes);
+        let charge_bytes = Arena::charge_bytes(self.memory_bytes, shape, &bytes);
         let (mut cache, now) = (self.cache.lock(), self.host.now());
         if let Some(lease) = self.hold(&mut cache, now, key, purpose) {
             return Some(lease);
@@ -220,7 +221,6 @@ impl Blocks {
         let mut evicted = Vec::new();
         let admitted = cache.make_room(now, charge_bytes, (purpose, claim), &mut evicted);
         let mut frames: Vec<_> = evicted.into_iter().filter_map(Block::evicted).collect();
-        let shape = Shape::for_len(len);
         let warm = frames.iter().position(|old| shape == Shape::Whole && old.is_reusable_in(arena));
         let frame = admitted.then(|| match warm {
             Some(at) => Some(frames.swap_remove(at)),

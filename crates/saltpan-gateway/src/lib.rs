@@ -45,6 +45,8 @@ pub struct GatewayConfig {
     pub cgroup: Option<PathBuf>,
     /// The most flash to spend on disposable copies of other nodes' blocks. Zero makes none.
     pub flash_cache_bytes: u64,
+    /// Whether blocks that do not all fit in memory are kept there compressed.
+    pub compress: bool,
 }
 
 /// What all sessions share.

@@ -27,7 +27,11 @@ pub fn allowances(room: u32, programs: &[(Want, u32)]) -> Vec<u32> {
     let flowing: Vec<_> = wants().map(|want| want.flowing).collect();
     raise_evenly(&mut granted, &flowing, room - room / 3);
 
-    let is_resident = |at: usize| programs[at].1 >= programs[at].0.most;
+    // What a program wants wavers by a few slots, which must not cost it its place.
+    let is_resident = |at: usize| {
+        let (want, allowance) = programs[at];
+        allowance >= want.most - want.most.saturating_sub(want.flowing) / 4
+    };
     let mut order: Vec<_> = (0..programs.len()).collect();
     order.sort_by_key(|&at| (!is_resident(at), programs[at].0.most));
     for at in order {

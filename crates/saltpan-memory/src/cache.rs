@@ -12,16 +12,29 @@ use crate::track::Worth;
 
 /// Small and random reads may keep this fraction of the cache from sweeps.
 const LOOSE_SHARE: u64 = 32;
+/// See [`Cache::has_room_for_copy`].
+const FLOAT_BLOCKS: u64 = 8;
 
-/// Names immutable bytes in one user's slot. Nothing is ever invalidated: new bytes, new key.
+/// Names immutable bytes in one slot. Nothing is ever invalidated: new bytes, new key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Key {
-    /// Whose memory it is in. None for a block that is kept for a peer.
-    pub uid: Option<u32>,
+    /// Whose memory it is in.
+    pub owner: Owner,
     /// Which bytes.
     pub content: u128,
     /// Where in the slot they start.
     pub lead: u32,
+}
+
+/// Whom a cached block is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Owner {
+    /// A user's programs, which may map it.
+    User(u32),
+    /// A peer that has no room for it.
+    Peer,
+    /// The node itself, which keeps it compressed.
+    Node,
 }
 
 /// A whole block of an array, in one user's memory, at whatever version.
@@ -67,6 +80,8 @@ pub enum Claim {
     Ahead(u64),
     /// May be wanted later. Displaces only blocks with no foreseen use.
     Spare,
+    /// Likewise, but as the only copy nearby it also displaces blocks that have another.
+    Copy,
 }
 
 struct Entry<T> {
@@ -194,6 +209,14 @@ impl<T> Cache<T> {
         Some((&entry.key, &entry.value))
     }
 
+    /// Whether a compressed copy would fit, and leave some whole blocks that cost little to lose.
+    /// Windows swell and shrink, and without those they would push the copies out again.
+    pub fn has_room_for_copy(&self, now: Duration) -> bool {
+        let free_blocks = self.capacity_bytes.saturating_sub(self.bytes) / BLOCK_BYTES;
+        let wanted = FLOAT_BLOCKS.saturating_sub(free_blocks) as usize;
+        self.shelves.cheap(now).take(wanted).count() == wanted
+    }
+
     /// Evicts what a new block of `bytes` is entitled to displace, into `evicted`. Returns whether
     /// the block may now be inserted.
     pub fn make_room(
@@ -260,11 +283,17 @@ impl<T> Cache<T> {
             _ => false,
         };
         if !still_read {
-            self.reshelve(id, |_| Shelf::Dead);
+            self.mark_dead(id);
         }
     }
 
-    /// A nearer tier now has this block, which makes it cheaper to lose than its neighbours.
+    /// Nobody will ask for this block again.
+    pub fn mark_dead(&mut self, id: EntryId) {
+        self.reshelve(id, |_| Shelf::Dead);
+    }
+
+    /// A nearer tier now has this block, or it would fit in less room. Either makes it cheaper to
+    /// lose than its neighbours.
     pub fn mark_copied(&mut self, id: EntryId) {
         self.reshelve(id, |shelf| match shelf {
             Shelf::Track { track, tick, .. } => Shelf::Track { track, tick, copied: true },
@@ -296,6 +325,7 @@ impl<T> Cache<T> {
         match (claim, worth) {
             (Claim::Owed | Claim::Demand, _) => true,
             (_, Worth::Dead | Worth::Guest(_) | Worth::Spent(_)) => true,
+            (Claim::Copy, Worth::Copied(_)) => true,
             (
                 Claim::Ahead(ticks),
                 Worth::Copied(Reverse(wait)) | Worth::Expected(Reverse(wait)),
@@ -349,7 +379,7 @@ impl<T> Cache<T> {
         let entry = self.remove(id);
         self.shelves.take(id, entry.shelf, entry.bytes);
         if let Shelf::Track { track, .. } = entry.shelf
-            && !matches!(worth, Worth::Dead | Worth::Spent(_))
+            && !matches!(worth, Worth::Dead | Worth::Spent(_) | Worth::Copied(_))
             && let Some(track) = self.shelves.track_mut(track)
         {
             track.handle_overflow();

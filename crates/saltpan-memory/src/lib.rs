@@ -15,6 +15,6 @@ mod track;
 
 pub use allowance::{Want, allowances};
 pub use budget::{Budget, Usage};
-pub use cache::{Cache, Claim, EntryId, Key, Place, Purpose};
+pub use cache::{Cache, Claim, EntryId, Key, Owner, Place, Purpose};
 pub use course::{Course, Direction, TrackId};
 pub use referrals::Referrals;

@@ -56,7 +56,7 @@ impl Referrals {
 mod tests {
     use super::*;
 
-    const KEY: Key = Key { uid: Some(1), content: 7, lead: 0 };
+    const KEY: Key = Key { owner: crate::Owner::User(1), content: 7, lead: 0 };
 
     #[test]
     fn hazard_14_nobody_sends_a_hot_block_more_than_twice() {

@@ -81,6 +81,13 @@ impl Shelves {
         dead.or_else(guest).or_else(|| self.own_victim(now, loose_share_bytes))
     }
 
+    /// The idle blocks that nobody expects to use, or that have a copy.
+    pub fn cheap(&self, now: Duration) -> impl Iterator<Item = EntryId> {
+        let guests = self.guests.iter().map(|&(_, id)| id);
+        let on_tracks = self.tracks.values().flat_map(move |track| track.cheap(now));
+        self.dead.iter().copied().chain(guests).chain(on_tracks)
+    }
+
     /// The block that a new guest would displace: never one that somebody expects to use.
     pub fn victim_for_guest(&self, now: Duration, loose_share_bytes: u64) -> Option<EntryId> {
         match self.victim(now, loose_share_bytes)? {

@@ -1,7 +1,7 @@
 //! The idle blocks of one range, and which of them the cache could best do without.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, btree_set};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -68,25 +68,29 @@ impl Track {
         self.idle.into_iter().flatten().map(|(_, id)| id)
     }
 
+    /// Its idle blocks that are not expected to be used, or that have a copy.
+    pub fn cheap(&self, now: Duration) -> impl Iterator<Item = EntryId> {
+        let expected = self.course.expected(now);
+        let kinds =
+            [(true, 0..u64::MAX), (false, 0..expected.start), (false, expected.end..u64::MAX)];
+        kinds.into_iter().flat_map(|(copied, ticks)| self.passed(copied, ticks)).map(|&(_, id)| id)
+    }
+
     /// Its least valuable idle block.
     pub fn victim(&self, now: Duration) -> Option<(Worth, EntryId)> {
         let expected = self.course.expected(now);
-        let trailing_from = self.course.trailing_from();
-        let within = |copied: bool, ticks: Range<u64>| {
-            let end = ticks.end.min(trailing_from);
-            self.idle[usize::from(copied)]
-                .range((ticks.start.min(end), EntryId::FIRST)..(end, EntryId::FIRST))
-        };
         let spent = || {
             let (_, id) = [0..expected.start, expected.end..u64::MAX]
                 .into_iter()
-                .flat_map(|ticks| [within(true, ticks.clone()).next(), within(false, ticks).next()])
+                .flat_map(|ticks| {
+                    [true, false].map(|copied| self.passed(copied, ticks.clone()).next())
+                })
                 .flatten()
                 .min()?;
             Some((Worth::Spent(self.course.visited_at()), *id))
         };
         let furthest = |copied: bool, worth: fn(Reverse<Duration>) -> Worth| {
-            let &(tick, id) = within(copied, expected.clone()).next_back()?;
+            let &(tick, id) = self.passed(copied, expected.clone()).next_back()?;
             Some((worth(Reverse(self.course.wait_for(tick))), id))
         };
         let trailing = || {
@@ -97,5 +101,12 @@ impl Track {
             .or_else(|| furthest(true, Worth::Copied))
             .or_else(|| furthest(false, Worth::Expected))
             .or_else(trailing)
+    }
+
+    /// The idle blocks of these ticks that every stream has passed.
+    fn passed(&self, copied: bool, ticks: Range<u64>) -> btree_set::Range<'_, (u64, EntryId)> {
+        let end = ticks.end.min(self.course.trailing_from());
+        self.idle[usize::from(copied)]
+            .range((ticks.start.min(end), EntryId::FIRST)..(end, EntryId::FIRST))
     }
 }

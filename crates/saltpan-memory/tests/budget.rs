@@ -56,6 +56,8 @@ fn a_resident_view_is_not_put_out_by_jitter_or_by_a_newcomer_that_is_smaller() {
     assert_eq!(allowances(130, &[resident]), [120]);
     assert_eq!(allowances(130, &[want(6, 16, 120)]), [16]);
     assert_eq!(allowances(180, &[resident, want(6, 16, 100)]), [120, 16]);
+    let grown = (Want { most: 122, ..resident.0 }, resident.1);
+    assert_eq!(allowances(180, &[grown, want(6, 16, 100)]), [122, 16]);
 }
 
 #[test]

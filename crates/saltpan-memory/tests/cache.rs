@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use proptest::prelude::*;
-use saltpan_memory::{Cache, Claim, Direction, EntryId, Key, Place, Purpose, TrackId};
+use saltpan_memory::{Cache, Claim, Direction, EntryId, Key, Owner, Place, Purpose, TrackId};
 use saltpan_proto::{ArrayId, BLOCK_BYTES};
 
 /// A cache whose values are the blocks' contents, and a clock that steps at every use.
@@ -14,7 +14,7 @@ struct Bench {
 }
 
 fn key(content: u128) -> Key {
-    Key { uid: Some(0), content, lead: 0 }
+    Key { owner: Owner::User(0), content, lead: 0 }
 }
 
 impl Bench {

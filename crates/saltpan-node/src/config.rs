@@ -59,7 +59,7 @@ pub struct Config {
     pub data_threads: Option<NonZeroUsize>,
     /// The most data shards in a Reed–Solomon stripe. With 1, everything is kept as three copies.
     pub data_shards: Option<u8>,
-    /// Whether to compress extents that shrink.
+    /// Whether to compress data that shrinks, on flash and in a crowded cache.
     pub compress: Option<bool>,
     /// The size of a full extent's shards.
     pub shard_size: Option<Size>,

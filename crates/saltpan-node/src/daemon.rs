@@ -144,6 +144,7 @@ impl Parts {
             memory_bytes: config.memory.0,
             cgroup: config.cgroup,
             flash_cache_bytes,
+            compress: config.compress.unwrap_or(true),
         };
         let programs = tokio::net::UnixListener::from_std(programs)?;
         saltpan_gateway::serve(engine, programs, dir.disk(flash_dir::CACHE, &metrics)?, gateway)

@@ -88,11 +88,20 @@ impl Budget {
             window.reach.depth = depth.min(affordable_depth);
         }
 
+        // If large views that are read together cannot all be whole, the node makes more of the
+        // memory than one of them would: it can keep their blocks compressed.
+        let large_read = |window: &Window| {
+            let slots = window.whole_slots().filter(|_| !window.frames.is_writable());
+            slots.filter(|&slots| slots > self.trail.moving)
+        };
+        let crowded = windows.iter().filter_map(|w| large_read(w)).sum::<u64>() > self.trail.whole;
+
         // The oldest views come first, so that one that is whole is not pushed out by a newer one.
         let (mut most, mut whole_slots) = (flowing, 0);
         for (window, own) in windows.iter_mut().zip(own_flowing) {
-            let slots =
-                window.whole_slots().filter(|slots| whole_slots + slots <= self.trail.whole);
+            let slots = (window.whole_slots())
+                .filter(|slots| whole_slots + slots <= self.trail.whole)
+                .filter(|_| !crowded || large_read(window).is_none());
             if let Some(slots) = slots {
                 whole_slots += slots;
                 most += slots - own;

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, Bytes};
-use saltpan_codec::{Decoder, Encoder, FRAME_BYTES, Grain, LARGEST_ENCODED_BYTES};
+use saltpan_codec::{Decoder, Encoder, FRAME_BYTES, Grain, LARGEST_ENCODED_BYTES, Learnt};
 use saltpan_runtime::Buffer;
 
 use super::FetchError;
@@ -34,7 +34,8 @@ impl Stored {
 
     /// Gives up at the first frame that does not shrink, so noise costs almost nothing.
     pub async fn compress(plain: Bytes, grain: Grain) -> Self {
-        let (mut encoder, frame_count) = (Encoder::new(grain), plain.len().div_ceil(FRAME_BYTES));
+        let (mut encoder, frame_count) =
+            (Encoder::new(grain, Learnt::default()), plain.len().div_ceil(FRAME_BYTES));
         let (mut packed, mut ends) = (None, vec![0]);
         for (number, frame) in plain.chunks(FRAME_BYTES).enumerate() {
             let Some(encoded) = encoder.encode(frame) else { return Self::verbatim(plain) };

@@ -5,12 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use saltpan_codec::Grain;
 use saltpan_memory::{Direction, Place, Purpose, TrackId};
 use saltpan_proto::local::{BlockGrid, Hints};
 use saltpan_proto::{BLOCK_BYTES, Error, Opened, Result};
 
 use super::turns::Turns;
 use crate::blocks::Blocks;
+use crate::tiers::Compressor;
 
 /// A range of fewer blocks is a small read, not a sweep.
 const MIN_SWEPT_BLOCKS: u64 = 3;
@@ -19,6 +21,7 @@ pub(super) struct OpenRange {
     pub grid: BlockGrid,
     pub writable: bool,
     pub turns: Arc<Turns>,
+    pub compressor: Compressor,
     hints: Hints,
     identity: u64,
     /// Where its first block lies, if its blocks are on the array's own grid.
@@ -40,6 +43,7 @@ impl OpenRange {
             grid: BlockGrid::of(selection),
             writable,
             turns: Arc::default(),
+            compressor: Compressor::new(Grain::of(opened)),
             hints,
             identity: hasher.finish(),
             first_place: on_grid.then_some(Place { uid, array: array.id, block }),

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use saltpan_engine::{Plan, Urgency};
-use saltpan_memory::{Claim, Direction, Key, Place, Purpose};
+use saltpan_memory::{Claim, Direction, Key, Owner, Place, Purpose};
 use saltpan_proto::local::{RangeRef, Reply};
 use saltpan_proto::{Error, Result};
+use saltpan_runtime::Buffer;
 use tokio::time::Instant;
 
 use super::Session;
@@ -121,8 +122,16 @@ async fn load_into(session: &Session, request: &mut Request, out: &mut [u8]) -> 
         false => request.reserve(session, Claim::Demand),
     };
     let Some(lease) = lease else {
-        let (txn, plan) = (&request.txn.engine, &request.plan);
-        let tier = session.gateway.tiers.read(txn, plan, out, Urgency::Demand).await?;
+        let (tiers, txn, plan) = (&session.gateway.tiers, &request.txn.engine, &request.plan);
+        let tier = match tiers.read_compressed(plan, request.purpose, out) {
+            Some(copy) => {
+                if about_to_change {
+                    session.gateway.blocks.policy(|cache, _| cache.mark_dead(copy.id));
+                }
+                Figure::MemoryHitBytes
+            }
+            None => tiers.read(txn, plan, out, Urgency::Demand).await?,
+        };
         session.account.add(tier, plan.len());
         return Ok(());
     };
@@ -171,7 +180,7 @@ impl Request {
 
     fn key(&self, session: &Session) -> Key {
         let lead = self.in_slot.start as u32;
-        Key { uid: Some(session.user.uid), content: self.plan.key(), lead }
+        Key { owner: Owner::User(session.user.uid), content: self.plan.key(), lead }
     }
 
     /// The block's place in the array, and whether the request is for all of it.
@@ -189,13 +198,14 @@ impl Request {
         })
     }
 
-    pub fn reserve(&self, session: &Session, claim: Claim) -> Option<Lease> {
+    fn reserve(&self, session: &Session, claim: Claim) -> Option<Lease> {
         self.find(session).or_else(|| {
             let place = self.place().filter(|&(_, whole)| whole);
             let wanted = Wanted {
                 arena: &session.arena,
                 key: self.key(session),
                 len: self.plan.len(),
+                shape: Shape::for_len(self.plan.len()),
                 place: place.map(|(place, _)| (place, &self.plan)),
                 purpose: self.purpose,
             };
@@ -204,7 +214,7 @@ impl Request {
     }
 
     /// Fills a reserved block unless another does, and returns the tier that was read if so.
-    pub async fn fetch(
+    async fn fetch(
         &self,
         session: &Session,
         lease: &Lease,
@@ -214,12 +224,39 @@ impl Request {
         tiers.fill(txn, &self.plan, lease, urgency, self.purpose).await
     }
 
+    /// Caches a block that was just written: compressed if memory is short, and only in room that
+    /// has no better use.
+    pub async fn keep(&self, session: &Session) {
+        let (tiers, compressor) = (&session.gateway.tiers, &self.txn.ranges[self.range].compressor);
+        let is_whole = Shape::for_len(self.plan.len()) == Shape::Whole;
+        if let Some(copies) = &tiers.compressed
+            && is_whole
+            && compressor.shrinks()
+            && tiers.is_crowded()
+        {
+            let mut plain = Buffer::new(self.plan.len() as usize);
+            if copies.has_room()
+                && self.txn.engine.read(&self.plan, &mut plain, Urgency::Demand).await.is_ok()
+            {
+                copies.keep((self.plan.key(), &plain), compressor, self.purpose).await;
+            }
+            if compressor.shrinks() {
+                return;
+            }
+        }
+        if let Some(lease) = self.reserve(session, Claim::Spare) {
+            let _ = self.fetch(session, &lease, Urgency::Demand).await;
+        }
+    }
+
     /// Makes sure that a block holds its bytes, for a program's use. Returns whether it was fetched.
     async fn fill(&self, session: &Session, lease: &Lease, urgency: Urgency) -> Result<bool> {
         let tier = self.fetch(session, lease, urgency).await?;
         session.account.add(tier.unwrap_or(Figure::MemoryHitBytes), self.plan.len());
-        if !self.txn.ranges[self.range].writable {
-            session.gateway.tiers.keep_nearer(lease, &self.plan, self.purpose).await;
+        let range = &self.txn.ranges[self.range];
+        if !range.writable {
+            let tiers = &session.gateway.tiers;
+            tiers.keep_nearer(lease, &self.plan, &range.compressor, self.purpose).await;
         }
         Ok(tier.is_some())
     }

@@ -6,8 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{FutureExt, future};
-use saltpan_engine::Urgency;
-use saltpan_memory::{Claim, Direction};
+use saltpan_memory::Direction;
 use saltpan_proto::local::{Handle, RangeRef, Reply};
 use saltpan_proto::{Error, Result};
 use tokio::time::{Instant, timeout};
@@ -98,10 +97,8 @@ async fn keep_written(session: &Session, txn: Arc<OpenTxn>, range: usize, block:
     // The bytes come back from the engine's buffer: the workspace may have changed since.
     let Ok(mut request) = Request::plan(txn, range, packed).await else { return };
     request.visit(session, Direction::Writing);
-    if !request.is_zeros()
-        && let Some(lease) = request.reserve(session, Claim::Spare)
-    {
-        let _ = request.fetch(session, &lease, Urgency::Demand).await;
+    if !request.is_zeros() {
+        request.keep(session).await;
     }
 }
 

@@ -25,7 +25,7 @@ const MAX_SPARSE_BYTES: u64 = BLOCK_BYTES / 4;
 pub(crate) enum Shape {
     /// All its pages, mapped in the node, and passed from block to block without being freed.
     Whole,
-    /// A few pages, reached by system calls, because mapping them would cost more in page tables.
+    /// Only some pages, reached by system calls, because mapping them would cost more in page tables.
     Sparse,
 }
 
@@ -60,8 +60,8 @@ impl Arena {
     }
 
     /// What `bytes` of a slot cost the budget.
-    pub fn charge_bytes(memory_bytes: u64, bytes: &Range<u64>) -> u64 {
-        match Shape::for_len(bytes.end - bytes.start) {
+    pub fn charge_bytes(memory_bytes: u64, shape: Shape, bytes: &Range<u64>) -> u64 {
+        match shape {
             Shape::Whole => BLOCK_BYTES,
             Shape::Sparse => {
                 // One more page for its entries in our index and the kernel's; and never so little

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use saltpan_memory::{Claim, Key, Purpose, Referrals};
+use saltpan_memory::{Claim, Key, Owner, Purpose, Referrals};
 use saltpan_proto::{BLOCK_BYTES, NodeId};
 use saltpan_runtime::{Handler, Host, Message};
 use serde::{Deserialize, Serialize};
@@ -62,7 +62,7 @@ impl Lender {
     async fn answer(&self, request: Message) -> Option<Message> {
         let blocks = self.blocks.upgrade()?;
         let Request::V1(ask) = request.decode().ok()?;
-        let key = |content| Key { uid: None, content, lead: 0 };
+        let key = |content| Key { owner: Owner::Peer, content, lead: 0 };
         let (held, body) = match ask {
             Ask::Spare => (false, None),
             Ask::Put { content, stay } => {
@@ -74,7 +74,7 @@ impl Lender {
                 (body.is_some(), body)
             }
             Ask::Who { uid, content, lead, reader } => {
-                let key = Key { uid: Some(uid), content, lead };
+                let key = Key { owner: Owner::User(uid), content, lead };
                 return Some(Message::new(&self.referrals.lock().handle_reader(
                     self.host.now(),
                     key,
@@ -82,7 +82,8 @@ impl Lender {
                 )));
             }
             Ask::Relay { uid, content, lead } => {
-                let body = once_filled(&blocks, Key { uid: Some(uid), content, lead }).await;
+                let body =
+                    once_filled(&blocks, Key { owner: Owner::User(uid), content, lead }).await;
                 (body.is_some(), body)
             }
         };
@@ -102,7 +103,8 @@ impl Lender {
             return None;
         }
         let purpose = Purpose::Guest(stay);
-        let wanted = Wanted { arena: &self.arena, key, len, place: None, purpose };
+        let wanted =
+            Wanted { arena: &self.arena, key, len, shape: Shape::Whole, place: None, purpose };
         let lease = blocks.reserve(&wanted, Claim::Spare)?;
         if let Some(mut filling) = lease.claim_fill().await {
             filling.frame().write(0, body).ok()?;

@@ -1,10 +1,11 @@
 //! The tiers between this node's memory and the durable copies.
 //!
 //! A range that will be swept again and does not fit in memory gets disposable copies of its
-//! blocks: in the memory of idle peers, or failing that on local flash. Copies are named by
-//! content and checksummed by the node that made them, so one that is missing, damaged or on a dead
-//! peer costs a read from the next tier and nothing else.
+//! blocks: compressed in this node's memory, in the memory of idle peers, or failing both on local
+//! flash. Copies are named by content, and those that leave this process are checksummed by it. So
+//! one that is missing, damaged or on a dead peer costs a read from the next tier and nothing else.
 
+mod compressed;
 mod flash;
 mod lender;
 mod peers;
@@ -20,6 +21,7 @@ use saltpan_memory::{Course, Key, Purpose};
 use saltpan_proto::{Error, Result};
 use saltpan_runtime::{Buffer, Disk, Host, Service};
 
+pub(crate) use self::compressed::{CompressedCopies, Compressor};
 use self::flash::FlashCopies;
 use self::lender::Lender;
 use self::peers::PeerCopies;
@@ -37,6 +39,7 @@ pub(crate) struct Tiers {
     engine: Engine,
     host: Host,
     blocks: Arc<Blocks>,
+    pub compressed: Option<CompressedCopies>,
     peers: Arc<PeerCopies>,
     flash: Option<Arc<FlashCopies>>,
 }
@@ -74,7 +77,12 @@ impl Tiers {
             None
         });
         let peers = Arc::new(PeerCopies::new(engine.clone(), config.memory_bytes));
-        Self { engine: engine.clone(), host, blocks: blocks.clone(), peers, flash }
+        let compressed = config.compress.then(|| CompressedCopies::new(blocks, host.metrics()));
+        let compressed = compressed.transpose().unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot keep compressed copies in memory");
+            None
+        });
+        Self { engine: engine.clone(), host, blocks: blocks.clone(), compressed, peers, flash }
     }
 
     /// Fills a reserved block, unless somebody else does. Returns the tier that was read, if any.
@@ -93,7 +101,7 @@ impl Tiers {
         let tier = match frame.shape() {
             Shape::Whole => {
                 let out = frame.bytes_mut(lease.bytes.clone());
-                self.read_block(txn, plan, out, urgency, (lease.key, self.reuse(purpose))).await?
+                self.read_block(txn, plan, out, urgency, (lease.key, purpose)).await?
             }
             Shape::Sparse => {
                 let mut buffer = Buffer::new(plan.len() as usize);
@@ -127,8 +135,12 @@ impl Tiers {
         plan: &Plan,
         out: &mut [u8],
         urgency: Urgency,
-        (key, reuse): (Key, Option<Reuse>),
+        (key, purpose): (Key, Purpose),
     ) -> Result<Figure> {
+        if self.read_compressed(plan, purpose, out).is_some() {
+            return Ok(Figure::MemoryHitBytes);
+        }
+        let reuse = self.reuse(purpose);
         if let Some(tier) =
             self.read_copy(plan, out, reuse.map_or(Duration::ZERO, |reuse| reuse.stay)).await
         {
@@ -146,6 +158,11 @@ impl Tiers {
         Ok(tier)
     }
 
+    /// Reads a compressed copy, if there is one, and gives it.
+    pub fn read_compressed(&self, plan: &Plan, purpose: Purpose, out: &mut [u8]) -> Option<Lease> {
+        self.compressed.as_ref()?.read(plan.key(), purpose, out)
+    }
+
     /// Reads a disposable copy, if there is one, and renews its stay.
     async fn read_copy(&self, plan: &Plan, out: &mut [u8], stay: Duration) -> Option<Figure> {
         let (tier, bytes) = match self.peers.get(plan.key(), stay).await {
@@ -157,20 +174,42 @@ impl Tiers {
     }
 
     /// Starts a copy of a block in a nearer tier than its holders' flash, if that will pay.
-    pub async fn keep_nearer(&self, lease: &Lease, plan: &Plan, purpose: Purpose) {
+    pub async fn keep_nearer(
+        &self,
+        lease: &Lease,
+        plan: &Plan,
+        compressor: &Compressor,
+        purpose: Purpose,
+    ) {
         let Some(reuse) = self.reuse(purpose) else { return };
-        let crowded = self.blocks.policy(|cache, now| cache.is_oversubscribed(now));
-        if !crowded || !lease.is_shareable() || lease.key.content != plan.key() {
+        let content = lease.key.content;
+        if !self.is_crowded() || !lease.is_shareable() || content != plan.key() {
             return;
         }
+        let compressed = match &self.compressed {
+            Some(copies) if copies.find(content, purpose).is_some() => true,
+            Some(copies) if copies.has_room() => {
+                copies.keep((content, lease.as_ref()), compressor, purpose).await.is_some()
+            }
+            _ => false,
+        };
+        // Peers get a copy in any case, since the compressed one may have to make way.
         let copied = self.peers.offer(lease, reuse.stay).await
+            || compressed
             || self
                 .flash
                 .as_ref()
                 .is_some_and(|flash| !plan.is_local() && flash.offer(lease, reuse));
-        if copied {
+        // Kept as it is, it would in time push out several compressed copies.
+        let wasteful = self.compressed.is_some() && compressor.shrinks();
+        if copied || wasteful {
             self.blocks.policy(|cache, _| cache.mark_copied(lease.id));
         }
+    }
+
+    /// Whether what will be used again does not fit in memory as it is.
+    pub fn is_crowded(&self) -> bool {
+        self.blocks.policy(|cache, now| cache.is_oversubscribed(now))
     }
 
     fn reuse(&self, purpose: Purpose) -> Option<Reuse> {

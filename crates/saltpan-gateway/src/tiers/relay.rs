@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use saltpan_engine::{Engine, Plan};
-use saltpan_memory::Key;
+use saltpan_memory::{Key, Owner};
 use saltpan_proto::NodeId;
 use saltpan_runtime::{Lane, Message, Service};
 use tokio::time::timeout;
@@ -22,7 +22,7 @@ const RELAY_WITHIN: Duration = Duration::from_secs(5);
 
 /// The block from another reader's memory, if its holder knows of one and it is still there.
 pub(super) async fn fetch(engine: &Engine, key: Key, plan: &Plan) -> Option<Bytes> {
-    let (uid, content, lead) = (key.uid?, key.content, key.lead);
+    let Key { owner: Owner::User(uid), content, lead } = key else { return None };
     let holder = plan.first_holder().filter(|_| !plan.is_local())?;
     let who = Ask::Who { uid, content, lead, reader: engine.node() };
     let source: Option<NodeId> =

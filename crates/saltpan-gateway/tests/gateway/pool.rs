@@ -125,8 +125,13 @@ async fn start_node(id: u32, dir: PathBuf, wires: &Arc<Wires>, flash_cache_bytes
     let listener = UnixListener::bind(dir.join("socket")).expect("a socket");
     fs::set_permissions(dir.join("socket"), Permissions::from_mode(0o777)).expect("it is ours");
     let cgroup = Some(dir.clone());
-    let config =
-        GatewayConfig { pool: POOL, memory_bytes: MEMORY_BYTES, cgroup, flash_cache_bytes };
+    let config = GatewayConfig {
+        pool: POOL,
+        memory_bytes: MEMORY_BYTES,
+        cgroup,
+        flash_cache_bytes,
+        compress: true,
+    };
     let serve = saltpan_gateway::serve(engine.clone(), listener, disk("cache"), config);
     Node { gateway: tokio::spawn(serve), dir, engine }
 }

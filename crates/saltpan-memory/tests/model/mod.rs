@@ -5,7 +5,7 @@ pub mod workloads;
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
-use saltpan_memory::{Cache, Claim, Direction, EntryId, Key, Place, Purpose, TrackId};
+use saltpan_memory::{Cache, Claim, Direction, EntryId, Key, Owner, Place, Purpose, TrackId};
 use saltpan_proto::{ArrayId, BLOCK_BYTES};
 
 /// How many blocks each view holds: the one in use, and those borrowed ahead of it.
@@ -135,7 +135,7 @@ impl Driver {
         }
         let content = *self.contents.entry(place).or_insert(fresh);
         self.uses.push(Use { content, written });
-        let names = (Key { uid: Some(0), content, lead: 0 }, Some(place));
+        let names = (Key { owner: Owner::User(0), content, lead: 0 }, Some(place));
         let purpose = self.cache.visit(self.now, view.track, block, content);
         if written {
             if !self.cache.is_full_for(view.track)
