@@ -1,6 +1,6 @@
 //! Turns lock requests into claims, and keeps the claims of waiters true as arrays change.
 
-use saltpan_proto::directory::{Answer, Applied, LockRequest, NodeState};
+use saltpan_proto::directory::{Answer, Applied, BeginQuery, LockRequest, NodeState};
 use saltpan_proto::{ArrayId, Error, Intent, Result, TxnId};
 
 use crate::Directory;
@@ -9,6 +9,8 @@ use crate::outcomes::Fate;
 
 /// The most ranges that one transaction may lock.
 const MAX_LOCKED_RANGES: usize = 4096;
+/// Every voter works out [`Applied::Begun`], so it is given only where that is cheap.
+const MAX_BEGUN_RANGES: usize = 4;
 
 impl Directory {
     /// A request that is turned down is refused, so a delayed copy of it cannot take the locks.
@@ -17,12 +19,22 @@ impl Directory {
         if self.outcomes.fate(txn) != Fate::Undecided {
             return Err(self.why_no_locks(txn));
         }
+        let is_blind = asked.ranges.len() <= MAX_BEGUN_RANGES
+            && asked.ranges.iter().all(|range| !range.intent.reads());
+        let next_question = is_blind.then(|| BeginQuery {
+            user: asked.user.clone(),
+            ranges: asked.ranges.iter().map(|range| (range.clone(), None)).collect(),
+            at: Some(self.version),
+        });
         if self.locks.get(txn).is_none() {
             let request = self.admit(asked).inspect_err(|error| self.refuse(txn, error.clone()))?;
             self.locks.request(request, self.version);
         }
         let granted = self.locks.get(txn).and_then(|request| request.granted);
-        Ok(granted.map_or(Applied::Queued, Applied::Granted))
+        let Some(granted) = granted else { return Ok(Applied::Queued) };
+        let begun =
+            next_question.filter(|_| granted == self.version).map(|query| self.begin(&query));
+        Ok(begun.and_then(Result::ok).map_or(Applied::Granted(granted), Applied::Begun))
     }
 
     fn admit(&self, asked: LockRequest) -> Result<Request> {

@@ -12,6 +12,9 @@ use crate::slab::{Class, Slab, SlabId, SlotId};
 use crate::store::Shared;
 use crate::{Durability, StoreError};
 
+/// So few writes are done sooner one after another than by waking a thread for each.
+const MAX_WRITES_IN_TURN: usize = 2;
+
 /// What a slab's next flush has to do, besides writing the table's dirty pages.
 #[derive(Default)]
 pub struct Batch {
@@ -87,23 +90,25 @@ fn next_flush(shared: &Shared, id: SlabId) -> Option<Flush> {
 async fn perform(shared: &Shared, flush: &mut Flush) -> Result<()> {
     let mut writes = std::mem::take(&mut flush.batch.shards);
     writes.extend(flush.table_pages.drain(..).map(|(offset, page)| (offset, vec![page])));
-    // All of them must end, even if one fails, before their pages may be given to anyone else.
-    let written = join_all(
-        merge_neighbours(writes).map(|(offset, parts)| flush.file.write_at(offset, parts)),
-    )
-    .await;
-    written.into_iter().collect::<std::io::Result<()>>()?;
-    if flush.batch.wants_sync {
-        flush.file.sync().await?;
-        if !flush.is_linked {
-            shared.disk.sync().await?;
+    let writes = merge_neighbours(writes);
+    if flush.batch.wants_sync && writes.len() <= MAX_WRITES_IN_TURN {
+        flush.file.write_and_sync(writes).await?;
+    } else {
+        // All of them must end, even if one fails, before their pages may be given to anyone else.
+        let writes = writes.into_iter().map(|(offset, parts)| flush.file.write_at(offset, parts));
+        join_all(writes).await.into_iter().collect::<std::io::Result<()>>()?;
+        if flush.batch.wants_sync {
+            flush.file.sync().await?;
         }
+    }
+    if flush.batch.wants_sync && !flush.is_linked {
+        shared.disk.sync().await?;
     }
     Ok(())
 }
 
 /// Makes one write of those that follow one another in the file.
-fn merge_neighbours(mut writes: Vec<(u64, Vec<Bytes>)>) -> impl Iterator<Item = (u64, Vec<Bytes>)> {
+fn merge_neighbours(mut writes: Vec<(u64, Vec<Bytes>)>) -> Vec<(u64, Vec<Bytes>)> {
     writes.sort_by_key(|(offset, _)| *offset);
     let (mut merged, mut end) = (Vec::<(u64, Vec<Bytes>)>::new(), 0);
     for (offset, parts) in writes {
@@ -115,7 +120,7 @@ fn merge_neighbours(mut writes: Vec<(u64, Vec<Bytes>)>) -> impl Iterator<Item = 
             _ => merged.push((offset, parts)),
         }
     }
-    merged.into_iter()
+    merged
 }
 
 fn finish(shared: &Shared, id: SlabId, flush: &Flush, result: &Result<()>) {

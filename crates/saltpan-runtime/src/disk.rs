@@ -37,6 +37,13 @@ pub trait File: Send + Sync + 'static {
     async fn write_at(&self, offset: u64, parts: Vec<Bytes>) -> io::Result<()>;
     /// Makes finished writes durable. After an error, nothing written before it can be trusted.
     async fn sync(&self) -> io::Result<()>;
+    /// A few writes, each with its offset, and then a sync. A real disk does them in one errand.
+    async fn write_and_sync(&self, writes: Vec<(u64, Vec<Bytes>)>) -> io::Result<()> {
+        for (offset, parts) in writes {
+            self.write_at(offset, parts).await?;
+        }
+        self.sync().await
+    }
     /// The file's length.
     async fn size(&self) -> io::Result<u64>;
     /// Sets flash aside for these bytes, growing the file with zeros if need be.

@@ -122,10 +122,7 @@ impl Store {
         self.cursor.offset += bytes.len() as u64;
         self.cursor.carried_to.get_or_insert(self.cursor.offset);
         let file = self.files[file].clone();
-        Box::pin(async move {
-            file.write_at(offset, vec![bytes]).await?;
-            file.sync().await
-        })
+        Box::pin(async move { file.write_and_sync(vec![(offset, vec![bytes])]).await })
     }
 
     pub fn wants_image(&self) -> bool {

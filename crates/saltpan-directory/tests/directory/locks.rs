@@ -63,6 +63,18 @@ fn ranges_are_taken_all_at_once_and_freed_when_a_lease_ends() {
 }
 
 #[test]
+fn a_transaction_that_reads_nothing_gets_its_ranges_with_its_locks() {
+    let (mut pool, array) = bytes_pool();
+    let write = [Declared { array, intent: Intent::Write(index(3..10)) }];
+    let txn = pool.txn(0);
+    let Ok(Applied::Begun(begun)) = pool.lock_as(txn, 1, &write) else { panic!("no ranges") };
+    assert_eq!((begun.version, begun.ranges[0].selection.span()), (pool.version(), 3..10));
+    assert_eq!(pool.lock_as(txn, 1, &write), Ok(Applied::Granted(begun.version)));
+    let second = pool.txn(1);
+    assert_eq!(pool.lock_as(second, 2, &write), Ok(Applied::Queued));
+}
+
+#[test]
 fn an_index_means_what_it_does_at_the_grant() {
     let (mut pool, array) = bytes_pool();
     let last = [Declared { array, intent: Intent::Update(Index(vec![Axis::At(-1)])) }];

@@ -50,11 +50,13 @@ pub(crate) async fn begin(
         let arrays = ranges.map(move |range| Pin { array: range.array, version });
         node.pins.pin(arrays, request.owner.pid)
     };
+    let mut begun = None;
     let (job, at, _floor) = if any(Intent::locks) {
-        let (job, granted, floor) = retry(|| lock(node, &request, leave_queue_at)).await?.ok_or_else(|| {
+        let grant = retry(|| lock(node, &request, leave_queue_at)).await?.ok_or_else(|| {
             Error::Unavailable("timed out waiting for locks that another transaction holds; `saltpan top` shows which".into())
         })?;
-        (Some(job), Some(granted), floor)
+        begun = grant.begun;
+        (Some(grant.job), Some(grant.version), grant.floor)
     } else if writes {
         (Some(Job::start(node, &request.user).await?), None, node.pins.floor())
     } else {
@@ -63,7 +65,10 @@ pub(crate) async fn begin(
     };
     // A floor does not hold a version that is older than itself.
     let _early = at.map(|version| pins_at(version, |_| true));
-    let (begun, maps) = retry(|| resolve(node, &request, at)).await?;
+    let (begun, maps) = match begun {
+        Some(begun) => (begun, vec![None; request.ranges.len()]),
+        None => retry(|| resolve(node, &request, at)).await?,
+    };
     // A writer that held the old version could be waiting for the room that it takes.
     let pins = pins_at(begun.version, Intent::reads);
     node.pins.observe(begun.version);
@@ -144,13 +149,23 @@ async fn retry<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Res
     }
 }
 
-/// The job that holds the locks, the version at which it got them, and a floor under that version.
-/// `None` if it was still in the queue at `leave_queue_at`.
+/// Locks that are held.
+struct Grant {
+    job: Job,
+    /// At which they were got.
+    version: Version,
+    /// Under that version.
+    floor: Floor,
+    /// The ranges at that version, if the directory has said already.
+    begun: Option<Begun>,
+}
+
+/// `None` if the request was still in the queue at `leave_queue_at`.
 async fn lock(
     node: &Arc<Node>,
     request: &BeginRequest,
     leave_queue_at: Option<Instant>,
-) -> Result<Option<(Job, Version, Floor)>> {
+) -> Result<Option<Grant>> {
     let job = Job::start_locking(node, &request.user, request.owner).await?;
     let mut floor = node.pins.floor();
     let lock = LockRequest {
@@ -160,7 +175,10 @@ async fn lock(
         ranges: request.ranges.clone(),
     };
     match node.submit(Command::Lock(lock)).await? {
-        Applied::Granted(version) => return Ok(Some((job, version, floor))),
+        Applied::Granted(version) => return Ok(Some(Grant { job, version, floor, begun: None })),
+        Applied::Begun(begun) => {
+            return Ok(Some(Grant { job, version: begun.version, floor, begun: Some(begun) }));
+        }
         Applied::Queued => {}
         other => return Err(unexpected(other)),
     }
@@ -174,7 +192,9 @@ async fn lock(
         };
         let Ok(answer) = answer else { return Ok(None) };
         match answer? {
-            Answer::Granted(version) => return Ok(Some((job, version, floor))),
+            Answer::Granted(version) => {
+                return Ok(Some(Grant { job, version, floor, begun: None }));
+            }
             Answer::Pending => floor = next,
             other => return Err(unexpected(other)),
         }

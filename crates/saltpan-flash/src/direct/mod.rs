@@ -174,6 +174,14 @@ impl File for DirectFile {
         self.call(&self.0.device.other_calls, |file| rustix::fs::fdatasync(&file.fd)).await
     }
 
+    async fn write_and_sync(&self, writes: Vec<(u64, Vec<Bytes>)>) -> io::Result<()> {
+        self.call(&self.0.device.other_calls, move |file| {
+            writes.into_iter().try_for_each(|(offset, parts)| file.write(offset, parts))?;
+            rustix::fs::fdatasync(&file.fd)
+        })
+        .await
+    }
+
     async fn size(&self) -> io::Result<u64> {
         self.call(&self.0.device.other_calls, Descriptor::size).await
     }

@@ -40,10 +40,14 @@ pub fn bytes(range: Range<u64>) -> Index {
     Index(vec![Axis::range(range.start as i64, range.end as i64)])
 }
 
-/// A block's bytes, which differ for every seed and block, and do not compress.
+/// Patterns from this seed on shrink to a quarter. The others do not compress.
+pub const SMOOTH: u64 = 65_000;
+
+/// A block's bytes, which differ for every seed and block.
 pub fn pattern(seed: u64, block: u64) -> Vec<u8> {
     let noise = |word: u64| xxh3_64(&(seed << 48 | block << 24 | word).to_le_bytes());
-    let words = (0..MIB / 8).map(|word| noise(word).to_le_bytes());
+    let kept_bits = if seed < SMOOTH { u64::MAX } else { 0x3fff };
+    let words = (0..MIB / 8).map(|word| (noise(word) & kept_bits).to_le_bytes());
     words.collect::<Vec<_>>().into_flattened()
 }
 

@@ -4,11 +4,11 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use saltpan_proto::ArrayId;
 use saltpan_proto::local::RangeRef;
+use saltpan_proto::{ArrayId, Index, Intent};
 
 use crate::pool::{CACHE_BLOCKS, MEMORY_BYTES, MIB, Pool, wait_until};
-use crate::program::Program;
+use crate::program::{Program, SMOOTH, pattern};
 use crate::wires::Meddling;
 
 const BLOCKS: u64 = 48;
@@ -61,6 +61,42 @@ fn a_lender_takes_its_memory_back_for_its_own_sweeps() {
         sweep(&mut program);
     }
     assert_eq!(lender.flash_blocks(), 20);
+}
+
+/// Node 0 has written an array that it can only hold compressed, and nobody lends memory.
+fn start_smooth() -> (Pool, Program, ArrayId) {
+    let pool = Pool::start(2);
+    pool.meddle(Meddling { lenders_are_unreachable: true, ..Meddling::default() });
+    let mut program = pool.connect(0);
+    let array = program.create("a", BLOCKS, 0o644);
+    program.write(array, BLOCKS, SMOOTH);
+    (pool, program, array)
+}
+
+#[test]
+fn a_range_that_fits_when_compressed_reads_no_flash_after_its_first_sweep() {
+    let (pool, _writer, array) = start_smooth();
+    let mut program = pool.connect(1);
+    let range = program.read(array, 30);
+    (0..4).for_each(|_| program.sweep(range, BLOCKS, SMOOTH));
+    assert_eq!(program.flash_blocks(), BLOCKS);
+    assert!(pool.counter(1, "cache_expanded_bytes") >= 3 * (BLOCKS - CACHE_BLOCKS) * MIB);
+    assert!(pool.counter(1, "cache_bytes") <= CACHE_BLOCKS * MIB);
+}
+
+#[test]
+fn what_was_written_is_kept_compressed_and_never_stands_for_later_bytes() {
+    let (_pool, mut program, array) = start_smooth();
+    for seed in SMOOTH..SMOOTH + 3 {
+        let range = program.read(array, 1);
+        program.sweep(range, BLOCKS, seed);
+        program.commit(range).unwrap();
+        let range = program.begin(array, Intent::Update(Index::default())).unwrap();
+        assert!(program.load(range, 0, 5 * MIB..6 * MIB).unwrap() == pattern(seed, 5));
+        program.commit(range).unwrap();
+        program.write(array, BLOCKS, seed + 1);
+    }
+    assert!(program.flash_blocks() < 3 * (BLOCKS - CACHE_BLOCKS) / 2);
 }
 
 /// A slow network with no lenders. Three nodes would each hold every byte, so there are five.

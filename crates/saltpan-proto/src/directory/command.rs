@@ -139,4 +139,7 @@ pub enum Applied {
     /// The voters have no memory for this record. The transaction is still undecided: send it again
     /// once compaction and collection have had time to make room.
     Crowded,
+    /// Granted by this very record, to a small transaction that reads nothing. This is what it would
+    /// have asked next.
+    Begun(super::Begun),
 }
