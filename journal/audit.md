@@ -60,7 +60,23 @@ It called a killed stand-in `down` 0.4 to 0.9 s before the directory knew. A scr
   `NoSpace` from its end call.
 - Bytes that are lost under an open view make their whole 1 MiB block unreachable. The interface promises such a program only
   an error and SIGBUS. A new begin is exact to the byte, since blocks hold only declared bytes.
-- Two 60 TB views do not fit in one process's addresses. The second begin says so, and changes nothing.
+- HDF5 reads and writes a contiguous variable with one system call, so on a view or a spilled array netCDF4 raises "HDF error".
+  netCDF-3, Zarr, pickle and `np.memmap` gave the right bytes.
+- Two 60 TB views fit only if the interpreter is not position-independent, as Debian's is not. Otherwise the second begin says so, and changes nothing.
+
+## Tests that their authors changed
+
+| Test | Verdict |
+|---|---|
+| Fork (74462f5), peak memory (1851cf3) | Stricter, and as strict. |
+| 60 TB (1851cf3) | Weaker: it drops one view before the next. That is the limit above, which no code can lift. |
+| No invalidations (f590e6a) | Weaker: its control hid a broadcast of every commit. It now has an absolute bound too. |
+| Eviction under a stencil | Weaker than its fellows: it only had to beat LRU. Now held to 1.1 times the optimum at 2 and 4 times memory. It misses that at 0.6 and 1.2 times, with 2.4 and 1.22. |
+| Prefetch waste, copies on flash | Unchanged since their first commit. They check what is promised, but bytes stand in for the time of sweep 30. |
+| Probes (a895e05), flipped bits (be6f369) | Fair: the first stall was of the test's own making, and the second made a third loss. No limit moved. |
+| Hidden commits (be6f369) | Narrowed to avoid the bug above. Restored for pools of five; larger pools still give their witnesses 2 s. |
+| Large simulated pools (34f001e) | A lighter load, but only beyond the nine nodes that any seed draws. |
+| Noise for constants (b0032bf, c849d92) | Stricter, with the same limits. |
 
 ## Decisions that had no entry
 

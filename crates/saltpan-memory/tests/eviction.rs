@@ -42,6 +42,13 @@ fn hazard_11_planes_further_apart_than_the_window_are_fetched_once_and_some_not_
         let misses = replay_and_print("stencil, planes 8 blocks apart", blocks, &steps);
         let once_a_sweep = u64::from(workloads::SWEEPS) * blocks;
         assert!(misses.ours < once_a_sweep && misses.ours < misses.lru, "{blocks}: {misses:?}");
+        // The tenth is missed where the data nearly fits. There it must at least get no worse.
+        let most = match blocks {
+            512.. => misses.optimal * 11 / 10,
+            256.. => misses.attainable * 12 / 10,
+            _ => misses.attainable * 2,
+        };
+        assert!(misses.ours <= most, "{blocks}: {misses:?}");
     }
 }
 
