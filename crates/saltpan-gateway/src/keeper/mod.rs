@@ -22,6 +22,7 @@ use crate::programs::Programs;
 
 /// Blocks freed between two measurements.
 const SHRINK_STEP_BLOCKS: usize = 8;
+const TRIM_BUFFERS_EVERY: Duration = Duration::from_millis(250);
 
 /// Stops the thread when dropped.
 pub(crate) struct Keeper {
@@ -43,6 +44,7 @@ impl Keeper {
             // Where nothing enforces the budget, a program that is over it on its own gains
             // nothing from being starved of a cache as well.
             floor_bytes: if config.cgroup.is_some() { 0 } else { config.memory_bytes / 8 },
+            buffers_trimmed_at: host.now(),
             used: host.metrics().counter("memory_used_bytes"),
             peak: host.metrics().counter("memory_peak_bytes"),
             cached: host.metrics().counter("cache_bytes"),
@@ -72,6 +74,7 @@ struct Watch {
     gauge: Gauge,
     budget: Budget,
     floor_bytes: u64,
+    buffers_trimmed_at: Duration,
     blocks: Arc<Blocks>,
     programs: Arc<Programs>,
     used: Counter,
@@ -90,6 +93,9 @@ impl Watch {
         let more_to_free = self.blocks.resize(capacity_bytes, SHRINK_STEP_BLOCKS);
         if self.budget.is_tight() && self.gauge.is_enforced() {
             Buffer::release_idle();
+        } else if now >= self.buffers_trimmed_at + TRIM_BUFFERS_EVERY {
+            Buffer::release_unused();
+            self.buffers_trimmed_at = now;
         }
 
         self.used.set(usage.used_bytes);

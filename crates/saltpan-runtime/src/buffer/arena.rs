@@ -13,7 +13,8 @@ pub(super) struct Arena {
     free: RangeSet<usize>,
     /// The huge pages that have been handed out, in whole or part, since they were last released.
     warm: BTreeSet<usize>,
-    used_bytes: usize,
+    /// Those that have been handed out since the last call of [`Self::take_unused`].
+    lately_used: BTreeSet<usize>,
 }
 
 impl Arena {
@@ -25,27 +26,29 @@ impl Arena {
     pub fn take(&mut self, bytes: usize) -> Option<usize> {
         let start = self.free.iter().find(|run| run.len() >= bytes)?.start;
         self.free.remove(start..start + bytes);
-        self.warm.extend((start - start % HUGE_PAGE_BYTES..start + bytes).step_by(HUGE_PAGE_BYTES));
-        self.used_bytes += bytes;
+        let pages = (start - start % HUGE_PAGE_BYTES..start + bytes).step_by(HUGE_PAGE_BYTES);
+        self.warm.extend(pages.clone());
+        self.lately_used.extend(pages);
         Some(start)
     }
 
     pub fn give_back(&mut self, addresses: Range<usize>) {
-        self.used_bytes -= addresses.len();
         self.free.insert(addresses);
     }
 
-    /// A huge page that is warm and wholly free, if more than `kept_bytes` are idle. The caller
-    /// releases its memory before anything else is taken.
-    pub fn poll_surplus(&mut self, kept_bytes: usize) -> Option<usize> {
-        if self.warm.len() * HUGE_PAGE_BYTES <= self.used_bytes + kept_bytes {
-            return None;
-        }
-        let is_free = |&page: &usize| {
-            self.free.get(&page).is_some_and(|run| run.end >= page + HUGE_PAGE_BYTES)
-        };
-        let page = self.warm.iter().copied().rfind(is_free)?;
-        self.warm.take(&page)
+    /// The huge pages that are warm and wholly free. The caller releases their memory before
+    /// anything else is taken.
+    pub fn take_idle(&mut self) -> Vec<usize> {
+        self.lately_used.clear();
+        self.take_unused()
+    }
+
+    /// Likewise, but only those that have not been handed out since the last call.
+    pub fn take_unused(&mut self) -> Vec<usize> {
+        let lately_used = std::mem::take(&mut self.lately_used);
+        let is_free =
+            |page: usize| self.free.get(&page).is_some_and(|run| run.end >= page + HUGE_PAGE_BYTES);
+        self.warm.extract_if(.., |&page| is_free(page) && !lately_used.contains(&page)).collect()
     }
 }
 
@@ -68,8 +71,10 @@ mod tests {
         arena.give_back(0..6 * MIB);
         arena.give_back(6 * MIB..7 * MIB);
         assert_eq!(arena.take(MIB), Some(0));
-        assert_eq!(arena.poll_surplus(6 * MIB), None);
-        let released: Vec<_> = std::iter::from_fn(|| arena.poll_surplus(0)).collect();
-        assert_eq!(released, [4 * MIB, 2 * MIB]);
+        assert!(arena.take_unused().is_empty());
+        assert_eq!(arena.take(2 * MIB), Some(MIB));
+        arena.give_back(MIB..3 * MIB);
+        assert_eq!(arena.take_unused(), [4 * MIB]);
+        assert_eq!(arena.take_idle(), [2 * MIB]);
     }
 }

@@ -23,7 +23,6 @@ const MAX_HEAP_BYTES: usize = 32 << 10;
 const SIZE_STEP_BYTES: usize = 32 << 10;
 /// The arena grows by this many addresses at a time, and never gives them back.
 const REGION_BYTES: usize = 256 << 20;
-const MAX_IDLE_BYTES: usize = 12 << 20;
 
 static ARENA: LazyLock<Mutex<Arena>> = LazyLock::new(Mutex::default);
 
@@ -70,7 +69,13 @@ impl Buffer {
 
     /// Returns the memory that no buffer is using to the kernel.
     pub fn release_idle() {
-        release_surplus(&mut ARENA.lock(), 0);
+        release(Arena::take_idle);
+    }
+
+    /// Returns only what no buffer has used since the last call. Clearing a huge page anew costs
+    /// more than filling it, so memory that comes and goes with the traffic is kept.
+    pub fn release_unused() {
+        release(Arena::take_unused);
     }
 }
 
@@ -136,13 +141,12 @@ fn map_region(bytes: usize) -> Option<std::ops::Range<usize>> {
 }
 
 fn give_back(start: usize, bytes: usize) {
-    let mut arena = ARENA.lock();
-    arena.give_back(start..start + bytes);
-    release_surplus(&mut arena, MAX_IDLE_BYTES);
+    ARENA.lock().give_back(start..start + bytes);
 }
 
-fn release_surplus(arena: &mut Arena, kept_bytes: usize) {
-    while let Some(page) = arena.poll_surplus(kept_bytes) {
+fn release(choose: fn(&mut Arena) -> Vec<usize>) {
+    let mut arena = ARENA.lock();
+    for page in choose(&mut arena) {
         let page = ptr::with_exposed_provenance_mut(page);
         // SAFETY: the page is in a region of the arena and in no buffer, and the arena is locked, so
         // it stays so. It reads as zeros afterwards.
