@@ -31,8 +31,12 @@ or two dead nodes and one restart would stop it. Two tests had demanded that thr
 start the missing nodes *wiped*, so the data must still come from the same disks. The simulation's episode, which had been
 narrowed to larger pools, covers pools of five again.
 
-**Left:** witnesses that answer but never heard of the commit, because they were cut off, or because it came less than a
-second before the power cut. That takes three faults or more on top of the power cut. Closing it would cost a sync on a sixth node in each commit.
+**So could a pool of eight.** Witnesses heard of a commit by heartbeat and saved it twice a second. On real processes, killing
+everything 50 ms after such a commit lost it in 7 of 8 runs. Now a leader that sees two voters lag tells up to 16 other nodes, which
+save at once (`replica/alert.rs`): 0 of 8. It is silent while four voters keep up, and no commit waits for it.
+
+**Left:** witnesses that answer but never saved the commit, because they were cut off, or because the power went within 50 ms and a
+sync of it. That takes three faults or more on top of the power cut. To close it, commits would have to wait for a witness's sync.
 
 ## The fallback and later signal handlers
 
@@ -74,7 +78,7 @@ It called a killed stand-in `down` 0.4 to 0.9 s before the directory knew. A scr
 | Eviction under a stencil | Weaker than its fellows: it only had to beat LRU. Now held to 1.1 times the optimum at 2 and 4 times memory. It misses that at 0.6 and 1.2 times, with 2.4 and 1.22. |
 | Prefetch waste, copies on flash | Unchanged since their first commit. They check what is promised, but bytes stand in for the time of sweep 30. |
 | Probes (a895e05), flipped bits (be6f369) | Fair: the first stall was of the test's own making, and the second made a third loss. No limit moved. |
-| Hidden commits (be6f369) | Narrowed to avoid the bug above. Restored for pools of five; larger pools still give their witnesses 2 s. |
+| Hidden commits (be6f369) | Narrowed to avoid the bug above. Restored for pools of five; larger pools give their witnesses 0.5 s, where they had 2 s. |
 | Large simulated pools (34f001e) | A lighter load, but only beyond the nine nodes that any seed draws. |
 | Noise for constants (b0032bf, c849d92) | Stricter, with the same limits. |
 

@@ -42,7 +42,7 @@ node. It resumes (`census.rs`) with the highest term and the newest voter's log 
    While a voter is silent, nor is a log that is shorter than another voter recorded it to be
    (`reach.rs`; the simulation lost a commit without this, see `simulation-bugs.md`).
 2. No node knows of a commit beyond the floor. Every message carries the newest commit that its sender
-   knows, and every node saves that twice a second (`witness.rs`).
+   knows, and every node saves that twice a second (`witness.rs`), and at once while two voters lag (`replica/alert.rs`).
 3. If a voter is silent, or there are fewer than five: at most two nodes are silent, or most of the
    running non-voters answer; and each silent node has had 3 s. With five voters there must also be one
    *witness*: a non-voter, or a voter that has been neither stopped nor frozen since it had a leader.
@@ -62,7 +62,7 @@ be read but not written would set a floor that nobody could reach.
 ## The limits
 
 - With a *third* fault (two old disks, and the only other holder silent for more than 3 s), only rule 2
-  stands guard. It misses commits of the last half second or so before a power cut, and those made while
+  stands guard. It misses commits of the last 50 ms or so before a power cut, and those made while
   every witness was cut off. A pool of five has no witness after a power cut, and waits for all five
   ([audit.md](audit.md) says why). If the holder then restarts, the leader finds that its log has diverged and
   replaces it.

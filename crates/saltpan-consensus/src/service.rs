@@ -48,6 +48,7 @@ impl Shared {
                 let _ = responder.send(Reply::Report(self.report(*membership)));
                 return;
             }
+            Call::Witness => return self.news.notify_one(),
             Call::Raft(envelope) if envelope.epoch < self.knowledge.lock().committed.epoch() => {
                 // Any request tells the sender that the directory was rebuilt without it.
                 let news = self.poll_request(None);

@@ -58,7 +58,7 @@ pub(crate) struct Shared {
     pub local: Mutex<Local>,
     /// Wakes the supervisor: this node may have been given a seat.
     pub summons: Notify,
-    /// Wakes the witness: the seats or the membership have changed.
+    /// Wakes the witness: the seats or the membership have changed, or a commit is on few voters.
     pub news: Notify,
     /// Wakes the scout: the leader does not answer.
     pub doubt: Notify,

@@ -65,6 +65,8 @@ pub(crate) enum Call {
         leader: String,
         request: Bytes,
     },
+    /// Save now the commit that comes with this: only three voters have it. Not answered.
+    Witness,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

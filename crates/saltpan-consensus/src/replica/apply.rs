@@ -23,6 +23,8 @@ impl Replica {
         let Some(last) = entries.last() else { return };
         // Before any caller is answered, so that the answer carries the news.
         self.shared.knowledge.lock().learn_commit(position_of(last));
+        // The slowest voters never have the newest entries yet, but they should have the last.
+        self.alert_witnesses(entries[0].index - 1);
         for seats in entries.iter().filter_map(seats_in) {
             self.shared.learn_seats(&seats);
             // The one commit index worth a sync: without it, a restart would look for the old voters.

@@ -41,6 +41,8 @@ pub(super) struct Leadership {
     probing: BTreeSet<NodeId>,
     pub roster: Roster,
     pub fitness: Fitness,
+    /// The tick at which witnesses were last alerted, and the commit that they were told of.
+    pub alerted: Option<(u64, u64)>,
 }
 
 pub(super) struct Waiter {

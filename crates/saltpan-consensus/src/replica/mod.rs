@@ -3,6 +3,7 @@
 //! It works in turns. A turn takes every event that is waiting, and then does at once all that they
 //! have made possible, so batches grow with the load and nothing waits for a timer.
 
+mod alert;
 mod apply;
 mod election;
 mod fitness;
@@ -275,7 +276,7 @@ impl Replica {
                 self.handle_ask(query, freshness, hold_ms, responder);
             }
             Call::Heartbeat(heartbeat) => self.handle_heartbeat(heartbeat, responder),
-            Call::Poll { .. } | Call::Relay { .. } => decline(responder),
+            Call::Poll { .. } | Call::Relay { .. } | Call::Witness => decline(responder),
         }
     }
 
@@ -287,6 +288,7 @@ impl Replica {
         self.tick_election()?;
         self.tick_fitness();
         self.review_leadership();
+        self.alert_witnesses(self.raft.raft.raft_log.committed);
         self.tick_steward();
         self.review_seats();
         self.tick_questions();

@@ -177,6 +177,24 @@ fn hazard_2_two_old_disks_and_a_cut_off_voter_cannot_hide_a_commit() {
 }
 
 #[test]
+fn hazard_2_a_commit_on_three_voters_is_witnessed_at_once() {
+    for_seeds(0..16, async |world| {
+        let mut pool = Pool::up(world, 8).await;
+        let (mut voters, old) = (pool.choose(5, pool.voters()), copy_disks(&pool));
+        voters.sort_by_key(|&voter| Some(voter) == pool.leader());
+        pool.cut_power(&voters[..2]);
+        pool.write(voters[4], seconds(2)).await.unwrap();
+        sleep(seconds(1) / 10).await;
+        pool.cut_power(&pool.all());
+        voters[2..4].iter().for_each(|&voter| pool.nodes[voter].disk.roll_back(&old[voter]));
+        pool.start_all(pool.all_but(&voters[4..])).await;
+        assert_stays_stopped(&pool, "start nodes").await;
+        pool.start(voters[4]);
+        pool.await_health(seconds(10)).await;
+    });
+}
+
+#[test]
 fn hazard_2_five_nodes_hide_no_commit_though_nothing_gives_the_old_disks_away() {
     for_seeds(0..16, async |world| {
         let mut pool = Pool::up(world, 5).await;

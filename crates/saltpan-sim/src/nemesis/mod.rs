@@ -212,7 +212,7 @@ impl Nemesis {
         self.cluster.excuse(Excuse::Outage);
         let copies = [*old_a, *old_b].map(|node| (node, self.cluster.disks[node].copy()));
         behind.iter().for_each(|&node| self.cluster.kill(node));
-        let least_ms = if self.cluster.scenario.nodes > 5 { 2000 } else { 0 };
+        let least_ms = if self.cluster.scenario.nodes > 5 { 500 } else { 0 };
         sleep(self.chance.millis(least_ms..4000)).await;
         self.cut_all_power();
         copies.iter().for_each(|(node, copy)| self.cluster.disks[*node].roll_back(copy));
