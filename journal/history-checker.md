@@ -71,6 +71,12 @@ catches it in CI, as a `RangeLost` with no excuse.
 6. **A commit was refused after the links were back**, twice in 46 episodes, while status said healthy. The
    network takes up to a second to notice, and the fix for 3 went by what the node had seen before. Each
    write now waits 1.5 s of its own, which is also less code.
+7. **Bytes were called lost with only two nodes struck**, for 20 ms, once in 47 episodes aimed at partial cuts.
+   The *leader* had been cut off from five nodes and kept its quorum. They tried the voters of 2 in turn, and
+   every call that was overdue moved the turn on, also from a voter that worked. Meanwhile the leader took their
+   silence for death, and ended three sound nodes' leases. Now a node tries all the voters at once with a
+   harmless poll, and the leader asks the other voters before it ends a lease early. A test of just this failed
+   on 15 of 24 seeds before. The simulation cannot have seen it: it excuses any ragged partition as an outage.
 
 Once it was the checker that was wrong: a frozen client died of SIGHUP, as a stopped process does when the
 shell that started its process group ends. Clients now have sessions of their own.

@@ -18,9 +18,9 @@ impl Handler for Shared {
             return std::future::ready(Message::default()).boxed();
         };
         self.knowledge.lock().learn_commit(committed);
-        if let Call::Relay { leader, request } = call {
+        if let Call::Relay { to, request } = call {
             return Box::pin(async move {
-                let reply = self.relay(&leader, request).await;
+                let reply = self.relay(&to, request).await;
                 self.response(seats_since, reply)
             });
         }
@@ -36,8 +36,8 @@ impl Handler for Shared {
 }
 
 impl Shared {
-    async fn relay(&self, leader: &str, head: Bytes) -> Reply {
-        let outcome = self.call(leader, Lane::Control, Message { head, body: Bytes::new() }).await;
+    async fn relay(&self, to: &str, head: Bytes) -> Reply {
+        let outcome = self.call(to, Lane::Control, Message { head, body: Bytes::new() }).await;
         outcome.unwrap_or_else(|why| Reply::Declined { maybe_logged: why == Unreachable::Lost })
     }
 

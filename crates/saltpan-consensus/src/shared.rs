@@ -112,6 +112,29 @@ impl Shared {
         Ok(response.reply)
     }
 
+    /// Has the node at `via` pass a request on. It declines if it cannot reach `to` either.
+    pub async fn call_through(
+        &self,
+        via: &str,
+        to: &str,
+        request: &Message,
+    ) -> Result<Reply, Unreachable> {
+        let relay = Call::Relay { to: to.to_owned(), request: request.head.clone() };
+        self.call(via, Lane::Control, self.request(relay)).await
+    }
+
+    /// Whether the node at `to` answers a poll that `via` passes on.
+    pub async fn answers_through(&self, via: &str, to: &str) -> bool {
+        matches!(self.call_through(via, to, &self.poll_request(None)).await, Ok(Reply::Report(_)))
+    }
+
+    /// The voters that could pass a request on to `to`.
+    pub fn relays_to(&self, to: &str) -> BTreeSet<String> {
+        let mut voters = self.knowledge.lock().voter_addresses();
+        voters.retain(|voter| voter != to && *voter != self.config.address);
+        voters
+    }
+
     /// Asks a node for its report, and for its membership too if `with_membership`.
     pub async fn poll(&self, to: &str, with_membership: bool) -> Result<Report, Unreachable> {
         let membership = with_membership.then(|| self.knowledge.lock().membership.changed);

@@ -60,9 +60,9 @@ pub(crate) enum Call {
         address: String,
         membership: Option<Version>,
     },
-    /// An encoded [`Request`] to pass on, from a node that cannot reach the leader itself.
+    /// An encoded [`Request`] to pass on, from a node that cannot reach `to` itself.
     Relay {
-        leader: String,
+        to: String,
         request: Bytes,
     },
     /// Save now the commit that comes with this: only three voters have it. Not answered.

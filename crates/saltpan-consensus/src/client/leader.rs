@@ -7,7 +7,7 @@ use saltpan_runtime::{Lane, Message, Unreachable};
 use tokio::time::{sleep, timeout};
 
 use super::scout;
-use crate::shared::{Detour, Shared};
+use crate::shared::Shared;
 use crate::wire::{Admission, Call, Reply};
 use crate::{NoAnswer, Position};
 
@@ -67,7 +67,7 @@ async fn persist(
                 biased;
                 outcome = send(shared, &address, &request, route) => outcome,
                 () = &mut changed => continue,
-                outcome = doubt(shared, &address, route, hold) => outcome,
+                outcome = doubt(shared, hold) => outcome,
             };
             match outcome {
                 Ok(Reply::Declined { maybe_logged }) => *logged = logged_before || maybe_logged,
@@ -88,46 +88,19 @@ async fn send(
     request: &Message,
     route: Route,
 ) -> Result<Reply, Unreachable> {
-    if route == Route::Direct {
-        return shared.call(leader, Lane::Control, request.clone()).await;
-    }
     let detour = shared.detour.lock().clone();
-    let Some(detour) = detour.filter(|detour| detour.leader == leader) else {
-        let outcome = shared.call(leader, Lane::Control, request.clone()).await;
-        return outcome.inspect_err(|_| choose_detour(shared, leader));
+    let Some(detour) = detour.filter(|detour| route == Route::AnyWay && detour.leader == leader)
+    else {
+        return shared.call(leader, Lane::Control, request.clone()).await;
     };
     // The scout finds out when the leader answers again, or that there is another.
     shared.doubt.notify_one();
-    let relay = Call::Relay { leader: detour.leader, request: request.head.clone() };
-    let outcome = shared.call(&detour.via, Lane::Control, shared.request(relay)).await;
-    // If the detour has been dropped meanwhile, the leader answers again. A new one might lead to
-    // the same dead voter.
-    let is_current = || shared.detour.lock().as_ref().is_some_and(|now| now.via == detour.via);
-    if matches!(outcome, Err(_) | Ok(Reply::Declined { .. })) && is_current() {
-        choose_detour(shared, leader);
-    }
-    outcome
-}
-
-/// Sends later calls through some voter, until the leader next answers this node itself.
-fn choose_detour(shared: &Shared, leader: &str) {
-    let mut voters = Vec::from_iter(shared.knowledge.lock().voter_addresses());
-    voters.retain(|voter| voter != leader && *voter != shared.config.address);
-    // In turn after the first, or a voter that is cut off too could be drawn until the lease ended.
-    let mut detour = shared.detour.lock();
-    let last = detour.as_ref().and_then(|last| voters.iter().position(|voter| *voter == last.via));
-    let turn = last.map_or_else(|| shared.host.random() as usize, |last| last + 1);
-    let chosen = turn.checked_rem(voters.len());
-    *detour =
-        chosen.map(|chosen| Detour { leader: leader.to_owned(), via: voters.swap_remove(chosen) });
+    shared.call_through(&detour.via, leader, request).await
 }
 
 /// Keeps the scout busy once an answer is overdue. Never returns.
-async fn doubt<T>(shared: &Shared, leader: &str, route: Route, hold: Duration) -> T {
+async fn doubt<T>(shared: &Shared, hold: Duration) -> T {
     sleep(hold + DOUBT_AFTER).await;
-    if route == Route::AnyWay {
-        choose_detour(shared, leader);
-    }
     loop {
         shared.doubt.notify_one();
         sleep(scout::ROUND).await;

@@ -10,11 +10,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::census::remedy;
 use crate::seats::{Seats, list};
-use crate::shared::Shared;
+use crate::shared::{Detour, Shared};
 use crate::wire::{Activity, Report};
 
 pub(super) const ROUND: Duration = Duration::from_millis(50);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+const DETOUR_PAUSE: Duration = Duration::from_millis(250);
 /// The voters that we know may all have been replaced, so a few other nodes are asked too.
 const OTHERS_PER_ROUND: usize = 3;
 
@@ -22,6 +23,8 @@ const OTHERS_PER_ROUND: usize = 3;
 struct Search {
     /// A frozen node is not asked again, and holds nobody else up.
     under_way: BTreeSet<String>,
+    /// The voters through which the leader is being asked.
+    detours_under_way: BTreeSet<String>,
     /// The last answer from each address that gave one when it was last asked.
     reports: BTreeMap<String, Report>,
 }
@@ -30,6 +33,7 @@ pub(super) async fn run(shared: Arc<Shared>) {
     let search = Arc::new(Mutex::new(Search::default()));
     loop {
         shared.doubt.notified().await;
+        try_detours(&shared, &search);
         let addresses = addresses_to_ask(&shared, &search.lock());
         for address in addresses {
             if search.lock().under_way.insert(address.clone()) {
@@ -38,6 +42,33 @@ pub(super) async fn run(shared: Arc<Shared>) {
         }
         sleep(ROUND).await;
     }
+}
+
+/// While the leader does not answer, calls go through the voter that last got an answer from it.
+/// All are tried at once: taking them in turn could outlast this node's lease.
+fn try_detours(shared: &Arc<Shared>, search: &Arc<Mutex<Search>>) {
+    let Some(leader) = shared.leader.lock().as_ref().map(|leader| leader.address.clone()) else {
+        return;
+    };
+    let mut known = search.lock();
+    if known.reports.contains_key(&leader) && !known.under_way.contains(&leader) {
+        return;
+    }
+    for via in shared.relays_to(&leader) {
+        if known.detours_under_way.insert(via.clone()) {
+            let detour = Detour { leader: leader.clone(), via };
+            shared.host.spawn(try_detour(shared.clone(), search.clone(), detour));
+        }
+    }
+}
+
+async fn try_detour(shared: Arc<Shared>, search: Arc<Mutex<Search>>, detour: Detour) {
+    let answers = timeout(POLL_TIMEOUT, shared.answers_through(&detour.via, &detour.leader)).await;
+    if answers == Ok(true) {
+        *shared.detour.lock() = Some(detour.clone());
+    }
+    sleep(DETOUR_PAUSE).await;
+    search.lock().detours_under_way.remove(&detour.via);
 }
 
 fn addresses_to_ask(shared: &Shared, search: &Search) -> BTreeSet<String> {

@@ -3,24 +3,29 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use raft::prelude::{Entry, Message, MessageType};
 use raft::{ReadState, StateRole};
 use saltpan_directory::Steward;
 use saltpan_proto::directory::{Applied, Command, Heartbeat, Upkeep};
 use saltpan_proto::{NodeId, Result, codec};
 use saltpan_runtime::Unreachable;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::fitness::Fitness;
 use super::queries::Question;
 use super::reseat::Roster;
 use super::{Event, Replica, Responder, decline};
 use crate::Position;
+use crate::shared::Shared;
 use crate::wire::{Admission, Record, Reply};
 
 /// A probe that is lost after this long met silence, not a broken connection. Every new leader
 /// restarts the leases, so waiting those out could keep a frozen node's locks for over 10 s.
 const PROBE_SILENCE: Duration = Duration::from_millis(1500);
+/// How long the other voters have to reach a node that the leader could not.
+const SECOND_OPINION: Duration = Duration::from_millis(250);
 const PROBE_PAUSE: Duration = Duration::from_millis(200);
 
 /// Lasts for one term. Dropping it tells every waiting caller to try again.
@@ -179,13 +184,7 @@ impl Replica {
         let (shared, events) = (self.shared.clone(), self.events.clone());
         let address = member.address.clone();
         self.shared.host.spawn(async move {
-            let started = Instant::now();
-            let is_gone = match shared.poll(&address, false).await {
-                Err(Unreachable::NotSent) => true,
-                Err(Unreachable::Lost) => started.elapsed() >= PROBE_SILENCE,
-                Ok(_) => false,
-            };
-            if is_gone {
+            if is_gone(&shared, &address).await {
                 let _ = events.send(Event::Refused(node)).await;
             }
             sleep(PROBE_PAUSE).await;
@@ -204,6 +203,21 @@ impl Replica {
             leadership.probing.remove(&node);
         }
     }
+}
+
+/// Whether a node is dead or frozen. It may be the leader's own links that are cut, and a pool in
+/// which it ended the leases of three sound nodes would call their bytes lost.
+async fn is_gone(shared: &Shared, address: &str) -> bool {
+    let started = Instant::now();
+    match shared.poll(address, false).await {
+        Err(Unreachable::NotSent) => {}
+        Err(Unreachable::Lost) if started.elapsed() >= PROBE_SILENCE => {}
+        _ => return false,
+    }
+    let relays = shared.relays_to(address);
+    let answers: FuturesUnordered<_> =
+        relays.iter().map(|via| shared.answers_through(via, address)).collect();
+    timeout(SECOND_OPINION, answers.any(std::future::ready)).await != Ok(true)
 }
 
 impl Leadership {

@@ -107,6 +107,30 @@ fn nodes_that_are_cut_off_from_the_leader_alone_go_on_committing() {
 }
 
 #[test]
+fn a_leader_that_reaches_only_a_bare_quorum_ends_nobodys_lease() {
+    for_seeds(0..24, async |world| {
+        let pool = Pool::up(world, 8).await;
+        let leader = pool.leader().unwrap();
+        let mut quorum =
+            pool.choose(2, pool.voters().into_iter().filter(|&v| v != leader).collect());
+        quorum.push(leader);
+        let lives = || pool.all().into_iter().map(|node| Some(pool.agent(node)?.next_txn()?.life));
+        let before: Vec<_> = lives().collect();
+        for node in pool.all_but(&quorum) {
+            pool.network.cut(&address(leader), &address(node));
+        }
+        let write = async |node| {
+            for _ in 0..20 {
+                pool.write(node, seconds(5)).await.unwrap();
+                sleep(seconds(1) / 3).await;
+            }
+        };
+        futures::future::join_all(pool.all().repeat(3).into_iter().map(write)).await;
+        assert_eq!(lives().collect::<Vec<_>>(), before);
+    });
+}
+
+#[test]
 fn the_pool_survives_two_more_losses_once_its_voters_are_replaced() {
     for_seeds(0..4, async |world| {
         let mut pool = Pool::up(world, 9).await;
