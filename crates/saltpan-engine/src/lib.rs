@@ -18,5 +18,5 @@ mod upkeep;
 
 pub use config::Config;
 pub use engine::{Engine, Ticket};
-pub use shards::Urgency;
-pub use transaction::{BeginRequest, Outline, Plan, Transaction};
+pub use shards::{Compressed, Urgency};
+pub use transaction::{BeginRequest, Outline, Plan, Transaction, WrittenBlock};

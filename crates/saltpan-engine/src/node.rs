@@ -48,6 +48,8 @@ pub(crate) struct Node {
     pub small_outbox: Budget,
     /// Bytes on their way here.
     pub fetching: Budget,
+    /// Blocks that are compressed before they have room in the outbox.
+    pub compressing: Budget,
     /// Bytes read from this flash for others.
     pub serving: Budget,
     /// Range lookups, which are too frequent to count by name.
@@ -73,6 +75,7 @@ impl Node {
             damage_found: Notify::new(),
             outbox: Budget::new(config.outbox_bytes()),
             small_outbox: Budget::new(config.outbox_bytes() / 32),
+            compressing: Budget::new(2 * config.transfer_bytes()),
             fetching: Budget::new(2 * config.transfer_bytes()),
             serving: Budget::new(config.transfer_bytes()),
             lookups: host.metrics().counter("lookups"),

@@ -7,15 +7,14 @@
 use std::ops::Range;
 
 use bytes::{Buf, Bytes};
-use saltpan_codec::{Decoder, Encoder, FRAME_BYTES, Grain, LARGEST_ENCODED_BYTES, Learnt};
+use saltpan_codec::{Decoder, FRAME_BYTES};
+use saltpan_proto::BLOCK_BYTES;
 use saltpan_runtime::Buffer;
 
-use super::FetchError;
+use super::{Compressed, Compressor, FetchError};
 
 /// A block's worth of slots is then whole pages, so that blocks still start where shards do.
 const SLOT_STEP_BYTES: usize = 256;
-/// Other tasks get a turn this often.
-const FRAMES_AT_A_TIME: usize = 8;
 
 /// An extent's bytes as its holders keep them.
 #[derive(Clone)]
@@ -32,31 +31,30 @@ impl Stored {
         Self { len: bytes.len() as u64, bytes, slot_bytes: None }
     }
 
-    /// Gives up at the first frame that does not shrink, so noise costs almost nothing.
-    pub async fn compress(plain: Bytes, grain: Grain) -> Self {
-        let (mut encoder, frame_count) =
-            (Encoder::new(grain, Learnt::default()), plain.len().div_ceil(FRAME_BYTES));
-        let (mut packed, mut ends) = (None, vec![0]);
-        for (number, frame) in plain.chunks(FRAME_BYTES).enumerate() {
-            let Some(encoded) = encoder.encode(frame) else { return Self::verbatim(plain) };
-            let packed =
-                packed.get_or_insert_with(|| Buffer::new(frame_count * LARGEST_ENCODED_BYTES));
-            let start = ends[number];
-            packed[start..start + encoded.len()].copy_from_slice(encoded);
-            ends.push(start + encoded.len());
-            if (number + 1).is_multiple_of(FRAMES_AT_A_TIME) {
-                tokio::task::yield_now().await;
-            }
+    /// Verbatim, unless every frame shrinks.
+    pub async fn compress(plain: Bytes, compressor: &Compressor) -> Self {
+        let mut blocks = Vec::new();
+        for block in plain.chunks(BLOCK_BYTES as usize) {
+            let Some(block) = compressor.compress(block) else { return Self::verbatim(plain) };
+            blocks.push(block);
+            tokio::task::yield_now().await;
         }
-        let longest = ends.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0);
+        let stored = Self::of_blocks(&blocks);
+        if stored.bytes.len() < plain.len() { stored } else { Self::verbatim(plain) }
+    }
+
+    /// Puts each frame in its slot. All blocks but the last are whole.
+    pub fn of_blocks(blocks: &[Compressed]) -> Self {
+        let frames = || blocks.iter().flat_map(Compressed::each_frame);
+        let longest = frames().map(<[u8]>::len).max().unwrap_or(1);
         let slot_bytes = longest.next_multiple_of(SLOT_STEP_BYTES);
-        match packed.filter(|_| frame_count * slot_bytes < plain.len()) {
-            Some(packed) => {
-                let bytes = spread(packed, &ends, slot_bytes);
-                Self { bytes, len: plain.len() as u64, slot_bytes: Some(slot_bytes as u32) }
-            }
-            None => Self::verbatim(plain),
+        let mut slots = Buffer::new(frames().count() * slot_bytes);
+        for (slot, frame) in slots.chunks_mut(slot_bytes).zip(frames()) {
+            slot[..frame.len()].copy_from_slice(frame);
+            slot[frame.len()..].fill(0);
         }
+        let len = blocks.iter().map(|block| block.len() as u64).sum();
+        Self { bytes: slots.freeze(), len, slot_bytes: Some(slot_bytes as u32) }
     }
 
     /// Some of the bytes that they stand for.
@@ -65,17 +63,6 @@ impl Stored {
         let first = self.slot_bytes.map_or(start, |slot| start / FRAME_BYTES * slot as usize);
         Fetched::new(vec![self.bytes.slice(first..)], self.slot_bytes, self.len, bytes)
     }
-}
-
-/// Moves frames that lie end to end into their slots, the last first.
-fn spread(mut packed: Buffer, ends: &[usize], slot_bytes: usize) -> Bytes {
-    for (number, frame) in ends.windows(2).enumerate().rev() {
-        let (slot, len) = (number * slot_bytes, frame[1] - frame[0]);
-        packed.copy_within(frame[0]..frame[1], slot);
-        packed[slot + len..slot + slot_bytes].fill(0);
-    }
-    packed.truncate((ends.len() - 1) * slot_bytes);
-    packed.freeze()
 }
 
 /// Some bytes of an extent, still as they were stored, so that they can be decoded straight into
@@ -169,6 +156,10 @@ mod tests {
 
     use super::*;
 
+    fn compress(plain: Bytes) -> Stored {
+        block_on(Stored::compress(plain, &Compressor::new(saltpan_codec::Grain::default())))
+    }
+
     /// A slow ramp of 32-bit numbers, with noise in their lowest `noise_bits`.
     fn field(len: usize, noise_bits: u32) -> Bytes {
         let noise = |at: u32| xxhash_rust::xxh3::xxh3_64(&at.to_le_bytes()) as u32;
@@ -178,7 +169,7 @@ mod tests {
 
     #[test]
     fn a_field_shrinks_and_noise_is_left_alone() {
-        let stored = |bits| block_on(Stored::compress(field(1 << 20, bits), Grain::default()));
+        let stored = |bits| compress(field(1 << 20, bits));
         assert!(stored(12).bytes.len() < 600 << 10);
         assert_eq!(stored(32).slot_bytes, None);
     }
@@ -194,7 +185,7 @@ mod tests {
             let plain = field(len, noise_bits);
             let from = from % len;
             let wanted = from..from + 1 + to % (len - from);
-            let stored = block_on(Stored::compress(plain.clone(), Grain::default()));
+            let stored = compress(plain.clone());
             let mut fetched = stored.read(wanted.start as u64..wanted.end as u64);
             fetched.parts =
                 fetched.parts[0].chunks(part_bytes).rev().map(Bytes::copy_from_slice).collect();

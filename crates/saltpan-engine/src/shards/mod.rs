@@ -2,6 +2,7 @@
 
 mod coding;
 mod compression;
+mod compressor;
 mod fetch;
 mod holder;
 mod inbox;
@@ -12,6 +13,8 @@ mod placement;
 mod protect;
 
 pub(crate) use compression::{Fetched, Stored};
+pub use compressor::Compressed;
+pub(crate) use compressor::Compressor;
 pub(crate) use fetch::{FetchError, KEEP_TRYING_FOR, fetch, fetch_whole};
 pub(crate) use holder::Holder;
 pub(crate) use inbox::Inbox;

@@ -7,13 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use saltpan_codec::Grain;
 use saltpan_proto::{Error, Holder, NodeId, Result, ShardKey, TxnId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::peer::{self, Failure, SMALL_BYTES};
 use super::placement::Candidates;
-use super::{Placed, Protection, Stored, coding};
+use super::{Compressor, Placed, Protection, Stored, coding};
 use crate::node::{Node, PATIENCE, RETRY_PAUSE};
 
 /// Collection may be about to make room.
@@ -42,10 +41,11 @@ pub(crate) fn planned_extent_bytes(node: &Node, protection: Protection) -> u64 {
 }
 
 /// A new extent's bytes as they should be stored.
-pub(crate) async fn prepare(node: &Node, plain: Bytes, grain: Grain) -> Stored {
-    let worth_trying = node.config.compress && plain.len() as u64 >= node.config.least_coded_bytes;
-    let stored =
-        if worth_trying { Stored::compress(plain, grain).await } else { Stored::verbatim(plain) };
+pub(crate) async fn prepare(node: &Node, mut stored: Stored, compressor: &Compressor) -> Stored {
+    let worth_trying = node.config.compress && stored.len >= node.config.least_coded_bytes;
+    if worth_trying && stored.slot_bytes.is_none() {
+        stored = Stored::compress(stored.bytes, compressor).await;
+    }
     node.count("extents_plain_bytes", stored.len);
     node.count("extents_stored_bytes", stored.bytes.len() as u64);
     stored

@@ -7,11 +7,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 use saltpan_codec::Grain;
-use saltpan_proto::{Opened, PAGE_BYTES, Piece, Result, Selection, Source};
+use saltpan_proto::{BLOCK_BYTES, Opened, PAGE_BYTES, Piece, Result, Selection, Source};
 
 use super::fresh::Fresh;
 use super::outgoing::Outgoing;
-use crate::shards::Protection;
+use crate::shards::{Compressed, Compressor, Protection};
 
 /// Where written bytes are.
 #[derive(Clone, PartialEq, Eq)]
@@ -28,7 +28,7 @@ pub(super) enum Written {
 pub(super) struct Draft {
     len: u64,
     protection: Protection,
-    grain: Grain,
+    pub compressor: Compressor,
     /// All that was written, counting overwrites.
     taken_bytes: AtomicU64,
     written: Mutex<RangeMap<u64, Written>>,
@@ -42,15 +42,51 @@ impl Draft {
         Self {
             len: opened.selection.len(),
             protection,
-            grain: Grain::of(opened),
+            compressor: Compressor::new(Grain::of(opened)),
             taken_bytes: AtomicU64::new(0),
             written: Mutex::default(),
             filling: tokio::sync::Mutex::default(),
         }
     }
 
-    pub async fn write(&self, outgoing: &Arc<Outgoing>, runs: &[(u64, &[u8])]) -> Result<()> {
-        let mut filling = self.filling.lock().await;
+    /// If the runs are one whole block and it was kept compressed, says where, and gives that form.
+    pub async fn write(
+        &self,
+        outgoing: &Arc<Outgoing>,
+        runs: &[(u64, &[u8])],
+    ) -> Result<Option<(Written, Compressed)>> {
+        let node = &outgoing.node;
+        let is_block = |bytes: &[u8]| bytes.len() as u64 == BLOCK_BYTES && !is_worth_a_hole(bytes);
+        let (offset, bytes) = match runs {
+            &[(offset, bytes)] if node.config.compress && is_block(bytes) => (offset, bytes),
+            _ => {
+                let mut filling = self.filling.lock().await;
+                return self.write_runs(&mut filling, outgoing, runs).await.map(|()| None);
+            }
+        };
+        // Blocks queue in their order, and are compressed side by side meanwhile if there is room.
+        let room = node.compressing.try_reserve(BLOCK_BYTES);
+        let early = async { room.is_some().then(|| self.compressor.compress(bytes)) };
+        let (mut filling, early) = futures::join!(self.filling.lock(), early);
+        outgoing.check_open()?;
+        if !filling.as_ref().is_some_and(|extent| extent.is_filling()) {
+            self.open_next(&mut filling, outgoing, bytes).await?;
+        }
+        if let Some(extent) = filling.as_ref().filter(|extent| extent.takes_block())
+            && let Some(block) = early.unwrap_or_else(|| self.compressor.compress(bytes))
+            && let Some(taken) = extent.append_block(&block)
+        {
+            return Ok(Some((self.note_taken(offset, extent.clone(), taken), block)));
+        }
+        self.write_runs(&mut filling, outgoing, runs).await.map(|()| None)
+    }
+
+    async fn write_runs(
+        &self,
+        filling: &mut Option<Arc<Fresh>>,
+        outgoing: &Arc<Outgoing>,
+        runs: &[(u64, &[u8])],
+    ) -> Result<()> {
         outgoing.check_open()?;
         for &(mut offset, mut bytes) in runs {
             if is_worth_a_hole(bytes) {
@@ -62,19 +98,36 @@ impl Draft {
                     .as_ref()
                     .and_then(|extent| Some((extent.clone(), extent.append(bytes)?)))
                 else {
-                    *filling = None;
-                    let rest = self.likely_rest(bytes);
-                    *filling = Some(Fresh::open(outgoing, self.protection, self.grain, rest).await);
-                    outgoing.check_open()?;
+                    self.open_next(filling, outgoing, bytes).await?;
                     continue;
                 };
-                let (len, shift) = (taken.end - taken.start, taken.start as i64 - offset as i64);
-                self.written.lock().insert(offset..offset + len, Written::In { extent, shift });
-                self.taken_bytes.fetch_add(len, Ordering::Relaxed);
+                let len = taken.end - taken.start;
+                self.note_taken(offset, extent, taken);
                 (offset, bytes) = (offset + len, &bytes[len as usize..]);
             }
         }
         Ok(())
+    }
+
+    async fn open_next(
+        &self,
+        filling: &mut Option<Arc<Fresh>>,
+        outgoing: &Arc<Outgoing>,
+        next: &[u8],
+    ) -> Result<()> {
+        *filling = None;
+        let (compressor, rest) = (self.compressor.afresh(), self.likely_rest(next));
+        *filling = Some(Fresh::open(outgoing, self.protection, compressor, rest).await);
+        outgoing.check_open()
+    }
+
+    /// The bytes from `offset` on are now those that an extent has `taken`.
+    fn note_taken(&self, offset: u64, extent: Arc<Fresh>, taken: Range<u64>) -> Written {
+        let (len, shift) = (taken.end - taken.start, taken.start as i64 - offset as i64);
+        let written = Written::In { extent, shift };
+        self.written.lock().insert(offset..offset + len, written.clone());
+        self.taken_bytes.fetch_add(len, Ordering::Relaxed);
+        written
     }
 
     /// How much more is likely to come, starting with `next`. Sizing the last extent to this sends

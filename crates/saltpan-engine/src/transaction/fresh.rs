@@ -8,20 +8,18 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::Either;
 use parking_lot::Mutex;
-use saltpan_codec::Grain;
 use saltpan_flash::{Durability, StoreError};
 use saltpan_proto::{Error, ExtentId, Holder, Life, NodeId, Result, ShardKey};
-use saltpan_runtime::Buffer;
 use tokio::time::sleep;
 
+use super::filling::Filling;
 use super::outgoing::Outgoing;
 use crate::Urgency;
 use crate::budget::Reservation;
 use crate::shards::{
-    FetchError, Fetched, Location, Placed, Protection, Protector, Stored, fetch, fetch_whole, peer,
-    planned_extent_bytes, prepare,
+    Compressed, Compressor, FetchError, Fetched, Location, Placed, Protection, Protector, Stored,
+    fetch, fetch_whole, peer, planned_extent_bytes, prepare,
 };
 
 /// An extent that has not grown for this long gives its room up to writers who wait.
@@ -30,7 +28,7 @@ const IDLE_AFTER: Duration = Duration::from_millis(100);
 pub(super) struct Fresh {
     id: ExtentId,
     protection: Protection,
-    grain: Grain,
+    compressor: Compressor,
     outgoing: Arc<Outgoing>,
     stage: Mutex<Stage>,
     /// The commit and the background top-up take turns.
@@ -38,7 +36,7 @@ pub(super) struct Fresh {
 }
 
 enum Stage {
-    Filling { buffer: Buffer, len: usize, room: Reservation },
+    Filling(Filling, Reservation),
     Sealed(Stored),
     Placed(Placed, Arc<Location>),
     Failed(Error),
@@ -49,7 +47,7 @@ impl Fresh {
     pub async fn open(
         outgoing: &Arc<Outgoing>,
         protection: Protection,
-        grain: Grain,
+        compressor: Compressor,
         most_bytes: u64,
     ) -> Arc<Self> {
         outgoing.give_way().await;
@@ -62,12 +60,11 @@ impl Fresh {
             Some(room) => room,
             None => node.outbox.reserve(bytes).await,
         };
-        let stage =
-            Mutex::new(Stage::Filling { buffer: Buffer::new(capacity as usize), len: 0, room });
+        let stage = Mutex::new(Stage::Filling(Filling::new(capacity), room));
         let fresh = Arc::new(Self {
             id: node.new_extent_id(),
             protection,
-            grain,
+            compressor,
             outgoing: outgoing.clone(),
             stage,
             mending: <_>::default(),
@@ -83,39 +80,53 @@ impl Fresh {
 
     /// Takes as much of `bytes` as it will, and says where that went. `None` once it is sealed.
     pub fn append(self: &Arc<Self>, bytes: &[u8]) -> Option<Range<u64>> {
-        let mut stage = self.stage.lock();
-        let Stage::Filling { buffer, len, .. } = &mut *stage else { return None };
-        let (start, capacity) = (*len, buffer.len());
-        // A block that starts the next extent is later read from one shard, not from two.
-        let better_whole = start + bytes.len() > capacity && bytes.len() <= capacity / 2;
-        let end = if better_whole { start } else { capacity.min(start + bytes.len()) };
-        buffer[start..end].copy_from_slice(&bytes[..end - start]);
-        *len = end;
-        drop(stage);
-        if better_whole || end == capacity {
+        let taken = self.fill(|filling| Some(filling.append(bytes)))?;
+        if taken.is_empty() {
             self.seal();
         }
-        (start < end).then_some(start as u64..end as u64)
+        Some(taken).filter(|taken| !taken.is_empty())
+    }
+
+    /// Takes a whole block if it can keep it compressed, and says where that went.
+    pub fn append_block(self: &Arc<Self>, block: &Compressed) -> Option<Range<u64>> {
+        self.fill(|filling| filling.append_block(block))
+    }
+
+    pub fn is_filling(&self) -> bool {
+        matches!(*self.stage.lock(), Stage::Filling(..))
+    }
+
+    pub fn takes_block(&self) -> bool {
+        matches!(&*self.stage.lock(), Stage::Filling(filling, _) if filling.takes_block())
+    }
+
+    fn fill<T>(self: &Arc<Self>, append: impl FnOnce(&mut Filling) -> Option<T>) -> Option<T> {
+        let mut stage = self.stage.lock();
+        let Stage::Filling(filling, _) = &mut *stage else { return None };
+        let (taken, is_full) = (append(filling), filling.is_full());
+        drop(stage);
+        if is_full {
+            self.seal();
+        }
+        taken
     }
 
     /// Takes no more bytes, and starts placing the extent.
     pub fn seal(self: &Arc<Self>) {
         let mut stage = self.stage.lock();
-        let (mut buffer, len, room) =
+        let (stored, room) =
             match std::mem::replace(&mut *stage, Stage::Sealed(Stored::verbatim(Bytes::new()))) {
-                Stage::Filling { buffer, len, room } if len > 0 => (buffer, len, room),
-                Stage::Filling { .. } => return,
+                Stage::Filling(filling, room) if filling.len() > 0 => (filling.finish(), room),
+                Stage::Filling(..) => return,
                 later => return *stage = later,
             };
-        buffer.truncate(len);
-        let bytes = buffer.freeze();
-        *stage = Stage::Sealed(Stored::verbatim(bytes.clone()));
+        *stage = Stage::Sealed(stored.clone());
         // Counted before the lock is released, or a commit could find it neither filling nor in flight.
         let in_flight = self.outgoing.start_placing();
         drop(stage);
         let this = self.clone();
         self.outgoing.node.host.spawn(async move {
-            let stored = prepare(&this.outgoing.node, bytes, this.grain).await;
+            let stored = prepare(&this.outgoing.node, stored, &this.compressor).await;
             *this.stage.lock() = Stage::Sealed(stored.clone());
             let placed = this.place(Placed::nowhere(this.id, &stored), stored.bytes).await;
             *this.stage.lock() = match placed {
@@ -186,21 +197,13 @@ impl Fresh {
 
     /// Reads some of it back, from wherever it is by now.
     pub async fn read(&self, bytes: Range<u64>, urgency: Urgency) -> Result<Fetched, FetchError> {
-        let within = bytes.start as usize..bytes.end as usize;
-        let sealed_or_placed = match &*self.stage.lock() {
-            Stage::Filling { buffer, .. } => {
-                let mut copy = Buffer::new(within.len());
-                copy.copy_from_slice(&buffer[within]);
-                return Ok(Fetched::verbatim(copy.freeze()));
-            }
+        let location = match &*self.stage.lock() {
+            Stage::Filling(filling, _) => return Ok(filling.read(bytes)),
+            Stage::Sealed(stored) => return Ok(stored.read(bytes)),
+            Stage::Placed(_, location) => location.clone(),
             Stage::Failed(error) => return Err(FetchError::Unavailable(error.to_string())),
-            Stage::Sealed(stored) => Either::Left(stored.clone()),
-            Stage::Placed(_, location) => Either::Right(location.clone()),
         };
-        match sealed_or_placed {
-            Either::Left(stored) => Ok(stored.read(bytes)),
-            Either::Right(location) => fetch(&self.outgoing.node, &location, bytes, urgency).await,
-        }
+        fetch(&self.outgoing.node, &location, bytes, urgency).await
     }
 }
 
@@ -209,7 +212,10 @@ async fn seal_when_idle(fresh: Weak<Fresh>) {
     loop {
         sleep(IDLE_AFTER).await;
         let Some(fresh) = fresh.upgrade() else { return };
-        let Stage::Filling { len, .. } = *fresh.stage.lock() else { return };
+        let len = match &*fresh.stage.lock() {
+            Stage::Filling(filling, _) => filling.len(),
+            _ => return,
+        };
         if len == last_len && fresh.outgoing.node.outbox.is_contended() {
             return fresh.seal();
         }

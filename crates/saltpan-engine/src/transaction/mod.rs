@@ -4,6 +4,7 @@ mod begin;
 mod begin_queue;
 mod commit;
 mod draft;
+mod filling;
 mod fresh;
 mod map;
 mod outgoing;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use saltpan_proto::{Committed, Error, Intent, Opened, Result, TxnId, User, Version};
+use saltpan_proto::{BLOCK_BYTES, Committed, Error, Intent, Opened, Result, TxnId, User, Version};
 
 pub use self::begin::BeginRequest;
 pub(crate) use self::begin::{begin, begin_spill};
@@ -26,9 +27,9 @@ use self::draft::Draft;
 pub(crate) use self::map::{ArrayMap, MapCache};
 use self::outgoing::Outgoing;
 pub use self::plan::{Outline, Plan};
-use crate::Urgency;
 use crate::membership::{Job, Pinned};
 use crate::node::Node;
+use crate::{Compressed, Urgency};
 
 /// An open or ended transaction. It stays readable until it is dropped; dropping an open one
 /// aborts it.
@@ -44,6 +45,14 @@ pub struct Transaction {
     outgoing: Arc<Outgoing>,
     /// Absent if there is nothing to commit.
     job: Option<Job>,
+}
+
+/// A whole block that was compressed on its way out, which spares a cache doing so again.
+pub struct WrittenBlock {
+    /// The [key](Plan::key) of these very bytes, whatever is written there later.
+    pub key: u128,
+    /// The bytes.
+    pub compressed: Compressed,
 }
 
 /// What a transaction keeps for one of its ranges.
@@ -108,11 +117,23 @@ impl Transaction {
     }
 
     /// Writes each run at its packed offset. Waits while the node's outbox is full.
-    pub async fn write(&self, range: usize, runs: &[(u64, &[u8])]) -> Result<()> {
+    pub async fn write(&self, range: usize, runs: &[(u64, &[u8])]) -> Result<Option<WrittenBlock>> {
         for &(offset, bytes) in runs {
             self.writable(range, &(offset..offset.saturating_add(bytes.len() as u64)))?;
         }
-        self.writable(range, &(0..0))?.draft.write(&self.outgoing, runs).await
+        let range = self.writable(range, &(0..0))?;
+        let block = range.draft.write(&self.outgoing, runs).await?;
+        Ok(block.map(|(written, compressed)| {
+            let packed = runs[0].0..runs[0].0 + BLOCK_BYTES;
+            let mut plan = Plan::new(self.node.config.node, range.opened.clone(), packed.clone());
+            plan.push_written(packed, written);
+            WrittenBlock { key: plan.key(), compressed }
+        }))
+    }
+
+    /// Compresses up to a block of a range's bytes. `None` if they do not shrink.
+    pub fn compress(&self, range: usize, bytes: &[u8]) -> Option<Compressed> {
+        self.ranges.get(range)?.draft.compressor.compress(bytes)
     }
 
     /// Writes zeros over all of a range that has not been written yet.

@@ -13,7 +13,9 @@ use saltpan_runtime::Buffer;
 use crate::Urgency;
 use crate::membership::Job;
 use crate::node::Node;
-use crate::shards::{Fetched, Location, Placed, Protection, Protector, fetch, prepare};
+use crate::shards::{
+    Compressor, Fetched, Location, Placed, Protection, Protector, Stored, fetch, prepare,
+};
 use crate::transaction::lives_of;
 
 const FETCHED_AT_ONCE: usize = 16;
@@ -40,7 +42,8 @@ pub(super) async fn compact(
     }
     let _room = node.outbox.reserve(protection.bytes_in_flight(len)).await;
     let (job, id) = (Job::start_chore(node).await?, node.new_extent_id());
-    let stored = prepare(node, pack(node, &runs, len).await?.freeze(), Grain::default()).await;
+    let plain = Stored::verbatim(pack(node, &runs, len).await?.freeze());
+    let stored = prepare(node, plain, &Compressor::new(Grain::default())).await;
     let protector =
         Protector { node, job: job.id(), protection, near: node.config.node, shun: &[] };
     let placed = [protector.protect(Placed::nowhere(id, &stored), &stored.bytes).await?];

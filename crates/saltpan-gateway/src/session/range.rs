@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use saltpan_codec::Grain;
 use saltpan_memory::{Direction, Place, Purpose, TrackId};
 use saltpan_proto::local::{BlockGrid, Hints};
 use saltpan_proto::{BLOCK_BYTES, Error, Opened, Result};
@@ -33,7 +32,13 @@ pub(super) struct OpenRange {
 
 impl OpenRange {
     /// `placed` is false for appends and temporaries, whose bytes have no place in an array yet.
-    pub fn new(uid: u32, opened: &Opened, hints: Hints, writable: bool, placed: bool) -> Self {
+    pub fn new(
+        uid: u32,
+        (number, opened): (usize, &Opened),
+        hints: Hints,
+        writable: bool,
+        placed: bool,
+    ) -> Self {
         let Opened { array, selection, .. } = opened;
         let mut hasher = DefaultHasher::new();
         (uid, array.id, selection, writable).hash(&mut hasher);
@@ -43,7 +48,7 @@ impl OpenRange {
             grid: BlockGrid::of(selection),
             writable,
             turns: Arc::default(),
-            compressor: Compressor::new(Grain::of(opened)),
+            compressor: Compressor::new(number),
             hints,
             identity: hasher.finish(),
             first_place: on_grid.then_some(Place { uid, array: array.id, block }),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use saltpan_engine::{Plan, Urgency};
+use saltpan_engine::{Compressed, Plan, Urgency, WrittenBlock};
 use saltpan_memory::{Claim, Direction, Key, Owner, Place, Purpose};
 use saltpan_proto::local::{RangeRef, Reply};
 use saltpan_proto::{Error, Result};
@@ -226,27 +226,37 @@ impl Request {
 
     /// Caches a block that was just written: compressed if memory is short, and only in room that
     /// has no better use.
-    pub async fn keep(&self, session: &Session) {
+    pub async fn keep(&self, session: &Session, written: Option<WrittenBlock>) {
         let (tiers, compressor) = (&session.gateway.tiers, &self.txn.ranges[self.range].compressor);
         let is_whole = Shape::for_len(self.plan.len()) == Shape::Whole;
         if let Some(copies) = &tiers.compressed
             && is_whole
-            && compressor.shrinks()
+            && (written.is_some() || compressor.shrinks() != Some(false))
             && tiers.is_crowded()
         {
-            let mut plain = Buffer::new(self.plan.len() as usize);
-            if copies.has_room()
-                && self.txn.engine.read(&self.plan, &mut plain, Urgency::Demand).await.is_ok()
+            if (copies.has_room() || compressor.shrinks().is_none())
+                && let Some(block) = self.compressed(written).await
             {
-                copies.keep((self.plan.key(), &plain), compressor, self.purpose).await;
+                copies.keep(self.plan.key(), &block, self.purpose).await;
             }
-            if compressor.shrinks() {
+            if compressor.shrinks() == Some(true) {
                 return;
             }
         }
         if let Some(lease) = self.reserve(session, Claim::Spare) {
             let _ = self.fetch(session, &lease, Urgency::Demand).await;
         }
+    }
+
+    async fn compressed(&self, written: Option<WrittenBlock>) -> Option<Compressed> {
+        let (compressor, len) = (&self.txn.ranges[self.range].compressor, self.plan.len() as usize);
+        // A later store may have replaced it.
+        if let Some(written) = written.filter(|written| written.key == self.plan.key()) {
+            return compressor.judge(Some(written.compressed), len);
+        }
+        let mut plain = Buffer::new(len);
+        self.txn.engine.read(&self.plan, &mut plain, Urgency::Demand).await.ok()?;
+        compressor.compress(&self.txn.engine, &plain)
     }
 
     /// Makes sure that a block holds its bytes, for a program's use. Returns whether it was fetched.
@@ -256,7 +266,9 @@ impl Request {
         let range = &self.txn.ranges[self.range];
         if !range.writable {
             let tiers = &session.gateway.tiers;
-            tiers.keep_nearer(lease, &self.plan, &range.compressor, self.purpose).await;
+            tiers
+                .keep_nearer(lease, &self.plan, (&self.txn.engine, &range.compressor), self.purpose)
+                .await;
         }
         Ok(tier.is_some())
     }

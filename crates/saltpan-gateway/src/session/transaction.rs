@@ -120,10 +120,11 @@ impl Beginning {
 
     /// Each range comes with its hints, whether it is writable, and whether it has a place.
     fn finish(self, engine: Transaction, kinds: &[(Hints, bool, bool)]) -> Result<Reply> {
-        let ranges =
-            engine.ranges().iter().zip(kinds).map(|(opened, &(hints, writable, placed))| {
+        let ranges = engine.ranges().iter().enumerate().zip(kinds).map(
+            |(opened, &(hints, writable, placed))| {
                 OpenRange::new(self.session.user.uid, opened, hints, writable, placed)
-            });
+            },
+        );
         let (id, version) = (engine.id(), engine.version());
         let begun = Reply::Begun { id, version, ranges: engine.ranges().to_vec() };
         let txn = OpenTxn {

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{FutureExt, future};
+use saltpan_engine::WrittenBlock;
 use saltpan_memory::Direction;
 use saltpan_proto::local::{Handle, RangeRef, Reply};
 use saltpan_proto::{Error, Result};
@@ -42,11 +43,11 @@ pub(super) fn store(
         let runs: Vec<_> = runs.collect();
         turn.come().await;
         let written = shared.engine.write(range, &runs).await;
-        written.inspect_err(|error| shared.spoil(error))?;
+        let written = written.inspect_err(|error| shared.spoil(error))?;
         turn.fulfil();
         let bytes = runs.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         session.account.add(Figure::StoredBytes, bytes);
-        keep_written(&session, shared, range, block, bytes).await;
+        keep_written(&session, shared, range, block, (bytes, written)).await;
         Ok(Reply::Done)
     };
     Ok(txn.unless_forgotten(work.boxed()))
@@ -78,7 +79,13 @@ fn check_writable(range: &OpenRange) -> Result<()> {
 
 /// Caches a block that was written whole, while there is memory that nothing else has a use for.
 /// A job that reads in one sweep what it wrote in the last then finds that much of it in memory.
-async fn keep_written(session: &Session, txn: Arc<OpenTxn>, range: usize, block: u64, bytes: u64) {
+async fn keep_written(
+    session: &Session,
+    txn: Arc<OpenTxn>,
+    range: usize,
+    block: u64,
+    (bytes, written): (u64, Option<WrittenBlock>),
+) {
     let (open, blocks) = (&txn.ranges[range], &session.gateway.blocks);
     if let Some(place) = open.place(block) {
         let reader = open.reading_track();
@@ -98,7 +105,7 @@ async fn keep_written(session: &Session, txn: Arc<OpenTxn>, range: usize, block:
     let Ok(mut request) = Request::plan(txn, range, packed).await else { return };
     request.visit(session, Direction::Writing);
     if !request.is_zeros() {
-        request.keep(session).await;
+        request.keep(session, written).await;
     }
 }
 

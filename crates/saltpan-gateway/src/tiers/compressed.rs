@@ -3,48 +3,40 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use saltpan_codec::{Decoder, Encoder, FRAME_BYTES, Grain, Learnt};
+use saltpan_engine::{Compressed, Transaction};
 use saltpan_memory::{Claim, Key, Owner, Purpose};
 use saltpan_runtime::{Buffer, Counter, Metrics};
 
 use crate::blocks::{Blocks, Lease, Wanted};
 use crate::shared_memory::{Arena, Shape};
 
-/// How one range's blocks are compressed.
+/// Compresses one range's blocks for the cache, and remembers whether that pays.
 pub(crate) struct Compressor {
-    grain: Grain,
-    learnt: Mutex<Learnt>,
-    /// Whether the last one did.
-    shrinks: AtomicBool,
+    range: usize,
+    shrinks: Mutex<Option<bool>>,
 }
 
 impl Compressor {
-    pub fn new(grain: Grain) -> Self {
-        Self { grain, learnt: Mutex::default(), shrinks: AtomicBool::new(true) }
+    pub fn new(range: usize) -> Self {
+        Self { range, shrinks: Mutex::default() }
     }
 
-    /// Whether its blocks take much less room compressed, as far as is known.
-    pub fn shrinks(&self) -> bool {
-        self.shrinks.load(Ordering::Relaxed)
+    /// Whether the last block took much less room compressed. `None` before the first.
+    pub fn shrinks(&self) -> Option<bool> {
+        *self.shrinks.lock()
     }
 
-    /// The block's frames end to end, if that saves at least a quarter.
-    fn compress(&self, plain: &[u8]) -> Option<Buffer> {
-        let mut encoder = Encoder::new(self.grain, *self.learnt.lock());
-        let (mut packed, mut len) = (Buffer::new(plain.len() / 4 * 3), 0);
-        let fits = plain.chunks(FRAME_BYTES).try_for_each(|frame| {
-            let encoded = encoder.encode(frame)?;
-            packed.get_mut(len..len + encoded.len())?.copy_from_slice(encoded);
-            len += encoded.len();
-            Some(())
-        });
-        *self.learnt.lock() = encoder.learnt();
-        self.shrinks.store(fits.is_some(), Ordering::Relaxed);
-        packed.truncate(len);
-        fits.map(|()| packed)
+    pub fn compress(&self, txn: &Transaction, plain: &[u8]) -> Option<Compressed> {
+        self.judge(txn.compress(self.range, plain), plain.len())
+    }
+
+    /// A block of `len` bytes is worth keeping compressed if that saves a quarter.
+    pub fn judge(&self, block: Option<Compressed>, len: usize) -> Option<Compressed> {
+        let block = block.filter(|block| block.frames().len() <= len / 4 * 3);
+        *self.shrinks.lock() = Some(block.is_some());
+        block
     }
 }
 
@@ -70,8 +62,7 @@ impl CompressedCopies {
         let lease = self.find(content, purpose)?;
         let mut packed = Buffer::new(lease.bytes.end as usize);
         lease.frame()?.read(0, &mut packed).ok()?;
-        let (mut decoder, mut rest) = (Decoder::default(), &packed[..]);
-        out.chunks_mut(FRAME_BYTES).try_for_each(|frame| decoder.decode(&mut rest, frame))?;
+        Compressed::expand(&packed, out)?;
         self.expanded_bytes.add(out.len() as u64);
         Some(lease)
     }
@@ -81,14 +72,9 @@ impl CompressedCopies {
         self.blocks.policy(|cache, now| cache.has_room_for_copy(now))
     }
 
-    /// Makes a copy, if the block shrinks and there is room for it.
-    pub async fn keep(
-        &self,
-        (content, plain): (u128, &[u8]),
-        compressor: &Compressor,
-        purpose: Purpose,
-    ) -> Option<()> {
-        let packed = compressor.compress(plain)?;
+    /// Keeps a copy, if there is room for it.
+    pub async fn keep(&self, content: u128, block: &Compressed, purpose: Purpose) -> Option<()> {
+        let packed = block.frames();
         let (key, len) = (key(content), packed.len() as u64);
         let wanted =
             Wanted { arena: &self.arena, key, len, shape: Shape::Sparse, place: None, purpose };
@@ -96,7 +82,7 @@ impl CompressedCopies {
         let lease =
             self.blocks.reserve(&wanted, Claim::Copy).filter(|copy| copy.bytes.end == len)?;
         if let Some(mut filling) = lease.claim_fill().await {
-            filling.frame().write(0, &packed).ok()?;
+            filling.frame().write(0, packed).ok()?;
             filling.finish();
         }
         Some(())

@@ -178,7 +178,7 @@ impl Tiers {
         &self,
         lease: &Lease,
         plan: &Plan,
-        compressor: &Compressor,
+        (txn, compressor): (&Transaction, &Compressor),
         purpose: Purpose,
     ) {
         let Some(reuse) = self.reuse(purpose) else { return };
@@ -188,8 +188,11 @@ impl Tiers {
         }
         let compressed = match &self.compressed {
             Some(copies) if copies.find(content, purpose).is_some() => true,
-            Some(copies) if copies.has_room() => {
-                copies.keep((content, lease.as_ref()), compressor, purpose).await.is_some()
+            Some(copies) if copies.has_room() || compressor.shrinks().is_none() => {
+                match compressor.compress(txn, lease.as_ref()) {
+                    Some(block) => copies.keep(content, &block, purpose).await.is_some(),
+                    None => false,
+                }
             }
             _ => false,
         };
@@ -201,7 +204,7 @@ impl Tiers {
                 .as_ref()
                 .is_some_and(|flash| !plan.is_local() && flash.offer(lease, reuse));
         // Kept as it is, it would in time push out several compressed copies.
-        let wasteful = self.compressed.is_some() && compressor.shrinks();
+        let wasteful = compressor.shrinks() == Some(true);
         if copied || wasteful {
             self.blocks.policy(|cache, _| cache.mark_copied(lease.id));
         }

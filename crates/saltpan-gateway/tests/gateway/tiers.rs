@@ -99,6 +99,19 @@ fn what_was_written_is_kept_compressed_and_never_stands_for_later_bytes() {
     assert!(program.flash_blocks() < 3 * (BLOCKS - CACHE_BLOCKS) / 2);
 }
 
+#[test]
+fn of_two_stores_to_a_block_that_are_sent_together_the_cache_has_the_later() {
+    let (_pool, mut program, array) = start_smooth();
+    let range = program.begin(array, Intent::Write(Index::default())).unwrap();
+    for block in 0..BLOCKS {
+        let stores = [1, 2].map(|nth| program.send_store(range, SMOOTH + nth, block, nth as u32));
+        stores.into_iter().for_each(|store| drop(program.answer(store).unwrap()));
+    }
+    program.commit(range).unwrap();
+    let range = program.read(array, 1);
+    program.sweep(range, BLOCKS, SMOOTH + 2);
+}
+
 /// A slow network with no lenders. Three nodes would each hold every byte, so there are five.
 fn start_striped(flash_cache_blocks: u64) -> (Pool, Program, ArrayId) {
     let pool = Pool::with_flash_cache(5, flash_cache_blocks * MIB);
