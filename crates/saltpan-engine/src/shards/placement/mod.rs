@@ -5,7 +5,8 @@
 //! simultaneous losses then destroy data only if they fall in one copyset, and each node talks to
 //! few others.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::{Membership, NodeState};
 use saltpan_proto::{Layout, NodeId, TOLERATED_LOSSES};
@@ -55,19 +56,13 @@ pub(crate) struct Rings([Vec<NodeId>; RINGS as usize]);
 impl Rings {
     /// Nodes that are down keep their places, so that copysets stay the same when one fails.
     pub fn of(membership: &Membership) -> Self {
-        Self(std::array::from_fn(|ring| {
-            let members = membership.members.iter();
-            let staying = members.filter(|(_, member)| member.state != NodeState::Drained);
-            let mut order: Vec<_> = staying.map(|(&id, _)| id).collect();
-            order.sort_by_cached_key(|&id| rank(id, ring as u64));
-            order
-        }))
+        Self(std::array::from_fn(|ring| lay_ring(membership, ring as u64)))
     }
 
     /// Once round a ring, from the start of the copyset of `width` that `anchor` is in.
     fn around(&self, ring: u64, anchor: NodeId, width: usize) -> impl Iterator<Item = NodeId> {
         let order = &self.0[ring as usize];
-        let at = order.binary_search_by_key(&rank(anchor, ring), |&id| rank(id, ring)).unwrap_or(0);
+        let at = order.iter().position(|&id| id == anchor).unwrap_or(0);
         let (before, after) = order.split_at(at - at % width);
         after.iter().chain(before).copied()
     }
@@ -77,8 +72,21 @@ impl Rings {
     }
 }
 
-fn rank(id: NodeId, ring: u64) -> u64 {
-    xxh3_64_with_seed(&id.0.to_le_bytes(), ring)
+/// Takes one node of each domain in turn, the largest domains first. A copyset with two nodes of one
+/// domain would have to borrow from the next, whose node would then carry both loads.
+fn lay_ring(membership: &Membership, ring: u64) -> Vec<NodeId> {
+    let rank = |id: &NodeId| xxh3_64_with_seed(&id.0.to_le_bytes(), ring);
+    let mut domains: BTreeMap<&str, Vec<NodeId>> = BTreeMap::new();
+    for (&id, member) in &membership.members {
+        if member.state != NodeState::Drained {
+            domains.entry(&member.domain).or_default().push(id);
+        }
+    }
+    let mut domains = Vec::from_iter(domains.into_values());
+    domains.iter_mut().for_each(|nodes| nodes.sort_by_cached_key(rank));
+    domains.sort_by_cached_key(|nodes| (Reverse(nodes.len()), rank(&nodes[0])));
+    let rounds = 0..domains.first().map_or(0, Vec::len);
+    rounds.flat_map(|at| domains.iter().map_while(move |nodes| nodes.get(at))).copied().collect()
 }
 
 /// The nodes to choose from.

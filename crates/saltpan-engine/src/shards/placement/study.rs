@@ -22,8 +22,8 @@ struct Study {
 }
 
 impl Study {
-    fn new(nodes: u32, down: &[u32]) -> Self {
-        let membership = pool(nodes, nodes, down);
+    fn new(nodes: u32, domains: u32, down: &[u32]) -> Self {
+        let membership = pool(nodes, domains, down);
         Self { nodes, rings: Rings::of(&membership), membership }
     }
 
@@ -65,7 +65,7 @@ impl Study {
 
 /// Repairs the loss of node 0. Returns how many shards each node reads out, and takes in.
 fn repair(nodes: u32, copysets: &mut BTreeSet<Vec<NodeId>>) -> [BTreeMap<NodeId, u64>; 2] {
-    let (after, dead) = (Study::new(nodes, &[0]), NodeId(0));
+    let (after, dead) = (Study::new(nodes, nodes, &[0]), NodeId(0));
     let harmed: Vec<_> = copysets.extract_if(.., |set| set.contains(&dead)).collect();
     let [mut sources, mut targets] = [BTreeMap::new(), BTreeMap::new()];
     for (random, set) in (0..SHARDS_REPAIRED).zip(harmed.iter().cycle()) {
@@ -84,7 +84,7 @@ fn repair(nodes: u32, copysets: &mut BTreeSet<Vec<NodeId>>) -> [BTreeMap<NodeId,
 #[test]
 fn a_storm_is_spread_and_few_triple_losses_matter() {
     for nodes in [512, 1024] {
-        let study = Study::new(nodes, &[]);
+        let study = Study::new(nodes, nodes, &[]);
         let (busiest, mut copysets) = (study.busiest_over_mean(), study.copysets(&[WIDTH]));
         let full = study.fatal_percent(&copysets);
         let mixed = study.fatal_percent(&study.copysets(&[3, 4, 5, 6, 7, WIDTH]));
@@ -99,4 +99,19 @@ fn a_storm_is_spread_and_few_triple_losses_matter() {
         );
         assert!(busiest <= 1.25 && mixed < 0.25);
     }
+}
+
+#[test]
+fn a_storm_is_spread_over_racks_too() {
+    let figures = [234, 32, 16, 13, 8].map(|domains| {
+        let study = Study::new(512, domains, &[]);
+        let busiest = study.busiest_over_mean();
+        let fatal = study.fatal_percent(&study.copysets(&[WIDTH]));
+        println!(
+            "512 nodes in {domains} domains: busiest/mean {busiest:.2}; three losses destroy data \
+             {fatal:.3}% of the time with 6+2 alone"
+        );
+        busiest
+    });
+    assert!(figures.iter().all(|&busiest| busiest <= 1.25), "{figures:?}");
 }
