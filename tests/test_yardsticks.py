@@ -38,8 +38,10 @@ def test_a_limit_is_the_least_traffic_of_the_layout_at_the_disk_s_best_rates():
     counters["stencil"] = {"extents_plain_bytes": 6, "extents_stored_bytes": 3}
     counters["analyses"] = {"hit_peer_flash_bytes": 9, "flash_read_bytes": 3}
     compressed_copies = phases((GIB, GIB / 2))
-    assert compressed_copies["stencil"]["flash_s"] == pytest.approx((15 + 180) / 2)
-    assert compressed_copies["analyses"]["flash_s"] == pytest.approx(15 / 3)
+    assert compressed_copies["stencil"]["flash_s"] == pytest.approx(180 / 2)
+    assert compressed_copies["analyses"]["flash_s"] == 0
+    counters["stencil"]["extents_stored_bytes"], counters["analyses"]["flash_read_bytes"] = 5, 6
+    assert phases((GIB, GIB / 2))["analyses"]["flash_s"] == pytest.approx(30 * (4 / 1.5 - 2) / 4)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the peers run in cgroups, which takes root here")

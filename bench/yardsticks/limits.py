@@ -55,18 +55,18 @@ def phase_limits(
 ) -> dict:
     """The seconds of arithmetic and of flash traffic in each phase of a campaign with no losses.
 
-    Without `compressed`, these are the limits of a pool that stores every byte as it is.
+    Without `compressed`, these are the limits of a pool that stores and caches every byte as it is.
     """
     settings, field = campaign["pool"]["settings"], campaign["pool"]["field_bytes"]
     sweeps = settings["sweeps"]
     saves = -(-sweeps // 10) if settings["scratch"] else sweeps
-    uncached = max(field - settings["nodes"] * memory_bytes, 0)
     expansion = 1 + PARITY_SHARDS / data_shards(campaign)
-    written = saves * field * expansion + (sweeps - saves) * uncached
 
-    def flash_s(phase: str, written_bytes: float) -> float:
-        ratio = compression(campaign, phase) if compressed else 1
-        return traffic_s(disk, sweeps * uncached / ratio, written_bytes / ratio)
+    def flash_s(phase: str) -> float:
+        stored = field / (compression(campaign, phase) if compressed else 1)
+        uncached = max(stored - settings["nodes"] * memory_bytes, 0)
+        written = saves * stored * expansion + (sweeps - saves) * uncached
+        return traffic_s(disk, sweeps * uncached, written if phase == "stencil" else 0)
 
     def arithmetic_s(job: str) -> float:
         # The median leaves out the first touch of fresh pages.
@@ -75,11 +75,11 @@ def phase_limits(
     return {
         "stencil": {
             "arithmetic_s": arithmetic_s("stencil"),
-            "flash_s": flash_s("stencil", written),
+            "flash_s": flash_s("stencil"),
         },
         # The density scan and the sections could ride along with one of k-means's sweeps.
         "analyses": {
             "arithmetic_s": arithmetic_s("clustering"),
-            "flash_s": flash_s("analyses", 0),
+            "flash_s": flash_s("analyses"),
         },
     }

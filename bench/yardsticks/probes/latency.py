@@ -18,7 +18,7 @@ import numpy as np
 
 from ..disk import SmallTransfers
 from ..setup import MIB, Setup
-from .sweeps import PAGE_ITEMS, counting
+from .sweeps import PAGE_ITEMS, noise, noisy
 
 # A person or a monitor, not a load of its own.
 PAUSE_S = 0.01
@@ -27,8 +27,8 @@ PAUSE_S = 0.01
 class Prober:
     def __init__(self, setup: Setup, pool: Path) -> None:
         self.pages = setup.scaled(512 * MIB / 8 / PAGE_ITEMS)
-        counting(pool, "probe/read", self.pages * PAGE_ITEMS, node=setup.nodes - 1)
-        self.written = counting(pool, "probe/written", PAGE_ITEMS)
+        noisy(pool, "probe/read", self.pages * PAGE_ITEMS, node=setup.nodes - 1)
+        self.written = noisy(pool, "probe/written", PAGE_ITEMS)
         self.source = self.written.pool.open("probe/read")
         self.disk = SmallTransfers(setup.work)
         self.commits = 0
@@ -40,7 +40,7 @@ class Prober:
     def read(self) -> None:
         start = random.randrange(self.pages) * PAGE_ITEMS
         assert np.array_equal(
-            self.source[start : start + PAGE_ITEMS], np.arange(PAGE_ITEMS) + start
+            self.source[start : start + PAGE_ITEMS], noise(np.arange(PAGE_ITEMS) + start)
         )
 
     def sample(self, go_on: Callable[[int], bool], pause_s: float) -> dict[str, list[float]]:

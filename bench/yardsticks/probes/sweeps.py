@@ -21,12 +21,22 @@ QUIET_S = 10
 COMPACTION_LIMIT_S = 600
 
 
-def counting(pool: Path, name: str, items: int, node: int = 0) -> saltpan.Array:
-    """A new array in which each element is its own index, so that any part can be checked."""
+def noise(indices: np.ndarray) -> np.ndarray:
+    """What belongs at these indices, so that any part can be checked. It does not compress."""
+    bits = indices.astype("u8") * np.uint64(0x9E3779B97F4A7C15)
+    return ((bits ^ bits >> np.uint64(29)) * np.uint64(0xBF58476D1CE4E5B9)).view("i8")
+
+
+def _pieces(items: range) -> Iterator[np.ndarray]:
+    return (np.arange(start, min(start + MIB, items.stop)) for start in items[::MIB])
+
+
+def noisy(pool: Path, name: str, items: int, node: int = 0) -> saltpan.Array:
+    """A new array of `noise`."""
     array = saltpan.connect(pool, node=node).create(name, (items,), "i8")
     with array.write() as x:
-        for start in range(0, items, MIB):
-            x[start : start + MIB] = np.arange(start, min(start + MIB, items))
+        for piece in _pieces(range(items)):
+            x[piece[0] : piece[-1] + 1] = noise(piece)
     return array
 
 
@@ -51,15 +61,17 @@ def sweeper(
     command += [name, items.start, items.stop, sweeps]
     env = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    values = _pieces(items) if name == "plain" else map(noise, _pieces(items))
+    expected = int(np.sum([piece.sum() for piece in values]))
     with subprocess.Popen([str(word) for word in command], env=env, **pipes) as process:
-        yield Sweeper(process, (items.start + items.stop - 1) * len(items) // 2)
+        yield Sweeper(process, expected)
 
 
 def resident(setup: Setup) -> dict:
     """A view of a quarter of its node's memory, in turn with a plain array on another node."""
     items, sweeps = range(setup.memory_bytes // 4 // 8), max(setup.scaled(200), 5)
     with setup.pool() as pool:
-        counting(pool, "resident", len(items))
+        noisy(pool, "resident", len(items))
         with (
             sweeper(setup, pool, 0, "resident", items, sweeps) as view,
             sweeper(setup, pool, 1, "plain", items, sweeps) as plain,
@@ -75,7 +87,7 @@ def pooled(setup: Setup) -> dict:
     half, sweeps = setup.scaled(1.5 * setup.memory_bytes / 8), 6
     flash_read_bytes, sweeps_s = [], []
     with setup.pool() as pool, contextlib.ExitStack() as stack:
-        counting(pool, "pooled", 2 * half, node=setup.nodes - 1)
+        noisy(pool, "pooled", 2 * half, node=setup.nodes - 1)
         halves = [range(node * half, (node + 1) * half) for node in (0, 1)]
         ranks = [sweeper(setup, pool, n, "pooled", items, sweeps) for n, items in enumerate(halves)]
         ranks = [stack.enter_context(rank) for rank in ranks]
@@ -95,7 +107,7 @@ def _overwrite(setup: Setup, pool: Path, name: str, pages: np.ndarray) -> None:
     def write(writer: int) -> None:
         array = saltpan.connect(pool, node=writer % setup.nodes).open(name)
         for start in pages[writer::WRITERS] * PAGE_ITEMS:
-            array[start : start + PAGE_ITEMS] = np.arange(start, start + PAGE_ITEMS)[::-1]
+            array[start : start + PAGE_ITEMS] = noise(np.arange(start, start + PAGE_ITEMS)[::-1])
 
     with ThreadPoolExecutor(WRITERS) as writers:
         list(writers.map(write, range(WRITERS)))
@@ -115,7 +127,7 @@ def _wait_for_compaction(setup: Setup, pool: Path) -> float:
 def _check_overwritten(array: saltpan.Array, pages: np.ndarray) -> None:
     expected = np.arange(len(array)).reshape(-1, PAGE_ITEMS)
     expected[pages] = expected[pages, ::-1]
-    assert np.array_equal(array[:], expected.ravel()), "an overwrite was lost"
+    assert np.array_equal(array[:], noise(expected.ravel())), "an overwrite was lost"
 
 
 def after_overwrites(setup: Setup) -> dict:
@@ -129,8 +141,8 @@ def after_overwrites(setup: Setup) -> dict:
     )
     result = {"bytes": 8 * len(items), "overwrites": len(pages), "fresh_s": [], "overwritten_s": []}
     with setup.pool() as pool:
-        counting(pool, "fresh", len(items))
-        overwritten = counting(pool, "overwritten", len(items))
+        noisy(pool, "fresh", len(items))
+        overwritten = noisy(pool, "overwritten", len(items))
         started = time.monotonic()
         _overwrite(setup, pool, "overwritten", pages)
         result["overwriting_s"] = time.monotonic() - started
