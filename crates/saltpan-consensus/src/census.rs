@@ -6,16 +6,17 @@
 
 use std::collections::BTreeMap;
 
-use saltpan_proto::directory::NodeState;
+use saltpan_proto::directory::{Membership, NodeState};
 use saltpan_proto::{NodeId, TOLERATED_LOSSES};
 
 use crate::knowledge::Knowledge;
-use crate::seats::list;
+use crate::seats::{Seats, list};
 use crate::wire::{Activity, Report};
 use crate::{Position, VOTERS};
 
 /// A voter that is silent may be standing for election in a term that nobody has reported.
 const TERM_MARGIN: u64 = 16;
+const PANEL_SIZE: usize = 15;
 
 /// The conditions on which a replica takes part in Raft.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +49,7 @@ impl Census<'_> {
     }
 
     pub fn verdict(&self) -> Verdict {
-        let Knowledge { seats, committed, .. } = self.knowledge;
+        let Knowledge { seats, committed, membership, .. } = self.knowledge;
         let mut silent: Vec<NodeId> = seats.all_voters().filter(|&n| !self.answered(n)).collect();
         let floor = seats.all_voters().filter_map(|node| self.reports.get(&node));
         let floor = floor.map(|report| report.holding.last).max().unwrap_or_default();
@@ -78,14 +79,15 @@ impl Census<'_> {
         } else if seats.voters.len() >= VOTERS {
             return Verdict::Resume { conditions, silent };
         }
-        let (present, absent): (Vec<_>, Vec<_>) = self.witnesses().partition(|&n| self.answered(n));
+        let (present, absent): (Vec<_>, Vec<_>) =
+            witnesses(membership, seats).partition(|&n| self.answered(n));
         // Two old disks and the silent voter may have committed while the other two were away.
         let is_unwitnessed = seats.voters.len() >= VOTERS
             && present.is_empty()
             && !self.reports.values().any(|report| report.has_kept_watch);
         silent.extend(&absent);
-        let few_are_silent =
-            silent.len() <= usize::from(TOLERATED_LOSSES) || present.len() > absent.len();
+        let few_are_silent = silent.len() <= usize::from(TOLERATED_LOSSES)
+            || (present.len() > absent.len() && self.do_most_answer(&panel(membership, seats)));
         if few_are_silent && !is_unwitnessed {
             Verdict::Resume { conditions, silent }
         } else {
@@ -120,13 +122,8 @@ impl Census<'_> {
         self.reports.values().any(|report| report.holding.reach.of(node) > last.index)
     }
 
-    /// The other nodes that were running when the directory last was.
-    fn witnesses(&self) -> impl Iterator<Item = NodeId> {
-        let members = self.knowledge.membership.members.iter();
-        members
-            .filter(|(_, member)| !matches!(member.state, NodeState::Down | NodeState::Drained))
-            .map(|(&node, _)| node)
-            .filter(|&node| !self.knowledge.seats.votes(node))
+    fn do_most_answer(&self, nodes: &[NodeId]) -> bool {
+        2 * nodes.iter().filter(|&&node| self.answered(node)).count() > nodes.len()
     }
 
     fn too_few_logs(&self, silent: &[NodeId]) -> String {
@@ -140,6 +137,24 @@ impl Census<'_> {
             remedy(silent)
         )
     }
+}
+
+/// The nodes that are running and do not vote.
+fn witnesses(membership: &Membership, seats: &Seats) -> impl Iterator<Item = NodeId> {
+    let members = membership.members.iter();
+    members
+        .filter(|(_, member)| !matches!(member.state, NodeState::Down | NodeState::Drained))
+        .map(|(&node, _)| node)
+        .filter(|&node| !seats.votes(node))
+}
+
+/// The witnesses of whom most must save a commit that is on three voters, and most must answer a
+/// census. They are scattered over the ids, since neighbours often share a rack.
+pub(crate) fn panel(membership: &Membership, seats: &Seats) -> Vec<NodeId> {
+    let mut panel: Vec<_> = witnesses(membership, seats).collect();
+    panel.sort_by_key(|node| node.0.wrapping_mul(0x9E37_79B9));
+    panel.truncate(PANEL_SIZE);
+    panel
 }
 
 /// What the operator can do when the directory has stopped.
@@ -156,7 +171,6 @@ pub(crate) fn remedy(silent: &[NodeId]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::seats::Seats;
     use crate::wire::Holding;
 
     /// Node K reports `logs[K]`: the index at which its log ends, 0 if it is empty, or nothing.

@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 
 use crate::shared::Shared;
 use crate::wire::{Call, Reply, Report, Request, Response};
+use crate::witness;
 
 impl Handler for Shared {
     fn handle(self: Arc<Self>, request: Message) -> BoxFuture<'static, Message> {
@@ -21,6 +22,12 @@ impl Handler for Shared {
         if let Call::Relay { to, request } = call {
             return Box::pin(async move {
                 let reply = self.relay(&to, request).await;
+                self.response(seats_since, reply)
+            });
+        }
+        if let Call::Witness = call {
+            return Box::pin(async move {
+                let reply = witness::vouch_for(&self, committed).await;
                 self.response(seats_since, reply)
             });
         }
@@ -48,7 +55,6 @@ impl Shared {
                 let _ = responder.send(Reply::Report(self.report(*membership)));
                 return;
             }
-            Call::Witness => return self.news.notify_one(),
             Call::Raft(envelope) if envelope.epoch < self.knowledge.lock().committed.epoch() => {
                 // Any request tells the sender that the directory was rebuilt without it.
                 let news = self.poll_request(None);

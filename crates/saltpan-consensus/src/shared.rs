@@ -9,11 +9,11 @@ use saltpan_proto::directory::Membership;
 use saltpan_runtime::{Host, Lane, Message, Network, Service, Unreachable};
 use tokio::sync::Notify;
 
-use crate::Config;
 use crate::knowledge::Knowledge;
 use crate::replica::Inbox;
 use crate::seats::Seats;
 use crate::wire::{Activity, Call, Holding, Leader, Reply, Report, Request, Response};
+use crate::{Config, Position};
 
 /// A node's part in keeping the directory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -60,6 +60,9 @@ pub(crate) struct Shared {
     pub summons: Notify,
     /// Wakes the witness: the seats or the membership have changed, or a commit is on few voters.
     pub news: Notify,
+    /// The newest commit that the witness has synced, and the signal that this has moved.
+    pub saved: Mutex<Position>,
+    pub saved_changed: Notify,
     /// Wakes the scout: the leader does not answer.
     pub doubt: Notify,
     /// What the scout made of its last search.
@@ -79,6 +82,8 @@ impl Shared {
             local: Mutex::default(),
             summons: Notify::new(),
             news: Notify::new(),
+            saved: Mutex::default(),
+            saved_changed: Notify::new(),
             doubt: Notify::new(),
             diagnosis: Mutex::new("the directory did not answer in time; try again".into()),
         }

@@ -65,7 +65,7 @@ pub(crate) enum Call {
         to: String,
         request: Bytes,
     },
-    /// Save now the commit that comes with this: only three voters have it. Not answered.
+    /// Save now the commit that comes with this: only three voters have it. Answered once synced.
     Witness,
 }
 
@@ -77,6 +77,9 @@ pub(crate) enum Reply {
     Heartbeat(HeartbeatReply),
     Admission(Admission),
     Report(Report),
+    Saved {
+        by: NodeId,
+    },
     /// Not here, or not now.
     Declined {
         maybe_logged: bool,

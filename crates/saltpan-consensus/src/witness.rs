@@ -10,10 +10,12 @@ use saltpan_proto::{PoolId, codec};
 use saltpan_runtime::Disk;
 use tokio::time::{sleep, timeout};
 
+use crate::Position;
 use crate::knowledge::Knowledge;
 use crate::shared::Shared;
 use crate::store::frame::{Frame, Kind};
 use crate::store::{StoreError, read_if_present};
+use crate::wire::Reply;
 
 /// Written in turn, so that a torn write leaves the record before it.
 const FILES: [&str; 2] = ["directory-witness-0", "directory-witness-1"];
@@ -22,6 +24,8 @@ const SAVE_COMMITS_EVERY: Duration = Duration::from_millis(500);
 /// Enough for a thousand members.
 const RESERVED_BYTES: u64 = 128 << 10;
 const MIN_PAUSE: Duration = Duration::from_millis(20);
+/// How long a commit may wait for witnesses.
+pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 /// The newest intact record and its number; nothing and 0 if there is none.
 pub(crate) async fn load(disk: &dyn Disk, pool: PoolId) -> Result<(Knowledge, u64), StoreError> {
@@ -56,10 +60,28 @@ pub(crate) async fn keep(shared: Arc<Shared>, disk: Arc<dyn Disk>, mut generatio
             (summary(&knowledge), codec::encode(&*knowledge))
         };
         match save(&*disk, shared.config.pool, generation + 1, payload).await {
-            Ok(()) => (saved, generation) = (latest, generation + 1),
+            Ok(()) => {
+                (saved, generation) = (latest, generation + 1);
+                *shared.saved.lock() = latest.0;
+                shared.saved_changed.notify_waiters();
+            }
             Err(error) => tracing::debug!(%error, "cannot save the newest commit seen"),
         }
         sleep(MIN_PAUSE).await;
+    }
+}
+
+/// Has [`keep`] save at once a commit that the node knows of, and says when it is synced.
+pub(crate) async fn vouch_for(shared: &Shared, committed: Position) -> Reply {
+    shared.news.notify_one();
+    loop {
+        let changed = shared.saved_changed.notified();
+        if *shared.saved.lock() >= committed {
+            return Reply::Saved { by: shared.config.node };
+        }
+        if timeout(LONGEST_WAIT, changed).await.is_err() {
+            return Reply::Declined { maybe_logged: false };
+        }
     }
 }
 

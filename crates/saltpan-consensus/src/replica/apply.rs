@@ -10,6 +10,7 @@ use raft::prelude::{ConfChangeV2, Entry};
 use raft::{INVALID_ID, StateRole};
 use saltpan_proto::{Version, codec};
 
+use super::alert::is_relied_on;
 use super::{Event, Replica};
 use crate::seats::Seats;
 use crate::store::{Image, position_of, seats_in};
@@ -81,11 +82,12 @@ impl Replica {
             Record::Admit(node) => return self.answer_admission(self.applied, node),
         };
         let version = Version(self.applied.index);
+        let hold = is_relied_on(&command);
         let (applied, effects) = self.directory.apply(version, command);
         if let Some(steward) = self.leadership.as_mut().and_then(|l| l.steward.as_mut()) {
             steward.handle_applied(self.shared.host.now(), &self.directory, &effects);
         }
-        self.answer_command(version.0, applied);
+        self.answer_command(version.0, applied, hold);
     }
 
     fn apply_seats(&mut self, entry: &Entry, seats: Seats) -> io::Result<()> {

@@ -13,6 +13,7 @@ use saltpan_proto::{NodeId, Result, codec};
 use saltpan_runtime::Unreachable;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::alert::Alerts;
 use super::fitness::Fitness;
 use super::queries::Question;
 use super::reseat::Roster;
@@ -46,8 +47,7 @@ pub(super) struct Leadership {
     probing: BTreeSet<NodeId>,
     pub roster: Roster,
     pub fitness: Fitness,
-    /// The tick at which witnesses were last alerted, and the commit that they were told of.
-    pub alerted: Option<(u64, u64)>,
+    pub alerts: Alerts,
 }
 
 pub(super) struct Waiter {
@@ -102,9 +102,12 @@ impl Replica {
         }
     }
 
-    pub(super) fn answer_command(&mut self, index: u64, applied: Result<Applied>) {
-        if let Some(waiter) = self.take_waiter(index) {
-            let _ = waiter.responder.send(Reply::Applied(applied));
+    pub(super) fn answer_command(&mut self, index: u64, applied: Result<Applied>, hold: bool) {
+        let Some(Waiter { responder, .. }) = self.take_waiter(index) else { return };
+        let reply = Reply::Applied(applied);
+        match &mut self.leadership {
+            Some(leadership) if hold => leadership.alerts.hold(index, self.ticks, responder, reply),
+            _ => drop(responder.send(reply)),
         }
     }
 

@@ -74,6 +74,7 @@ enum Event {
     SeatChecked(Option<Admission>),
     Refused(NodeId),
     Probed(NodeId),
+    Witnessed { node: NodeId, saved: u64 },
 }
 
 /// The way in to a running replica.
@@ -253,6 +254,7 @@ impl Replica {
             Event::SeatChecked(answer) => self.handle_seat_checked(answer)?,
             Event::Refused(node) => self.handle_refused(node),
             Event::Probed(node) => self.handle_probed(node),
+            Event::Witnessed { node, saved } => self.handle_witnessed(node, saved),
         }
         Ok(())
     }

@@ -27,6 +27,7 @@ impl Replica {
         self.apply_some()?;
         // Applying may have made Raft send, and the first entry of a term lets questions be confirmed.
         self.handle_readies();
+        self.release_answers();
         self.start_image();
         self.start_writing();
         self.trim_log();

@@ -61,7 +61,9 @@ fn hazard_2_it_comes_back_from_a_power_cut_with_two_voters_wiped_old_damaged_or_
         pool.start_all(pool.all_but(&gone)).await;
         if size == 5 && !gone.is_empty() {
             // No other node can vouch for the disks, so the operator says that these are lost.
-            assert_stays_stopped(&pool, "start nodes").await;
+            gone.sort_unstable();
+            let names: Vec<_> = gone.iter().map(usize::to_string).collect();
+            assert_stays_stopped(&pool, &format!("start nodes {}, or", names.join(", "))).await;
             gone.iter().for_each(|&node| pool.nodes[node].disk.wipe());
             pool.start_all(gone).await;
         }
@@ -191,6 +193,52 @@ fn hazard_2_a_commit_on_three_voters_is_witnessed_at_once() {
         assert_stays_stopped(&pool, "start nodes").await;
         pool.start(voters[4]);
         pool.await_health(seconds(10)).await;
+    });
+}
+
+/// Kills two voters, has the leader commit, and cuts all power the moment that it says so. Two more
+/// voters get old disks. Returns the leader, which has the only log with the commit.
+async fn hide_a_commit_at_once(pool: &mut Pool) -> usize {
+    let (mut voters, old) = (pool.choose(5, pool.voters()), copy_disks(pool));
+    voters.sort_by_key(|&voter| Some(voter) == pool.leader());
+    // Nothing else is committed, whose news could stop the pool by luck.
+    pool.ledger.lock().is_closed = true;
+    sleep(seconds(1)).await;
+    let quiet = copy_disks(pool);
+    pool.cut_power(&voters[..2]);
+    pool.write(voters[4], seconds(1) / 2).await.unwrap();
+    pool.cut_power(&pool.all());
+    let old = if pool.chance.percent(75) { quiet } else { old };
+    voters[2..4].iter().for_each(|&voter| pool.nodes[voter].disk.roll_back(&old[voter]));
+    voters[4]
+}
+
+#[test]
+fn hazard_2_a_power_cut_at_the_moment_of_the_acknowledgement_hides_no_commit() {
+    for_seeds(0..40, async |world| {
+        let size = [6, 7, 8, 10, 24][world.chance().index(5)];
+        let mut pool = Pool::up(world, size).await;
+        let witnesses = pool.all_but(&pool.voters());
+        let holder = hide_a_commit_at_once(&mut pool).await;
+        // As many witnesses stay away as a census would do without.
+        let mut away = pool.choose(((witnesses.len() - 1) / 2).max(1), witnesses);
+        away.push(holder);
+        pool.start_all(pool.all_but(&away)).await;
+        assert_stays_stopped(&pool, "start nodes").await;
+        pool.start_all(away).await;
+        pool.await_health(seconds(10)).await;
+    });
+}
+
+#[test]
+fn a_commit_waits_only_so_long_for_witnesses_that_do_not_answer() {
+    for_seeds(0..8, async |world| {
+        let pool = Pool::up(world, 8).await;
+        let (leader, voters) = (pool.leader().unwrap(), pool.voters());
+        let followers = voters.iter().copied().filter(|&voter| voter != leader).collect();
+        let frozen = [pool.choose(2, followers), pool.all_but(&voters)].concat();
+        frozen.iter().for_each(|&node| pool.nodes[node].host.pause());
+        pool.write(leader, seconds(3) / 2).await.unwrap();
     });
 }
 

@@ -198,7 +198,7 @@ impl Nemesis {
 
     /// Three voters commit without the other two. After a power cut, two of the three have old disks
     /// and the third is cut off, so that a majority answers and knows nothing of those commits.
-    /// Only the other nodes' record can show that, if there are others, and it needs time to be saved.
+    /// Only the other nodes' record can show that, if there are others.
     async fn hide_commits(&self) {
         let mut voters = self.cluster.running();
         voters.retain(|node| node.control.role().voter);
@@ -212,8 +212,7 @@ impl Nemesis {
         self.cluster.excuse(Excuse::Outage);
         let copies = [*old_a, *old_b].map(|node| (node, self.cluster.disks[node].copy()));
         behind.iter().for_each(|&node| self.cluster.kill(node));
-        let least_ms = if self.cluster.scenario.nodes > 5 { 500 } else { 0 };
-        sleep(self.chance.millis(least_ms..4000)).await;
+        sleep(self.chance.millis(0..4000)).await;
         self.cut_all_power();
         copies.iter().for_each(|(node, copy)| self.cluster.disks[*node].roll_back(copy));
         self.cluster.numbers().for_each(|node| self.cluster.start(node));
