@@ -345,3 +345,21 @@ fn a_disk_is_founded_once_and_serves_no_other_pool() {
         assert_eq!(pool.nodes[0].disk.files(), files);
     });
 }
+
+#[test]
+fn with_any_two_nodes_down_no_commit_waits_long_for_a_witness() {
+    for_seeds(0..32, async |world| {
+        let size = 5 + world.chance().index(4);
+        let pool = Pool::up(world, size).await;
+        let leader = pool.leader().unwrap();
+        for node in pool.choose(2, pool.all_but(&[leader])) {
+            if pool.chance.percent(50) { pool.nodes[node].host.pause() } else { pool.kill(node) }
+        }
+        // Until the two have lost their leases, and their seats have been filled.
+        let end = pool.world.now() + seconds(10);
+        while pool.world.now() < end {
+            pool.write(leader, Duration::from_millis(250)).await.unwrap();
+            sleep(Duration::from_millis(50)).await;
+        }
+    });
+}
