@@ -32,11 +32,42 @@ start the missing nodes *wiped*, so the data must still come from the same disks
 narrowed to larger pools, covers pools of five again.
 
 **So could a pool of eight.** Witnesses heard of a commit by heartbeat and saved it twice a second. On real processes, killing
-everything 50 ms after such a commit lost it in 7 of 8 runs. Now a leader that sees two voters lag tells up to 16 other nodes, which
-save at once (`replica/alert.rs`): 0 of 8. It is silent while four voters keep up, and no commit waits for it.
+everything 50 ms after such a commit lost it in 7 of 8 runs. A leader that saw two voters lag then told other nodes to save at
+once: 0 of 8. But no commit waited for that, so a power cut within a tick and a sync of the answer still lost it.
 
-**Left:** witnesses that answer but never saved the commit, because they were cut off, or because the power went within 50 ms and a
-sync of it. That takes three faults or more on top of the power cut. To close it, commits would have to wait for a witness's sync.
+**So the answer now waits for a fourth record** (`replica/alert.rs`). The leader holds the answer to a commit, a catalog change, an
+outcome or a drain until a fourth voter has synced the entry, or most of a *panel* of up to 15 witnesses say that they have synced
+its position. A census that lacks a voter must hear most of the same panel, or all but one, so it hears of the commit and waits.
+
+| Option | Verdict |
+|---|---|
+| Wait for four voters | Stops the pool when two are down. |
+| Wait for one witness | The census may do without that one. |
+| Wait for most of all the witnesses | Needs no change to the census, but has 500 nodes sync for one commit. |
+| Wait for most of a panel | Chosen. It is scattered over the ids, so that one rack seldom holds most of it. |
+
+The first three were only reasoned about. In simulated time (8 nodes, disk calls of 0 to 2 ms, 3 seeds):
+
+| | Before | After |
+|---|---|---|
+| Seeds that lose a commit in `hazard_2_a_power_cut_at_the_moment_of_the_acknowledgement…` | 33 of 40 | 0 |
+| A command while all five voters keep up: the fourth sync, not the third | 4.5 ms | 5.1 ms |
+| A command while two are dead, until one is replaced: witnesses are asked once a tick | 5 to 6 ms | 47 to 49 ms |
+
+A pool of five has no panel, and waits for nothing. The simulation's episode no longer gives the witnesses any time.
+
+**Left.** Each of these needs two lagging voters, two old disks and a silent third voter, and then also:
+
+- *The wait ran out.* After 1 s the leader answers anyway, and logs a warning: half the panel or more was down, cut off or stalled.
+  The commit is lost if no node that answers the census has saved it.
+- *The panel changed unheard*: the nodes that answer were themselves cut off and dropped from it, and those that saved are silent.
+  Or the witnesses' disks went back too.
+- *No witness answers, and a voter that was cut off is believed.* In a pool of five, or of six whose witness is silent, a voter that
+  stayed awake stands in for a witness. If it was cut off from the other three it has heard nothing. It cannot tell that from
+  their death, and refusing its word would let two dead nodes and one restart stop the pool.
+
+Only answers are held. A reader may see a commit that has not been answered yet, and the pool's own commands (locks, repair,
+compaction) do not wait; witnesses hear of those within a tick.
 
 ## The fallback and later signal handlers
 
@@ -55,6 +86,16 @@ five columns take 9 s in all (16 s with the first change alone; 32 cores, shared
 
 It called a killed stand-in `down` 0.4 to 0.9 s before the directory knew. A script that waited for that, and then began, got no
 `RangeLost`, but SIGBUS. `status` now waits up to 2.5 s for the directory to agree.
+
+## Blocks that are compressed as they are stored
+
+502e2e1 was read, not run, for a wrong byte, a deadlock or unbounded memory. Nothing was found.
+
+- A cached copy is named by its extent and offset, which are written once, and is used only if the plan still has that name.
+- The budget for early compression is only tried, never waited for, and a block takes its place in the queue first.
+- An extent's blocks are within its room in the outbox. It is in memory twice while it is sealed or made plain, with no wait between.
+- The encoder now reads memory that the program can still change. It sizes everything from its own copy, so such a program
+  garbles its own bytes, and cannot make a frame that fails to decode.
 
 ## Left as they are
 
@@ -78,7 +119,8 @@ It called a killed stand-in `down` 0.4 to 0.9 s before the directory knew. A scr
 | Eviction under a stencil | Weaker than its fellows: it only had to beat LRU. Now held to 1.1 times the optimum at 2 and 4 times memory. It misses that at 0.6 and 1.2 times, with 2.4 and 1.22. |
 | Prefetch waste, copies on flash | Unchanged since their first commit. They check what is promised, but bytes stand in for the time of sweep 30. |
 | Probes (a895e05), flipped bits (be6f369) | Fair: the first stall was of the test's own making, and the second made a third loss. No limit moved. |
-| Hidden commits (be6f369) | Narrowed to avoid the bug above. Restored for pools of five; larger pools give their witnesses 0.5 s, where they had 2 s. |
+| Hidden commits (be6f369) | Narrowed to avoid the bug above. Restored for pools of every size, with no time for the witnesses. |
+| Five voters after a power cut (e517642), checked by a third person | As strict as the design allows: the old tests demanded a resumption that it forbids. Seeds, faults and limits are the same, and the data must come from the same disks. The first now also demands that exactly the missing nodes are named. |
 | Large simulated pools (34f001e) | A lighter load, but only beyond the nine nodes that any seed draws. |
 | Noise for constants (b0032bf, c849d92) | Stricter, with the same limits. |
 

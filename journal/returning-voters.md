@@ -43,8 +43,9 @@ node. It resumes (`census.rs`) with the highest term and the newest voter's log 
    (`reach.rs`; the simulation lost a commit without this, see `simulation-bugs.md`).
 2. No node knows of a commit beyond the floor. Every message carries the newest commit that its sender
    knows, and every node saves that twice a second (`witness.rs`), and at once while two voters lag (`replica/alert.rs`).
+   A user is then answered only when most of a *panel* of up to 15 non-voters have saved it.
 3. If a voter is silent, or there are fewer than five: at most two nodes are silent, or most of the
-   running non-voters answer; and each silent node has had 3 s. With five voters there must also be one
+   running non-voters answer, and most of the panel; and each silent node has had 3 s. With five voters there must also be one
    *witness*: a non-voter, or a voter that has been neither stopped nor frozen since it had a leader.
 4. If a voter is silent: nobody follows a leader, which might still commit what the node acknowledged
    and forgot. The term is also raised by 16, past any election that the silent voter may be holding.
@@ -62,9 +63,9 @@ be read but not written would set a floor that nobody could reach.
 ## The limits
 
 - With a *third* fault (two old disks, and the only other holder silent for more than 3 s), only rule 2
-  stands guard. It misses commits of the last 50 ms or so before a power cut, and those made while
-  every witness was cut off. A pool of five has no witness after a power cut, and waits for all five
-  ([audit.md](audit.md) says why). If the holder then restarts, the leader finds that its log has diverged and
+  stands guard. Rule 3 makes it hear a witness that saved each acknowledged commit, unless half the
+  panel was out of reach at the time: the leader waits only 1 s for them. A pool of five has no witness after a power cut, and waits for all five
+  ([audit.md](audit.md) says why, and lists what is left). If the holder then restarts, the leader finds that its log has diverged and
   replaces it.
 - A founder whose disk is put back to before the pool had grown, and that is started while no other
   node runs, cannot tell that from the pool's first start.

@@ -63,8 +63,8 @@ Nothing that the four can see tells this from a power cut at the earlier moment 
 the pool promises to ride out. It is a third fault, and the only cure is to wait for all five voters after every
 power cut. At first that was not done, and the episode was **narrowed** to a pool with other nodes and disks 2 s or
 more behind, so the nine seeds passed without a fix. [The audit](audit.md) reversed that for pools of five, which now
-wait, and the episode covers them again. **Still open** is the ninth: in a larger pool, disks so little behind that no
-other node has saved a later commit. `docs/consistency.md` states that limit.
+wait, and the episode covers them again. The ninth was closed by holding a commit's answer until other nodes have saved
+it, and the episode is no longer narrowed at all. `docs/consistency.md` states what is left.
 
 ## 6. A lost commit, with only two losses (2117)
 

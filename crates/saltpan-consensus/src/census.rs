@@ -170,6 +170,9 @@ pub(crate) fn remedy(silent: &[NodeId]) -> String {
 
 #[cfg(test)]
 mod tests {
+    use saltpan_proto::Life;
+    use saltpan_proto::directory::Member;
+
     use super::*;
     use crate::wire::Holding;
 
@@ -244,6 +247,29 @@ mod tests {
             judge(FIVE, &[], &logs).is_some()
         };
         assert_eq!((unwatched(&[Some(9); 4]), unwatched(&[Some(9); 5])), (false, true));
+    }
+
+    #[test]
+    fn hazard_2_most_of_the_panel_must_answer_however_many_others_do() {
+        let member = Member {
+            address: String::new(),
+            domain: String::new(),
+            life: Life(1),
+            state: NodeState::Up,
+            capacity_bytes: 0,
+        };
+        let mut knowledge = Knowledge::default();
+        knowledge.seats.voters = FIVE.iter().copied().map(NodeId).collect();
+        knowledge.membership.members = (0..100).map(|id| (NodeId(id), member.clone())).collect();
+        let panel = panel(&knowledge.membership, &knowledge.seats);
+        let resumes_without = |away: &[NodeId]| {
+            let mut reports = reports(&[Some(9); 100]);
+            reports.retain(|node, _| *node != NodeId(0) && !away.contains(node));
+            let census = Census { knowledge: &knowledge, reports: &reports };
+            matches!(census.verdict(), Verdict::Resume { .. })
+        };
+        assert_eq!((resumes_without(&panel[..7]), resumes_without(&panel[..8])), (true, false));
+        assert!(resumes_without(&(5..38).map(NodeId).collect::<Vec<_>>()), "one rack in three");
     }
 
     #[test]

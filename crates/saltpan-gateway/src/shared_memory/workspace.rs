@@ -69,8 +69,8 @@ impl Workspace {
 /// One slot of a workspace.
 ///
 /// The protocol gives it to the node for the length of a call, but nothing can hold a program to
-/// that. So its bytes are only ever copied, once: never checked, parsed or passed on in place. A
-/// program that breaks the rule garbles its own data and nothing else.
+/// that. So its bytes are only copied or compressed, and no length or offset is taken from them
+/// in place. A program that breaks the rule garbles its own data and nothing else.
 pub(crate) struct Slot {
     chunk: Arc<Mapping>,
     start: u64,
