@@ -89,3 +89,11 @@ that system calls work on it.
 With 47-bit addresses a position-independent executable sits two thirds of the way up, so the largest
 free run is about 90 TB. One 60 TB view fits and two do not: the first must be dropped, and the error
 says so.
+
+## Pages that were counted twice
+
+The pager reads and clears a workspace slot through a mapping of its own, beside the view's. The cgroup charges such a
+page once, but the resident size counts it twice: a program with 270 spilled temporaries showed 270 to 289 MiB while
+it and its node together used at most 219. A scheduler that polls the resident size would kill it. Once a program
+holds more than a sixth of the node's slots, the pager's own page tables are emptied after each use, and the same
+program shows 175 to 193 MiB. Below that they are kept, so that a stream does not pay for it. The sixth is not tuned.

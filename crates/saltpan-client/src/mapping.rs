@@ -140,3 +140,13 @@ pub(crate) fn populate(addresses: Range<usize>) {
         mm::madvise(pointer(addresses.start), addresses.len(), Advice::LinuxPopulateRead)
     };
 }
+
+/// Empties page tables, so that the pages no longer count as this mapping's.
+///
+/// # Safety
+/// The addresses must be a shared mapping of a file, which then keeps their contents.
+pub(crate) unsafe fn depopulate(addresses: Range<usize>) {
+    // SAFETY: the caller's promise. If it fails, the pages merely stay counted.
+    let _ =
+        unsafe { mm::madvise(pointer(addresses.start), addresses.len(), Advice::LinuxDontNeed) };
+}

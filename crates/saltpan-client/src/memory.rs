@@ -293,6 +293,27 @@ impl Slot {
         // SAFETY: the slot lies within the mapping, which `memory` keeps, and has one owner.
         unsafe { std::slice::from_raw_parts_mut(start.cast(), BLOCK_BYTES as usize) }
     }
+
+    /// Lends its bytes on behalf of a view. The view maps them too, and the kernel counts both
+    /// mappings in the resident size, by which schedulers kill. So if many slots are held, this one
+    /// is taken down afterwards. A stream's few slots keep theirs, which is quicker.
+    ///
+    /// # Safety
+    /// As for [`Self::bytes`].
+    pub(crate) unsafe fn visit<T>(&mut self, visitor: impl FnOnce(&mut [u8]) -> T) -> T {
+        let many_held = lock(&self.memory.ledger).taken > self.memory.node_slots / 6;
+        // SAFETY: the caller's promise.
+        let bytes = unsafe { self.bytes() };
+        if !many_held {
+            return visitor(bytes);
+        }
+        let addresses = bytes.as_ptr().addr()..bytes.as_ptr().addr() + bytes.len();
+        mapping::populate(addresses.clone());
+        let result = visitor(bytes);
+        // SAFETY: the workspace is a shared mapping of a file.
+        unsafe { mapping::depopulate(addresses) };
+        result
+    }
 }
 
 impl Drop for Slot {

@@ -164,7 +164,7 @@ impl Frames {
             (false, true) => {
                 let mut slot = memory.take_slot()?;
                 if !slot.fresh {
-                    self.bytes_in(&mut slot, block).fill(0);
+                    self.with_bytes(&mut slot, block, |bytes| bytes.fill(0));
                 }
                 Frame::Own(slot, Baseline::Zeros)
             }
@@ -344,7 +344,8 @@ impl Frames {
         held.frame = match held.frame {
             Frame::Own(mut slot, baseline) if exposed => {
                 let start = self.range.grid.packed(block).start;
-                let packed = baseline.changes(self.bytes_in(&mut slot, block), start);
+                let packed =
+                    self.with_bytes(&mut slot, block, |bytes| baseline.changes(bytes, start));
                 if packed.is_empty() {
                     Frame::Own(slot, baseline)
                 } else {
@@ -365,21 +366,26 @@ impl Frames {
     /// The frame for a slot that has the same bytes as the node.
     fn own(&self, mut slot: Slot, block: u64) -> Frame {
         let baseline = match self.is_writable() {
-            true => Baseline::of(self.bytes_in(&mut slot, block)),
+            true => self.with_bytes(&mut slot, block, |bytes| Baseline::of(bytes)),
             // It will never be compared.
             false => Baseline::Zeros,
         };
         Frame::Own(slot, baseline)
     }
 
-    /// The view's bytes in a block's slot. The program must not be able to write them.
-    fn bytes_in<'a>(&self, slot: &'a mut Slot, block: u64) -> &'a mut [u8] {
+    /// Lends the view's bytes in a block's slot. The program must not be able to write them.
+    fn with_bytes<T>(
+        &self,
+        slot: &mut Slot,
+        block: u64,
+        visitor: impl FnOnce(&mut [u8]) -> T,
+    ) -> T {
         let packed = self.range.grid.packed(block);
         let start = self.range.grid.locate(packed.start).1 as usize;
+        let len = (packed.end - packed.start) as usize;
         // SAFETY: a slot is only in hand while no call names it, and every caller has it unmapped
         // or has revoked writes, in which case it only reads.
-        let bytes = unsafe { slot.bytes() };
-        &mut bytes[start..][..(packed.end - packed.start) as usize]
+        unsafe { slot.visit(|bytes| visitor(&mut bytes[start..][..len])) }
     }
 
     /// A block's addresses, and where in its slot they start.
