@@ -1,12 +1,22 @@
-"""How well real ocean fields compress, in frames of 64 KiB. Needs Debian's ferret-datasets.
+"""How well ocean fields compress, real ones and the campaign's, by each codec that was considered.
 
-"mean" lets every frame take what it needs. "slot" gives every frame of an extent as much as its
-worst one, so that a frame's place needs no index.
+Usage: python -m bench.compression. Needs Debian's ferret-datasets, cargo and a C compiler.
+
+As in an extent, each of the first 96 frames of 64 KiB counts as much as the worst. The last column is
+the pool's own codec, with its rates of encoding and decoding on one core.
 """
+
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
 
 import netCDF4
 import numcodecs
 import numpy as np
+
+from .yardsticks.peers.build import compiled
+from .yardsticks.peers.kernels import Kernels
 
 DATA = "/usr/share/ferret-vis/data"
 FIELDS = {
@@ -20,45 +30,70 @@ FRAME_WORDS = 16384
 FRAMES_PER_EXTENT = 96
 
 
-def zigzag_deltas(frame: np.ndarray) -> np.ndarray:
-    deltas = np.diff(frame.view("i4"), prepend=frame.view("i4")[:1])
-    return ((deltas << 1) ^ (deltas >> 31)).view("u4")
-
-
-def bit_packed(frame: np.ndarray, group: int) -> int:
-    widest = np.bitwise_or.reduce(zigzag_deltas(frame).reshape(-1, group), axis=1)
-    return int((np.ceil(np.log2(widest + 1.0)) * group / 8 + 1).sum())
-
-
-def blosc(frame: np.ndarray, name: str, shuffle: int) -> int:
-    return len(numcodecs.Blosc(name, clevel=1, shuffle=shuffle).encode(frame))
-
-
-CODECS = {
-    "lz4": lambda frame: blosc(frame, "lz4", 0),
-    "shuffle+lz4": lambda frame: blosc(frame, "lz4", 1),
-    "shuffle+zstd": lambda frame: blosc(frame, "zstd", 1),
-    "delta+shuffle+lz4": lambda frame: blosc(zigzag_deltas(frame), "lz4", 1),
-    "delta+pack 256": lambda frame: bit_packed(frame, 256),
-    "delta+pack 32": lambda frame: bit_packed(frame, 32),
-}
-
-
-def main() -> None:
-    print(f"{'ratio, mean / slot':32}", *(f"{name:>18}" for name in CODECS))
+def real_fields() -> Iterator[tuple[str, np.ndarray]]:
     for file, variables in FIELDS.items():
         dataset = netCDF4.Dataset(f"{DATA}/{file}")
         dataset.set_auto_mask(False)
         for variable in variables:
-            words = np.asarray(dataset[variable][:], "f4").ravel()
-            frames = words[: len(words) // FRAME_WORDS * FRAME_WORDS].reshape(-1, FRAME_WORDS)
-            cells = []
-            for codec in CODECS.values():
-                sizes = np.minimum([codec(frame) for frame in frames], 4 * FRAME_WORDS)
-                extents = np.split(sizes, range(FRAMES_PER_EXTENT, len(sizes), FRAMES_PER_EXTENT))
-                slots = sum(extent.max() * len(extent) for extent in extents)
-                cells.append(f"{frames.nbytes / sizes.sum():11.2f} / {frames.nbytes / slots:.2f}")
-            print(f"{file + ' ' + variable:32}", *cells)
+            yield f"{file} {variable}", np.asarray(dataset[variable][:], "f4")
+
+
+def campaign_fields(work: Path) -> Iterator[tuple[str, np.ndarray]]:
+    kernels = Kernels(str(compiled("alone.c", work, "-shared", "-fPIC")), 4096, 512, seed=1)
+    for variable, name in enumerate(["temperature", "salinity"]):
+        lo, hi = 1200 - 30, 1212 + 30
+        rows = kernels.generate(variable, lo, hi)
+        for sweep in range(1, 31):
+            lo, hi = lo + 1, hi - 1
+            rows = kernels.diffuse(rows, lo, hi)
+            if sweep in (1, 15, 30):
+                yield f"campaign {name}, sweep {sweep}", rows[1200 - lo : 1212 - lo]
+
+
+def residues(frame: np.ndarray, *lags: int) -> np.ndarray:
+    words = frame.view("i4").copy()
+    for lag in lags:
+        words[lag:] = words[lag:] - words[:-lag]
+    return ((words << 1) ^ (words >> 31)).view("u4")
+
+
+def packed(words: np.ndarray, group: int) -> int:
+    widest = np.bitwise_or.reduce(words.reshape(-1, group), axis=1)
+    return int((np.ceil(np.log2(widest + 1.0)) * group / 8 + 1).sum())
+
+
+def blosc(words: np.ndarray, name: str) -> int:
+    return len(numcodecs.Blosc(name, clevel=1, shuffle=1).encode(words))
+
+
+CODECS = {
+    "shuffle+lz4": lambda frame, row: blosc(frame, "lz4"),
+    "shuffle+zstd": lambda frame, row: blosc(frame, "zstd"),
+    "delta+lz4": lambda frame, row: blosc(residues(frame, 1), "lz4"),
+    "delta+pack32": lambda frame, row: packed(residues(frame, 1), 32),
+    "2-D+lz4": lambda frame, row: blosc(residues(frame, 1, row), "lz4"),
+    "2-D+pack128": lambda frame, row: packed(residues(frame, 1, row), 128),
+    "2-D+pack32": lambda frame, row: packed(residues(frame, 1, row), 32),
+    "twice+pack32": lambda frame, row: packed(residues(frame, 1, 1, row, row), 32),
+}
+
+
+def own_codec(field: np.ndarray, work: Path) -> str:
+    field.tofile(work / "field")
+    example = ["cargo", "run", "-q", "--release", "-p", "saltpan-codec", "--example", "codec_speed"]
+    command = [*example, work / "field", str(4 * field.shape[-1])]
+    return subprocess.check_output(command, text=True).strip()
+
+
+def main() -> None:
+    print(f"{'':32}", *(f"{name:>12}" for name in CODECS), " saltpan")
+    with tempfile.TemporaryDirectory() as work:
+        for name, field in [*real_fields(), *campaign_fields(Path(work))]:
+            count = min(field.size // FRAME_WORDS, FRAMES_PER_EXTENT)
+            frames = field.ravel()[: count * FRAME_WORDS].reshape(count, FRAME_WORDS)
+            slots = [max(codec(f, field.shape[-1]) for f in frames) for codec in CODECS.values()]
+            ratios = (f"{max(4 * FRAME_WORDS / slot, 1):12.2f}" for slot in slots)
+            print(f"{name:32}", *ratios, "", own_codec(field, Path(work)))
 
 
 if __name__ == "__main__":
