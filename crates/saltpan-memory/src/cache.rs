@@ -232,11 +232,7 @@ impl<T> Cache<T> {
                     let id = self.shelves.victim_for_guest(now, self.loose_share_bytes());
                     id.map(|id| (Worth::Dead, id))
                 }
-                _ => {
-                    self.just_spent(now, purpose, claim).map(|id| (Worth::Dead, id)).or_else(|| {
-                        self.victim(now).filter(|&(worth, _)| self.outranks(purpose, claim, worth))
-                    })
-                }
+                _ => self.victim(now).filter(|&(worth, _)| self.outranks(purpose, claim, worth)),
             };
             let Some((worth, id)) = victim else { return claim == Claim::Owed };
             evicted.push(self.evict(worth, id));
@@ -323,16 +319,6 @@ impl<T> Cache<T> {
 
     fn victim(&self, now: Duration) -> Option<(Worth, EntryId)> {
         self.shelves.victim(now, self.loose_share_bytes())
-    }
-
-    /// In a crowded cache, a block with no foreseen use will not last until an unforeseen one. So a
-    /// range takes over a whole slot that it has just left, whose memory is warm, rather than older
-    /// compressed copies, whose memory would have to be freed and cleared.
-    fn just_spent(&self, now: Duration, purpose: Purpose, claim: Claim) -> Option<EntryId> {
-        let Purpose::Pass { track, .. } = purpose else { return None };
-        let is_whole = |id: &EntryId| self.entries[id].key.owner != Owner::Node;
-        let spent = self.shelves.track(track)?.lately_spent(now).find(is_whole);
-        spent.filter(|_| claim != Claim::Copy && self.is_oversubscribed(now))
     }
 
     fn outranks(&self, purpose: Purpose, claim: Claim, worth: Worth) -> bool {

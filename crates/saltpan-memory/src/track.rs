@@ -9,7 +9,6 @@ use crate::cache::EntryId;
 use crate::course::Course;
 
 const MAX_PAUSE_TICKS: u64 = 16;
-const LATELY_BLOCKS: usize = 8;
 
 /// What evicting a block would cost. The least goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,13 +74,6 @@ impl Track {
         let kinds =
             [(true, 0..u64::MAX), (false, 0..expected.start), (false, expected.end..u64::MAX)];
         kinds.into_iter().flat_map(|(copied, ticks)| self.passed(copied, ticks)).map(|&(_, id)| id)
-    }
-
-    /// The last few of its idle blocks that are not expected to be used, the latest first.
-    pub fn lately_spent(&self, now: Duration) -> impl Iterator<Item = EntryId> {
-        let ticks = self.course.expected(now).end..u64::MAX;
-        let last = move |copied| self.passed(copied, ticks.clone()).rev().take(LATELY_BLOCKS);
-        [false, true].into_iter().flat_map(last).map(|&(_, id)| id)
     }
 
     /// Its least valuable idle block.
