@@ -53,6 +53,10 @@ its limit, and the write rate its target.
 The first and last together took ten sweeps from 24.4, 23.8 and 23.6 s to 21.9, 22.1 and 20.0 s, with 11% less processor time, and
 `memmove` to about 4%.
 
+One more try gained nothing. k-means's last sweep was sometimes twice as slow, and I blamed slots that were freed and cleared as
+compressed copies made way. Reusing the slot that a range had just left (`a5edd0c`, since removed) gave 19.6, 20.5 and 21.6 s
+against 18.5, 19.6 and 21.5 s, and the slow sweep stayed.
+
 ## What is left
 
 The profile is flat. Of all processor time, on a Xeon that had other work too: the codec 17%, the kernels themselves 14%, TCP 7%, mapping and unmapping views 6%,
