@@ -2,8 +2,8 @@
 
 Usage: python -m bench.compression. Needs Debian's ferret-datasets, cargo and a C compiler.
 
-As in an extent, each of the first 96 frames of 64 KiB counts as much as the worst. The last column is
-the pool's own codec, with its rates of encoding and decoding on one core.
+As in an extent, each of the first 96 frames of 64 KiB counts as much as the worst. The last
+column is the pool's own codec, with its rates of encoding and decoding on one core.
 """
 
 import subprocess
