@@ -59,9 +59,10 @@ fn open_or_create(pool: &Pool, name: &str, shape: &[u64], attrs: &str) -> Result
 }
 
 impl Team {
+    /// Returns once every worker has come, and so every node has joined the pool.
     pub fn join(prefix: &str, worker: u64, workers: u64) -> Result<Self> {
         let pool = Pool::connect()?;
-        Ok(Self {
+        let mut team = Self {
             arrivals: open_or_create(&pool, &format!("{prefix}/arrivals"), &[0], "{}")?,
             release: open_or_create(&pool, &format!("{prefix}/release"), &[8], "{}")?,
             pool,
@@ -71,7 +72,9 @@ impl Team {
             prefix: prefix.into(),
             arrivals_due: 0,
             made: Vec::new(),
-        })
+        };
+        team.meet()?;
+        Ok(team)
     }
 
     pub fn is_head(&self) -> bool {

@@ -33,8 +33,6 @@ enum End {
 
 impl Wire {
     pub fn work(&self, team: &mut Team) -> Result<Log> {
-        // Only once every worker has come has every node joined.
-        team.meet()?;
         let hosts: BTreeMap<u64, String> = team.announce("hosts", |pool| {
             let host = |address: &str| address.rsplit_once(':').unwrap_or_default().0.to_owned();
             let nodes = pool.status()?.nodes;
