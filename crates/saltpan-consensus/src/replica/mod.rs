@@ -23,6 +23,7 @@ use std::sync::Arc;
 
 use raft::prelude::{Entry, HardState, RaftState, RawNode};
 use saltpan_directory::Directory;
+use saltpan_proto::directory::Query;
 use saltpan_proto::{NodeId, codec};
 use saltpan_runtime::Counter;
 use tokio::sync::{mpsc, oneshot};
@@ -48,6 +49,8 @@ use crate::{Position, Role};
 const MAX_QUEUED_EVENTS: usize = 1024;
 const MAX_QUEUED_CALLS: usize = 8192;
 const MAX_CALLS_PER_TURN: usize = 512;
+/// A page of a map costs as much as a hundred commits, and a commit takes several turns.
+const MAX_PAGES_PER_TURN: usize = 4;
 const MAX_MESSAGE_BYTES: usize = 256 << 10;
 const MAX_MESSAGES_IN_FLIGHT: usize = 32;
 const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
@@ -81,13 +84,17 @@ enum Event {
 pub(crate) struct Inbox {
     events: mpsc::Sender<Event>,
     calls: mpsc::Sender<Event>,
+    pages: mpsc::Sender<Event>,
 }
 
 impl Inbox {
     /// Queues a call, or declines it if the queue is full.
     pub fn deliver(&self, call: Call, responder: Responder) {
-        let is_urgent = matches!(call, Call::Raft(_) | Call::Heartbeat(_));
-        let queue = if is_urgent { &self.events } else { &self.calls };
+        let queue = match call {
+            Call::Raft(_) | Call::Heartbeat(_) => &self.events,
+            Call::Ask { query: Query::Map { .. }, .. } => &self.pages,
+            _ => &self.calls,
+        };
         match queue.try_reserve() {
             Ok(place) => place.send(Event::Call(call, responder)),
             Err(_) => decline(responder),
@@ -140,13 +147,14 @@ pub(crate) async fn run(
 ) -> io::Result<(Exit, Store)> {
     let (events, event_queue) = mpsc::channel(MAX_QUEUED_EVENTS);
     let (calls, call_queue) = mpsc::channel(MAX_QUEUED_CALLS);
+    let (pages, page_queue) = mpsc::channel(MAX_QUEUED_CALLS);
     let mut replica =
         Replica::new(shared.clone(), store, contents, conditions, events.clone()).await?;
     {
         let mut local = shared.local.lock();
-        (local.inbox, local.trouble) = (Some(Inbox { events, calls }), None);
+        (local.inbox, local.trouble) = (Some(Inbox { events, calls, pages }), None);
     }
-    let Err(exit) = replica.serve(event_queue, call_queue).await;
+    let Err(exit) = replica.serve(event_queue, call_queue, page_queue).await;
     {
         let mut local = shared.local.lock();
         (local.inbox, local.role, local.activity) = (None, Role::default(), Activity::Absent);
@@ -212,6 +220,7 @@ impl Replica {
         &mut self,
         mut events: mpsc::Receiver<Event>,
         mut calls: mpsc::Receiver<Event>,
+        mut pages: mpsc::Receiver<Event>,
     ) -> Result<std::convert::Infallible, Exit> {
         self.advance().map_err(Exit::Failed)?;
         // Time for the other voters to end their census, or for a live leader to be heard.
@@ -228,11 +237,14 @@ impl Replica {
                 _ = ticker.tick() => self.tick()?,
                 Some(event) = events.recv() => self.handle(event)?,
                 Some(call) = calls.recv() => self.handle(call)?,
+                Some(call) = pages.recv() => self.handle(call)?,
                 () = tokio::task::yield_now(), if has_backlog => {}
             }
-            for (queue, most) in
-                [(&mut events, MAX_QUEUED_EVENTS), (&mut calls, MAX_CALLS_PER_TURN)]
-            {
+            for (queue, most) in [
+                (&mut events, MAX_QUEUED_EVENTS),
+                (&mut calls, MAX_CALLS_PER_TURN),
+                (&mut pages, MAX_PAGES_PER_TURN),
+            ] {
                 for event in std::iter::from_fn(|| queue.try_recv().ok()).take(most) {
                     self.handle(event)?;
                 }
