@@ -60,6 +60,14 @@ def _is_running(pid: int) -> bool:
         return False
 
 
+def _is_stopped(pid: int) -> bool:
+    try:
+        threads = [stat.read_text() for stat in Path(f"/proc/{pid}/task").glob("*/stat")]
+    except OSError:  # A thread has just ended.
+        return False
+    return all(thread.rpartition(")")[2].split()[0] == "T" for thread in threads)
+
+
 class Program(subprocess.Popen[str]):
     """A Python program attached to a node. It takes turns with the test, a line at a time."""
 
@@ -168,9 +176,13 @@ class StandIns:
         return self.start(node, code, *args, uid=uid).finish()
 
     def signal(self, number: int, *nodes: int) -> None:
-        """Send a signal to nodes, such as SIGSTOP."""
-        for node in nodes:
-            os.kill(self._pids[node], number)
+        """Send a signal to nodes. SIGSTOP returns once they have stopped."""
+        pids = [self._pids[node] for node in nodes]
+        for pid in pids:
+            os.kill(pid, number)
+        if number == signal.SIGSTOP:
+            # The signal wakes one thread. Until that one gets a core, the others go on working.
+            wait_until(lambda: all(map(_is_stopped, pids)), "the nodes to stop")
 
     def kill(self, *nodes: int, wipe: bool = False) -> None:
         """Kill nodes at once, with no warning; `wipe` also deletes their flash."""
