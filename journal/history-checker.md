@@ -40,10 +40,10 @@ in real nodes (`bench/results/history-planted.txt`):
 
 | Planted | Violations | Transactions |
 |---|---|--:|
-| A writer without a lease still commits | 29 of *Serialized*, 2 of locks not freed | 9,323 |
-| A begin trusts any voter | 76 of *Visible* | 6,413 |
-| Lost bytes read as zeros | 14 of *Loud*, 6 of *Saved* or *Visible* | 8,767 |
-| Versions are collected under readers | 6 programs harmed | 9,557 |
+| A writer without a lease still commits | 3 of *Serialized*, 3 of locks not freed | 19,596 |
+| A begin trusts any voter | 70 of *Visible* | 15,031 |
+| Lost bytes read as zeros | 19 of *Loud*, 16 of *Saved* or *Visible* | 18,621 |
+| Versions are collected under readers | 11 transactions or programs harmed | 22,832 |
 
 The fifth, acknowledging before the sync, cannot show there: a killed process loses nothing that the kernel
 has. The simulation's disks do lose unsynced writes, and `sim::acknowledging_before_the_sync_is_caught`
