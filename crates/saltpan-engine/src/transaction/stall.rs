@@ -3,38 +3,56 @@
 //! Its node may still reach the directory, and so keep its lease. The read goes on trying, since a
 //! failure would kill a program with an open view; the transaction is refused meanwhile.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
+use saltpan_proto::Extent;
 use tokio::time::sleep;
 
 use super::plan::{Origin, Plan};
 use crate::membership::Job;
 use crate::node::Node;
+use crate::shards::peer;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Long enough for the reader to learn that repair has moved an extent, or a link is back.
 const LOOKS_IN_A_ROW: u32 = 6;
+const CALL_HOLDERS_AFTER: Duration = Duration::from_secs(1);
 
 /// Watches over a wait for the bytes of `plan`. Never returns.
 pub(super) async fn surrender_if_cut_off<T>(node: &Node, job: &Job, plan: &Plan) -> T {
-    let mut looks = 0;
-    while looks < LOOKS_IN_A_ROW {
-        sleep(LOOK_EVERY).await;
-        looks = if is_out_of_reach(node, plan) { looks + 1 } else { 0 };
-    }
-    job.surrender();
+    let watch = async {
+        let mut looks = 0;
+        while looks < LOOKS_IN_A_ROW {
+            sleep(LOOK_EVERY).await;
+            looks = if is_out_of_reach(node, plan) { looks + 1 } else { 0 };
+        }
+        job.surrender();
+    };
+    futures::join!(watch, call_holders(node, plan));
     std::future::pending().await
+}
+
+/// The reader tries the copies in turn, and would take two seconds to find each one silent.
+async fn call_holders(node: &Node, plan: &Plan) {
+    sleep(CALL_HOLDERS_AFTER).await;
+    let mut holders = BTreeSet::new();
+    extents_of(plan).for_each(|extent| holders.extend(extent.shards().map(|(holder, _)| holder)));
+    join_all(holders.into_iter().map(|holder| peer::report(node, holder))).await;
 }
 
 /// Two losses never make this true, except of a scratch array.
 fn is_out_of_reach(node: &Node, plan: &Plan) -> bool {
     let (roster, now) = (&node.roster, node.host.now());
     let answers = |holder| roster.serves(holder) && !roster.is_unreachable(holder, now);
-    plan.parts.iter().any(|part| {
-        let extent = match &part.origin {
-            Origin::Committed(location) => Some(location.extent()),
-            Origin::Own(fresh) => fresh.placed().map(|placed| placed.extent.into()),
-        };
-        extent.is_some_and(|extent| !extent.unreadable(answers).is_empty())
+    extents_of(plan).any(|extent| !extent.unreadable(answers).is_empty())
+}
+
+fn extents_of(plan: &Plan) -> impl Iterator<Item = Arc<Extent>> {
+    plan.parts.iter().filter_map(|part| match &part.origin {
+        Origin::Committed(location) => Some(location.extent()),
+        Origin::Own(fresh) => fresh.placed().map(|placed| placed.extent.into()),
     })
 }
