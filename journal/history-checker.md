@@ -33,6 +33,12 @@ are the pool's stalls. The *ring* holds locks that both neighbours want, so node
 them. Faults come in episodes, and the next starts when status says that the pool is protected: a status
 that lies loses data, and is caught.
 
+## It hardly used the caches
+
+I had assumed that a skewed load would. The nodes' counters showed otherwise: the clients took nearly all of a node's
+128 MiB, 4% of the bytes read came from memory, and none from a compressed copy or a peer's memory, which only repeated
+sweeps use. `--sweeper` and `--memory` add those. CI runs without them.
+
 ## It can fail
 
 `tests/test_history_checks.py` breaks each promise in a doctored record. `make test-planted` plants bugs
@@ -65,7 +71,8 @@ catches it in CI, as a `RangeLost` with no excuse.
    lease would have refused all the node's writers. So only that transaction gives up its locks, while its
    read goes on. My first version went by the peers that the node *suspects*; but a holder that lags by half
    a second is a suspect, so a busy pool might have refused commits with no fault at all. It goes by
-   connections that failed.
+   connections that failed. A later run still showed 9.0 s, as the reader took 2 s to find each of three
+   copies silent, so a stalled writer now calls all the holders at once.
 5. **`create_snapshot` could raise `Unavailable` after making the snapshot** (`e94f165`), if the node died
    between that and opening it. This was found while writing the catalog's client, not by a run.
 6. **A commit was refused after the links were back**, twice in 46 episodes, while status said healthy. The

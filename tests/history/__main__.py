@@ -21,7 +21,8 @@ _SHOWN = 8  # Violations of each promise.
 
 
 def _post(args: argparse.Namespace, records: Path, node: int) -> recorder.Post:
-    return recorder.Post(records, node, args.nodes, args.seed, args.workers, args.think, args.sync)
+    load = args.seed, args.workers, args.think, args.sync, args.sweeper
+    return recorder.Post(records, node, args.nodes, *load)
 
 
 def _report(records: list[Path], skew_s: float, about: dict) -> int:
@@ -45,7 +46,7 @@ def run(args: argparse.Namespace) -> int:
         print("no network faults: they need network namespaces, iproute2 and nftables")
     dir = args.dir.resolve()
     net = network.Network(args.nodes) if args.isolated else None
-    cluster = Cluster(dir, args.nodes, args.command, net)
+    cluster = Cluster(dir, args.nodes, args.command, net, args.memory.split(","))
     posts = [_post(args, dir / "records", node) for node in cluster.nodes]
     records = run_here(cluster, posts, args.seconds, args.faults)
     return _report([records], 0, {"seed": args.seed, "nodes": args.nodes})
@@ -111,6 +112,7 @@ def _parser() -> argparse.ArgumentParser:
             command.add_argument("--seed", type=int, default=1)
             command.add_argument("--workers", type=int, default=2, help="clients on each node")
             command.add_argument("--think", type=float, default=0.05, help="their mean rest, in s")
+            command.add_argument("--sweeper", action="store_true", help="one more, for the tiers")
             command.add_argument(
                 "--sync", action="store_true", help="keep records through power cuts"
             )
@@ -121,6 +123,8 @@ def _parser() -> argparse.ArgumentParser:
     option = add(run)
     option("--seconds", type=float, default=0, help="of faults; by default, one of each kind")
     option("--faults", type=lambda text: text.split(","), help="only these, such as kill,split")
+    # Clients take most of the default, so that reads go to flash. With more, the caches are used.
+    option("--memory", default="128MiB", help="of each node in turn, such as 160MiB,1GiB")
     option("--command", help="the saltpan binary that the nodes run")
     option("--isolated", action="store_true", help=argparse.SUPPRESS)
     add(create)

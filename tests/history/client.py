@@ -122,7 +122,7 @@ class Attempt:
             if step.intent != "read":
                 writes += self._write(number)
         self._note("wrote", writes=writes)
-        for number, step in enumerate(plan.steps):
+        for number, step in [*enumerate(plan.steps)] * plan.passes:
             if step.intent == "read":
                 self._read(number, "after")
             elif step.read_back:

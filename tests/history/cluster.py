@@ -32,7 +32,9 @@ def _free_addresses(count: int) -> list[str]:
 
 
 class Cluster:
-    def __init__(self, dir: Path, size: int, command: str | None, net: Network | None) -> None:
+    def __init__(
+        self, dir: Path, size: int, command: str | None, net: Network | None, memory: list[str]
+    ) -> None:
         self.dir = dir
         self.nodes = range(size)
         self.network = net
@@ -46,11 +48,11 @@ class Cluster:
         subprocess.run(
             ["cc", "-O2", "-shared", "-fPIC", source, "-o", dir / "spoiler.so", "-ldl"], check=True
         )
-        self._configure()
+        self._configure(memory)
         init = [self.command, "init", "--config", self._config(0)]
         subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
 
-    def _configure(self) -> None:
+    def _configure(self, memory: list[str]) -> None:
         addresses = [f"{network.address(node)}:{network.PORT}" for node in self.nodes]
         addresses = addresses if self.network else _free_addresses(len(self.nodes))
         for node in self.nodes:
@@ -62,7 +64,7 @@ class Cluster:
                 "dir": str(self.flash(node)),
                 "key": str(self.dir / "key"),
                 "socket": str(self.socket(node)),
-                "memory": "128MiB",  # Little, so that reads go to flash.
+                "memory": memory[node % len(memory)],
                 "flash": "2GiB",
                 "flash_cache": "32MiB" if node % 2 else "0B",
                 "log": "text",

@@ -35,6 +35,7 @@ class Post:
     workers: int = 2
     think_s: float = 0.05
     sync: bool = False
+    sweeper: bool = False
 
     def log(self, role: str) -> Log:
         return Log(self.records, self.node, f"{self.node}-{role}", sync=self.sync)
@@ -52,6 +53,7 @@ class Recorder:
         }
         self._stopping = threading.Event()
         roles = ["probes", "shelf", *(f"worker{n}" for n in range(post.workers))]
+        roles += ["sweeper"] * post.sweeper
         self._threads = [threading.Thread(target=self._keep, args=[role]) for role in roles]
         for thread in self._threads:
             thread.start()
@@ -151,8 +153,12 @@ def serve(post: Post, role: str) -> None:
     """The life of one client process."""
     draw = random.Random(f"{post.seed}/{post.node}/{role}")
     work = partial(_transact, lambda client: workload.mixed(draw, client.log_rows), post.think_s)
-    loops = {role: _keep_shelf if role == "shelf" else work}
-    if role == "probes":
+    loops = {role: work}
+    if role == "shelf":
+        loops = {role: _keep_shelf}
+    elif role == "sweeper":
+        loops = {role: partial(_transact, lambda _: workload.sweep(draw), 10)}
+    elif role == "probes":
         loops = {
             "pulse": partial(_transact, lambda _: workload.pulse(post.node), 0.1),
             "ring": partial(_transact, lambda _: workload.ring(post.node, post.nodes), 0.01),

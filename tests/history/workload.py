@@ -27,6 +27,7 @@ class Plan:
     steps: list[Step]
     views: bool = True  # Otherwise, copy calls.
     hints: dict | None = None
+    passes: int = 1  # Over its read ranges.
     timeout_s: float | None = 3
     hold_s: float = 0  # Between the begin and the first access.
     late_s: float | None = None  # Reads its views again, this long after the end.
@@ -159,6 +160,17 @@ def of_snapshot(draw: random.Random, log_rows: int) -> Plan:
     log = Tile.of_rows("log", max(0, log_rows - 100), log_rows)
     tiles = [_tile(draw), _tile(draw), *[log] * (draw.random() < 0.2)]
     return Plan([Step("read", tile) for tile in tiles], views=draw.random() < 0.5)
+
+
+def sweep(draw: random.Random) -> Plan:
+    """Passes over more than a small cache holds, which is what the further tiers are used for."""
+    if draw.random() < 0.3:
+        source, target = _rows(draw, "field", 300, 900), _rows(draw, "smooth", 200, 512)
+        steps = [Step("read", source), _step(draw, draw.choice(["write", "update"]), target)]
+    else:
+        tiles = [Tile.of_rows("smooth", 0, 512), _rows(draw, "field", 100, 1200)]
+        steps = [Step("read", tile) for tile in tiles]
+    return Plan(steps, views=draw.random() < 0.8, hints={"sweeps": 30}, passes=4)
 
 
 def pulse(node: int) -> Plan:

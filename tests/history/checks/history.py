@@ -180,7 +180,9 @@ class History:
             txn.begun, txn.id, txn.version = time, event["id"], event["version"]
         elif kind == "saw":
             tile = Tile.decode(event["tile"])
-            txn.sights.append(Sight(tile, event["own"], event["checksum"], event["writers"]))
+            sight = Sight(tile, event["own"], event["checksum"], event["writers"])
+            if sight not in txn.sights:  # A later pass that saw the same needs no second look.
+                txn.sights.append(sight)
             for writer, row in event.get("places", ()):
                 self.places[writer] = min(row, self.places.get(writer, row))
         elif kind == "wrote":
