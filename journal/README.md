@@ -9,6 +9,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | Entry | The question |
 |---|---|
 | [commit-protocol](commit-protocol.md) | How is a commit saved, atomic, fenced and over in 10 s? |
+| [small-commits](small-commits.md) | Where does the time of a 4 KiB commit go? |
 | [versioned-map](versioned-map.md) | How is a map of a million entries kept at many versions? |
 | [range-locks](range-locks.md) | How are locks exact to the byte, fair, and cheap? |
 | [collection](collection.md) | When may an old version go, if reads are not logged? |
@@ -20,6 +21,8 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | Entry | The question |
 |---|---|
 | [extent-store](extent-store.md) | A file for each shard, or slabs? |
+| [compression](compression.md) | How are numeric fields made smaller, cheaply and without loss? |
+| [placement](placement.md) | Where do shards go, so that storms spread and few triple losses matter? |
 | [network](network.md) | How do nodes prove the key, share sockets, and tell busy from frozen? |
 
 ## Memory and views
@@ -31,6 +34,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |
 | [eviction](eviction.md) | What is evicted, when LRU hits nothing? |
 | [pooled-memory](pooled-memory.md) | How does a job use the memory of idle nodes? |
+| [hot-reads](hot-reads.md) | What if every node reads one fresh range at once? |
 | [numpy-temporaries](numpy-temporaries.md) | Where does `x.std()` put its temporary? |
 
 ## Tools
@@ -55,4 +59,5 @@ as it is. Raw figures are in [bench/results](../bench/results).
 |---|---|
 | [campaign](campaign.md) | How does the main job get exact answers on any number of ranks? |
 | [baseline](baseline.md) | What did the first complete version take? |
+| [bottlenecks](bottlenecks.md) | What held the campaign back, and in which order did it fall? |
 | [yardsticks](yardsticks.md) | How were the peers made as fast as they can be? |
