@@ -102,6 +102,10 @@ impl Lender {
         if len > BLOCK_BYTES || Shape::for_len(len) != Shape::Whole {
             return None;
         }
+        // Memory that is still free may be spoken for by a sweep that has only just begun.
+        if blocks.policy(|cache, now| cache.is_oversubscribed(now)) {
+            return None;
+        }
         let purpose = Purpose::Guest(stay);
         let wanted =
             Wanted { arena: &self.arena, key, len, shape: Shape::Whole, place: None, purpose };
