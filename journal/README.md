@@ -14,6 +14,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [range-locks](range-locks.md) | How are locks exact to the byte, fair, and cheap? |
 | [collection](collection.md) | When may an old version go, if reads are not logged? |
 | [consensus-library](consensus-library.md) | Which Raft library, and what is built around it? |
+| [directory-scale](directory-scale.md) | Does one directory carry 60 TB and 512 nodes? |
 | [returning-voters](returning-voters.md) | How does a voter come back, when its disk may be old? |
 
 ## Flash and network
@@ -24,6 +25,9 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
 | [compression](compression.md) | How are numeric fields made smaller, cheaply and without loss? |
 | [placement](placement.md) | Where do shards go, so that storms spread and few triple losses matter? |
+| [placement](placement.md) | Where do shards go, so that storms are even and triple losses harmless? |
+| [storm](storm.md) | What happens when 1,000 writers end at once? |
+| [hot-reads](hot-reads.md) | How do all nodes read one fresh range? |
 | [network](network.md) | How do nodes prove the key, share sockets, and tell busy from frozen? |
 
 ## Memory and views
@@ -61,4 +65,5 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [campaign](campaign.md) | How does the main job get exact answers on any number of ranks? |
 | [baseline](baseline.md) | What did the first complete version take? |
 | [bottlenecks](bottlenecks.md) | What held the campaign back, and in which order did it fall? |
+| [scaling](scaling.md) | Does the campaign slow down from 8 nodes to 512? |
 | [yardsticks](yardsticks.md) | How were the peers made as fast as they can be? |

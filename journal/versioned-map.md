@@ -53,7 +53,7 @@ moved by up to 2.7 times between two runs: see `bench/results/directory-scale.tx
 The aim of 20,000 commits a second was missed at this size on this machine. 500,000 lookups a second
 takes the nodes' caches or several voters, not one thread. A segment is only 48 bytes: most of the
 memory is the ten holders (40 bytes each) and their ten index entries. Holders nearly always share one
-`placed_by`, so packing them is the next thing to try.
+`placed_by`, so packing them is the next thing to try. [directory-scale](directory-scale.md) goes on from here.
 
 ## What went wrong
 
