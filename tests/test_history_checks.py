@@ -302,6 +302,16 @@ def test_a_change_to_the_catalog_shows_if_it_happened(record, result, answer, ma
     assert record.broken() == (set() if found in may_find else {"Catalog"})
 
 
+@pytest.mark.parametrize(("found", "fine"), [([1, 1], True), ([2, 2], True), ([1, 2], False)])
+def test_a_change_in_which_its_client_died_is_settled_by_the_next(record, found, fine):
+    record.change({"board": 1})
+    record.change({"board": 2}, None)
+    record.change({"snapshot/1": None})
+    for n in found:
+        record.look("board", n)
+    assert (record.broken() == set()) == fine
+
+
 @pytest.mark.parametrize(("names", "fine"), [("a", True), ("b", True), ("ab", False), ("", False)])
 def test_a_rename_is_seen_whole(record, names, fine):
     record.change({"array/a": 1})

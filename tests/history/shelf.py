@@ -96,33 +96,55 @@ class Owner:
     def _use_snapshot(self) -> None:
         key = next((key for key in self._state if key.startswith("snapshot/")), None)
         if key is None:
-            key = f"snapshot/{self._changes}"
-            self._change({key: 1}, partial(self._pool.create_snapshot, self._path(key), PREFIX))
+            if not self._clear_up():
+                key = f"snapshot/{self._changes}"
+                self._change({key: 1}, partial(self._pool.create_snapshot, self._path(key), PREFIX))
         elif self._draw.random() < 1 / _TURNS_PER_SNAPSHOT:
             self._change({key: None}, partial(self._pool.delete_snapshot, self._path(key)))
         else:
-            try:
-                snapshot = self._pool.open_snapshot(self._path(key))
-            except saltpan.Unavailable:
-                return
-            log_rows = len(snapshot[PREFIX + "log"])
-            self._client.run(workload.of_snapshot(self._draw, log_rows), snapshot)
+            self._read(self._path(key))
+
+    def _clear_up(self) -> bool:
+        """Checks and deletes a snapshot that an earlier life left. False once there is none.
+
+        Each keeps a version of the maps, so those of many power cuts would fill the directory.
+        """
+        try:
+            names = self._pool.list_snapshots()
+        except saltpan.Unavailable:
+            return True
+        left = [name for name in names if name.startswith(f"{SHELVES}{self._pool.node}-")]
+        for name in left[:1]:
+            shelf, number = name.removeprefix(SHELVES).split("/")
+            self._read(name)
+            delete = partial(self._pool.delete_snapshot, name)
+            self._make(shelf, {f"snapshot/{number}": None}, delete)
+        return bool(left)
+
+    def _read(self, name: str) -> None:
+        try:
+            snapshot = self._pool.open_snapshot(name)
+        except saltpan.Unavailable:
+            return
+        log_rows = len(snapshot[PREFIX + "log"])
+        self._client.run(workload.of_snapshot(self._draw, log_rows), snapshot)
 
     def _change(self, effect: dict[str, int | None], make: Callable[[], object]) -> None:
+        if self._make(self._shelf, effect, make):
+            self._state = {key: n for key, n in (self._state | effect).items() if n is not None}
+
+    def _make(self, shelf: str, effect: dict[str, int | None], make: Callable[[], object]) -> bool:
         """Makes a change, and finds out whether it happened. None removes a key."""
         log = self._client.log
-        log.add("change", shelf=self._shelf, effect=effect)
+        log.add("change", shelf=shelf, effect=effect)
         try:
             make()
-            log.add("changed", shelf=self._shelf, result="ok")
         except saltpan.Error as error:
             id = error.id if isinstance(error, saltpan.OutcomeUnknown) else None
-            log.add(
-                "changed", shelf=self._shelf, result=type(error).__name__, why=str(error), id=id
-            )
-            if not id or self._settle(id) != "committed":
-                return
-        self._state = {key: n for key, n in (self._state | effect).items() if n is not None}
+            log.add("changed", shelf=shelf, result=type(error).__name__, why=str(error), id=id)
+            return bool(id) and self._settle(id) == "committed"
+        log.add("changed", shelf=shelf, result="ok")
+        return True
 
     def _settle(self, id: str) -> str | None:
         while not self._stop.wait(0.1):

@@ -5,6 +5,7 @@ earlier than the last that was over before the look, and no later than the last 
 """
 
 import bisect
+import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -17,13 +18,20 @@ def _seen(state: dict[str, int], what: str) -> list[str] | int | None:
     return state.get(what)
 
 
+def _guesses(changes: list[Change]) -> Iterator[list[Change]]:
+    """The changes that happened, with and without each in which its client died."""
+    ways = {True: [True], False: [False], None: [True, False]}
+    for happened in itertools.product(*(ways[change.happened] for change in changes)):
+        yield list(itertools.compress(changes, happened))
+
+
 def _check_shelf(changes: list[Change], looks: list[Look], skew_s: float) -> Iterator[Violation]:
-    # One whose owner died in it is the last, and is never over.
-    changes = [change for change in changes if change.happened is not False]
     states = [{}]
     for change in changes:
         states.append({key: n for key, n in (states[-1] | change.effect).items() if n is not None})
-    started, over = [c.called for c in changes], [c.over for c in changes]
+    started = [change.called for change in changes]
+    # One in which its client died is over only when a later one is.
+    over = list(itertools.accumulate((change.over for change in changes[::-1]), min))[::-1]
     for look in looks:
         first = bisect.bisect_left(over, look.called - skew_s)
         last = bisect.bisect_right(started, look.returned + skew_s)
@@ -44,7 +52,8 @@ def _check_result(history: History, change: Change) -> Iterator[Violation]:
 
 def check_catalog(history: History, skew_s: float) -> Iterator[Violation]:
     for shelf, changes in history.changes.items():
-        yield from _check_shelf(changes, history.looks[shelf], skew_s)
+        looks = history.looks[shelf]
+        yield from min((list(_check_shelf(g, looks, skew_s)) for g in _guesses(changes)), key=len)
         for change in changes:
             yield from _check_result(history, change)
     versions = defaultdict(set)
