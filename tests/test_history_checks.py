@@ -304,12 +304,29 @@ def test_a_change_to_the_catalog_shows_if_it_happened(record, result, answer, ma
 
 @pytest.mark.parametrize(("found", "fine"), [([1, 1], True), ([2, 2], True), ([1, 2], False)])
 def test_a_change_in_which_its_client_died_is_settled_by_the_next(record, found, fine):
-    record.change({"board": 1})
+    record.change({"board": 1, "snapshot/1": 1})
     record.change({"board": 2}, None)
     record.change({"snapshot/1": None})
     for n in found:
         record.look("board", n)
     assert (record.broken() == set()) == fine
+
+
+@pytest.mark.parametrize("listed", [False, True])
+@pytest.mark.parametrize(
+    ("made", "deleted", "fine"),
+    [("ok", False, True), (None, False, True), ("ok", True, False), ("Unavailable", False, False)],
+)
+def test_clearing_up_hides_no_snapshot_that_should_not_exist(record, made, deleted, fine, listed):
+    record.fault("kill", 5)
+    record.change({"snapshot/1": 1}, made)
+    if deleted:
+        record.change({"snapshot/1": None})
+    if listed:
+        record.look("snapshot/", ["snapshot/1"])
+    record.change({"snapshot/1": None})
+    record.look("snapshot/", [])
+    assert record.broken() == (set() if fine else {"Catalog"})
 
 
 @pytest.mark.parametrize(("names", "fine"), [("a", True), ("b", True), ("ab", False), ("", False)])

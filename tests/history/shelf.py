@@ -9,7 +9,7 @@ A shelf is a mapping with one writer, so the checker knows every state that it h
 
 import random
 import threading
-import uuid
+import time
 from collections.abc import Callable
 from functools import partial
 
@@ -55,7 +55,7 @@ class Owner:
         self._draw = draw
         self._stop = stop
         # Each life has a new shelf, since the last may have ended in the middle of a change.
-        self._shelf = f"{client.pool.node}-{uuid.uuid4().hex[:8]}"
+        self._shelf = f"{client.pool.node}-{time.time_ns():x}"
         self._state: dict[str, int] = {}
         self._changes = 0
 
@@ -96,30 +96,35 @@ class Owner:
     def _use_snapshot(self) -> None:
         key = next((key for key in self._state if key.startswith("snapshot/")), None)
         if key is None:
-            if not self._clear_up():
-                key = f"snapshot/{self._changes}"
-                self._change({key: 1}, partial(self._pool.create_snapshot, self._path(key), PREFIX))
+            self._clear_up()
+            key = f"snapshot/{self._changes}"
+            self._change({key: 1}, partial(self._pool.create_snapshot, self._path(key), PREFIX))
         elif self._draw.random() < 1 / _TURNS_PER_SNAPSHOT:
             self._change({key: None}, partial(self._pool.delete_snapshot, self._path(key)))
         else:
             self._read(self._path(key))
 
-    def _clear_up(self) -> bool:
-        """Checks and deletes a snapshot that an earlier life left. False once there is none.
+    def _clear_up(self) -> None:
+        """Checks the snapshots that this node's earlier lives left, and deletes all but the first.
 
         Each keeps a version of the maps, so those of many power cuts would fill the directory.
         """
+        log, start = self._client.log, f"{SHELVES}{self._pool.node}-"
+        called = log.now()
         try:
-            names = self._pool.list_snapshots()
+            left = sorted(name for name in self._pool.list_snapshots() if name.startswith(start))
         except saltpan.Unavailable:
-            return True
-        left = [name for name in names if name.startswith(f"{SHELVES}{self._pool.node}-")]
-        for name in left[:1]:
-            shelf, number = name.removeprefix(SHELVES).split("/")
+            return
+        places = [name.removeprefix(SHELVES).split("/") for name in left]
+        # On record first, or deleting one that should not exist would hide it.
+        for shelf in {shelf for shelf, _ in places}:
+            found = [f"snapshot/{number}" for other, number in places if other == shelf]
+            log.add("look", shelf=shelf, what="snapshot/", found=found, called=called)
+        for name in left:
             self._read(name)
+        for name, (shelf, number) in zip(left[1:], places[1:], strict=True):
             delete = partial(self._pool.delete_snapshot, name)
             self._make(shelf, {f"snapshot/{number}": None}, delete)
-        return bool(left)
 
     def _read(self, name: str) -> None:
         try:

@@ -28,6 +28,9 @@ def _guesses(changes: list[Change]) -> Iterator[list[Change]]:
 def _check_shelf(changes: list[Change], looks: list[Look], skew_s: float) -> Iterator[Violation]:
     states = [{}]
     for change in changes:
+        removed = {key for key, n in change.effect.items() if n is None}
+        if change.happened and not removed <= set(states[-1]):
+            yield Violation("Catalog", f"{change} removed what should not have been there")
         states.append({key: n for key, n in (states[-1] | change.effect).items() if n is not None})
     started = [change.called for change in changes]
     # One in which its client died is over only when a later one is.
