@@ -90,6 +90,6 @@ shell that started its process group ends. Clients now have sessions of their ow
 
 ## On eight machines
 
-`bench/results/history-eight-machines.json` sums up 486 s with power cuts, partitions, clock jumps and
+`bench/results/history-eight-machines-early.json` sums up 486 s with power cuts, partitions, clock jumps and
 destroyed machines: 95,756 transactions, 149,599 reads checked, and no violation. The longest end call
 took 9.3 s, on a node that could hear nobody, and 1.3 s on one that no fault had touched.
