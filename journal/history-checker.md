@@ -85,11 +85,35 @@ catches it in CI, as a `RangeLost` with no excuse.
    harmless poll, and the leader asks the other voters before it ends a lease early. A test of just this failed
    on 15 of 24 seeds before. The simulation cannot have seen it: it excuses any ragged partition as an outage.
 
-Once it was the checker that was wrong: a frozen client died of SIGHUP, as a stopped process does when the
-shell that started its process group ends. Clients now have sessions of their own.
+## Where the checker was wrong
 
-## On eight machines
+- A frozen client died of SIGHUP, as a stopped process does when the shell that started its process group ends.
+  Clients now have sessions of their own.
+- The first run on eight machines **failed**, with 95 unexcused `NoSpace` from the ninth minute on. Each power cut made
+  the catalog's clients abandon a snapshot. The 60 of them held the directory at 252,874 map entries, all its memory;
+  deleting them left 616. Refusing was right, but the guide had said that a snapshot costs only flash, and is corrected.
+- My first cure deleted whatever snapshots a client found, and a reviewer saw that this would erase one that should not
+  exist before the audit could notice. Now the listing is on record first, and each node's oldest stays to the end.
+- I took a sweep that stood still for 29 s for a hang. Its node had been frozen and its version collected; a view
+  tries for 30 s before its SIGBUS.
 
-`bench/results/history-eight-machines-early.json` sums up 486 s with power cuts, partitions, clock jumps and
-destroyed machines: 95,756 transactions, 149,599 reads checked, and no violation. The longest end call
-took 9.3 s, on a node that could hear nobody, and 1.3 s on one that no fault had touched.
+## The last runs
+
+All are of the code at `d0edd5b`, on virtual machines with AMD EPYC cores. The summaries are `bench/results/history-*.json`
+and `simulation.txt`. A *stall* is the longest that a node which no fault had touched went without a commit. *Protection*
+runs from the loss of two nodes until the pool survives two more without them; 10 s of it is the wait for a quick restart.
+
+| Run | Transactions | Episodes | Violations | Stall | Lock wait | Protection: median, most |
+|---|--:|--:|--:|--:|--:|--:|
+| Eight machines, 869 s | 158,784 | 22 | 0 | 2.6 s | 2.9 s | 13.2 s, 14.0 s |
+| The same faults, with the looser cure | 163,847 | 22 | 0 | 2.9 s | 3.0 s | 12.9 s, 13.2 s |
+| The same faults, with the 60 snapshots | 130,738 | 22 | **95** | 2.7 s | 2.9 s | 14.1 s, 16.3 s |
+| Simulation, 20,000 new seeds | | | 0 | 8.9 s; 99% of seeds 3.9 s | | most 24.8 s |
+
+The eight machines had six power cuts to two and six to all, partitions of two (full, partial and each way), one of four
+against four, loss and delay, and a freeze. The leader and another voter were destroyed; before they were replaced, two
+more lost power, and then all six. The longest end call was 9.3 s, on a node that was cut off. These power cuts keep
+direct writes whether or not they were synced, so a missing sync of a shard is still for the simulation to catch.
+
+Before the fixes above, 30 minutes on one machine gave 11 violations, all of them 4 and 6 (`history-first-long-run.json`).
+An earlier run on eight machines, which also moved their clocks, had none (`history-eight-machines-early.json`).
