@@ -44,8 +44,8 @@ the best sweeps were 4.6 against 3.1 s. It raised the processors in use from 7 t
 ## Compressed in memory too
 
 The field is twice the pool's memory, and compressed it nearly fits. So a crowded cache keeps *compressed
-copies* (`7dec6c8`), and a program's slots are filled from them. In 30 sweeps k-means then finds 92% of its bytes in
-memory, where it found 27%, and the stencil 51%, where it found 21%. In one run of 8 sweeps each way, k-means took 3.9 s
+copies* (`7dec6c8`), and a program's slots are filled from them. In 30 sweeps k-means then finds 95% of its bytes in
+memory, where it found 27%, and the stencil 57%, where it found 21%. In one run of 8 sweeps each way, k-means took 3.9 s
 against 5.0 s. The stencil did not gain (14.5 s against 13.9 s): it is bound by its writes.
 
 The copies are ordinary entries of the cache, so the one policy weighs them. It took three tries:
