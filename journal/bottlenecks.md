@@ -36,7 +36,8 @@ saturated at half its rate. `python bench/disk_shapes.py` walks from the limit's
 This virtual disk behaves as a thread of the host that copies memory, and it slows with the guest's own memory traffic. The
 campaign keeps 18 cores busy with such traffic. **The bottleneck is the machine's memory system**, which eight nodes, their
 "network" and their disk all share, and the limit's rates cannot be had while anything computes. That is why the campaign misses
-its limit, and the write rate its target.
+its limit, and the write rate its target. (The disk was studied on the EPYC only. The README's ratio to the limit is from a Xeon,
+whose disk is slower; on the EPYC, the stencil writes at 0.28 to 0.34 of the disk's rate.)
 
 ## Fewer copies
 

@@ -1,4 +1,4 @@
-# A small commit: 13 synced writes' time, then 11
+# A small commit: 13 synced writes' time, then 11, then 13 again
 
 **Target.** A whole 4 KiB transaction from Python in at most ten times one synced 4 KiB write, which takes 0.30 ms
 on the test machine (`python -m bench.yardsticks small-commit`).
@@ -13,6 +13,9 @@ commit. On a virtual machine each wake-up of a thread costs tens of microseconds
 
 Together they gave 11.4 and 11.8 in two runs, so **the target is still missed**. The slowest 1% during a campaign is
 4 to 5 times the disk's own, which meets it.
+
+The release measures 12.3, 13.2 and 13.3. In between, commits began to wait for a fourth voter's sync, which closes a way to
+lose one ([audit](audit.md)). That is the likely cause, though it was not measured alone, and it is worth the price.
 
 What is left is mostly the shared disk. Eight stand-ins put 13 syncs and 16 writes for each transaction through one
 device that serves one request at a time; on separate machines five voters sync side by side.

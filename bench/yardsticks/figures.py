@@ -1,7 +1,7 @@
 """The table and the plots, drawn from saved results and nothing else."""
 
 from pathlib import Path
-from statistics import median
+from statistics import median, median_high
 
 from matplotlib.figure import Figure
 
@@ -67,14 +67,22 @@ def _times(results: dict) -> Figure | None:
         return None
     figure = Figure(figsize=(9, 1.4 + 0.55 * len(bars)), layout="constrained")
     axes, ends = figure.subplots(), [0.0] * len(bars)
+    totals = [[sum(run[phase] for phase in PHASES) for run in runs] for runs in bars.values()]
+    typical = [
+        runs[times.index(median_high(times))]
+        for runs, times in zip(bars.values(), totals, strict=True)
+    ]
     for phase, colour in PHASES.items():
-        widths = [median(run[phase] for run in runs) for runs in bars.values()]
-        drawn = axes.barh(list(bars), widths, left=ends, color=colour, label=phase)
+        widths = [run[phase] for run in typical]
+        axes.barh(list(bars), widths, left=ends, color=colour, label=phase)
         ends = [end + width for end, width in zip(ends, widths, strict=True)]
-    axes.bar_label(drawn, [f"{end:.1f} s" for end in ends], padding=8)
-    for place, runs in enumerate(bars.values()):
-        axes.plot([run["stencil"] + run["analyses"] for run in runs], [place] * len(runs), "k|")
-    axes.set(title="The campaign's wall time", xlabel="seconds (bars: medians; ticks: each run)")
+    for place, times in enumerate(totals):
+        axes.plot(times, [place] * len(times), "k|")
+        label = f"{ends[place]:.1f} s"
+        axes.annotate(label, (max(times), place), (6, 0), textcoords="offset points", va="center")
+    axes.set(
+        title="The campaign's wall time", xlabel="seconds (bars: the median run; ticks: each run)"
+    )
     axes.margins(x=0.12)
     axes.invert_yaxis()
     axes.spines[["top", "right"]].set_visible(False)
