@@ -105,10 +105,15 @@ runs from the loss of two nodes until the pool survives two more without them; 1
 
 | Run | Transactions | Episodes | Violations | Stall | Lock wait | Protection: median, most |
 |---|--:|--:|--:|--:|--:|--:|
+| An hour on one machine, every fault | 795,862 | 350 | 0 | 5.2 s | 7.3 s | 11.7 s, 12.2 s |
+| Another, with sweeps through the caches | 749,299 | 340 | 0 | 2.8 s | 6.7 s | 11.8 s, 12.3 s |
 | Eight machines, 869 s | 158,784 | 22 | 0 | 2.6 s | 2.9 s | 13.2 s, 14.0 s |
 | The same faults, with the looser cure | 163,847 | 22 | 0 | 2.9 s | 3.0 s | 12.9 s, 13.2 s |
 | The same faults, with the 60 snapshots | 130,738 | 22 | **95** | 2.7 s | 2.9 s | 14.1 s, 16.3 s |
 | Simulation, 20,000 new seeds | | | 0 | 8.9 s; 99% of seeds 3.9 s | | most 24.8 s |
+
+The stall of 5.2 s misses the aim of 3 s: a voter was killed while the leader's link lost and delayed packets. The checker
+puts no bound on how long a read may take.
 
 The eight machines had six power cuts to two and six to all, partitions of two (full, partial and each way), one of four
 against four, loss and delay, and a freeze. The leader and another voter were destroyed; before they were replaced, two
