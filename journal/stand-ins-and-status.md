@@ -78,3 +78,10 @@ glibc is held to four arenas and fixed thresholds. That was decided from its man
 the default. When voters grew to 120 MiB under a map of 368,000 entries, the first guess was memory that
 the allocator had kept. `malloc_trim`, called in one from a debugger, took it from 113 MiB only to 98: most
 of it is not the allocator's.
+
+## Totals older than the list of nodes
+
+Once, in a test that kills the leader and another voter, `status` showed nothing at risk. It did not recur in 408 tries, so the
+cause is inferred. A node asked the directory for its totals and its members side by side. If the two leases ended between
+the answers, the members said *down*, so the command stopped waiting, and the totals were from before. Now the members are asked
+for first. The test is unchanged. This is the one change to the nodes since the [last long runs](history-checker.md#the-last-runs).

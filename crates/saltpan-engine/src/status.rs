@@ -6,7 +6,7 @@ use futures::future::join_all;
 use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{Answer, NodeState, Query};
 use saltpan_proto::status::{NodeReport, NodeStatus, PoolStatus};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::node::{Node, unexpected};
 use crate::shards::peer;
@@ -16,16 +16,20 @@ const DIRECTORY_WITHIN: Duration = Duration::from_millis(1500);
 const REPORT_WITHIN: Duration = Duration::from_secs(1);
 
 pub(crate) async fn gather(node: &Node) -> PoolStatus {
-    let ask = |query| node.control.ask(query, Freshness::Newest, DIRECTORY_WITHIN);
-    let (status, membership) = futures::join!(ask(Query::Status), ask(Query::Membership));
-    if let Ok(Answer::Membership(membership)) = membership {
-        node.roster.update(membership);
+    let deadline = Instant::now() + DIRECTORY_WITHIN;
+    let left = || deadline.saturating_duration_since(Instant::now());
+    let ask = |query| node.control.ask(query, Freshness::Newest, left());
+    let members = ask(Query::Membership).await;
+    if let Ok(Answer::Membership(membership)) = &members {
+        node.roster.update(membership.clone());
     }
+    // The totals are asked for second. Older ones would show a node down, and nothing at risk.
+    let membership = node.roster.membership();
+    let status = if members.is_ok() { ask(Query::Status).await } else { members };
     let directory = status.and_then(|answer| match answer {
         Answer::Status(status) => Ok(status),
         other => Err(unexpected(other)),
     });
-    let membership = node.roster.membership();
     let nodes = membership.members.iter().map(|(&id, member)| async move {
         let report = timeout(REPORT_WITHIN, peer::report(node, id)).await.ok().flatten();
         let (address, domain) = (member.address.clone(), member.domain.clone());
