@@ -51,6 +51,11 @@ The replacement covers the whole gap around the block, up to 1 GiB, because Linu
 only when all of it is unmapped at once. Replacing just the block, touching 500 places of a 60 TB
 view grew the page tables from 100 KiB to 5,504 KiB; the test now holds the growth under 500 KiB.
 
+That test later failed once, at exactly 500. It had always been near: a 60 TB view also has 110 tables one level further
+up, and all of those stayed. Replacing 512 GiB at once in such views cured only the fallback. `mremap` makes a table at the
+target for each that it finds at the source, and the fresh mapping lay beside others. With a margin around it, the growth is 44
+to 64 KiB in 24 runs of each mechanism.
+
 ## The fallback: a SIGSEGV handler
 
 Where userfaultfd is forbidden (or with `SALTPAN_FAULTS=signal`) absent blocks have no rights, and a

@@ -1,6 +1,7 @@
 //! The system calls that change the page tables, on ranges of addresses.
 
 use std::ffi::c_void;
+use std::mem::ManuallyDrop;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
 
@@ -40,6 +41,19 @@ impl Mapping {
         // SAFETY: the kernel picks unused addresses.
         let start = unsafe { mm::mmap_anonymous(pointer(0), bytes, rights.flags(), UNRESERVED) }?;
         Ok(Self::at(start, bytes))
+    }
+
+    /// Inaccessible addresses that share no page tables with other mappings, if they are many. When a
+    /// mapping is moved, the kernel makes a table at the target for each that it finds at the source.
+    pub(crate) fn apart(bytes: usize) -> Result<Self> {
+        const MARGIN_BYTES: usize = 1 << 30;
+        if bytes <= MARGIN_BYTES {
+            return Self::anonymous(bytes, Rights::None);
+        }
+        let padded = ManuallyDrop::new(Self::anonymous(bytes + 2 * MARGIN_BYTES, Rights::None)?);
+        let start = padded.0.start + MARGIN_BYTES;
+        drop([Self(padded.0.start..start), Self(start + bytes..padded.0.end)]);
+        Ok(Self(start..start + bytes))
     }
 
     /// The start of a file, writable.

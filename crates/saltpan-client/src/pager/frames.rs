@@ -20,6 +20,8 @@ use crate::{BLOCK_BYTES, Error, Result, background, mapping};
 
 /// What one page of page tables covers, two levels up. Replacing that much at once frees both.
 const TABLE_SPAN_BYTES: usize = 1 << 30;
+/// Likewise three levels up. Replacing takes as many spare addresses, so only vast views do this.
+const VAST_TABLE_SPAN_BYTES: usize = 1 << 39;
 
 /// The offsets from the start of a view's first block that its span covers: whole pages.
 pub(super) fn pages_of(grid: BlockGrid) -> Range<u64> {
@@ -321,6 +323,8 @@ impl Frames {
         let mut blocks: Vec<u64> = blocks.iter().filter_map(was_mapped).collect();
         blocks.sort_unstable();
         let (all, mut hidden_to) = (self.span.addresses(), 0);
+        let is_vast = all.len() > 2 * VAST_TABLE_SPAN_BYTES;
+        let table_span = if is_vast { VAST_TABLE_SPAN_BYTES } else { TABLE_SPAN_BYTES };
         for block in blocks {
             let own = self.place_of(block).0;
             if own.end <= hidden_to {
@@ -332,8 +336,8 @@ impl Frames {
             let after = self.blocks.range(block..).find_map(mapped);
             let start = before.map_or(all.start, |before| before.end);
             let end = after.map_or(all.end, |after| after.start);
-            hidden_to = end.min(own.end.next_multiple_of(TABLE_SPAN_BYTES));
-            must(self.span.hide(start.max(own.start - own.start % TABLE_SPAN_BYTES)..hidden_to));
+            hidden_to = end.min(own.end.next_multiple_of(table_span));
+            must(self.span.hide(start.max(own.start - own.start % table_span)..hidden_to));
         }
     }
 

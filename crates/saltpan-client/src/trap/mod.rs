@@ -129,9 +129,8 @@ impl Trap {
         }
     }
 
-    /// New addresses, every access to which is caught.
-    fn arm(&self, bytes: usize, rights: Rights) -> rustix::io::Result<Mapping> {
-        let mapping = Mapping::anonymous(bytes, Rights::None)?;
+    /// Has every access to a new, inaccessible mapping caught.
+    fn arm(&self, mapping: Mapping, rights: Rights) -> rustix::io::Result<Mapping> {
         crate::mapping::hide_from_children(mapping.addresses())?;
         if let Mechanism::Userfault(userfault) = &self.mechanism {
             userfault.register(&mapping, rights)?;

@@ -28,7 +28,8 @@ impl Span {
         if let Mechanism::Signal(signals) = &trap.mechanism {
             signals.come_first().map_err(|error| system_error("catch page faults", error))?;
         }
-        let mapping = trap.arm(bytes, rights).map_err(|error| {
+        let mapping = Mapping::anonymous(bytes, Rights::None);
+        let mapping = mapping.and_then(|mapping| trap.arm(mapping, rights)).map_err(|error| {
             Error::Unavailable(format!(
                 "cannot reserve {bytes} bytes of address space for a view: {error}; a process has \
                  about 90 TB in one piece, so drop views that are no longer needed, or open a part"
@@ -65,7 +66,7 @@ impl Span {
             // A mapping made in place would read as zeros until it was registered. So it is made
             // and registered elsewhere, and moved here in one step.
             Mechanism::Userfault(_) => {
-                let armed = self.trap.arm(part.len(), self.rights)?;
+                let armed = self.trap.arm(Mapping::apart(part.len())?, self.rights)?;
                 // SAFETY: the part is this span's.
                 unsafe { armed.move_to(part.start) }
             }
