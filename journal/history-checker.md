@@ -120,5 +120,8 @@ against four, loss and delay, and a freeze. The leader and another voter were de
 more lost power, and then all six. The longest end call was 9.3 s, on a node that was cut off. These power cuts keep
 direct writes whether or not they were synced, so a missing sync of a shard is still for the simulation to catch.
 
+Two small fixes came later, to `status` and to the page tables of views over 1 TiB. After the first, six minutes with a new seed
+gave no violation in 78,483 transactions (`history-after-status-fix.json`). The long runs have not been repeated since.
+
 Before the fixes above, 30 minutes on one machine gave 11 violations, all of them 4 and 6 (`history-first-long-run.json`).
 An earlier run on eight machines, which also moved their clocks, had none (`history-eight-machines-early.json`).
