@@ -10,8 +10,8 @@ What remained was to save fewer bytes. It had to be lossless, cheap, and leave a
 
 A compressed extent needs a way to find a frame. An index would have to be stored, protected, fetched
 before the first read, and cached. Instead **every frame gets a slot as large as the worst one needs**,
-and the slot's size goes in the extent's descriptor. On the campaign's field that wastes a few percent. On
-Levitus, where some frames are all land, it gives 1.47 where free lengths would give 2.23. That is the price
+and the slot's size goes in the extent's descriptor. What that wastes on the campaign's field was not measured. On
+Levitus, where some frames are all land, it gives 1.47 where free lengths would give 2.23 (the results file as of `be3fb17`). That is the price
 of having no second structure to lose.
 
 ## The codec
@@ -62,5 +62,6 @@ The copies are ordinary entries of the cache, so the one policy weighs them. It 
 
 Several tests filled flash with constants, and failed. Worse, others went on passing and checked nothing: the probe of pooled
 memory swept `arange`, which shrinks 64 times and so fitted in one node. Tests of tiers and flash now use noise.
-A full extent's shards are about 400 KiB instead of 1 MiB, which costs the disk a tenth of its rate. The limit in the
+A full extent's shards are about 400 KiB instead of 1 MiB, and the disk wrote 448 KiB pieces 15 to 20% slower than
+4 MiB ones (`bench/results/disk-shapes.txt`). The limit in the
 yardsticks shrinks with the data, so compressing makes the pool faster and its ratio to the limit worse.

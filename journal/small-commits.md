@@ -4,7 +4,7 @@
 on the test machine (`python -m bench.yardsticks small-commit`).
 
 It was 13.3. It has four steps in a row: log the lock, ask a voter for the range's shape, put three copies, log the
-commit. On a virtual machine each wake-up of a thread costs tens of microseconds, and there were about forty.
+commit. On a virtual machine waking a thread is slow, and reading the code suggested about forty wake-ups; they were not traced.
 
 | Change (`de3670f`) | Saves |
 |---|---|
