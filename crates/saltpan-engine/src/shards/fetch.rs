@@ -1,12 +1,13 @@
 //! Reading an extent's bytes: from the holder of that part, from another copy, or by decoding.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use saltpan_proto::directory::{Answer, NodeState, Query};
 use saltpan_proto::{BLOCK_BYTES, Extent, NodeId};
@@ -76,15 +77,10 @@ async fn fetch_stored(
         refreshed = true;
         let why = match refresh(node, location).await {
             Ok(listed) if location.extent() == extent => {
-                let lost = extent.unreadable(|holder| is_alive(node, holder));
-                if let Some(lost) =
-                    lost.iter().find(|lost| lost.start < bytes.end && bytes.start < lost.end)
-                {
-                    return Err(FetchError::Lost(
-                        lost.start.max(bytes.start)..lost.end.min(bytes.end),
-                    ));
+                if let Some(lost) = first_unreadable(&extent, &bytes, |id| is_alive(node, id)) {
+                    return Err(FetchError::Lost(lost));
                 }
-                if !listed && reader.holders_all_answer(&stored).await {
+                if !listed && reader.finds_deleted(&bytes).await {
                     let why = "its version is gone, because this node was out of touch with the pool for too long";
                     return Err(FetchError::Unavailable(why.into()));
                 }
@@ -118,6 +114,16 @@ pub(crate) async fn fetch_whole(
         }
     }
     Ok(whole.freeze())
+}
+
+/// The first run of an extent's `bytes` that the holders which are `reachable` cannot give.
+fn first_unreadable(
+    extent: &Extent,
+    bytes: &Range<u64>,
+    reachable: impl Fn(NodeId) -> bool,
+) -> Option<Range<u64>> {
+    let clip = |run: Range<u64>| run.start.max(bytes.start)..run.end.min(bytes.end);
+    extent.unreadable(reachable).into_iter().map(clip).find(|run| !run.is_empty())
 }
 
 /// A node that is joining has a lease, and will soon say what it holds.
@@ -264,15 +270,18 @@ impl Reader<'_> {
         peer::read(self.node, holder, name, part, self.urgency).await
     }
 
-    /// Whether the failure to read lies with the shards, and not with reaching their holders.
-    async fn holders_all_answer(&self, bytes: &Range<u64>) -> bool {
-        let start = bytes.start % self.extent.shard_bytes();
-        let live = (0..self.extent.holders.len()).filter(|&position| {
-            self.holder(position).is_some_and(|holder| is_alive(self.node, holder))
+    /// Whether every live holder answers, and too few of them still have their shards to give these
+    /// `bytes` of the extent. A read that failed does not show that: they may just have come back.
+    async fn finds_deleted(&self, bytes: &Range<u64>) -> bool {
+        let start = self.extent.stored(bytes.clone()).start % self.extent.shard_bytes();
+        let probes = (0..self.extent.holders.len()).filter_map(|position| {
+            let holder = self.holder(position).filter(|&holder| is_alive(self.node, holder))?;
+            Some(async move { (holder, self.read_shard(position, start..start + 1).await) })
         });
-        let probes: Vec<_> =
-            live.map(|position| self.read_shard(position, start..start + 1)).collect();
-        !futures::future::join_all(probes).await.contains(&Err(Failure::Unresponsive))
+        let answers = BTreeMap::from_iter(join_all(Vec::from_iter(probes)).await);
+        let has_shard = |holder| answers.get(&holder).is_some_and(Result::is_ok);
+        answers.values().all(|answer| *answer != Err(Failure::Unresponsive))
+            && first_unreadable(self.extent, bytes, has_shard).is_some()
     }
 
     /// The positions that have holders: the trusted first, this node before others, and the rest
