@@ -11,6 +11,7 @@ mod keeper;
 mod programs;
 mod session;
 mod shared_memory;
+mod strangers;
 mod tiers;
 
 use std::io;
@@ -28,6 +29,7 @@ use crate::account::Account;
 use crate::blocks::Blocks;
 use crate::keeper::Keeper;
 use crate::programs::Programs;
+use crate::strangers::Strangers;
 use crate::tiers::Tiers;
 
 /// How long to wait when a connection cannot be accepted, as for want of descriptors.
@@ -56,6 +58,7 @@ struct Gateway {
     blocks: Arc<Blocks>,
     tiers: Tiers,
     programs: Arc<Programs>,
+    strangers: Arc<Strangers>,
     account: Arc<Account>,
 }
 
@@ -72,7 +75,8 @@ pub async fn serve(
     let _keeper = Keeper::start(&config, host.clone(), blocks.clone(), programs.clone())?;
     let tiers = Tiers::start(&engine, &blocks, cache_disk, &config).await;
     let account = Arc::new(Account::of_node(host.metrics()));
-    let gateway = Arc::new(Gateway { config, engine, blocks, tiers, programs, account });
+    let strangers = Arc::default();
+    let gateway = Arc::new(Gateway { config, engine, blocks, tiers, programs, strangers, account });
 
     let mut sessions = JoinSet::new();
     loop {

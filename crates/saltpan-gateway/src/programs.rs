@@ -12,7 +12,7 @@ use crate::shared_memory::Workspace;
 
 /// Each connection takes two descriptors and a few buffers. One user cannot take them all.
 const MAX_CONNECTIONS: usize = 2048;
-const MAX_CONNECTIONS_OF_USER: usize = 1024;
+pub(crate) const MAX_CONNECTIONS_OF_USER: usize = 1024;
 
 /// One connection, as the budget sees it.
 #[derive(Clone)]

@@ -67,6 +67,9 @@ pub(crate) async fn run(gateway: Arc<Gateway>, mut socket: UnixStream) {
 
 async fn greet(gateway: Arc<Gateway>, socket: &mut UnixStream) -> io::Result<Session> {
     let (user, pid) = credentials::identify(socket)?;
+    let Some(_stranger) = gateway.strangers.admit(user.uid) else {
+        return Err(io::Error::other("its user has too many connections that say nothing"));
+    };
     let greeting = tokio::time::timeout(GREETING_TIMEOUT, wire::read(socket, MAX_GREETING_BYTES));
     let (ToNode::Call { id, call }, _) = greeting.await?? else {
         return Err(io::Error::other("the first message is not a call"));

@@ -12,6 +12,7 @@ use saltpan_proto::directory::LockOwner;
 use saltpan_proto::local::{Handle, Hints, RangeRef, Reply};
 use saltpan_proto::{Declared, Error, Intent, Result, Version};
 use tokio_util::sync::CancellationToken;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Session;
 use super::calls::{Work, until_cancelled};
@@ -170,11 +171,9 @@ pub(super) fn begin(
             (*hints, intent.writes(), !matches!(intent, Intent::Append(_)))
         })
         .collect();
-    // Programs number their own threads. One that has two connections is still one owner.
-    let thread = xxhash_rust::xxh3::xxh3_64_with_seed(&thread.to_le_bytes(), session.pid.into());
     let request = BeginRequest {
         user: session.user.clone(),
-        owner: LockOwner { pid: session.pid, thread },
+        owner: lock_owner(session.pid, session.attachment.number, thread),
         ranges: ranges.into_iter().map(|(declared, _)| declared).collect(),
         at,
     };
@@ -189,4 +188,27 @@ pub(super) fn begin_spill(session: &Arc<Session>, handle: Handle, bytes: u64) ->
     let beginning = Beginning::new(session.clone(), handle)?;
     let txn = session.gateway.engine.spill(bytes)?;
     Ok(future::ready(beginning.finish(txn, &[(Hints::default(), true, false)])).boxed())
+}
+
+/// Programs number their own threads, and one that has two connections is still one owner.
+///
+/// The kernel gives a pid of 0 for every program outside the node's pid namespace. Those can be
+/// told apart only by their connections.
+fn lock_owner(pid: u32, connection: u64, thread: u64) -> LockOwner {
+    let program = if pid == 0 { !connection } else { pid.into() };
+    LockOwner { pid, thread: xxh3_64_with_seed(&thread.to_le_bytes(), program) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_thread_numbers_are_one_owner_only_within_one_program() {
+        let owner = |pid, connection| lock_owner(pid, connection, 1).thread;
+        assert_eq!(owner(7, 0), owner(7, 1));
+        assert_ne!(owner(7, 0), owner(8, 0));
+        assert_ne!(owner(0, 0), owner(0, 1));
+        assert_ne!(owner(0, 7), owner(7, 0));
+    }
 }

@@ -2,14 +2,15 @@
 
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use saltpan_proto::local::{Call, RangeRef, Reply, ToNode};
 use saltpan_proto::{Error, Index, Intent, Version, codec};
 
-use crate::pool::{CACHE_BLOCKS, MIB, Pool};
+use crate::pool::{CACHE_BLOCKS, MIB, Pool, wait_until};
 use crate::program::{frame, pattern};
 
 fn write_all() -> Intent {
@@ -157,6 +158,33 @@ fn garbage_and_oversized_frames_end_only_their_own_connection() {
             let ended = socket.read_to_end(&mut Vec::new());
             assert!(!ended.is_err_and(|error| error.kind() != std::io::ErrorKind::ConnectionReset));
         }
+    }
+    pool.connect(0).filled("a", 1);
+}
+
+#[test]
+fn connections_that_say_nothing_are_bounded() {
+    const MOST_OF_USER: usize = 1024;
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+    let pool = Pool::start(1);
+    let connect = |_| {
+        let socket = UnixStream::connect(pool.socket(0)).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        socket
+    };
+    let started = Instant::now();
+    let silent: Vec<_> = (0..MOST_OF_USER + 50).map(connect).collect();
+    let is_open = |mut socket: &UnixStream| socket.read(&mut [0]).is_err();
+    let open = || silent.iter().filter(|socket| is_open(socket)).count();
+    wait_until("the node to hang up", || open() <= MOST_OF_USER);
+    assert_eq!(open(), MOST_OF_USER);
+    assert!(started.elapsed() < Duration::from_secs(25), "they only timed out");
+
+    for mut socket in silent {
+        // The node hangs up on a frame that is too long. Others are gone already.
+        socket.set_nonblocking(false).unwrap();
+        let _ = socket.write_all(&[0xff; 4]).and_then(|()| socket.read(&mut [0]));
     }
     pool.connect(0).filled("a", 1);
 }
