@@ -42,12 +42,8 @@ pub fn in_doubt(cluster: &Cluster) -> Vec<usize> {
 
 pub async fn ask(cluster: &Cluster, chance: &Chance, index: usize) {
     let Some(id) = cluster.history().transactions[index].writer_id() else { return };
-    let outcome = match cluster
-        .on_any(chance, async move |node| {
-            node.engine.outcome(&crate::cluster::operator(), id).await
-        })
-        .await
-    {
+    let question = async move |node: Node| node.engine.outcome(&operator(), id).await;
+    let outcome = match cluster.on_any(chance, question).await {
         Some(Ok(outcome)) => outcome,
         Some(Err(Error::Unavailable(_))) | None => return,
         Some(Err(error)) => panic!("the outcome of {id} is kept for a day, yet: {error}"),

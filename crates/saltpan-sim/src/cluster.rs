@@ -17,7 +17,6 @@ use tokio::sync::watch;
 use tracing::{Instrument, Span};
 
 use crate::history::{Disturbance, Excuse, History, Moment};
-use crate::program;
 use crate::scenario::Scenario;
 
 const POOL: PoolId = PoolId(0x5a17);
@@ -34,12 +33,16 @@ const COUNTERS: [&str; 8] = [
     "topped_up_bytes",
 ];
 
+/// What runs on a node once it has started.
+pub type Programs = fn(Arc<Cluster>, Node) -> BoxFuture<'static, ()>;
+
 pub struct Cluster {
     pub world: World,
     pub scenario: Scenario,
     pub network: FakeNetwork,
     pub disks: Vec<FakeDisk>,
     processes: Mutex<Vec<Option<Process>>>,
+    programs: Programs,
     /// Nodes whose disks were damaged while they were stopped.
     pub unscrubbed: Mutex<BTreeSet<usize>>,
     history: Mutex<History>,
@@ -75,13 +78,14 @@ pub fn operator() -> User {
 }
 
 impl Cluster {
-    pub fn new(world: &World, scenario: Scenario) -> Arc<Self> {
+    pub fn new(world: &World, scenario: Scenario, programs: Programs) -> Arc<Self> {
         let disks: Vec<_> = (0..scenario.nodes).map(|_| FakeDisk::new(world)).collect();
         disks.iter().for_each(|disk| disk.set_latency_ms(scenario.disk_latency_ms.clone()));
         let cluster = Self {
             world: world.clone(),
             network: FakeNetwork::new(world),
             processes: Mutex::new(disks.iter().map(|_| None).collect()),
+            programs,
             disks,
             scenario,
             unscrubbed: Mutex::default(),
@@ -144,7 +148,7 @@ impl Cluster {
         if let Some(process) = &mut self.processes.lock()[number] {
             process.node = Some(node.clone());
         }
-        program::start_all(self, node).await;
+        (self.programs)(self, node).await;
     }
 
     fn consensus_config(&self, number: usize) -> saltpan_consensus::Config {

@@ -76,6 +76,10 @@ impl Txn {
         self.begun().map(|begun| begun.id).filter(|id| !id.is_read_only())
     }
 
+    pub fn has_written(&self, to: usize) -> bool {
+        self.steps.iter().any(|step| matches!(step, Step::Write { range, .. } if *range == to))
+    }
+
     pub fn committed(&self) -> Option<&Committed> {
         self.writer_id()?;
         self.commit_returned

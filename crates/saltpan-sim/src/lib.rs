@@ -20,6 +20,7 @@ mod report;
 mod run;
 mod scenario;
 mod script;
+mod tally;
 
 pub use batch::run_all;
 pub use report::{Promise, Report, Summary, Violation};

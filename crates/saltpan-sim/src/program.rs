@@ -19,19 +19,33 @@ use crate::script::{Action, Ending, Script, draw_bytes, draw_part};
 const COMMIT_WITHIN: Duration = Duration::from_millis(9500);
 const PULSE_REST_MS: Range<u64> = 300..1200;
 
+#[derive(Clone, Copy)]
+enum Role {
+    /// Only writes a row of its own, so it waits for nothing but the pool itself.
+    Pulse,
+    /// Draws its transactions at random.
+    Competitor,
+}
+
 pub async fn start_all(cluster: Arc<Cluster>, node: Node) {
     let _ = cluster.arrays.subscribe().wait_for(Option::is_some).await;
     if !cluster.scenario.competes(node.number) {
-        return Program::new(cluster, node).run(true).await;
+        return Program::new(cluster, node).run(Role::Pulse).await;
     }
-    for index in 0..=cluster.scenario.programs_per_node {
-        let program = Program::new(cluster.clone(), node.clone());
-        node.engine.host().spawn(program.run(index == 0));
+    let others = std::iter::repeat_n(Role::Competitor, cluster.scenario.programs_per_node);
+    for role in std::iter::once(Role::Pulse).chain(others) {
+        node.engine.host().spawn(Program::new(cluster.clone(), node.clone()).run(role));
     }
     if cluster.scenario.has_rarities {
         node.engine.host().spawn(Program::new(cluster.clone(), node.clone()).keep_snapshots());
     }
-    while cluster.scenario.bloats_log && !cluster.is_winding_down() {
+    if cluster.scenario.bloats_log {
+        bloat_log(&cluster, &node).await;
+    }
+}
+
+async fn bloat_log(cluster: &Cluster, node: &Node) {
+    while !cluster.is_winding_down() {
         let attrs = format!("{{{}}}", " ".repeat(200_000));
         let change = CatalogChange::SetAttrs { name: Array::Pulse.name(), attrs, replacing: None };
         let _ = node.engine.catalog(&operator(), change).await;
@@ -50,16 +64,15 @@ impl Program {
         Self { chance: cluster.world.chance(), cluster, node }
     }
 
-    /// A pulse program only writes a row of its own, so it waits for nothing but the pool itself.
-    async fn run(self, is_pulse: bool) {
+    async fn run(self, role: Role) {
         let own_row = Slice::of(self.node.number..self.node.number + 1);
+        let pulse = Tile::of_rows(Array::Pulse, Purpose::Write, own_row);
         while !self.cluster.is_winding_down() {
-            let (script, rest_ms) = match is_pulse {
-                true => (
-                    Script::plain(Tile::of_rows(Array::Pulse, Purpose::Write, own_row)),
-                    PULSE_REST_MS,
-                ),
-                false => (Script::draw(&self.chance), self.cluster.scenario.rest_ms.clone()),
+            let (script, rest_ms) = match role {
+                Role::Pulse => (Script::plain(pulse), PULSE_REST_MS),
+                Role::Competitor => {
+                    (Script::draw(&self.chance), self.cluster.scenario.rest_ms.clone())
+                }
             };
             let _ = self.perform(script).await;
             sleep(self.chance.millis(rest_ms) + Duration::from_millis(1)).await;
@@ -71,29 +84,25 @@ impl Program {
         let (engine, name) = (&self.node.engine, format!("of-node-{}", self.node.number));
         while !self.cluster.is_winding_down() {
             let array = Array::ALL[self.chance.index(Array::ALL.len())];
-            let _ = engine
-                .catalog(
-                    &operator(),
-                    CatalogChange::CreateSnapshot { name: name.clone(), prefix: array.name() },
-                )
-                .await;
+            let create = CatalogChange::CreateSnapshot { name: name.clone(), prefix: array.name() };
+            let _ = engine.catalog(&operator(), create).await;
             sleep(self.chance.millis(1..10_000)).await;
-            let snapshots = engine.snapshots().await.unwrap_or_default();
-            if let Some(snapshot) = snapshots.iter().find(|snapshot| snapshot.name == name)
-                && snapshot.arrays.iter().any(|kept| kept.spec.name == array.name())
-                && let Ok((record, txn)) = self
-                    .begin(
-                        vec![Tile::of_rows(array, Purpose::Read, Slice::ALL)],
-                        Some(snapshot.version),
-                    )
-                    .await
-            {
-                let _ = self.act(&record, &txn, Action::ReadAll(0)).await;
-            }
-            let _ = engine
-                .catalog(&operator(), CatalogChange::DeleteSnapshot { name: name.clone() })
-                .await;
+            let _ = self.read_snapshot(&name, array).await;
+            let delete = CatalogChange::DeleteSnapshot { name: name.clone() };
+            let _ = engine.catalog(&operator(), delete).await;
         }
+    }
+
+    async fn read_snapshot(&self, name: &str, array: Array) -> Result<()> {
+        let snapshots = self.node.engine.snapshots().await?;
+        if let Some(snapshot) = snapshots.iter().find(|snapshot| snapshot.name == name)
+            && snapshot.arrays.iter().any(|kept| kept.spec.name == array.name())
+        {
+            let whole = Tile::of_rows(array, Purpose::Read, Slice::ALL);
+            let (record, txn) = self.begin(vec![whole], Some(snapshot.version)).await?;
+            self.act(&record, &txn, Action::ReadAll(0)).await?;
+        }
+        Ok(())
     }
 
     pub async fn perform(&self, script: Script) -> Result<()> {

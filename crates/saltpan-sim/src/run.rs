@@ -1,20 +1,18 @@
 //! One seed, from an empty pool to the verdict.
 
-use std::hash::{Hash, Hasher};
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Arc;
 use std::time::Duration;
 
 use saltpan_proto::{ArrayId, CatalogChange, Error};
 use saltpan_runtime::fake::{Chance, World};
-use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::arrays::Array;
-use crate::cluster::{Cluster, Node, operator};
-use crate::history::{History, Step};
+use crate::cluster::{Cluster, Node, Programs, operator};
+use crate::history::History;
 use crate::nemesis::Nemesis;
 use crate::scenario::Scenario;
-use crate::{Promise, Report, Violation, arbiter, checker, finale, health};
+use crate::{Promise, Report, Violation, arbiter, checker, finale, health, program, tally};
 
 /// Runs the simulation of one seed. The same seed and code give the same report.
 pub fn run(seed: u64) -> Report {
@@ -35,12 +33,12 @@ pub fn run_with(seed: u64, nodes: Option<usize>) -> Report {
     let checked = checker::check(&history);
     Report {
         seed,
-        trace: trace(&history),
-        longest_stall: checker::longest_stall(&history).0,
+        trace: tally::trace(&history),
+        longest_stall: checker::longest_stall(&history).length,
         longest_recovery: history.longest_recovery,
         // A wrong byte says more than the stuck pool that may follow from it.
         violation: checked.and(ending).err(),
-        counts: tally(history),
+        counts: tally::counts(history),
     }
 }
 
@@ -55,7 +53,8 @@ async fn simulate(
         scenario = scenario.grown_to(nodes);
     }
     tracing::info!(target: "sim", "{scenario:?}");
-    let cluster = Stopping(Cluster::new(&world, scenario));
+    let programs: Programs = |cluster, node| Box::pin(program::start_all(cluster, node));
+    let cluster = Stopping(Cluster::new(&world, scenario, programs));
     let ending = async {
         set_up(&cluster.0, &chance).await?;
         world.spawn(arbiter::run(cluster.0.clone()));
@@ -106,49 +105,4 @@ async fn create(node: Node, array: Array) -> Result<ArrayId, Error> {
         .catalog(&operator(), CatalogChange::Create { spec: array.spec(), mode: 0o600 })
         .await?;
     Ok(node.engine.array(&array.name()).await?.id)
-}
-
-fn trace(history: &History) -> u64 {
-    let mut hasher = Xxh3Default::new();
-    (&history.disturbances, &history.counts).hash(&mut hasher);
-    for txn in &history.transactions {
-        (txn.node, &txn.tiles, txn.called, txn.commit_called).hash(&mut hasher);
-        format!("{:?}", (&txn.begun, &txn.commit_returned, &txn.outcomes)).hash(&mut hasher);
-        for step in &txn.steps {
-            if let Step::Read { returned, result, .. } = step {
-                (returned, result.as_ref().ok().map(|seen| seen.cache_key)).hash(&mut hasher);
-            }
-        }
-    }
-    hasher.finish()
-}
-
-fn tally(mut history: History) -> std::collections::BTreeMap<String, u64> {
-    let kind = |error: &Error| {
-        format!("{error:?}")
-            .split(|c: char| !c.is_alphabetic())
-            .next()
-            .unwrap_or_default()
-            .to_owned()
-    };
-    for txn in std::mem::take(&mut history.transactions) {
-        match (&txn.begun, &txn.commit_returned) {
-            (Some((_, Err(error))), _) => history.count(format!("begins: {}", kind(error)), 1),
-            (_, Some((_, Err(error)))) => history.count(format!("ends: {}", kind(error)), 1),
-            (_, Some(_)) if txn.writer_id().is_some() => history.count("ends: committed", 1),
-            _ => {}
-        }
-        history.count("ends: committed unheard", txn.landed.is_some().into());
-        history.count("outcomes asked", txn.outcomes.len() as u64);
-        for step in &txn.steps {
-            match step {
-                Step::Read { result: Ok(_), .. } => history.count("reads: checked", 1),
-                Step::Read { result: Err(error), .. } => {
-                    history.count(format!("reads: {}", kind(error)), 1)
-                }
-                _ => {}
-            }
-        }
-    }
-    history.counts
 }

@@ -22,8 +22,7 @@ pub fn check_errors(history: &History) -> Result<(), Violation> {
             let Step::Read { range, returned, result: Err(error), .. } = step else { continue };
             // What a transaction wrote itself is not saved until it has committed.
             let tile = txn.tiles[*range];
-            let has_written = |step: &Step| matches!(step, Step::Write { range: written, .. } if written == range);
-            let is_saved = tile.purpose == Purpose::Read || !txn.steps.iter().any(has_written);
+            let is_saved = tile.purpose == Purpose::Read || !txn.has_written(*range);
             if is_saved && tile.array != Array::Scratch {
                 check_error(history, txn, returned.at, error)?;
             }
@@ -91,16 +90,24 @@ pub fn check_delays(history: &History) -> Result<(), Violation> {
                 .broken(format!("the end call of {} took {took:.3?}", txn.describe()));
         }
     }
-    match longest_stall(history) {
-        (stall, node, since) if stall > BOUND => Promise::Progress.broken(format!(
-            "node {node} was well, but could not commit for {stall:.3?} from {since:.3?}"
-        )),
-        _ => Ok(()),
+    let Stall { length, node, since } = longest_stall(history);
+    if length > BOUND {
+        return Promise::Progress.broken(format!(
+            "node {node} was well, but could not commit for {length:.3?} from {since:.3?}"
+        ));
     }
+    Ok(())
 }
 
-/// The longest that a node with no excuse tried in vain to commit: how long, which node, from when.
-pub fn longest_stall(history: &History) -> (Duration, usize, Duration) {
+/// A time in which a node with no excuse tried in vain to commit.
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stall {
+    pub length: Duration,
+    node: usize,
+    since: Duration,
+}
+
+pub fn longest_stall(history: &History) -> Stall {
     let mut trying_since = BTreeMap::new();
     let mut stalls: Vec<(usize, Range<Duration>)> = Vec::new();
     let is_pulse =
@@ -120,7 +127,9 @@ pub fn longest_stall(history: &History) -> (Duration, usize, Duration) {
             .iter()
             .filter(|other| applies(other.kind) && !other.time.is_empty());
         let excused: RangeSet<_> = excuses.map(|other| other.time.clone()).collect();
-        excused.gaps(&stall).map(|gap| (gap.end - gap.start, node, gap.start)).collect::<Vec<_>>()
+        let as_stall =
+            |gap: Range<_>| Stall { length: gap.end - gap.start, node, since: gap.start };
+        excused.gaps(&stall).map(as_stall).collect::<Vec<_>>()
     });
     unexcused.max().unwrap_or_default()
 }

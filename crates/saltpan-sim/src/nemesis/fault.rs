@@ -116,24 +116,12 @@ pub struct Strike<'a> {
 
 impl Strike<'_> {
     pub async fn inflict(&self, fault: Fault) -> Result<(), Violation> {
-        let Self { cluster, chance, node, length, .. } = *self;
+        let Self { cluster, chance, node, .. } = *self;
         let (disk, host) =
             (&cluster.disks[node], cluster.host(node).expect("only running nodes are struck"));
         match fault {
             Fault::Stop(loss) => self.stop(loss).await?,
-            Fault::Flap => {
-                for _ in 0..4 {
-                    cluster.kill(node);
-                    [Loss::Nothing, Loss::Power][chance.index(2)].inflict(
-                        cluster,
-                        node,
-                        &[],
-                        chance,
-                    );
-                    cluster.start(node);
-                    sleep(chance.millis(0..length.as_millis() as u64 / 3)).await;
-                }
-            }
+            Fault::Flap => self.flap().await,
             Fault::Pause => {
                 cluster.excuse(Excuse::Frozen(node));
                 host.pause();
@@ -153,16 +141,7 @@ impl Strike<'_> {
                 })
                 .await;
             }
-            Fault::Rot => {
-                (0..=chance.index(60))
-                    .for_each(|_| drop(disk.flip_bit(|file| file.ends_with(".slab"))));
-                // Until a scrub has found it, the pool cannot know that it is under-protected.
-                let shards =
-                    cluster.running().iter().map(|node| node.store.keys().len()).max().unwrap_or(0);
-                let pass =
-                    Duration::from_millis(shards as u64 * 2 * cluster.scenario.disk_latency_ms.end);
-                sleep(SCRUB_REST + 2 * pass).await;
-            }
+            Fault::Rot => self.rot().await,
             Fault::FillDisk => self.during(|on| disk.set_full(on)).await,
             Fault::FailSyncs => self.during(|on| disk.set_failing_syncs(on)).await,
             Fault::SlowDisk => {
@@ -182,6 +161,27 @@ impl Strike<'_> {
         Ok(())
     }
 
+    async fn flap(&self) {
+        let Self { cluster, chance, node, length, .. } = *self;
+        for _ in 0..4 {
+            cluster.kill(node);
+            [Loss::Nothing, Loss::Power][chance.index(2)].inflict(cluster, node, &[], chance);
+            cluster.start(node);
+            sleep(chance.millis(0..length.as_millis() as u64 / 3)).await;
+        }
+    }
+
+    async fn rot(&self) {
+        let Self { cluster, chance, node, .. } = *self;
+        for _ in 0..=chance.index(60) {
+            cluster.disks[node].flip_bit(|file| file.ends_with(".slab"));
+        }
+        // Until a scrub has found it, the pool cannot know that it is under-protected.
+        let shards = cluster.running().iter().map(|node| node.store.keys().len()).max();
+        let pass_ms = shards.unwrap_or(0) as u64 * 2 * cluster.scenario.disk_latency_ms.end;
+        sleep(SCRUB_REST + Duration::from_millis(2 * pass_ms)).await;
+    }
+
     async fn during(&self, set: impl Fn(bool)) {
         set(true);
         sleep(self.length).await;
@@ -191,12 +191,11 @@ impl Strike<'_> {
     fn set_cuts(&self, is_cut: bool, inward: bool, outward: bool) {
         let own = address(self.node);
         for other in self.cluster.numbers().map(address) {
-            for (from, to) in inward
-                .then_some((&other, &own))
-                .into_iter()
-                .chain(outward.then_some((&own, &other)))
-            {
-                self.cluster.network.set_cut(from, to, is_cut);
+            if inward {
+                self.cluster.network.set_cut(&other, &own, is_cut);
+            }
+            if outward {
+                self.cluster.network.set_cut(&own, &other, is_cut);
             }
         }
     }

@@ -1,18 +1,19 @@
 //! Strikes the pool, in episodes. Each goes up to what the pool promises to survive, and the next
 //! begins only when the pool's own status says that it is fully protected again.
 
+mod aim;
 mod fault;
 
-use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use saltpan_runtime::fake::{Chance, DiskImage};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
+use self::aim::Aim;
 use self::fault::{Fault, Loss, Strike, draw_bad_conditions};
-use crate::cluster::{Cluster, Node, address};
+use crate::cluster::{Cluster, address};
 use crate::history::Excuse;
 use crate::{Violation, health};
 
@@ -21,19 +22,15 @@ pub struct Nemesis {
     chance: Chance,
     /// For each node, its disk at the start of each episode.
     backups: Vec<Vec<DiskImage>>,
-    /// Those struck since the pool was last well.
-    victims: RefCell<Vec<usize>>,
+    aim: Aim,
 }
 
 impl Nemesis {
     pub fn new(cluster: &Arc<Cluster>) -> Self {
         let backups = cluster.numbers().map(|_| Vec::new()).collect();
-        Self {
-            cluster: cluster.clone(),
-            chance: cluster.world.chance(),
-            backups,
-            victims: RefCell::default(),
-        }
+        let chance = cluster.world.chance();
+        let aim = Aim::new(cluster.clone(), chance.clone());
+        Self { cluster: cluster.clone(), chance, backups, aim }
     }
 
     pub async fn run(mut self) -> Result<(), Violation> {
@@ -80,7 +77,7 @@ impl Nemesis {
         let took = health::await_protection(&self.cluster, &self.chance).await?;
         health::await_scrubs(&self.cluster, &self.chance).await?;
         tracing::info!(target: "sim", "the pool is well again after {took:.3?}");
-        self.victims.take();
+        self.aim.forget();
         let mut history = self.cluster.history();
         history.longest_recovery = history.longest_recovery.max(took);
         Ok(())
@@ -90,7 +87,7 @@ impl Nemesis {
         let strike = async |turn: usize| {
             // The second may hit the successor of the first, or the repair that it set off.
             sleep(self.chance.millis(0..[0, 300, 6000][self.chance.index(3)]) * turn as u32).await;
-            let (node, length) = (self.choose_victim().await, self.draw_length());
+            let (node, length) = (self.aim.choose().await, self.draw_length());
             let fault = Fault::ALL[self.chance.index(Fault::ALL.len())];
             self.announce(&format!("{fault:?}"), format_args!("node {node}, for {length:?}"));
             Strike {
@@ -109,7 +106,7 @@ impl Nemesis {
     /// The two stay dead while the pool repairs itself, and while it is struck again.
     async fn lose_two_for_good(&self) -> Result<(), Violation> {
         for _ in 0..2 {
-            let node = self.choose_victim().await;
+            let node = self.aim.choose().await;
             self.announce("LoseForGood", format_args!("node {node}"));
             self.cluster.kill(node);
             self.inflict_lasting_loss(node);
@@ -120,7 +117,7 @@ impl Nemesis {
     /// Cuts two nodes off from each other, or both together from the rest.
     async fn cut_pair(&self) {
         let (pair, length) =
-            ([self.choose_victim().await, self.choose_victim().await], self.draw_length());
+            ([self.aim.choose().await, self.aim.choose().await], self.draw_length());
         let (is_together, is_one_way) = (self.chance.percent(50), self.chance.percent(30));
         self.announce(
             "CutPair",
@@ -169,11 +166,11 @@ impl Nemesis {
     async fn black_out(&self) {
         let mut losers = Vec::new();
         for _ in 0..self.chance.index(self.cluster.scenario.tolerated_losses() + 1) {
-            losers.push(self.choose_victim().await);
+            losers.push(self.aim.choose().await);
         }
         self.cluster.excuse(Excuse::Outage);
         for _ in 0..[1, 1, 2][self.chance.index(3)] {
-            self.await_commit().await;
+            self.aim.await_commit().await;
             self.announce("BlackOut", format_args!("{losers:?} come back wrong"));
             self.cut_all_power();
             losers.drain(..).for_each(|node| self.inflict_lasting_loss(node));
@@ -247,52 +244,6 @@ impl Nemesis {
         let loss = Loss::LASTING[self.chance.index(Loss::LASTING.len())];
         tracing::info!(target: "sim", "node {node} suffers {loss:?}");
         loss.inflict(&self.cluster, node, &self.backups[node], &self.chance);
-    }
-
-    /// The leader, another voter, a node that is committing, a holder of that commit, or anyone.
-    async fn choose_victim(&self) -> usize {
-        let aim = self.chance.index(10);
-        let txn = if aim >= 5 { self.await_commit().await } else { None };
-        let is_aimed_at = |node: &&Node| match (aim, txn) {
-            (0..=2, _) => node.control.role().leader,
-            (3..=4, _) => node.control.role().voter,
-            (5..=6, Some(txn)) => node.engine.node() == txn.node,
-            (7..=8, Some(txn)) => node.store.keys().iter().any(|key| key.placed_by == txn),
-            _ => true,
-        };
-        let mut victims = self.victims.borrow_mut();
-        let mut candidates = self.cluster.running();
-        candidates.retain(|node| !victims.contains(&node.number));
-        let aimed: Vec<_> = candidates.iter().filter(is_aimed_at).cloned().collect();
-        let victim =
-            self.chance.pick(&aimed).or(self.chance.pick(&candidates)).expect("most nodes run");
-        let role = victim.control.role();
-        let post = if role.leader {
-            "the leader"
-        } else if role.voter {
-            "another voter"
-        } else {
-            "no voter"
-        };
-        tracing::info!(target: "sim", "node {} is {post}", victim.number);
-        self.cluster.history().count(format!("victims: {post}"), 1);
-        victims.push(victim.number);
-        self.cluster.excuse(Excuse::Victim(victim.number));
-        victim.number
-    }
-
-    /// Returns in the middle of an end call, or just after one, if there is one soon.
-    async fn await_commit(&self) -> Option<saltpan_proto::TxnId> {
-        let mut committing = self.cluster.committing.subscribe();
-        timeout(Duration::from_millis(500), committing.changed()).await.ok()?.ok()?;
-        let txn = *committing.borrow();
-        let scenario = &self.cluster.scenario;
-        sleep(
-            self.chance
-                .millis(0..4 * (scenario.network_delay_ms.end + scenario.disk_latency_ms.end)),
-        )
-        .await;
-        txn
     }
 
     /// Too short to be noticed, about as long as a lease, or long enough for repair to start.
