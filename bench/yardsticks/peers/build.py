@@ -7,7 +7,7 @@ from pathlib import Path
 
 HERE = Path(__file__).parent
 CAMPAIGN = HERE.parents[2] / "crates/saltpan-campaign/c"
-SHARED = ["kernels.c", "analysis.c", "dbscan.c", "team.c", "team_mpi.c", "report.c"]
+SHARED = ["kernels.c", "analysis.c", "dbscan.c", "team.c", "team_mpi.c", "report.c", "fatal.c"]
 
 
 @functools.cache

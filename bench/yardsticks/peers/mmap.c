@@ -14,6 +14,7 @@
 #include <unistd.h>
 
 #include "analysis.h"
+#include "fatal.h"
 #include "reference.h"
 
 static problem p;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::arrays::{Found, commit_pattern, inspect};
 use crate::log::Log;
 use crate::report::Report;
-use crate::snapshot::{Interval, Snapshot};
+use crate::snapshot::Snapshot;
 use crate::team::Team;
 
 const PAGE_BYTES: u64 = 4096;
@@ -51,8 +51,7 @@ impl Control {
     }
 
     pub fn report(&self, log: &Log, report: &mut Report) {
-        let intervals =
-            Interval::new(log, "before", "after").zip(Interval::new(log, "settled", "idle"));
+        let intervals = log.interval("before", "after").zip(log.interval("settled", "idle"));
         let Some((busy, idle)) = intervals else { return };
         let transactions = (2 * self.rounds * report.workers()) as f64;
         // Heartbeats and the meetings around the work are counted too.

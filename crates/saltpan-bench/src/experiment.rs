@@ -32,7 +32,7 @@ impl Experiment {
 
     /// Judges what all the workers logged.
     pub fn report(&self, workers: u64, log: &Log) -> Report {
-        let mut report = Report::new(self.clone(), workers, log);
+        let mut report = Report::new(serde_json::json!(self), workers, log);
         match self {
             Self::Storm(storm) => storm.report(log, &mut report),
             Self::Directory(directory) => directory.report(log, &mut report),

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use crate::arrays::{Found, commit_pattern, inspect};
 use crate::log::Log;
 use crate::report::Report;
-use crate::snapshot::Interval;
 use crate::team::Team;
 
 #[derive(Clone, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
@@ -39,7 +38,7 @@ impl Hot {
     }
 
     pub fn report(&self, log: &Log, report: &mut Report) {
-        let Some(reading) = Interval::new(log, "before", "after") else { return };
+        let Some(reading) = log.interval("before", "after") else { return };
         let sizes = |bytes: u64| bytes as f64 / self.range.0 as f64;
         report.figure("all_read_s", log.seconds("start", "read"));
         report.figure(

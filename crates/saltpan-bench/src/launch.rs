@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use saltpan_campaign::{Output, Standins};
@@ -65,10 +66,7 @@ impl Site {
 
     /// Each worker is this very command, with its number added.
     fn run_on_standins(&self) -> Result<Report> {
-        let fixed =
-            [format!("--nodes={}", self.nodes), format!("--memory={}", String::from(self.memory))];
-        let settings = self.set.iter().map(|set| format!("--set={set}"));
-        let mut pool = Standins::start(&self.dir, &Vec::from_iter(settings.chain(fixed)))?;
+        let mut pool = Standins::start(&self.dir, self.nodes, self.memory, &self.set)?;
         let logs: Vec<_> =
             (0..self.nodes).map(|node| pool.dir().join(format!("worker-{node}.log"))).collect();
         let mut workers = Vec::new();
@@ -79,18 +77,7 @@ impl Site {
             command.args([format!("--worker={node}"), format!("--workers={}", self.nodes)]);
             workers.push(command.stdin(Stdio::null()).stdout(fs::File::create(log)?).spawn()?);
         }
-        // If one fails, the others end when the pool does.
-        while !workers.is_empty() {
-            std::thread::sleep(std::time::Duration::from_millis(50));
-            let mut ends = Vec::new();
-            workers.retain_mut(|worker| {
-                worker.try_wait().transpose().map(|end| ends.push(end)).is_none()
-            });
-            for end in ends {
-                let end = end?;
-                ensure!(end.success(), "a worker failed ({end})");
-            }
-        }
+        wait_for_all(workers)?;
         let mut report = summarize(&logs)?;
         pool.status()?;
         let (peak_bytes, kills) = (pool.highest("memory_peak_bytes"), pool.highest("oom_kills"));
@@ -98,6 +85,20 @@ impl Site {
         report.check(kills == 0 && peak_bytes <= self.memory.0, "a node passed its memory cap");
         Ok(report)
     }
+}
+
+/// Gives up at the first that fails. The others then end when the pool does.
+fn wait_for_all(mut workers: Vec<Child>) -> Result<()> {
+    while !workers.is_empty() {
+        std::thread::sleep(Duration::from_millis(50));
+        for mut worker in std::mem::take(&mut workers) {
+            match worker.try_wait()? {
+                Some(end) => ensure!(end.success(), "a worker failed ({end})"),
+                None => workers.push(worker),
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Skips other lines, since a scheduler's log may hold anything.

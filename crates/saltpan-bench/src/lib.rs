@@ -5,6 +5,7 @@
 //! whether the workers ran on stand-ins or were started by a scheduler on separate machines.
 
 mod arrays;
+mod clock;
 mod control;
 mod directory;
 mod experiment;

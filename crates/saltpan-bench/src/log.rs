@@ -1,13 +1,14 @@
 //! What a thread or a worker saw. Logs merge, in any order.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use serde::{Deserialize, Serialize};
 
+use crate::clock::wall_clock;
 use crate::histogram::{Histogram, Latency};
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Interval, Snapshot};
 
 const MAX_COMPLAINTS: usize = 8;
 
@@ -27,10 +28,6 @@ pub struct Log {
     pub wrong: BTreeSet<String>,
     /// A few of the errors that calls gave.
     pub errors: BTreeSet<String>,
-}
-
-pub fn wall_clock() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 fn entry<'a, T: Default>(map: &'a mut BTreeMap<String, T>, name: &str) -> &'a mut T {
@@ -83,6 +80,11 @@ impl Log {
     /// From the first mark of one event to the last of another.
     pub fn seconds(&self, from: &str, to: &str) -> f64 {
         self.marks.get(from).zip(self.marks.get(to)).map_or(f64::NAN, |(from, to)| to.1 - from.0)
+    }
+
+    /// The time between two snapshots, if both were taken.
+    pub fn interval(&self, before: &str, after: &str) -> Option<Interval<'_>> {
+        Some(Interval { before: self.snapshots.get(before)?, after: self.snapshots.get(after)? })
     }
 
     pub fn check(&mut self, is_right: bool, wrong: impl FnOnce() -> String) {

@@ -14,6 +14,8 @@ use crate::log::Log;
 use crate::report::Report;
 use crate::team::Team;
 
+/// The longest that the pool promises to keep a commit waiting.
+pub const STALL_LIMIT_MS: f64 = 10_000.0;
 const LEAST_WORKERS: u64 = 7;
 const RECOVER_WITHIN: Duration = Duration::from_secs(500);
 

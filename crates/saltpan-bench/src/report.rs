@@ -8,7 +8,6 @@ use saltpan_campaign::Output;
 use serde::Serialize;
 use serde_json::Value;
 
-use crate::experiment::Experiment;
 use crate::histogram::Latency;
 use crate::log::Log;
 
@@ -17,7 +16,8 @@ const FORMAT: u32 = 1;
 #[derive(Debug, Serialize)]
 pub struct Report {
     format: u32,
-    experiment: Experiment,
+    /// Its name and settings.
+    experiment: Value,
     workers: u64,
     /// Wrong answers and broken promises. A target of speed that is missed is not among them.
     failures: Vec<String>,
@@ -29,7 +29,7 @@ pub struct Report {
 }
 
 impl Report {
-    pub fn new(experiment: Experiment, workers: u64, log: &Log) -> Self {
+    pub fn new(experiment: Value, workers: u64, log: &Log) -> Self {
         let latencies = log.latencies.keys().map(|name| (name.clone(), log.latency(name)));
         Self {
             format: FORMAT,

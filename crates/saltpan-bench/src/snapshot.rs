@@ -6,7 +6,7 @@ use anyhow::{Result, anyhow};
 use saltpan_client::{Counters, Pool};
 use serde::{Deserialize, Serialize};
 
-use crate::log::{Log, wall_clock};
+use crate::clock::wall_clock;
 
 /// A node too busy to answer a status call in time is asked again.
 const ATTEMPTS: usize = 5;
@@ -93,11 +93,7 @@ pub struct Interval<'a> {
     pub after: &'a Snapshot,
 }
 
-impl<'a> Interval<'a> {
-    pub fn new(log: &'a Log, before: &str, after: &str) -> Option<Self> {
-        Some(Self { before: log.snapshots.get(before)?, after: log.snapshots.get(after)? })
-    }
-
+impl Interval<'_> {
     pub fn seconds(&self) -> f64 {
         self.after.at_s - self.before.at_s
     }

@@ -12,15 +12,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::arrays::{Found, begin, commit_pattern, index, inspect, write_pattern};
 use crate::log::Log;
-use crate::losses::{self, Victims};
+use crate::losses::{self, STALL_LIMIT_MS, Victims};
 use crate::report::Report;
-use crate::snapshot::Interval;
 use crate::team::Team;
 
 /// One writer in this many is outside the hot region, which is this part of the array.
 const COLD_ONE_IN: u64 = 5;
 const HOT_ONE_IN: u64 = 50;
-const END_LIMIT_MS: f64 = 10_000.0;
 /// Each worker's bystander has this much to read, a page at a time.
 const BYSTANDER_BYTES: u64 = 4 << 20;
 const BYSTANDER_PAGE_BYTES: u64 = 4096;
@@ -181,7 +179,8 @@ impl Storm {
         report.check(committed.is_subset(&whole), "a commit was lost");
         report.check(refused.is_subset(&absent), "a refused commit can be seen");
         report.check((whole.len() + absent.len()) as u64 == self.writers, "not all was read back");
-        report.check(log.latency("end_call").max_ms <= END_LIMIT_MS, "an end call took over 10 s");
+        report
+            .check(log.latency("end_call").max_ms <= STALL_LIMIT_MS, "an end call took over 10 s");
         report.figure("committed", committed.len());
         report.figure("refused", refused.len());
         report.figure("outcome_unknown", unknown.len());
@@ -191,7 +190,7 @@ impl Storm {
         report.figure("storm_s", seconds);
         report.figure("saved_bytes_per_s", saved_bytes / seconds);
         report.figure("read_back_bytes_per_s", saved_bytes / log.seconds("reading", "read"));
-        let Some(storm) = Interval::new(log, "before", "after") else { return };
+        let Some(storm) = log.interval("before", "after") else { return };
         let received = storm.gains("shards_received_bytes");
         report.figure("busiest_over_mean", received.max() as f64 / received.mean());
         report.figure("memory_peak_bytes", storm.after.levels("memory_peak_bytes").max());

@@ -2,6 +2,8 @@
 
 #include <string.h>
 
+#include "fatal.h"
+
 void first_water_masses(const ocean *o, water_mass masses[WATER_MASSES]) {
     static const int DEPTHS[WATER_MASSES] = {0, 220, 90, 10, 130, 55, 30, 0};
     for (int k = 0; k < WATER_MASSES; k++) {

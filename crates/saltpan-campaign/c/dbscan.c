@@ -8,6 +8,7 @@
 #include <string.h>
 
 #include "analysis.h"
+#include "fatal.h"
 
 enum { MIN_SAMPLES = 5, AXES = 3, NONE = -1 };
 

@@ -4,6 +4,7 @@
 #include <string.h>
 
 #include "analysis.h"
+#include "fatal.h"
 #include "reference.h"
 #include "session.h"
 

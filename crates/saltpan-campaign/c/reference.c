@@ -5,6 +5,7 @@
 #include <stdlib.h>
 
 #include "analysis.h"
+#include "fatal.h"
 
 /* Rows `held` of a variable after the stencil. A row at each end goes stale in every sweep. */
 static float *finished_rows(const problem *p, variable v, slab wanted, slab held) {

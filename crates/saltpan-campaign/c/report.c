@@ -1,12 +1,12 @@
 #include "report.h"
 
 #include <inttypes.h>
-#include <stdarg.h>
 #include <stdio.h>
-#include <stdlib.h>
 #include <string.h>
 #include <time.h>
 #include <unistd.h>
+
+#include "fatal.h"
 
 double now(void) {
     struct timespec time;
@@ -51,20 +51,4 @@ void report_answers(team *t, answers mine) {
              all.temperature, all.salinity, all.water_masses, all.sections, all.points,
              all.anomalous_cells, all.clusters, all.noise_cells);
     print_event(t, "answers", fields);
-}
-
-void die(const char *format, ...) {
-    char message[1024];
-    va_list arguments;
-    va_start(arguments, format);
-    vsnprintf(message, sizeof message, format, arguments);
-    va_end(arguments);
-    fprintf(stderr, "campaign: %s\n", message);
-    _exit(1);
-}
-
-void *allocate(int64_t count, size_t item_bytes) {
-    void *memory = calloc(count > 0 ? (size_t)count : 1, item_bytes);
-    if (!memory) die("out of memory; use a smaller field, or more ranks");
-    return memory;
 }

@@ -2,7 +2,6 @@
 #ifndef CAMPAIGN_REPORT_H
 #define CAMPAIGN_REPORT_H
 
-#include <stddef.h>
 #include <stdint.h>
 
 #include "team.h"
@@ -24,10 +23,5 @@ typedef struct {
 
 /* Adds up every rank's part, and has the first print the total. */
 void report_answers(team *t, answers mine);
-
-_Noreturn void die(const char *format, ...) __attribute__((format(printf, 1, 2)));
-
-/* Zeroed memory, or death. */
-void *allocate(int64_t count, size_t item_bytes);
 
 #endif

@@ -3,6 +3,7 @@
 #include <stdio.h>
 #include <unistd.h>
 
+#include "fatal.h"
 #include "report.h"
 
 enum { PATIENCE_S = 60, RETRY_PAUSE_US = 50000, MOST_REFUSALS = 20, NAME_BYTES = 1024 };

@@ -4,7 +4,7 @@
 #include <stdlib.h>
 #include <string.h>
 
-#include "report.h"
+#include "fatal.h"
 
 slab share(const team *t, int64_t total) {
     return (slab){total * t->rank / t->size, total * (t->rank + 1) / t->size};

@@ -2,7 +2,7 @@
 #include <dlfcn.h>
 #include <stddef.h>
 
-#include "report.h"
+#include "fatal.h"
 #include "team.h"
 
 /* Fixed by the MPICH ABI, which Intel MPI, Cray MPT and MVAPICH share. */

@@ -33,7 +33,7 @@ pub fn run(settings: &Settings) -> Result<Report> {
     let launcher = Launcher::new(workload, settings.ranks_per_node, settings.mpiexec.as_deref())?;
     let progress = Progress::new();
     progress.step(&format!("starting {} nodes of {}", settings.nodes, settings.memory), 0);
-    let pool = Standins::start(&settings.dir, &settings.up_arguments())?;
+    let pool = Standins::start(&settings.dir, settings.nodes, settings.memory, &settings.set)?;
     let mut campaign = Campaign {
         settings,
         launcher,

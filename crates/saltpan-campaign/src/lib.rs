@@ -28,6 +28,7 @@ use saltpan_c as _;
 pub use standins::Standins;
 
 use crate::report::Report;
+use crate::summary::Summary;
 
 /// The subcommands of `saltpan bench` that are about the campaign.
 #[allow(missing_docs, reason = "the fields are only passed on to `bench`")]
@@ -55,16 +56,22 @@ pub enum Command {
 /// Runs one of them.
 pub fn bench(command: Command) -> Result<()> {
     match command {
-        Command::Campaign { settings, output } => campaign::run(&settings)?.deliver(&output),
+        Command::Campaign { settings, output } => deliver(&campaign::run(&settings)?, &output),
         Command::Rank(rank) => rank.run(),
         Command::Report { logs, output } => {
             let mut events = Vec::new();
             for log in logs {
                 events.extend(read_events(&log)?);
             }
-            Report::from_events(&events)?.deliver(&output)
+            deliver(&Report::from_events(&events)?, &output)
         }
     }
+}
+
+/// Shows the report even if it is bad news, and only then fails.
+fn deliver(report: &Report, output: &Output) -> Result<()> {
+    output.show(report, Summary(report))?;
+    report.verdict()
 }
 
 /// Skips other lines, since a scheduler's log may hold anything.

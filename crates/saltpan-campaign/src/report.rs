@@ -6,10 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 
 use crate::event::{Answers, Event, What};
-use crate::output::Output;
 use crate::settings::Settings;
 use crate::standins::Counters;
-use crate::summary::Summary;
 use crate::timing::{self, BarrierWait, Sweep};
 use crate::workload::Job;
 
@@ -89,12 +87,6 @@ impl Report {
             stencil_sweeps,
             clustering_sweeps: timing::sweeps(events, Job::Clustering),
         })
-    }
-
-    /// Shows the report even if it is bad news, and only then fails.
-    pub fn deliver(&self, output: &Output) -> Result<()> {
-        output.show(self, Summary(self))?;
-        self.verdict()
     }
 
     /// Fails if the campaign does not count.

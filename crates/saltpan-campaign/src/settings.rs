@@ -34,7 +34,7 @@ pub struct Settings {
     pub mpiexec: Option<PathBuf>,
     /// A setting for every node, as for `saltpan up`. May be repeated.
     #[arg(long, value_name = "KEY=VALUE")]
-    set: Vec<String>,
+    pub set: Vec<String>,
     /// Where to make the pool's directory, which is deleted afterwards: on the disk to be measured.
     #[arg(long, default_value = "/var/tmp")]
     #[serde(skip)]
@@ -69,11 +69,5 @@ impl Settings {
             }
         };
         self.workload.rows(field, self.nodes * self.ranks_per_node)
-    }
-
-    pub fn up_arguments(&self) -> Vec<String> {
-        let fixed =
-            [format!("--nodes={}", self.nodes), format!("--memory={}", String::from(self.memory))];
-        fixed.into_iter().chain(self.set.iter().map(|set| format!("--set={set}"))).collect()
     }
 }

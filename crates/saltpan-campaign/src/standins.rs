@@ -8,6 +8,7 @@ use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
+use saltpan_proto::Size;
 use serde::Deserialize;
 
 /// Waits for its input to close, which happens however this process ends, and then cleans up.
@@ -61,8 +62,10 @@ pub struct Standins {
 }
 
 impl Standins {
-    /// Starts a pool in a new directory under `parent`, with these arguments to `saltpan up`.
-    pub fn start(parent: &Path, arguments: &[String]) -> Result<Self> {
+    /// Starts a pool in a new directory under `parent`, with `settings` of the form `KEY=VALUE`.
+    pub fn start(parent: &Path, nodes: u32, memory: Size, settings: &[String]) -> Result<Self> {
+        let mut arguments = vec![format!("--nodes={nodes}"), format!("--memory={}", memory.0)];
+        arguments.extend(settings.iter().map(|setting| format!("--set={setting}")));
         let saltpan = std::env::current_exe()?;
         let dir = tempfile::Builder::new().prefix("saltpan-campaign-").tempdir_in(parent);
         let dir =
@@ -72,7 +75,7 @@ impl Standins {
         let janitor = janitor.stdin(Stdio::piped()).process_group(0).spawn()?;
         let pool = Self { saltpan, dir: dir.keep(), janitor, counters: BTreeMap::new() };
         // Such as that the memory cap cannot be enforced here.
-        let said = String::from_utf8(pool.run("up", arguments)?)?;
+        let said = String::from_utf8(pool.run("up", &arguments)?)?;
         said.lines().filter(|line| line.starts_with("note: ")).for_each(|note| eprintln!("{note}"));
         Ok(pool)
     }

@@ -38,6 +38,11 @@ fn zipf(count: u64) -> u64 {
     rank * SCATTER % count
 }
 
+/// The time at which each turn of a loop starts.
+fn times_until(until: Instant) -> impl Iterator<Item = Instant> {
+    std::iter::repeat_with(Instant::now).take_while(move |&now| now < until)
+}
+
 fn cell_of(row: u64) -> Index {
     Index(vec![Axis::At(row as i64), Axis::range(0, CELL_BYTES as i64)])
 }
@@ -75,7 +80,7 @@ impl Cells {
         name: &str,
         log: &mut Log,
     ) -> Result<()> {
-        while let Some(started) = Some(Instant::now()).filter(|&now| now < until) {
+        for started in times_until(until) {
             let row = zipf(self.rows);
             if rand::random_range(0..CELL_ONE_IN) == 0 {
                 read(txn, row * ROW_BYTES, (row, 1), log)?;
@@ -90,7 +95,7 @@ impl Cells {
     }
 
     pub fn begin_until(&self, pool: &Pool, until: Instant, log: &mut Log) -> Result<()> {
-        while let Some(started) = Some(Instant::now()).filter(|&now| now < until) {
+        for started in times_until(until) {
             let chased = self.last_commit().filter(|_| rand::random_range(0..CHASE_ONE_IN) == 0);
             let (wanted, tick) = (chased.unwrap_or_else(|| (zipf(self.rows), 1)), tick_now());
             let txn = begin(pool, self.array, Intent::Read(cell_of(wanted.0)))?;
@@ -157,12 +162,8 @@ impl Committer {
     /// Checks that no commit was lost.
     pub fn read_back(&self, cells: &Cells, log: &mut Log) -> Result<()> {
         for (&row, &count) in &self.counts {
-            read(
-                &begin(&self.pool, cells.array, Intent::Read(cell_of(row)))?,
-                0,
-                (row, count),
-                log,
-            )?;
+            let txn = begin(&self.pool, cells.array, Intent::Read(cell_of(row)))?;
+            read(&txn, 0, (row, count), log)?;
         }
         Ok(())
     }

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use crate::log::{Log, wall_clock};
+use crate::clock::wall_clock;
+use crate::log::Log;
 
 const TICK: Duration = Duration::from_millis(10);
 

@@ -16,12 +16,11 @@ use serde::{Deserialize, Serialize};
 
 use self::clients::{Cells, Committer, ROW_BYTES};
 use crate::log::Log;
-use crate::losses::{self, Victims};
+use crate::losses::{self, STALL_LIMIT_MS, Victims};
 use crate::report::Report;
 use crate::snapshot::Interval;
 use crate::team::Team;
 
-const END_LIMIT_MS: f64 = 10_000.0;
 /// In the phases that are not about commits, one committer on each node goes on at this pace.
 const BACKGROUND_PAUSE: Duration = Duration::from_millis(50);
 const PHASES: [Phase; 4] = [Phase::Warming, Phase::Lookups, Phase::Begins, Phase::Commits];
@@ -109,13 +108,8 @@ impl Directory {
                     client.commit_until(cells, until, Duration::ZERO, "commit", log)
                 }
                 (_, 0) => {
-                    client.commit_until(
-                        cells,
-                        until,
-                        BACKGROUND_PAUSE,
-                        &format!("commit_during_{name}"),
-                        log,
-                    );
+                    let name = format!("commit_during_{name}");
+                    client.commit_until(cells, until, BACKGROUND_PAUSE, &name, log);
                 }
                 (Phase::Warming | Phase::Lookups, _) => {
                     cells.look_up_until(&cells.open(&client.pool, at)?, until, &name, log)?;
@@ -165,7 +159,7 @@ impl Directory {
         report.figure("commits_per_s", rate(log.latency("commit").count, "commits"));
 
         let names = ["empty", "load", "warming", "lookups", "begins", "commits"];
-        let intervals = names.windows(2).filter_map(|pair| Interval::new(log, pair[0], pair[1]));
+        let intervals = names.windows(2).filter_map(|pair| log.interval(pair[0], pair[1]));
         let intervals: Vec<_> = intervals.collect();
         for (name, interval) in names[1..].iter().zip(&intervals) {
             report.figure(&format!("{name}_leader_cores"), interval.leader_cores("cpu_us"));
@@ -186,7 +180,7 @@ impl Directory {
         report.figure("leader_bytes_per_entry", directory_bytes / self.entries as f64);
         if self.kill_two {
             let stall_ms = log.latency("commit_during_failover").max_ms;
-            report.check(stall_ms <= END_LIMIT_MS, "a failover stalled a commit for over 10 s");
+            report.check(stall_ms <= STALL_LIMIT_MS, "a failover stalled a commit for over 10 s");
             losses::report(log, report);
         }
     }
