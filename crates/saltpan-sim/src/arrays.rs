@@ -22,7 +22,13 @@ pub enum Array {
 impl Array {
     pub const ALL: [Self; 5] = [Self::Field, Self::Bytes, Self::Scratch, Self::Log, Self::Pulse];
 
-    /// Rows at first, columns, and the size of an element.
+    /// How many rows it starts with, in a pool of this many nodes.
+    pub fn first_rows(self, nodes: usize) -> usize {
+        let (rows, ..) = self.geometry();
+        if self == Self::Pulse { rows.max(nodes) } else { rows }
+    }
+
+    /// The fewest rows, the columns, and the size of an element.
     pub fn geometry(self) -> (usize, usize, usize) {
         match self {
             Self::Field => (24, 40, 200),
@@ -42,11 +48,11 @@ impl Array {
         format!("{self:?}")
     }
 
-    pub fn spec(self) -> ArraySpec {
-        let (rows, columns, item_bytes) = self.geometry();
+    pub fn spec(self, nodes: usize) -> ArraySpec {
+        let (_, columns, item_bytes) = self.geometry();
         ArraySpec {
             name: self.name(),
-            shape: vec![rows as u64, columns as u64],
+            shape: vec![self.first_rows(nodes) as u64, columns as u64],
             dtype: format!("|V{item_bytes}"),
             item_bytes: item_bytes as u64,
             scratch: self == Self::Scratch,

@@ -18,6 +18,7 @@ pub struct Moment {
 
 #[derive(Default)]
 pub struct History {
+    pub nodes: usize,
     pub last_order: u64,
     pub transactions: Vec<Txn>,
     pub disturbances: Vec<Disturbance>,

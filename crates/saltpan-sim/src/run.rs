@@ -4,7 +4,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Arc;
 use std::time::Duration;
 
-use saltpan_proto::{ArrayId, CatalogChange, Error};
+use saltpan_proto::{ArrayId, ArraySpec, CatalogChange, Error};
 use saltpan_runtime::fake::{Chance, World};
 
 use crate::arrays::Array;
@@ -90,7 +90,8 @@ async fn set_up(cluster: &Arc<Cluster>, chance: &Chance) -> Result<(), Violation
     health::await_protection(cluster, chance).await?;
     let mut ids = Vec::new();
     for array in Array::ALL {
-        match cluster.on_any(chance, |node| create(node, array)).await {
+        let spec = array.spec(cluster.scenario.nodes);
+        match cluster.on_any(chance, |node| create(node, spec)).await {
             Some(Ok(id)) => ids.push(id),
             other => return Promise::Progress.broken(format!("creating {array:?} gave {other:?}")),
         }
@@ -100,9 +101,8 @@ async fn set_up(cluster: &Arc<Cluster>, chance: &Chance) -> Result<(), Violation
     Ok(())
 }
 
-async fn create(node: Node, array: Array) -> Result<ArrayId, Error> {
-    node.engine
-        .catalog(&operator(), CatalogChange::Create { spec: array.spec(), mode: 0o600 })
-        .await?;
-    Ok(node.engine.array(&array.name()).await?.id)
+async fn create(node: Node, spec: ArraySpec) -> Result<ArrayId, Error> {
+    let name = spec.name.clone();
+    node.engine.catalog(&operator(), CatalogChange::Create { spec, mode: 0o600 }).await?;
+    Ok(node.engine.array(&name).await?.id)
 }

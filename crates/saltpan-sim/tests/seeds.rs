@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::sync::OnceLock;
 
 use saltpan_proto::planted::Bug;
-use saltpan_sim::{Promise, Summary, run, run_all};
+use saltpan_sim::{Promise, Summary, run, run_all, run_with};
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
 const ONCE_FAILED: &[u64] = &[
@@ -46,6 +46,11 @@ fn every_promise_holds_under_every_fault() {
     ] {
         assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
     }
+}
+
+#[test]
+fn every_promise_holds_in_a_larger_pool_too() {
+    assert_all_pass(&run_all(0..4, threads(), |seed| run_with(seed, Some(24))));
 }
 
 #[test]

@@ -20,7 +20,7 @@ struct Model {
 
 pub fn check(history: &History) -> Result<(), Violation> {
     let mut models = Array::ALL.map(|array| Model {
-        bytes: vec![0; array.geometry().0 * array.row_bytes()],
+        bytes: vec![0; array.first_rows(history.nodes) * array.row_bytes()],
         ..Model::default()
     });
     let begun = || history.transactions.iter().filter_map(|txn| Some((txn, txn.begun()?)));

@@ -114,7 +114,9 @@ pub fn longest_stall(history: &History) -> Stall {
         |txn: &&Txn| txn.tiles[0].array == Array::Pulse && txn.called.at < history.load.end;
     for txn in history.transactions.iter().filter(is_pulse) {
         let since = *trying_since.entry(txn.node).or_insert(txn.called.at);
-        if let Some((returned, Ok(_))) = &txn.commit_returned {
+        // A commit of no bytes would show nothing about the way to flash.
+        let has_bytes = txn.begun().is_some_and(|begun| begun.lens[0] > 0);
+        if has_bytes && let Some((returned, Ok(_))) = &txn.commit_returned {
             trying_since.remove(&txn.node);
             stalls.push((txn.node, since..returned.at));
         }
