@@ -11,6 +11,7 @@ import xarray as xr
 import zarr
 from numpy.testing import assert_array_equal, assert_equal
 
+from saltpan import transfer
 from saltpan.pool import STAGING_PREFIX
 from saltpan.transfer._copying import tile_shape, with_long_runs
 from standins import COMMAND, MIB, wait_until
@@ -225,3 +226,24 @@ def test_nothing_is_overwritten_by_accident(stand_ins, pool, tmp_path):
     assert_fails_in_one_line(stand_ins, "import", path, "../d", saying="bad name")
     stand_ins.command("export", "d", path, "--overwrite")
     assert list(tmp_path.iterdir()) == [path]
+
+
+def test_an_export_that_is_interrupted_at_its_last_step_keeps_the_old_store(
+    pool, tmp_path, monkeypatch
+):
+    array, path = pool.create("d/a", 1, "i4"), tmp_path / "d.zarr"
+    array[0] = 1
+    transfer.export_dataset(pool, "d", path)
+    array[0] = 2
+    replace = Path.replace
+
+    def interrupted(source, target):
+        if target == path:
+            raise KeyboardInterrupt
+        return replace(source, target)
+
+    monkeypatch.setattr(Path, "replace", interrupted)
+    with pytest.raises(KeyboardInterrupt):
+        transfer.export_dataset(pool, "d", path, overwrite=True)
+    assert list(tmp_path.iterdir()) == [path]
+    assert zarr.open(path, mode="r")["a"][0] == 1

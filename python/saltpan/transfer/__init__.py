@@ -81,11 +81,16 @@ def _format(*, is_zarr: bool) -> Any:
 
 @contextlib.contextmanager
 def _replacing(path: Path) -> Iterator[Path]:
+    """Give a hidden path to build at. If the block succeeds, that takes the place of `path`."""
     workshop = Path(tempfile.mkdtemp(prefix=f".{path.name}.", suffix=".partial", dir=path.parent))
+    new, old = workshop / "new", workshop / "old"
     try:
-        yield workshop / "new"
+        yield new
+        # A directory cannot be replaced in one step.
         if path.suffix == ".zarr" and path.exists():
-            path.rename(workshop / "old")
-        (workshop / "new").replace(path)
+            path.rename(old)
+        new.replace(path)
     finally:
+        if old.exists() and not path.exists():
+            old.rename(path)
         shutil.rmtree(workshop)
