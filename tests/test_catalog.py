@@ -1,5 +1,6 @@
 """Names, attributes, permissions and snapshots."""
 
+import os
 import pickle
 import subprocess
 import sys
@@ -165,3 +166,14 @@ def test_a_job_gets_an_account_of_its_reads(pool):
     spent = pool.account() - before
     assert any(spent.values())
     assert "stall" in str(spent)
+
+
+def test_a_stale_handle_cannot_open_up_the_array_that_took_its_name(pool):
+    stale = pool.create("a", 1)
+    pool.delete("a")
+    private = pool.create("a", 1, mode=0o600)
+    with pytest.raises(saltpan.NotFound, match="replaced"):
+        stale.chmod(0o666)
+    with pytest.raises(saltpan.NotFound, match="replaced"):
+        stale.chown(group=os.getgid())
+    assert private.mode == 0o600

@@ -122,13 +122,11 @@ class Array:
 
     def chmod(self, mode: int) -> None:
         """Change who may read and write it."""
-        self._check_live()
-        self.pool.chmod(self.name, mode)
+        self.pool.chmod(self._live_name(), mode)
 
     def chown(self, owner: int | str | None = None, group: int | str | None = None) -> None:
         """Change its owner, which only an operator may do, or its group."""
-        self._check_live()
-        self.pool.chown(self.name, owner, group)
+        self.pool.chown(self._live_name(), owner, group)
 
     def read(
         self,
@@ -301,6 +299,12 @@ class Array:
                     raise
             else:
                 return _encoding.decode_attrs(new)
+
+    def _live_name(self) -> str:
+        """Its name, for a change that goes by name. Raises `NotFound` if another array has it."""
+        self._check_live()
+        self._describe()
+        return self.name
 
     def _check_live(self) -> None:
         if self._pin is not None:
