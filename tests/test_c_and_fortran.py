@@ -60,6 +60,13 @@ def test_the_c_example_carries_on_from_its_last_commit(build, stand_ins, pool, s
     np.testing.assert_array_equal(pool.open("heat/plate")[:], expected)
 
 
+@pytest.mark.parametrize(("umask", "mode"), [("077", 0o600), ("002", 0o664)])
+def test_an_array_made_from_c_follows_the_umask(build, stand_ins, pool, umask, mode):
+    script = f'umask {umask} && exec "$0" 3 0'
+    stand_ins.command("exec", "--node", 0, "--", "sh", "-c", script, build("examples/heat.c"))
+    assert pool.open("heat/plate").mode == mode
+
+
 def test_the_fortran_example_works_on_more_than_its_node_s_memory(build, stand_ins, pool):
     profile = build("examples/profile.f90")
     printed = stand_ins.command("exec", "--node", 2, "--", profile).stdout

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import builtins
-import contextlib
 import grp
 import json
 import operator
@@ -110,7 +109,7 @@ class Pool:
             "scratch": bool(scratch),
             "attrs": _encoding.encode_attrs(attrs or {}),
         }
-        mode = 0o666 & ~_umask() if mode is None else _checked_mode(mode)
+        mode = None if mode is None else _checked_mode(mode)
         return Array(self, self._connection().create(json.dumps(spec), mode))
 
     def open(self, name: str) -> Array:
@@ -279,12 +278,3 @@ def _checked_mode(mode: int) -> int:
     if not 0 <= operator.index(mode) <= 0o777:
         raise ValueError(f"a mode is from 0o000 to 0o777, not {mode:#o}; write it in octal")
     return operator.index(mode)
-
-
-def _umask() -> int:
-    # os.umask can only read it by changing it, under the feet of other threads.
-    with contextlib.suppress(OSError), open("/proc/self/status", "rb") as status:
-        for line in status:
-            if line.startswith(b"Umask:"):
-                return int(line.split()[1], 8)
-    return 0o077

@@ -69,7 +69,8 @@ typedef struct saltpan_array saltpan_array;
 #define SALTPAN_EXIST_OK 2u
 
 /* Makes an array of zeros. `dtype` is NumPy's code for a number: "f4", "f8", "i1" to "i8",
- * "u1" to "u8", "c8" or "c16". Axis 0 may be empty, and grows by appends. */
+ * "u1" to "u8", "c8" or "c16". Axis 0 may be empty, and grows by appends. Its mode is 0666 less
+ * the umask, as for a file. */
 saltpan_status saltpan_create(saltpan_pool *pool, const char *name, const char *dtype, int axes,
                               const int64_t *shape, unsigned flags, saltpan_array **array);
 

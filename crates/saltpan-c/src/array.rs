@@ -2,7 +2,7 @@
 
 use std::ffi::{CString, c_char, c_int, c_uint};
 
-use saltpan_client::Pool;
+use saltpan_client::{Pool, default_mode};
 use saltpan_proto::{ArrayInfo, ArraySpec, CatalogChange, Error, Result};
 
 use crate::argument::{Out, give_shape, items, required, text, unsigned};
@@ -10,7 +10,6 @@ use crate::status::{c_string, status};
 
 const SCRATCH: c_uint = 1;
 const EXIST_OK: c_uint = 2;
-const DEFAULT_MODE: u16 = 0o644;
 
 /// A `saltpan_array`.
 pub struct Array {
@@ -88,7 +87,7 @@ unsafe extern "C" fn saltpan_create(
             scratch: flags & SCRATCH != 0,
             attrs: "{}".into(),
         };
-        let info = match pool.create(spec.clone(), DEFAULT_MODE) {
+        let info = match pool.create(spec.clone(), default_mode()) {
             Err(Error::AlreadyExists(_)) if flags & EXIST_OK != 0 => open_alike(pool, &spec),
             created => created,
         };

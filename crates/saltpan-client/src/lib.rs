@@ -37,7 +37,7 @@ mod wire;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use interrupt::set_interrupt_check;
-pub use pool::{BeginOptions, Pool};
+pub use pool::{BeginOptions, Pool, default_mode};
 pub use saltpan_proto::local::Hints;
 pub use saltpan_proto::status::{self, Counters, PoolStatus};
 pub use saltpan_proto::{

@@ -110,7 +110,7 @@ impl Pool {
         &self.socket
     }
 
-    /// Makes an array of zeros, with a Unix mode such as `0o644`.
+    /// Makes an array of zeros, with a Unix mode such as `0o640` or [`default_mode`].
     pub fn create(&self, spec: ArraySpec, mode: u16) -> Result<ArrayInfo> {
         spec.check()?;
         let name = spec.name.clone();
@@ -264,6 +264,15 @@ impl std::fmt::Debug for Pool {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "Pool({} through node {})", self.id, self.node)
     }
+}
+
+/// The mode that a new file would get: `0o666` less the umask. Private, if that cannot be read.
+pub fn default_mode() -> u16 {
+    // The system call can only read the umask by changing it, under the feet of other threads.
+    let status = std::fs::read("/proc/self/status").unwrap_or_default();
+    let status = String::from_utf8_lossy(&status);
+    let umask = status.lines().find_map(|line| line.strip_prefix("Umask:"));
+    0o666 & !umask.and_then(|octal| u16::from_str_radix(octal.trim(), 8).ok()).unwrap_or(0o077)
 }
 
 fn milliseconds(timeout: Option<Duration>) -> Option<u64> {

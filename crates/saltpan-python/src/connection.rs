@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use saltpan_client::{BeginOptions, Pool};
+use saltpan_client::{BeginOptions, Pool, default_mode};
 use saltpan_proto::status::Counters;
 use saltpan_proto::{ArrayId, CatalogChange, NodeId, Outcome, Version};
 
@@ -45,9 +45,9 @@ impl Connection {
     }
 
     /// `spec` is an `ArraySpec` in JSON.
-    fn create(&self, py: Python<'_>, spec: &str, mode: u16) -> PyResult<ArrayInfo> {
+    fn create(&self, py: Python<'_>, spec: &str, mode: Option<u16>) -> PyResult<ArrayInfo> {
         let spec = serde_json::from_str(spec).map_err(bad_value)?;
-        waiting(py, || self.pool.create(spec, mode)).map(Into::into)
+        waiting(py, || self.pool.create(spec, mode.unwrap_or_else(default_mode))).map(Into::into)
     }
 
     /// `change` is a `CatalogChange` in JSON. Returns its id.
