@@ -21,6 +21,12 @@ take it past a quarter of the smallest node's memory. On real nodes 900,000 entr
 570 to 630 bytes each, and voters peaked at 1 GiB. The bound was then met by accident, twice: 512 nodes of
 256 MiB refused commits at about 350 GB, and no node died.
 
+That count left out the catalog, as a reading of the code before the release showed. Attributes may take
+1 MiB, and each snapshot copies them, so a few hundred calls by any user could fill every voter, and again
+at each restart. Arrays and snapshots now count too. Their prices are from the resident memory of 50,000
+arrays with a frozen copy and an image: 2,586 bytes an array, and 608 for each snapshot of it. A small
+catalog may always grow, or a `create` just after the `delete` that makes room would be refused.
+
 ## Rates
 
 `saltpan bench directory --entries 900000`: Zipf traffic from real clients, with commits going on, and

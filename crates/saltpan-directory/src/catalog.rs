@@ -10,12 +10,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::Directory;
 use crate::arrays::{Array, Edit};
+use crate::footprint::{weight_of_array, weight_of_snapshot, weight_of_text};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Catalog {
     pub names: BTreeMap<String, ArrayId>,
     pub snapshots: BTreeMap<String, SnapshotInfo>,
     pub quotas: BTreeMap<u32, u64>,
+    /// What the named arrays and the snapshots add to the directory's footprint.
+    #[serde(skip)]
+    pub footprint_bytes: u64,
 }
 
 impl Directory {
@@ -93,6 +97,7 @@ impl Directory {
         if self.arrays.get(id).is_some() {
             return Err(Error::Unavailable(format!("array id {id} is in use; try again")));
         }
+        self.reweigh_catalog(0, weight_of_array(&spec, &spec.attrs))?;
         let group = user.gids.first().copied().unwrap_or(user.uid);
         self.catalog.names.insert(spec.name.clone(), id);
         self.arrays.insert(Array::new(
@@ -105,12 +110,16 @@ impl Directory {
     }
 
     fn delete(&mut self, user: &User, name: &str) -> Result<()> {
-        let (id, version) = (self.owned(user, name)?.id, self.version);
+        let array = self.owned(user, name)?;
+        let (id, version) = (array.id, self.version);
+        self.reweigh_catalog(weight_of_array(&array.spec, &array.attrs), 0)?;
         self.catalog.names.remove(name);
         let mut edit = Edit { array: id, version, extents: &mut self.extents };
         self.arrays.update(id, |array| {
             array.map.put(&mut edit, &Piece { bytes: 0..u64::MAX, source: Source::Zeros }, version);
             array.close_epoch(version);
+            // Its readers are not given them, and a snapshot has its own copy.
+            array.attrs = String::new();
         });
         self.refresh_waiters(&[id]);
         Ok(())
@@ -130,6 +139,10 @@ impl Directory {
         if sources.len() != names.len() {
             return Err(Error::BadValue("an array is renamed twice; name each once".into()));
         }
+        self.reweigh_catalog(
+            sources.iter().map(|from| weight_of_text(from)).sum(),
+            targets.keys().map(|to| weight_of_text(to)).sum(),
+        )?;
         for from in sources {
             self.catalog.names.remove(from);
         }
@@ -154,7 +167,9 @@ impl Directory {
         }
         let spec = ArraySpec { attrs, ..array.spec.clone() };
         spec.check()?;
-        self.arrays.update(array.id, |array| array.attrs = spec.attrs);
+        let id = array.id;
+        self.reweigh_catalog(weight_of_text(&array.attrs), weight_of_text(&spec.attrs))?;
+        self.arrays.update(id, |array| array.attrs = spec.attrs);
         Ok(())
     }
 
@@ -173,10 +188,11 @@ impl Directory {
             )));
         }
         let version = self.version;
-        for info in &arrays {
+        let snapshot = SnapshotInfo { name: name.clone(), owner: user.uid, version, arrays };
+        self.reweigh_catalog(0, weight_of_snapshot(&snapshot))?;
+        for info in &snapshot.arrays {
             self.arrays.update(info.id, |array| _ = array.snapshots.insert(version));
         }
-        let snapshot = SnapshotInfo { name: name.clone(), owner: user.uid, version, arrays };
         self.catalog.snapshots.insert(name, snapshot);
         Ok(())
     }
@@ -195,6 +211,7 @@ impl Directory {
         for info in &snapshot.arrays {
             self.arrays.update(info.id, |array| _ = array.snapshots.remove(&snapshot.version));
         }
+        self.reweigh_catalog(weight_of_snapshot(snapshot), 0)?;
         self.catalog.snapshots.remove(name);
         Ok(())
     }

@@ -12,6 +12,14 @@ fn names(pool: &Pool, prefix: &str) -> Vec<String> {
     }
 }
 
+/// Has a node join that would give the directory only this much memory.
+fn limit_room(pool: &mut Pool, room_bytes: u64) {
+    let mut join = pool.join_command(3);
+    let Command::Join { directory_bytes, .. } = &mut join else { unreachable!() };
+    *directory_bytes = room_bytes;
+    pool.must(join);
+}
+
 #[test]
 fn renames_happen_together_or_not_at_all() {
     let mut pool = Pool::new(3);
@@ -79,4 +87,55 @@ fn a_snapshot_keeps_a_deleted_array_until_it_goes_itself() {
     pool.catalog(1, CatalogChange::DeleteSnapshot { name: "s".into() }).unwrap();
     pool.collect(&[]);
     assert_eq!((pool.status().extents, pool.status().map_entries), (0, 0));
+}
+
+#[test]
+fn a_catalog_that_outgrows_the_directorys_room_is_refused_and_can_be_emptied() {
+    const ROOM_BYTES: u64 = 16 << 20;
+    const ATTRS_BYTES: u64 = 1 << 20;
+    fn attrs() -> String {
+        "x".repeat(ATTRS_BYTES as usize)
+    }
+    type Change = fn(String) -> CatalogChange;
+    let set_attrs: Change =
+        |name| CatalogChange::SetAttrs { name, attrs: attrs(), replacing: None };
+    let ways_to_grow_and_shrink: [(Change, Change); 3] = [
+        (
+            |name| {
+                let spec = ArraySpec { attrs: attrs(), ..spec(&format!("new/{name}"), &[1]) };
+                CatalogChange::Create { spec, mode: 0o600 }
+            },
+            |name| CatalogChange::Delete { name: format!("new/{name}") },
+        ),
+        (set_attrs, |name| CatalogChange::SetAttrs { name, attrs: "{}".into(), replacing: None }),
+        (
+            |name| CatalogChange::CreateSnapshot { name, prefix: "large".into() },
+            |name| CatalogChange::DeleteSnapshot { name },
+        ),
+    ];
+    for (grow, shrink) in ways_to_grow_and_shrink {
+        let mut pool = Pool::new(3);
+        limit_room(&mut pool, ROOM_BYTES);
+        pool.create(ArraySpec { attrs: attrs(), ..spec("large", &[1]) });
+        let names: Vec<_> = (0..ROOM_BYTES / ATTRS_BYTES).map(|at| at.to_string()).collect();
+        names.iter().for_each(|name| _ = pool.create(spec(name, &[1])));
+
+        let refused = names.iter().find(|&name| pool.catalog(1, grow(name.clone())).is_err());
+        let refused = refused.expect("the catalog is larger than the directory's room").clone();
+        pool.restore();
+        assert!(matches!(pool.catalog(1, grow(refused.clone())), Err(Error::NoSpace(_))));
+        pool.catalog(1, shrink(names[0].clone())).unwrap();
+        pool.catalog(1, grow(refused)).unwrap();
+        pool.restore();
+    }
+}
+
+#[test]
+fn a_full_map_alone_stops_no_create() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[1000]));
+    (0..1000).for_each(|byte| _ = pool.write(array, byte..byte + 1));
+    let room_bytes = pool.directory.footprint_bytes();
+    limit_room(&mut pool, room_bytes);
+    pool.create(spec("b", &[1]));
 }
