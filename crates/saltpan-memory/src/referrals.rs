@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use saltpan_proto::NodeId;
 
-use crate::Key;
+use crate::block::Key;
 
 /// How many readers the holder serves, and how many are referred to each reader after that.
 const FAN_OUT: usize = 2;

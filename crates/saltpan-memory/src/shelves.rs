@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use saltpan_proto::BLOCK_BYTES;
 
-use crate::cache::EntryId;
+use crate::block::EntryId;
 use crate::course::{Course, Direction, TrackId};
 use crate::track::{Track, Worth};
 

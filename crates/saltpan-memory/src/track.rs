@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, btree_set};
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::cache::EntryId;
+use crate::block::EntryId;
 use crate::course::Course;
 
 const MAX_PAUSE_TICKS: u64 = 16;
