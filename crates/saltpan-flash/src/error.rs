@@ -19,6 +19,13 @@ pub enum StoreError {
     Io(String),
 }
 
+impl StoreError {
+    /// The task that was to answer has been dropped.
+    pub(crate) fn stopping() -> Self {
+        Self::Io("the node is stopping".into())
+    }
+}
+
 impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
         match error.kind() {

@@ -7,24 +7,12 @@ use futures::future::join_all;
 use saltpan_runtime::File;
 use tokio::sync::oneshot;
 
-use crate::error::Result;
-use crate::slab::{Class, Slab, SlabId, SlotId};
-use crate::store::Shared;
-use crate::{Durability, StoreError};
+use crate::error::{Result, StoreError};
+use crate::shared::{Durability, Shared};
+use crate::slab::{Batch, Class, Slab, SlabId, SlotId};
 
 /// So few writes are done sooner one after another than by waking a thread for each.
 const MAX_WRITES_IN_TURN: usize = 2;
-
-/// What a slab's next flush has to do, besides writing the table's dirty pages.
-#[derive(Default)]
-pub struct Batch {
-    /// Small shards, each with its offset.
-    pub shards: Vec<(u64, Vec<Bytes>)>,
-    /// Slots that are held until the flush has been synced.
-    pub erased: Vec<u16>,
-    waiters: Vec<oneshot::Sender<Result<()>>>,
-    wants_sync: bool,
-}
 
 /// Asks for a flush of all that the slab has now. Awaiting gives the result.
 pub fn request(
@@ -39,7 +27,7 @@ pub fn request(
     if !std::mem::replace(&mut slab.is_flushing, true) {
         shared.host.spawn(run(shared.clone(), id));
     }
-    async { result.await.unwrap_or_else(|_| Err(StoreError::Io("the node is stopping".into()))) }
+    async { result.await.unwrap_or_else(|_| Err(StoreError::stopping())) }
 }
 
 /// Flushes the erasures and mended slots that no put has taken along. What fails stays to be done.

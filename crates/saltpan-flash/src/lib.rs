@@ -24,6 +24,7 @@ mod reader;
 mod reclaimer;
 mod record;
 mod recover;
+mod shared;
 mod slab;
 mod store;
 mod table;
@@ -31,4 +32,5 @@ mod writer;
 
 pub use direct::DirectDisk;
 pub use error::StoreError;
-pub use store::{Durability, MAX_SHARD_BYTES, ShardStore, StoreConfig};
+pub use shared::{Durability, StoreConfig};
+pub use store::{MAX_SHARD_BYTES, ShardStore};

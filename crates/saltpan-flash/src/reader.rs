@@ -10,13 +10,12 @@ use rustix::io::Errno;
 use saltpan_proto::{PAGE_BYTES, PoolId, ShardKey, ShardName};
 use saltpan_runtime::File;
 
-use crate::StoreError;
 use crate::catalog::Catalog;
 use crate::checksum::{CHECKED_BYTES, Summer};
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::record::{Record, SLOT_BYTES};
+use crate::shared::Shared;
 use crate::slab::SlotId;
-use crate::store::Shared;
 use crate::table::Table;
 
 /// Checksums that lie this near are fetched by reading on, instead of with an I/O of their own.

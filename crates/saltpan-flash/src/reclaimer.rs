@@ -1,14 +1,14 @@
 //! Gives free flash back to the file system, but not while a job is about to write there again.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use crate::catalog::Catalog;
 use crate::flusher;
+use crate::shared::Shared;
 use crate::slab::{Class, PAGES_PER_MIB, SlabId, bytes_of};
-use crate::store::Shared;
 
 const TICK: Duration = Duration::from_millis(500);
 /// After this long without a put, all free flash goes back.
@@ -17,20 +17,6 @@ const IDLE_TICKS: u32 = 6;
 const WINDOW_TICKS: u32 = 120;
 /// A punch stops all other I/O on its file, so each is kept short.
 const MAX_PUNCH_PAGES: u32 = 32 * PAGES_PER_MIB;
-
-/// What puts of one class have asked for lately.
-#[derive(Default)]
-pub struct Demand {
-    has_put: AtomicBool,
-    least_warm_pages: AtomicU64,
-}
-
-impl Demand {
-    pub fn note_put(&self, warm_pages_left: u64) {
-        self.has_put.store(true, Relaxed);
-        self.least_warm_pages.fetch_min(warm_pages_left, Relaxed);
-    }
-}
 
 pub async fn run(shared: Weak<Shared>) {
     let mut quiet_ticks = [0u32; 2];

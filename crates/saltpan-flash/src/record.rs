@@ -7,9 +7,8 @@ use bytes::{Buf, BufMut};
 use saltpan_proto::{ExtentId, Life, NodeId, PAGE_BYTES, PoolId, ShardKey, ShardName, TxnId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::StoreError;
 use crate::checksum::{CHECKED_BYTES, SUM_BYTES};
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 
 pub const SLOT_BYTES: usize = 64;
 pub type Slot = [u8; SLOT_BYTES];

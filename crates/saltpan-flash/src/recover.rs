@@ -7,13 +7,13 @@ use saltpan_proto::{PAGE_BYTES, PoolId};
 use saltpan_runtime::{Counter, Disk, File};
 
 use crate::catalog::Catalog;
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::reader::{self, Stored};
 use crate::record::{self, EMPTY, Record, SLOT_BYTES};
+use crate::shared::{Durability, Shared};
 use crate::slab::{Slab, SlabId, SlotId, bytes_of};
-use crate::store::Shared;
 use crate::table::TABLE_BYTES;
-use crate::{Durability, StoreError, writer};
+use crate::writer;
 
 const SLABS_AT_ONCE: usize = 4;
 

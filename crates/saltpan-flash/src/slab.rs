@@ -1,13 +1,15 @@
-//! One slab: its name, its size, and which of its pages are free.
+//! One slab: its name, its size, which of its pages are free, and what waits to be written.
 
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use saltpan_proto::{PAGE_BYTES, PoolId};
 use saltpan_runtime::File;
+use tokio::sync::oneshot;
 
-use crate::flusher::Batch;
+use crate::error::Result;
 use crate::free_list::FreeList;
 use crate::table::{TABLE_PAGES, Table};
 
@@ -65,6 +67,17 @@ impl fmt::Display for SlabId {
 pub struct SlotId {
     pub slab: SlabId,
     pub slot: u16,
+}
+
+/// What a slab's next flush has to do, besides writing the table's dirty pages.
+#[derive(Default)]
+pub struct Batch {
+    /// Small shards, each with its offset.
+    pub shards: Vec<(u64, Vec<Bytes>)>,
+    /// Slots that are held until the flush has been synced.
+    pub erased: Vec<u16>,
+    pub waiters: Vec<oneshot::Sender<Result<()>>>,
+    pub wants_sync: bool,
 }
 
 pub struct Slab {

@@ -5,61 +5,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use saltpan_proto::{PoolId, ShardKey, ShardName};
+use saltpan_proto::{ShardKey, ShardName};
 use saltpan_runtime::{Disk, Host};
 use tokio::sync::oneshot;
 
-use crate::catalog::Catalog;
-use crate::error::Result;
-use crate::reclaimer::{self, Demand};
-use crate::slab::Class;
-use crate::{StoreError, reader, recover, writer};
+use crate::error::{Result, StoreError};
+use crate::shared::{Durability, Shared, StoreConfig};
+use crate::{reader, reclaimer, recover, writer};
 
 /// The largest shard.
 pub const MAX_SHARD_BYTES: usize = 64 << 20;
 
-/// What a store must be told.
-#[derive(Clone, Copy, Debug)]
-pub struct StoreConfig {
-    /// Another pool's files are refused, and its bytes fail every checksum.
-    pub pool: PoolId,
-    /// The most that shards and their checksums may take.
-    pub capacity_bytes: u64,
-}
-
-/// What a put has survived by the time it returns.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Durability {
-    /// A power cut.
-    Synced,
-    /// The death of the process. After a power cut the shard may be absent or damaged.
-    Unsynced,
-}
-
 /// The shards on one node's flash. Clones share it. Dropping any call's future is safe.
 #[derive(Clone)]
 pub struct ShardStore(Arc<Shared>);
-
-pub(crate) struct Shared {
-    pub host: Host,
-    pub disk: Arc<dyn Disk>,
-    pub config: StoreConfig,
-    pub catalog: Mutex<Catalog>,
-    classes: [ClassState; 2],
-}
-
-#[derive(Default)]
-pub(crate) struct ClassState {
-    /// Held while a slab is made, grown, punched or removed.
-    pub resizing: tokio::sync::Mutex<()>,
-    pub demand: Demand,
-}
-
-impl Shared {
-    pub fn class(&self, class: Class) -> &ClassState {
-        &self.classes[class as usize]
-    }
-}
 
 impl ShardStore {
     /// Opens the store in `disk`'s `*.slab` files, leaving any others alone. Damage costs the shards
@@ -89,7 +48,7 @@ impl ShardStore {
         self.0.host.spawn(async move {
             drop(done.send(writer::put(&shared, key, shard, durability).await))
         });
-        result.await.unwrap_or_else(|_| Err(StoreError::Io("the node is stopping".into())))
+        result.await.unwrap_or_else(|_| Err(StoreError::stopping()))
     }
 
     /// Reads and checks some bytes of any placement of `name`. A damaged one is dropped.
@@ -115,6 +74,11 @@ impl ShardStore {
     /// Every placement that is here, in order.
     pub fn keys(&self) -> Vec<ShardKey> {
         self.0.catalog.lock().keys()
+    }
+
+    /// How many placements are here.
+    pub fn shard_count(&self) -> usize {
+        self.0.catalog.lock().shard_count()
     }
 
     /// What the shards take, with those that are being put.

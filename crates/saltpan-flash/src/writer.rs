@@ -9,12 +9,12 @@ use saltpan_runtime::Buffer;
 
 use crate::catalog::{Catalog, Room};
 use crate::checksum::{SUM_BYTES, Summer};
-use crate::error::Result;
+use crate::error::{Result, StoreError};
+use crate::flusher;
 use crate::record::Record;
+use crate::shared::{Durability, Shared};
 use crate::slab::{Class, PAGES_PER_MIB, Slab, SlabId, SlotId, bytes_of};
-use crate::store::Shared;
 use crate::table::TABLE_BYTES;
-use crate::{Durability, StoreError, flusher};
 
 /// Bounds the index's memory, which is about 140 bytes a shard.
 const MAX_SHARDS: usize = 1 << 22;

@@ -3,7 +3,7 @@
 mod descriptor;
 
 use std::fs;
-use std::io::{self};
+use std::io;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::DirBuilderExt;
