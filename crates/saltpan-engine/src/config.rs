@@ -58,9 +58,10 @@ impl Config {
         }
     }
 
-    /// The size of a full extent that is cut into `data` shards.
+    /// The size of a full extent that is cut into `data` shards. With one or two, the shards are
+    /// made longer, or the map would need many more entries.
     pub(crate) fn extent_bytes(&self, data: u8) -> u64 {
-        self.shard_bytes * u64::from(if data < 4 { data * (4 / data) } else { data })
+        self.shard_bytes * u64::from(if data <= 2 { 4 } else { data })
     }
 
     /// Room for extents that are being filled or sent.

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::membership::{Issued, Job, keep_lease};
 use crate::node::{Node, PATIENCE, unexpected};
-use crate::shards::{Holder, peer};
+use crate::shards::{PeerHandler, peer};
 use crate::{BeginRequest, Config, Transaction, status, transaction, upkeep};
 
 /// One node's part in the pool. Clones share it.
@@ -46,7 +46,7 @@ impl Engine {
         config: Config,
     ) -> Self {
         let node = Arc::new(Node::new(host, network, control, store, config));
-        node.network.serve(Service::Engine, Arc::new(Holder(node.clone())));
+        node.network.serve(Service::Engine, Arc::new(PeerHandler(node.clone())));
         node.host.spawn(keep_lease(node.clone()));
         node.host.spawn(transaction::ask_in_batches(node.clone()));
         upkeep::start(&node);
@@ -121,10 +121,10 @@ impl Engine {
 
     /// The first half of [`Self::catalog`], for a caller who may not hear the answer.
     pub async fn ticket(&self, user: &User) -> Result<Ticket> {
-        Ok(Ticket { job: Job::start_for(&self.0, Some(user.uid)).await?, user: user.clone() })
+        Ok(Ticket { job: Job::start_catalog_change(&self.0, user).await?, user: user.clone() })
     }
 
-    /// The second half.
+    /// The second half of [`Self::catalog`].
     pub async fn redeem(&self, ticket: Ticket, change: CatalogChange) -> Result<()> {
         let Ticket { job, user } = ticket;
         let fresh_id = ArrayId(self.0.host.random());
@@ -217,6 +217,7 @@ impl Engine {
                 Ok(Answer::Changed(version)) => return Ok(version),
                 Ok(other) => return Err(unexpected(other)),
                 Err(error @ Error::Unavailable(_)) => return Err(error),
+                // The voter may be wrong, so only the newest state's error counts.
                 Err(_) => drop(self.0.ask(query.clone()).await?),
             }
         }

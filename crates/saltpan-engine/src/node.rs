@@ -11,9 +11,9 @@ use saltpan_proto::{Error, ExtentId, Result};
 use saltpan_runtime::{Counter, Host, Network};
 use tokio::sync::Notify;
 
-use crate::Config;
 use crate::budget::Budget;
-use crate::membership::{Lease, Pins, Roster};
+use crate::config::Config;
+use crate::membership::{Ids, Lease, Pins, Roster};
 use crate::shards::Inbox;
 use crate::transaction::{BeginQueue, MapCache};
 use crate::upkeep::Unjudged;
@@ -32,6 +32,7 @@ pub(crate) struct Node {
     pub control: Control,
     pub store: ShardStore,
     pub lease: Lease,
+    pub ids: Ids,
     pub roster: Roster,
     pub pins: Pins,
     pub begins: BeginQueue,
@@ -66,6 +67,7 @@ impl Node {
     ) -> Self {
         Self {
             lease: Lease::default(),
+            ids: Ids::default(),
             roster: Roster::new(control.last_membership()),
             pins: Pins::default(),
             begins: BeginQueue::default(),

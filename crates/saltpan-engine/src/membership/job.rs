@@ -26,42 +26,45 @@ pub(crate) struct Job {
 }
 
 impl Job {
-    /// A write transaction.
-    pub async fn start(node: &Arc<Node>, user: &User) -> Result<Self> {
-        let mut job = Self::start_for(node, Some(user.uid)).await?;
+    /// A write transaction, which a drain of this node waits for.
+    pub async fn start_writer(node: &Arc<Node>, user: &User) -> Result<Self> {
+        let mut job = Self::start(node, Some(user.uid)).await?;
         node.lease.open_writers.fetch_add(1, Ordering::Relaxed);
         job.holds_up_drain = true;
         Ok(job)
     }
 
-    /// A job that a drain of this node need not wait for: a user's, or the pool's own.
-    pub async fn start_for(node: &Arc<Node>, uid: Option<u32>) -> Result<Self> {
-        let life = Self::wait_for_service(node).await?;
-        Ok(Self {
-            node: node.clone(),
-            id: node.lease.next_id(node.config.node, life, uid),
-            owner: None,
-            holds_up_drain: false,
-            ended: false.into(),
-            committed: false.into(),
-            surrendered: false.into(),
-        })
-    }
-
-    /// A job that will ask for locks. It waits until its thread's earlier jobs have let go of
+    /// A writer that will ask for locks. It waits until its thread's earlier jobs have let go of
     /// theirs, or the directory would see a thread that waits for itself.
     pub async fn start_locking(node: &Arc<Node>, user: &User, owner: LockOwner) -> Result<Self> {
         let mut releasing = node.lease.releasing.subscribe();
         if timeout(PATIENCE, releasing.wait_for(|owners| !owners.contains(&owner))).await.is_err() {
             return Err(why_not_in_service(node).await);
         }
-        let mut job = Self::start(node, user).await?;
+        let mut job = Self::start_writer(node, user).await?;
         job.owner = Some(owner);
         Ok(job)
     }
 
+    pub async fn start_catalog_change(node: &Arc<Node>, user: &User) -> Result<Self> {
+        Self::start(node, Some(user.uid)).await
+    }
+
     pub async fn start_chore(node: &Arc<Node>) -> Result<Self> {
-        Self::start_for(node, None).await
+        Self::start(node, None).await
+    }
+
+    async fn start(node: &Arc<Node>, uid: Option<u32>) -> Result<Self> {
+        let life = Self::wait_for_service(node).await?;
+        Ok(Self {
+            node: node.clone(),
+            id: node.ids.next(node.config.node, life, uid),
+            owner: None,
+            holds_up_drain: false,
+            ended: false.into(),
+            committed: false.into(),
+            surrendered: false.into(),
+        })
     }
 
     /// Sends a chore's one record. If that fails, the chore is handed out again.
@@ -123,7 +126,7 @@ impl Job {
     /// The job will write no more, so a drain need not wait for it.
     pub fn mark_ended(&self) {
         if !self.ended.swap(true, Ordering::Relaxed) {
-            self.node.lease.retire(self.id);
+            self.node.ids.retire(self.id);
             self.node.lease.open_writers.fetch_sub(self.holds_up_drain.into(), Ordering::Relaxed);
         }
     }

@@ -1,13 +1,15 @@
 //! This node's standing in the pool, and its picture of the others.
 
 mod heartbeat;
+mod ids;
 mod job;
 mod lease;
 mod pins;
 mod roster;
 
 pub(crate) use heartbeat::{keep_lease, refresh_membership};
+pub(crate) use ids::{Ids, Issued};
 pub(crate) use job::Job;
-pub(crate) use lease::{Issued, Lease};
+pub(crate) use lease::Lease;
 pub(crate) use pins::{Floor, Pinned, Pins};
 pub(crate) use roster::Roster;

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use saltpan_proto::directory::Membership;
+use saltpan_proto::directory::{Membership, NodeState};
 use saltpan_proto::{NodeId, Version};
 use tokio::sync::watch;
 
@@ -17,6 +17,7 @@ const SUSPECT_FOR: Duration = Duration::from_secs(3);
 
 pub(crate) struct Roster {
     membership: watch::Sender<Arc<Membership>>,
+    /// At most one for each member.
     peers: Mutex<BTreeMap<NodeId, Peer>>,
     /// With the version of the membership that they were laid out for.
     rings: Mutex<(Version, Arc<Rings>)>,
@@ -52,6 +53,7 @@ impl Roster {
         cached.1.clone()
     }
 
+    /// Counts this node's placements, so that they take the rings in turn.
     pub fn next_turn(&self) -> u64 {
         self.placements.fetch_add(1, Ordering::Relaxed)
     }
@@ -79,9 +81,22 @@ impl Roster {
         self.membership.borrow().members.get(&node).map(|member| member.address.clone())
     }
 
+    pub fn state(&self, node: NodeId) -> Option<NodeState> {
+        self.membership.borrow().members.get(&node).map(|member| member.state)
+    }
+
+    /// Whether the node takes new shards.
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.state(node) == Some(NodeState::Up)
+    }
+
     /// Whether the node's shards count as copies.
     pub fn serves(&self, node: NodeId) -> bool {
-        self.membership.borrow().members.get(&node).is_some_and(|member| member.state.serves())
+        self.state(node).is_some_and(NodeState::serves)
+    }
+
+    pub fn has_lease(&self, node: NodeId) -> bool {
+        self.state(node).is_some_and(|state| state != NodeState::Down)
     }
 
     pub fn suspect(&self, node: NodeId, now: Duration) {

@@ -19,9 +19,9 @@ use crate::status;
 
 const LARGEST_SHARD_BYTES: u64 = Message::MAX_PART_BYTES as u64;
 
-pub(crate) struct Holder(pub Arc<Node>);
+pub(crate) struct PeerHandler(pub Arc<Node>);
 
-impl Handler for Holder {
+impl Handler for PeerHandler {
     fn handle(self: Arc<Self>, message: Message) -> BoxFuture<'static, Message> {
         Box::pin(async move {
             let Ok(request) = message.decode() else { return Message::default() };
@@ -47,16 +47,14 @@ async fn answer(node: &Node, request: Request, body: Bytes) -> Result<Message, F
             return Ok(Message::default());
         }
         Request::Report => Reply::Report(status::own_report(node)),
-        Request::Whose { txn } => Reply::Issued(node.lease.issued(txn)),
+        Request::Whose { txn } => Reply::Issued(node.ids.issued(txn, node.lease.life())),
     };
     Ok(Message::new(&reply))
 }
 
 async fn offer(node: &Node, bytes: u64) -> Result<Reply, Failure> {
-    if bytes
-        > LARGEST_SHARD_BYTES
-            .min(node.store.capacity_bytes().saturating_sub(node.store.used_bytes()))
-    {
+    let free_bytes = node.store.capacity_bytes().saturating_sub(node.store.used_bytes());
+    if bytes > LARGEST_SHARD_BYTES.min(free_bytes) {
         return Err(Failure::Full);
     }
     match node.inbox.offer(bytes, || node.host.now()).await {

@@ -23,7 +23,7 @@ pub(crate) struct Inbox {
 
 #[derive(Default)]
 struct State {
-    /// By number, which is also by age.
+    /// Credit by its number, with when it was granted. Bounded by `room`.
     unused: BTreeMap<u64, (Reservation, Duration)>,
     next_number: u64,
     waiting_bytes: u64,

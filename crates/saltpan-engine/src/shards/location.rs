@@ -5,19 +5,29 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use saltpan_proto::{Extent, ExtentId};
+use saltpan_proto::directory::{Answer, Query};
+use saltpan_proto::{Extent, ExtentId, Result};
+
+use crate::node::Node;
 
 /// How often a reader who has to work round a missing holder asks whether repair has been by.
 const REFRESH_EVERY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Location {
     id: ExtentId,
-    state: Mutex<(Arc<Extent>, Option<Duration>)>,
+    state: Mutex<State>,
+}
+
+struct State {
+    extent: Arc<Extent>,
+    /// Unset until a reader first has to work round a holder.
+    refresh_at: Option<Duration>,
 }
 
 impl Location {
     pub fn new(extent: Extent) -> Arc<Self> {
-        Arc::new(Self { id: extent.id, state: Mutex::new((Arc::new(extent), None)) })
+        let state = State { extent: Arc::new(extent), refresh_at: None };
+        Arc::new(Self { id: state.extent.id, state: Mutex::new(state) })
     }
 
     pub fn id(&self) -> ExtentId {
@@ -25,23 +35,35 @@ impl Location {
     }
 
     pub fn extent(&self) -> Arc<Extent> {
-        self.state.lock().0.clone()
+        self.state.lock().extent.clone()
     }
 
     /// Takes a descriptor unless it is older.
     pub fn update(&self, extent: Extent) {
         let mut state = self.state.lock();
-        if extent.generation >= state.0.generation {
-            state.0 = Arc::new(extent);
+        if extent.generation >= state.extent.generation {
+            state.extent = Arc::new(extent);
         }
+    }
+
+    /// Asks where the extent is now and who is up. False if the directory does not list it: it is
+    /// either not yet committed, or collected.
+    pub(super) async fn refresh(&self, node: &Node) -> Result<bool> {
+        let (extents, membership) =
+            futures::join!(node.ask(Query::Extents(vec![self.id])), node.ask(Query::Membership));
+        if let Answer::Membership(membership) = membership? {
+            node.roster.update(membership);
+        }
+        let Answer::Extents(mut extents) = extents? else { return Ok(false) };
+        Ok(extents.pop().map(|extent| self.update(extent)).is_some())
     }
 
     /// Whether it is time to ask the directory again. Says so to one caller only.
     pub(super) fn claim_refresh(&self, now: Duration) -> bool {
         let mut state = self.state.lock();
-        let due = now >= *state.1.get_or_insert(now + REFRESH_EVERY);
+        let due = now >= *state.refresh_at.get_or_insert(now + REFRESH_EVERY);
         if due {
-            state.1 = Some(now + REFRESH_EVERY);
+            state.refresh_at = Some(now + REFRESH_EVERY);
         }
         due
     }

@@ -1,9 +1,9 @@
 //! Extents as shards on nodes: choosing holders, sending, holding, and fetching back.
 
 mod coding;
-mod compression;
 mod compressor;
 mod fetch;
+mod fetched;
 mod holder;
 mod inbox;
 mod location;
@@ -11,15 +11,18 @@ pub(crate) mod peer;
 mod placed;
 mod placement;
 mod protect;
+mod reader;
+mod stored;
 
-pub(crate) use compression::{Fetched, Stored};
 pub use compressor::Compressed;
 pub(crate) use compressor::Compressor;
-pub(crate) use fetch::{FetchError, KEEP_TRYING_FOR, fetch, fetch_whole};
-pub(crate) use holder::Holder;
+pub(crate) use fetch::{KEEP_TRYING_FOR, fetch, fetch_whole};
+pub(crate) use fetched::{FetchError, Fetched};
+pub(crate) use holder::PeerHandler;
 pub(crate) use inbox::Inbox;
 pub(crate) use location::Location;
 pub use peer::Urgency;
-pub(crate) use placed::{Placed, has_lapsed};
+pub(crate) use placed::{Placed, has_lapsed, lives_of};
 pub(crate) use placement::{Load, Protection, Rings};
 pub(crate) use protect::{Protector, planned_extent_bytes, prepare};
+pub(crate) use stored::Stored;

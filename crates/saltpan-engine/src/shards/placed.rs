@@ -1,7 +1,9 @@
 //! Where an extent's shards are so far, and whether their acknowledgements still count.
 
+use std::collections::BTreeMap;
+
 use saltpan_proto::directory::{Membership, NodeState};
-use saltpan_proto::{Extent, ExtentId, Layout, Life, NodeId};
+use saltpan_proto::{Extent, ExtentId, Layout, Life, NodeId, ShardKey};
 
 use super::{Stored, peer};
 use crate::node::Node;
@@ -57,31 +59,22 @@ impl Placed {
     /// Asks the holders that are in `doubt` whether they still have their shards. One that has
     /// restarted and does is kept, which is far cheaper than sending the shard again.
     pub async fn reconfirm(&mut self, node: &Node, doubt: impl Fn(NodeId, Life) -> bool) {
-        let shards: Vec<_> = self.extent.shards().collect();
-        for (id, key) in shards {
-            let position = self
-                .extent
-                .holders
-                .iter()
-                .position(|holder| holder.is_some_and(|holder| holder.node == id));
-            let Some((position, Some(life))) =
-                position.map(|position| (position, self.lives[position]))
+        for position in 0..self.lives.len() {
+            let (Some(holder), Some(life)) = (self.extent.holders[position], self.lives[position])
             else {
                 continue;
             };
-            if !doubt(id, life) {
+            if !doubt(holder.node, life) {
                 continue;
             }
-            let is_up = node
-                .roster
-                .membership()
-                .members
-                .get(&id)
-                .is_some_and(|member| member.state == NodeState::Up);
-            let confirmed = if is_up { peer::confirm(node, id, key).await.ok() } else { None };
+            let name = self.extent.layout.shard_name(self.extent.id, position);
+            let key = ShardKey { name, placed_by: holder.placed_by };
+            let is_up = node.roster.is_up(holder.node);
+            let confirmed =
+                if is_up { peer::confirm(node, holder.node, key).await.ok() } else { None };
             match confirmed {
                 Some(later) if later > life => self.lives[position] = Some(later),
-                _ => self.vacate(|holder| holder == id),
+                _ => self.vacate(|id| id == holder.node),
             }
         }
     }
@@ -96,6 +89,7 @@ impl Placed {
         self.lives.resize(layout.width(), None);
     }
 
+    /// The holder of each position, if it has one.
     pub(super) fn kept(&self) -> Vec<Option<NodeId>> {
         self.extent.holders.iter().map(|holder| holder.map(|holder| holder.node)).collect()
     }
@@ -109,4 +103,16 @@ pub(crate) fn has_lapsed(membership: &Membership, node: NodeId, life: Life) -> b
         NodeState::Up => member.life > life,
         _ => member.life >= life,
     })
+}
+
+/// For each holder, the earliest life in which it acknowledged any of these extents.
+pub(crate) fn lives_of(extents: &[Placed]) -> Vec<(NodeId, Life)> {
+    let mut lives = BTreeMap::new();
+    for (node, life) in extents.iter().flat_map(Placed::lives) {
+        lives
+            .entry(node)
+            .and_modify(|earliest: &mut Life| *earliest = life.min(*earliest))
+            .or_insert(life);
+    }
+    lives.into_iter().collect()
 }

@@ -78,27 +78,7 @@ impl Protector<'_> {
                 continue;
             }
             let stuck_for = stuck_since.get_or_insert_with(Instant::now).elapsed();
-            if failed.iter().any(|&(_, failure)| failure == Failure::Full)
-                && stuck_for >= WAIT_FOR_SPACE
-            {
-                return Err(Error::NoSpace(
-                    "too few nodes have free flash; delete arrays or snapshots, or add nodes"
-                        .into(),
-                ));
-            }
-            // Two peers may be down without the directory knowing yet. If more, it is this node.
-            let silent = failed.iter().filter(|&&(_, failure)| failure == Failure::Unresponsive);
-            if silent.count() > 2 && stuck_for >= WAIT_WHILE_STRANDED {
-                return Err(Error::Refused(
-                    "its node can reach too few others to protect the data; run `saltpan doctor`"
-                        .into(),
-                ));
-            }
-            if stuck_for >= PATIENCE {
-                return Err(Error::Refused(
-                    "too few nodes are in service to protect the data; see `saltpan status`".into(),
-                ));
-            }
+            check_worth_waiting(&failed, stuck_for)?;
             failed.clear();
             sleep(RETRY_PAUSE).await;
         }
@@ -215,4 +195,26 @@ impl Protector<'_> {
         }
         true
     }
+}
+
+/// Fails once no set of holders has been found for longer than the cause could take to pass.
+fn check_worth_waiting(failed: &[(NodeId, Failure)], stuck_for: Duration) -> Result<()> {
+    let count = |kind| failed.iter().filter(|&&(_, failure)| failure == kind).count();
+    if count(Failure::Full) > 0 && stuck_for >= WAIT_FOR_SPACE {
+        return Err(Error::NoSpace(
+            "too few nodes have free flash; delete arrays or snapshots, or add nodes".into(),
+        ));
+    }
+    // Two peers may be down without the directory knowing yet. If more, it is this node.
+    if count(Failure::Unresponsive) > 2 && stuck_for >= WAIT_WHILE_STRANDED {
+        return Err(Error::Refused(
+            "its node can reach too few others to protect the data; run `saltpan doctor`".into(),
+        ));
+    }
+    if stuck_for >= PATIENCE {
+        return Err(Error::Refused(
+            "too few nodes are in service to protect the data; see `saltpan status`".into(),
+        ));
+    }
+    Ok(())
 }

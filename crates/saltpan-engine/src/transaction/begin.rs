@@ -7,7 +7,7 @@ use saltpan_proto::directory::{
 };
 use saltpan_proto::{
     Access, ArrayId, ArrayInfo, ArraySpec, Declared, Error, Index, Intent, Opened, Result,
-    Selection, User, Version,
+    Selection, TxnId, User, Version,
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -30,39 +30,38 @@ pub struct BeginRequest {
     pub at: Option<Version>,
 }
 
+impl BeginRequest {
+    fn any(&self, test: fn(&Intent) -> bool) -> bool {
+        self.ranges.iter().any(|range| test(&range.intent))
+    }
+}
+
+/// What a transaction holds before it looks at its ranges.
+struct Footing {
+    /// Absent if it only reads.
+    job: Option<Job>,
+    /// The version that it must see: the one at which it got its locks, or the one that it named.
+    /// Otherwise it sees the newest.
+    at: Option<Version>,
+    /// Holds the version until it is pinned, unless that is a named, older one.
+    floor: Floor,
+    /// The ranges at that version, if the directory has said already.
+    begun: Option<Begun>,
+}
+
 pub(crate) async fn begin(
     node: &Arc<Node>,
     request: BeginRequest,
     leave_queue_at: Option<Instant>,
 ) -> Result<Transaction> {
-    let any = |test: fn(&Intent) -> bool| request.ranges.iter().any(|range| test(&range.intent));
-    let writes = any(Intent::writes);
-    if writes && request.at.is_some() {
-        return Err(Error::BadValue("an old version can only be read".into()));
-    }
-    if writes && is_leaving(node).await {
-        let why =
-            format!("node {} is being drained; run the program on another node", node.config.node);
-        return Err(Error::Unavailable(why));
-    }
+    check_allowed(node, &request).await?;
     let pins_at = |version, needs_it: fn(&Intent) -> bool| {
         let ranges = request.ranges.iter().filter(|range| needs_it(&range.intent));
         let arrays = ranges.map(move |range| Pin { array: range.array, version });
         node.pins.pin(arrays, request.owner.pid)
     };
-    let mut begun = None;
-    let (job, at, _floor) = if any(Intent::locks) {
-        let grant = retry(|| lock(node, &request, leave_queue_at)).await?.ok_or_else(|| {
-            Error::Unavailable("timed out waiting for locks that another transaction holds; `saltpan top` shows which".into())
-        })?;
-        begun = grant.begun;
-        (Some(grant.job), Some(grant.version), grant.floor)
-    } else if writes {
-        (Some(Job::start(node, &request.user).await?), None, node.pins.floor())
-    } else {
-        Job::wait_for_service(node).await?;
-        (None, request.at, node.pins.floor())
-    };
+    let Footing { job, at, floor: _floor, begun } =
+        find_footing(node, &request, leave_queue_at).await?;
     // A floor does not hold a version that is older than itself.
     let _early = at.map(|version| pins_at(version, |_| true));
     let (begun, maps) = match begun {
@@ -74,7 +73,7 @@ pub(crate) async fn begin(
     node.pins.observe(begun.version);
     node.count("begins", 1);
 
-    let id = job.as_ref().map_or_else(|| node.lease.next_read_only_id(node.config.node), Job::id);
+    let id = job.as_ref().map_or_else(|| read_only_id(node), Job::id);
     let ranges = (begun.ranges.iter().zip(request.ranges).zip(maps))
         .map(|((opened, declared), map)| OpenRange::new(opened.clone(), declared.intent, map))
         .collect();
@@ -104,7 +103,7 @@ pub(crate) fn begin_spill(node: &Arc<Node>, bytes: u64) -> Result<Transaction> {
     spec.check()?;
     let array = ArrayInfo { id: ArrayId(0), spec, access: Access { owner: 0, group: 0, mode: 0 } };
     let opened = Opened { array, selection: Selection::contiguous(0..bytes), shape: vec![bytes] };
-    let id = node.lease.next_read_only_id(node.config.node);
+    let id = read_only_id(node);
     Ok(Transaction {
         node: node.clone(),
         id,
@@ -125,14 +124,52 @@ impl OpenRange {
     }
 }
 
+fn read_only_id(node: &Node) -> TxnId {
+    node.ids.next_read_only(node.config.node, node.lease.life())
+}
+
+async fn check_allowed(node: &Node, request: &BeginRequest) -> Result<()> {
+    let writes = request.any(Intent::writes);
+    if writes && request.at.is_some() {
+        return Err(Error::BadValue("an old version can only be read".into()));
+    }
+    if writes && is_leaving(node).await {
+        let why =
+            format!("node {} is being drained; run the program on another node", node.config.node);
+        return Err(Error::Unavailable(why));
+    }
+    Ok(())
+}
+
 /// The directory is asked before a program is sent away, since the drain may just have been undone.
 async fn is_leaving(node: &Node) -> bool {
     let as_last_heard = || {
-        let membership = node.roster.membership();
-        let own = membership.members.get(&node.config.node);
-        own.is_some_and(|member| matches!(member.state, NodeState::Draining | NodeState::Drained))
+        matches!(
+            node.roster.state(node.config.node),
+            Some(NodeState::Draining | NodeState::Drained)
+        )
     };
     as_last_heard() && (refresh_membership(node).await.is_err() || as_last_heard())
+}
+
+async fn find_footing(
+    node: &Arc<Node>,
+    request: &BeginRequest,
+    leave_queue_at: Option<Instant>,
+) -> Result<Footing> {
+    const TIMED_OUT: &str =
+        "timed out waiting for locks that another transaction holds; `saltpan top` shows which";
+    if request.any(Intent::locks) {
+        let locked = retry(|| lock(node, request, leave_queue_at)).await?;
+        return locked.ok_or_else(|| Error::Unavailable(TIMED_OUT.into()));
+    }
+    let job = if request.any(Intent::writes) {
+        Some(Job::start_writer(node, &request.user).await?)
+    } else {
+        Job::wait_for_service(node).await?;
+        None
+    };
+    Ok(Footing { job, at: request.at, floor: node.pins.floor(), begun: None })
 }
 
 /// Rides out what passes by itself: a failover, a holder that is joining, this node's own rejoin.
@@ -149,52 +186,35 @@ async fn retry<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Res
     }
 }
 
-/// Locks that are held.
-struct Grant {
-    job: Job,
-    /// At which they were got.
-    version: Version,
-    /// Under that version.
-    floor: Floor,
-    /// The ranges at that version, if the directory has said already.
-    begun: Option<Begun>,
-}
-
 /// `None` if the request was still in the queue at `leave_queue_at`.
 async fn lock(
     node: &Arc<Node>,
     request: &BeginRequest,
     leave_queue_at: Option<Instant>,
-) -> Result<Option<Grant>> {
+) -> Result<Option<Footing>> {
     let job = Job::start_locking(node, &request.user, request.owner).await?;
-    let mut floor = node.pins.floor();
-    let lock = LockRequest {
-        txn: job.id(),
-        user: request.user.clone(),
-        owner: request.owner,
-        ranges: request.ranges.clone(),
+    let (txn, mut floor) = (job.id(), node.pins.floor());
+    let granted = |version, floor, begun| {
+        Ok(Some(Footing { job: Some(job), at: Some(version), floor, begun }))
     };
-    match node.submit(Command::Lock(lock)).await? {
-        Applied::Granted(version) => return Ok(Some(Grant { job, version, floor, begun: None })),
-        Applied::Begun(begun) => {
-            return Ok(Some(Grant { job, version: begun.version, floor, begun: Some(begun) }));
-        }
+    let BeginRequest { user, owner, ranges, .. } = request.clone();
+    match node.submit(Command::Lock(LockRequest { txn, user, owner, ranges })).await? {
+        Applied::Granted(version) => return granted(version, floor, None),
+        Applied::Begun(begun) => return granted(begun.version, floor, Some(begun)),
         Applied::Queued => {}
         other => return Err(unexpected(other)),
     }
     // The floor moves up with each answer, so that a long wait does not hold up collection.
     loop {
         let next = node.pins.floor();
-        let watch = node.control.watch(Query::Granted { txn: job.id() }, next.version, PATIENCE);
+        let watch = node.control.watch(Query::Granted { txn }, next.version, PATIENCE);
         let answer = match leave_queue_at {
             Some(deadline) => timeout_at(deadline, watch).await,
             None => Ok(watch.await),
         };
         let Ok(answer) = answer else { return Ok(None) };
         match answer? {
-            Answer::Granted(version) => {
-                return Ok(Some(Grant { job, version, floor, begun: None }));
-            }
+            Answer::Granted(version) => return granted(version, floor, None),
             Answer::Pending => floor = next,
             other => return Err(unexpected(other)),
         }
@@ -221,14 +241,11 @@ async fn resolve(
         Some(version) => ask_at(node, query, version).await?,
     };
     let mut cache = node.maps.lock();
-    let maps = (request
-        .ranges
-        .iter()
-        .zip(&begun.map_versions)
-        .zip(std::mem::take(&mut begun.first_pages)))
-    .map(|((range, &map_version), page)| {
-        range.intent.reads().then(|| cache.adopt(range.array, map_version, page))
-    })
-    .collect();
+    let first_pages = std::mem::take(&mut begun.first_pages);
+    let maps = (request.ranges.iter().zip(&begun.map_versions).zip(first_pages))
+        .map(|((range, &map_version), page)| {
+            range.intent.reads().then(|| cache.adopt(range.array, map_version, page))
+        })
+        .collect();
     Ok((begun, maps))
 }

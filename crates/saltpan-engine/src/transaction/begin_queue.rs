@@ -58,17 +58,17 @@ pub(crate) async fn ask_in_batches(node: Arc<Node>) {
             continue;
         }
         node.count("begin_batches", 1);
-        let stale =
-            Bug::StaleBegin.is_planted().then(|| Freshness::AtLeast(node.pins.newest_known()));
-        match node
-            .control
-            .ask(Query::Begin(queries), stale.unwrap_or(Freshness::Newest), PATIENCE)
-            .await
-        {
-            Ok(Answer::Begin(answers)) => replies
-                .into_iter()
-                .zip(answers)
-                .for_each(|(reply, answer)| drop(reply.send(answer))),
+        let freshness = if Bug::StaleBegin.is_planted() {
+            Freshness::AtLeast(node.pins.newest_known())
+        } else {
+            Freshness::Newest
+        };
+        match node.control.ask(Query::Begin(queries), freshness, PATIENCE).await {
+            Ok(Answer::Begin(answers)) => {
+                for (reply, answer) in replies.into_iter().zip(answers) {
+                    let _ = reply.send(answer);
+                }
+            }
             Ok(other) => fail_all(replies, &unexpected(other)),
             Err(error) => {
                 // Those that came meanwhile have watched the same silence, and decide for

@@ -1,17 +1,17 @@
 //! Ending: protected first, published second.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use saltpan_proto::directory::{Applied, ArrayWrite, Command, Commit, Pin};
 use saltpan_proto::planted::Bug;
-use saltpan_proto::{Committed, Error, Intent, Life, NodeId, Outcome, Result, Source};
+use saltpan_proto::{Committed, Error, Intent, Outcome, Result, Source};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Transaction;
 use crate::membership::{Floor, Job};
 use crate::node::unexpected;
-use crate::shards::Placed;
+use crate::shards::lives_of;
 
 /// The end of the time allowed is kept for getting the directory's last word.
 const LAST_WORD: Duration = Duration::from_millis(700);
@@ -19,6 +19,8 @@ const LAST_WORD: Duration = Duration::from_millis(700);
 const ABORT_WITHIN: Duration = Duration::from_secs(5);
 /// The pause before a record for which the directory had no room is sent again.
 const CROWDED_PAUSE: Duration = Duration::from_millis(400);
+/// Longer than an end call, whose own deadline cuts the wait for a record's answer short.
+const UNTIL_STOPPED: Duration = Duration::from_secs(60);
 
 pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Committed> {
     let deadline = Instant::now() + within;
@@ -86,7 +88,7 @@ async fn protect_and_publish(
         let vouched = record.lives.clone();
         let next_floor = txn.node.pins.floor();
         txn.outgoing.mark_proposed();
-        match txn.node.control.submit(Command::Commit(record), Duration::from_secs(60)).await {
+        match txn.node.control.submit(Command::Commit(record), UNTIL_STOPPED).await {
             Ok(Ok(Applied::Committed(committed))) => return Ok(committed),
             Ok(Ok(Applied::StaleHolders(stale))) if stale.is_empty() => {
                 return Err(Error::Refused(
@@ -183,16 +185,4 @@ fn record(txn: &Transaction) -> Result<Commit> {
         extents: placed.into_iter().map(|placed| placed.extent).collect(),
         lives,
     })
-}
-
-/// For each holder, the earliest life in which it acknowledged any of these extents.
-pub(crate) fn lives_of(extents: &[Placed]) -> Vec<(NodeId, Life)> {
-    let mut lives = BTreeMap::new();
-    for (node, life) in extents.iter().flat_map(Placed::lives) {
-        lives
-            .entry(node)
-            .and_modify(|earliest: &mut Life| *earliest = life.min(*earliest))
-            .or_insert(life);
-    }
-    lives.into_iter().collect()
 }

@@ -15,11 +15,10 @@ use tokio::time::sleep;
 
 use super::filling::Filling;
 use super::outgoing::Outgoing;
-use crate::Urgency;
 use crate::budget::Reservation;
 use crate::shards::{
     Compressed, Compressor, FetchError, Fetched, Location, Placed, Protection, Protector, Stored,
-    fetch, fetch_whole, peer, planned_extent_bytes, prepare,
+    Urgency, fetch, fetch_whole, peer, planned_extent_bytes, prepare,
 };
 
 /// An extent that has not grown for this long gives its room up to writers who wait.

@@ -22,14 +22,13 @@ use saltpan_proto::{BLOCK_BYTES, Committed, Error, Intent, Opened, Result, TxnId
 pub use self::begin::BeginRequest;
 pub(crate) use self::begin::{begin, begin_spill};
 pub(crate) use self::begin_queue::{BeginQueue, ask_in_batches};
-pub(crate) use self::commit::lives_of;
 use self::draft::Draft;
 pub(crate) use self::map::{ArrayMap, MapCache};
 use self::outgoing::Outgoing;
 pub use self::plan::{Outline, Plan};
 use crate::membership::{Job, Pinned};
 use crate::node::Node;
-use crate::{Compressed, Urgency};
+use crate::shards::{Compressed, Urgency};
 
 /// An open or ended transaction. It stays readable until it is dropped; dropping an open one
 /// aborts it.

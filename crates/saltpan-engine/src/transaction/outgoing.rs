@@ -10,6 +10,7 @@ use tokio::time::{Duration, timeout};
 
 use super::fresh::Fresh;
 use crate::node::Node;
+use crate::shards::has_lapsed;
 
 const MENDED_AT_ONCE: usize = 4;
 /// How long each new extent gives way to a top-up.
@@ -26,6 +27,7 @@ pub(super) struct Outgoing {
 
 #[derive(Default)]
 struct State {
+    /// Those that were overwritten are weeded out before it grows.
     extents: Vec<Weak<Fresh>>,
     ended: bool,
     /// A commit record has been sent, so only the directory may free the shards.
@@ -78,7 +80,8 @@ impl Outgoing {
 
     pub fn enlist(self: &Arc<Self>, extent: &Arc<Fresh>) {
         let mut state = self.state.lock();
-        if state.extents.capacity() == 0 && !self.id.is_read_only() {
+        let is_first = state.extents.is_empty();
+        if is_first && !self.id.is_read_only() {
             self.node.host.spawn(top_up(Arc::downgrade(self)));
         }
         if state.extents.len() == state.extents.capacity() {
@@ -139,7 +142,7 @@ async fn top_up(outgoing: Weak<Outgoing>) {
         if changed || unchecked {
             let now = membership.borrow_and_update().clone();
             outgoing.topping_up.send_replace(true);
-            let mended = outgoing.mend(&|id, life| crate::shards::has_lapsed(&now, id, life)).await;
+            let mended = outgoing.mend(&|id, life| has_lapsed(&now, id, life)).await;
             outgoing.topping_up.send_replace(false);
             unchecked = changed || mended.is_err();
         }

@@ -9,9 +9,8 @@ use saltpan_proto::planted::Bug;
 use saltpan_proto::{BLOCK_BYTES, Error, Result};
 
 use super::plan::{Origin, Part, Plan};
-use crate::Urgency;
 use crate::node::Node;
-use crate::shards::{FetchError, Fetched, fetch};
+use crate::shards::{FetchError, Fetched, Urgency, fetch};
 
 /// Runs that lie closer than this are cheaper to fetch together, gap and all.
 const BRIDGED_GAP_BYTES: u64 = 32 << 10;

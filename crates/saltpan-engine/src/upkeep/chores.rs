@@ -26,6 +26,7 @@ pub(crate) struct Chores {
 struct State {
     running: u32,
     last_were_small: bool,
+    /// Until the leader has heard of them. No more are handed out meanwhile.
     done: Vec<u64>,
 }
 
@@ -42,14 +43,14 @@ impl Chores {
         }
     }
 
+    /// How many more the leader may hand out.
     pub fn wanted(&self) -> u32 {
-        if self.node.lease.life().is_some() {
-            let state = self.state.lock();
-            if state.last_were_small { SMALL_AT_ONCE } else { AT_ONCE }
-                .saturating_sub(state.running)
-        } else {
-            0
+        if self.node.lease.life().is_none() {
+            return 0;
         }
+        let state = self.state.lock();
+        let at_once = if state.last_were_small { SMALL_AT_ONCE } else { AT_ONCE };
+        at_once.saturating_sub(state.running)
     }
 
     pub fn done(&self) -> Vec<u64> {
@@ -74,23 +75,27 @@ impl Chores {
                     Some(turns) => turns.acquire().await.ok(),
                     None => None,
                 };
-                let result = match chore {
-                    Chore::Reprotect { extent, scratch, vacate, prefer } => {
-                        repair::reprotect(&node, extent, scratch, vacate, prefer).await
-                    }
-                    Chore::Compact { array, scratch, bytes } => {
-                        compact::compact(&node, array, scratch, bytes).await
-                    }
-                };
-                if let Err(error) = result {
-                    debug!(%error, "a chore failed; the leader will hand it out again");
-                    node.count("chores_failed", 1);
-                }
+                run(&node, chore).await;
                 let mut state = state.lock();
                 state.running -= 1;
                 state.done.push(number);
                 node.lease.news.notify_one();
             });
         }
+    }
+}
+
+async fn run(node: &Arc<Node>, chore: Chore) {
+    let result = match chore {
+        Chore::Reprotect { extent, scratch, vacate, prefer } => {
+            repair::reprotect(node, extent, scratch, vacate, prefer).await
+        }
+        Chore::Compact { array, scratch, bytes } => {
+            compact::compact(node, array, scratch, bytes).await
+        }
+    };
+    if let Err(error) = result {
+        debug!(%error, "a chore failed; the leader will hand it out again");
+        node.count("chores_failed", 1);
     }
 }

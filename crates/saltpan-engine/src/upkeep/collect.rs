@@ -25,7 +25,7 @@ const BATCH: usize = 4096;
 const LEAST_AUDIT_INTERVAL: Duration = Duration::from_secs(15);
 const AUDIT_INTERVAL_PER_SHARD: Duration = Duration::from_millis(10);
 
-/// Shards to ask the directory about, each with when.
+/// Shards to ask the directory about, each with when. They are, or lately were, on this flash.
 #[derive(Default)]
 pub(crate) struct Unjudged(Mutex<BTreeMap<ShardKey, Duration>>);
 
@@ -157,7 +157,7 @@ pub(crate) async fn audit(node: &Node, freshness: Freshness) -> Result<()> {
 pub(super) async fn audit_for_ever(node: Arc<Node>) {
     loop {
         let interval =
-            LEAST_AUDIT_INTERVAL + AUDIT_INTERVAL_PER_SHARD * node.store.keys().len() as u32;
+            LEAST_AUDIT_INTERVAL + AUDIT_INTERVAL_PER_SHARD * node.store.shard_count() as u32;
         sleep(interval + Duration::from_millis(node.host.random() % 5000)).await;
         // Any voter will do: what a stale list gets wrong is checked again before anything changes.
         let freshness = Freshness::AtLeast(node.pins.newest_known());

@@ -7,16 +7,17 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use saltpan_codec::Grain;
 use saltpan_proto::directory::{Command, Pin};
-use saltpan_proto::{ArrayId, BLOCK_BYTES, Error, PAGE_BYTES, Piece, Result, Source, Version};
+use saltpan_proto::{
+    ArrayId, BLOCK_BYTES, Error, ExtentId, PAGE_BYTES, Piece, Result, Source, Version,
+};
 use saltpan_runtime::Buffer;
 
-use crate::Urgency;
 use crate::membership::Job;
 use crate::node::Node;
 use crate::shards::{
-    Compressor, Fetched, Location, Placed, Protection, Protector, Stored, fetch, prepare,
+    Compressor, Fetched, Location, Placed, Protection, Protector, Stored, Urgency, fetch, lives_of,
+    prepare,
 };
-use crate::transaction::lives_of;
 
 const FETCHED_AT_ONCE: usize = 16;
 
@@ -48,6 +49,15 @@ pub(super) async fn compact(
         Protector { node, job: job.id(), protection, near: node.config.node, shun: &[] };
     let placed = [protector.protect(Placed::nowhere(id, &stored), &stored.bytes).await?];
 
+    let pieces = pieces_in(id, runs);
+    let (lives, extents) = (lives_of(&placed), placed.map(|placed| placed.extent).into());
+    job.publish(Command::Remap { txn: job.id(), array, read_at, pieces, extents, lives }).await?;
+    node.count("compacted_bytes", len);
+    Ok(())
+}
+
+/// The map's new entries, once the runs lie end to end in extent `id`.
+fn pieces_in(id: ExtentId, runs: Vec<Run>) -> Vec<Piece> {
     let (mut pieces, mut offset) = (Vec::<Piece>::new(), 0);
     for (bytes, ..) in runs {
         let source = Source::Extent { id, offset };
@@ -57,10 +67,7 @@ pub(super) async fn compact(
             _ => pieces.push(Piece { bytes, source }),
         }
     }
-    let (lives, extents) = (lives_of(&placed), placed.map(|placed| placed.extent).into());
-    job.publish(Command::Remap { txn: job.id(), array, read_at, pieces, extents, lives }).await?;
-    node.count("compacted_bytes", len);
-    Ok(())
+    pieces
 }
 
 async fn written_runs(

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use saltpan_proto::directory::{Command, NodeState};
+use saltpan_proto::directory::Command;
 use saltpan_proto::{Error, Extent, NodeId, Result};
 
 use crate::membership::Job;
 use crate::node::Node;
-use crate::shards::{Location, Placed, Protection, Protector, fetch_whole};
-use crate::transaction::lives_of;
+use crate::shards::{Location, Placed, Protection, Protector, fetch_whole, lives_of};
 
 pub(super) async fn reprotect(
     node: &Arc<Node>,
@@ -23,11 +22,8 @@ pub(super) async fn reprotect(
     let bytes = fetch_whole(node, &Location::new(extent.clone())).await;
     let bytes = bytes.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
 
-    let membership = node.roster.membership();
-    let is_up =
-        |id| membership.members.get(&id).is_some_and(|member| member.state == NodeState::Up);
     let mut placed = Placed::listed(extent);
-    placed.vacate(|id| Some(id) == vacate || !is_up(id));
+    placed.vacate(|id| Some(id) == vacate || !node.roster.is_up(id));
     let near = prefer
         .or(placed.extent.shards().map(|(holder, _)| holder).next())
         .unwrap_or(node.config.node);

@@ -44,7 +44,7 @@ impl Protection {
 /// How busy and how full a holder said it was.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Load {
-    /// Shard bytes that it has been offered and not yet written.
+    /// Shard bytes that it has been offered, and has no room for yet.
     pub backlog_bytes: u64,
     pub full_percent: u8,
 }

@@ -6,12 +6,12 @@
 
 use std::ops::Range;
 
-use bytes::{Buf, Bytes};
-use saltpan_codec::{Decoder, FRAME_BYTES};
+use bytes::Bytes;
+use saltpan_codec::FRAME_BYTES;
 use saltpan_proto::BLOCK_BYTES;
 use saltpan_runtime::Buffer;
 
-use super::{Compressed, Compressor, FetchError};
+use super::{Compressed, Compressor, Fetched};
 
 /// A block's worth of slots is then whole pages, so that blocks still start where shards do.
 const SLOT_STEP_BYTES: usize = 256;
@@ -65,90 +65,6 @@ impl Stored {
     }
 }
 
-/// Some bytes of an extent, still as they were stored, so that they can be decoded straight into
-/// the place where they are wanted.
-pub(crate) struct Fetched {
-    /// The last first. They start with the first byte that is wanted, or with its slot.
-    parts: Vec<Bytes>,
-    slot_bytes: Option<u32>,
-    extent_len: usize,
-    wanted: Range<usize>,
-}
-
-impl Fetched {
-    pub fn new(
-        mut parts: Vec<Bytes>,
-        slot_bytes: Option<u32>,
-        extent_len: u64,
-        wanted: Range<u64>,
-    ) -> Self {
-        parts.reverse();
-        let wanted = wanted.start as usize..wanted.end as usize;
-        Self { parts, slot_bytes, extent_len: extent_len as usize, wanted }
-    }
-
-    pub fn verbatim(bytes: Bytes) -> Self {
-        let len = bytes.len() as u64;
-        Self::new(vec![bytes], None, len, 0..len)
-    }
-
-    pub fn into_bytes(mut self) -> Result<Bytes, FetchError> {
-        if self.slot_bytes.is_none() {
-            return Ok(self.take(self.wanted.len()));
-        }
-        let mut plain = Buffer::new(self.wanted.len());
-        self.copy_to(&mut plain)?;
-        Ok(plain.freeze())
-    }
-
-    /// `out` is as long as the bytes that were wanted.
-    pub fn copy_to(mut self, out: &mut [u8]) -> Result<(), FetchError> {
-        let Some(slot_bytes) = self.slot_bytes else {
-            self.take_into(out);
-            return Ok(());
-        };
-        let (mut decoder, wanted) = (Decoder::default(), self.wanted.clone());
-        for start in (wanted.start - wanted.start % FRAME_BYTES..wanted.end).step_by(FRAME_BYTES) {
-            let frame = start..self.extent_len.min(start + FRAME_BYTES);
-            let part = frame.start.max(wanted.start)..frame.end.min(wanted.end);
-            let out = &mut out[part.start - wanted.start..part.end - wanted.start];
-            let slot = self.take(slot_bytes as usize);
-            let mut decode = |into: &mut [u8]| {
-                decoder.decode(&mut &slot[..], into).ok_or_else(FetchError::undecodable)
-            };
-            if part == frame {
-                decode(out)?;
-            } else {
-                let mut whole = Buffer::new(frame.len());
-                decode(&mut whole)?;
-                out.copy_from_slice(&whole[part.start - start..part.end - start]);
-            }
-        }
-        Ok(())
-    }
-
-    /// The next stored bytes, copied only if they lie in several parts.
-    fn take(&mut self, len: usize) -> Bytes {
-        self.parts.pop_if(|part| part.is_empty());
-        if let Some(part) = self.parts.last_mut().filter(|part| part.len() >= len) {
-            return part.split_to(len);
-        }
-        let mut joined = Buffer::new(len);
-        self.take_into(&mut joined);
-        joined.freeze()
-    }
-
-    fn take_into(&mut self, mut out: &mut [u8]) {
-        while !out.is_empty() {
-            let part = self.parts.last_mut().expect("a fetch gives every byte asked for");
-            let (front, rest) = out.split_at_mut(part.len().min(out.len()));
-            part.copy_to_slice(front);
-            self.parts.pop_if(|part| part.is_empty());
-            out = rest;
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use futures::executor::block_on;
@@ -186,9 +102,12 @@ mod tests {
             let from = from % len;
             let wanted = from..from + 1 + to % (len - from);
             let stored = compress(plain.clone());
-            let mut fetched = stored.read(wanted.start as u64..wanted.end as u64);
-            fetched.parts =
-                fetched.parts[0].chunks(part_bytes).rev().map(Bytes::copy_from_slice).collect();
+            let slot_bytes = stored.slot_bytes.map(|bytes| bytes as usize);
+            let first = slot_bytes.map_or(from, |slot_bytes| from / FRAME_BYTES * slot_bytes);
+            let parts = stored.bytes[first..].chunks(part_bytes).map(Bytes::copy_from_slice).collect();
+            let bytes = wanted.start as u64..wanted.end as u64;
+            prop_assert!(stored.read(bytes.clone()).into_bytes().unwrap() == plain[wanted.clone()]);
+            let fetched = Fetched::new(parts, stored.slot_bytes, stored.len, bytes);
             prop_assert_eq!(fetched.into_bytes().ok(), Some(plain.slice(wanted)));
         }
     }

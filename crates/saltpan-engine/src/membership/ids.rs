@@ -1,0 +1,64 @@
+//! The transaction ids that this node gives out, and whose each one is while its job runs.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use saltpan_proto::{Life, NodeId, TxnId};
+use serde::{Deserialize, Serialize};
+
+/// What a node knows of an id of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Issued {
+    NotYet,
+    /// To a job that is running, for this user or for the pool itself.
+    To(Option<u32>),
+    /// The job has ended, or was of another life.
+    Earlier,
+}
+
+#[derive(Default)]
+pub(crate) struct Ids(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// The life and the sequence of the last id that can commit.
+    last: (Life, u64),
+    /// The jobs that have not ended, each with its user.
+    running: BTreeMap<TxnId, Option<u32>>,
+    read_only_count: u64,
+}
+
+impl Ids {
+    /// The next id for a job that can commit, in `life` or a later one. It is `uid`'s until retired.
+    pub fn next(&self, node: NodeId, life: Life, uid: Option<u32>) -> TxnId {
+        let mut state = self.0.lock();
+        let (last_life, last_sequence) = state.last;
+        state.last = if life > last_life { (life, 1) } else { (last_life, last_sequence + 1) };
+        let id = TxnId { node, life: state.last.0, sequence: state.last.1 };
+        state.running.insert(id, uid);
+        id
+    }
+
+    /// The next id for a transaction that the directory never hears of.
+    pub fn next_read_only(&self, node: NodeId, life: Option<Life>) -> TxnId {
+        let mut state = self.0.lock();
+        let sequence = TxnId::FIRST_READ_ONLY + state.read_only_count;
+        state.read_only_count += 1;
+        TxnId { node, life: life.unwrap_or_default(), sequence }
+    }
+
+    pub fn retire(&self, id: TxnId) {
+        self.0.lock().running.remove(&id);
+    }
+
+    /// What is known of `id`, now that the node is in `life`.
+    pub fn issued(&self, id: TxnId, life: Option<Life>) -> Issued {
+        let state = self.0.lock();
+        match state.running.get(&id) {
+            _ if life != Some(id.life) => Issued::Earlier,
+            Some(&uid) => Issued::To(uid),
+            None if (id.life, id.sequence) > state.last => Issued::NotYet,
+            None => Issued::Earlier,
+        }
+    }
+}

@@ -1,0 +1,236 @@
+//! One attempt to read an extent: from the holder of each part, from another copy, or by decoding.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::{join_all, try_join_all};
+use futures::stream::FuturesUnordered;
+use saltpan_proto::{BLOCK_BYTES, Extent, NodeId};
+
+use super::peer::{self, Failure, SMALL_BYTES};
+use super::{Location, Urgency, coding};
+use crate::budget::Reservation;
+use crate::node::Node;
+
+/// How much of each shard a read of a whole extent takes at a time.
+const STRIPE_BYTES: u64 = BLOCK_BYTES / 2;
+
+/// How likely a holder is to fail a read.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Doubt {
+    None,
+    /// It has just failed a call.
+    Suspect,
+    OutOfService,
+}
+
+/// Goes by one idea of where the extent is.
+pub(super) struct Reader<'a> {
+    pub node: &'a Arc<Node>,
+    pub location: &'a Arc<Location>,
+    pub extent: &'a Extent,
+    pub urgency: Urgency,
+}
+
+impl Reader<'_> {
+    /// The stored bytes behind some `bytes` of the extent, in parts.
+    pub async fn read(&self, bytes: Range<u64>) -> Result<Vec<Bytes>, Failure> {
+        let parts = parts_of(self.extent, self.extent.stored(bytes));
+        let reads: Vec<_> = parts.map(|(position, part)| self.read_part(position, part)).collect();
+        try_join_all(reads).await
+    }
+
+    async fn read_part(&self, position: usize, part: Range<u64>) -> Result<Bytes, Failure> {
+        if self.extent.layout.data == 1 {
+            return self.read_any_copy(part).await;
+        }
+        let doubted = self.doubt(position) != Doubt::None;
+        if !doubted && let Ok(bytes) = self.read_alone(position, part.clone()).await {
+            return Ok(bytes);
+        }
+        self.note_detour();
+        match self.rebuild(position, part.clone()).await {
+            Err(_) if doubted => self.read_alone(position, part).await,
+            result => result,
+        }
+    }
+
+    async fn read_any_copy(&self, part: Range<u64>) -> Result<Bytes, Failure> {
+        for position in self.by_preference() {
+            if let Ok(bytes) = self.read_alone(position, part.clone()).await {
+                return Ok(bytes);
+            }
+            self.note_detour();
+        }
+        Err(Failure::Absent)
+    }
+
+    async fn read_alone(&self, position: usize, part: Range<u64>) -> Result<Bytes, Failure> {
+        let len = part.end - part.start;
+        let _room =
+            if len > SMALL_BYTES { Some(self.node.fetching.reserve(len).await) } else { None };
+        self.read_shard(position, part).await
+    }
+
+    async fn rebuild(&self, wanted: usize, part: Range<u64>) -> Result<Bytes, Failure> {
+        let layout = self.extent.layout;
+        let aligned = part.start - part.start % coding::SYMBOL_BYTES
+            ..part.end.next_multiple_of(coding::SYMBOL_BYTES);
+        let _room = self.room_to_decode(&aligned).await;
+        let others = self.by_preference().into_iter().filter(|&position| position != wanted);
+        let others = self.read_enough(others, &aligned).await?;
+        self.node.count("degraded_read_bytes", part.end - part.start);
+        let skip = (part.start - aligned.start) as usize;
+        Ok(coding::rebuild(layout, &[wanted], &others)[0]
+            .slice(skip..skip + (part.end - part.start) as usize))
+    }
+
+    /// All of a coded extent. Reading shard by shard would fetch the others again for each one
+    /// that is missing.
+    pub async fn read_stripes(&self, whole: &mut [u8]) -> Result<(), Failure> {
+        let (data, shard_bytes) = (usize::from(self.extent.layout.data), self.extent.shard_bytes());
+        let mut order = self.by_preference();
+        order.sort_by_cached_key(|&position| (self.doubt(position), position >= data));
+        for start in (0..shard_bytes).step_by(STRIPE_BYTES as usize) {
+            let part = start..shard_bytes.min(start + STRIPE_BYTES);
+            let _room = self.room_to_decode(&part).await;
+            let mut parts = self.read_enough(order.iter().copied(), &part).await?;
+            let missing: Vec<_> =
+                (0..data).filter(|&wanted| parts.iter().all(|&(got, _)| got != wanted)).collect();
+            if !missing.is_empty() {
+                let rebuilt = coding::rebuild(self.extent.layout, &missing, &parts);
+                parts.extend(missing.into_iter().zip(rebuilt));
+            }
+            // Parity and padding lie past the end.
+            for (position, bytes) in parts {
+                let at = whole.len().min(position * shard_bytes as usize + start as usize);
+                let len = bytes.len().min(whole.len() - at);
+                whole[at..at + len].copy_from_slice(&bytes[..len]);
+            }
+        }
+        Ok(())
+    }
+
+    async fn room_to_decode(&self, part: &Range<u64>) -> Reservation {
+        let shards = u64::from(self.extent.layout.data) + 1;
+        self.node.fetching.reserve((part.end - part.start) * shards).await
+    }
+
+    /// The same part of as many shards as decoding takes: the first of `untried` that answer.
+    async fn read_enough(
+        &self,
+        mut untried: impl Iterator<Item = usize>,
+        part: &Range<u64>,
+    ) -> Result<Vec<(usize, Bytes)>, Failure> {
+        let needed = usize::from(self.extent.layout.data);
+        let read = |position| async move {
+            self.read_shard(position, part.clone()).await.map(|bytes| (position, bytes))
+        };
+        let mut reads: FuturesUnordered<_> = untried.by_ref().take(needed).map(read).collect();
+        let mut parts = Vec::new();
+        while let Some(result) = reads.next().await {
+            match result {
+                Ok(part) => parts.push(part),
+                Err(failure) => reads.push(read(untried.next().ok_or(failure)?)),
+            }
+        }
+        if parts.len() < needed { Err(Failure::Absent) } else { Ok(parts) }
+    }
+
+    async fn read_shard(&self, position: usize, part: Range<u64>) -> Result<Bytes, Failure> {
+        let holder = self.holder(position).ok_or(Failure::Absent)?;
+        let name = self.extent.layout.shard_name(self.extent.id, position);
+        peer::read(self.node, holder, name, part, self.urgency).await
+    }
+
+    /// The first run of these `bytes` of the extent that is on no live node. One that is joining
+    /// counts as live: it will soon say what it holds.
+    pub fn first_lost(&self, bytes: &Range<u64>) -> Option<Range<u64>> {
+        first_unreadable(self.extent, bytes, |holder| self.node.roster.has_lease(holder))
+    }
+
+    /// Whether every live holder answers, and too few of them still have their shards to give these
+    /// `bytes` of the extent. A read that failed does not show that: they may just have come back.
+    pub async fn finds_deleted(&self, bytes: &Range<u64>) -> bool {
+        let start = self.extent.stored(bytes.clone()).start % self.extent.shard_bytes();
+        let probes = (0..self.extent.holders.len()).filter_map(|position| {
+            let holder =
+                self.holder(position).filter(|&holder| self.node.roster.has_lease(holder))?;
+            Some(async move { (holder, self.read_shard(position, start..start + 1).await) })
+        });
+        let answers = BTreeMap::from_iter(join_all(Vec::from_iter(probes)).await);
+        let has_shard = |holder| answers.get(&holder).is_some_and(Result::is_ok);
+        answers.values().all(|answer| *answer != Err(Failure::Unresponsive))
+            && first_unreadable(self.extent, bytes, has_shard).is_some()
+    }
+
+    /// The positions that have holders: the trusted first, this node before others, and the rest
+    /// in an order that differs from reader to reader.
+    fn by_preference(&self) -> Vec<usize> {
+        let mut positions: Vec<_> = (0..self.extent.holders.len())
+            .filter(|&position| self.holder(position).is_some())
+            .collect();
+        let turn = self.node.config.node.0 as usize % positions.len().max(1);
+        positions.rotate_left(turn);
+        positions.sort_by_cached_key(|&position| (self.doubt(position), !self.is_local(position)));
+        positions
+    }
+
+    fn doubt(&self, position: usize) -> Doubt {
+        let (roster, now) = (&self.node.roster, self.node.host.now());
+        match self.holder(position) {
+            Some(_) if self.is_local(position) => Doubt::None,
+            Some(holder) if roster.serves(holder) => {
+                if roster.is_suspect(holder, now) {
+                    Doubt::Suspect
+                } else {
+                    Doubt::None
+                }
+            }
+            _ => Doubt::OutOfService,
+        }
+    }
+
+    fn holder(&self, position: usize) -> Option<NodeId> {
+        self.extent.holders[position].map(|holder| holder.node)
+    }
+
+    fn is_local(&self, position: usize) -> bool {
+        self.holder(position) == Some(self.node.config.node)
+    }
+
+    /// A holder had to be worked round. If that goes on, repair may have moved its shard.
+    fn note_detour(&self) {
+        if self.location.claim_refresh(self.node.host.now()) {
+            let (node, location) = (self.node.clone(), self.location.clone());
+            self.node.host.spawn(async move { drop(location.refresh(&node).await) });
+        }
+    }
+}
+
+/// Cuts a range of stored bytes into ranges of its data shards, none longer than a block.
+fn parts_of(extent: &Extent, bytes: Range<u64>) -> impl Iterator<Item = (usize, Range<u64>)> {
+    let shard_bytes = extent.shard_bytes();
+    let mut next = bytes.start;
+    std::iter::from_fn(move || {
+        (next < bytes.end).then(|| {
+            let (position, start) = (next / shard_bytes, next % shard_bytes);
+            let len = (shard_bytes - start).min(bytes.end - next).min(BLOCK_BYTES);
+            next += len;
+            (position as usize, start..start + len)
+        })
+    })
+}
+
+/// The first run of an extent's `bytes` that the holders which are `reachable` cannot give.
+fn first_unreadable(
+    extent: &Extent,
+    bytes: &Range<u64>,
+    reachable: impl Fn(NodeId) -> bool,
+) -> Option<Range<u64>> {
+    let clip = |run: Range<u64>| run.start.max(bytes.start)..run.end.min(bytes.end);
+    extent.unreadable(reachable).into_iter().map(clip).find(|run| !run.is_empty())
+}
