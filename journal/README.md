@@ -25,7 +25,6 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
 | [compression](compression.md) | How are numeric fields made smaller, cheaply and without loss? |
 | [placement](placement.md) | Where do shards go, so that storms spread and few triple losses matter? |
-| [placement](placement.md) | Where do shards go, so that storms are even and triple losses harmless? |
 | [storm](storm.md) | What happens when 1,000 writers end at once? |
 | [hot-reads](hot-reads.md) | How do all nodes read one fresh range? |
 | [network](network.md) | How do nodes prove the key, share sockets, and tell busy from frozen? |
@@ -39,7 +38,6 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |
 | [eviction](eviction.md) | What is evicted, when LRU hits nothing? |
 | [pooled-memory](pooled-memory.md) | How does a job use the memory of idle nodes? |
-| [hot-reads](hot-reads.md) | What if every node reads one fresh range at once? |
 | [numpy-temporaries](numpy-temporaries.md) | Where does `x.std()` put its temporary? |
 
 ## Tools
