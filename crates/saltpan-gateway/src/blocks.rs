@@ -44,6 +44,15 @@ impl Block {
         empty.is_some().then_some(Filling { block: self, empty })
     }
 
+    /// Fills it with bytes that are at hand, unless somebody else does.
+    pub async fn fill_with(&self, bytes: &[u8]) -> io::Result<()> {
+        if let Some(mut filling) = self.claim_fill().await {
+            filling.frame().write(self.bytes.start, bytes)?;
+            filling.finish();
+        }
+        Ok(())
+    }
+
     /// Counts it as a prefetch, and as a wasted one if it is evicted before `mark_used`.
     pub fn mark_prefetched(&self, account: &Arc<Account>) {
         account.add(Figure::PrefetchedBlocks, 1);
@@ -155,7 +164,8 @@ impl Blocks {
         Self { host, memory_bytes, cache: Mutex::new(Cache::new(0)), arenas: Mutex::default() }
     }
 
-    /// A user's arena, or that of the compressed blocks and those kept for peers, which no program is ever given.
+    /// A user's arena. With no user, the node's own: it holds compressed blocks and those kept for
+    /// peers, and no program is ever given it.
     pub fn arena(&self, uid: Option<u32>) -> io::Result<Arc<Arena>> {
         let mut arenas = self.arenas.lock();
         if let Some(arena) = arenas.get(&uid).and_then(Weak::upgrade) {

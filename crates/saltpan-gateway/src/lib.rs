@@ -7,6 +7,8 @@
 
 mod account;
 mod blocks;
+mod config;
+mod gateway;
 mod keeper;
 mod programs;
 mod session;
@@ -15,52 +17,19 @@ mod strangers;
 mod tiers;
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use saltpan_engine::Engine;
-use saltpan_proto::PoolId;
 use saltpan_runtime::Disk;
 use tokio::net::UnixListener;
 use tokio::task::JoinSet;
 
-use crate::account::Account;
-use crate::blocks::Blocks;
-use crate::keeper::Keeper;
-use crate::programs::Programs;
-use crate::strangers::Strangers;
-use crate::tiers::Tiers;
+pub use crate::config::GatewayConfig;
+use crate::gateway::Gateway;
 
 /// How long to wait when a connection cannot be accepted, as for want of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
-
-/// What a gateway needs to know.
-#[derive(Clone, Debug)]
-pub struct GatewayConfig {
-    /// The pool that the node belongs to.
-    pub pool: PoolId,
-    /// The one budget of the node and its programs.
-    pub memory_bytes: u64,
-    /// The cgroup in which the kernel enforces that budget. Without one, the gateway adds up the
-    /// resident memory of the node and of the programs that are connected.
-    pub cgroup: Option<PathBuf>,
-    /// The most flash to spend on disposable copies of other nodes' blocks. Zero makes none.
-    pub flash_cache_bytes: u64,
-    /// Whether blocks that do not all fit in memory are kept there compressed.
-    pub compress: bool,
-}
-
-/// What all sessions share.
-struct Gateway {
-    config: GatewayConfig,
-    engine: Engine,
-    blocks: Arc<Blocks>,
-    tiers: Tiers,
-    programs: Arc<Programs>,
-    strangers: Arc<Strangers>,
-    account: Arc<Account>,
-}
 
 /// Serves programs until the future is dropped, which ends every session. Fails only at the start.
 pub async fn serve(
@@ -69,15 +38,8 @@ pub async fn serve(
     cache_disk: Arc<dyn Disk>,
     config: GatewayConfig,
 ) -> io::Result<()> {
-    let host = engine.host().clone();
-    let blocks = Arc::new(Blocks::new(host.clone(), config.memory_bytes));
-    let programs = Arc::new(Programs::default());
-    let _keeper = Keeper::start(&config, host.clone(), blocks.clone(), programs.clone())?;
-    let tiers = Tiers::start(&engine, &blocks, cache_disk, &config).await;
-    let account = Arc::new(Account::of_node(host.metrics()));
-    let strangers = Arc::default();
-    let gateway = Arc::new(Gateway { config, engine, blocks, tiers, programs, strangers, account });
-
+    let (gateway, _keeper) = Gateway::start(engine, cache_disk, config).await?;
+    let gateway = Arc::new(gateway);
     let mut sessions = JoinSet::new();
     loop {
         tokio::select! {

@@ -101,6 +101,7 @@ impl Register {
 /// A program's place in the register, until it is dropped.
 pub(crate) struct Attachment {
     programs: Arc<Programs>,
+    /// No other connection of this node has had it.
     pub number: u64,
     pub allowance: watch::Receiver<Allowance>,
 }

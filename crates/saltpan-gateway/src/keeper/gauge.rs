@@ -8,8 +8,8 @@ use saltpan_memory::Usage;
 use saltpan_proto::PAGE_BYTES;
 
 use super::cgroup::Cgroup;
-use crate::GatewayConfig;
 use crate::blocks::Blocks;
+use crate::config::GatewayConfig;
 use crate::programs::Programs;
 
 /// Asks the cgroup if there is one, and otherwise adds up processes.

@@ -16,8 +16,8 @@ use saltpan_runtime::{Buffer, Counter, Host};
 
 pub(crate) use self::cgroup::contains_process;
 use self::gauge::Gauge;
-use crate::GatewayConfig;
 use crate::blocks::Blocks;
+use crate::config::GatewayConfig;
 use crate::programs::Programs;
 
 /// Blocks freed between two measurements.

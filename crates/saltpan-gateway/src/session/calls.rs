@@ -3,19 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{self, BoxFuture};
+use futures::{FutureExt, future};
 use saltpan_proto::local::{Call, Reply};
 use saltpan_proto::{Error, Result};
 use tokio_util::sync::CancellationToken;
 
-use super::{Session, reading, transaction, writing};
-
-/// The rest of a call, which runs beside the others.
-pub(super) type Work = BoxFuture<'static, Result<Reply>>;
-
-/// How long any begin is given to reach the directory.
-const LEAST_BEGIN_MS: u64 = 2_000;
+use super::state::Session;
+use super::work::{Work, until_cancelled, with_timeout};
+use super::{beginning, reading, writing};
 
 /// Whether a call may wait for long, and so can be cancelled.
 pub(super) fn waits(call: &Call) -> bool {
@@ -27,19 +22,9 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
     let shared = session.clone();
     let started = match call {
         Call::Begin { txn, ranges, at, timeout_ms, thread } => {
-            // The pool's own work is not waiting for locks, so a timeout of 0 takes free ones.
-            let in_all_ms = timeout_ms.map(|timeout_ms| timeout_ms.max(LEAST_BEGIN_MS));
-            transaction::begin(
-                shared,
-                txn,
-                ranges,
-                at,
-                thread,
-                timeout_ms.map(Duration::from_millis),
-            )
-            .map(|work| with_timeout(work, in_all_ms, "for its locks"))
+            beginning::begin(shared, txn, ranges, at, thread, timeout_ms)
         }
-        Call::BeginSpill { txn, bytes } => transaction::begin_spill(&shared, txn, bytes),
+        Call::BeginSpill { txn, bytes } => beginning::begin_spill(&shared, txn, bytes),
         Call::Borrow { range, block, ahead } => reading::borrow(shared, range, block, ahead),
         Call::Load { range, packed, slot } => reading::load(shared, range, packed, slot),
         Call::Store { range, packed, slot } => writing::store(shared, range, packed, slot),
@@ -67,20 +52,6 @@ pub(super) fn turn_down(session: &Session, call: &Call, error: &Error) {
     {
         txn.spoil(error);
     }
-}
-
-pub(super) fn until_cancelled(work: Work, cancel: CancellationToken, why: &'static str) -> Work {
-    let cancelled = move || Err(Error::Unavailable(why.into()));
-    async move { cancel.run_until_cancelled(work).await.unwrap_or_else(cancelled) }.boxed()
-}
-
-fn with_timeout(work: Work, timeout_ms: Option<u64>, what_for: &'static str) -> Work {
-    let Some(timeout_ms) = timeout_ms else { return work };
-    let timed_out = move |_| {
-        Err(Error::Unavailable(format!("the call timed out after {timeout_ms} ms {what_for}")))
-    };
-    let timed = tokio::time::timeout(Duration::from_millis(timeout_ms), work);
-    timed.map(move |answer| answer.unwrap_or_else(timed_out)).boxed()
 }
 
 /// The calls that belong to no transaction.

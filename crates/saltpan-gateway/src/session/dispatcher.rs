@@ -18,7 +18,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use super::{Session, calls, wire};
+use super::state::Session;
+use super::{calls, wire};
 use crate::programs::Allowance;
 
 /// A call counts as one unit in flight, and one more for each of these in its frame.

@@ -1,15 +1,22 @@
 //! One program's connection, from its greeting to its end.
+//!
+//! The `dispatcher` moves its messages, and `calls` hands each to `beginning`, `reading` or
+//! `writing`. Those work on the connection's `state`.
 
+mod beginning;
 mod calls;
 mod credentials;
 mod dispatcher;
 mod loans;
 mod range;
 mod reading;
+mod request;
+mod state;
 mod tickets;
 mod transaction;
 mod turns;
 mod wire;
+mod work;
 mod writing;
 
 use std::io;
@@ -18,35 +25,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltpan_proto::local::{Call, PROTOCOL, Reply, ToNode, ToProgram};
-use saltpan_proto::{Error, Result, User};
+use saltpan_proto::{Error, Result};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 
-use self::loans::Loans;
-use self::tickets::Tickets;
-use self::transaction::Transactions;
-use crate::account::Account;
-use crate::programs::{Attachment, Program};
-use crate::shared_memory::{Arena, Workspace};
-use crate::{Gateway, keeper};
+use self::state::Session;
+use crate::gateway::Gateway;
 
 const MAX_GREETING_BYTES: usize = 256;
 /// A stranger that says nothing holds a descriptor no longer than this.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// What the calls of one connection share.
-struct Session {
-    gateway: Arc<Gateway>,
-    user: User,
-    pid: u32,
-    arena: Arc<Arena>,
-    workspace: Arc<Workspace>,
-    attachment: Attachment,
-    account: Arc<Account>,
-    loans: Loans,
-    tickets: Tickets,
-    transactions: Transactions,
-}
 
 /// Serves a connection. When it ends, for whatever reason, its transactions are aborted.
 pub(crate) async fn run(gateway: Arc<Gateway>, mut socket: UnixStream) {
@@ -102,42 +90,5 @@ fn check_greeting(call: &Call) -> Result<()> {
              install the version of saltpan that the node runs"
         ))),
         _ => Err(Error::BadValue("a connection must start with Hello".into())),
-    }
-}
-
-impl Session {
-    fn new(gateway: Arc<Gateway>, user: User, pid: u32) -> Result<Self> {
-        let unavailable =
-            |error| Error::Unavailable(format!("the node cannot make shared memory: {error}"));
-        let arena = gateway.blocks.arena(Some(user.uid)).map_err(unavailable)?;
-        let workspace = Arc::new(Workspace::new().map_err(unavailable)?);
-        let cgroup = gateway.config.cgroup.as_deref();
-        let in_cgroup = cgroup.is_some_and(|dir| keeper::contains_process(dir, pid));
-        let program = Program { uid: user.uid, pid, in_cgroup, workspace: workspace.clone() };
-        Ok(Self {
-            attachment: gateway.programs.attach(program)?,
-            account: Arc::new(Account::of_connection(gateway.account.clone())),
-            loans: Loans::default(),
-            tickets: Tickets::default(),
-            transactions: Transactions::default(),
-            gateway,
-            user,
-            pid,
-            arena,
-            workspace,
-        })
-    }
-
-    fn allowance(&self) -> u32 {
-        self.attachment.allowance.borrow().slots
-    }
-
-    /// The node frees no page of a workspace, so it touches none in one that has outgrown all reason.
-    fn workspace_slot(&self, slot: u32) -> Result<crate::shared_memory::Slot> {
-        if self.workspace.resident_bytes() > self.gateway.config.memory_bytes {
-            let advice = "the workspace is larger than the node's memory; keep to the allowance";
-            return Err(Error::Unavailable(advice.into()));
-        }
-        self.workspace.slot(slot)
     }
 }

@@ -16,12 +16,23 @@ use crate::tiers::Compressor;
 /// A range of fewer blocks is a small read, not a sweep.
 const MIN_SWEPT_BLOCKS: u64 = 3;
 
+/// What the program declared that it would do with a range.
+#[derive(Clone, Copy)]
+pub(super) struct RangeUse {
+    pub hints: Hints,
+    pub writable: bool,
+    /// False for appends and temporaries, whose bytes have no place in an array yet.
+    pub placed: bool,
+}
+
 pub(super) struct OpenRange {
     pub grid: BlockGrid,
     pub writable: bool,
     pub turns: Arc<Turns>,
     pub compressor: Compressor,
     hints: Hints,
+    /// The same whenever this user declares these bytes this way, so that sweeps are recognised
+    /// across transactions.
     identity: u64,
     /// Where its first block lies, if its blocks are on the array's own grid.
     first_place: Option<Place>,
@@ -31,14 +42,9 @@ pub(super) struct OpenRange {
 }
 
 impl OpenRange {
-    /// `placed` is false for appends and temporaries, whose bytes have no place in an array yet.
-    pub fn new(
-        uid: u32,
-        (number, opened): (usize, &Opened),
-        hints: Hints,
-        writable: bool,
-        placed: bool,
-    ) -> Self {
+    /// The transaction's range of this `number`.
+    pub fn new(uid: u32, number: usize, opened: &Opened, usage: RangeUse) -> Self {
+        let RangeUse { hints, writable, placed } = usage;
         let Opened { array, selection, .. } = opened;
         let mut hasher = DefaultHasher::new();
         (uid, array.id, selection, writable).hash(&mut hasher);

@@ -3,25 +3,20 @@
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
-use futures::{FutureExt, future};
 use parking_lot::Mutex;
-use saltpan_engine::{BeginRequest, Transaction};
-use saltpan_proto::directory::LockOwner;
-use saltpan_proto::local::{Handle, Hints, RangeRef, Reply};
-use saltpan_proto::{Declared, Error, Intent, Result, Version};
+use saltpan_engine::Transaction;
+use saltpan_proto::local::{Handle, RangeRef};
+use saltpan_proto::{Error, Result};
 use tokio_util::sync::CancellationToken;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Session;
-use super::calls::{Work, until_cancelled};
 use super::range::OpenRange;
+use super::work::{Work, until_cancelled};
 use crate::blocks::Blocks;
 
 /// Open ones, and ended ones whose views are still about.
 const MAX_TRANSACTIONS: usize = 16_384;
-const FORGOTTEN: &str = "the transaction was forgotten";
+pub(super) const FORGOTTEN: &str = "the transaction was forgotten";
 
 /// A transaction that has begun. Dropping the last reference aborts it, and unpins its version.
 pub(super) struct OpenTxn {
@@ -67,9 +62,23 @@ struct Entry {
 }
 
 #[derive(Default)]
-pub(super) struct Transactions(Mutex<HashMap<Handle, Entry>>);
+pub(super) struct Transactions(Arc<Mutex<HashMap<Handle, Entry>>>);
 
 impl Transactions {
+    /// Takes a handle for a begin that is under way.
+    pub fn reserve(&self, handle: Handle) -> Result<Reservation> {
+        let mut entries = self.0.lock();
+        if entries.contains_key(&handle) {
+            return Err(Error::BadValue(format!("transaction handle {handle} is in use")));
+        } else if entries.len() >= MAX_TRANSACTIONS {
+            let advice = "the program holds too many transactions; drop the views of old ones";
+            return Err(Error::Unavailable(advice.into()));
+        }
+        let forgotten = CancellationToken::new();
+        entries.insert(handle, Entry { forgotten: forgotten.clone(), open: None });
+        Ok(Reservation { entries: self.0.clone(), handle, forgotten })
+    }
+
     pub fn get(&self, handle: Handle) -> Result<Arc<OpenTxn>> {
         let open = self.0.lock().get(&handle).and_then(|entry| entry.open.clone());
         open.ok_or_else(|| Error::BadValue(format!("this connection has no transaction {handle}")))
@@ -97,49 +106,33 @@ impl Transactions {
     }
 }
 
-/// A handle that is taken by a begin under way. It is free again if the begin fails or is dropped.
-struct Beginning {
-    session: Arc<Session>,
+/// A handle that is taken. It is free again if this is dropped before it is filled.
+pub(super) struct Reservation {
+    entries: Arc<Mutex<HashMap<Handle, Entry>>>,
     handle: Handle,
-    forgotten: CancellationToken,
+    pub forgotten: CancellationToken,
 }
 
-impl Beginning {
-    fn new(session: Arc<Session>, handle: Handle) -> Result<Self> {
-        let forgotten = CancellationToken::new();
-        let mut entries = session.transactions.0.lock();
-        if entries.contains_key(&handle) {
-            return Err(Error::BadValue(format!("transaction handle {handle} is in use")));
-        } else if entries.len() >= MAX_TRANSACTIONS {
-            let advice = "the program holds too many transactions; drop the views of old ones";
-            return Err(Error::Unavailable(advice.into()));
-        }
-        entries.insert(handle, Entry { forgotten: forgotten.clone(), open: None });
-        drop(entries);
-        Ok(Self { session, handle, forgotten })
-    }
-
-    /// Each range comes with its hints, whether it is writable, and whether it has a place.
-    fn finish(self, engine: Transaction, kinds: &[(Hints, bool, bool)]) -> Result<Reply> {
-        let ranges = engine.ranges().iter().enumerate().zip(kinds).map(
-            |(opened, &(hints, writable, placed))| {
-                OpenRange::new(self.session.user.uid, opened, hints, writable, placed)
-            },
-        );
-        let (id, version) = (engine.id(), engine.version());
-        let begun = Reply::Begun { id, version, ranges: engine.ranges().to_vec() };
+impl Reservation {
+    /// Makes the handle stand for a transaction, unless it was forgotten meanwhile.
+    pub fn fill(
+        self,
+        engine: Transaction,
+        ranges: Vec<OpenRange>,
+        blocks: Arc<Blocks>,
+    ) -> Result<()> {
         let txn = OpenTxn {
-            ranges: ranges.collect(),
             engine,
+            ranges,
             committing: AtomicBool::new(false),
             spoilt: OnceLock::new(),
             forgotten: self.forgotten.clone(),
-            blocks: self.session.gateway.blocks.clone(),
+            blocks,
         };
-        let mut entries = self.session.transactions.0.lock();
+        let mut entries = self.entries.lock();
         let entry = entries.get_mut(&self.handle).filter(|entry| self.owns(entry));
         entry.ok_or_else(|| Error::Unavailable(FORGOTTEN.into()))?.open = Some(Arc::new(txn));
-        Ok(begun)
+        Ok(())
     }
 
     fn owns(&self, entry: &Entry) -> bool {
@@ -147,68 +140,11 @@ impl Beginning {
     }
 }
 
-impl Drop for Beginning {
+impl Drop for Reservation {
     fn drop(&mut self) {
-        let mut entries = self.session.transactions.0.lock();
+        let mut entries = self.entries.lock();
         if entries.get(&self.handle).is_some_and(|entry| self.owns(entry)) {
             entries.remove(&self.handle);
         }
-    }
-}
-
-pub(super) fn begin(
-    session: Arc<Session>,
-    handle: Handle,
-    ranges: Vec<(Declared, Hints)>,
-    at: Option<Version>,
-    thread: u64,
-    lock_wait: Option<Duration>,
-) -> Result<Work> {
-    let beginning = Beginning::new(session.clone(), handle)?;
-    let kinds: Vec<_> = ranges
-        .iter()
-        .map(|(Declared { intent, .. }, hints)| {
-            (*hints, intent.writes(), !matches!(intent, Intent::Append(_)))
-        })
-        .collect();
-    let request = BeginRequest {
-        user: session.user.clone(),
-        owner: lock_owner(session.pid, session.attachment.number, thread),
-        ranges: ranges.into_iter().map(|(declared, _)| declared).collect(),
-        at,
-    };
-    let forgotten = beginning.forgotten.clone();
-    let work = async move {
-        beginning.finish(session.gateway.engine.begin_within(request, lock_wait).await?, &kinds)
-    };
-    Ok(until_cancelled(work.boxed(), forgotten, FORGOTTEN))
-}
-
-pub(super) fn begin_spill(session: &Arc<Session>, handle: Handle, bytes: u64) -> Result<Work> {
-    let beginning = Beginning::new(session.clone(), handle)?;
-    let txn = session.gateway.engine.spill(bytes)?;
-    Ok(future::ready(beginning.finish(txn, &[(Hints::default(), true, false)])).boxed())
-}
-
-/// Programs number their own threads, and one that has two connections is still one owner.
-///
-/// The kernel gives a pid of 0 for every program outside the node's pid namespace. Those can be
-/// told apart only by their connections.
-fn lock_owner(pid: u32, connection: u64, thread: u64) -> LockOwner {
-    let program = if pid == 0 { !connection } else { pid.into() };
-    LockOwner { pid, thread: xxh3_64_with_seed(&thread.to_le_bytes(), program) }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn equal_thread_numbers_are_one_owner_only_within_one_program() {
-        let owner = |pid, connection| lock_owner(pid, connection, 1).thread;
-        assert_eq!(owner(7, 0), owner(7, 1));
-        assert_ne!(owner(7, 0), owner(8, 0));
-        assert_ne!(owner(0, 0), owner(0, 1));
-        assert_ne!(owner(0, 7), owner(7, 0));
     }
 }

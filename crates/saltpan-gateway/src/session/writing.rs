@@ -9,14 +9,14 @@ use futures::{FutureExt, future};
 use saltpan_engine::WrittenBlock;
 use saltpan_memory::Direction;
 use saltpan_proto::local::{Handle, RangeRef, Reply};
-use saltpan_proto::{Error, Result};
+use saltpan_proto::{BLOCK_BYTES, Error, Result};
 use tokio::time::{Instant, timeout};
 
-use super::Session;
-use super::calls::Work;
 use super::range::OpenRange;
-use super::reading::Request;
+use super::request::Request;
+use super::state::Session;
 use super::transaction::OpenTxn;
+use super::work::Work;
 use crate::account::Figure;
 
 /// An abort lets earlier stores land, so that the view keeps what it held, but frees the locks
@@ -66,7 +66,7 @@ fn locate_runs(range: &OpenRange, packed: &[Range<u64>]) -> Result<(u64, Vec<Ran
     let places: Vec<_> = packed.iter().map(|run| range.locate(run)).collect::<Result<_>>()?;
     let block = places.first().map_or(0, |&(block, _)| block);
     let bytes: u64 = packed.iter().map(|run| run.end - run.start).sum();
-    if places.iter().any(|&(other, _)| other != block) || bytes > saltpan_proto::BLOCK_BYTES {
+    if places.iter().any(|&(other, _)| other != block) || bytes > BLOCK_BYTES {
         return Err(Error::BadIndex("the runs of a store must lie apart, in one block".into()));
     }
     Ok((block, places.into_iter().map(|(_, in_slot)| in_slot).collect()))

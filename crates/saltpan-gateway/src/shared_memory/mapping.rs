@@ -27,7 +27,8 @@ impl Mapping {
         let start = unsafe {
             mm::mmap(ptr::null_mut(), len as usize, protection, flags, file, bytes.start)
         }?;
-        // Users' data has no place in a core file. SAFETY: this advice changes no contents.
+        // Users' data has no place in a core file.
+        // SAFETY: this advice changes no contents.
         let _ = unsafe { mm::madvise(start, len as usize, Advice::LinuxDontDump) };
         Ok(Self { start: start.cast(), len })
     }

@@ -81,11 +81,7 @@ impl CompressedCopies {
         // Another's copy of the same bytes may have come first, and be of another length.
         let lease =
             self.blocks.reserve(&wanted, Claim::Copy).filter(|copy| copy.bytes.end == len)?;
-        if let Some(mut filling) = lease.claim_fill().await {
-            filling.frame().write(0, packed).ok()?;
-            filling.finish();
-        }
-        Some(())
+        lease.fill_with(packed).await.ok()
     }
 }
 

@@ -15,7 +15,7 @@ use saltpan_proto::BLOCK_BYTES;
 use saltpan_runtime::{Counter, Disk, File, Host};
 use tokio::sync::Semaphore;
 
-use super::{Fingerprint, Reuse};
+use super::copy::{Fingerprint, Reuse};
 use crate::blocks::Lease;
 
 const FILE_NAME: &str = "copies";
@@ -44,7 +44,7 @@ pub(super) struct FlashCopies {
 
 #[derive(Default)]
 struct State {
-    copies: HashMap<u128, Copy>,
+    copies: HashMap<u128, FlashCopy>,
     free_slots: Vec<u64>,
     next_slot: u64,
     disk_is_short: bool,
@@ -54,7 +54,7 @@ struct State {
 }
 
 #[derive(Clone, Copy)]
-struct Copy {
+struct FlashCopy {
     slot: u64,
     /// None once it has been found damaged.
     fingerprint: Option<Fingerprint>,
@@ -145,7 +145,7 @@ impl FlashCopies {
     async fn write(&self, content: u128, slot: u64, bytes: Bytes, stay: Duration) {
         let fingerprint = Some(Fingerprint::of(&bytes));
         let written = self.file.write_at(slot * BLOCK_BYTES, vec![bytes]).await;
-        let copy = Copy { slot, fingerprint, wanted_until: self.host.now() + stay + LINGER };
+        let copy = FlashCopy { slot, fingerprint, wanted_until: self.host.now() + stay + LINGER };
         let unused = match written {
             Ok(()) => self.state.lock().copies.insert(content, copy),
             Err(_) => Some(copy),
@@ -175,7 +175,7 @@ impl FlashCopies {
         let unwanted: Vec<_> = {
             let mut state = self.state.lock();
             state.disk_is_short = free_bytes < 2 * MIN_FREE_BYTES;
-            let goes = |copy: &Copy| free_bytes < MIN_FREE_BYTES || copy.wanted_until < now;
+            let goes = |copy: &FlashCopy| free_bytes < MIN_FREE_BYTES || copy.wanted_until < now;
             state.copies.extract_if(|_, copy| goes(copy)).map(|(_, copy)| copy.slot).collect()
         };
         for slot in unwanted {

@@ -9,41 +9,12 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use saltpan_memory::{Claim, Key, Owner, Purpose, Referrals};
-use saltpan_proto::{BLOCK_BYTES, NodeId};
+use saltpan_proto::BLOCK_BYTES;
 use saltpan_runtime::{Handler, Host, Message};
-use serde::{Deserialize, Serialize};
 
+use super::messages::{Answer, Ask, Request};
 use crate::blocks::{Blocks, Lease, Wanted};
 use crate::shared_memory::{Arena, Shape};
-
-/// The first variant is the format's version. A lender that cannot decode one answers nothing.
-#[derive(Serialize, Deserialize)]
-pub(super) enum Request {
-    V1(Ask),
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) enum Ask {
-    /// Only for the answer.
-    Spare,
-    /// Keep the body, and hold on to it for `stay` unless the memory is needed.
-    Put { content: u128, stay: Duration },
-    /// Send it back as the body, and hold on to it for `stay` more.
-    Get { content: u128, stay: Duration },
-    /// `reader` is about to fetch this block of a user's. Answered by the node that it should ask
-    /// instead, if any.
-    Who { uid: u32, content: u128, lead: u32, reader: NodeId },
-    /// Send this block of a user's back as the body, once it is here.
-    Relay { uid: u32, content: u128, lead: u32 },
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct Answer {
-    /// Whether the block is here.
-    pub held: bool,
-    /// How many more would be kept.
-    pub spare_blocks: u64,
-}
 
 pub(super) struct Lender {
     /// The network outlives the gateway, and should not keep its cache alive.
@@ -75,11 +46,8 @@ impl Lender {
             }
             Ask::Who { uid, content, lead, reader } => {
                 let key = Key { owner: Owner::User(uid), content, lead };
-                return Some(Message::new(&self.referrals.lock().handle_reader(
-                    self.host.now(),
-                    key,
-                    reader,
-                )));
+                let source = self.referrals.lock().handle_reader(self.host.now(), key, reader);
+                return Some(Message::new(&source));
             }
             Ask::Relay { uid, content, lead } => {
                 let body =
@@ -109,12 +77,7 @@ impl Lender {
         let purpose = Purpose::Guest(stay);
         let wanted =
             Wanted { arena: &self.arena, key, len, shape: Shape::Whole, place: None, purpose };
-        let lease = blocks.reserve(&wanted, Claim::Spare)?;
-        if let Some(mut filling) = lease.claim_fill().await {
-            filling.frame().write(0, body).ok()?;
-            filling.finish();
-        }
-        Some(())
+        blocks.reserve(&wanted, Claim::Spare)?.fill_with(body).await.ok()
     }
 }
 

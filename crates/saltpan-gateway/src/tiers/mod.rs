@@ -6,8 +6,10 @@
 //! one that is missing, damaged or on a dead peer costs a read from the next tier and nothing else.
 
 mod compressed;
+mod copy;
 mod flash;
 mod lender;
+mod messages;
 mod peers;
 mod relay;
 
@@ -15,25 +17,20 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use saltpan_engine::{Engine, Plan, Transaction, Urgency};
-use saltpan_memory::{Course, Key, Purpose};
+use saltpan_memory::{Key, Purpose};
 use saltpan_proto::{Error, Result};
 use saltpan_runtime::{Buffer, Disk, Host, Service};
 
 pub(crate) use self::compressed::{CompressedCopies, Compressor};
+use self::copy::Reuse;
 use self::flash::FlashCopies;
 use self::lender::Lender;
 use self::peers::PeerCopies;
-use crate::GatewayConfig;
 use crate::account::Figure;
 use crate::blocks::{Blocks, Lease};
+use crate::config::GatewayConfig;
 use crate::shared_memory::Shape;
-
-/// A copy is kept for a few periods of its sweep, within these bounds, and each read renews it.
-const STAY_PERIODS: u32 = 3;
-const MIN_STAY: Duration = Duration::from_secs(3);
-const MAX_STAY: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Tiers {
     engine: Engine,
@@ -42,20 +39,6 @@ pub(crate) struct Tiers {
     pub compressed: Option<CompressedCopies>,
     peers: Arc<PeerCopies>,
     flash: Option<Arc<FlashCopies>>,
-}
-
-/// What is foreseen for a block that will be swept again.
-#[derive(Clone, Copy)]
-pub(crate) struct Reuse {
-    stay: Duration,
-    sweeps_left: u32,
-}
-
-impl Reuse {
-    fn of(course: &Course) -> Option<Self> {
-        let stay = course.period().saturating_mul(STAY_PERIODS).clamp(MIN_STAY, MAX_STAY);
-        course.repeats().then_some(Self { stay, sweeps_left: course.sweeps_left() })
-    }
 }
 
 impl Tiers {
@@ -141,9 +124,8 @@ impl Tiers {
             return Ok(Figure::MemoryHitBytes);
         }
         let reuse = self.reuse(purpose);
-        if let Some(tier) =
-            self.read_copy(plan, out, reuse.map_or(Duration::ZERO, |reuse| reuse.stay)).await
-        {
+        let stay = reuse.map_or(Duration::ZERO, |reuse| reuse.stay);
+        if let Some(tier) = self.read_copy(plan, out, stay).await {
             return Ok(tier);
         }
         let started = self.host.now();
@@ -197,13 +179,11 @@ impl Tiers {
             _ => false,
         };
         // Peers get a copy in any case, since the compressed one may have to make way.
-        let copied = self.peers.offer(lease, reuse.stay).await
-            || compressed
-            || self
-                .flash
-                .as_ref()
-                .is_some_and(|flash| !plan.is_local() && flash.offer(lease, reuse));
-        // Kept as it is, it would in time push out several compressed copies.
+        let mut copied = self.peers.offer(lease, reuse.stay).await || compressed;
+        if !copied && let Some(flash) = &self.flash {
+            copied = !plan.is_local() && flash.offer(lease, reuse);
+        }
+        // Kept uncompressed, a block that shrinks would in time push out several compressed copies.
         let wasteful = compressor.shrinks() == Some(true);
         if copied || wasteful {
             self.blocks.policy(|cache, _| cache.mark_copied(lease.id));
@@ -229,19 +209,6 @@ async fn read_holders(
 ) -> Result<Figure> {
     txn.read(plan, out, urgency).await?;
     Ok(if plan.is_local() { Figure::LocalFlashHitBytes } else { Figure::PeerFlashHitBytes })
-}
-
-/// What a copy must match to be believed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Fingerprint {
-    len: usize,
-    checksum: u64,
-}
-
-impl Fingerprint {
-    fn of(bytes: &Bytes) -> Self {
-        Self { len: bytes.len(), checksum: xxhash_rust::xxh3::xxh3_64(bytes) }
-    }
 }
 
 pub(crate) fn memory_failure(error: io::Error) -> Error {

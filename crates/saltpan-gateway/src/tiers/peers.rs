@@ -17,15 +17,15 @@ use saltpan_runtime::{Lane, Message, Service};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::Fingerprint;
-use super::lender::{Answer, Ask, Request};
+use super::copy::Fingerprint;
+use super::messages::{Answer, Ask, Request};
 use crate::blocks::Lease;
 
 /// Each holds a slot of the cache until the peer has the block.
 const MAX_PUTS_IN_FLIGHT: usize = 8;
 /// How long a sweep waits for its copies to keep up, before it leaves a block out.
 const PUT_PATIENCE: Duration = Duration::from_millis(250);
-/// With no room known, this many peers are asked, no oftener than this.
+/// With no room known, this many peers are asked, at most once in this interval.
 const SURVEY_PEERS: usize = 12;
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 const SURVEY_PATIENCE: Duration = Duration::from_millis(100);
@@ -42,13 +42,13 @@ pub(super) struct PeerCopies {
 
 #[derive(Default)]
 struct State {
-    copies: HashMap<u128, Copy>,
+    copies: HashMap<u128, PeerCopy>,
     /// By address: how many more blocks each peer said it would take, less those on their way.
     spare_blocks: HashMap<Arc<str>, u64>,
 }
 
 #[derive(Clone)]
-struct Copy {
+struct PeerCopy {
     peer: Arc<str>,
     fingerprint: Fingerprint,
     wanted_until: Duration,
@@ -100,7 +100,10 @@ impl PeerCopies {
             let answer = this.ask(&peer, Lane::Write, Ask::Put { content, stay }, body).await;
             if answer.is_some_and(|(answer, _)| answer.held) {
                 let wanted_until = this.engine.host().now() + stay;
-                this.state.lock().copies.insert(content, Copy { peer, fingerprint, wanted_until });
+                this.state
+                    .lock()
+                    .copies
+                    .insert(content, PeerCopy { peer, fingerprint, wanted_until });
             } else {
                 this.state.lock().spare_blocks.remove(&peer);
             }

@@ -13,7 +13,7 @@ use saltpan_proto::NodeId;
 use saltpan_runtime::{Lane, Message, Service};
 use tokio::time::timeout;
 
-use super::lender::{Answer, Ask, Request};
+use super::messages::{Answer, Ask, Request};
 
 /// The holder answers from memory, so one that takes longer is better not waited for.
 const REFERRAL_WITHIN: Duration = Duration::from_secs(1);

@@ -1,0 +1,21 @@
+//! A gateway's settings.
+
+use std::path::PathBuf;
+
+use saltpan_proto::PoolId;
+
+/// What a gateway needs to know.
+#[derive(Clone, Debug)]
+pub struct GatewayConfig {
+    /// The pool that the node belongs to.
+    pub pool: PoolId,
+    /// The one budget of the node and its programs.
+    pub memory_bytes: u64,
+    /// The cgroup in which the kernel enforces that budget. Without one, the gateway adds up the
+    /// resident memory of the node and of the programs that are connected.
+    pub cgroup: Option<PathBuf>,
+    /// The most flash to spend on disposable copies of other nodes' blocks. Zero makes none.
+    pub flash_cache_bytes: u64,
+    /// Whether blocks that do not all fit in memory are kept there compressed.
+    pub compress: bool,
+}

@@ -1,0 +1,43 @@
+//! What all the sessions of a node share.
+
+use std::io;
+use std::sync::Arc;
+
+use saltpan_engine::Engine;
+use saltpan_runtime::Disk;
+
+use crate::account::Account;
+use crate::blocks::Blocks;
+use crate::config::GatewayConfig;
+use crate::keeper::Keeper;
+use crate::programs::Programs;
+use crate::strangers::Strangers;
+use crate::tiers::Tiers;
+
+pub(crate) struct Gateway {
+    pub config: GatewayConfig,
+    pub engine: Engine,
+    pub blocks: Arc<Blocks>,
+    pub tiers: Tiers,
+    pub programs: Arc<Programs>,
+    pub strangers: Arc<Strangers>,
+    pub account: Arc<Account>,
+}
+
+impl Gateway {
+    /// The memory budget is kept for as long as the [`Keeper`] lives.
+    pub async fn start(
+        engine: Engine,
+        cache_disk: Arc<dyn Disk>,
+        config: GatewayConfig,
+    ) -> io::Result<(Self, Keeper)> {
+        let host = engine.host().clone();
+        let blocks = Arc::new(Blocks::new(host.clone(), config.memory_bytes));
+        let programs = Arc::new(Programs::default());
+        let keeper = Keeper::start(&config, host.clone(), blocks.clone(), programs.clone())?;
+        let tiers = Tiers::start(&engine, &blocks, cache_disk, &config).await;
+        let account = Arc::new(Account::of_node(host.metrics()));
+        let strangers = Arc::default();
+        Ok((Self { config, engine, blocks, tiers, programs, strangers, account }, keeper))
+    }
+}

@@ -1,0 +1,98 @@
+//! The calls that begin a transaction.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{FutureExt, future};
+use saltpan_engine::{BeginRequest, Transaction};
+use saltpan_proto::directory::LockOwner;
+use saltpan_proto::local::{Handle, Hints, Reply};
+use saltpan_proto::{Declared, Intent, Result, Version};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::range::{OpenRange, RangeUse};
+use super::state::Session;
+use super::transaction::{FORGOTTEN, Reservation};
+use super::work::{Work, until_cancelled, with_timeout};
+
+/// How long any begin is given to reach the directory.
+const LEAST_BEGIN_MS: u64 = 2_000;
+
+pub(super) fn begin(
+    session: Arc<Session>,
+    handle: Handle,
+    ranges: Vec<(Declared, Hints)>,
+    at: Option<Version>,
+    thread: u64,
+    lock_wait_ms: Option<u64>,
+) -> Result<Work> {
+    let reservation = session.transactions.reserve(handle)?;
+    let use_of = |(Declared { intent, .. }, hints): &(Declared, Hints)| RangeUse {
+        hints: *hints,
+        writable: intent.writes(),
+        placed: !matches!(intent, Intent::Append(_)),
+    };
+    let uses: Vec<_> = ranges.iter().map(use_of).collect();
+    let request = BeginRequest {
+        user: session.user.clone(),
+        owner: lock_owner(session.pid, session.attachment.number, thread),
+        ranges: ranges.into_iter().map(|(declared, _)| declared).collect(),
+        at,
+    };
+    let forgotten = reservation.forgotten.clone();
+    let work = async move {
+        let lock_wait = lock_wait_ms.map(Duration::from_millis);
+        let txn = session.gateway.engine.begin_within(request, lock_wait).await?;
+        open(&session, reservation, txn, &uses)
+    };
+    // The pool's own work is not waiting for locks, so a timeout of 0 takes free ones.
+    let in_all_ms = lock_wait_ms.map(|lock_wait_ms| lock_wait_ms.max(LEAST_BEGIN_MS));
+    let work = until_cancelled(work.boxed(), forgotten, FORGOTTEN);
+    Ok(with_timeout(work, in_all_ms, "for its locks"))
+}
+
+pub(super) fn begin_spill(session: &Session, handle: Handle, bytes: u64) -> Result<Work> {
+    let reservation = session.transactions.reserve(handle)?;
+    let txn = session.gateway.engine.spill(bytes)?;
+    let temporary = RangeUse { hints: Hints::default(), writable: true, placed: false };
+    Ok(future::ready(open(session, reservation, txn, &[temporary])).boxed())
+}
+
+/// Hands the program a transaction that the engine has begun.
+fn open(
+    session: &Session,
+    reservation: Reservation,
+    txn: Transaction,
+    uses: &[RangeUse],
+) -> Result<Reply> {
+    let begun =
+        Reply::Begun { id: txn.id(), version: txn.version(), ranges: txn.ranges().to_vec() };
+    let ranges = (txn.ranges().iter().zip(uses).enumerate())
+        .map(|(number, (opened, &usage))| OpenRange::new(session.user.uid, number, opened, usage))
+        .collect();
+    reservation.fill(txn, ranges, session.gateway.blocks.clone())?;
+    Ok(begun)
+}
+
+/// Programs number their own threads, and one that has two connections is still one owner.
+///
+/// The kernel gives a pid of 0 for every program outside the node's pid namespace. Those can be
+/// told apart only by their connections.
+fn lock_owner(pid: u32, connection: u64, thread: u64) -> LockOwner {
+    let program = if pid == 0 { !connection } else { pid.into() };
+    LockOwner { pid, thread: xxh3_64_with_seed(&thread.to_le_bytes(), program) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equal_thread_numbers_are_one_owner_only_within_one_program() {
+        let owner = |pid, connection| lock_owner(pid, connection, 1).thread;
+        assert_eq!(owner(7, 0), owner(7, 1));
+        assert_ne!(owner(7, 0), owner(8, 0));
+        assert_ne!(owner(0, 0), owner(0, 1));
+        assert_ne!(owner(0, 7), owner(7, 0));
+    }
+}

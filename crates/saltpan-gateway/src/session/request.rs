@@ -1,0 +1,201 @@
+//! The way of one read through the cache and the tiers behind it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use saltpan_engine::{Compressed, Plan, Urgency, WrittenBlock};
+use saltpan_memory::{Claim, Direction, Key, Owner, Place, Purpose};
+use saltpan_proto::Result;
+use saltpan_runtime::Buffer;
+
+use super::range::OpenRange;
+use super::state::Session;
+use super::transaction::OpenTxn;
+use crate::account::Figure;
+use crate::blocks::{Lease, Wanted};
+use crate::shared_memory::{Shape, Slot};
+use crate::tiers::memory_failure;
+
+/// Some bytes of one block of a range, and which immutable bytes they turned out to be.
+pub(super) struct Request {
+    txn: Arc<OpenTxn>,
+    range: usize,
+    block: u64,
+    in_slot: Range<u64>,
+    plan: Plan,
+    purpose: Purpose,
+}
+
+impl Request {
+    /// Checks the bytes now. The future plans them, after the stores that were sent before.
+    pub fn prepare(
+        txn: Arc<OpenTxn>,
+        range: usize,
+        packed: Range<u64>,
+    ) -> Result<impl Future<Output = Result<Self>>> {
+        let (block, _) = txn.ranges[range].locate(&packed)?;
+        let stored = txn.ranges[range].turns.after_writes_to(block);
+        Ok(stored.then(move |()| Self::plan(txn, range, packed)))
+    }
+
+    pub async fn plan(txn: Arc<OpenTxn>, range: usize, packed: Range<u64>) -> Result<Self> {
+        let (block, in_slot) = txn.ranges[range].locate(&packed)?;
+        let plan = txn.engine.plan(range, packed).await?;
+        Ok(Self { txn, range, block, in_slot, plan, purpose: Purpose::Loose })
+    }
+
+    pub fn visit(&mut self, session: &Session, direction: Direction) {
+        let (range, blocks) = (self.range(), &session.gateway.blocks);
+        self.purpose = range.visit(blocks, direction, self.block, self.plan.key());
+    }
+
+    pub fn is_zeros(&self) -> bool {
+        self.plan.is_zeros()
+    }
+
+    pub fn len_bytes(&self) -> u64 {
+        self.plan.len()
+    }
+
+    /// Copies the bytes to their place in a workspace slot. Those of a writable range are about to
+    /// change, so the cache is looked in but takes no new block for them.
+    pub async fn load(&mut self, session: &Session, slot: &mut Slot) -> Result<()> {
+        let out = slot.bytes_mut(self.in_slot.clone());
+        if self.is_zeros() {
+            session.account.add(Figure::ZeroBytes, self.plan.len());
+            out.fill(0);
+            return Ok(());
+        }
+        if self.is_large() {
+            self.visit(session, Direction::Reading);
+        }
+        let lease = match self.range().writable {
+            true => self.find(session),
+            false => self.reserve(session, Claim::Demand),
+        };
+        let Some(lease) = lease else { return self.read_uncached(session, out).await };
+        self.fill(session, &lease, Urgency::Demand).await?;
+        lease.mark_used();
+        let frame = lease.frame().expect("it was just filled");
+        frame.read(self.in_slot.start, out).map_err(memory_failure)
+    }
+
+    async fn read_uncached(&self, session: &Session, out: &mut [u8]) -> Result<()> {
+        let tiers = &session.gateway.tiers;
+        let tier = match tiers.read_compressed(&self.plan, self.purpose, out) {
+            Some(copy) => {
+                if self.range().writable {
+                    session.gateway.blocks.policy(|cache, _| cache.mark_dead(copy.id));
+                }
+                Figure::MemoryHitBytes
+            }
+            None => tiers.read(&self.txn.engine, &self.plan, out, Urgency::Demand).await?,
+        };
+        session.account.add(tier, self.plan.len());
+        Ok(())
+    }
+
+    fn range(&self) -> &OpenRange {
+        &self.txn.ranges[self.range]
+    }
+
+    /// Whether the bytes are enough to take a whole slot of the cache.
+    fn is_large(&self) -> bool {
+        Shape::for_len(self.plan.len()) == Shape::Whole
+    }
+
+    fn key(&self, session: &Session) -> Key {
+        let lead = self.in_slot.start as u32;
+        Key { owner: Owner::User(session.user.uid), content: self.plan.key(), lead }
+    }
+
+    /// The block's place in the array, and whether the request is for all of it.
+    fn place(&self) -> Option<(Place, bool)> {
+        let range = self.range();
+        range.place(self.block).map(|place| (place, range.fills(&place, &self.in_slot)))
+    }
+
+    /// A cached block that has these bytes, or is about to.
+    fn find(&self, session: &Session) -> Option<Lease> {
+        let blocks = &session.gateway.blocks;
+        blocks.find(self.key(session), self.purpose).or_else(|| {
+            let (place, _) = self.place().filter(|&(_, whole)| !whole)?;
+            blocks.find_within(&place, (self.in_slot.start, &self.plan), self.purpose)
+        })
+    }
+
+    pub fn reserve(&self, session: &Session, claim: Claim) -> Option<Lease> {
+        self.find(session).or_else(|| {
+            let place = self.place().filter(|&(_, whole)| whole);
+            let wanted = Wanted {
+                arena: &session.arena,
+                key: self.key(session),
+                len: self.plan.len(),
+                shape: Shape::for_len(self.plan.len()),
+                place: place.map(|(place, _)| (place, &self.plan)),
+                purpose: self.purpose,
+            };
+            session.gateway.blocks.reserve(&wanted, claim)
+        })
+    }
+
+    /// Fills a reserved block unless another does, and returns the tier that was read if so.
+    async fn fetch(
+        &self,
+        session: &Session,
+        lease: &Lease,
+        urgency: Urgency,
+    ) -> Result<Option<Figure>> {
+        let (tiers, txn) = (&session.gateway.tiers, &self.txn.engine);
+        tiers.fill(txn, &self.plan, lease, urgency, self.purpose).await
+    }
+
+    /// Caches a block that was just written: compressed if memory is short, and only in room that
+    /// has no better use.
+    pub async fn keep(&self, session: &Session, written: Option<WrittenBlock>) {
+        let (tiers, compressor) = (&session.gateway.tiers, &self.range().compressor);
+        if let Some(copies) = &tiers.compressed
+            && self.is_large()
+            && (written.is_some() || compressor.shrinks() != Some(false))
+            && tiers.is_crowded()
+        {
+            if (copies.has_room() || compressor.shrinks().is_none())
+                && let Some(block) = self.compressed(written).await
+            {
+                copies.keep(self.plan.key(), &block, self.purpose).await;
+            }
+            if compressor.shrinks() == Some(true) {
+                return;
+            }
+        }
+        if let Some(lease) = self.reserve(session, Claim::Spare) {
+            let _ = self.fetch(session, &lease, Urgency::Demand).await;
+        }
+    }
+
+    async fn compressed(&self, written: Option<WrittenBlock>) -> Option<Compressed> {
+        let (compressor, len) = (&self.range().compressor, self.plan.len() as usize);
+        // A later store may have replaced it.
+        if let Some(written) = written.filter(|written| written.key == self.plan.key()) {
+            return compressor.judge(Some(written.compressed), len);
+        }
+        let mut plain = Buffer::new(len);
+        self.txn.engine.read(&self.plan, &mut plain, Urgency::Demand).await.ok()?;
+        compressor.compress(&self.txn.engine, &plain)
+    }
+
+    /// Makes sure that a block holds its bytes, for a program's use. Returns whether it was fetched.
+    pub async fn fill(&self, session: &Session, lease: &Lease, urgency: Urgency) -> Result<bool> {
+        let tier = self.fetch(session, lease, urgency).await?;
+        session.account.add(tier.unwrap_or(Figure::MemoryHitBytes), self.plan.len());
+        let range = self.range();
+        if !range.writable {
+            let tiers = &session.gateway.tiers;
+            tiers
+                .keep_nearer(lease, &self.plan, (&self.txn.engine, &range.compressor), self.purpose)
+                .await;
+        }
+        Ok(tier.is_some())
+    }
+}
