@@ -39,11 +39,6 @@ impl Frame {
     }
 }
 
-/// Whether the peer would accept a message of this size.
-pub fn fits(message: &Message) -> bool {
-    message.head.len().max(message.body.len()) <= Message::MAX_PART_BYTES
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
     pub kind: Kind,

@@ -12,8 +12,8 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::PoolKey;
 use crate::frame::{Frame, HEADER_BYTES, Header, Kind, violation};
+use crate::key::PoolKey;
 use crate::sealed::{Cipher, Session, TAG_BYTES};
 
 const PATTERN: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";

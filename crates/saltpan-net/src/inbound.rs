@@ -6,18 +6,19 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use saltpan_runtime::Lane;
+use saltpan_runtime::{Lane, Message};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
-use crate::frame::{Frame, Kind, fits, violation};
+use crate::frame::{Frame, Kind, violation};
 use crate::handshake;
 use crate::sealed::{Reader, Session};
 use crate::shared::{MAX_QUEUED_FRAMES, Shared};
 
-/// Enough for every node of the largest pool to dial a new leader at once.
+/// Connections that have not yet proved the key. Enough for every node of the largest pool to dial a
+/// new leader at once.
 const MAX_STRANGERS: usize = 1024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Replies hold memory, so a caller that has stopped reading them is dropped.
@@ -114,7 +115,7 @@ async fn read_requests(
                 let answer = shared.handler(service).map(|handler| handler.handle(message));
                 tokio::spawn(async move {
                     let reply = match answer {
-                        Some(answer) => Some(answer.await).filter(fits),
+                        Some(answer) => Some(answer.await).filter(Message::fits),
                         None => None,
                     };
                     let kind = if reply.is_some() { Kind::Reply } else { Kind::Unserved };
@@ -141,8 +142,8 @@ mod tests {
     use tokio::runtime::Handle;
 
     use super::*;
-    use crate::PoolKey;
     use crate::frame::{HEADER_BYTES, Header};
+    use crate::key::PoolKey;
     use crate::sealed::TAG_BYTES;
 
     #[tokio::test]

@@ -12,11 +12,12 @@ use tokio::net::TcpSocket;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
-use crate::frame::{Frame, Kind, fits};
+use crate::frame::{Frame, Kind};
+use crate::key::PoolKey;
 use crate::link::Link;
 use crate::peer::Peer;
 use crate::shared::Shared;
-use crate::{PoolKey, inbound, liveness};
+use crate::{inbound, liveness};
 
 const BACKLOG: u32 = 4096;
 
@@ -116,7 +117,7 @@ impl Network for TcpNetwork {
             let reply = self.deliver_here(lane, service, request).ok_or(Unreachable::Lost)?;
             return reply.await.map_err(|_| Unreachable::Lost);
         }
-        if !fits(&request) {
+        if !request.fits() {
             tracing::error!(?service, "a request is too large to send");
             return Err(Unreachable::NotSent);
         }
@@ -126,7 +127,7 @@ impl Network for TcpNetwork {
     fn send(&self, to: &str, service: Service, message: Message) {
         if to == self.address {
             self.deliver_here(Lane::Control, service, message);
-        } else if let Some(link) = self.link(to, Lane::Control).filter(|_| fits(&message)) {
+        } else if let Some(link) = self.link(to, Lane::Control).filter(|_| message.fits()) {
             link.offer(Frame { kind: Kind::Notice(service), id: 0, message });
         }
     }

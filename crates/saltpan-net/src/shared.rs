@@ -9,8 +9,8 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
-use crate::PoolKey;
 use crate::frame::{Frame, SERVICES};
+use crate::key::PoolKey;
 use crate::sealed::Writer;
 
 /// The most calls that one connection has under way. Further callers wait their turn.

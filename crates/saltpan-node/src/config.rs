@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 const MIN_MEMORY: Size = Size(64 << 20);
 const MIN_FLASH: Size = Size(8 << 20);
+const MEMORY_PER_THREAD: Size = Size(64 << 20);
 const MAX_THREADS: usize = 256;
 
 /// How the log on standard error is written.
@@ -117,6 +118,11 @@ impl Config {
 
     /// Turns down settings that no node can run with.
     pub fn check(&self) -> Result<()> {
+        self.check_addresses()?;
+        self.check_amounts()
+    }
+
+    fn check_addresses(&self) -> Result<()> {
         for address in
             self.seeds.iter().chain([&self.address]).chain(&self.listen).chain(&self.metrics)
         {
@@ -131,6 +137,10 @@ impl Config {
             self.address
         );
         ensure!(!self.seeds.is_empty(), "`seeds` is empty; list the addresses of a few nodes");
+        Ok(())
+    }
+
+    fn check_amounts(&self) -> Result<()> {
         ensure!(
             self.memory >= MIN_MEMORY,
             "{} of memory is too little; give at least {MIN_MEMORY}",
@@ -152,9 +162,7 @@ impl Config {
             "`data_shards` must be from 1 to 16"
         );
         ensure!(
-            self.shard_size
-                .is_none_or(|Size(bytes)| (1..=16).contains(&(bytes >> 20))
-                    && bytes.is_multiple_of(1 << 20)),
+            self.shard_size.is_none_or(|size| (1..=16).any(|mib| size == Size(mib << 20))),
             "`shard_size` must be whole MiB, from 1 to 16"
         );
         ensure!(self.scrub_rate != Some(Size(0)), "`scrub_rate` must be more than 0");
@@ -181,7 +189,7 @@ impl Config {
 
     pub(crate) fn data_threads(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(2, usize::from);
-        let by_memory = (self.memory.0 >> 26) as usize;
+        let by_memory = (self.memory.0 / MEMORY_PER_THREAD.0) as usize;
         self.data_threads.map_or(by_memory.min(cores).clamp(2, 16), usize::from)
     }
 

@@ -15,11 +15,14 @@ use saltpan_runtime::{Host, Metrics};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinHandle;
 
+use crate::config::{Config, LogFormat};
 use crate::flash_dir::{self, FlashDir};
 use crate::prometheus::{self, Sources};
-use crate::{Config, LogFormat, process, socket};
+use crate::{process, socket, usage};
 
+/// From this much memory on, Raft has a thread apart from the pings.
 const LARGE_NODE: Size = Size(1 << 30);
 
 /// The one failure to start that another port would mend.
@@ -49,21 +52,14 @@ pub fn run(config: &Config) -> Result<()> {
         if config.memory >= LARGE_NODE { start_threads("raft", 1)? } else { control.clone() };
     let data = start_threads("data", config.data_threads())?;
     let metrics = Metrics::default();
-    raft.spawn(process::watch(metrics.clone()));
+    raft.spawn(usage::watch(metrics.clone()));
     let listen = config.listen_address();
     let net =
         NetConfig { listen: listen.into(), address: config.address.clone(), key: key.clone() };
     let network = TcpNetwork::bind(net, control.clone(), data.clone(), metrics.clone())
         .map_err(|error| cannot_listen(listen, error))?;
-    let scrapes = config
-        .metrics
-        .as_deref()
-        .map(|address| {
-            data.block_on(TcpListener::bind(address)).map_err(|error| {
-                anyhow!("cannot serve metrics on {address}: {error}; change `metrics`")
-            })
-        })
-        .transpose()?;
+    let scrapes = config.metrics.as_deref().map(|address| data.block_on(prometheus::bind(address)));
+    let scrapes = scrapes.transpose()?;
     let (programs, _socket) = socket::bind(&config.socket)?;
     let dir = FlashDir::claim(&config.dir, key.pool_id(), config.id)?;
     let parts = Parts {
@@ -71,19 +67,21 @@ pub fn run(config: &Config) -> Result<()> {
         key,
         dir,
         network,
-        control: Host::real(raft, metrics.clone()),
+        raft: Host::real(raft, metrics.clone()),
         data: Host::real(data.clone(), metrics),
     };
-    data.block_on(async {
-        let mut terminate = signal(SignalKind::terminate())?;
-        tokio::select! {
-            failed = tokio::spawn(parts.serve(programs, scrapes)) => return failed?,
-            _ = terminate.recv() => {}
-            _ = tokio::signal::ctrl_c() => {}
-        }
-        tracing::info!("stopping");
-        Ok(())
-    })
+    data.block_on(async { until_signalled(tokio::spawn(parts.serve(programs, scrapes))).await })
+}
+
+async fn until_signalled(serving: JoinHandle<Result<()>>) -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        failed = serving => return failed?,
+        _ = terminate.recv() => {}
+        _ = tokio::signal::ctrl_c() => {}
+    }
+    tracing::info!("stopping");
+    Ok(())
 }
 
 fn cannot_listen(address: &str, error: io::Error) -> anyhow::Error {
@@ -105,18 +103,18 @@ struct Parts {
     key: PoolKey,
     dir: FlashDir,
     network: Arc<TcpNetwork>,
-    control: Host,
+    raft: Host,
     data: Host,
 }
 
 impl Parts {
     async fn serve(self, programs: UnixListener, scrapes: Option<TcpListener>) -> Result<()> {
-        let Self { config, key, dir, network, control, data } = self;
+        let Self { config, key, dir, network, raft, data } = self;
         let (pool, metrics) = (key.pool_id(), data.metrics().clone());
         let (capacity_bytes, flash_cache_bytes) = share_flash(&config, dir.file_system_bytes()?);
         let replica = dir.disk(flash_dir::REPLICA, &metrics)?;
         let control = saltpan_consensus::Control::start(
-            control,
+            raft,
             network.clone(),
             replica,
             config.consensus(&key),

@@ -7,6 +7,7 @@ mod offline;
 mod process;
 mod prometheus;
 mod socket;
+mod usage;
 
 pub use config::{Config, LogFormat};
 pub use daemon::{PortInUse, run};

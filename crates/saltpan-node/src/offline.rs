@@ -6,7 +6,7 @@ use anyhow::Result;
 use saltpan_consensus::{Inspection, Rebuilt};
 use saltpan_runtime::{Disk, Metrics};
 
-use crate::Config;
+use crate::config::Config;
 use crate::flash_dir::{FlashDir, REPLICA};
 
 /// Starts a pool's directory on this node. Must be done once for each key, and never again.

@@ -4,6 +4,7 @@ use std::fmt::{Display, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::anyhow;
 use saltpan_consensus::{Control, Freshness};
 use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{Answer, Membership, NodeState, Query};
@@ -17,6 +18,7 @@ const MAX_SCRAPES: usize = 8;
 const MAX_REQUEST_BYTES: u64 = 8 << 10;
 const SCRAPE_WITHIN: Duration = Duration::from_secs(5);
 const DIRECTORY_WITHIN: Duration = Duration::from_millis(1500);
+const ACCEPT_RETRY: Duration = Duration::from_millis(1500);
 
 /// Where a page's figures come from.
 pub struct Sources {
@@ -25,12 +27,17 @@ pub struct Sources {
     pub store: ShardStore,
 }
 
+pub async fn bind(address: &str) -> anyhow::Result<TcpListener> {
+    let bound = TcpListener::bind(address).await;
+    bound.map_err(|error| anyhow!("cannot serve metrics on {address}: {error}; change `metrics`"))
+}
+
 /// Anyone who can reach the port gets the page, so it names no array and no user.
 pub async fn serve(listener: TcpListener, sources: Sources) {
     let (sources, turns) = (Arc::new(sources), Arc::new(Semaphore::new(MAX_SCRAPES)));
     while let Ok(turn) = turns.clone().acquire_owned().await {
         let Ok((stream, _)) = listener.accept().await else {
-            tokio::time::sleep(DIRECTORY_WITHIN).await;
+            tokio::time::sleep(ACCEPT_RETRY).await;
             continue;
         };
         let sources = sources.clone();

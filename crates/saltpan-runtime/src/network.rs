@@ -56,6 +56,11 @@ impl Message {
         Self { head: codec::encode(head), body }
     }
 
+    /// Whether the network carries a message of this size.
+    pub fn fits(&self) -> bool {
+        self.head.len().max(self.body.len()) <= Self::MAX_PART_BYTES
+    }
+
     /// Decodes the head.
     pub fn decode<T: DeserializeOwned>(&self) -> saltpan_proto::Result<T> {
         codec::decode(&self.head)

@@ -294,8 +294,7 @@ impl Network for Endpoint {
         service: Service,
         message: Message,
     ) -> Result<Message, Unreachable> {
-        let fits = message.head.len().max(message.body.len()) <= Message::MAX_PART_BYTES;
-        assert!(fits, "a message is larger than the network carries");
+        assert!(message.fits(), "a message is larger than the network carries");
         let Some(peer) = self.find(to).filter(|_| !self.port.host.is_dead()) else {
             sleep(if self.is_cut_from(to) { SILENCE_LIMIT } else { Duration::from_millis(1) })
                 .await;

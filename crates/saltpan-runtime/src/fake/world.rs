@@ -91,13 +91,10 @@ impl World {
         };
         let (report, panicked) = oneshot::channel();
         tokio::spawn(tokio::task::unconstrained(async move {
-            let turn =
-                |context: &mut Context<'_>| match panic::catch_unwind(AssertUnwindSafe(|| {
-                    scheduler.take_turn(context)
-                })) {
-                    Ok(()) => Poll::Pending,
-                    Err(panic) => Poll::Ready(panic),
-                };
+            let turn = |context: &mut Context<'_>| {
+                let turn = AssertUnwindSafe(|| scheduler.take_turn(context));
+                panic::catch_unwind(turn).err().map_or(Poll::Pending, Poll::Ready)
+            };
             let _ = report.send(poll_fn(turn).await);
         }));
         (world, panicked)

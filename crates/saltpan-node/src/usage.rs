@@ -1,0 +1,35 @@
+//! What the running process uses: processor time, and the heap that the directory leaves behind.
+
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use saltpan_runtime::Metrics;
+
+const WATCH_EVERY: Duration = Duration::from_millis(200);
+const LEAST_TRIMMED_BYTES: u64 = 4 << 20;
+
+/// Publishes the processor time used, and gives back the memory that the directory no longer needs.
+/// Run it on the directory's thread.
+pub async fn watch(metrics: Metrics) {
+    let clocks = [
+        (metrics.counter("cpu_us"), ClockId::ProcessCPUTime),
+        (metrics.counter("directory_cpu_us"), ClockId::ThreadCPUTime),
+    ];
+    let (directory, mut peak_bytes) = (metrics.counter("directory_bytes"), 0);
+    loop {
+        for (counter, clock) in &clocks {
+            let used = Duration::try_from(clock_gettime(*clock)).unwrap_or_default();
+            counter.set(used.as_micros() as u64);
+        }
+        let bytes = directory.get();
+        peak_bytes = bytes.max(peak_bytes);
+        if peak_bytes - bytes > LEAST_TRIMMED_BYTES.max(peak_bytes / 4) {
+            peak_bytes = bytes;
+            // The directory is made of small blocks, whose pages glibc keeps unless it is asked.
+            #[cfg(target_env = "gnu")]
+            // SAFETY: it only releases pages on which nothing is allocated.
+            tokio::task::spawn_blocking(|| unsafe { libc::malloc_trim(0) });
+        }
+        tokio::time::sleep(WATCH_EVERY).await;
+    }
+}
