@@ -12,17 +12,14 @@ pub fn group_name(gid: u32) -> String {
 }
 
 pub fn user_id(name: &str) -> Result<u32> {
-    let known = || Some(User::from_name(name).ok()??.uid.as_raw());
-    name.parse()
-        .ok()
-        .or_else(known)
-        .with_context(|| format!("there is no user {name:?}; give a name or a number"))
+    id("user", name, || Some(User::from_name(name).ok()??.uid.as_raw()))
 }
 
 pub fn group_id(name: &str) -> Result<u32> {
-    let known = || Some(Group::from_name(name).ok()??.gid.as_raw());
-    name.parse()
-        .ok()
-        .or_else(known)
-        .with_context(|| format!("there is no group {name:?}; give a name or a number"))
+    id("group", name, || Some(Group::from_name(name).ok()??.gid.as_raw()))
+}
+
+fn id(kind: &str, name: &str, look_up: impl FnOnce() -> Option<u32>) -> Result<u32> {
+    let id = name.parse().ok().or_else(look_up);
+    id.with_context(|| format!("there is no {kind} {name:?}; give a name or a number"))
 }

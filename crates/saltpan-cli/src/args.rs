@@ -9,6 +9,7 @@ use saltpan_proto::NodeId;
 use crate::catalog::CatalogCommand;
 use crate::founding::RebuildArgs;
 use crate::standin::UpArgs;
+use crate::words::node_id;
 
 /// Shared arrays on a cluster's memory and flash, used through transactions
 #[derive(Parser)]
@@ -92,8 +93,4 @@ pub enum Command {
 pub struct HandedOver {
     #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
     pub args: Vec<OsString>,
-}
-
-pub fn node_id(text: &str) -> Result<NodeId, &'static str> {
-    text.parse().map(NodeId).map_err(|_| "a node is a number, from 0")
 }

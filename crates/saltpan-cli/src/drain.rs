@@ -8,8 +8,8 @@ use saltpan_proto::directory::NodeState;
 use saltpan_proto::{NodeId, Size};
 
 use crate::status::{self, Report};
-use crate::table::count;
 use crate::target::Target;
+use crate::words::count;
 
 const POLL_EVERY: Duration = Duration::from_millis(200);
 /// Where there is no terminal for a bar, as in a scheduler's log, a line is written this often.
@@ -30,11 +30,11 @@ pub fn drain(target: &Target, node: NodeId) -> Result<()> {
     let bar = ProgressBar::new(0).with_style(style);
     let (mut last_sign, mut next_line) = (Instant::now(), Instant::now());
     loop {
-        let report = status::gather(stand_ins.as_ref());
-        match report.map_or_else(
-            |why| Ok(Progress::Stuck(why.to_string())),
-            |report| progress(&report, node),
-        )? {
+        let progress = match status::gather(stand_ins.as_ref()) {
+            Ok(report) => progress(&report, node)?,
+            Err(why) => Progress::Stuck(why.to_string()),
+        };
+        match progress {
             Progress::Done => break,
             Progress::Stuck(why) if last_sign.elapsed() > PATIENCE => {
                 bail!("node {node} is not drained: {why}; mend that, then run this again")

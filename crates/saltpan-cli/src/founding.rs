@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use saltpan_net::PoolKey;
 use saltpan_node::{Config, FlashDir, Inspection};
 
+use crate::standin::StandIns;
 use crate::table;
 use crate::target::Target;
 
@@ -46,9 +47,9 @@ pub fn rebuild(target: &Target, args: &RebuildArgs) -> Result<()> {
     let nodes = match &args.config {
         Some(path) => vec![Config::load(path)?],
         None => {
-            let pool = crate::standin::StandIns::open(target.dir()?)?;
+            let pool = StandIns::open(target.dir()?)?;
             ensure!(
-                pool.awake().next().is_none(),
+                pool.running().next().is_none(),
                 "nodes are running; stop them with `saltpan down` first"
             );
             pool.nodes

@@ -5,6 +5,7 @@ mod args;
 mod catalog;
 mod doctor;
 mod drain;
+mod exit;
 mod founding;
 mod python;
 mod standin;
@@ -12,46 +13,21 @@ mod status;
 mod table;
 mod target;
 mod top;
+mod words;
 
-use std::io;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use clap::error::ErrorKind;
-use saltpan_node::{Config, PortInUse};
+use saltpan_node::Config;
 
 use crate::args::{Args, Command};
 use crate::target::Target;
 
-/// `EADDRINUSE`. It tells `up` to try a stand-in on another port.
-const EXIT_PORT_IN_USE: u8 = 98;
-const EXIT_USAGE: u8 = 2;
-
 fn main() -> ExitCode {
-    let args = match Args::try_parse() {
-        Ok(args) => args,
-        Err(error)
-            if !error.use_stderr()
-                || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand =>
-        {
-            error.exit()
-        }
-        Err(error) => {
-            let text = error.to_string();
-            let problem =
-                text.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
-            let tip = text.lines().find_map(|line| line.trim().strip_prefix("tip: a similar "));
-            let tip = tip.map_or(String::new(), |tip| format!(" (a similar {tip})"));
-            return fail(&format!("{problem}{tip}; see `saltpan --help`"), EXIT_USAGE);
-        }
-    };
-    match run(args) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) if is_broken_pipe(&error) => ExitCode::SUCCESS,
-        Err(error) => {
-            fail(&format!("{error:#}"), if error.is::<PortInUse>() { EXIT_PORT_IN_USE } else { 1 })
-        }
+    match Args::try_parse() {
+        Ok(args) => run(args).map_or_else(|error| exit::failure(&error), |()| ExitCode::SUCCESS),
+        Err(error) => exit::usage(&error),
     }
 }
 
@@ -75,14 +51,4 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Import(rest) => python::hand_over(&target, "import", &rest.args),
         Command::Export(rest) => python::hand_over(&target, "export", &rest.args),
     }
-}
-
-/// Whoever reads the output, such as `head`, has had enough.
-fn is_broken_pipe(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
-}
-
-fn fail(message: &str, code: u8) -> ExitCode {
-    eprintln!("saltpan: {}", message.lines().map(str::trim).collect::<Vec<_>>().join(" "));
-    code.into()
 }

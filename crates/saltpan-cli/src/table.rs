@@ -25,8 +25,3 @@ pub fn write(
     }
     Ok(())
 }
-
-/// `1 node`, `2 nodes`.
-pub fn count(amount: usize, noun: &str) -> String {
-    format!("{amount} {noun}{}", if amount == 1 { "" } else { "s" })
-}

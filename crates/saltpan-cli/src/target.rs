@@ -40,7 +40,9 @@ impl Target {
 /// The sockets worth trying, in order. `None` stands for the one that this program is attached to.
 pub fn sockets(stand_ins: Option<&StandIns>) -> Vec<Option<PathBuf>> {
     match stand_ins {
-        Some(pool) => pool.awake().take(MAX_ASKED).map(|node| Some(node.socket.clone())).collect(),
+        Some(pool) => {
+            pool.running().take(MAX_ASKED).map(|node| Some(node.socket.clone())).collect()
+        }
         None => vec![None],
     }
 }
@@ -69,16 +71,12 @@ pub fn ask_any<T: Send + 'static>(
         if let Some(socket) = sockets.next() {
             let answer = answer.clone();
             std::thread::spawn(move || {
-                answer
-                    .send(
-                        socket.map_or_else(Pool::connect, Pool::connect_socket).and_then(question),
-                    )
-                    .is_ok()
+                let pool = socket.map_or_else(Pool::connect, Pool::connect_socket);
+                let _ = answer.send(pool.and_then(question));
             });
         }
-        match answers
-            .recv_timeout(HEDGE_AFTER.min(deadline.saturating_duration_since(Instant::now())))
-        {
+        let patience = HEDGE_AFTER.min(deadline.saturating_duration_since(Instant::now()));
+        match answers.recv_timeout(patience) {
             Ok(Ok(answer)) if good(&answer) => return Ok(answer),
             Ok(Ok(answer)) => best = Ok(answer),
             Ok(Err(error)) => best = best.map_err(|_| error.into()),

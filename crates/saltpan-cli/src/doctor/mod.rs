@@ -9,9 +9,9 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use saltpan_node::Config;
 
-use crate::status;
-use crate::table::count;
+use crate::status::{self, Health, Report};
 use crate::target::Target;
+use crate::words::count;
 
 const USUAL_CONFIG: &str = "/etc/saltpan/node.toml";
 
@@ -56,7 +56,7 @@ pub fn run(target: &Target, config: Option<&Path>) -> Result<()> {
     Ok(())
 }
 
-fn pool(report: Result<status::Report>) -> Vec<Finding> {
+fn pool(report: Result<Report>) -> Vec<Finding> {
     match report {
         Err(why) => vec![Finding::Broken(why.to_string())],
         Ok(report) if report.problems.is_empty() => [Finding::Good(report.summary())]
@@ -65,7 +65,7 @@ fn pool(report: Result<status::Report>) -> Vec<Finding> {
             .collect(),
         Ok(report) => {
             let grade =
-                if report.health == "degraded" { Finding::Warning } else { Finding::Broken };
+                if report.health == Health::Degraded { Finding::Warning } else { Finding::Broken };
             report.problems.into_iter().map(grade).collect()
         }
     }

@@ -12,7 +12,7 @@ use saltpan_node::Config;
 use saltpan_proto::Size;
 
 use super::Finding::{self, Broken, Good, Warning};
-use crate::table::count;
+use crate::words::count;
 
 const SLOW_SYNC: Duration = Duration::from_millis(100);
 const PEER_WITHIN: Duration = Duration::from_secs(2);

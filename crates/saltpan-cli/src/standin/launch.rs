@@ -11,8 +11,9 @@ use rustix::process::{Pid, Signal, kill_process};
 use saltpan_node::{Config, presence};
 use saltpan_proto::NodeId;
 
-use super::{StandIns, cgroup, ports};
-use crate::EXIT_PORT_IN_USE;
+use super::layout::StandIns;
+use super::{cgroup, ports};
+use crate::exit;
 
 const POLL_EVERY: Duration = Duration::from_millis(5);
 const START_WITHIN: Duration = Duration::from_secs(60);
@@ -38,7 +39,8 @@ impl Started {
     }
 
     fn lost_its_port(&mut self) -> Result<bool> {
-        Ok(self.child.try_wait()?.and_then(|status| status.code()) == Some(EXIT_PORT_IN_USE.into()))
+        Ok(self.child.try_wait()?.and_then(|status| status.code())
+            == Some(exit::PORT_IN_USE.into()))
     }
 }
 

@@ -130,8 +130,8 @@ impl StandIns {
         self.dir.join(format!("log/node-{id}.log"))
     }
 
-    /// The nodes that are running, those that were stopped by a signal last.
-    pub fn awake(&self) -> impl Iterator<Item = &Config> {
+    /// The nodes whose processes exist. Frozen ones come last.
+    pub fn running(&self) -> impl Iterator<Item = &Config> {
         let running = self.nodes.iter().filter_map(|node| {
             let presence = presence(&node.socket);
             presence.running.then(|| (presence.pid.is_some_and(super::process::is_frozen), node))
@@ -178,6 +178,7 @@ pub fn lock(dir: &Path) -> Result<Vec<File>> {
     if !StandIns::exists(dir) {
         turns.push(take_turn(dir)?);
     }
+    // Not an `else`: another command may have made the pool while this one waited.
     if StandIns::exists(dir) {
         turns.push(take_turn(&dir.join(KEY))?);
     }

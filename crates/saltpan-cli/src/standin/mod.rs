@@ -20,7 +20,7 @@ use saltpan_proto::NodeId;
 pub use self::cgroup::oom_kills;
 pub use self::layout::StandIns;
 pub use self::up::{UpArgs, up};
-use crate::table::count;
+use crate::words::count;
 
 pub fn down(dir: &Path) -> Result<()> {
     let mut pool = StandIns::open(dir)?;

@@ -6,8 +6,8 @@ use anyhow::{Result, bail};
 use saltpan_proto::NodeId;
 use saltpan_proto::directory::NodeState;
 
-use super::StandIns;
 use super::launch::Started;
+use super::layout::StandIns;
 use crate::status::{self, Report};
 use crate::target;
 
@@ -21,7 +21,7 @@ const PATIENCE_ALONE: Duration = Duration::from_secs(10);
 /// is put back in service.
 pub fn wait(pool: &StandIns, started: &mut [Started], only: Option<NodeId>) -> Result<()> {
     let awaited: Vec<NodeId> = started.iter().map(|node| node.id).chain(only).collect();
-    let running = pool.awake().count();
+    let running = pool.running().count();
     if let Some(id) = only.filter(|_| running == 1 && pool.nodes.len() > 1) {
         println!("node {id} is running alone; a bare `saltpan up` starts the others");
         return Ok(());

@@ -6,8 +6,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use saltpan_node::{Config, FlashDir};
 use saltpan_proto::{NodeId, PoolId, Size};
 
-use super::{StandIns, cgroup, launch, layout, ports, process, ready};
-use crate::args::node_id;
+use super::layout::{self, StandIns};
+use super::{cgroup, launch, ports, process, ready};
+use crate::words::node_id;
 
 const MAX_NODES: i64 = 1024;
 /// Enough for a node with an empty disk to find the pool, unless all of them are down.
@@ -78,14 +79,14 @@ fn prepare(pool: &mut StandIns, args: &UpArgs) -> Result<Vec<NodeId>> {
             "this pool has no node {id}; add nodes with `saltpan up --nodes N`"
         );
     }
-    let id = pool.nodes[0].load_key()?.pool_id();
+    let pool_id = pool.nodes[0].load_key()?.pool_id();
     let like = pool.nodes[0].clone();
     pool.nodes = grown(&pool.dir, std::mem::take(&mut pool.nodes), count, &like)?;
     let mut stopped = Vec::new();
     for node in pool.nodes.iter_mut().filter(|node| args.node.is_none_or(|only| only == node.id)) {
         let wanted = args.applied_to(node)?;
         if !process::is_staying(node) {
-            FlashDir::check(&node.dir, id, node.id)?;
+            FlashDir::check(&node.dir, pool_id, node.id)?;
             stopped.push(node.id);
             *node = wanted;
         } else {
@@ -97,7 +98,7 @@ fn prepare(pool: &mut StandIns, args: &UpArgs) -> Result<Vec<NodeId>> {
         }
     }
     pool.make_subdirectories()?;
-    cap_memory(pool, id, &stopped);
+    cap_memory(pool, pool_id, &stopped);
     pool.nodes.iter().try_for_each(|node| pool.save(node))?;
     for index in stopped.iter().map(|id| id.0 as usize) {
         if ports::is_movable(&pool.nodes[index]) && ports::is_taken(&pool.nodes[index]) {
@@ -123,10 +124,10 @@ fn grown(dir: &Path, mut nodes: Vec<Config>, count: u32, like: &Config) -> Resul
     Ok(nodes)
 }
 
-fn cap_memory(pool: &mut StandIns, id: PoolId, stopped: &[NodeId]) {
+fn cap_memory(pool: &mut StandIns, pool_id: PoolId, stopped: &[NodeId]) {
     let mut failure = None;
     for node in pool.nodes.iter_mut().filter(|node| stopped.contains(&node.id)) {
-        let capped = cgroup::cap(node.cgroup.as_deref(), id, node.id, node.memory.0);
+        let capped = cgroup::cap(node.cgroup.as_deref(), pool_id, node.id, node.memory.0);
         node.cgroup = capped.map_err(|error| failure = Some(error)).ok();
     }
     if let Some(error) = failure {

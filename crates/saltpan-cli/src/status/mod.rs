@@ -1,5 +1,6 @@
 //! `saltpan status`.
 
+mod diagnosis;
 mod report;
 mod text;
 
@@ -10,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use saltpan_proto::status::PoolStatus;
 
-pub use self::report::{Node, Report};
+pub use self::report::{Health, Node, Report};
 use crate::standin::{StandIns, oom_kills};
 use crate::target::{Target, ask_any, sockets};
 

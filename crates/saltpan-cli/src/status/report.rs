@@ -5,10 +5,8 @@ use std::collections::BTreeMap;
 use saltpan_node::{Config, Presence};
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::status::{Counters, DirectoryStatus, NodeReport, NodeStatus, PoolStatus};
-use saltpan_proto::{NodeId, Size, VOTERS};
+use saltpan_proto::{NodeId, VOTERS};
 use serde::{Serialize, Serializer};
-
-use crate::table::count;
 
 /// Every node has these, as zeros if it does not answer.
 const PROMISED_COUNTERS: [&str; 6] = [
@@ -23,8 +21,7 @@ const PROMISED_COUNTERS: [&str; 6] = [
 /// What `status --json` prints.
 #[derive(Serialize)]
 pub struct Report {
-    /// `healthy`, `degraded`, `data lost` or `unavailable`.
-    pub health: &'static str,
+    pub health: Health,
     /// What is wrong, each with what to do about it.
     pub problems: Vec<String>,
     /// What is worth knowing.
@@ -35,6 +32,31 @@ pub struct Report {
     /// A node is gone that the directory still counts on.
     #[serde(skip)]
     pub is_ahead_of_the_pool: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Health {
+    Healthy,
+    Degraded,
+    DataLost,
+    Unavailable,
+}
+
+impl Health {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Healthy => "healthy",
+            Self::Degraded => "degraded",
+            Self::DataLost => "data lost",
+            Self::Unavailable => "unavailable",
+        }
+    }
+}
+
+impl Serialize for Health {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        out.serialize_str(self.name())
+    }
 }
 
 #[derive(Clone, Serialize)]
@@ -143,8 +165,8 @@ impl Report {
             directory.under_protected_bytes = directory.under_protected_bytes.max(doubtful_bytes);
         }
         let nodes = nodes.into_values().collect();
-        Self { health: "", problems, notes: Vec::new(), directory, nodes, is_ahead_of_the_pool }
-            .diagnosed()
+        let (health, notes) = (Health::Unavailable, Vec::new());
+        Self { health, problems, notes, directory, nodes, is_ahead_of_the_pool }.diagnosed()
     }
 
     pub fn node(&self, id: NodeId) -> Option<&Node> {
@@ -159,92 +181,6 @@ impl Report {
     pub fn voters_wanted(&self) -> usize {
         self.nodes.iter().filter(|node| node.state == NodeState::Up).count().min(VOTERS)
     }
-
-    fn diagnosed(mut self) -> Self {
-        self.diagnose_directory();
-        self.diagnose_nodes();
-        let members = self.nodes.iter().filter(|node| node.state != NodeState::Drained).count();
-        self.notes.extend(small_pool_cost(members));
-        self.health = match &self.directory {
-            None => "unavailable",
-            Some(directory) if directory.lost_bytes > 0 => "data lost",
-            Some(_) if self.problems.is_empty() => "healthy",
-            Some(_) => "degraded",
-        };
-        self
-    }
-
-    fn diagnose_directory(&mut self) {
-        let Some(directory) = &self.directory else {
-            if self.nodes.iter().any(|node| node.answering) {
-                self.problems.push(
-                    "the range directory needs most of its voters: start the nodes that are down, or \
-                     if their disks are gone for good, run `saltpan rebuild-directory`".into(),
-                );
-            }
-            return;
-        };
-        if directory.lost_bytes > 0 {
-            self.problems.push(format!(
-                "{} cannot be read: bring back a node that held them, or overwrite the lost ranges",
-                Size(directory.lost_bytes)
-            ));
-        }
-        if directory.under_protected_bytes > 0 {
-            self.problems.push(format!(
-                "{} would not survive two more losses: stop no node until repair has finished",
-                Size(directory.under_protected_bytes)
-            ));
-        }
-        if self.voters() < self.voters_wanted() {
-            self.problems.push(format!(
-                "{} of {} voters answer: stop no node until the others are replaced",
-                self.voters(),
-                self.voters_wanted()
-            ));
-        }
-    }
-
-    fn diagnose_nodes(&mut self) {
-        let mut complain = |affected: fn(&Node) -> bool, what: &str| {
-            let ids: Vec<_> = self
-                .nodes
-                .iter()
-                .filter(|node| affected(node))
-                .map(|node| node.id.to_string())
-                .collect();
-            if !ids.is_empty() {
-                self.problems.push(format!(
-                    "{} ({}) {what}",
-                    count(ids.len(), "node"),
-                    ids.join(", ")
-                ));
-            }
-        };
-        complain(|node| node.state == NodeState::Joining, "still joining: give them a moment");
-        complain(
-            |node| node.state == NodeState::Down,
-            "down: start with `saltpan up`, or on real machines `systemctl start saltpan`",
-        );
-        complain(
-            |node| node.state.serves() && !node.answering,
-            "not answering: frozen, cut off or overloaded",
-        );
-    }
-}
-
-fn small_pool_cost(members: usize) -> Option<String> {
-    let cost = match members {
-        1 => "keeps one copy: losing that node loses everything",
-        2 => "keeps two copies, and stops while either node is down",
-        3 => "stops while two nodes are down, and may lose its last commits if both stay lost",
-        4 => "keeps data safe from two losses, but stops while two nodes are down",
-        _ => return None,
-    };
-    Some(format!(
-        "a pool of {} {cost}; it takes five voters, so five nodes, to carry on through two losses",
-        count(members, "node")
-    ))
 }
 
 #[cfg(test)]

@@ -6,8 +6,9 @@ use saltpan_proto::Size;
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::status::DirectoryStatus;
 
-use super::{Node, Report};
-use crate::table::{self, count};
+use super::report::{Node, Report};
+use crate::table;
+use crate::words::count;
 
 impl Report {
     /// The pool in one line.
@@ -21,7 +22,7 @@ impl Report {
             )
         });
         let (nodes, voters) = (count(self.nodes.len(), "node"), count(self.voters(), "voter"));
-        format!("{}: {up} of {nodes} up, {voters}{stored}", self.health)
+        format!("{}: {up} of {nodes} up, {voters}{stored}", self.health.name())
     }
 }
 

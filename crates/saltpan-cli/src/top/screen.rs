@@ -12,7 +12,7 @@ use saltpan_proto::directory::NodeState;
 use saltpan_proto::status::LockStatus;
 
 use crate::accounts::user_name;
-use crate::status::{Node, Report};
+use crate::status::{Health, Node, Report};
 
 /// The counters behind the last four columns of a node's row.
 const FLOWS: [(&str, &str); 4] = [
@@ -80,9 +80,9 @@ impl Screen {
     fn overview(&self) -> Vec<Line<'static>> {
         let report = &self.newest.report;
         let color = match report.health {
-            "healthy" => Color::Green,
-            "degraded" => Color::Yellow,
-            _ => Color::Red,
+            Health::Healthy => Color::Green,
+            Health::Degraded => Color::Yellow,
+            Health::DataLost | Health::Unavailable => Color::Red,
         };
         let [read, written, sent, _] = FLOWS.map(|(_, name)| Size(self.pool_rate(name)));
         let hits = TIERS.map(|(_, name)| self.pool_rate(name));

@@ -1,0 +1,96 @@
+//! What a report's figures mean: the pool's health, its problems, and what to do about each. Pure.
+
+use saltpan_proto::Size;
+use saltpan_proto::directory::NodeState;
+
+use super::report::{Health, Node, Report};
+use crate::words::count;
+
+impl Report {
+    /// Fills in `health`, `problems` and `notes`.
+    pub(super) fn diagnosed(mut self) -> Self {
+        self.diagnose_directory();
+        self.diagnose_nodes();
+        let members = self.nodes.iter().filter(|node| node.state != NodeState::Drained).count();
+        self.notes.extend(small_pool_cost(members));
+        self.health = match &self.directory {
+            None => Health::Unavailable,
+            Some(directory) if directory.lost_bytes > 0 => Health::DataLost,
+            Some(_) if self.problems.is_empty() => Health::Healthy,
+            Some(_) => Health::Degraded,
+        };
+        self
+    }
+
+    fn diagnose_directory(&mut self) {
+        let Some(directory) = &self.directory else {
+            if self.nodes.iter().any(|node| node.answering) {
+                self.problems.push(
+                    "the range directory needs most of its voters: start the nodes that are down, or \
+                     if their disks are gone for good, run `saltpan rebuild-directory`".into(),
+                );
+            }
+            return;
+        };
+        if directory.lost_bytes > 0 {
+            self.problems.push(format!(
+                "{} cannot be read: bring back a node that held them, or overwrite the lost ranges",
+                Size(directory.lost_bytes)
+            ));
+        }
+        if directory.under_protected_bytes > 0 {
+            self.problems.push(format!(
+                "{} would not survive two more losses: stop no node until repair has finished",
+                Size(directory.under_protected_bytes)
+            ));
+        }
+        if self.voters() < self.voters_wanted() {
+            self.problems.push(format!(
+                "{} of {} voters answer: stop no node until the others are replaced",
+                self.voters(),
+                self.voters_wanted()
+            ));
+        }
+    }
+
+    fn diagnose_nodes(&mut self) {
+        let mut complain = |affected: fn(&Node) -> bool, what: &str| {
+            let ids: Vec<_> = self
+                .nodes
+                .iter()
+                .filter(|node| affected(node))
+                .map(|node| node.id.to_string())
+                .collect();
+            if !ids.is_empty() {
+                self.problems.push(format!(
+                    "{} ({}) {what}",
+                    count(ids.len(), "node"),
+                    ids.join(", ")
+                ));
+            }
+        };
+        complain(|node| node.state == NodeState::Joining, "still joining: give them a moment");
+        complain(
+            |node| node.state == NodeState::Down,
+            "down: start with `saltpan up`, or on real machines `systemctl start saltpan`",
+        );
+        complain(
+            |node| node.state.serves() && !node.answering,
+            "not answering: frozen, cut off or overloaded",
+        );
+    }
+}
+
+fn small_pool_cost(members: usize) -> Option<String> {
+    let cost = match members {
+        1 => "keeps one copy: losing that node loses everything",
+        2 => "keeps two copies, and stops while either node is down",
+        3 => "stops while two nodes are down, and may lose its last commits if both stay lost",
+        4 => "keeps data safe from two losses, but stops while two nodes are down",
+        _ => return None,
+    };
+    Some(format!(
+        "a pool of {} {cost}; it takes five voters, so five nodes, to carry on through two losses",
+        count(members, "node")
+    ))
+}
