@@ -1,17 +1,15 @@
-//! Opening ranges at a version: their bytes, their maps, and whether they can be read.
+//! Opening ranges at a version: their bytes and their maps.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use rangemap::RangeSet;
-use saltpan_proto::directory::{BeginQuery, Begun, MapPage, NodeState};
+use saltpan_proto::directory::{BeginQuery, Begun, MapPage};
 use saltpan_proto::{
-    ArrayId, ArrayInfo, Error, Intent, NodeId, Opened, Piece, Result, Selection, Source, Version,
+    ArrayId, ArrayInfo, Error, Intent, Opened, Result, Selection, Source, Version,
 };
 
 use crate::Directory;
 use crate::arrays::{Array, Epoch};
-use crate::spans::{intersection, length};
 
 impl Directory {
     pub(crate) fn begin(&self, query: &BeginQuery) -> Result<Begun> {
@@ -73,63 +71,6 @@ impl Directory {
         });
         let extents = self.descriptors(ids.collect::<BTreeSet<_>>());
         MapPage { covers, pieces, extents }
-    }
-
-    fn check_readable(&self, array: &Array, version: Version, selection: &Selection) -> Result<()> {
-        let first_lost = |counts: fn(NodeState) -> bool| {
-            let reachable = move |node| self.nodes.state(node).is_some_and(counts);
-            let lost = self.unreadable(array, version, selection.span(), reachable);
-            let mut selected = lost.map(|bytes| selection.packed_within(bytes));
-            let mut packed = selected.find(|packed| !packed.is_empty())?;
-            for next in selected {
-                if next.start != packed.end {
-                    break;
-                }
-                packed.end = next.end;
-            }
-            selection.runs_of(packed).next()
-        };
-        if first_lost(NodeState::serves).is_none() {
-            return Ok(());
-        }
-        let name = array.spec.name.clone();
-        Err(match first_lost(|state| state.serves() || state == NodeState::Joining) {
-            Some(bytes) => Error::RangeLost { array: name, bytes },
-            None => Error::Unavailable(format!(
-                "the nodes that hold part of array {name:?} are still joining; try again"
-            )),
-        })
-    }
-
-    /// The runs within `bytes` that the `reachable` nodes cannot give, ascending. Every node that
-    /// serves must be `reachable`. Looks only where an unreadable extent is used.
-    pub(crate) fn unreadable<'a>(
-        &'a self,
-        array: &'a Array,
-        version: Version,
-        bytes: Range<u64>,
-        reachable: impl Fn(NodeId) -> bool + 'a,
-    ) -> impl Iterator<Item = Range<u64>> + 'a {
-        let index = self.extents.health().unreadable.get(&array.id).into_iter();
-        let near = index.flat_map(|index| index.touching(bytes.clone()));
-        let suspect: RangeSet<_> = near.map(|(span, _)| intersection(&span, &bytes)).collect();
-        let pieces = suspect.into_iter().flat_map(move |span| array.map.pieces(version, span));
-        pieces.flat_map(move |piece| self.unreadable_in(&piece, &reachable))
-    }
-
-    pub(crate) fn unreadable_in(
-        &self,
-        piece: &Piece,
-        reachable: impl Fn(NodeId) -> bool,
-    ) -> Vec<Range<u64>> {
-        let Source::Extent { id, offset } = piece.source else { return Vec::new() };
-        let used = offset..offset + length(&piece.bytes);
-        let in_array = |at| piece.bytes.start + (at - offset);
-        let lost = self.extents.get(id).map(|record| record.extent.unreadable(reachable));
-        let lost = lost.into_iter().flatten().map(|lost| intersection(&lost, &used));
-        lost.filter(|lost| !lost.is_empty())
-            .map(|lost| in_array(lost.start)..in_array(lost.end))
-            .collect()
     }
 }
 

@@ -1,68 +1,18 @@
 //! Publishing a transaction. Everything is checked before anything is changed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use saltpan_proto::directory::{ArrayWrite, Commit};
 use saltpan_proto::planted::Bug;
-use saltpan_proto::{
-    ArrayId, Error, Extent, ExtentId, Intent, Life, NodeId, Piece, Result, Selection, Source, TxnId,
-};
+use saltpan_proto::{ArrayId, Error, Piece, Result, Selection, Source, TxnId};
 
 use crate::Directory;
 use crate::arrays::{Array, Edit, joined};
-use crate::directory::Attempt;
+use crate::decide::Attempt;
+use crate::extents::malformed;
+use crate::new_extents::NewExtents;
 use crate::spans::length;
-
-/// A record's new extents, each with its size and whether only scratch arrays use it.
-pub(crate) struct NewExtents(BTreeMap<ExtentId, (u64, bool)>);
-
-impl NewExtents {
-    /// Checks that `pieces` ascend, end by `limit`, and lie inside new extents.
-    pub fn check_pieces(&mut self, pieces: &[Piece], limit: u64, scratch: bool) -> Result<()> {
-        let mut floor = 0;
-        for Piece { bytes, source } in pieces {
-            if bytes.is_empty() || bytes.start < floor || bytes.end > limit {
-                return Err(malformed("its pieces are out of order or out of bounds"));
-            }
-            floor = bytes.end;
-            if let Source::Extent { id, offset } = *source {
-                let end = offset.saturating_add(length(bytes));
-                match self.0.get_mut(&id) {
-                    Some((len, only_scratch)) if end <= *len => *only_scratch &= scratch,
-                    _ => return Err(malformed("a piece lies outside its extents")),
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn is_scratch(&self, id: ExtentId) -> bool {
-        self.0.get(&id).is_some_and(|&(_, scratch)| scratch)
-    }
-}
-
-pub(crate) fn malformed(problem: &str) -> Error {
-    Error::Refused(format!("its record is malformed: {problem}; this is a bug, please report it"))
-}
-
-/// Turns down a descriptor that no extent may have.
-pub(crate) fn check_shape(extent: &Extent) -> Result<()> {
-    let Extent { len, slot_bytes, layout, holders, .. } = extent;
-    let mut nodes = BTreeSet::new();
-    if !(1..=u64::from(u32::MAX)).contains(len)
-        || slot_bytes.is_some_and(|slot| !(1..=saltpan_proto::FRAME_BYTES).contains(&slot.into()))
-        || layout.data == 0
-        || layout.width() != holders.len()
-        || holders.len() > usize::from(u8::MAX)
-    {
-        Err(malformed("an extent's size or layout is impossible"))
-    } else if !holders.iter().flatten().all(|holder| nodes.insert(holder.node)) {
-        Err(malformed("two shards of an extent are on one node"))
-    } else {
-        Ok(())
-    }
-}
 
 impl Directory {
     pub(crate) fn commit(&mut self, commit: Commit) -> Result<Attempt> {
@@ -90,22 +40,6 @@ impl Directory {
         Ok(Attempt::Published(appended_at))
     }
 
-    pub(crate) fn check_new_extents(&self, txn: TxnId, extents: &[Extent]) -> Result<NewExtents> {
-        let mut new = BTreeMap::new();
-        for extent in extents {
-            check_shape(extent)?;
-            // A shard that anyone else placed may have been called garbage already.
-            if extent.holders.iter().flatten().any(|holder| holder.placed_by != txn) {
-                return Err(malformed("a shard was placed by another transaction"));
-            }
-            let repeated = new.insert(extent.id, (extent.len, true)).is_some();
-            if repeated || self.extents.get(extent.id).is_some() {
-                return Err(malformed("an extent's id is in use"));
-            }
-        }
-        Ok(NewExtents(new))
-    }
-
     fn check_writes(
         &self,
         commit: &Commit,
@@ -114,7 +48,7 @@ impl Directory {
         new: &mut NewExtents,
     ) -> Result<()> {
         let array = self.arrays.existing(array).map_err(|gone| Error::Refused(gone.to_string()))?;
-        array.check_access(&commit.user, &Intent::Append(0))?;
+        array.check_may_write(&commit.user)?;
         let (mut appended_rows, mut in_place) = (0u64, Vec::new());
         for write in writes {
             let limit = if let Some(rows) = write.appended_rows {
@@ -181,50 +115,6 @@ impl Directory {
             }
         }
         Ok(())
-    }
-
-    /// Of `nodes`, those that do not serve in the life that `lives` gives for them.
-    pub(crate) fn stale(
-        &self,
-        nodes: impl Iterator<Item = NodeId>,
-        lives: &[(NodeId, Life)],
-    ) -> Vec<NodeId> {
-        let mut good: BTreeMap<_, _> = nodes.map(|node| (node, None)).collect();
-        // A node may be listed in two lives, if it came back while the transaction was open.
-        for &(node, life) in lives {
-            if let Some(good) = good.get_mut(&node) {
-                let serves =
-                    self.nodes.is_alive(node, life) && self.extents.standing().serves(node);
-                *good = Some(serves && good.unwrap_or(true));
-            }
-        }
-        good.into_iter().filter(|&(_, good)| good != Some(true)).map(|(node, _)| node).collect()
-    }
-
-    /// The holders to replace, if the extents are not safe to publish. The list is empty when they
-    /// only need more holders, as when the pool has grown since they were placed.
-    pub(crate) fn unprotected(
-        &self,
-        extents: &[Extent],
-        new: &NewExtents,
-        lives: &[(NodeId, Life)],
-    ) -> Option<Vec<NodeId>> {
-        let stale =
-            self.stale(extents.iter().flat_map(Extent::shards).map(|(node, _)| node), lives);
-        let standing = self.extents.standing();
-        let too_few = |extent: &Extent| {
-            standing.spares_left(extent) < standing.wanted_spares(new.is_scratch(extent.id))
-        };
-        (!stale.is_empty() || extents.iter().any(too_few)).then_some(stale)
-    }
-
-    pub(crate) fn stage(&mut self, extents: Vec<Extent>, new: &NewExtents) -> Vec<ExtentId> {
-        let ids = extents.iter().map(|extent| extent.id).collect();
-        for extent in extents {
-            let scratch = new.is_scratch(extent.id);
-            self.extents.stage(extent, scratch, self.version);
-        }
-        ids
     }
 
     /// Maps one write that has been checked. Returns its first row if it is an append.

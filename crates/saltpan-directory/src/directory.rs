@@ -1,7 +1,7 @@
-//! The state machine, and the rule that each transaction is decided once.
+//! The state machine: its parts, and which module carries out each command.
 
 use saltpan_proto::directory::{Applied, Command, Member, Membership, NodeState, Upkeep};
-use saltpan_proto::{Committed, Error, Life, NodeId, Outcome, Result, ShardKey, TxnId, Version};
+use saltpan_proto::{Error, Life, NodeId, Result, ShardKey, Version};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::arrays::Arrays;
@@ -9,7 +9,7 @@ use crate::catalog::Catalog;
 use crate::extents::Extents;
 use crate::locks::Locks;
 use crate::nodes::Nodes;
-use crate::outcomes::{Fate, Outcomes};
+use crate::outcomes::Outcomes;
 
 /// Everything that the pool agrees on. Its serde form is the snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -44,16 +44,6 @@ pub struct Frozen(Directory);
 pub struct Effects {
     /// Shards that no extent lists any more, each with its holder.
     pub garbage: Vec<(NodeId, ShardKey)>,
-}
-
-/// How an attempt to publish ended, short of a refusal.
-pub(crate) enum Attempt {
-    /// It happened. Holds the first row of each append.
-    Published(Vec<u64>),
-    /// Nothing changed, and it may be tried again with other holders.
-    Stale(Vec<NodeId>),
-    /// Nothing changed, and it may be tried again when the directory has shrunk.
-    Crowded,
 }
 
 impl Directory {
@@ -110,13 +100,8 @@ impl Directory {
                 directory_bytes,
             } => {
                 let (life, state) = (Life(self.version.0), NodeState::Joining);
-                self.join(
-                    node,
-                    after,
-                    nonce,
-                    Member { address, domain, life, state, capacity_bytes },
-                    directory_bytes,
-                )
+                let member = Member { address, domain, life, state, capacity_bytes };
+                self.join(node, after, nonce, member, directory_bytes)
             }
             Command::Missing { node, shards } => {
                 shards.into_iter().for_each(|key| self.extents.forget_shard(node, key));
@@ -130,32 +115,12 @@ impl Directory {
             Command::Drain { node, user } => self.drain(node, &user).map(done),
             Command::Undrain { node, user } => self.undrain(node, &user).map(done),
             Command::Catalog { txn, user, change, fresh_id } => {
-                let applied = self.decide(txn, |directory| {
-                    directory.change_catalog(&user, change, fresh_id)?;
-                    Ok(Attempt::Published(Vec::new()))
-                });
-                self.outcomes.close(txn);
-                applied.map(|_| Applied::Done)
+                self.decide_catalog_change(txn, &user, change, fresh_id)
             }
             Command::Lock(request) => self.lock(request),
-            Command::Commit(commit) => {
-                let txn = commit.txn;
-                let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some());
-                let appends = appends.count();
-                match self.decide(txn, |directory| directory.commit(commit))? {
-                    // A repeat so late that the places of its appends have been forgotten.
-                    Applied::Committed(repeat) if repeat.appended_at.len() < appends => {
-                        Err(Error::OutcomeUnknown(txn))
-                    }
-                    applied => Ok(applied),
-                }
-            }
+            Command::Commit(commit) => self.decide_commit(commit),
             Command::Refuse { txn } => self.settle(txn),
-            Command::Close { txn } => {
-                let outcome = self.settle(txn);
-                self.outcomes.close(txn);
-                outcome
-            }
+            Command::Close { txn } => self.close(txn),
             Command::Relocate { txn, extent, lives } => {
                 self.decide(txn, |directory| directory.relocate(txn, extent, &lives))
             }
@@ -174,73 +139,12 @@ impl Directory {
         match upkeep {
             Upkeep::Expire { node, life } => self.expire(node, life),
             Upkeep::Collect { horizon, pins } => {
-                let (horizon, pins) = (horizon.min(Version(self.version.0 - 1)), pins.into_iter());
-                self.arrays.collect(horizon, &pins.collect(), &mut self.extents);
+                let horizon = horizon.min(Version(self.version.0 - 1));
+                self.arrays.collect(horizon, &pins.into_iter().collect(), &mut self.extents);
             }
             Upkeep::Overtake { txn } => self.locks.overtake(txn, self.version),
             Upkeep::Drained { node, life } => self.drained(node, life),
             Upkeep::Tick { elapsed_s } => self.outcomes.tick(elapsed_s),
         }
     }
-
-    /// Runs `attempt` if the transaction is undecided; otherwise says again what became of it.
-    /// `attempt` must change nothing unless it publishes.
-    fn decide(
-        &mut self,
-        txn: TxnId,
-        attempt: impl FnOnce(&mut Self) -> Result<Attempt>,
-    ) -> Result<Applied> {
-        let answer = match self.outcomes.fate(txn) {
-            Fate::Undecided => {
-                let answer = match attempt(self) {
-                    Ok(Attempt::Stale(nodes)) => return Ok(Applied::StaleHolders(nodes)),
-                    Ok(Attempt::Crowded) => return Ok(Applied::Crowded),
-                    Ok(Attempt::Published(appended_at)) => {
-                        Ok(Committed { version: self.version, appended_at })
-                    }
-                    Err(error) => Err(error),
-                };
-                self.outcomes.decide(txn, answer.clone());
-                self.locks.release([txn], self.version);
-                answer
-            }
-            Fate::Committed => self
-                .outcomes
-                .answer(txn)
-                .unwrap_or(Ok(Committed { version: self.version, appended_at: Vec::new() })),
-            Fate::Refused => self.outcomes.answer(txn).unwrap_or_else(|| {
-                Err(Error::Refused(format!(
-                    "node {} lost its lease, or transaction {txn} was given up; run it again",
-                    txn.node
-                )))
-            }),
-            Fate::Unknown => Err(unknown(txn)),
-        };
-        answer.map(Applied::Committed)
-    }
-
-    /// Refuses an undecided transaction, for a reason that later questions about it will be given.
-    pub(crate) fn refuse(&mut self, txn: TxnId, why: Error) {
-        self.outcomes.decide(txn, Err(why));
-        self.locks.release([txn], self.version);
-    }
-
-    fn settle(&mut self, txn: TxnId) -> Result<Applied> {
-        match self.outcomes.fate(txn) {
-            Fate::Undecided => {
-                let why = "it was aborted, or its outcome was asked for first; run it again";
-                self.refuse(txn, Error::Refused(why.into()));
-                Ok(Applied::Outcome(Outcome::Refused))
-            }
-            Fate::Committed => Ok(Applied::Outcome(Outcome::Committed)),
-            Fate::Refused => Ok(Applied::Outcome(Outcome::Refused)),
-            Fate::Unknown => Err(unknown(txn)),
-        }
-    }
-}
-
-fn unknown(txn: TxnId) -> Error {
-    Error::NotFound(format!(
-        "transaction {txn} is not known: it is from another pool, or over two days old"
-    ))
 }

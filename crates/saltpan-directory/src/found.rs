@@ -10,8 +10,8 @@ impl Directory {
         for &key in shards {
             if let Some(extent) = self.with_found(node, key) {
                 // Repair may since have used this node's domain. The bytes come first.
-                let crowded = self.nodes.crowding_holder(&extent).is_some();
-                self.extents.replace(extent, crowded, None);
+                let shares_domain = self.nodes.holder_sharing_domain(&extent).is_some();
+                self.extents.replace(extent, shares_domain, None);
             }
         }
     }

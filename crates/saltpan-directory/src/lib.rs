@@ -3,24 +3,32 @@
 //! [`Directory`] is the replicated state machine: the same commands in the same order give the same
 //! state on every voter. [`Steward`] is what the leader knows besides, from its clock and the
 //! heartbeats. It changes nothing itself: it proposes commands, and hands out chores.
+//!
+//! The state is in `nodes`, `catalog`, `arrays`, `extents`, `locks` and `outcomes`. Most other
+//! modules carry out one kind of command or question across those parts: `directory` and `query`
+//! say which.
 
 mod arrays;
 mod begin;
 mod catalog;
 mod commit;
+mod decide;
 mod directory;
+mod drain;
 mod extents;
 mod footprint;
 mod found;
-mod health;
-mod holdings;
 mod leaves;
+mod lives;
 mod locking;
 mod locks;
+mod lost;
+mod new_extents;
 mod nodes;
 mod outcomes;
 mod query;
 mod relocate;
+mod sets;
 mod spans;
 mod status;
 mod steward;

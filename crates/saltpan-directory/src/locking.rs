@@ -112,7 +112,7 @@ impl Directory {
         let changed: Vec<_> = changes.iter().map(|&(txn, _)| txn).collect();
         // Those that fail give up their claims in the same step, or a stale claim could be granted.
         changes.extend(failures.iter().map(|&(txn, _)| (txn, Vec::new())));
-        self.locks.reclaim(changes, self.version);
+        self.locks.replace_claims(changes, self.version);
         failures.into_iter().for_each(|(txn, error)| self.refuse(txn, error));
         for txn in changed {
             let waiting = self.locks.get(txn).filter(|request| request.granted.is_none());

@@ -23,11 +23,13 @@ pub(crate) enum Fate {
     Unknown,
 }
 
+/// The transactions of one life, by sequence number.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Ledger {
     decided: RangeInclusiveSet<u64>,
     /// The one set that aborts break into many runs, so the one that is trimmed.
     committed: RangeInclusiveSet<u64>,
+    /// See [`Outcomes::close`].
     closed: RangeInclusiveSet<u64>,
     forgotten: RangeInclusiveSet<u64>,
     /// What had been decided by `marked_s`: the next to be forgotten.

@@ -3,9 +3,7 @@
 use std::ops::Bound;
 
 use saltpan_proto::directory::{Answer, Query, Verdict};
-use saltpan_proto::{
-    ArrayId, Extent, ExtentId, Index, Intent, NodeId, Result, ShardKey, User, Version,
-};
+use saltpan_proto::{ArrayId, Extent, ExtentId, Index, NodeId, Result, ShardKey, User, Version};
 
 use crate::Directory;
 use crate::arrays::Array;
@@ -48,7 +46,7 @@ impl Directory {
 
     fn changed(&self, user: &User, id: ArrayId, index: &Index, since: Version) -> Result<Answer> {
         let array = self.arrays.existing(id)?;
-        array.check_access(user, &Intent::Read(Index::default()))?;
+        array.check_may_read(user)?;
         let (selection, _) = index.resolve(&array.spec.shape, array.spec.item_bytes)?;
         let changed = array.last_append > since
             || (array.last_write > since && array.map.written_since(&selection, since));

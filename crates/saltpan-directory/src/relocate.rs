@@ -6,8 +6,8 @@ use saltpan_proto::{ArrayId, Error, Extent, Life, NodeId, Piece, Result, Source,
 
 use crate::Directory;
 use crate::arrays::{Edit, joined};
-use crate::commit::{check_shape, malformed};
-use crate::directory::Attempt;
+use crate::decide::Attempt;
+use crate::extents::{check_shape, malformed};
 
 impl Directory {
     pub(crate) fn relocate(
@@ -38,8 +38,9 @@ impl Directory {
         let wanted = standing.wanted_spares(record.scratch);
         let floor = standing.spares_left(&record.extent).clamp(0, wanted);
         if stale.is_empty() && standing.spares_left(&extent) >= floor {
-            let crowded = record.crowded && self.nodes.crowding_holder(&extent).is_some();
-            self.extents.replace(extent, crowded, Some(self.version));
+            let shares_domain =
+                record.shares_domain && self.nodes.holder_sharing_domain(&extent).is_some();
+            self.extents.replace(extent, shares_domain, Some(self.version));
             return Ok(Attempt::Published(Vec::new()));
         }
         stale.extend(kept.iter().map(|&(node, _)| node).filter(|&node| !standing.serves(node)));

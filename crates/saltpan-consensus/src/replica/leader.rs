@@ -197,7 +197,7 @@ impl Replica {
 
     pub(super) fn handle_refused(&mut self, node: NodeId) {
         if let Some(steward) = self.leadership.as_mut().and_then(|l| l.steward.as_mut()) {
-            steward.handle_refused_connection(self.shared.host.now(), node);
+            steward.handle_unreachable(self.shared.host.now(), node);
         }
     }
 

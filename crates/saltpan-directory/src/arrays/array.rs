@@ -60,17 +60,28 @@ impl Array {
     }
 
     pub fn check_access(&self, user: &User, intent: &Intent) -> Result<()> {
-        let verb = if intent.reads() && !self.access.may_read(user) {
-            "read"
-        } else if intent.writes() && !self.access.may_write(user) {
-            "write"
-        } else {
-            return Ok(());
-        };
-        Err(Error::PermissionDenied(format!(
+        if intent.reads() {
+            self.check_may_read(user)?;
+        }
+        if intent.writes() {
+            self.check_may_write(user)?;
+        }
+        Ok(())
+    }
+
+    pub fn check_may_read(&self, user: &User) -> Result<()> {
+        if self.access.may_read(user) { Ok(()) } else { Err(self.denied(user, "read")) }
+    }
+
+    pub fn check_may_write(&self, user: &User) -> Result<()> {
+        if self.access.may_write(user) { Ok(()) } else { Err(self.denied(user, "write")) }
+    }
+
+    fn denied(&self, user: &User, verb: &str) -> Error {
+        Error::PermissionDenied(format!(
             "user {} may not {verb} array {:?}; ask its owner, user {}, to change its mode",
             user.uid, self.spec.name, self.access.owner
-        )))
+        ))
     }
 
     /// Turns down an append that the array cannot take.

@@ -15,6 +15,7 @@ pub(crate) use self::array::{Array, Epoch};
 pub(crate) use self::live::{Segment, WINDOW_BYTES};
 pub(crate) use self::map::{Edit, joined};
 use crate::extents::Extents;
+use crate::sets::set_member;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Arrays {
@@ -113,12 +114,4 @@ impl Arrays {
 fn held_epochs(array: &Array, pins: &BTreeSet<Pin>) -> BTreeSet<Version> {
     let at = |version| Pin { array: array.id, version: Version(version) };
     array.held_epochs(pins.range(at(0)..=at(u64::MAX)).map(|pin| pin.version))
-}
-
-pub(crate) fn set_member<T: Ord>(set: &mut BTreeSet<T>, value: T, is_member: bool) {
-    if is_member {
-        set.insert(value);
-    } else {
-        set.remove(&value);
-    }
 }

@@ -147,7 +147,7 @@ impl Locks {
     }
 
     /// Gives waiting requests new claims, all at once, keeping their places.
-    pub fn reclaim(&mut self, changes: Vec<(TxnId, Vec<Claim>)>, version: Version) {
+    pub fn replace_claims(&mut self, changes: Vec<(TxnId, Vec<Claim>)>, version: Version) {
         let mut affected = BTreeSet::new();
         for (txn, claims) in changes {
             if let Some(request) = self.remove(txn) {

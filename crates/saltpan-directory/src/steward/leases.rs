@@ -11,6 +11,7 @@ use crate::Directory;
 
 /// Eight of the slowest heartbeats. With an election on top, locks are still freed within 10 s.
 const LEASE: Duration = Duration::from_secs(4);
+/// A node that has been silent for this long is probed.
 const OVERDUE: Duration = Duration::from_millis(750);
 const PROPOSE_AGAIN: Duration = Duration::from_millis(500);
 /// A node finds what does not fit by asking for verdicts.
@@ -21,7 +22,7 @@ const MAX_GARBAGE_IN_REPLY: usize = 4096;
 struct Lease {
     life: Life,
     heard: Duration,
-    refused: bool,
+    is_unreachable: bool,
     report: Option<Heartbeat>,
     garbage: VecDeque<ShardKey>,
 }
@@ -56,7 +57,7 @@ impl Leases {
         let is_latest =
             lease.report.as_ref().is_none_or(|last| heartbeat.sequence >= last.sequence);
         if is_latest {
-            (lease.heard, lease.refused, lease.report) = (now, false, Some(heartbeat));
+            (lease.heard, lease.is_unreachable, lease.report) = (now, false, Some(heartbeat));
         }
         is_latest
     }
@@ -66,10 +67,10 @@ impl Leases {
         overdue.map(|(&node, _)| node)
     }
 
-    /// A refusal counts only while the node is silent: otherwise it may be from its last life.
-    pub fn refused(&mut self, now: Duration, node: NodeId) {
+    /// Counts only while the node is silent: otherwise the failed probe may be of its last life.
+    pub fn note_unreachable(&mut self, now: Duration, node: NodeId) {
         if let Some(lease) = self.leases.get_mut(&node) {
-            lease.refused = now >= lease.heard + OVERDUE;
+            lease.is_unreachable = now >= lease.heard + OVERDUE;
         }
     }
 
@@ -82,16 +83,16 @@ impl Leases {
             let is_idle = |report: &Heartbeat| {
                 report.open_writers == 0 && Some(report.membership) >= tenure.drain
             };
-            let decision = if lease.is_some_and(|lease| lease.refused || now >= lease.heard + LEASE)
-            {
-                Upkeep::Expire { node, life }
-            } else if directory.is_emptied(node)
-                && lease.is_none_or(|lease| lease.report.as_ref().is_some_and(is_idle))
-            {
-                Upkeep::Drained { node, life }
-            } else {
-                continue;
-            };
+            let decision =
+                if lease.is_some_and(|lease| lease.is_unreachable || now >= lease.heard + LEASE) {
+                    Upkeep::Expire { node, life }
+                } else if directory.is_emptied(node)
+                    && lease.is_none_or(|lease| lease.report.as_ref().is_some_and(is_idle))
+                {
+                    Upkeep::Drained { node, life }
+                } else {
+                    continue;
+                };
             if self.quiet_until.get(&node).is_none_or(|&until| now >= until) {
                 self.quiet_until.insert(node, now + PROPOSE_AGAIN);
                 upkeep.push(decision);

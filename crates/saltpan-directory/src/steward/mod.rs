@@ -37,6 +37,7 @@ pub struct Steward {
     clock: Duration,
     next_collect: Duration,
     last_tick: Duration,
+    /// There is overwritten data that the nodes' next reports may let go.
     awaits_reports: bool,
     leases: Leases,
     overtaking: Overtaking,
@@ -114,9 +115,9 @@ impl Steward {
         effects.garbage.iter().for_each(|&(node, key)| self.leases.queue_garbage(node, key));
     }
 
-    /// Nothing listens at the node's address, so its lease need not run its full length.
-    pub fn handle_refused_connection(&mut self, now: Duration, node: NodeId) {
-        self.leases.refused(self.clock_at(now), node);
+    /// No voter can reach the node, so its lease need not run its full length.
+    pub fn handle_unreachable(&mut self, now: Duration, node: NodeId) {
+        self.leases.note_unreachable(self.clock_at(now), node);
     }
 
     /// The nodes whose heartbeats are overdue: worth trying to connect to.

@@ -1,7 +1,7 @@
 //! Gives a node that came into service empty its share of the data that was there before it.
 //!
-//! Shards move only to such a node, only from one that keeps its own share, and only if they are older than its
-//! arrival, so nothing moves back and forth. Newer data is spread by its writers.
+//! Shards move only to such a node, only from one that keeps its own share, and only if they are
+//! older than its arrival, so nothing moves back and forth. Newer data is spread by its writers.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;

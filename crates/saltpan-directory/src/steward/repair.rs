@@ -85,13 +85,16 @@ impl Repair {
         let grace = if left == 0 { SHORT_GRACE } else { GRACE };
         let is_short = self.spares_hoped_for(now, record, grace) < wanted
             && self.up_nodes as i64 - 1 > i64::from(left);
-        let crowding = record.crowded.then(|| directory.nodes.crowding_holder(&record.extent));
-        let vacate = standing.leaving_holder(&record.extent).or(crowding.flatten());
-        (left >= 0 && (is_short || record.crowded || vacate.is_some())).then(|| Chore::Reprotect {
-            extent: record.extent.clone(),
-            vacate,
-            prefer: None,
-            scratch: record.scratch,
+        let sharing =
+            record.shares_domain.then(|| directory.nodes.holder_sharing_domain(&record.extent));
+        let vacate = standing.leaving_holder(&record.extent).or(sharing.flatten());
+        (left >= 0 && (is_short || record.shares_domain || vacate.is_some())).then(|| {
+            Chore::Reprotect {
+                extent: record.extent.clone(),
+                vacate,
+                prefer: None,
+                scratch: record.scratch,
+            }
         })
     }
 

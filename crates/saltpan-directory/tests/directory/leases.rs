@@ -12,10 +12,10 @@ use crate::pool::*;
 fn a_lease_ends_after_four_seconds_of_silence_or_sooner_if_nothing_listens() {
     let mut leader = Leader::new(Pool::new(3));
     leader.silent.extend([1, 2]);
-    leader.steward.handle_refused_connection(leader.now, NodeId(0));
+    leader.steward.handle_unreachable(leader.now, NodeId(0));
     leader.run_ms(1000);
     assert_eq!(leader.steward.silent_nodes(leader.now), [NodeId(1), NodeId(2)]);
-    leader.steward.handle_refused_connection(leader.now, NodeId(2));
+    leader.steward.handle_unreachable(leader.now, NodeId(2));
     leader.run_ms(2900);
     assert_eq!([1, 2].map(|node| leader.pool.state(node)), [NodeState::Up, NodeState::Down]);
     leader.run_ms(200);

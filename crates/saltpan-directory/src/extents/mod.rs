@@ -1,5 +1,9 @@
 //! Every extent: who holds it, how much of it is still mapped, and whether it needs attention.
 
+mod health;
+mod holdings;
+mod record;
+
 use std::collections::BTreeSet;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
@@ -7,44 +11,13 @@ use std::sync::Arc;
 use saltpan_proto::{ArrayId, Extent, ExtentId, NodeId, ShardKey, Version};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::arrays::set_member;
-use crate::health::{Health, Standing};
-use crate::holdings::Holdings;
+use self::health::Health;
+pub(crate) use self::health::Standing;
+use self::holdings::Holdings;
+pub(crate) use self::record::{Record, check_shape, malformed};
 use crate::leaves::{Keyed, Leaves};
+use crate::sets::set_member;
 use crate::spans::{hull, length};
-
-/// Fewer dead bytes than this are not worth rewriting an extent for.
-const MIN_WASTE_BYTES: u64 = 64 << 10;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Record {
-    pub extent: Extent,
-    /// Only scratch arrays use it.
-    pub scratch: bool,
-    /// Two of its holders share a failure domain, so it is less safe than their number says.
-    pub crowded: bool,
-    /// For each array that it was written for, a span that holds all the bytes mapped to it.
-    pub uses: Vec<(ArrayId, Range<u64>)>,
-    pub born: Version,
-    /// When bytes of it were last mapped or overwritten.
-    pub touched: Version,
-    /// When it was last given new holders.
-    pub moved: Version,
-    /// Its bytes that the newest versions map.
-    pub live_bytes: u64,
-    /// Its bytes that any kept version maps: the reference count, which splitting leaves alone.
-    pub kept_bytes: u64,
-    /// What waste is measured against.
-    pub useful_bytes: u64,
-}
-
-impl Record {
-    fn is_wasteful(&self) -> bool {
-        let dead_bytes = self.useful_bytes.saturating_sub(self.kept_bytes);
-        // While an old version is kept, a rewrite would free nothing.
-        self.live_bytes == self.kept_bytes && dead_bytes > self.kept_bytes.max(MIN_WASTE_BYTES)
-    }
-}
 
 /// The id is repeated beside the pointer, so that a search reads no record but the one it wants.
 type Filed = (ExtentId, Arc<Record>);
@@ -83,7 +56,7 @@ impl<'de> Deserialize<'de> for Extents {
         let Stored { records, standing } = Stored::deserialize(deserializer)?;
         let mut extents = Self { standing, ..Self::default() };
         for (_, record) in records.iter() {
-            crate::commit::check_shape(&record.extent).map_err(serde::de::Error::custom)?;
+            check_shape(&record.extent).map_err(serde::de::Error::custom)?;
             extents.index(record, true);
         }
         Ok(Self { records, ..extents })
@@ -161,7 +134,7 @@ impl Extents {
             useful_bytes: extent.len,
             extent,
             scratch,
-            crowded: false,
+            shares_domain: false,
             uses: Vec::with_capacity(1),
             born: version,
             touched: version,
@@ -222,13 +195,13 @@ impl Extents {
     }
 
     /// Gives an extent the layout and holders of `new`, and frees the shards that it drops.
-    pub fn replace(&mut self, new: Extent, crowded: bool, moved: Option<Version>) {
+    pub fn replace(&mut self, new: Extent, shares_domain: bool, moved: Option<Version>) {
         let Some((id, record)) = self.records.remove(new.id) else { return };
         let mut record = Arc::unwrap_or_clone(record);
         self.index(&record, false);
         let dropped = record.extent.shards().filter(|&old| new.shards().all(|kept| kept != old));
         self.freed.extend(dropped);
-        record.crowded = crowded;
+        record.shares_domain = shares_domain;
         record.moved = moved.unwrap_or(record.moved);
         record.extent = Extent { generation: record.extent.generation.wrapping_add(1), ..new };
         self.index(&record, true);
@@ -243,7 +216,7 @@ impl Extents {
             for holder in &mut extent.holders {
                 holder.take_if(|holder| holder.node == node);
             }
-            self.replace(extent, record.crowded, None);
+            self.replace(extent, record.shares_domain, None);
             self.freed.retain(|&freed| freed != (node, key));
         }
     }

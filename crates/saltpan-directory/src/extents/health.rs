@@ -6,15 +6,17 @@ use std::ops::Range;
 use saltpan_proto::{ArrayId, Extent, ExtentId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::arrays::set_member;
-use crate::extents::Record;
+use super::record::Record;
+use crate::sets::set_member;
 use crate::spans::{SpanIndex, length};
 
 /// As much of the membership as the health of an extent depends on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Standing {
     pub serving: BTreeSet<NodeId>,
+    /// Those with a drain under way.
     pub leaving: BTreeSet<NodeId>,
+    /// How many losses a pool of this size can promise to survive.
     pub spares: i16,
 }
 
@@ -63,7 +65,7 @@ impl Health {
         let extent = &record.extent;
         let left = standing.spares_left(extent);
         let wanted = standing.wanted_spares(record.scratch);
-        let is_short = left < wanted || record.crowded;
+        let is_short = left < wanted || record.shares_domain;
         let mut exposed_bytes = if is_short { extent.len } else { 0 };
         if left < 0 {
             let lost = extent.unreadable(|node| standing.serves(node));

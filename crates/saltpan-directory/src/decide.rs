@@ -1,0 +1,118 @@
+//! The rule that each transaction is decided once, however often its commands are sent.
+
+use saltpan_proto::directory::{Applied, Commit};
+use saltpan_proto::{
+    ArrayId, CatalogChange, Committed, Error, NodeId, Outcome, Result, TxnId, User,
+};
+
+use crate::Directory;
+use crate::outcomes::Fate;
+
+/// How an attempt to publish ended, short of a refusal.
+pub(crate) enum Attempt {
+    /// It happened. Holds the first row of each append.
+    Published(Vec<u64>),
+    /// Nothing changed, and it may be tried again with other holders.
+    Stale(Vec<NodeId>),
+    /// Nothing changed, and it may be tried again when the directory has shrunk.
+    Crowded,
+}
+
+impl Directory {
+    pub(crate) fn decide_commit(&mut self, commit: Commit) -> Result<Applied> {
+        let txn = commit.txn;
+        let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some()).count();
+        match self.decide(txn, |directory| directory.commit(commit))? {
+            // A repeat so late that the places of its appends have been forgotten.
+            Applied::Committed(repeat) if repeat.appended_at.len() < appends => {
+                Err(Error::OutcomeUnknown(txn))
+            }
+            applied => Ok(applied),
+        }
+    }
+
+    /// It places no shards, so it is closed whether or not it happens.
+    pub(crate) fn decide_catalog_change(
+        &mut self,
+        txn: TxnId,
+        user: &User,
+        change: CatalogChange,
+        fresh_id: ArrayId,
+    ) -> Result<Applied> {
+        let applied = self.decide(txn, |directory| {
+            directory.change_catalog(user, change, fresh_id)?;
+            Ok(Attempt::Published(Vec::new()))
+        });
+        self.outcomes.close(txn);
+        applied.map(|_| Applied::Done)
+    }
+
+    /// Runs `attempt` if the transaction is undecided; otherwise says again what became of it.
+    /// `attempt` must change nothing unless it publishes.
+    pub(crate) fn decide(
+        &mut self,
+        txn: TxnId,
+        attempt: impl FnOnce(&mut Self) -> Result<Attempt>,
+    ) -> Result<Applied> {
+        let answer = match self.outcomes.fate(txn) {
+            Fate::Undecided => {
+                let answer = match attempt(self) {
+                    Ok(Attempt::Stale(nodes)) => return Ok(Applied::StaleHolders(nodes)),
+                    Ok(Attempt::Crowded) => return Ok(Applied::Crowded),
+                    Ok(Attempt::Published(appended_at)) => {
+                        Ok(Committed { version: self.version, appended_at })
+                    }
+                    Err(error) => Err(error),
+                };
+                self.outcomes.decide(txn, answer.clone());
+                self.locks.release([txn], self.version);
+                answer
+            }
+            Fate::Committed => self
+                .outcomes
+                .answer(txn)
+                .unwrap_or(Ok(Committed { version: self.version, appended_at: Vec::new() })),
+            Fate::Refused => self.outcomes.answer(txn).unwrap_or_else(|| {
+                Err(Error::Refused(format!(
+                    "node {} lost its lease, or transaction {txn} was given up; run it again",
+                    txn.node
+                )))
+            }),
+            Fate::Unknown => Err(unknown(txn)),
+        };
+        answer.map(Applied::Committed)
+    }
+
+    /// Refuses an undecided transaction, for a reason that later questions about it will be given.
+    pub(crate) fn refuse(&mut self, txn: TxnId, why: Error) {
+        self.outcomes.decide(txn, Err(why));
+        self.locks.release([txn], self.version);
+    }
+
+    /// Settles a transaction, and makes garbage of the shards that it did not publish.
+    pub(crate) fn close(&mut self, txn: TxnId) -> Result<Applied> {
+        let outcome = self.settle(txn);
+        self.outcomes.close(txn);
+        outcome
+    }
+
+    /// Says what became of a transaction, refusing it first if it is undecided.
+    pub(crate) fn settle(&mut self, txn: TxnId) -> Result<Applied> {
+        match self.outcomes.fate(txn) {
+            Fate::Undecided => {
+                let why = "it was aborted, or its outcome was asked for first; run it again";
+                self.refuse(txn, Error::Refused(why.into()));
+                Ok(Applied::Outcome(Outcome::Refused))
+            }
+            Fate::Committed => Ok(Applied::Outcome(Outcome::Committed)),
+            Fate::Refused => Ok(Applied::Outcome(Outcome::Refused)),
+            Fate::Unknown => Err(unknown(txn)),
+        }
+    }
+}
+
+fn unknown(txn: TxnId) -> Error {
+    Error::NotFound(format!(
+        "transaction {txn} is not known: it is from another pool, or over two days old"
+    ))
+}

@@ -1,0 +1,100 @@
+//! Starting a drain, calling it off and ending it. The steward moves the shards, as it does for repair.
+
+use std::collections::BTreeSet;
+
+use saltpan_proto::directory::NodeState;
+use saltpan_proto::{Error, Life, NodeId, Result, User};
+
+use crate::Directory;
+use crate::nodes::{FULL_COPIES, Tenure};
+
+/// A drain must leave the other nodes no fuller than this.
+const MAX_FILL_PERCENT: u128 = 90;
+
+impl Directory {
+    /// A node that is down may be drained too: that is how one is retired for good.
+    pub(crate) fn drain(&mut self, node: NodeId, user: &User) -> Result<()> {
+        let (state, tenure) = self.managed(node, user)?;
+        if state != NodeState::Drained && tenure.drain.is_none() {
+            self.check_room_without(node)?;
+            let version = self.version;
+            self.change_member(node, |state, tenure| {
+                tenure.drain = Some(version);
+                if *state == NodeState::Up {
+                    *state = NodeState::Draining;
+                }
+            });
+        }
+        Ok(())
+    }
+
+    fn check_room_without(&self, node: NodeId) -> Result<()> {
+        let members = &self.nodes.membership.members;
+        let others: Vec<_> =
+            self.nodes.up().filter(|&(other, _)| other != node).map(|(_, member)| member).collect();
+        let mut domains: BTreeSet<_> = others.iter().map(|member| &member.domain).collect();
+        let domains_left = domains.len();
+        domains.extend(members.get(&node).map(|member| &member.domain));
+        let too_few = if others.len() < FULL_COPIES {
+            Some((others.len(), "nodes"))
+        } else {
+            (domains_left < FULL_COPIES.min(domains.len()) && domains.len() >= FULL_COPIES)
+                .then_some((domains_left, "failure domains"))
+        };
+        if let Some((count, what)) = too_few {
+            return Err(Error::BadValue(format!(
+                "draining node {node} would leave {count} {what} up, and it takes {FULL_COPIES} to survive two losses; add or start a node first"
+            )));
+        }
+        let held: u128 = members.keys().map(|&any| u128::from(self.extents.held_bytes(any))).sum();
+        let offered: u128 = others.iter().map(|member| u128::from(member.capacity_bytes)).sum();
+        if held * 100 > offered * MAX_FILL_PERCENT {
+            return Err(Error::NoSpace(format!(
+                "draining node {node} would leave {} MiB of flash for {} MiB of data; add a node or delete arrays first",
+                offered >> 20,
+                held >> 20
+            )));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn undrain(&mut self, node: NodeId, user: &User) -> Result<()> {
+        let (state, tenure) = self.managed(node, user)?;
+        if state == NodeState::Drained && !tenure.leased {
+            let advice = format!("node {node} is not running; start it to put it back in service");
+            return Err(Error::Unavailable(advice));
+        }
+        if tenure.drain.is_some() {
+            self.change_member(node, |_, tenure| tenure.drain = None);
+        }
+        if matches!(state, NodeState::Draining | NodeState::Drained) {
+            self.put_in_service(node);
+        }
+        Ok(())
+    }
+
+    /// Whether a drain is under way, and the directory knows of nothing that it must wait for.
+    pub(crate) fn is_emptied(&self, node: NodeId) -> bool {
+        self.nodes.tenures.get(&node).is_some_and(|tenure| tenure.drain.is_some())
+            && self.extents.held_bytes(node) == 0
+            && self.locks.of_node(node).next().is_none()
+    }
+
+    pub(crate) fn drained(&mut self, node: NodeId, life: Life) {
+        if self.nodes.last_life(node) == life && self.is_emptied(node) {
+            self.change_member(node, |state, tenure| {
+                (*state, tenure.drain) = (NodeState::Drained, None);
+            });
+        }
+    }
+
+    fn managed(&self, node: NodeId, user: &User) -> Result<(NodeState, &Tenure)> {
+        if !user.operator {
+            let advice = "only an operator may drain a node or put it back in service";
+            return Err(Error::PermissionDenied(advice.into()));
+        }
+        self.nodes.state(node).zip(self.nodes.tenures.get(&node)).ok_or_else(|| {
+            Error::NotFound(format!("there is no node {node}; `saltpan status` lists the nodes"))
+        })
+    }
+}

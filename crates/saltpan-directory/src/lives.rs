@@ -1,0 +1,96 @@
+//! A node's lives: joining, coming into service, and the end of its lease, which fences it.
+
+use saltpan_proto::directory::{Applied, Member, NodeState};
+use saltpan_proto::planted::Bug;
+use saltpan_proto::{Error, Life, NodeId, Result};
+
+use crate::Directory;
+use crate::nodes::Tenure;
+
+const MAX_LABEL_BYTES: usize = 512;
+
+impl Directory {
+    /// `member` is the node as it will be, in a life that starts at this version.
+    pub(crate) fn join(
+        &mut self,
+        node: NodeId,
+        after: Life,
+        nonce: u64,
+        member: Member,
+        directory_bytes: u64,
+    ) -> Result<Applied> {
+        let last = self.nodes.last_life(node);
+        if after != last {
+            if self.nodes.tenures.get(&node).is_some_and(|tenure| tenure.nonce == nonce) {
+                return Ok(Applied::Joined(last));
+            }
+            return Err(Error::Unavailable(format!(
+                "node {node}'s last life is {last}, not {after}; read the membership and join again"
+            )));
+        }
+        if member.address.len().max(member.domain.len()) > MAX_LABEL_BYTES {
+            let problem = format!("an address or domain has at most {MAX_LABEL_BYTES} bytes");
+            return Err(Error::BadValue(problem));
+        }
+        self.end_life(node, last);
+        let life = member.life;
+        self.outcomes.start_life(node, life);
+        self.nodes.membership.members.insert(node, member);
+        self.change_member(node, |_, tenure| {
+            (tenure.nonce, tenure.leased, tenure.directory_bytes) = (nonce, true, directory_bytes);
+        });
+        Ok(Applied::Joined(life))
+    }
+
+    pub(crate) fn ready(&mut self, node: NodeId, life: Life) -> Result<()> {
+        if !self.nodes.is_alive(node, life) {
+            return Err(Error::Unavailable(format!("node {node}'s lease has ended; join again")));
+        }
+        if self.nodes.state(node) == Some(NodeState::Joining) {
+            self.put_in_service(node);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn put_in_service(&mut self, node: NodeId) {
+        let empty_at = (self.extents.held_bytes(node) == 0).then_some(self.version);
+        self.change_member(node, |state, tenure| {
+            *state = if tenure.drain.is_some() { NodeState::Draining } else { NodeState::Up };
+            tenure.empty_at = empty_at.unwrap_or(tenure.empty_at);
+        });
+    }
+
+    pub(crate) fn expire(&mut self, node: NodeId, life: Life) {
+        if self.nodes.is_alive(node, life) {
+            self.end_life(node, life);
+            self.change_member(node, |state, tenure| {
+                tenure.leased = false;
+                if *state != NodeState::Drained {
+                    *state = NodeState::Down;
+                }
+            });
+        }
+    }
+
+    fn end_life(&mut self, node: NodeId, life: Life) {
+        if !Bug::NoFencing.is_planted() {
+            self.outcomes.end_life(node, life);
+        }
+        self.locks.release_node(node, self.version);
+    }
+
+    /// The one way to change a member, so that the room and the health of the extents follow.
+    pub(crate) fn change_member(
+        &mut self,
+        node: NodeId,
+        change: impl FnOnce(&mut NodeState, &mut Tenure),
+    ) {
+        let Some(member) = self.nodes.membership.members.get_mut(&node) else { return };
+        let tenure = self.nodes.tenures.entry(node).or_default();
+        change(&mut member.state, tenure);
+        tenure.changed = self.version;
+        self.nodes.membership.changed = self.version;
+        self.nodes.room_bytes = self.nodes.least_room_bytes();
+        self.extents.set_standing(self.nodes.standing());
+    }
+}
