@@ -121,11 +121,4 @@ impl Selection {
     pub fn touches(&self, bytes: Range<u64>) -> bool {
         !self.packed_within(bytes).is_empty()
     }
-
-    /// Whether the two share a byte. Takes time in proportion to the fewer runs.
-    pub fn overlaps(&self, other: &Self) -> bool {
-        let (few, many) =
-            if self.run_count() <= other.run_count() { (self, other) } else { (other, self) };
-        few.runs_of(few.packed_within(many.span())).any(|run| many.touches(run))
-    }
 }

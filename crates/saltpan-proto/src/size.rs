@@ -1,4 +1,7 @@
 //! Sizes as people write them.
+//!
+//! `4G` is binary, as it is to Slurm and systemd, while `4GB` is decimal. A library such as
+//! `parse-size` reads those two alike, which is why this is written by hand.
 
 use std::fmt;
 use std::str::FromStr;
@@ -76,6 +79,7 @@ mod tests {
         {
             assert_eq!(text.parse(), Ok(Size(bytes)));
         }
+        assert_eq!(["4G", "4GB"].map(str::parse), [Ok(Size(4 << 30)), Ok(Size(4_000_000_000))]);
         for text in ["", "MiB", "-1MiB", "1.2.3G", "16EiB", "4 gallons", ".", "1e3"] {
             assert!(text.parse::<Size>().is_err(), "{text}");
         }

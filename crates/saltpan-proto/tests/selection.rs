@@ -52,10 +52,4 @@ proptest! {
         let before = bytes.iter().filter(|&&byte| byte < cut).count() as u64;
         prop_assert_eq!(selection.packed_within(0..cut), 0..before);
     }
-
-    #[test]
-    fn overlap_means_a_shared_byte(a in any_index(), b in any_index()) {
-        let ((a, a_bytes), (b, b_bytes)) = (listed(&a), listed(&b));
-        prop_assert_eq!(a.overlaps(&b), a_bytes.iter().any(|byte| b_bytes.contains(byte)));
-    }
 }

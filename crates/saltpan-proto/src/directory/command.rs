@@ -34,9 +34,11 @@ pub enum Command {
     Drain { node: NodeId, user: User },
     /// Calls a drain off, or puts a drained node that is still running back in service.
     Undrain { node: NodeId, user: User },
-    /// Changes the catalog. `fresh_id` is the id of the array that it creates, if any.
+    /// Changes the catalog. `fresh_id` is the id of the array that it creates, if any. `NoSpace` if
+    /// the voters have no memory for it.
     Catalog { txn: TxnId, user: User, change: CatalogChange, fresh_id: ArrayId },
-    /// Takes all of a transaction's locks at once, or queues for them. Answers `Granted` or `Queued`.
+    /// Takes all of a transaction's locks at once, or queues for them. Answers `Granted`, `Begun`
+    /// or `Queued`.
     Lock(LockRequest),
     /// Publishes a transaction and frees its locks. Answers `Committed`, `StaleHolders` or
     /// `Crowded`; any error is a final refusal.
