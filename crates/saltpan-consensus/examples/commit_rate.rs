@@ -12,13 +12,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use saltpan_consensus::{Config, Control, Freshness, VOTERS, found};
+use saltpan_consensus::{Config, Control, Freshness, found};
 use saltpan_flash::DirectDisk;
 use saltpan_net::{NetConfig, PoolKey, TcpNetwork};
 use saltpan_proto::directory::{Answer, Applied, ArrayWrite, Command, Commit, Heartbeat, Query};
 use saltpan_proto::{
     ArrayId, ArraySpec, CatalogChange, Extent, ExtentId, Holder, Layout, Life, NodeId, Piece,
-    Source, TxnId, User, Version,
+    Source, TxnId, User, VOTERS, Version,
 };
 use saltpan_runtime::{Buffer, Host, Metrics};
 use tokio::runtime::{Builder, Handle, Runtime};

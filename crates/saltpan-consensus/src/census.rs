@@ -7,12 +7,12 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::directory::{Membership, NodeState};
-use saltpan_proto::{NodeId, TOLERATED_LOSSES};
+use saltpan_proto::{NodeId, TOLERATED_LOSSES, VOTERS};
 
+use crate::Position;
 use crate::knowledge::Knowledge;
 use crate::seats::{Seats, list};
 use crate::wire::{Activity, Report};
-use crate::{Position, VOTERS};
 
 /// A voter that is silent may be standing for election in a term that nobody has reported.
 const TERM_MARGIN: u64 = 16;
@@ -49,8 +49,8 @@ impl Census<'_> {
     }
 
     pub fn verdict(&self) -> Verdict {
-        let Knowledge { seats, committed, membership, .. } = self.knowledge;
-        let mut silent: Vec<NodeId> = seats.all_voters().filter(|&n| !self.answered(n)).collect();
+        let Knowledge { seats, committed, .. } = self.knowledge;
+        let silent: Vec<NodeId> = seats.all_voters().filter(|&n| !self.answered(n)).collect();
         let floor = seats.all_voters().filter_map(|node| self.reports.get(&node));
         let floor = floor.map(|report| report.holding.last).max().unwrap_or_default();
         if seats.voters.is_empty()
@@ -79,6 +79,13 @@ impl Census<'_> {
         } else if seats.voters.len() >= VOTERS {
             return Verdict::Resume { conditions, silent };
         }
+        self.consult_witnesses(conditions, silent)
+    }
+
+    /// With fewer than five logs in view, those that are may all lack a commit that only the
+    /// witnesses know of. So enough of them must have answered.
+    fn consult_witnesses(&self, conditions: Conditions, mut silent: Vec<NodeId>) -> Verdict {
+        let Knowledge { seats, membership, .. } = self.knowledge;
         let (present, absent): (Vec<_>, Vec<_>) =
             witnesses(membership, seats).partition(|&n| self.answered(n));
         // Two old disks and the silent voter may have committed while the other two were away.

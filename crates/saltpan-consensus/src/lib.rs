@@ -11,6 +11,7 @@
 mod census;
 mod client;
 mod config;
+mod control;
 mod knowledge;
 mod operator;
 mod position;
@@ -25,9 +26,10 @@ mod supervisor;
 mod wire;
 mod witness;
 
-pub use client::{Control, Freshness, NoAnswer};
+pub use client::NoAnswer;
 pub use config::Config;
+pub use control::Control;
 pub use operator::{Inspection, Rebuilt, found, inspect, rebuild};
 pub use position::Position;
-pub use saltpan_proto::VOTERS;
 pub use shared::Role;
+pub use wire::Freshness;

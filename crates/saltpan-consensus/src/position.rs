@@ -1,8 +1,7 @@
 //! Places in the log.
 
-use serde::{Deserialize, Serialize};
-
 use saltpan_proto::NodeId;
+use serde::{Deserialize, Serialize};
 
 /// Terms and indexes carry the epoch above this many bits: 27 years of 20,000 entries a second.
 const EPOCH_SHIFT: u32 = 44;

@@ -1,10 +1,8 @@
 //! How far each voter is known to have synced the committed log. The leader tells the others, who
 //! write it with every batch, so a disk that has gone back in time is given away by theirs.
 
-use saltpan_proto::NodeId;
+use saltpan_proto::{NodeId, VOTERS};
 use serde::{Deserialize, Serialize};
-
-use crate::VOTERS;
 
 /// Each index is one that the node has had for good: only a lost disk ever has less.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

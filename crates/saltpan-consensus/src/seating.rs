@@ -5,10 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use saltpan_proto::NodeId;
 use saltpan_proto::directory::{Membership, NodeState};
+use saltpan_proto::{NodeId, VOTERS};
 
-use crate::VOTERS;
 use crate::seats::Seats;
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -7,9 +7,9 @@ use saltpan_proto::directory::{
 use saltpan_proto::{NodeId, Result, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::Position;
 use crate::reach::Reach;
 use crate::seats::Seats;
-use crate::{Freshness, Position};
 
 /// Every request and response carries news, so that it spreads without messages of its own.
 #[derive(Debug, Serialize, Deserialize)]
@@ -67,6 +67,15 @@ pub(crate) enum Call {
     },
     /// Save now the commit that comes with this: only three voters have it. Answered once synced.
     Witness,
+}
+
+/// How new an answer must be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Freshness {
+    /// It reflects every command that was applied anywhere before the call. A quorum confirms that.
+    Newest,
+    /// It reflects this version or a later one. Any voter that has caught up may give it.
+    AtLeast(Version),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

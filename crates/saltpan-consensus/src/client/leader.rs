@@ -7,14 +7,24 @@ use saltpan_runtime::{Lane, Message, Unreachable};
 use tokio::time::{sleep, timeout};
 
 use super::scout;
+use crate::Position;
 use crate::shared::Shared;
 use crate::wire::{Admission, Call, Reply};
-use crate::{NoAnswer, Position};
 
 /// A leader that takes longer may be frozen. It is still waited for, unless another turns up.
 const DOUBT_AFTER: Duration = Duration::from_millis(300);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const MAX_PAUSE: Duration = Duration::from_millis(100);
+
+/// The directory did not answer a command in time.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{why}")]
+pub struct NoAnswer {
+    /// False if the command has certainly not been applied, and never will be.
+    pub maybe_logged: bool,
+    /// The reason, and what an operator can do about it.
+    pub why: String,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Route {
@@ -25,7 +35,7 @@ enum Route {
 }
 
 /// Sends a request until a leader takes it. `hold` is how long a sound leader may sit on it.
-pub(super) async fn call_leader(
+pub(crate) async fn call_leader(
     shared: &Shared,
     request: Message,
     hold: Duration,
@@ -49,6 +59,7 @@ pub(crate) async fn admission(shared: &Shared, committed: Position) -> Admission
     }
 }
 
+/// Sends until some leader answers. Sets `logged` while any attempt may have reached its log.
 async fn persist(
     shared: &Shared,
     request: Message,

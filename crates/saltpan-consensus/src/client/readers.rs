@@ -13,10 +13,11 @@ const SETTLING_TIME: Duration = Duration::from_millis(100);
 const AVOID_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct Readers {
+pub(crate) struct Readers {
     /// One voter for each node, drawn at random: that spreads the load over few connections.
     chosen: Option<NodeId>,
     failed_at: Option<Instant>,
+    /// A version that every sound voter has had time to apply.
     settled: u64,
     /// A version, and when it was known to be committed.
     settling: Option<(u64, Instant)>,

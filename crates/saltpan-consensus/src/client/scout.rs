@@ -29,7 +29,7 @@ struct Search {
     reports: BTreeMap<String, Report>,
 }
 
-pub(super) async fn run(shared: Arc<Shared>) {
+pub(crate) async fn run(shared: Arc<Shared>) {
     let search = Arc::new(Mutex::new(Search::default()));
     loop {
         shared.doubt.notified().await;

@@ -5,16 +5,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use saltpan_proto::directory::Command;
-use saltpan_proto::{NodeId, Version};
+use saltpan_proto::{NodeId, VOTERS, Version};
 use saltpan_runtime::Lane;
 use tokio::time::timeout;
 
 use super::election::TICK;
 use super::{Event, Replica, Responder};
+use crate::census;
 use crate::seats::raft_id;
 use crate::wire::{Call, Reply};
 use crate::witness::LONGEST_WAIT;
-use crate::{VOTERS, census};
 
 const MAX_HOLD_TICKS: u64 = (LONGEST_WAIT.as_millis() / TICK.as_millis()) as u64;
 
@@ -61,7 +61,8 @@ pub(super) fn is_relied_on(command: &Command) -> bool {
 }
 
 impl Replica {
-    /// Does so if two voters lack the entry `index`, at most once a tick.
+    /// Asks the panel to save the newest commit, if two voters lack the entry `index`. At most once
+    /// a tick.
     pub(super) fn alert_witnesses(&mut self, index: u64) {
         if self.leadership.is_none() || !self.do_two_voters_lack(index) {
             return;

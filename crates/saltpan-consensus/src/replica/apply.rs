@@ -11,6 +11,7 @@ use raft::{INVALID_ID, StateRole};
 use saltpan_proto::{Version, codec};
 
 use super::alert::is_relied_on;
+use super::leader::steward_of;
 use super::{Event, Replica};
 use crate::seats::Seats;
 use crate::store::{Image, position_of, seats_in};
@@ -24,7 +25,7 @@ impl Replica {
         let Some(last) = entries.last() else { return };
         // Before any caller is answered, so that the answer carries the news.
         self.shared.knowledge.lock().learn_commit(position_of(last));
-        // The slowest voters never have the newest entries yet, but they should have the last.
+        // The slowest voters never have these entries yet, but they should have the ones before.
         self.alert_witnesses(entries[0].index - 1);
         for seats in entries.iter().filter_map(seats_in) {
             self.shared.learn_seats(&seats);
@@ -84,7 +85,7 @@ impl Replica {
         let version = Version(self.applied.index);
         let hold = is_relied_on(&command);
         let (applied, effects) = self.directory.apply(version, command);
-        if let Some(steward) = self.leadership.as_mut().and_then(|l| l.steward.as_mut()) {
+        if let Some(steward) = steward_of(&mut self.leadership) {
             steward.handle_applied(self.shared.host.now(), &self.directory, &effects);
         }
         self.answer_command(version.0, applied, hold);
@@ -111,10 +112,9 @@ impl Replica {
         self.imaging = Some(self.applied.index);
         let (position, seats, directory) =
             (self.applied, self.seats.clone(), self.directory.freeze());
-        let (host, events) = (self.shared.host.clone(), self.events.clone());
-        self.shared.host.spawn(async move {
-            let image = host.compute(move || Image::new(position, seats, &directory)).await;
-            let _ = events.send(Event::ImageMade(image)).await;
+        let host = self.shared.host.clone();
+        self.spawn_errand(async move {
+            Event::ImageMade(host.compute(move || Image::new(position, seats, &directory)).await)
         });
     }
 

@@ -29,6 +29,7 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct Election {
     timeout_ticks: usize,
     leaderless_ticks: u64,
+    /// It is asking the leader whether it still has a seat.
     asking: bool,
 }
 
@@ -89,14 +90,14 @@ impl Replica {
         let is_due = self.election.leaderless_ticks > ASK_AFTER_TICKS
             || !self.seats.contains(self.shared.config.node);
         if is_due && !std::mem::replace(&mut self.election.asking, true) {
-            let (shared, events, applied) =
-                (self.shared.clone(), self.events.clone(), self.applied);
-            self.shared.host.spawn(async move {
+            let (shared, applied) = (self.shared.clone(), self.applied);
+            self.spawn_errand(async move {
                 let answer = timeout(ASK_TIMEOUT, admission(&shared, applied)).await;
+                // Each question costs an entry, so one that has its seat does not ask again soon.
                 if matches!(answer, Ok(Admission { seated: true, .. })) {
                     tokio::time::sleep(ASK_TIMEOUT).await;
                 }
-                let _ = events.send(Event::SeatChecked(answer.ok())).await;
+                Event::SeatChecked(answer.ok())
             });
         }
         Ok(())

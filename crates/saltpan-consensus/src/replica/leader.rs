@@ -1,33 +1,20 @@
-//! What only the leader does: proposals, confirmed reads, heartbeats and the steward's upkeep.
+//! What a leader keeps for its term, and its two jobs in Raft: proposals and confirmed reads.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use raft::prelude::{Entry, Message, MessageType};
 use raft::{ReadState, StateRole};
 use saltpan_directory::Steward;
-use saltpan_proto::directory::{Applied, Command, Heartbeat, Upkeep};
+use saltpan_proto::directory::Applied;
 use saltpan_proto::{NodeId, Result, codec};
-use saltpan_runtime::Unreachable;
-use tokio::time::{Instant, sleep, timeout};
 
 use super::alert::Alerts;
 use super::fitness::Fitness;
 use super::queries::Question;
 use super::reseat::Roster;
-use super::{Event, Replica, Responder, decline};
+use super::{Replica, Responder, decline};
 use crate::Position;
-use crate::shared::Shared;
 use crate::wire::{Admission, Record, Reply};
-
-/// A probe that is lost after this long met silence, not a broken connection. Every new leader
-/// restarts the leases, so waiting those out could keep a frozen node's locks for over 10 s.
-const PROBE_SILENCE: Duration = Duration::from_millis(1500);
-/// How long the other voters have to reach a node that the leader could not.
-const SECOND_OPINION: Duration = Duration::from_millis(250);
-const PROBE_PAUSE: Duration = Duration::from_millis(200);
 
 /// Lasts for one term. Dropping it tells every waiting caller to try again.
 #[derive(Default)]
@@ -44,13 +31,14 @@ pub(super) struct Leadership {
     /// The questions of the round that is under way.
     confirming: Vec<Question>,
     rounds: u64,
-    probing: BTreeSet<NodeId>,
+    /// The silent nodes that are being probed.
+    pub probing: BTreeSet<NodeId>,
     pub roster: Roster,
     pub fitness: Fitness,
     pub alerts: Alerts,
 }
 
-pub(super) struct Waiter {
+struct Waiter {
     responder: Responder,
     /// For an admission, the newest commit that the node's log claims.
     claim: Position,
@@ -73,6 +61,7 @@ impl Replica {
         }
     }
 
+    /// Queues a record for the end of this turn. For `claim`, see [`Waiter::claim`].
     pub(super) fn stage(&mut self, record: &Record, claim: Position, responder: Option<Responder>) {
         let Some(leadership) = &mut self.leadership else {
             return responder.map_or((), decline);
@@ -102,6 +91,7 @@ impl Replica {
         }
     }
 
+    /// An answer that is to `hold` waits for its fourth record: see [`super::alert`].
     pub(super) fn answer_command(&mut self, index: u64, applied: Result<Applied>, hold: bool) {
         let Some(Waiter { responder, .. }) = self.take_waiter(index) else { return };
         let reply = Reply::Applied(applied);
@@ -151,76 +141,11 @@ impl Replica {
             }
         }
     }
-
-    pub(super) fn handle_heartbeat(&mut self, heartbeat: Heartbeat, responder: Responder) {
-        let Some(steward) = self.leadership.as_mut().and_then(|l| l.steward.as_mut()) else {
-            return decline(responder);
-        };
-        let now = self.shared.host.now();
-        let reply = steward.handle_heartbeat(now, &self.directory, heartbeat);
-        let _ = responder.send(Reply::Heartbeat(reply));
-        if let Some(collect) = steward.poll_collection(now, &self.directory) {
-            self.stage(&Record::Command(Command::Upkeep(collect)), Position::default(), None);
-        }
-    }
-
-    pub(super) fn tick_steward(&mut self) {
-        let Some(steward) = self.leadership.as_mut().and_then(|l| l.steward.as_mut()) else {
-            return;
-        };
-        let now = self.shared.host.now();
-        let (upkeep, silent) = (steward.poll(now, &self.directory), steward.silent_nodes(now));
-        for upkeep in upkeep {
-            // A drained node may be switched off, so its seat goes first. The steward asks again.
-            if !matches!(upkeep, Upkeep::Drained { node, .. } if self.seats.contains(node)) {
-                self.stage(&Record::Command(Command::Upkeep(upkeep)), Position::default(), None);
-            }
-        }
-        silent.into_iter().for_each(|node| self.probe(node));
-    }
-
-    fn probe(&mut self, node: NodeId) {
-        let Some(member) = self.directory.membership().members.get(&node) else { return };
-        if !self.leadership.as_mut().is_some_and(|leadership| leadership.probing.insert(node)) {
-            return;
-        }
-        let (shared, events) = (self.shared.clone(), self.events.clone());
-        let address = member.address.clone();
-        self.shared.host.spawn(async move {
-            if is_gone(&shared, &address).await {
-                let _ = events.send(Event::Refused(node)).await;
-            }
-            sleep(PROBE_PAUSE).await;
-            let _ = events.send(Event::Probed(node)).await;
-        });
-    }
-
-    pub(super) fn handle_refused(&mut self, node: NodeId) {
-        if let Some(steward) = self.leadership.as_mut().and_then(|l| l.steward.as_mut()) {
-            steward.handle_unreachable(self.shared.host.now(), node);
-        }
-    }
-
-    pub(super) fn handle_probed(&mut self, node: NodeId) {
-        if let Some(leadership) = &mut self.leadership {
-            leadership.probing.remove(&node);
-        }
-    }
 }
 
-/// Whether a node is dead or frozen. It may be the leader's own links that are cut, and a pool in
-/// which it ended the leases of three sound nodes would call their bytes lost.
-async fn is_gone(shared: &Shared, address: &str) -> bool {
-    let started = Instant::now();
-    match shared.poll(address, false).await {
-        Err(Unreachable::NotSent) => {}
-        Err(Unreachable::Lost) if started.elapsed() >= PROBE_SILENCE => {}
-        _ => return false,
-    }
-    let relays = shared.relays_to(address);
-    let answers: FuturesUnordered<_> =
-        relays.iter().map(|via| shared.answers_through(via, address)).collect();
-    timeout(SECOND_OPINION, answers.any(std::future::ready)).await != Ok(true)
+/// Takes the field and not the replica, so that the caller can still lend it the directory.
+pub(super) fn steward_of(leadership: &mut Option<Leadership>) -> Option<&mut Steward> {
+    leadership.as_mut()?.steward.as_mut()
 }
 
 impl Leadership {

@@ -7,6 +7,7 @@ mod alert;
 mod apply;
 mod election;
 mod fitness;
+mod inbox;
 mod leader;
 mod log;
 mod peers;
@@ -14,6 +15,7 @@ mod queries;
 mod ready;
 mod reseat;
 mod transfer;
+mod upkeep;
 mod watch;
 mod writer;
 
@@ -23,18 +25,19 @@ use std::sync::Arc;
 
 use raft::prelude::{Entry, HardState, RaftState, RawNode};
 use saltpan_directory::Directory;
-use saltpan_proto::directory::Query;
 use saltpan_proto::{NodeId, codec};
 use saltpan_runtime::Counter;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use election::{Election, HEARTBEAT_TICKS, MAX_ELECTION_TICKS, MIN_ELECTION_TICKS, TICK};
+pub(crate) use inbox::Inbox;
+use inbox::{Event, Queues, Responder, decline};
 use leader::Leadership;
 use log::MemoryLog;
 use peers::Peer;
 use queries::Queries;
-use transfer::{Arrival, Transfers};
+use transfer::Transfers;
 use watch::Watch;
 use writer::{Durable, Writer};
 
@@ -42,20 +45,13 @@ use crate::census::Conditions;
 use crate::reach::Reach;
 use crate::seats::{Seats, raft_id};
 use crate::shared::Shared;
-use crate::store::{Contents, Image, Store};
-use crate::wire::{Activity, Admission, Call, Record, Reply};
+use crate::store::{Contents, Store};
+use crate::wire::{Activity, Call, Record};
 use crate::{Position, Role};
 
-const MAX_QUEUED_EVENTS: usize = 1024;
-const MAX_QUEUED_CALLS: usize = 8192;
-const MAX_CALLS_PER_TURN: usize = 512;
-/// A page of a map costs as much as a hundred commits, and a commit takes several turns.
-const MAX_PAGES_PER_TURN: usize = 4;
 const MAX_MESSAGE_BYTES: usize = 256 << 10;
 const MAX_MESSAGES_IN_FLIGHT: usize = 32;
 const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
-
-type Responder = oneshot::Sender<Reply>;
 
 /// Why a replica stopped.
 pub(crate) enum Exit {
@@ -65,45 +61,6 @@ pub(crate) enum Exit {
     StartOver,
     /// It could not write or understand its log.
     Failed(io::Error),
-}
-
-/// What goes ahead of callers: Raft's messages, and word from the replica's own errands.
-enum Event {
-    Call(Call, Responder),
-    ImageMade(Image),
-    ImageArrived(Option<Box<Arrival>>),
-    ImageSent { to: NodeId, delivered: bool },
-    LeaderGone(NodeId),
-    SeatChecked(Option<Admission>),
-    Refused(NodeId),
-    Probed(NodeId),
-    Witnessed { node: NodeId, saved: u64 },
-}
-
-/// The way in to a running replica.
-pub(crate) struct Inbox {
-    events: mpsc::Sender<Event>,
-    calls: mpsc::Sender<Event>,
-    pages: mpsc::Sender<Event>,
-}
-
-impl Inbox {
-    /// Queues a call, or declines it if the queue is full.
-    pub fn deliver(&self, call: Call, responder: Responder) {
-        let queue = match call {
-            Call::Raft(_) | Call::Heartbeat(_) => &self.events,
-            Call::Ask { query: Query::Map { .. }, .. } => &self.pages,
-            _ => &self.calls,
-        };
-        match queue.try_reserve() {
-            Ok(place) => place.send(Event::Call(call, responder)),
-            Err(_) => decline(responder),
-        }
-    }
-}
-
-fn decline(responder: Responder) {
-    let _ = responder.send(Reply::Declined { maybe_logged: false });
 }
 
 pub(crate) struct Replica {
@@ -119,12 +76,15 @@ pub(crate) struct Replica {
     imaging: Option<u64>,
     /// See [`Conditions::floor`].
     floor: Position,
+    /// Whether its log was [whole](crate::wire::Holding::whole) when this run began.
     was_whole: bool,
     reach: Reach,
+    /// See [`crate::wire::Envelope::from_run`]. Never 0, which stands for a run that is not known.
     run: u64,
     ticks: u64,
     /// The tick at which it last gave up the lead for being slow.
     gave_way_at: Option<u64>,
+    /// The last term whose leader it has made known to the node's client.
     announced_term: u64,
     /// The index from which this node has been in every group of voters.
     voter_since: Option<u64>,
@@ -145,16 +105,14 @@ pub(crate) async fn run(
     contents: Contents,
     conditions: Conditions,
 ) -> io::Result<(Exit, Store)> {
-    let (events, event_queue) = mpsc::channel(MAX_QUEUED_EVENTS);
-    let (calls, call_queue) = mpsc::channel(MAX_QUEUED_CALLS);
-    let (pages, page_queue) = mpsc::channel(MAX_QUEUED_CALLS);
+    let (inbox, queues) = Inbox::new();
     let mut replica =
-        Replica::new(shared.clone(), store, contents, conditions, events.clone()).await?;
+        Replica::new(shared.clone(), store, contents, conditions, inbox.events.clone()).await?;
     {
         let mut local = shared.local.lock();
-        (local.inbox, local.trouble) = (Some(Inbox { events, calls, pages }), None);
+        (local.inbox, local.trouble) = (Some(inbox), None);
     }
-    let Err(exit) = replica.serve(event_queue, call_queue, page_queue).await;
+    let Err(exit) = replica.serve(queues).await;
     {
         let mut local = shared.local.lock();
         (local.inbox, local.role, local.activity) = (None, Role::default(), Activity::Absent);
@@ -216,12 +174,7 @@ impl Replica {
         })
     }
 
-    async fn serve(
-        &mut self,
-        mut events: mpsc::Receiver<Event>,
-        mut calls: mpsc::Receiver<Event>,
-        mut pages: mpsc::Receiver<Event>,
-    ) -> Result<std::convert::Infallible, Exit> {
+    async fn serve(&mut self, mut queues: Queues) -> Result<std::convert::Infallible, Exit> {
         self.advance().map_err(Exit::Failed)?;
         // Time for the other voters to end their census, or for a live leader to be heard.
         self.stand_soon(if self.seats.addresses.len() == 1 { 1 } else { 6 });
@@ -235,19 +188,13 @@ impl Replica {
                     self.handle_written(waiting.map_err(Exit::Failed)?);
                 }
                 _ = ticker.tick() => self.tick()?,
-                Some(event) = events.recv() => self.handle(event)?,
-                Some(call) = calls.recv() => self.handle(call)?,
-                Some(call) = pages.recv() => self.handle(call)?,
+                Some(event) = queues.events.recv() => self.handle(event)?,
+                Some(call) = queues.calls.recv() => self.handle(call)?,
+                Some(call) = queues.pages.recv() => self.handle(call)?,
                 () = tokio::task::yield_now(), if has_backlog => {}
             }
-            for (queue, most) in [
-                (&mut events, MAX_QUEUED_EVENTS),
-                (&mut calls, MAX_CALLS_PER_TURN),
-                (&mut pages, MAX_PAGES_PER_TURN),
-            ] {
-                for event in std::iter::from_fn(|| queue.try_recv().ok()).take(most) {
-                    self.handle(event)?;
-                }
+            for event in queues.take_turn() {
+                self.handle(event)?;
             }
             if self.shared.knowledge.lock().committed.epoch() > self.floor.epoch() {
                 return Err(Exit::StartOver);
@@ -264,7 +211,7 @@ impl Replica {
             Event::ImageSent { to, delivered } => self.handle_image_sent(to, delivered),
             Event::LeaderGone(leader) => self.handle_leader_gone(leader),
             Event::SeatChecked(answer) => self.handle_seat_checked(answer)?,
-            Event::Refused(node) => self.handle_refused(node),
+            Event::NodeGone(node) => self.handle_node_gone(node),
             Event::Probed(node) => self.handle_probed(node),
             Event::Witnessed { node, saved } => self.handle_witnessed(node, saved),
         }
@@ -308,6 +255,14 @@ impl Replica {
         self.tick_questions();
         self.drop_idle_images();
         Ok(())
+    }
+
+    /// Runs what would hold a turn up as a task of its own. Its result comes back as an event.
+    fn spawn_errand(&self, errand: impl Future<Output = Event> + Send + 'static) {
+        let events = self.events.clone();
+        self.shared.host.spawn(async move {
+            let _ = events.send(errand.await).await;
+        });
     }
 
     fn last(&self) -> Position {

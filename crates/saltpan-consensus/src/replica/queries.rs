@@ -7,8 +7,7 @@ use saltpan_proto::directory::{Answer, Query};
 
 use super::election::TICK;
 use super::{Replica, Responder, decline};
-use crate::Freshness;
-use crate::wire::{Activity, Reply};
+use crate::wire::{Activity, Freshness, Reply};
 
 const MAX_HELD: usize = 16_384;
 /// How long a question waits for this replica to reach the version that it needs.

@@ -11,15 +11,16 @@ use super::Replica;
 use crate::seating::{Step, Survey};
 use crate::seats::{Seats, raft_id};
 
-/// A quick restart keeps its seat.
+/// A node that is down loses its seat after this long, so a quick restart keeps it.
 const DOWN_TICKS: u64 = 40;
 /// A node may hold its lease and still be no use to Raft: its flash has failed, say.
 const SILENT_TICKS: u64 = 160;
-/// Such a node is not given a seat again for this long.
-const SHUN_TICKS: u64 = 600;
-const ANSWERING_TICKS: u64 = 6;
 /// Or it may answer heartbeats and write nothing: its flash hangs.
 const STUCK_TICKS: u64 = 400;
+/// Such a node is not given a seat again for this long.
+const SHUN_TICKS: u64 = 600;
+/// A node counts as caught up only if it has been heard this recently.
+const ANSWERING_TICKS: u64 = 6;
 /// Under load nobody ever has the newest entry, and a sync may take many ticks. So a node has
 /// caught up if it has all that was committed this many reviews ago.
 const LAG_REVIEWS: usize = 40;
@@ -67,7 +68,7 @@ impl Replica {
         };
         if let Some(step) = survey.next_step() {
             tracing::info!(leader = %survey.leader, ?step, "moving the directory's seats");
-            self.take(step);
+            self.take_step(step);
         }
     }
 
@@ -123,7 +124,7 @@ impl Replica {
         self.peers.get(&node).map_or(0, |peer| peer.heard_at_tick)
     }
 
-    fn take(&mut self, step: Step) {
+    fn take_step(&mut self, step: Step) {
         if let Step::HandOver(heir) = step {
             return self.raft.transfer_leader(raft_id(heir));
         }

@@ -79,10 +79,9 @@ impl Replica {
             return self.raft.report_snapshot(raft_id(to), SnapshotStatus::Failure);
         };
         self.transfers.sending += 1;
-        let (shared, events) = (self.shared.clone(), self.events.clone());
-        self.shared.host.spawn(async move {
-            let delivered = deliver(&shared, image, last).await.is_some();
-            let _ = events.send(Event::ImageSent { to, delivered }).await;
+        let shared = self.shared.clone();
+        self.spawn_errand(async move {
+            Event::ImageSent { to, delivered: deliver(&shared, image, last).await }
         });
     }
 
@@ -120,10 +119,8 @@ impl Replica {
             let image = Image { position, seats, directory: incoming.bytes.into() };
             Some(Box::new(Arrival { message, image, directory, responder }))
         };
-        let (host, events) = (self.shared.host.clone(), self.events.clone());
-        self.shared.host.spawn(async move {
-            let _ = events.send(Event::ImageArrived(host.compute(decode).await)).await;
-        });
+        let host = self.shared.host.clone();
+        self.spawn_errand(async move { Event::ImageArrived(host.compute(decode).await) });
     }
 
     /// Replaces the directory and the log, if Raft accepts the image.
@@ -151,14 +148,17 @@ impl Replica {
     }
 }
 
-async fn deliver(shared: &Shared, image: Image, last: Parcel) -> Option<()> {
+/// Whether every part was received.
+async fn deliver(shared: &Shared, image: Image, last: Parcel) -> bool {
     let chunks = image.directory.chunks(CHUNK_BYTES).enumerate().map(|(number, chunk)| {
         let (offset, bytes) = ((number * CHUNK_BYTES) as u64, image.directory.slice_ref(chunk));
         (shared.request(Call::Chunk { image: image.position, offset, bytes }), CHUNK_TIMEOUT)
     });
     for (request, patience) in chunks.chain([(last.request, DECODE_TIMEOUT)]) {
         let reply = timeout(patience, shared.call(&last.address, Lane::Write, request)).await;
-        matches!(reply, Ok(Ok(Reply::Received))).then_some(())?;
+        if !matches!(reply, Ok(Ok(Reply::Received))) {
+            return false;
+        }
     }
-    Some(())
+    true
 }

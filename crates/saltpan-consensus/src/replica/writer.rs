@@ -37,7 +37,7 @@ struct Write {
     durable: Durable,
 }
 
-/// The spare file.
+/// The file that the log is not in, where the next image goes.
 enum Spare {
     Idle,
     /// An image at this index is being written.

@@ -93,15 +93,10 @@ impl Store {
         files[recovered.file].sync().await?;
         let cursor = Cursor { file: recovered.file, ..Cursor::default() };
         let mut store = Self { pool, files, cursor, last_generation: recovered.last_generation };
-        store.restart(contents).await?;
+        let cursor = store.prepare(contents.image.clone()).await?;
+        store.switch(cursor);
+        store.append(&Batch::new(contents.marks, &contents.entries)).await?;
         Ok(store)
-    }
-
-    /// Replaces all that is stored.
-    pub async fn restart(&mut self, contents: &Contents) -> io::Result<()> {
-        let cursor = self.prepare(contents.image.clone()).await?;
-        self.switch(cursor);
-        self.append(&Batch::new(contents.marks, &contents.entries)).await
     }
 
     /// Removes the files, the older generation first so that it cannot be left to pass for the newer.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use saltpan_consensus::{Config, Control, Freshness, VOTERS};
+use saltpan_consensus::{Config, Control, Freshness};
 use saltpan_proto::directory::{Answer, Query};
-use saltpan_proto::{NodeId, PoolId};
+use saltpan_proto::{NodeId, PoolId, VOTERS};
 use saltpan_runtime::fake::{Chance, FakeDisk, FakeHost, FakeNetwork, World};
 use tokio::time::sleep;
 use tracing_subscriber::EnvFilter;

@@ -1,0 +1,176 @@
+//! A node's handle on the directory: it starts the node's tasks, and makes its calls.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use saltpan_proto::directory::{
+    Answer, Applied, Command, Heartbeat, HeartbeatReply, Membership, Query,
+};
+use saltpan_proto::{Error, Result, Version};
+use saltpan_runtime::{Disk, Host, Lane, Message, Network, Service};
+use tokio::time::{Instant, timeout};
+
+use crate::client::{NoAnswer, Readers, call_leader, scout};
+use crate::shared::Shared;
+use crate::store::StoreError;
+use crate::wire::{Call, Freshness, Reply};
+use crate::{Config, Role, supervisor, witness};
+
+/// An entry must fit in a message with room to spare, and in a voter's memory several times.
+const MAX_COMMAND_BYTES: usize = 16 << 20;
+const MAX_HOLD: Duration = Duration::from_secs(1);
+/// How long a voter other than the leader gets to answer, on top of any hold.
+const READER_TIMEOUT: Duration = Duration::from_millis(300);
+
+/// One node's handle on the directory. Dropping a call's future is safe, but does not undo a command.
+#[derive(Clone)]
+pub struct Control {
+    shared: Arc<Shared>,
+    readers: Arc<Mutex<Readers>>,
+}
+
+impl Control {
+    /// Starts the node's part in the directory. It does not wait for other nodes, and fails only if
+    /// the disk is another pool's or in a newer format.
+    pub async fn start(
+        host: Host,
+        network: Arc<dyn Network>,
+        disk: Arc<dyn Disk>,
+        config: Config,
+    ) -> Result<Self> {
+        let (mut knowledge, generation) = witness::load(&*disk, config.pool).await?;
+        knowledge.learn_address(config.node, &config.address);
+        let shared = Arc::new(Shared::new(host.clone(), network.clone(), config, knowledge));
+        let opened = match supervisor::open(&shared, &*disk).await {
+            Err(error @ (StoreError::OtherPool(_) | StoreError::Format(_))) => Err(error)?,
+            opened => opened,
+        };
+        // The seats in its log may have an address that it has since left.
+        shared.knowledge.lock().learn_address(shared.config.node, &shared.config.address);
+        network.serve(Service::Directory, shared.clone());
+        host.spawn(supervisor::supervise(shared.clone(), disk.clone(), opened));
+        host.spawn(witness::keep(shared.clone(), disk, generation));
+        host.spawn(scout::run(shared.clone()));
+        Ok(Self { shared, readers: Arc::default() })
+    }
+
+    /// Logs a command, and returns what applying it gave. It follows the leader wherever that moves,
+    /// so the command may be applied more than once.
+    pub async fn submit(
+        &self,
+        command: Command,
+        within: Duration,
+    ) -> Result<Result<Applied>, NoAnswer> {
+        let request = self.shared.request(Call::Submit(command));
+        if request.head.len() > MAX_COMMAND_BYTES {
+            let size_mib = request.head.len() >> 20;
+            return Ok(Err(Error::BadValue(format!(
+                "this change makes a record of {size_mib} MiB, which is too large; split it"
+            ))));
+        }
+        match call_leader(&self.shared, request, Duration::ZERO, within).await? {
+            Reply::Applied(applied) => Ok(applied),
+            _ => Err(NoAnswer { maybe_logged: true, why: mismatch().to_string() }),
+        }
+    }
+
+    /// Asks a question. `Unavailable` if no voter answers in time.
+    pub async fn ask(&self, query: Query, fresh: Freshness, within: Duration) -> Result<Answer> {
+        self.query(query, fresh, Duration::ZERO, within).await
+    }
+
+    /// As [`ask`](Self::ask), but the voter holds the question for up to a second while its answer
+    /// is *Pending*.
+    pub async fn watch(&self, query: Query, at_least: Version, within: Duration) -> Result<Answer> {
+        self.query(query, Freshness::AtLeast(at_least), MAX_HOLD.min(within / 2), within).await
+    }
+
+    /// Renews the node's lease with the leader.
+    pub async fn heartbeat(&self, beat: Heartbeat, within: Duration) -> Result<HeartbeatReply> {
+        let request = self.shared.request(Call::Heartbeat(beat));
+        let Reply::Heartbeat(mut reply) = self.ask_leader(request, Duration::ZERO, within).await?
+        else {
+            return Err(mismatch());
+        };
+        reply.membership = reply.membership.map(|news| self.merge_membership(news, reply.alive));
+        Ok(reply)
+    }
+
+    /// This node's part in keeping the directory.
+    pub fn role(&self) -> Role {
+        self.shared.local.lock().role
+    }
+
+    /// The newest membership that this node has seen, also before its last restart.
+    pub fn last_membership(&self) -> Membership {
+        self.shared.knowledge.lock().membership.clone()
+    }
+
+    async fn query(
+        &self,
+        query: Query,
+        freshness: Freshness,
+        hold: Duration,
+        within: Duration,
+    ) -> Result<Answer> {
+        let started = Instant::now();
+        let reader = match freshness {
+            // Only the leader knows who holds old versions.
+            Freshness::AtLeast(version) if query != Query::Status => {
+                self.readers.lock().choose(&self.shared, version)
+            }
+            _ => None,
+        };
+        let hold_ms = hold.as_millis() as u32;
+        let request = self.shared.request(Call::Ask { query, freshness, hold_ms });
+        if let Some(reader) = reader {
+            let call = self.shared.call(&reader, Lane::Control, request.clone());
+            let patience = hold + READER_TIMEOUT.min(within / 2);
+            match timeout(patience, call).await {
+                Ok(Ok(Reply::Answered(answer))) => return self.learn_from(answer),
+                _ => self.readers.lock().avoid(),
+            }
+        }
+        match self.ask_leader(request, hold, within.saturating_sub(started.elapsed())).await? {
+            Reply::Answered(answer) => self.learn_from(answer),
+            _ => Err(mismatch()),
+        }
+    }
+
+    async fn ask_leader(
+        &self,
+        request: Message,
+        hold: Duration,
+        within: Duration,
+    ) -> Result<Reply> {
+        let reply = call_leader(&self.shared, request, hold, within).await;
+        reply.map_err(|NoAnswer { why, .. }| Error::Unavailable(why))
+    }
+
+    /// A node that is alive is sent only the members that have changed since the membership that
+    /// its heartbeat named. It had that one from here, so the last one here is at least as new.
+    fn merge_membership(&self, news: Membership, is_alive: bool) -> Membership {
+        let mut membership = self.last_membership();
+        if news.changed > membership.changed {
+            membership.changed = news.changed;
+            if !is_alive {
+                membership.members.clear();
+            }
+            membership.members.extend(news.members);
+            self.shared.learn_membership(&membership);
+        }
+        membership
+    }
+
+    fn learn_from(&self, answer: Result<Answer>) -> Result<Answer> {
+        if let Ok(Answer::Membership(membership)) = &answer {
+            self.shared.learn_membership(membership);
+        }
+        answer
+    }
+}
+
+fn mismatch() -> Error {
+    Error::Unavailable("the leader answered another question; run one saltpan on all nodes".into())
+}
