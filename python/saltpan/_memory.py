@@ -13,6 +13,9 @@ from numpy.typing import NDArray
 from saltpan import _native
 from saltpan.account import format_bytes
 
+UNSPILLED_BYTES = 1 << 19
+"""An array of this size is never spilled, so large jobs are done in such pieces."""
+
 _MOST_FOR_TEMPORARIES_BYTES = 1 << 30
 _LIMIT_FILES = {"": "memory.max", "memory": "memory.limit_in_bytes"}
 

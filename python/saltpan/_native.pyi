@@ -68,7 +68,6 @@ class Transaction:
 @final
 class View:
     address: int
-    nbytes: int
     def __buffer__(self, flags: int, /) -> memoryview: ...
     def pin(self, start: int, stop: int) -> PinnedSpan: ...
 

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, Literal
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from saltpan import _encoding, _indexing, _memory, _native, views
+from saltpan import _encoding, _indexing, _memory, _native, _numpy_files
 from saltpan.account import format_bytes
 from saltpan.attributes import Attributes, Edit
 from saltpan.errors import Error, NotFound, Unavailable
@@ -24,9 +24,6 @@ Pattern = Literal["sequential", "random"]
 
 DIMENSIONS_KEY = "_ARRAY_DIMENSIONS"
 """The attribute that names an array's axes, as in Zarr."""
-
-_CONVERSION_BYTES = 1 << 19
-"""Assigned values are broadcast and cast in pieces of this size, too small to be spilled."""
 
 
 class Pin:
@@ -213,7 +210,7 @@ class Array:
         with self.read(index).copying() as transaction:
             copy = _memory.empty_copy(self.pool._connection(), transaction.shapes[0], self.dtype)
             transaction.read_into(copy)
-        views.teach_numpy_to_save()
+        _numpy_files.wrap()
         return copy[()] if transaction._ranges[0].index.is_element else copy
 
     def __setitem__(self, index: Any, values: Any) -> None:
@@ -225,7 +222,7 @@ class Array:
                 transaction.write_from(source)
                 return
             start = 0
-            for slab in _indexing.slabs(source.shape, self.dtype.itemsize, _CONVERSION_BYTES):
+            for slab in _indexing.slabs(source.shape, self.dtype.itemsize, _memory.UNSPILLED_BYTES):
                 piece = source[slab]
                 transaction.write_from(piece, start=start)
                 start += piece.size

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any, Generic, Literal, TypeVar, cast
 import numpy as np
 from numpy.typing import NDArray
 
-from saltpan import _memory, _native, views
+from saltpan import _memory, _native, _numpy_files
 from saltpan._indexing import Axis, Index
 from saltpan.errors import Unavailable
 
@@ -103,7 +103,7 @@ class Transaction(Generic[Views_co]):
         try:
             arrays = tuple(self._view(opened, *numbered) for numbered in enumerate(self.shapes))
             opened.spilling = _memory.spill_temporaries(opened.connection)
-            views.teach_numpy_to_save()
+            _numpy_files.wrap()
         except BaseException:
             self._end(commit=False)
             raise

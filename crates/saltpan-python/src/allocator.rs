@@ -72,7 +72,8 @@ struct Ledger {
 
 static NUMPYS_OWN: OnceLock<Handler> = OnceLock::new();
 static FROM_FILE: OnceLock<usize> = OnceLock::new();
-/// Never held across a call that waits or that releases the GIL, so a fork finds it free.
+/// Never held across a call that waits or that releases the GIL, so a fork finds it free, unless
+/// another thread is at that instant in a `realloc` without the GIL.
 static LEDGER: Mutex<Ledger> = Mutex::new(Ledger {
     policies: BTreeMap::new(),
     policies_made: 0,

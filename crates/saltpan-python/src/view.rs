@@ -45,11 +45,6 @@ impl View {
         self.inner.as_ptr().addr()
     }
 
-    #[getter]
-    fn nbytes(&self) -> usize {
-        self.inner.len()
-    }
-
     fn pin(&self, py: Python<'_>, start: u64, stop: u64) -> PyResult<PinnedSpan> {
         let span = waiting(py, || self.inner.pin(start..stop))?;
         Ok(PinnedSpan { inner: Mutex::new(Some(span)) })
