@@ -23,6 +23,10 @@ pub fn required<T>(pointer: Option<T>, what: &str) -> Result<T> {
     pointer.ok_or_else(|| Error::BadValue(format!("{what} is NULL")))
 }
 
+fn check_not_null<T>(pointer: *const T, what: &str) -> Result<()> {
+    required((!pointer.is_null()).then_some(()), what)
+}
+
 /// Turns down a negative number.
 pub fn unsigned<T: TryFrom<i64>>(number: impl Into<i64>, what: &str) -> Result<T> {
     let number = number.into();
@@ -36,7 +40,7 @@ pub fn timeout(seconds: f64) -> Option<Duration> {
 
 /// A C string.
 pub unsafe fn text<'a>(pointer: *const c_char, what: &str) -> Result<&'a str> {
-    required((!pointer.is_null()).then_some(()), what)?;
+    check_not_null(pointer, what)?;
     // SAFETY: it is not null, and the caller promises that it ends in a zero.
     let text = unsafe { CStr::from_ptr(pointer) };
     text.to_str().map_err(|_| Error::BadValue(format!("{what} is not UTF-8")))
@@ -47,9 +51,19 @@ pub unsafe fn items<'a, T>(pointer: *const T, count: usize, what: &str) -> Resul
     if count == 0 {
         return Ok(&[]);
     }
-    required((!pointer.is_null()).then_some(()), what)?;
+    check_not_null(pointer, what)?;
     // SAFETY: it is not null, and the caller promises `count` items.
     Ok(unsafe { std::slice::from_raw_parts(pointer, count) })
+}
+
+/// A C buffer to fill, which may be null if it is empty.
+pub unsafe fn buffer<'a>(pointer: *mut u8, bytes: usize, what: &str) -> Result<&'a mut [u8]> {
+    if bytes == 0 {
+        return Ok(&mut []);
+    }
+    check_not_null(pointer, what)?;
+    // SAFETY: it is not null, and the caller promises room for `bytes`.
+    Ok(unsafe { std::slice::from_raw_parts_mut(pointer, bytes) })
 }
 
 /// Stores a list of lengths or positions, if the caller wants it.

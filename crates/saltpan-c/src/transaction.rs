@@ -6,7 +6,9 @@ use std::sync::Mutex;
 use saltpan_client::{BeginOptions, PinnedSpan, Pool, Transaction, View};
 use saltpan_proto::{Error, Result, Version};
 
-use crate::argument::{Out, give, give_list, give_shape, items, required, timeout, unsigned};
+use crate::argument::{
+    Out, buffer, give, give_list, give_shape, items, required, timeout, unsigned,
+};
 use crate::range::Range;
 use crate::status::{c_string, status};
 
@@ -18,6 +20,7 @@ struct Txn {
     id: CString,
 }
 
+/// A `saltpan_options`.
 #[repr(C)]
 struct Options {
     timeout_s: f64,
@@ -107,13 +110,8 @@ unsafe extern "C" fn saltpan_copy_out(
 ) -> c_int {
     status(|| {
         let txn = required(txn, "txn")?;
-        let to = if bytes == 0 {
-            &mut []
-        } else {
-            required((!to.is_null()).then_some(()), "to")?;
-            // SAFETY: it is not null, and the caller promises room for `bytes`.
-            unsafe { std::slice::from_raw_parts_mut(to, bytes) }
-        };
+        // SAFETY: the header's contract.
+        let to = unsafe { buffer(to, bytes, "to") }?;
         txn.inner.read_into(txn.position(range)?, offset, to)
     })
 }
