@@ -4,10 +4,6 @@
 //!
 //! One thread sums 2 GiB whose source is already in shared memory. Every block faults, and a second
 //! thread serves the fault and evicts the block that is 16 MiB behind.
-#![allow(
-    clippy::undocumented_unsafe_blocks,
-    reason = "system calls on this program's own mappings"
-)]
 
 use std::ffi::c_void;
 use std::time::Instant;
@@ -26,6 +22,7 @@ enum Way {
 }
 
 fn map(at: usize, bytes: usize, protection: i32, flags: i32, file: i32, offset: usize) -> usize {
+    // SAFETY: `at` is either left to the kernel, or lies in the span that is being swept.
     let start =
         unsafe { libc::mmap(at as *mut c_void, bytes, protection, flags, file, offset as _) };
     assert_ne!(start, libc::MAP_FAILED);
@@ -33,6 +30,7 @@ fn map(at: usize, bytes: usize, protection: i32, flags: i32, file: i32, offset: 
 }
 
 fn control<const WORDS: usize>(userfault: i32, request: libc::Ioctl, mut words: [usize; WORDS]) {
+    // SAFETY: each request is paired with an argument of the size that it encodes.
     assert_eq!(unsafe { libc::ioctl(userfault, request, words.as_mut_ptr()) }, 0);
 }
 
@@ -44,6 +42,7 @@ fn armed(userfault: i32, bytes: usize) -> usize {
 }
 
 fn sum(start: usize, bytes: usize) -> u64 {
+    // SAFETY: callers pass a whole mapping, whose bytes never change once they can be seen.
     let words = unsafe { std::slice::from_raw_parts(start as *const u64, bytes / 8) };
     words.iter().fold(0, |sum, &word| sum.wrapping_add(word))
 }
@@ -53,6 +52,7 @@ fn listen(userfault: i32) -> std::sync::mpsc::Receiver<usize> {
     let (sender, faults) = std::sync::mpsc::channel();
     std::thread::spawn(move || {
         let mut message = [0usize; 4];
+        // SAFETY: the message has room for 32 bytes.
         while unsafe { libc::read(userfault, message.as_mut_ptr().cast(), 32) } == 32 {
             if message[0] & 0xFF == 0x12 {
                 let _ = sender.send(message[2]);
@@ -63,6 +63,7 @@ fn listen(userfault: i32) -> std::sync::mpsc::Receiver<usize> {
 }
 
 fn sweep(way: Way, block: usize, file: i32, source: usize) -> f64 {
+    // SAFETY: the descriptor does nothing until addresses are registered with it.
     let userfault = unsafe { libc::syscall(libc::SYS_userfaultfd, 1) } as i32;
     control(userfault, libc::_IOWR::<[u64; 3]>(0xAA, 0x3F), [0xAA, 1 << 2, 0]);
     let (span, faults) = (armed(userfault, SPAN_BYTES), listen(userfault));
@@ -83,9 +84,11 @@ fn sweep(way: Way, block: usize, file: i32, source: usize) -> f64 {
             }
             let old = (at - WINDOW_BYTES) as *mut c_void;
             if offset >= WINDOW_BYTES && way == Way::Copy {
+                // SAFETY: the block is in the span, and the sum has left it behind.
                 unsafe { libc::madvise(old, block, libc::MADV_DONTNEED) };
             } else if offset >= WINDOW_BYTES {
                 let flags = libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED;
+                // SAFETY: likewise, and what is moved over it is a new mapping.
                 unsafe { libc::mremap(armed(userfault, block) as _, block, block, flags, old) };
             }
         }
@@ -95,15 +98,19 @@ fn sweep(way: Way, block: usize, file: i32, source: usize) -> f64 {
     let seconds = start.elapsed().as_secs_f64();
     assert_eq!(total, (SPAN_BYTES as u64 / 8).wrapping_mul(0x0101_0101_0101_0101));
     server.join().expect("the server does not fail");
+    // SAFETY: the sum and the server have both finished with the span.
     unsafe { libc::munmap(span as _, SPAN_BYTES) };
     SPAN_BYTES as f64 / seconds / 1e9
 }
 
 fn main() {
+    // SAFETY: the name ends in a zero.
     let file = unsafe { libc::memfd_create(c"source".as_ptr(), 0) };
+    // SAFETY: the file is new, and nothing maps it yet.
     unsafe { libc::ftruncate(file, SOURCE_BYTES as _) };
     let source =
         map(0, SOURCE_BYTES, libc::PROT_READ | libc::PROT_WRITE, libc::MAP_SHARED, file, 0);
+    // SAFETY: the mapping is this long, and writable.
     unsafe { std::ptr::write_bytes(source as *mut u8, 1, SOURCE_BYTES) };
     for round in 1..=3 {
         let start = Instant::now();

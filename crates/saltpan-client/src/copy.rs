@@ -11,7 +11,7 @@ use saltpan_proto::local::{BlockGrid, Call};
 use crate::Result;
 use crate::interrupt::Patience;
 use crate::memory::Slot;
-use crate::session::RemoteRange;
+use crate::remote::RemoteRange;
 
 /// Enough reads in flight to keep a disk busy.
 const READ_DEPTH: u32 = 16;
@@ -95,7 +95,7 @@ fn pipeline(
 ) -> Result<()> {
     let link = &range.txn.link;
     let most = parts(range.grid, start, bytes).take(depth as usize).count().max(1);
-    let share = link.memory.start_copy(link, most as u32);
+    let share = link.start_copy(most as u32);
     let mut parts = parts(range.grid, start, bytes);
     let (sender, answers) = mpsc::channel();
     let mut patience = Patience::interruptible(None);

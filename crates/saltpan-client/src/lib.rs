@@ -28,10 +28,12 @@ mod mapping;
 mod memory;
 mod pager;
 mod pool;
+mod remote;
 mod session;
 mod transaction;
 mod trap;
 mod view;
+mod view_spec;
 mod wire;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};

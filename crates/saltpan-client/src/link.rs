@@ -18,7 +18,7 @@ use saltpan_proto::local::{Call, Reply, ToNode, ToProgram};
 
 use crate::fork::PrivateFd;
 use crate::interrupt::Patience;
-use crate::memory::Memory;
+use crate::memory::{CopyShare, Memory, Want};
 use crate::wire::{self, Inbox};
 use crate::{Error, NodeId, Result, background, lock, system_error};
 
@@ -42,10 +42,14 @@ pub(crate) struct Link {
     broken: OnceLock<Error>,
 }
 
+/// Each call here has a caller that waits or a slot, which bounds them. Only calls that were given
+/// up on stay beyond that, until a frozen node answers or hangs up.
 struct Outbox {
     unsent: Vec<u8>,
     unanswered: HashMap<u64, Callback>,
+    /// A caller is reading the socket, so the background thread need not wake for it.
     caller_reads: bool,
+    /// What the background thread does wake for.
     watched: EventFlags,
 }
 
@@ -178,6 +182,20 @@ impl Link {
         let _ = net::shutdown(&self.socket, Shutdown::Both);
     }
 
+    /// Announces a copy call that could keep `most` slots busy.
+    pub(crate) fn start_copy(&self, most: u32) -> CopyShare<'_> {
+        self.memory.start_copy(&|want| self.ask_for_room(want), most)
+    }
+
+    /// Records what views want, and how many cache slots they hold.
+    pub(crate) fn report_views(&self, want: Want, borrowed: u32) {
+        self.memory.report_views(&|want| self.ask_for_room(want), want, borrowed);
+    }
+
+    fn ask_for_room(&self, Want { least, flowing, most }: Want) {
+        self.tell(&ToNode::Want { least, flowing, most });
+    }
+
     fn set_caller_reads(&self, caller_reads: bool) {
         let mut outbox = lock(&self.outbox);
         outbox.caller_reads = caller_reads;
@@ -218,7 +236,7 @@ impl Link {
             }
             if tidied.elapsed() >= TIDY_EVERY {
                 tidied = Instant::now();
-                self.memory.tidy(self);
+                self.memory.tidy(&|want| self.ask_for_room(want));
             }
             events.clear();
             let _ =
@@ -237,7 +255,7 @@ impl Link {
                     }
                 }
                 Ok(Some(ToProgram::Allowance { slots, streaming })) => {
-                    self.memory.handle_allowance(self, slots, streaming)
+                    self.memory.handle_allowance(&|want| self.ask_for_room(want), slots, streaming)
                 }
                 Ok(None) => break filled,
                 Err(error) => break Err(error),

@@ -5,15 +5,16 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use rustix::fs::FallocateFlags;
-use saltpan_proto::local::ToNode;
 
 use crate::fork::PrivateFd;
-use crate::link::Link;
 use crate::mapping::{self, Mapping};
 use crate::{BLOCK_BYTES, Error, Result, lock, system_error};
 
 /// Slots for callers that must be served whatever the allowance: one for each copying thread.
 const SPARE_SLOTS: u32 = 1024;
+
+/// One program uses at most this much of a node: 512 GiB.
+const MAX_NODE_SLOTS: u32 = 1 << 19;
 
 /// How long evictions wait to hear whether the node grants more room.
 const ANSWER_PATIENCE: Duration = Duration::from_millis(250);
@@ -36,6 +37,9 @@ impl Want {
     }
 }
 
+/// Tells the node what is wanted. It runs with the ledger locked, and must not block.
+pub(crate) type Ask<'a> = &'a dyn Fn(Want);
+
 /// The cache and the workspace.
 pub(crate) struct Memory {
     /// The node's whole budget.
@@ -47,6 +51,7 @@ pub(crate) struct Memory {
     room_changed: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
+/// What the node allows, what is held, and what is wanted. All are counted in slots.
 #[derive(Default)]
 struct Ledger {
     allowance: u32,
@@ -56,9 +61,13 @@ struct Ledger {
     warm: Vec<u32>,
     /// The fewest that there have been since the last tidying: these were not needed.
     idle_warm: usize,
+    /// Free workspace slots that have no pages.
     cold: Vec<u32>,
+    /// The workspace slots from this one on have never been used.
     never_used: u32,
+    /// Workspace slots in use.
     taken: u32,
+    /// Cache slots that views hold or have asked for.
     borrowed: u32,
     views: Want,
     copies: Want,
@@ -85,16 +94,16 @@ impl Ledger {
         self.asked_at.is_some_and(|at| at.elapsed() < ANSWER_PATIENCE)
     }
 
-    fn tell(&mut self, link: &Link, want: Want) {
+    fn tell(&mut self, ask: Ask<'_>, want: Want) {
         if want != self.told && !self.awaits_answer() {
             (self.told, self.asked_at) = (want, Some(Instant::now()));
-            link.tell(&ToNode::Want { least: want.least, flowing: want.flowing, most: want.most });
+            ask(want);
         }
     }
 
-    fn raise_want(&mut self, link: &Link) {
+    fn raise_want(&mut self, ask: Ask<'_>) {
         self.recent_peak = self.recent_peak.max(self.want());
-        self.tell(link, self.told.max(self.want()));
+        self.tell(ask, self.told.max(self.want()));
     }
 
     /// Copies get what views can spare of the allowance, up to half.
@@ -111,7 +120,8 @@ impl Memory {
         memory_bytes: u64,
         allowance: u32,
     ) -> Result<Arc<Self>> {
-        let node_slots = u32::try_from(memory_bytes / BLOCK_BYTES).unwrap_or(u32::MAX).min(1 << 19);
+        let node_slots =
+            u32::try_from(memory_bytes / BLOCK_BYTES).unwrap_or(u32::MAX).min(MAX_NODE_SLOTS);
         let bytes = (node_slots + SPARE_SLOTS) as usize * BLOCK_BYTES as usize;
         let mapped_workspace = Mapping::shared(workspace.as_fd(), bytes)
             .map_err(|error| system_error("map the node's shared memory", error))?;
@@ -174,20 +184,20 @@ impl Memory {
     }
 
     /// Records what views want, and how many cache slots they hold.
-    pub(crate) fn report_views(&self, link: &Link, want: Want, borrowed: u32) {
+    pub(crate) fn report_views(&self, ask: Ask<'_>, want: Want, borrowed: u32) {
         let mut ledger = lock(&self.ledger);
         (ledger.views, ledger.borrowed) = (want, borrowed);
-        ledger.raise_want(link);
+        ledger.raise_want(ask);
         self.keep_within_allowance(&mut ledger);
     }
 
     /// Announces a copy call that could keep `most` slots busy.
-    pub(crate) fn start_copy(&self, link: &Link, most: u32) -> CopyShare<'_> {
+    pub(crate) fn start_copy(&self, ask: Ask<'_>, most: u32) -> CopyShare<'_> {
         let mut ledger = lock(&self.ledger);
         ledger.copies.least += 1;
         ledger.copies.flowing += most;
         ledger.copies.most += most;
-        ledger.raise_want(link);
+        ledger.raise_want(ask);
         drop(ledger);
         if most > 1 {
             self.announce_room();
@@ -195,24 +205,25 @@ impl Memory {
         CopyShare { memory: self, most }
     }
 
-    pub(crate) fn handle_allowance(&self, link: &Link, slots: u32, streaming: u32) {
+    /// Takes in how many slots the node allows from now on.
+    pub(crate) fn handle_allowance(&self, ask: Ask<'_>, slots: u32, streaming: u32) {
         let mut ledger = lock(&self.ledger);
         (ledger.allowance, ledger.streaming, ledger.asked_at) = (slots, streaming, None);
-        ledger.raise_want(link);
+        ledger.raise_want(ask);
         self.keep_within_allowance(&mut ledger);
         drop(ledger);
         self.announce_room();
     }
 
     /// Hands back what has not been needed since the last call.
-    pub(crate) fn tidy(&self, link: &Link) {
+    pub(crate) fn tidy(&self, ask: Ask<'_>) {
         let mut ledger = lock(&self.ledger);
         let keep = (ledger.warm.len() - ledger.idle_warm).max(1);
         self.cool(&mut ledger, keep);
         ledger.idle_warm = ledger.warm.len();
         let now = ledger.want();
         let peak = std::mem::replace(&mut ledger.recent_peak, now);
-        ledger.tell(link, peak.max(now));
+        ledger.tell(ask, peak.max(now));
     }
 
     fn announce_room(&self) {

@@ -9,7 +9,8 @@ use saltpan_proto::local::{BlockGrid, Call, Reply};
 use crate::fork::Parental;
 use crate::interrupt::Patience;
 use crate::link::unexpected;
-use crate::session::{Remote, RemoteRange, Session};
+use crate::remote::{Remote, RemoteRange};
+use crate::session::Session;
 use crate::{
     ArrayId, ArrayInfo, ArraySpec, CatalogChange, Counters, Declared, Error, Hints, Index, NodeId,
     Outcome, PoolId, PoolStatus, Result, SnapshotInfo, Transaction, TxnId, Version, View, locate,

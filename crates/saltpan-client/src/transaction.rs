@@ -10,8 +10,9 @@ use saltpan_proto::local::{BlockGrid, Call, Reply};
 use crate::fork::Parental;
 use crate::interrupt::Patience;
 use crate::link::unexpected;
-use crate::session::{Remote, RemoteRange, Session};
-use crate::view::{Backdrop, ViewSpec};
+use crate::remote::{Remote, RemoteRange};
+use crate::session::Session;
+use crate::view_spec::{Backdrop, ViewSpec};
 use crate::{
     Committed, Declared, Error, Hints, Intent, Opened, Result, TxnId, Version, View, copy, lock,
 };

@@ -5,7 +5,7 @@ use super::threads::BLOCKS_PER_INSTRUCTION;
 use super::trail::TrailLimits;
 use super::window::Window;
 use crate::memory::Want;
-use crate::view::RESIDENT_BLOCKS;
+use crate::view_spec::RESIDENT_BLOCKS;
 
 /// Fewer slots than this could not run every instruction. The node never allows fewer.
 const FLOOR_SLOTS: u64 = BLOCKS_PER_INSTRUCTION as u64;
@@ -56,7 +56,7 @@ impl Budget {
         Self { ahead_slots: (self.ahead_slots / u64::from(programs)).max(4), ..self }
     }
 
-    /// Sets each window's reach, and whether it stays whole.
+    /// Sets each window's reach, and whether it stays mapped. The oldest window comes first.
     pub(super) fn share(
         &self,
         windows: &mut [&mut Window],
@@ -78,27 +78,43 @@ impl Budget {
         let moving: usize = windows.iter().map(|w| w.streams.active_since(busy_since)).sum();
         let affordable_depth = ((limit - pinned) / moving.max(1) as u64).saturating_sub(2);
         choose_resident(windows);
-        let mut flowing = pinned + threads.saturating_sub(1) as u64;
         let mut own_flowing = Vec::with_capacity(windows.len());
         for window in windows.iter_mut() {
             let slow = window.reach.slow;
             let depth = if slow { slow_depth } else { quick_depth };
             own_flowing.push(window.flowing_slots(Reach { depth, slow }));
-            flowing += own_flowing[own_flowing.len() - 1];
             window.reach.depth = depth.min(affordable_depth);
         }
+        let flowing = pinned + threads.saturating_sub(1) as u64 + own_flowing.iter().sum::<u64>();
+        let most = self.choose_whole(windows, &own_flowing, flowing, room);
 
+        let least = if windows.is_empty() { 0 } else { FLOOR_SLOTS + pinned };
+        let slots = |count: u64| count.max(least).min(self.max_slots) as u32;
+        let want = Want { least: slots(least), flowing: slots(flowing), most: slots(most) };
+        Shares { want, limit: limit as usize, busy_since }
+    }
+
+    /// Marks the windows that stay wholly mapped within `room`. Returns the slots that it would
+    /// take for all that should, given those that each needs to stream, and that all do together.
+    fn choose_whole(
+        &self,
+        oldest_first: &mut [&mut Window],
+        own_flowing: &[u64],
+        flowing: u64,
+        room: u64,
+    ) -> u64 {
         // If large views that are read together cannot all be whole, the node makes more of the
         // memory than one of them would: it can keep their blocks compressed.
         let large_read = |window: &Window| {
             let slots = window.whole_slots().filter(|_| !window.frames.is_writable());
             slots.filter(|&slots| slots > self.trail.moving)
         };
-        let crowded = windows.iter().filter_map(|w| large_read(w)).sum::<u64>() > self.trail.whole;
+        let crowded =
+            oldest_first.iter().filter_map(|w| large_read(w)).sum::<u64>() > self.trail.whole;
 
-        // The oldest views come first, so that one that is whole is not pushed out by a newer one.
+        // In this order, a view that is whole is not pushed out by a newer one.
         let (mut most, mut whole_slots) = (flowing, 0);
-        for (window, own) in windows.iter_mut().zip(own_flowing) {
+        for (window, own) in oldest_first.iter_mut().zip(own_flowing) {
             let slots = (window.whole_slots())
                 .filter(|slots| whole_slots + slots <= self.trail.whole)
                 .filter(|_| !crowded || large_read(window).is_none());
@@ -106,14 +122,9 @@ impl Budget {
                 whole_slots += slots;
                 most += slots - own;
             }
-
             window.whole = slots.is_some() && most <= room;
         }
-
-        let least = if windows.is_empty() { 0 } else { FLOOR_SLOTS + pinned };
-        let slots = |count: u64| count.max(least).min(self.max_slots) as u32;
-        let want = Want { least: slots(least), flowing: slots(flowing), most: slots(most) };
-        Shares { want, limit: limit as usize, busy_since }
+        most
     }
 }
 

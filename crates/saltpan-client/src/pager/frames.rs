@@ -9,13 +9,13 @@ use rangemap::RangeSet;
 use saltpan_proto::PAGE_BYTES;
 use saltpan_proto::local::{BlockGrid, Call, Reply, ToNode};
 
-use super::{BlockRef, Event};
+use super::event::{BlockRef, Event};
 use crate::changes::Baseline;
 use crate::link::unexpected;
 use crate::memory::Slot;
-use crate::session::RemoteRange;
+use crate::remote::RemoteRange;
 use crate::trap::Span;
-use crate::view::Backdrop;
+use crate::view_spec::Backdrop;
 use crate::{BLOCK_BYTES, Error, Result, background, mapping};
 
 /// What one page of page tables covers, two levels up. Replacing that much at once frees both.
@@ -74,9 +74,11 @@ pub(super) struct Frames {
     /// The blocks whose writes had to be thrown away, for `store_failure`.
     discarded: RangeSet<u64>,
     store_failure: Option<Error>,
+    /// How many times a block has been mapped.
     mappings: u64,
     /// Blocks that were mapped and have no page-table entries yet.
     bare: Vec<u64>,
+    /// Calls under way, of each kind.
     pub(super) fetching: usize,
     pub(super) storing: usize,
     /// Cache slots that are held or asked for.
@@ -196,18 +198,7 @@ impl Frames {
     ) -> Answered {
         let mut held = self.blocks.remove(&block).expect("a block stays until it is answered");
         let Frame::Fetching { ahead } = held.frame else {
-            self.storing -= 1;
-            let slot = slot.expect("a store has a slot");
-            held.frame = match reply {
-                Ok(_) if !wanted && held.mapped.is_none() => return Answered::Stored,
-                Ok(_) => self.own(slot, block),
-                Err(error) => {
-                    self.range.txn.fail(&error);
-                    self.store_failure.get_or_insert(error);
-                    Frame::Unsaved(slot)
-                }
-            };
-            self.blocks.insert(block, held);
+            self.handle_stored(block, held, reply, slot.expect("a store has a slot"), wanted);
             return Answered::Stored;
         };
         self.fetching -= 1;
@@ -224,6 +215,27 @@ impl Frames {
         };
         self.blocks.insert(block, held);
         Answered::Arrived
+    }
+
+    fn handle_stored(
+        &mut self,
+        block: u64,
+        held: Block,
+        reply: Result<Reply>,
+        slot: Slot,
+        wanted: bool,
+    ) {
+        self.storing -= 1;
+        let frame = match reply {
+            Ok(_) if !wanted && held.mapped.is_none() => return,
+            Ok(_) => self.own(slot, block),
+            Err(error) => {
+                self.range.txn.fail(&error);
+                self.store_failure.get_or_insert(error);
+                Frame::Unsaved(slot)
+            }
+        };
+        self.blocks.insert(block, Block { frame, ..held });
     }
 
     /// Maps a block if it has arrived, and says whether it is mapped now.

@@ -4,8 +4,10 @@
 //! a view can be dropped from anywhere without waiting.
 
 mod budget;
+mod event;
 mod frames;
 mod serve;
+mod stalls;
 mod streams;
 mod threads;
 mod trail;
@@ -15,81 +17,15 @@ mod window;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::sync::mpsc::{self, Receiver, Sender};
 
-use saltpan_proto::local::Reply;
-
+use self::event::Event;
+pub(crate) use self::stalls::Stalls;
 use crate::link::Link;
 use crate::mapping::Rights;
-use crate::memory::Slot;
-use crate::trap::{Fault, Span};
-use crate::view::ViewSpec;
-use crate::{Counters, Result, background};
-
-/// One block of one view.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct BlockRef {
-    view: u64,
-    block: u64,
-}
-
-/// What the pager hears. Its queue is bounded by what can be outstanding: a fault for each thread,
-/// an answer for each slot, and a few events for each view and pin.
-enum Event {
-    Open {
-        view: u64,
-        span: Span,
-        spec: ViewSpec,
-    },
-    Fault {
-        view: u64,
-        fault: Fault,
-    },
-    Answer {
-        block: BlockRef,
-        reply: Result<Reply>,
-        slot: Option<Slot>,
-    },
-    Pin {
-        view: u64,
-        pin: u64,
-        blocks: Range<u64>,
-        done: SyncSender<Result<()>>,
-    },
-    Unpin {
-        view: u64,
-        pin: u64,
-    },
-    Freeze {
-        view: u64,
-        flushed: SyncSender<Result<()>>,
-    },
-    Close {
-        view: u64,
-    },
-    /// Answered once the events before it have been taken in.
-    CatchUp(SyncSender<()>),
-    RoomChanged,
-    Stop,
-}
-
-/// What a connection's views have cost its program.
-#[derive(Default)]
-pub(crate) struct Stalls {
-    faults: AtomicU64,
-    /// Faults on blocks that had been evicted a short while before.
-    refaults: AtomicU64,
-    stalled_ns: AtomicU64,
-}
-
-impl Stalls {
-    pub(crate) fn add_to(&self, counters: &mut Counters) {
-        let read = |counter: &AtomicU64| counter.load(Ordering::Relaxed);
-        counters.insert("faults".into(), read(&self.faults));
-        counters.insert("refaults".into(), read(&self.refaults));
-        counters.insert("stalled_us".into(), read(&self.stalled_ns) / 1000);
-    }
-}
+use crate::trap::Span;
+use crate::view_spec::ViewSpec;
+use crate::{Result, background};
 
 /// A connection's pager. Dropping this hangs up, once the last view is unmapped.
 pub(crate) struct Pager {

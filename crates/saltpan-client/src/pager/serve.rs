@@ -3,18 +3,18 @@
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
 use saltpan_proto::local::{Reply, ToNode};
 
 use super::budget::{self, Budget, Shares};
+use super::event::{BlockRef, Event};
 use super::frames::{Answered, Frames};
+use super::stalls::Stalls;
 use super::threads::Threads;
 use super::turns::Turns;
 use super::window::{Pin, Window};
-use super::{BlockRef, Event, Stalls};
 use crate::link::Link;
 use crate::memory::Slot;
 use crate::trap::Fault;
@@ -31,7 +31,7 @@ pub(super) struct Server {
     events: Sender<Event>,
     budget: Budget,
     windows: BTreeMap<u64, Window>,
-    /// In order of arrival.
+    /// The threads that are stopped in a fault, in order of arrival.
     waiting: Vec<(BlockRef, Fault)>,
     threads: Threads,
     turns: Turns,
@@ -39,7 +39,7 @@ pub(super) struct Server {
     futile: Option<(u32, usize, u64, u64)>,
     /// Calls of closed views that are still to be answered.
     orphans: usize,
-    /// Counts faults.
+    /// The clock of streams and trails. It ticks once for each fault, and each pin of one block.
     now: u64,
 }
 
@@ -87,17 +87,7 @@ impl Server {
             Event::Pin { view, pin, blocks, done } => self.handle_pin(view, pin, blocks, done),
             Event::Unpin { view, pin } => drop(self.window(view).pins.remove(&pin)),
             Event::Freeze { view, flushed } => self.window(view).freeze(flushed),
-            Event::Close { view } => {
-                if let Some(window) = self.windows.remove(&view) {
-                    self.orphans += window.frames.fetching + window.frames.storing;
-                    window.frames.close();
-                }
-                let dangling = self.waiting.extract_if(.., |(block, _)| block.view == view);
-                for (_, fault) in dangling {
-                    self.threads.handle_waking(fault.thread);
-                    fault.disown();
-                }
-            }
+            Event::Close { view } => self.handle_close(view),
             Event::CatchUp(caught_up) => drop(caught_up.try_send(())),
             Event::RoomChanged | Event::Stop => {}
         }
@@ -105,6 +95,18 @@ impl Server {
 
     fn window(&mut self, view: u64) -> &mut Window {
         self.windows.get_mut(&view).expect("a view's events come before its closing")
+    }
+
+    fn handle_close(&mut self, view: u64) {
+        if let Some(window) = self.windows.remove(&view) {
+            self.orphans += window.frames.fetching + window.frames.storing;
+            window.frames.close();
+        }
+        let dangling = self.waiting.extract_if(.., |(block, _)| block.view == view);
+        for (_, fault) in dangling {
+            self.threads.handle_waking(fault.thread);
+            fault.disown();
+        }
     }
 
     fn handle_fault(&mut self, view: u64, fault: Fault) {
@@ -122,8 +124,7 @@ impl Server {
         }
         self.now += 1;
         let refault = window.handle_touch(block, self.now);
-        self.stalls.faults.fetch_add(1, Ordering::Relaxed);
-        self.stalls.refaults.fetch_add(refault.into(), Ordering::Relaxed);
+        self.stalls.count_fault(refault);
         let again = self.threads.handle_fault(fault.thread, BlockRef { view, block });
         self.turns.handle_fault(fault.thread, again, Instant::now());
         self.waiting.push((BlockRef { view, block }, fault));
@@ -227,7 +228,7 @@ impl Server {
 
     fn report(&self, shares: &Shares) {
         let borrowed: usize = self.windows.values().map(|window| window.frames.borrowed).sum();
-        self.link.memory.report_views(&self.link, shares.want, borrowed as u32);
+        self.link.report_views(shares.want, borrowed as u32);
     }
 
     /// Maps the blocks that have arrived for threads and pins, and lets those go on.
@@ -236,8 +237,7 @@ impl Server {
         let mut mapped =
             |at: &BlockRef| windows.get_mut(&at.view).is_some_and(|w| w.frames.map(at.block));
         for (_, fault) in self.waiting.extract_if(.., |(at, _)| mapped(at)) {
-            let stalled_ns = fault.since.elapsed().as_nanos() as u64;
-            self.stalls.stalled_ns.fetch_add(stalled_ns, Ordering::Relaxed);
+            self.stalls.count_wait(fault.since.elapsed());
             self.threads.handle_waking(fault.thread);
             fault.resume();
         }
@@ -288,7 +288,7 @@ impl Server {
         shares.limit.saturating_sub(self.held()).min(MAX_CALLS.saturating_sub(fetching))
     }
 
-    /// Says whether some must wait.
+    /// Starts to fetch the blocks that are waited for. Says whether some must wait longer.
     fn fetch_demanded(&mut self, shares: &Shares) -> bool {
         let (demanded, now) = (self.demanded(), self.now);
         let mut unserved = false;

@@ -7,7 +7,7 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use super::BlockRef;
+use super::event::BlockRef;
 
 /// A string move has two operands, and each may straddle two blocks.
 pub(super) const BLOCKS_PER_INSTRUCTION: usize = 4;

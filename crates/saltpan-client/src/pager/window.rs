@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use super::frames::Frames;
 use super::streams::{Reach, Streams};
 use super::trail::{Stamp, Trail, TrailLimits};
-use crate::view::{RESIDENT_BLOCKS, ViewSpec};
+use crate::view_spec::{RESIDENT_BLOCKS, ViewSpec};
 use crate::{Error, Hints, Opened, Result};
 
 /// The most that an end call may find dirty, so that it stays short.
@@ -68,7 +68,6 @@ impl Window {
             whole: false,
             resident: false,
             ended: false,
-
             trail: Trail::new(blocks, limits, temporary || spec.hints.sweeps > 1),
             frames,
             blocks,

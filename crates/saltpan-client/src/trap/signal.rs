@@ -104,8 +104,8 @@ impl Sleeper {
 
     fn wake(self, verdict: u32) {
         let word = std::ptr::with_exposed_provenance::<AtomicU32>(self.0);
-        // SAFETY: the word is on the sleeper's stack until this store. After it, the kernel only
-        // uses the address as a key.
+        // SAFETY: the word is on the sleeper's stack until this store, provided that no other
+        // signal's handler jumps out of the fault. After it, the address is only a key.
         unsafe {
             (*word).store(verdict, Ordering::Release);
             libc::syscall(libc::SYS_futex, word, libc::FUTEX_WAKE | libc::FUTEX_PRIVATE_FLAG, 1);

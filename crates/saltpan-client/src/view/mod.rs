@@ -14,32 +14,13 @@ use self::tiny::Tiny;
 use crate::fork::Parental;
 use crate::interrupt::Patience;
 use crate::pager::Paged;
-use crate::session::{RemoteRange, Session};
-use crate::{Error, Hints, Opened, Result, copy, mapping};
+use crate::remote::RemoteRange;
+use crate::session::Session;
+use crate::view_spec::{Backdrop, RESIDENT_BLOCKS, ViewSpec};
+use crate::{Error, Hints, Result, copy, mapping};
 
 /// Views up to this size are private copies.
 const TINY_BYTES: u64 = 256 << 10;
-
-/// Views of up to this many blocks are resident from the start, and stay so while there is room.
-pub(crate) const RESIDENT_BLOCKS: u64 = 9;
-
-/// What a view holds where the program has not stored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Backdrop {
-    Zeros,
-    /// Whatever the node says.
-    Node,
-}
-
-/// What a view is to show.
-pub(crate) struct ViewSpec {
-    pub(crate) range: RemoteRange,
-    /// The array and its bytes; nothing for a temporary.
-    pub(crate) opened: Option<Opened>,
-    pub(crate) writable: bool,
-    pub(crate) backdrop: Backdrop,
-    pub(crate) hints: Hints,
-}
 
 /// The bytes of a range, packed end to end behind one pointer. Clones share them.
 ///
@@ -132,16 +113,22 @@ impl View {
 
     /// Copies bytes out.
     pub(crate) fn read(&self, start: u64, out: &mut [u8]) -> Result<()> {
-        let from = self.as_ptr().wrapping_add(start as usize);
-        // SAFETY: the caller has checked that this many bytes from `start` on are in the view.
+        let from = self.start_of(start, out.len());
+        // SAFETY: one pointer is a slice's, and `start_of` has checked the other.
         unsafe { self.copy(start, from, out.as_mut_ptr(), out.len()) }
     }
 
     /// Copies bytes in.
     pub(crate) fn write(&self, start: u64, bytes: &[u8]) -> Result<()> {
-        let to = self.as_ptr().wrapping_add(start as usize);
-        // SAFETY: as in `read`, and the view is writable.
+        let to = self.start_of(start, bytes.len());
+        // SAFETY: as in `read`. Were the view read-only, its protection would stop the store.
         unsafe { self.copy(start, bytes.as_ptr(), to, bytes.len()) }
+    }
+
+    /// The address of some bytes, which must lie within the view.
+    fn start_of(&self, start: u64, bytes: usize) -> *mut u8 {
+        assert!(start.saturating_add(bytes as u64) <= self.0.grid.len, "a copy leaves its view");
+        self.as_ptr().wrapping_add(start as usize)
     }
 
     /// A `memmove` to or from `start` in this view. Pinning each block in turn makes a failure an

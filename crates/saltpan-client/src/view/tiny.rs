@@ -1,10 +1,10 @@
 //! A view so small that it is simply a copy in the program's own memory. It takes no faults and no
 //! part of the allowance, and its writes travel in the same packet as the commit.
 
-use super::{Backdrop, ViewSpec};
 use crate::changes::Baseline;
 use crate::mapping::{self, Mapping, Rights};
-use crate::session::RemoteRange;
+use crate::remote::RemoteRange;
+use crate::view_spec::{Backdrop, ViewSpec};
 use crate::{Result, copy, system_error};
 
 pub(super) struct Tiny {

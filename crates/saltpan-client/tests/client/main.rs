@@ -21,7 +21,7 @@ const NOBODY: u32 = 65534;
 /// how each ended.
 fn run_apart(scenario: impl FnOnce()) -> Vec<Output> {
     if std::env::var_os(SCENARIO).is_some() {
-        // SAFETY: neither call touches memory.
+        // SAFETY: these calls only change this process's limits and identity.
         unsafe {
             libc::setrlimit(libc::RLIMIT_CORE, &libc::rlimit { rlim_cur: 0, rlim_max: 0 });
             libc::alarm(120);

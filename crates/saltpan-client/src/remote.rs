@@ -1,0 +1,88 @@
+//! What the node keeps for a connection: its transactions, and their ranges.
+
+use std::collections::VecDeque;
+use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, Mutex};
+
+use saltpan_proto::local::{BlockGrid, Call, Handle, RangeRef, ToNode};
+
+use crate::interrupt::Patience;
+use crate::link::Link;
+use crate::{Error, Result, lock};
+
+/// Each write that nobody waits for holds a slot, and counts as a call in flight.
+const MAX_WRITES_BEHIND: usize = 32;
+
+/// A transaction as the node knows it. Dropping this makes the node forget it, and its pins.
+pub(crate) struct Remote {
+    pub(crate) link: Arc<Link>,
+    pub(crate) handle: Handle,
+    /// The first write that went wrong. After one, the transaction must not commit.
+    failure: Mutex<Option<Error>>,
+    /// The writes that nobody has waited for, oldest first.
+    behind: Mutex<VecDeque<Receiver<()>>>,
+}
+
+impl Remote {
+    pub(crate) fn new(link: &Arc<Link>) -> Arc<Self> {
+        Arc::new(Self {
+            link: Arc::clone(link),
+            handle: link.fresh_id(),
+            failure: Mutex::default(),
+            behind: Mutex::default(),
+        })
+    }
+
+    pub(crate) fn fail(&self, error: &Error) {
+        lock(&self.failure).get_or_insert_with(|| error.clone());
+    }
+
+    /// Whether the transaction can still commit, as far as this side knows.
+    pub(crate) fn check(&self) -> Result<()> {
+        lock(&self.failure).clone().map_or_else(|| self.link.check(), Err)
+    }
+
+    /// Queues a write whose answer nobody waits for, and keeps `held` until then. The node
+    /// finishes it before it commits, and refuses the commit if it failed.
+    pub(crate) fn write_behind(self: &Arc<Self>, call: Call, held: impl Send + 'static) {
+        let (remote, (answered, answer)) = (Arc::downgrade(self), mpsc::sync_channel(1));
+        lock(&self.behind).push_back(answer);
+        self.link.queue(call, move |reply| {
+            drop(held);
+            if let (Err(error), Some(remote)) = (reply, remote.upgrade()) {
+                remote.fail(&error);
+            }
+            let _ = answered.send(());
+        });
+    }
+
+    /// Waits until few of those writes are unanswered, so that more can be queued.
+    pub(crate) fn catch_up(&self, patience: Patience) -> Result<()> {
+        let oldest: Vec<_> = {
+            let mut behind = lock(&self.behind);
+            let excess = behind.len().saturating_sub(MAX_WRITES_BEHIND);
+            behind.drain(..excess).collect()
+        };
+        oldest.iter().try_for_each(|answer| self.link.wait(answer, patience))
+    }
+}
+
+impl Drop for Remote {
+    fn drop(&mut self) {
+        self.link.tell(&ToNode::Forget { txn: self.handle });
+    }
+}
+
+/// One range of a transaction that the node still knows.
+#[derive(Clone)]
+pub(crate) struct RemoteRange {
+    pub(crate) txn: Arc<Remote>,
+    pub(crate) position: u32,
+    pub(crate) grid: BlockGrid,
+}
+
+impl RemoteRange {
+    pub(crate) fn name(&self) -> RangeRef {
+        RangeRef { txn: self.txn.handle, range: self.position }
+    }
+}

@@ -1,0 +1,25 @@
+//! What a transaction asks of a view, whether a private copy or the pager is to serve it.
+
+use crate::remote::RemoteRange;
+use crate::{Hints, Opened};
+
+/// Views of up to this many blocks are resident from the start, and stay so while there is room.
+pub(crate) const RESIDENT_BLOCKS: u64 = 9;
+
+/// What a view holds where the program has not stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Backdrop {
+    Zeros,
+    /// Whatever the node says.
+    Node,
+}
+
+/// What a view is to show.
+pub(crate) struct ViewSpec {
+    pub(crate) range: RemoteRange,
+    /// The array and its bytes; nothing for a temporary.
+    pub(crate) opened: Option<Opened>,
+    pub(crate) writable: bool,
+    pub(crate) backdrop: Backdrop,
+    pub(crate) hints: Hints,
+}
