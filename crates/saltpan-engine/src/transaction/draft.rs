@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rangemap::RangeMap;
@@ -34,6 +34,9 @@ pub(super) struct Draft {
     written: Mutex<RangeMap<u64, Written>>,
     /// The extent that takes the next bytes. Locked for a whole write, so writes keep their order.
     filling: tokio::sync::Mutex<Option<Arc<Fresh>>>,
+    /// Whether that extent takes only plain bytes, which it compresses when it is sealed. A hint for
+    /// writes that wait for the lock.
+    is_filling_plain: AtomicBool,
 }
 
 impl Draft {
@@ -46,6 +49,7 @@ impl Draft {
             taken_bytes: AtomicU64::new(0),
             written: Mutex::default(),
             filling: tokio::sync::Mutex::default(),
+            is_filling_plain: false.into(),
         }
     }
 
@@ -65,7 +69,8 @@ impl Draft {
             }
         };
         // Blocks queue in their order, and are compressed side by side meanwhile if there is room.
-        let room = node.compressing.try_reserve(BLOCK_BYTES);
+        let may_be_kept = !self.is_filling_plain.load(Ordering::Relaxed);
+        let room = may_be_kept.then(|| node.compressing.try_reserve(BLOCK_BYTES)).flatten();
         let early = async { room.is_some().then(|| self.compressor.compress(bytes)) };
         let (mut filling, early) = futures::join!(self.filling.lock(), early);
         outgoing.check_open()?;
@@ -106,6 +111,8 @@ impl Draft {
                 (offset, bytes) = (offset + len, &bytes[len as usize..]);
             }
         }
+        let is_plain = |extent: &Arc<Fresh>| extent.is_filling() && !extent.takes_block();
+        self.is_filling_plain.store(filling.as_ref().is_some_and(is_plain), Ordering::Relaxed);
         Ok(())
     }
 
@@ -116,6 +123,7 @@ impl Draft {
         next: &[u8],
     ) -> Result<()> {
         *filling = None;
+        self.is_filling_plain.store(false, Ordering::Relaxed);
         let (compressor, rest) = (self.compressor.afresh(), self.likely_rest(next));
         *filling = Some(Fresh::open(outgoing, self.protection, compressor, rest).await);
         outgoing.check_open()
