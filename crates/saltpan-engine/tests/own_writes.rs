@@ -118,7 +118,7 @@ fn a_read_of_own_writes_that_their_holders_have_dropped_fails_at_once() {
         let txn = write(&nodes[0].engine).await;
         for node in &nodes {
             for key in node.store.keys() {
-                node.store.delete(key).await;
+                node.store.delete(key);
             }
         }
         let started = Instant::now();

@@ -57,7 +57,7 @@ impl ShardStore {
     }
 
     /// Forgets a shard, if it is here. A crash within the next second may bring it back, whole.
-    pub async fn delete(&self, key: ShardKey) {
+    pub fn delete(&self, key: ShardKey) {
         self.0.catalog.lock().unlist(key);
     }
 

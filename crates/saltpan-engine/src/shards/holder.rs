@@ -43,7 +43,7 @@ async fn answer(node: &Node, request: Request, body: Bytes) -> Result<Message, F
             return Ok(Message::with_body(&Reply::Bytes, read(node, name, bytes).await?));
         }
         Request::Discard { key } => {
-            node.store.delete(key).await;
+            node.store.delete(key);
             return Ok(Message::default());
         }
         Request::Report => Reply::Report(status::own_report(node)),

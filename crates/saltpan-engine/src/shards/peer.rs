@@ -1,7 +1,6 @@
 //! What one engine asks of another, and the calling side of it.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -152,9 +151,9 @@ pub(super) async fn read(
 }
 
 /// Frees a shard early. If this is lost, the directory condemns the shard later.
-pub(crate) fn discard(node: &Arc<Node>, holder: NodeId, key: ShardKey) {
+pub(crate) fn discard(node: &Node, holder: NodeId, key: ShardKey) {
     if holder == node.config.node {
-        crate::upkeep::delete_in_background(node, vec![key]);
+        node.store.delete(key);
     } else if let Some(address) = node.roster.address(holder) {
         node.network.send(&address, Service::Engine, Message::new(&Request::Discard { key }));
     }

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use parking_lot::Mutex;
 use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{Answer, Command, Query, Verdict};
@@ -45,17 +44,16 @@ impl Unjudged {
     }
 }
 
+/// For a caller that must not be held up by a long list.
 pub(crate) fn delete_in_background(node: &Arc<Node>, garbage: Vec<ShardKey>) {
     if !garbage.is_empty() {
         let node_for_task = node.clone();
-        node.host.spawn(async move { delete(&node_for_task, &garbage).await });
+        node.host.spawn(async move { delete(&node_for_task, &garbage) });
     }
 }
 
-async fn delete(node: &Node, garbage: &[ShardKey]) {
-    for keys in garbage.chunks(64) {
-        join_all(keys.iter().map(|&key| node.store.delete(key))).await;
-    }
+fn delete(node: &Node, garbage: &[ShardKey]) {
+    garbage.iter().for_each(|&key| node.store.delete(key));
 }
 
 pub(super) async fn judge_for_ever(node: Arc<Node>) {
@@ -82,7 +80,7 @@ pub(super) async fn judge_for_ever(node: Arc<Node>) {
 /// Acts on the directory's verdicts, and returns the shards that have none yet.
 async fn judge(node: &Node, keys: &[ShardKey]) -> Result<Vec<ShardKey>> {
     let verdicts = Verdicts::ask(node, keys, Freshness::AtLeast(node.pins.newest_known())).await?;
-    delete(node, &verdicts.of(Verdict::Garbage)).await;
+    delete(node, &verdicts.of(Verdict::Garbage));
     report_missing(node, verdicts.of(Verdict::Listed)).await?;
     // Those found are judged once more, in case an earlier order to delete them crossed the report.
     let found = report_found(node, verdicts.of(Verdict::Wanted)).await?;

@@ -46,7 +46,7 @@ impl Store for ShardStore {
     }
 
     async fn delete(&self, number: u64) -> Result<()> {
-        self.delete(key(number)).await;
+        self.delete(key(number));
         Ok(())
     }
 }

@@ -56,7 +56,7 @@ fn hazard_5_a_late_delete_spares_a_newer_placement() {
         let repaired = ShardKey { placed_by: TxnId { sequence: 9, ..key(1).placed_by }, ..key(1) };
         put(&rig.store, 1, 5000).await.unwrap();
         rig.store.put(repaired, contents(1, 5000), Durability::Synced).await.unwrap();
-        rig.store.delete(key(1)).await;
+        rig.store.delete(key(1));
         assert_eq!(rig.store.keys(), [repaired]);
         assert_eq!(check(&rig.store, 1, 5000).await, Ok(()));
     });
@@ -116,7 +116,7 @@ fn a_store_at_capacity_reads_deletes_and_then_takes_more() {
         let held = rig.store.keys()[0].name.extent.0 as u64;
         assert_eq!(check(&rig.store, held, MIB).await, Ok(()));
         assert_eq!(put(&rig.store, held, MIB).await, Ok(()));
-        rig.store.delete(key(held)).await;
+        rig.store.delete(key(held));
         assert_eq!(put(&rig.store, 9, MIB).await, Ok(()));
     });
 }
@@ -132,7 +132,7 @@ fn hazard_10_a_full_file_system_keeps_room_for_raft() {
         assert!(number >= 10 && rig.disk.used_bytes() <= 17 * MIB as u64);
         rig.disk.set_full(true);
         assert_eq!(check(&rig.store, 0, MIB).await, Ok(()));
-        rig.store.delete(key(0)).await;
+        rig.store.delete(key(0));
         assert_eq!(put(&rig.store, number, MIB).await, Ok(()));
     });
 }
@@ -152,14 +152,14 @@ fn rewriting_keeps_its_flash_and_idleness_gives_it_back() {
                     "punched too soon"
                 );
             }
-            join_all((0..sweep * 8).map(|number| rig.store.delete(key(number)))).await;
+            (0..sweep * 8).for_each(|number| rig.store.delete(key(number)));
         }
         assert!(peak_bytes < 28 * MIB as u64);
-        join_all((0..240).map(|number| rig.store.delete(key(number)))).await;
+        (0..240).for_each(|number| rig.store.delete(key(number)));
         sleep(Duration::from_secs(4)).await;
         assert!(rig.disk.used_bytes() < 3 * MIB as u64);
         assert_eq!(check(&rig.store, 1000, MIB).await, Ok(()));
-        rig.store.delete(key(1000)).await;
+        rig.store.delete(key(1000));
         sleep(Duration::from_secs(1)).await;
         assert_eq!(rig.disk.files(), []);
     });
@@ -174,7 +174,7 @@ fn pages_are_not_reused_under_a_read() {
         let slow_read = rig.host.run(async move { check(&store, 1, MIB).await });
         sleep(Duration::from_millis(5)).await;
         rig.disk.set_latency_ms(0..3);
-        rig.store.delete(key(1)).await;
+        rig.store.delete(key(1));
         sleep(Duration::from_secs(10)).await;
         join_all((2..10).map(|number| put(&rig.store, number, MIB))).await;
         assert_eq!(slow_read.await, Some(Ok(())));

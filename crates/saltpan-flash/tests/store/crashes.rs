@@ -24,7 +24,7 @@ async fn churn(store: ShardStore, worker: u64, chance: Chance, saved: Arc<Mutex<
         match chance.index(8) {
             0..=1 => {
                 saved.lock().remove(&number);
-                store.delete(key(number)).await;
+                store.delete(key(number));
             }
             2 => drop(store.put(key(number), contents(number, len), Durability::Unsynced).await),
             3 => {
