@@ -23,7 +23,7 @@ def test_metrics_pass_promtool_and_have_all_that_the_alerts_use(start_pool):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = listener.getsockname()
     stand_ins = start_pool(1, "--set", f"metrics=127.0.0.1:{address[1]}")
-    stand_ins.connect().create("a", 1000, "i4")[:] = 1
+    stand_ins.connect().create("unpublished", 1000, "i4")[:] = 1
     with socket.create_connection(address) as stranger:
         stranger.sendall(b"\xff" * 20_000)
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -31,6 +31,7 @@ def test_metrics_pass_promtool_and_have_all_that_the_alerts_use(start_pool):
         page = response.read().decode()
     subprocess.run(["promtool", "check", "metrics"], input=page, text=True, check=True)
     assert "saltpan_pool_stored_bytes 4000\n" in page
+    assert "unpublished" not in page
     rules = (DEPLOY / "prometheus/alerts.yml").read_text()
     used = set(re.findall(r"saltpan_\w+[a-z]\b(?!_)", rules))
     assert used <= set(re.findall(r"^saltpan_\w+", page, re.MULTILINE))

@@ -185,3 +185,102 @@ def test_a_drain_goes_on_when_its_command_is_interrupted(start_pool):
             wait_until(lambda: stand_ins.counters("state")[3] == "draining", "the drain to start")
             drain.send_signal(signal.SIGINT)
     wait_until(lambda: stand_ins.counters("state")[3] == "drained", "the drain to end")
+
+
+def test_nodes_that_speak_different_protocols_turn_each_other_away(start_pool, public_dir):
+    stand_ins = start_pool(4)
+    stand_ins.connect(3).create("a", 1000, "u1")[:] = 7
+    # Another release, as far as the network can tell: it has the key, and all else is the same.
+    binary, found = re.subn(rb"(saltpan node protocol )\d", rb"\1?", Path(COMMAND).read_bytes())
+    assert found
+    other = public_dir / "saltpan"
+    other.write_bytes(binary)
+    other.chmod(0o755)
+
+    stand_ins.kill(3)
+    wait_until(lambda: stand_ins.counters("state")[3] == "down", "its lease to end")
+    command = [other, "node", "--config", stand_ins.dir / "conf/node-3.toml"]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as node:
+        try:
+            wait_until(lambda: sum(stand_ins.counters("rejected_connections")[:3]) > 5, "refusals")
+            assert stand_ins.counters("state")[:3] == ["up"] * 3
+            assert stand_ins.counters("state")[3] != "up"
+            with pytest.raises(saltpan.Unavailable):
+                stand_ins.connect(3).open("a")
+            stand_ins.connect(0).open("a")[0] = 8
+        finally:
+            node.kill()
+    assert "protocol version" in stand_ins.log_tails(200)
+
+    # The runbook's way to such a release: stop them all, and start them all.
+    stand_ins.command("down")
+    subprocess.run([other, "up"], env=stand_ins.env, check=True)
+    assert stand_ins.connect(3).open("a")[:2].tolist() == [8, 7]
+
+
+def test_a_drain_can_be_cancelled(start_pool):
+    stand_ins = start_pool(4)
+    array = stand_ins.connect(3).create("a", 2)
+    with array.write(0), subprocess.Popen([COMMAND, "drain", "3"], env=stand_ins.env) as drain:
+        wait_until(lambda: stand_ins.counters("state")[3] == "draining", "the drain to start")
+        stand_ins.command("drain", "--cancel", 3)
+        assert drain.wait(60) != 0, "it must not say that the node can be switched off"
+    stand_ins.wait_for_health()
+    array[1] = 1
+
+
+def test_status_names_each_state_of_health_and_exits_with_0(start_pool):
+    stand_ins = start_pool(5)
+    stand_ins.connect(3).create("tmp", 1, scratch=True)[:] = 1
+
+    def first_line():
+        return stand_ins.command("status").stdout.partition("\n")[0]
+
+    assert "healthy" in first_line()
+    for node, health in [(4, "degraded"), (3, "data lost"), (2, "unavailable")]:
+        stand_ins.kill(node)
+        wait_until(lambda health=health: stand_ins.status()["health"] == health, health)
+        assert health in first_line()
+
+
+@pytest.mark.parametrize(
+    ("size", "scratch", "flash_per_byte"),
+    [(12 * MIB, False, 8 / 6), (MIB // 4, False, 3), (12 * MIB, True, 1)],
+    ids=["coded", "copied", "scratch"],
+)
+def test_an_array_takes_the_flash_of_its_layout_and_none_until_written(
+    start_pool, size, scratch, flash_per_byte
+):
+    stand_ins = start_pool(8)
+    array = stand_ins.connect().create("a", (1000, size), "u1", scratch=scratch)
+    assert stand_ins.total("flash_used_bytes") == 0
+    array[7] = noise(7, size)
+    assert stand_ins.total("flash_used_bytes") / size == pytest.approx(flash_per_byte, rel=0.05)
+
+
+def test_appenders_wait_for_nobody_and_land_in_the_order_of_their_commits(stand_ins, pool):
+    log = pool.create("log", 1, "i4")
+    with log.update(), log.append(1) as first:
+        first[:] = 1
+        with stand_ins.connect(1).open("log").append(1, timeout=30) as second:
+            second[:] = 2
+    assert log[:].tolist() == [0, 2, 1]
+
+
+def test_a_read_only_transaction_counts_as_committed(stand_ins, pool):
+    reading = pool.create("a", 1).read()
+    with reading:
+        pass
+    assert stand_ins.connect(1).outcome(reading.id) == "committed"
+
+
+def test_waiting_for_a_change_takes_the_read_bit(stand_ins, pool, second_user):
+    pool.create("drop", 1, mode=0o602)[:] = 1
+    code = """
+        for since in (None, 0):
+            try:
+                pool.open("drop").wait_for_change(since=since, timeout=5)
+            except saltpan.PermissionDenied:
+                print("denied")
+    """
+    assert stand_ins.run(1, code, uid=second_user).split() == ["denied"] * 2
