@@ -27,11 +27,12 @@ A snapshot's reads are replayed like any others, and held to the clock as of its
 
 ## A pool that always fails would pass
 
-So every error needs an excuse: the caller's own node was struck, or more than two were. Two probes on each
-node measure what the mixed load would hide. The *pulse* commits a cell that nobody else locks, and its gaps
-are the pool's stalls. The *ring* holds locks that both neighbours want, so nodes fail with waiters behind
-them. Faults come in episodes, and the next starts when status says that the pool is protected: a status
-that lies loses data, and is caught.
+So every error needs an excuse. Lost bytes, a failure inside a transaction or a dead program need the caller's
+own node to have been struck, or more than two. A begin or a commit may be turned down during any fault, and
+never without one. Two probes on each node measure what the mixed load would hide. The *pulse* commits a cell
+that nobody else locks, and its gaps are the pool's stalls. The *ring* holds locks that both neighbours want,
+so nodes fail with waiters behind them. Faults come in episodes, and the next starts when status says that the
+pool is protected: a status that lies loses data, and is caught.
 
 ## It hardly used the caches
 
