@@ -167,6 +167,16 @@ def test_a_consumer_wakes_for_its_range_only(stand_ins, pool):
     producer.join()
 
 
+def test_a_timeout_of_zero_finds_a_change_that_has_happened(stand_ins, pool):
+    array = pool.create("a", 10, "i4")
+    theirs, seen = stand_ins.connect(1).open("a"), 0
+    for value in range(1, 50):
+        array[7] = value
+        seen = theirs.wait_for_change(since=seen, timeout=0)
+        with pytest.raises(saltpan.Unavailable):
+            theirs.wait_for_change(since=seen, timeout=0)
+
+
 def test_copy_calls_leave_unwritten_bytes_alone(pool):
     array = pool.create("a", 8, "i4")
     array[:] = 1

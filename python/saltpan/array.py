@@ -193,7 +193,7 @@ class Array:
             index: The range.
             since: The last version seen, such as a transaction's `version`, so that no commit is
                 missed. Without it, only commits after this call count.
-            timeout: Seconds to wait before raising `Unavailable`.
+            timeout: Seconds to wait before raising `Unavailable`. With 0 it only looks.
 
         Returns:
             A version that has the change: the next call's `since`.

@@ -223,6 +223,21 @@ impl Engine {
         }
     }
 
+    /// As [`Engine::wait_for_change`], but only for the commits that have returned by now.
+    pub async fn find_change(
+        &self,
+        user: &User,
+        array: ArrayId,
+        index: Index,
+        since: Version,
+    ) -> Result<Option<Version>> {
+        match self.0.ask(Query::Changed { user: user.clone(), array, index, since }).await? {
+            Answer::Pending => Ok(None),
+            Answer::Changed(version) => Ok(Some(version)),
+            other => Err(unexpected(other)),
+        }
+    }
+
     /// The pool's health, with a fresh report from every node that answers.
     pub async fn status(&self) -> PoolStatus {
         status::gather(&self.0).await

@@ -13,10 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::range::{OpenRange, RangeUse};
 use super::state::Session;
 use super::transaction::{FORGOTTEN, Reservation};
-use super::work::{Work, until_cancelled, with_timeout};
-
-/// How long any begin is given to reach the directory.
-const LEAST_BEGIN_MS: u64 = 2_000;
+use super::work::{LEAST_PATIENCE_MS, Work, until_cancelled, with_timeout};
 
 pub(super) fn begin(
     session: Arc<Session>,
@@ -46,7 +43,7 @@ pub(super) fn begin(
         open(&session, reservation, txn, &uses)
     };
     // The pool's own work is not waiting for locks, so a timeout of 0 takes free ones.
-    let in_all_ms = lock_wait_ms.map(|lock_wait_ms| lock_wait_ms.max(LEAST_BEGIN_MS));
+    let in_all_ms = lock_wait_ms.map(|lock_wait_ms| lock_wait_ms.max(LEAST_PATIENCE_MS));
     let work = until_cancelled(work.boxed(), forgotten, FORGOTTEN);
     Ok(with_timeout(work, in_all_ms, "for its locks"))
 }

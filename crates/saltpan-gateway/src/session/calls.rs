@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{FutureExt, future};
+use futures::{FutureExt, TryFutureExt, future};
 use saltpan_proto::local::{Call, Reply};
-use saltpan_proto::{Error, Result};
+use saltpan_proto::{ArrayId, Error, Index, Result, Version};
 use tokio_util::sync::CancellationToken;
 
 use super::state::Session;
-use super::work::{Work, until_cancelled, with_timeout};
+use super::work::{LEAST_PATIENCE_MS, Work, until_cancelled, with_timeout};
 use super::{beginning, reading, writing};
 
 /// Whether a call may wait for long, and so can be cancelled.
@@ -33,8 +33,8 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
             writing::commit(&shared, txn, Duration::from_millis(within_ms))
         }
         Call::Abort { txn } => writing::abort(&shared, txn),
-        Call::WaitForChange { timeout_ms, .. } => {
-            Ok(with_timeout(ask_engine(shared, call).boxed(), timeout_ms, "for a change"))
+        Call::WaitForChange { array, index, since, timeout_ms } => {
+            Ok(wait_for_change(shared, array, index, since, timeout_ms))
         }
         call => Ok(ask_engine(shared, call).boxed()),
     };
@@ -54,7 +54,29 @@ pub(super) fn turn_down(session: &Session, call: &Call, error: &Error) {
     }
 }
 
-/// The calls that belong to no transaction.
+/// Looks once more when the time is up, so that even a timeout of 0 finds what has already changed.
+fn wait_for_change(
+    session: Arc<Session>,
+    array: ArrayId,
+    index: Index,
+    since: Version,
+    timeout_ms: Option<u64>,
+) -> Work {
+    let work = async move {
+        let (engine, user) = (&session.gateway.engine, &session.user);
+        let waiting = engine.wait_for_change(user, array, index.clone(), since);
+        let Some(timeout_ms) = timeout_ms else { return waiting.await };
+        if let Ok(answer) = tokio::time::timeout(Duration::from_millis(timeout_ms), waiting).await {
+            return answer;
+        }
+        let found = engine.find_change(user, array, index, since).await?;
+        found.ok_or_else(|| Error::Unavailable(format!("nothing changed in {timeout_ms} ms")))
+    };
+    let in_all_ms = timeout_ms.map(|timeout_ms| timeout_ms.saturating_add(LEAST_PATIENCE_MS));
+    with_timeout(work.map_ok(Reply::Version).boxed(), in_all_ms, "for a change")
+}
+
+/// The other calls that belong to no transaction.
 async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
     let (engine, user) = (&session.gateway.engine, &session.user);
     match call {
@@ -66,9 +88,6 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::Arrays { prefix } => engine.arrays(&prefix).await.map(Reply::Arrays),
         Call::Snapshots => engine.snapshots().await.map(Reply::Snapshots),
         Call::Outcome { id } => engine.outcome(user, id).await.map(Reply::Outcome),
-        Call::WaitForChange { array, index, since, .. } => {
-            engine.wait_for_change(user, array, index, since).await.map(Reply::Version)
-        }
         Call::Account => Ok(Reply::Account(session.account.read())),
         Call::Status => Ok(Reply::Status(engine.status().await)),
         Call::Drain { node } => engine.drain(user, node).await.map(|()| Reply::Done),

@@ -8,6 +8,9 @@ use saltpan_proto::local::Reply;
 use saltpan_proto::{Error, Result};
 use tokio_util::sync::CancellationToken;
 
+/// How long the directory is given to answer, however short the timeout of a call.
+pub(super) const LEAST_PATIENCE_MS: u64 = 2_000;
+
 pub(super) type Work = BoxFuture<'static, Result<Reply>>;
 
 pub(super) fn until_cancelled(work: Work, cancel: CancellationToken, why: &'static str) -> Work {
