@@ -92,3 +92,28 @@ impl Inbox {
 pub(super) fn decline(responder: Responder) {
     let _ = responder.send(Reply::Declined { maybe_logged: false });
 }
+
+#[cfg(test)]
+mod tests {
+    use saltpan_proto::directory::Command;
+    use saltpan_proto::{ArrayId, Life, Version};
+
+    use super::*;
+    use crate::wire::Freshness;
+
+    #[test]
+    fn hazard_14_pages_of_maps_take_no_place_from_commits() {
+        let (inbox, mut queues) = Inbox::new();
+        for _ in 0..MAX_QUEUED_CALLS {
+            let query = Query::Map { array: ArrayId(1), version: Version(1), bytes: 0..1 };
+            let page = Call::Ask { query, freshness: Freshness::AtLeast(Version(1)), hold_ms: 0 };
+            inbox.deliver(page, oneshot::channel().0);
+        }
+        let command = Command::Ready { node: NodeId(0), life: Life(1) };
+        inbox.deliver(Call::Submit(command), oneshot::channel().0);
+
+        let turn: Vec<_> = queues.take_turn().collect();
+        assert!(matches!(turn[0], Event::Call(Call::Submit(_), _)), "it waits, or was declined");
+        assert!((1..=8).contains(&turn[1..].len()), "a turn takes some pages, and only a few");
+    }
+}
