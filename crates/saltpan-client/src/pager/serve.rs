@@ -12,7 +12,7 @@ use super::budget::{self, Budget, Shares};
 use super::event::{BlockRef, Event};
 use super::frames::{Answered, Frames};
 use super::stalls::Stalls;
-use super::threads::Threads;
+use super::threads::{Futile, Threads};
 use super::turns::Turns;
 use super::window::{Pin, Window};
 use crate::link::Link;
@@ -35,8 +35,6 @@ pub(super) struct Server {
     waiting: Vec<(BlockRef, Fault)>,
     threads: Threads,
     turns: Turns,
-    /// The last fault on a block that was mapped already: its thread, address, view and mapping.
-    futile: Option<(u32, usize, u64, u64)>,
     /// Calls of closed views that are still to be answered.
     orphans: usize,
     /// The clock of streams and trails. It ticks once for each fault, and each pin of one block.
@@ -54,7 +52,6 @@ impl Server {
             waiting: Vec::new(),
             threads: Threads::default(),
             turns: Turns::default(),
-            futile: None,
             orphans: 0,
             now: 0,
         }
@@ -113,14 +110,14 @@ impl Server {
         let Some(window) = self.windows.get_mut(&view) else { return fault.disown() };
         let block = window.frames.block_at(fault.address);
         // Once is a race with the mapping. Twice is an access that the mapping forbids.
-        if let Some(mapping) = window.frames.mapping_of(block).filter(|_| fault.may_be_forbidden())
+        if fault.may_be_forbidden()
+            && let Some(mapping) = window.frames.mapping_of(block)
+            && self
+                .threads
+                .handle_futile(fault.thread, Futile { address: fault.address, view, mapping })
         {
-            let this = (fault.thread, fault.address, view, mapping);
-            if self.futile.replace(this) == Some(this) {
-                let bytes = window.describe(block);
-                background::complain(&format!("the view of {bytes} is read-only"));
-                return fault.disown();
-            }
+            background::complain(&format!("the view of {} is read-only", window.describe(block)));
+            return fault.disown();
         }
         self.now += 1;
         let refault = window.handle_touch(block, self.now);

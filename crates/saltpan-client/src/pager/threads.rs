@@ -18,18 +18,31 @@ const SETTLED: Duration = Duration::from_millis(2);
 /// A thread that has not run in this time is stopped, and can fault again when it goes on.
 const FORGOTTEN: Duration = Duration::from_secs(1);
 
+/// A fault on an address that was mapped already.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Futile {
+    pub(super) address: usize,
+    pub(super) view: u64,
+    /// Which of the view's mappings showed it.
+    pub(super) mapping: u64,
+}
+
+#[derive(Default)]
 enum State {
+    #[default]
     Waiting,
     /// When, and its processor time then.
     Woken(Instant, Option<Duration>),
     Running(Instant),
 }
 
+#[derive(Default)]
 struct Thread {
     /// The newest is last.
     recent: VecDeque<BlockRef>,
     struggling: bool,
     state: State,
+    last_futile: Option<Futile>,
 }
 
 /// The threads that have faulted lately.
@@ -43,8 +56,7 @@ impl Threads {
 
     /// Takes in a fault, and says whether it was on one of the thread's last few blocks.
     pub(super) fn handle_fault(&mut self, id: u32, block: BlockRef) -> bool {
-        let fresh = || Thread { recent: VecDeque::new(), struggling: false, state: State::Waiting };
-        let thread = self.0.entry(id).or_insert_with(fresh);
+        let thread = self.0.entry(id).or_default();
         let again = thread.recent.iter().position(|&recent| recent == block);
         if let Some(at) = again {
             thread.recent.remove(at);
@@ -54,6 +66,11 @@ impl Threads {
         thread.recent.push_back(block);
         (thread.struggling, thread.state) = (again.is_some(), State::Waiting);
         thread.struggling
+    }
+
+    /// Takes in a futile fault, and says whether the thread's last one was the same.
+    pub(super) fn handle_futile(&mut self, id: u32, fault: Futile) -> bool {
+        self.0.entry(id).or_default().last_futile.replace(fault) == Some(fault)
     }
 
     /// To be called just before a thread is woken.

@@ -215,3 +215,24 @@ fn hazard_8_a_forked_child_sees_no_zeros_keeps_no_locks_and_can_connect_anew() {
         assert_eq!(fork(|| assert_eq!(sockets(), in_parent - 1))(), 0);
     });
 }
+
+#[test]
+fn hazard_13_stores_by_many_threads_to_a_read_only_view_are_loud_at_once() {
+    check_dies(libc::SIGSEGV, "", || {
+        let (_node, pool) = Node::start(16);
+        let view = begin(&pool, Intent::Read, 0..2 * MIB).view(0).unwrap();
+        let together = std::sync::Barrier::new(256);
+        // SAFETY: it only sets a timer, whose signal fails the test.
+        unsafe { libc::alarm(10) };
+        eprintln!("here");
+        std::thread::scope(|scope| {
+            for word in 0..256 {
+                let (view, together) = (&view, &together);
+                scope.spawn(move || {
+                    together.wait();
+                    store(view, word, 1);
+                });
+            }
+        });
+    });
+}
