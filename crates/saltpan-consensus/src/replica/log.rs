@@ -43,6 +43,10 @@ impl MemoryLog {
         (self.base, self.entries, self.size_bytes) = (base, VecDeque::new(), 0);
     }
 
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
     /// Whether every entry after `index` is here.
     pub fn reaches_back_to(&self, index: u64) -> bool {
         self.base.index <= index
@@ -70,7 +74,7 @@ impl MemoryLog {
     }
 }
 
-fn size_in_memory(entry: &Entry) -> usize {
+pub(super) fn size_in_memory(entry: &Entry) -> usize {
     size_of::<Entry>() + entry.data.len() + entry.context.len()
 }
 

@@ -69,6 +69,7 @@ pub(crate) struct Replica {
     /// The directory and the seats are those of the entry `applied`.
     directory: Directory,
     footprint: Counter,
+    log_footprint: Counter,
     seats: Seats,
     applied: Position,
     unapplied: VecDeque<Entry>,
@@ -120,6 +121,7 @@ pub(crate) async fn run(
     }
     replica.leadership = None;
     replica.footprint.set(0);
+    replica.log_footprint.set(0);
     Ok((exit, replica.writer.close().await))
 }
 
@@ -150,6 +152,7 @@ impl Replica {
             raft: raft.map_err(io::Error::other)?,
             directory,
             footprint: shared.host.metrics().counter("directory_bytes"),
+            log_footprint: shared.host.metrics().counter("directory_log_used_bytes"),
             seats: image.seats,
             applied: image.position,
             unapplied: VecDeque::new(),

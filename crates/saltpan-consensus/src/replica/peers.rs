@@ -67,9 +67,9 @@ impl Replica {
                 Position { term: message.log_term, index: message.index } >= self.floor
             }
             MsgTimeoutNow => self.has_caught_up(),
-            MsgAppend | MsgHeartbeat | MsgSnapshot | MsgAppendResponse | MsgHeartbeatResponse => {
-                true
-            }
+            // To Raft this is a lost message, and the leader sends the entries again.
+            MsgAppend => !self.writer.is_swamped(),
+            MsgHeartbeat | MsgSnapshot | MsgAppendResponse | MsgHeartbeatResponse => true,
             MsgRequestVoteResponse | MsgRequestPreVoteResponse => true,
             _ => false,
         }

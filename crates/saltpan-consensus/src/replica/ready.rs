@@ -66,8 +66,8 @@ impl Replica {
 
     fn handle_ready(&mut self) {
         let mut ready = self.raft.ready();
-        if let Some(first) = ready.entries().first() {
-            self.writer.write_entries_from(first.index);
+        if !ready.entries().is_empty() {
+            self.writer.write_entries(ready.entries());
             self.raft.mut_store().append(ready.take_entries());
         }
         // A lone voter leads before its term is on flash, and could lead that term again.
@@ -110,6 +110,7 @@ impl Replica {
         let (offered, image_bytes) = offer.unwrap_or((u64::MAX, 0));
         log.trim(up_to.min(offered), KEPT_LOG_BYTES);
         log.trim(up_to, KEPT_LOG_BYTES_IN_TRANSFER.max(image_bytes));
+        self.log_footprint.set(log.size_bytes() as u64);
     }
 
     fn holding(&self) -> Holding {

@@ -7,13 +7,16 @@ use std::task::Poll;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use raft::prelude::Entry;
 
-use super::log::MemoryLog;
+use super::log::{MemoryLog, size_in_memory};
 use super::peers::Parcel;
 use crate::store::{Batch, Cursor, Image, Marks, Store};
 
 /// After an image could not be written, this many ticks pass before another is tried.
 const IMAGE_RETRY_TICKS: u32 = 20;
+/// Twice what a leader keeps in flight. It sends more at each heartbeat, even to flash that hangs.
+const MAX_BACKLOG_BYTES: usize = 16 << 20;
 
 /// What is waiting for a write.
 #[derive(Default)]
@@ -54,6 +57,8 @@ pub(super) struct Writer {
     /// The leader's image replaces the whole log: until it is written, entries have nowhere to go.
     installing: bool,
     first_unwritten: Option<u64>,
+    /// The entries that wait for the next write.
+    backlog_bytes: usize,
     must_write: bool,
     image_retry_ticks: u32,
     pub waiting: Waiting,
@@ -69,6 +74,7 @@ impl Writer {
             next_image: None,
             installing: false,
             first_unwritten: None,
+            backlog_bytes: 0,
             must_write: false,
             image_retry_ticks: 0,
             waiting: Waiting::default(),
@@ -89,9 +95,16 @@ impl Writer {
         self.must_write = true;
     }
 
-    pub fn write_entries_from(&mut self, index: u64) {
-        self.first_unwritten = Some(self.first_unwritten.map_or(index, |first| first.min(index)));
+    pub fn write_entries(&mut self, entries: &[Entry]) {
+        let indexes = entries.first().map(|first| first.index).into_iter();
+        self.first_unwritten = indexes.chain(self.first_unwritten).min();
+        self.backlog_bytes += entries.iter().map(size_in_memory).sum::<usize>();
         self.must_write = true;
+    }
+
+    /// Whether flash has fallen so far behind that no more entries should be taken.
+    pub fn is_swamped(&self) -> bool {
+        self.backlog_bytes >= MAX_BACKLOG_BYTES
     }
 
     /// Whether the log has grown enough that it should start again from a newer image.
@@ -146,7 +159,7 @@ impl Writer {
                 waiting: std::mem::take(&mut self.waiting),
                 durable: Durable { term: marks.term, commit: marks.commit },
             });
-            self.must_write = false;
+            (self.must_write, self.backlog_bytes) = (false, 0);
         }
     }
 

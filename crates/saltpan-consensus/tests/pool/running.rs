@@ -318,6 +318,32 @@ fn a_voter_whose_flash_hangs_is_replaced_although_it_answers() {
 }
 
 #[test]
+fn a_voter_whose_flash_hangs_holds_only_so_much_of_the_log_and_catches_up_afterwards() {
+    for_seeds(0..2, async |world| {
+        let pool = Pool::up(world, 5).await;
+        let leader = pool.leader().unwrap();
+        let others = pool.all_but(&[leader]);
+        let stuck = &pool.nodes[others[0]];
+        let log_bytes = stuck.host.host().metrics().counter("directory_log_used_bytes");
+        stuck.disk.set_latency_ms(60_000..60_001);
+        let mut most_bytes = 0;
+        for _ in 0..200 {
+            let write = async |agent: Agent| agent.write(200 << 10, seconds(5)).await;
+            pool.on(leader, write).await.unwrap();
+            sleep(Duration::from_millis(200)).await;
+            most_bytes = most_bytes.max(log_bytes.get());
+        }
+        assert!((8 << 20..20 << 20).contains(&most_bytes), "it held {most_bytes} bytes");
+
+        stuck.disk.set_latency_ms(0..2);
+        sleep(seconds(30)).await;
+        // Nothing commits now without it.
+        others[1..3].iter().for_each(|&node| pool.kill(node));
+        pool.await_health(seconds(15)).await;
+    });
+}
+
+#[test]
 fn hazard_10_a_leader_whose_flash_stalls_hands_over() {
     for_seeds(0..4, async |world| {
         let pool = Pool::up(world, 5).await;
