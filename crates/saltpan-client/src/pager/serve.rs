@@ -73,6 +73,9 @@ impl Server {
     }
 
     fn handle(&mut self, event: Event) {
+        if let Event::Fault { view, .. } | Event::Pin { view, .. } = event {
+            self.begin_wait(view);
+        }
         match event {
             Event::Open { view, span, spec } => {
                 let events = self.events.clone();
@@ -92,6 +95,16 @@ impl Server {
 
     fn window(&mut self, view: u64) -> &mut Window {
         self.windows.get_mut(&view).expect("a view's events come before its closing")
+    }
+
+    /// A pin that was interrupted may have left failures behind, which are not the next waiter's.
+    fn begin_wait(&mut self, view: u64) {
+        if let Some(window) = self.windows.get_mut(&view)
+            && window.pins.values().all(|pin| pin.done.is_none())
+            && self.waiting.iter().all(|(at, _)| at.view != view)
+        {
+            window.forget_failures();
+        }
     }
 
     fn handle_close(&mut self, view: u64) {
@@ -163,7 +176,7 @@ impl Server {
         let answered = window.frames.handle_answer(at.block, reply, slot, wanted);
         window.handle_settled(at.block, self.now);
         match answered {
-            Answered::Arrived => window.handle_arrival(),
+            Answered::Arrived => window.forget_failures(),
             Answered::Stored => {}
             Answered::NotFetched { ahead, error } => {
                 if let Some(error) = window.handle_not_fetched(ahead, error) {

@@ -105,7 +105,8 @@ impl Window {
         }
     }
 
-    pub(super) fn handle_arrival(&mut self) {
+    /// Gives the next fetch that fails the whole of [`RETRY_FOR`] again.
+    pub(super) fn forget_failures(&mut self) {
         self.retry = None;
     }
 

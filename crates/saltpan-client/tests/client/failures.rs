@@ -158,6 +158,26 @@ fn a_call_that_waits_can_be_interrupted() {
     });
 }
 
+#[test]
+fn a_fault_rides_out_an_outage_although_a_pin_was_interrupted_in_an_earlier_one() {
+    check(|| {
+        let (node, pool) = Node::start(8);
+        node.state().cut_off = true;
+        let view = begin(&pool, Intent::Read, 0..60 * MIB).view(0).unwrap();
+        set_interrupt_check(|| true);
+        assert!(matches!(view.pin(40 * MIB..41 * MIB), Err(Error::Unavailable(_))));
+        // Longer than a fault waits.
+        std::thread::sleep(Duration::from_secs(31));
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                std::thread::sleep(Duration::from_secs(1));
+                node.state().cut_off = false;
+            });
+            assert_eq!(load(&view, 20 * WORDS_PER_MIB), original(20 * WORDS_PER_MIB));
+        });
+    });
+}
+
 /// Runs `child` in a forked process, and returns its wait status.
 fn fork(child: impl FnOnce()) -> impl FnOnce() -> i32 {
     // SAFETY: the child runs the closure and exits. The allocator is safe across a fork.

@@ -84,6 +84,7 @@ pub struct State {
     pub lost: Range<u64>,
     pub full: bool,
     pub declines: bool,
+    pub cut_off: bool,
     pub frozen: bool,
     pub dies_at_commit: bool,
     pub fetched_bytes: u64,
@@ -246,6 +247,9 @@ impl Connection {
                 zeros.clear(0..bytes);
                 let all = Intent::Update(Index(vec![Axis::range(0, bytes as i64)]));
                 return Ok(self.begin(txn, zeros, vec![open(&all)], state));
+            }
+            Call::Borrow { .. } if state.cut_off => {
+                return Err(Error::Unavailable("cut off".into()));
             }
             Call::Borrow { ahead: true, .. } if state.declines => return Ok(Reply::Declined),
             Call::Borrow { range, block, .. } => {
