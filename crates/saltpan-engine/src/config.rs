@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use saltpan_flash::MAX_SHARD_BYTES;
 use saltpan_proto::{BLOCK_BYTES, NodeId};
 
 /// One node's settings. [`Config::new`] gives the defaults.
@@ -61,7 +62,10 @@ impl Config {
     /// The size of a full extent that is cut into `data` shards. With one or two, the shards are
     /// made longer, or the map would need many more entries.
     pub(crate) fn extent_bytes(&self, data: u8) -> u64 {
-        self.shard_bytes * u64::from(if data <= 2 { 4 } else { data })
+        let shards = u64::from(if data <= 2 { 4 } else { data });
+        // Nodes may be lost before it is sent, and then it must fit in one shard, as a copy.
+        let most_shard_bytes = MAX_SHARD_BYTES as u64 / shards / BLOCK_BYTES * BLOCK_BYTES;
+        shards * self.shard_bytes.min(most_shard_bytes)
     }
 
     /// Room for extents that are being filled or sent.
@@ -73,5 +77,20 @@ impl Config {
     /// Room for each of: shards arriving, shards being served, and fetches under way.
     pub(crate) fn transfer_bytes(&self) -> u64 {
         (self.memory_bytes / 32).min(512 << 20).max(2 * self.extent_bytes(1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_extent_of_any_width_could_still_be_kept_as_copies() {
+        let mut config = Config::new(NodeId(0), String::new(), 128 << 30);
+        assert_eq!(config.extent_bytes(6), 60 << 20);
+        config.shard_bytes = 16 << 20;
+        for data in 1..=16 {
+            assert!((48 << 20..=MAX_SHARD_BYTES as u64).contains(&config.extent_bytes(data)));
+        }
     }
 }
