@@ -104,7 +104,9 @@ mod tests {
             let stored = compress(plain.clone());
             let slot_bytes = stored.slot_bytes.map(|bytes| bytes as usize);
             let first = slot_bytes.map_or(from, |slot_bytes| from / FRAME_BYTES * slot_bytes);
-            let parts = stored.bytes[first..].chunks(part_bytes).map(Bytes::copy_from_slice).collect();
+            let end = slot_bytes.map_or(wanted.end, |slot_bytes| wanted.end.div_ceil(FRAME_BYTES) * slot_bytes);
+            let needed = &stored.bytes[first..end.min(stored.bytes.len())];
+            let parts = needed.chunks(part_bytes).map(Bytes::copy_from_slice).collect();
             let bytes = wanted.start as u64..wanted.end as u64;
             prop_assert!(stored.read(bytes.clone()).into_bytes().unwrap() == plain[wanted.clone()]);
             let fetched = Fetched::new(parts, stored.slot_bytes, stored.len, bytes);
