@@ -1,6 +1,8 @@
 """Atomicity, locks, timeouts and waiting, from several nodes."""
 
+import ctypes
 import itertools
+import os
 import pickle
 import signal
 import threading
@@ -148,6 +150,29 @@ def test_ctrl_c_interrupts_a_waiting_call(stand_ins, pool, call):
     program.tell()
     program.finish()
     assert array[0] == 2
+
+
+@pytest.mark.parametrize("copying", [False, True])
+def test_ctrl_c_in_the_last_statement_of_a_block_aborts_and_frees_the_locks(pool, copying):
+    class Interrupt:
+        # Like a long `y += 1`, this leaves the signal for the next Python function to notice.
+        __setitem__ = staticmethod(ctypes.CDLL(None).kill)
+
+    array = pool.create("a", 1)
+    transaction, interrupt, pid = array.update(), Interrupt(), os.getpid()
+    assert pickle.loads(pickle.dumps(transaction)).id is None
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with (  # noqa: PT012
+            pytest.raises(KeyboardInterrupt) as _kept_as_by_a_notebook,
+            transaction.copying() if copying else transaction,
+        ):
+            transaction.write_from([1])
+            interrupt[pid] = int(signal.SIGINT)
+    finally:
+        signal.signal(signal.SIGINT, before)
+    with array.update(timeout=5) as y:
+        assert y[0] == 0
 
 
 def test_a_consumer_wakes_for_its_range_only(stand_ins, pool):

@@ -53,6 +53,9 @@ class Connection:
         self, ranges: Sequence[Range], at: int | None, timeout: float | None
     ) -> Transaction: ...
 
+class Scope:
+    def __exit__(self, kind: object, error: object, traceback: object, /) -> None: ...
+
 @final
 class Transaction:
     id: str

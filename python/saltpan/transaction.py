@@ -2,12 +2,11 @@
 
 from __future__ import annotations
 
-import contextlib
 import os
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
-from types import TracebackType
 from typing import TYPE_CHECKING, Any, Generic, Literal, TypeVar, cast
 
 import numpy as np
@@ -58,7 +57,7 @@ class _Open:
     spilling: _native.Spilling | None = None
 
 
-class Transaction(Generic[Views_co]):
+class Transaction(_native.Scope, Generic[Views_co]):
     """Declared ranges, from `Array.read`, `write`, `update`, `append` or `Pool.transaction`.
 
     Nothing happens until it is given to `with`. Entering begins it and gives the flat views.
@@ -99,38 +98,24 @@ class Transaction(Generic[Views_co]):
         return tuple(declared.index.view_shape(shape) for declared, shape in pairs)
 
     def __enter__(self) -> Views_co:
-        opened = self._begin()
+        self._check_closed()
         try:
+            opened = self._begin()
             arrays = tuple(self._view(opened, *numbered) for numbered in enumerate(self.shapes))
             opened.spilling = _memory.spill_temporaries(opened.connection)
             _numpy_files.wrap()
+            return cast(Views_co, arrays[0] if self._single else arrays)
         except BaseException:
-            self._end(commit=False)
+            self._abandon()
             raise
-        return cast(Views_co, arrays[0] if self._single else arrays)
 
-    def __exit__(
-        self,
-        kind: type[BaseException] | None,
-        error: BaseException | None,
-        traceback: TracebackType | None,
-    ) -> None:
-        self._end(commit=kind is None)
-
-    @contextlib.contextmanager
-    def copying(self) -> Iterator[Transaction[Views_co]]:
+    def copying(self) -> AbstractContextManager[Transaction[Views_co], None]:
         """Run the transaction with no flat views, for `read_into` and `write_from`.
 
         These need no userfaultfd. Bytes that are not written keep their value, even in a `write`
         range. An appended row that is not written is zeros.
         """
-        self._begin()
-        try:
-            yield self
-        except BaseException:
-            self._end(commit=False)
-            raise
-        self._end(commit=True)
+        return _Copying(self)
 
     def read_into(self, out: NDArray[Any], *, start: int = 0, range: int = 0) -> None:
         """Fill `out` from a range, beginning at its element `start`, counted in C order.
@@ -156,9 +141,14 @@ class Transaction(Generic[Views_co]):
         ended = "not committed" if self.committed_version is None else "committed"
         return f"<saltpan.Transaction {self.id}, {'open' if self._open else ended}: {ranges}>"
 
-    def _begin(self) -> _Open:
+    def __getnewargs__(self) -> tuple[()]:
+        return ()  # Without this, pickle turns down a class that has a native base.
+
+    def _check_closed(self) -> None:
         if self._open is not None:
             raise ValueError("this transaction is already open; declare another one")
+
+    def _begin(self) -> _Open:
         versions = {declared.array.version for declared in self._ranges}
         if len(versions) > 1:
             raise ValueError(
@@ -168,8 +158,12 @@ class Transaction(Generic[Views_co]):
         self._begun, self.committed_version, self.appended_at = None, None, ()
         connection = self._pool._connection()
         native = connection.begin(self._ranges, next(iter(versions), None), self._timeout)
-        self._begun = native.id, native.version, native.shapes
-        self._open = _Open(native, connection)
+        try:
+            self._begun = native.id, native.version, native.shapes
+            self._open = _Open(native, connection)
+        except BaseException:
+            native.abort()  # Dropping it would, but the traceback keeps it.
+            raise
         return self._open
 
     def _opened(self) -> _Open:
@@ -183,8 +177,8 @@ class Transaction(Generic[Views_co]):
         opened.views.append(weakref.ref(view))
         return view
 
-    def _end(self, *, commit: bool) -> None:
-        opened, self._open = self._opened(), None
+    def _end(self, commit: bool) -> None:
+        opened = self._opened()
         # Slices taken earlier ignore this flag. The mapping's own protection stops them.
         for reference in opened.views:
             if (view := reference()) is not None:
@@ -193,7 +187,13 @@ class Transaction(Generic[Views_co]):
             self._finish(opened, commit=commit)
         finally:
             # A traceback keeps this frame, which must not keep the version pinned.
+            self._open = None
             vars(opened).clear()
+
+    def _abandon(self) -> None:
+        """Abort, unless it has not begun or has ended."""
+        if self._open is not None:
+            self._end(commit=False)
 
     def _finish(self, opened: _Open, *, commit: bool) -> None:
         if opened.pid != os.getpid():
@@ -204,6 +204,23 @@ class Transaction(Generic[Views_co]):
             self.appended_at = tuple(appended_at)
         else:
             opened.native.abort()
+
+
+class _Copying(_native.Scope, Generic[Views_co]):
+    """Begins and ends a transaction without making its views."""
+
+    def __init__(self, transaction: Transaction[Views_co]) -> None:
+        self._transaction = transaction
+        self._end, self._abandon = transaction._end, transaction._abandon
+
+    def __enter__(self) -> Transaction[Views_co]:
+        self._transaction._check_closed()
+        try:
+            self._transaction._begin()
+        except BaseException:
+            self._abandon()
+            raise
+        return self._transaction
 
 
 def _as_bytes(array: NDArray[Any]) -> NDArray[np.uint8]:

@@ -7,6 +7,7 @@ mod allocator;
 mod call;
 mod catalog;
 mod connection;
+mod scope;
 mod transaction;
 mod view;
 
@@ -20,6 +21,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<catalog::ArrayInfo>()?;
     module.add_class::<catalog::SnapshotInfo>()?;
     module.add_class::<connection::Connection>()?;
+    module.add_class::<scope::Scope>()?;
     module.add_class::<transaction::Transaction>()?;
     module.add_class::<view::PinnedSpan>()?;
     module.add_class::<view::View>()?;
