@@ -524,3 +524,16 @@ def test_hazard_7_compacting_65536_single_bytes_kills_no_node(start_pool, overwr
     assert stand_ins.total("oom_kills") == 0
     assert max(stand_ins.counters("memory_peak_bytes")) < 128 * MIB
     assert np.array_equal(array[:], expected)
+
+
+def test_a_node_whose_directory_is_deleted_under_it_stops_counting_as_a_copy(start_pool):
+    stand_ins = start_pool(6)
+    data = fill(stand_ins, "a", [0])
+    for node in (1, 2):
+        shutil.rmtree(stand_ins.dir / f"node-{node}")
+    wait_until(lambda: nodes_where(stand_ins, "state", "down") == [1, 2], "both to stop", 20)
+    assert "was deleted or replaced" in stand_ins.log_tails()
+    stand_ins.up()
+    stand_ins.wait_for_health()
+    stand_ins.kill(3, 4, wipe=True)
+    check(stand_ins, 5, "a", data)

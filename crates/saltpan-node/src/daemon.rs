@@ -62,6 +62,7 @@ pub fn run(config: &Config) -> Result<()> {
     let scrapes = scrapes.transpose()?;
     let (programs, _socket) = socket::bind(&config.socket)?;
     let dir = FlashDir::claim(&config.dir, key.pool_id(), config.id)?;
+    let dir_lost = dir.watch()?;
     let parts = Parts {
         config: config.clone(),
         key,
@@ -70,7 +71,12 @@ pub fn run(config: &Config) -> Result<()> {
         raft: Host::real(raft, metrics.clone()),
         data: Host::real(data.clone(), metrics),
     };
-    data.block_on(async { until_signalled(tokio::spawn(parts.serve(programs, scrapes))).await })
+    data.block_on(async {
+        tokio::select! {
+            ended = until_signalled(tokio::spawn(parts.serve(programs, scrapes))) => ended,
+            error = dir_lost => Err(error),
+        }
+    })
 }
 
 async fn until_signalled(serving: JoinHandle<Result<()>>) -> Result<()> {

@@ -2,11 +2,12 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use saltpan_flash::DirectDisk;
 use saltpan_proto::{NodeId, PoolId};
 use saltpan_runtime::{Disk, Metrics};
@@ -18,6 +19,7 @@ const IDENTITY: &str = "identity";
 pub const REPLICA: &str = "directory";
 pub const SHARDS: &str = "shards";
 pub const CACHE: &str = "cache";
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A node's directory, which no other process can claim while this lives.
 pub struct FlashDir {
@@ -65,6 +67,32 @@ impl FlashDir {
             .with_context(|| format!("cannot open {}", path.display()))
     }
 
+    /// A future that gives an error once the directory has been deleted, emptied or replaced.
+    ///
+    /// Open files outlive their names, so the node would go on counting as a copy of data that its
+    /// next start will not find.
+    pub(crate) fn watch(&self) -> Result<impl Future<Output = anyhow::Error> + use<>> {
+        let hold = |part| {
+            let path = self.path.join(part);
+            File::open(&path).map(|held| (path, held))
+        };
+        let parts = Arc::new([hold(REPLICA)?, hold(SHARDS)?]);
+        let path = self.path.clone();
+        Ok(async move {
+            loop {
+                tokio::time::sleep(WATCH_INTERVAL).await;
+                let parts = parts.clone();
+                let look = move || parts.iter().any(|(path, held)| is_gone(path, held));
+                if tokio::task::spawn_blocking(look).await.unwrap_or(false) {
+                    return anyhow!(
+                        "the directory {} was deleted or replaced under the node; start it again",
+                        path.display()
+                    );
+                }
+            }
+        })
+    }
+
     pub(crate) fn file_system_bytes(&self) -> Result<u64> {
         let stat = rustix::fs::fstatvfs(&self.lock)?;
         Ok(stat.f_blocks * stat.f_frsize)
@@ -106,6 +134,15 @@ impl FlashDir {
             ensure!(ours, "it holds {name:?}, which is not a node's; choose an empty `dir`");
         }
         Ok(false)
+    }
+}
+
+/// Whether `path` has ceased to name `held`. A disk that merely fails is not judged here.
+fn is_gone(path: &Path, held: &File) -> bool {
+    match (fs::metadata(path), held.metadata()) {
+        (Ok(named), Ok(held)) => (named.dev(), named.ino()) != (held.dev(), held.ino()),
+        (Err(error), _) => error.kind() == ErrorKind::NotFound,
+        (Ok(_), Err(_)) => false,
     }
 }
 
