@@ -177,3 +177,11 @@ def test_a_stale_handle_cannot_open_up_the_array_that_took_its_name(pool):
     with pytest.raises(saltpan.NotFound, match="replaced"):
         stale.chown(group=os.getgid())
     assert private.mode == 0o600
+
+
+def test_a_record_keeps_its_fields_whatever_made_its_dtype(pool):
+    as_from_h5py = np.dtype("S3", metadata={"h5py_encoding": "ascii"})
+    inner = [("pair", as_from_h5py, (2,))]
+    dtype = np.dtype([("name", as_from_h5py), (np.str_("depth"), "f4"), ("inner", inner)])
+    pool.create("a", 1, dtype)
+    assert pool.open("a").dtype == dtype

@@ -19,7 +19,18 @@ def encode_dtype(dtype: np.dtype[Any]) -> str:
             f"dtype {dtype} does not hold its values in a fixed number of bytes; "
             "use numbers, or strings of a set length such as 'U16'"
         )
-    return dtype.str if dtype.names is None else repr(dtype.descr)
+    return dtype.str if dtype.names is None else repr(_literal(dtype.descr))
+
+
+def _literal(descr: Any) -> Any:
+    """Without what `decode_dtype` could not read: fields' metadata, and NumPy's own strings."""
+    match descr:
+        case (str(text), dict()):
+            return text
+        case list() | tuple():
+            return type(descr)(map(_literal, descr))
+        case _:
+            return str(descr) if isinstance(descr, str) else descr
 
 
 def decode_dtype(text: str, item_bytes: int) -> np.dtype[Any]:
