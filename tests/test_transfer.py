@@ -247,3 +247,23 @@ def test_an_export_that_is_interrupted_at_its_last_step_keeps_the_old_store(
         transfer.export_dataset(pool, "d", path, overwrite=True)
     assert list(tmp_path.iterdir()) == [path]
     assert zarr.open(path, mode="r")["a"][0] == 1
+
+
+@pytest.mark.parametrize("name", ["out.nc", "out.zarr"])
+@pytest.mark.parametrize("second", ["S3", ">i4"])
+def test_records_are_exported_with_their_values(pool, tmp_path, name, second):
+    values = np.array([(1, 123), (3, 4)], [("a", "i2"), ("b", second)])
+    pool.create("d/v", 2, values.dtype)[:] = values
+    transfer.export_dataset(pool, "d", tmp_path / name)
+    if name == "out.nc":
+        with netCDF4.Dataset(tmp_path / name) as file:
+            assert np.asarray(file["v"][:]).tolist() == values.tolist()
+    else:
+        assert zarr.open(tmp_path / name)["v"][:].tolist() == values.tolist()
+
+
+def test_an_attribute_that_netcdf_turns_down_fails_in_one_line(stand_ins, pool, tmp_path):
+    pool.create("d/v", 2, attrs={"m/s": 1})
+    failed = stand_ins.command("export", "d", tmp_path / "out.nc", check=False)
+    assert failed.returncode == 1
+    assert len(failed.stderr.splitlines()) == 1

@@ -84,6 +84,8 @@ def main(argv: Sequence[str] | None = None) -> int:
         )
     except (saltpan.Error, OSError, RuntimeError, TypeError, ValueError) as error:
         return _fail(str(error))
+    except Exception as error:  # The formats' libraries raise all sorts.
+        return _fail(f"the {args.command} failed: {type(error).__name__}: {error}")
     return 0
 
 

@@ -112,6 +112,8 @@ def _copy_tile(variable: Variable, target: Any, tile: Tile) -> int:
         raise OSError(f"cannot read {variable.path!r}, so the file is damaged: {error}") from error
     if values.dtype.kind in "OT":
         values = values.astype(variable.dtype)
+    elif values.dtype.names and hasattr(target, "dtype"):
+        values = values.astype(target.dtype, copy=False)  # Zarr would not swap the fields' bytes.
     target[tile or ...] = values
     return values.size * variable.dtype.itemsize
 

@@ -46,9 +46,14 @@ class _Raw:
 
     def __setitem__(self, tile: Any, values: Any) -> None:
         is_text = self._variable.dtype is str
-        values = (
-            values.astype(str).astype(object) if is_text else values.astype(self._variable.dtype)
-        )
+        if is_text:
+            values = values.astype(str).astype(object)
+        elif values.dtype.names:
+            # A string field is an array of letters in the file. A cast would repeat its first.
+            compound = self._variable.datatype
+            values = values.astype(compound.dtype_view).view(compound.dtype)
+        else:
+            values = values.astype(self._variable.dtype)
         with _LIBRARY:
             self._variable[tile] = values[()] if is_text else values
 

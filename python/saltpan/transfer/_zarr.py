@@ -94,6 +94,9 @@ def writing(path: Path, dataset: Dataset) -> Iterator[list[Any]]:
 
 def _create(root: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
     attrs, storage, dtype = dict(variable.attrs), variable.storage, variable.dtype
+    if dtype.names:
+        # Zarr would store big-endian fields as they are, and read them back as little-endian.
+        dtype = dtype.newbyteorder("<")
     missing = attrs.pop("_FillValue", None)
     if root.metadata.zarr_format == 2:
         attrs[DIMENSIONS_KEY] = dims
