@@ -160,3 +160,15 @@ def test_a_lost_range_raises_instead_of_reading_as_fill(start_pool):
             with pytest.raises(saltpan.RangeLost, match="ocean/v") as raised:
                 lazy.sum().compute()
             assert raised.value.bytes.start >= 4000
+
+
+def test_objects_are_not_turned_into_their_names(pool):
+    def strings(*values):
+        return xr.Dataset({"v": ("n", np.array(values, object))})
+
+    write_dataset(strings("abc", np.nan, "d"), "d", pool=pool)
+    assert pool.open("d/v")[:].tolist() == ["abc", "", "d"]
+    write_dataset(strings(None, "e"), "d", region={"n": slice(0, 2)}, pool=pool)
+    assert pool.open("d/v")[:].tolist() == ["", "e", "d"]
+    with pytest.raises(ValueError, match="mixes strings"):
+        write_dataset(strings(1, "a"), "mixed", pool=pool)

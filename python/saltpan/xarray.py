@@ -157,15 +157,29 @@ def _write_new(dataset: xr.Dataset, name: str, pool: Pool) -> None:
     variables, attrs = conventions.cf_encoder(*conventions.encode_dataset_coordinates(dataset))
     described = []
     for path, variable in variables.items():
-        if variable.dtype.kind in "OT":
-            variable = variable.copy(data=np.array(variable.values.tolist()))
-        dims, shape, dtype = variable.dims, variable.shape, variable.dtype
+        variable = _without_objects(variable, str(path))
+        dims, shape, dtype = tuple(map(str, variable.dims)), variable.shape, variable.dtype
         described.append(_dataset.Variable(str(path), dims, shape, dtype, variable.attrs, variable))
     unlimited = sorted(dataset.encoding.get("unlimited_dims", ()))
     layout = _dataset.Dataset(described, {"": _dataset.Group(attrs, {}, unlimited)})
     with _staging.staged(pool, name, layout) as arrays:
         writes = [(array, each.data, ()) for array, each in zip(arrays, described, strict=True)]
         _store(pool, writes)
+
+
+def _without_objects(variable: xr.Variable, path: str) -> xr.Variable:
+    """Strings at a fixed width. A missing one becomes empty, as when xarray writes a file."""
+    if variable.dtype.kind not in "OT":
+        return variable
+    values = variable.values.astype(object)
+    missing = variable.isnull().values
+    for text in (str, bytes):
+        found = [isinstance(value, text) for value in values[~missing]]
+        if any(found):
+            if not all(found):
+                raise ValueError(f"{path!r} mixes strings with other values; give it one type")
+            values[missing] = text()
+    return variable.copy(data=np.array(values.tolist()))
 
 
 def _write_region(dataset: xr.Dataset, name: str, region: Mapping[str, slice], pool: Pool) -> None:
@@ -195,6 +209,8 @@ def _write_region(dataset: xr.Dataset, name: str, region: Mapping[str, slice], p
 def _encoded_like(
     variable: xr.Variable, stored: xr.Variable, decoded: xr.Variable, path: str
 ) -> xr.Variable:
+    if stored.dtype.kind in "SU":
+        variable = _without_objects(variable, path)
     bare = xr.Variable(variable.dims, variable.data, encoding=decoded.encoding)
     encoded: xr.Variable = conventions.encode_cf_variable(bare, name=path)
     # xarray picks finer units, with only a warning, for times that the stored ones cannot hold.
