@@ -97,6 +97,24 @@ It called a killed stand-in `down` 0.4 to 0.9 s before the directory knew. A scr
 - The encoder now reads memory that the program can still change. It sizes everything from its own copy, so such a program
   garbles its own bytes, and cannot make a frame that fails to decode.
 
+## Ctrl-C skipped the end call
+
+A timer that raised `KeyboardInterrupt` at random moments left the locks held in 6 of 642 transactions. That looked like a narrow
+window, and was not: Python notices a signal that arrives during a block's last statement, such as a long `y += 1`, only on entering
+`__exit__`, before any `try` there can start. The transaction then stayed open as long as the traceback, which a notebook keeps.
+`__exit__` is now native (`scope.rs`), and aborts if the Python half was interrupted.
+
+## A node did not notice that its directory was deleted
+
+Its files stayed open, so it went on acknowledging writes, and `status` said `healthy` for as long as we watched (45 s). The copies
+vanished at its next restart. It now looks once a second, and stops if the names are gone or stand for other directories. Until then
+it is one of the two losses that a commit survives. Deleting single files from a running node still goes unnoticed.
+
+## Records were exported wrongly
+
+A string field went to netCDF as its first letter repeated, because the file has an array of letters there and NumPy broadcasts.
+Zarr 3.1 read big-endian fields of a format 3 store back unswapped, so records are now written little-endian.
+
 ## Left as they are
 
 - A stand-in's directory can still fill: five such columns with unwritten gaps between them, which compaction does not fill, or
