@@ -32,6 +32,7 @@ def build(prefix, tmp_path):
         else:
             flags.append(f"-Wl,-rpath,{prefix / 'lib'}")
         compiler = ["gfortran", "-fcheck=bounds"] if fortran else ["cc", "-std=c11", "-Wextra"]
+        flags += ["-fopenmp"] * source.endswith("threads.f90")
         flags.append(f"-I{tmp_path}")
         program = tmp_path / Path(source).stem
         command = [*compiler, "-O2", "-Wall", "-Werror", ROOT / source, *flags, "-o", program]
@@ -79,6 +80,11 @@ def test_the_fortran_example_works_on_more_than_its_node_s_memory(build, stand_i
 @pytest.mark.parametrize("source", ["tests/native/calls.c", "tests/native/calls.f90"])
 def test_every_call_and_its_failures(build, stand_ins, source):
     assert stand_ins.command("exec", "--node", 0, "--", build(source)).stdout.strip() == "ok"
+
+
+def test_fortran_threads_share_the_module(build, stand_ins):
+    program = build("tests/native/threads.f90")
+    assert stand_ins.command("exec", "--node", 0, "--", program).stdout.strip() == "ok"
 
 
 @pytest.mark.parametrize(("language", "suffix"), [("c", "c"), ("fortran", "f90")])

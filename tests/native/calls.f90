@@ -49,6 +49,13 @@ program calls
   if (any(shape(x) /= [10, 5]) .or. any(x(1:3, 5) /= [41, -42, 43])) error stop 9
   call saltpan_release(txn)
 
+  ! Clipping keeps a stride's phase: 0:10:4 is 4 and 8.
+  call saltpan_begin(pool, [saltpan_narrow(saltpan_read(grid), 1, 0_int64, step=4_int64)], txn)
+  call saltpan_view(txn, 1, x)
+  if (size(x, 1) /= 2) error stop 10
+  if (any(x(:, 1) /= [4, 8])) error stop 11
+  call saltpan_release(txn)
+
   call saltpan_delete(pool, "grid")
   call saltpan_close(grid)
   call saltpan_disconnect(pool)

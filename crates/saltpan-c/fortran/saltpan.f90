@@ -157,9 +157,11 @@ contains
   type(c_slice) function slice_of(first, last, step) result(slice)
     integer(int64), intent(in), optional :: first, last, step
     slice = c_slice(0, huge(0_int64), 1)
-    if (present(first)) slice%start = max(first, 1_int64) - 1
     if (present(last)) slice%stop = max(last, 0_int64)
     if (present(step)) slice%step = step
+    if (present(first)) slice%start = first - 1
+    ! Whole steps are dropped, so that the elements that remain are those asked for.
+    if (slice%start < 0) slice%start = modulo(slice%start, max(slice%step, 1_int64))
   end function
 
   type(saltpan_range) function range_of(array, purpose, first, last, sweeps, random) result(range)
@@ -366,7 +368,7 @@ contains
 
   function saltpan_id(txn) result(id)
     type(saltpan_txn), intent(in) :: txn
-    character(:), allocatable :: id
+    character(c_strlen(c_id(txn%handle))) :: id
     id = from_c(c_id(txn%handle))
   end function
 

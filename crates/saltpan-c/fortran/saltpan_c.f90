@@ -27,7 +27,7 @@ module saltpan_c
       import
     end function
 
-    integer(c_size_t) function c_strlen(text) &
+    pure integer(c_size_t) function c_strlen(text) &
         bind(c, name="strlen")
       import
       type(c_ptr), value :: text
@@ -179,7 +179,7 @@ module saltpan_c
       type(c_ptr), value :: txn
     end function
 
-    type(c_ptr) function c_id(txn) &
+    pure type(c_ptr) function c_id(txn) &
         bind(c, name="saltpan_id")
       import
       type(c_ptr), value :: txn
@@ -215,12 +215,12 @@ contains
     to_c = trim(text)//c_null_char
   end function
 
+  ! The length is not deferred: gfortran keeps such a length in a static, which threads race for.
   function from_c(text)
     type(c_ptr), intent(in) :: text
-    character(:), allocatable :: from_c
+    character(c_strlen(text)) :: from_c
     character(kind=c_char), pointer :: letters(:)
-    call c_f_pointer(text, letters, [c_strlen(text)])
-    allocate (character(size(letters)) :: from_c)
+    call c_f_pointer(text, letters, [len(from_c)])
     from_c = transfer(letters, from_c)
   end function
 end module
