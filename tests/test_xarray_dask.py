@@ -12,6 +12,7 @@ import xarray as xr
 from numpy.testing import assert_array_equal
 
 import saltpan
+from saltpan.transfer import export_dataset
 from saltpan.xarray import write_dataset
 
 
@@ -172,3 +173,79 @@ def test_objects_are_not_turned_into_their_names(pool):
     assert pool.open("d/v")[:].tolist() == ["", "e", "d"]
     with pytest.raises(ValueError, match="mixes strings"):
         write_dataset(strings(1, "a"), "mixed", pool=pool)
+
+
+def write_times(pool, values, chunked=False):
+    dataset = xr.Dataset({"when": ("n", np.array(values))})
+    dataset = dataset.chunk(1) if chunked else dataset
+    write_dataset(dataset, "ocean", region={"n": slice(0, len(values))}, pool=pool)
+
+
+@pytest.mark.filterwarnings("ignore:Times can't be serialized")
+def test_a_region_turns_down_model_dates_that_the_stored_units_cannot_hold(pool):
+    def days(start):
+        return np.array(xr.date_range(start, periods=2, calendar="noleap", use_cftime=True))
+
+    write_dataset(xr.Dataset({"when": ("n", days("2000-01-01"))}), "ocean", pool=pool)
+    write_times(pool, days("2001-01-01"))
+    with pytest.raises(ValueError, match="not whole days"):
+        write_times(pool, days("2002-01-01T12"))
+    assert_array_equal(open_ocean(pool).when, days("2001-01-01"))
+
+
+@pytest.mark.parametrize("chunked", [False, True])
+@pytest.mark.parametrize("kind", ["M8", "m8"])
+def test_a_region_of_an_array_of_numpy_times_gets_those_times(pool, kind, chunked):
+    when = pool.create("ocean/when", 3, f"{kind}[s]", dims=["n"])
+    times = np.array([300_000, "NaT", 300_024], "m8[h]").view(f"{kind}[h]").astype(f"{kind}[ns]")
+    write_times(pool, times, chunked)
+    with pytest.raises(ValueError, match="do not fit"):
+        write_times(pool, times + np.timedelta64(1, "ms"), chunked)
+    assert_array_equal(when[:], times)
+
+
+def test_a_region_turns_down_a_missing_time_that_it_has_no_value_for(pool):
+    pool.create("ocean/when", 1, "i4", dims=["n"], attrs={"units": "days since 2000-01-01"})
+    with pytest.raises(ValueError, match="missing times"):
+        write_times(pool, np.array(["NaT"], "M8[ns]"))
+
+
+@pytest.mark.parametrize("dtype", ["i2", "f4"])
+@pytest.mark.parametrize("option", ["mask_and_scale", "decode_times", "decode_cf"])
+def test_a_region_that_is_still_encoded_is_not_encoded_again(pool, option, dtype):
+    expected = sample()
+    expected["count"].encoding["dtype"] = dtype
+    write_dataset(expected, "ocean", pool=pool)
+    undecoded = open_ocean(pool, **{option: False}).load()
+    write_dataset(undecoded, "ocean", region={}, pool=pool)
+    undecoded["count"].attrs["scale_factor"] = 2.0
+    with pytest.raises(ValueError, match="scale_factor"):
+        write_dataset(undecoded, "ocean", region={}, pool=pool)
+    xr.testing.assert_identical(open_ocean(pool).load(), expected)
+
+
+@pytest.mark.filterwarnings("ignore:Times can't be serialized")
+def test_a_region_of_time_bounds_has_the_units_of_its_times(pool):
+    times = {"units": "days since 2000-01-01", "bounds": "when"}
+    pool.create("ocean/time", 1, "i4", dims=["n"], attrs=times)
+    when = pool.create("ocean/when", 1, "i4", dims=["n"])
+    write_times(pool, np.array(["2000-01-03"], "M8[ns]"))
+    with pytest.raises(ValueError, match="not whole days"):
+        write_times(pool, np.array(["2000-01-03T12"], "M8[ns]"))
+    assert when[0] == 2
+
+
+def test_a_region_is_written_although_xarray_cannot_decode_the_times(pool):
+    pool.create("ocean/time", 1, dims=["n"], attrs={"units": "hour since 0000-01-01 00:00:00"})
+    sst = pool.create("ocean/sst", 1, dims=["n"])
+    write_dataset(open_ocean(pool, decode_times=False) + 1, "ocean", region={}, pool=pool)
+    assert sst[0] == 1
+
+
+def test_booleans_with_a_fill_value_do_not_all_turn_true(pool, tmp_path):
+    # As imported from Zarr format 2, whose default fill value is False.
+    pool.create("ocean/wet", 2, bool, dims=["n"], attrs={"_FillValue": np.False_})[0] = True
+    export_dataset(pool, "ocean", tmp_path / "ocean.nc")
+    assert xr.load_dataset(tmp_path / "ocean.nc").wet.values.tolist() == [True, False]
+    write_dataset(open_ocean(pool), "copy", pool=pool)
+    assert xr.load_dataset("copy", engine="saltpan", pool=pool).wet.values.tolist() == [True, False]

@@ -158,6 +158,8 @@ def _write_new(dataset: xr.Dataset, name: str, pool: Pool) -> None:
     described = []
     for path, variable in variables.items():
         variable = _without_objects(variable, str(path))
+        if variable.dtype.kind == "b" or variable.attrs.get("dtype") == "bool":
+            variable.attrs.pop("_FillValue", None)  # xarray would read what it masks as True.
         dims, shape, dtype = tuple(map(str, variable.dims)), variable.shape, variable.dtype
         described.append(_dataset.Variable(str(path), dims, shape, dtype, variable.attrs, variable))
     unlimited = sorted(dataset.encoding.get("unlimited_dims", ()))
@@ -189,7 +191,10 @@ def _write_region(dataset: xr.Dataset, name: str, region: Mapping[str, slice], p
         raise ValueError("a region is made of slices with no step, such as {'time': slice(0, 5)}")
     with pool.snapshot(name) as snapshot:
         raw = _raw_dataset(_dataset.from_arrays(name, snapshot.under(name)))
-        decoded = xr.decode_cf(raw)
+        try:
+            decoded = xr.decode_cf(raw)
+        except ValueError:  # Many climatologies count from year 0, and are opened undecoded.
+            decoded = xr.decode_cf(raw, decode_times=False)
     writes = []
     for path, variable in dataset.variables.items():
         if region and region.keys().isdisjoint(variable.dims):
@@ -211,16 +216,48 @@ def _encoded_like(
 ) -> xr.Variable:
     if stored.dtype.kind in "SU":
         variable = _without_objects(variable, path)
-    bare = xr.Variable(variable.dims, variable.data, encoding=decoded.encoding)
+    if stored.dtype.kind in "mM":
+        return _as_numpy_times(variable, stored.dtype, path)
+    encoding = _encoding_left(variable, decoded.encoding, path)
+    bare = xr.Variable(variable.dims, variable.data, encoding=encoding)
     encoded: xr.Variable = conventions.encode_cf_variable(bare, name=path)
-    # xarray picks finer units, with only a warning, for times that the stored ones cannot hold.
-    if decoded.dtype.kind in "mM" and "units" in stored.attrs:
-        units = [str(each.attrs["units"]).split()[0].rstrip("s") for each in (encoded, stored)]
-        if units[0].lower() != units[1].lower():
-            raise ValueError(f"the times in {path!r} are not whole {stored.attrs['units']}")
+    if "units" in encoded.attrs:
+        _check_times(variable, encoded.attrs["units"], decoded.encoding, path)
     if stored.dtype.kind in "SU" and encoded.values.astype(stored.dtype.kind).dtype > stored.dtype:
         raise ValueError(f"the strings in {path!r} do not fit its dtype, {stored.dtype}")
     return encoded
+
+
+def _encoding_left(variable: xr.Variable, encoding: Mapping[Any, Any], path: str) -> dict[Any, Any]:
+    """What is yet to be done to values that may be undecoded, as with `mask_and_scale=False`."""
+    keys = ["scale_factor", "add_offset", "_Unsigned"]
+    if "units" in encoding and variable.dtype.kind in "iuf":
+        keys += ["units", "calendar"]
+    done = [key for key in keys if key in variable.attrs]
+    for key in done:
+        if not np.array_equal(variable.attrs[key], encoding.get(key, ())):
+            raise ValueError(f"{path!r} is encoded with another {key}; decode it first")
+    return {key: value for key, value in encoding.items() if key not in done}
+
+
+def _as_numpy_times(variable: xr.Variable, dtype: np.dtype[Any], path: str) -> xr.Variable:
+    times = variable.data
+    if times.dtype.kind != dtype.kind or ((times.astype(dtype) != times) & ~np.isnat(times)).any():
+        raise ValueError(f"the values in {path!r} do not fit its dtype, {dtype}")
+    return variable
+
+
+def _check_times(times: xr.Variable, units: str, stored: Mapping[Any, Any], path: str) -> None:
+    if "units" not in stored:
+        raise ValueError(f"{path!r} has no units to store times in")
+    # xarray picks finer units, with only a warning, for times that the stored ones cannot hold.
+    if len({each.lower().split()[0].rstrip("s") for each in (units, stored["units"])}) > 1:
+        raise ValueError(f"the times in {path!r} are not whole {stored['units']}")
+    # Without a fill value, a missing time is NaN or the least int64.
+    has_fill = not stored.keys().isdisjoint(("_FillValue", "missing_value"))
+    can_miss = has_fill or stored["dtype"].kind == "f" or stored["dtype"].name == "int64"
+    if not can_miss and times.isnull().any():
+        raise ValueError(f"{path!r} has no _FillValue to store missing times as")
 
 
 def _store(pool: Pool, writes: Sequence[tuple[Array, xr.Variable, tuple[slice, ...]]]) -> None:

@@ -166,6 +166,8 @@ def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> _Raw:
     group, name = _group_at(file, variable.group), variable.path.rpartition("/")[2]
     datatype, attrs = _storable_type(variable)
     attrs |= variable.attrs
+    if variable.dtype.kind == "b":
+        attrs.pop("_FillValue", None)  # xarray would read what it masks as True.
     if variable.dtype.names:
         datatype = group.createCompoundType(datatype, f"{name}_type")
     chunks = variable.storage.get("chunks")
