@@ -1,5 +1,6 @@
 //! `saltpan drain`.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -14,8 +15,11 @@ use crate::words::count;
 const POLL_EVERY: Duration = Duration::from_millis(200);
 /// Where there is no terminal for a bar, as in a scheduler's log, a line is written this often.
 const LINE_EVERY: Duration = Duration::from_secs(5);
-/// How long the directory may be unavailable, or copies out of reach, before waiting seems pointless.
+/// How long the directory may be unavailable, or copies unable to move, before waiting seems pointless.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// What a drain needs of the other nodes. The directory checks both when it starts one.
+const MIN_DOMAINS: usize = 3;
+const MAX_FILL_PERCENT: u128 = 90;
 
 enum Progress {
     Done,
@@ -29,9 +33,10 @@ pub fn drain(target: &Target, node: NodeId) -> Result<()> {
     let style = ProgressStyle::with_template("draining {bar:30} {percent:>3}% {msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
     let (mut last_sign, mut next_line) = (Instant::now(), Instant::now());
+    let mut last_held_bytes = u64::MAX;
     loop {
         let progress = match status::gather(stand_ins.as_ref()) {
-            Ok(report) => progress(&report, node)?,
+            Ok(report) => progress(&report, node, last_held_bytes)?,
             Err(why) => Progress::Stuck(why.to_string()),
         };
         match progress {
@@ -41,7 +46,7 @@ pub fn drain(target: &Target, node: NodeId) -> Result<()> {
             }
             Progress::Stuck(why) => bar.set_message(why),
             Progress::Waiting { held_bytes, what } => {
-                last_sign = Instant::now();
+                (last_sign, last_held_bytes) = (Instant::now(), held_bytes);
                 let total_bytes = bar.length().unwrap_or(0).max(held_bytes);
                 bar.set_length(total_bytes);
                 bar.set_position(total_bytes - held_bytes);
@@ -65,7 +70,7 @@ pub fn cancel(target: &Target, node: NodeId) -> Result<()> {
     Ok(())
 }
 
-fn progress(report: &Report, id: NodeId) -> Result<Progress> {
+fn progress(report: &Report, id: NodeId, last_held_bytes: u64) -> Result<Progress> {
     let Some(directory) = &report.directory else {
         return Ok(Progress::Stuck(report.problems.join("; ")));
     };
@@ -86,10 +91,56 @@ fn progress(report: &Report, id: NodeId) -> Result<Progress> {
             return Ok(Progress::Done);
         }
         NodeState::Drained => "its vote is moving to another node".into(),
-        _ if held_bytes > 0 => format!("{} left to move", Size(held_bytes)),
+        _ if held_bytes > 0 => match lack_of_room(report, directory.held_bytes.values().sum()) {
+            Some(why) if held_bytes >= last_held_bytes => return Ok(Progress::Stuck(why)),
+            _ => format!("{} left to move", Size(held_bytes)),
+        },
         _ => {
             format!("waiting for its open transactions ({})", count(locks, "lock"))
         }
     };
     Ok(Progress::Waiting { held_bytes, what })
+}
+
+/// Why copies may have nowhere to go: since the drain began, other nodes may have died or filled up.
+fn lack_of_room(report: &Report, pool_bytes: u64) -> Option<String> {
+    let up = || report.nodes.iter().filter(|node| node.state == NodeState::Up);
+    let domains: BTreeSet<_> = up().map(|node| &node.domain).collect();
+    let offered: u128 = up().map(|node| u128::from(node.counter("flash_capacity_bytes"))).sum();
+    if domains.len() < MIN_DOMAINS {
+        return Some("too few other nodes or failure domains are up to take its copies".into());
+    }
+    (u128::from(pool_bytes) * 100 > offered * MAX_FILL_PERCENT)
+        .then(|| "the other nodes that are up have too little flash for its copies".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use saltpan_proto::status::{DirectoryStatus, NodeReport, NodeStatus, PoolStatus};
+
+    use super::*;
+
+    /// Node 0 drains, and each node holds 100 bytes.
+    fn is_stuck(others_up: u32, capacity_bytes: u64, last_held_bytes: u64) -> bool {
+        let counters = [("ready".into(), 1), ("flash_capacity_bytes".into(), capacity_bytes)];
+        let nodes = (0..=others_up).map(|id| NodeStatus {
+            id: NodeId(id),
+            state: if id == 0 { NodeState::Draining } else { NodeState::Up },
+            address: String::new(),
+            domain: id.to_string(),
+            report: Some(NodeReport { counters: counters.clone().into(), ..Default::default() }),
+        });
+        let held_bytes = (0..=others_up).map(|id| (NodeId(id), 100)).collect();
+        let directory = Ok(DirectoryStatus { held_bytes, ..Default::default() });
+        let report = Report::new(PoolStatus { directory, nodes: nodes.collect() }, []);
+        matches!(progress(&report, NodeId(0), last_held_bytes), Ok(Progress::Stuck(_)))
+    }
+
+    #[test]
+    fn a_drain_whose_copies_have_nowhere_to_go_is_not_waited_for_for_ever() {
+        assert!(is_stuck(2, 1000, 100), "too few nodes");
+        assert!(is_stuck(3, 100, 100), "too little flash");
+        assert!(!is_stuck(3, 1000, 100), "only slow");
+        assert!(!is_stuck(3, 100, 101), "still moving");
+    }
 }
