@@ -8,6 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use rustix::fs::{Access, AtFlags, CWD, accessat};
+use rustix::io::Errno;
+use rustix::process::geteuid;
 use saltpan_flash::DirectDisk;
 use saltpan_proto::{NodeId, PoolId};
 use saltpan_runtime::{Disk, Metrics};
@@ -31,7 +34,11 @@ impl FlashDir {
     /// Turns down a directory that is in use or someone else's. Changes nothing.
     pub fn check(path: &Path, pool: PoolId, node: NodeId) -> Result<()> {
         let check = || match path.try_exists()? {
-            true => Self::lock(path)?.is_marked(&owner(pool, node)).map(drop),
+            true => {
+                let dir = Self::lock(path)?;
+                dir.is_marked(&owner(pool, node))?;
+                dir.check_no_file_is_another_users()
+            }
             false => Ok(()),
         };
         check().with_context(|| format!("cannot use the directory {}", path.display()))
@@ -107,6 +114,24 @@ impl FlashDir {
             }
             Err(TryLockError::Error(error)) => Err(error.into()),
         }
+    }
+
+    /// One run as root leaves files that the node's own user cannot open. Going on without them
+    /// would report intact data as lost, on every node at once.
+    fn check_no_file_is_another_users(&self) -> Result<()> {
+        let parts = [REPLICA, SHARDS].map(|part| self.path.join(part));
+        let files = parts.iter().flat_map(fs::read_dir).flatten().flatten().map(|file| file.path());
+        for path in parts.iter().cloned().chain(files) {
+            let Ok(found) = path.metadata() else { continue };
+            let access = accessat(CWD, &path, Access::READ_OK | Access::WRITE_OK, AtFlags::empty());
+            ensure!(
+                found.uid() == geteuid().as_raw() || access != Err(Errno::ACCESS),
+                "{} belongs to user {}; give the directory back with `chown -R`",
+                path.display(),
+                found.uid()
+            );
+        }
+        Ok(())
     }
 
     /// Whether it is marked as `owner`'s. An error if it is someone else's.
