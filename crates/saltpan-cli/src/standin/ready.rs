@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use saltpan_proto::NodeId;
 use saltpan_proto::directory::NodeState;
 
@@ -29,6 +29,10 @@ pub fn wait(pool: &StandIns, started: &mut [Started], only: Option<NodeId>) -> R
     let (mut last_lack, mut changed) = (String::new(), Instant::now());
     loop {
         started.iter_mut().try_for_each(|node| node.check(pool))?;
+        ensure!(
+            pool.running().next().is_some(),
+            "the nodes were stopped meanwhile; run `saltpan up` again"
+        );
         let asked = Instant::now();
         let report = status::gather(Some(pool))?;
         let Some(lack) = lack(&report, &awaited, only) else {
