@@ -16,7 +16,7 @@ import numpy as np
 import pytest
 
 import saltpan
-from standins import COMMAND, MIB, NOBODY, running, wait_until
+from standins import COMMAND, MIB, NOBODY, StandIns, noise, running, wait_until
 
 FIELDS = {"id", "state", "pid", "dir", "voter", "leader", "memory_peak_bytes", "flash_used_bytes"}
 FIELDS |= {"flash_read_bytes", "flash_written_bytes", "data_sent_bytes", "control_messages_sent"}
@@ -267,3 +267,62 @@ def test_top_shows_who_holds_and_who_waits(stand_ins, pool, public_dir):
         finally:
             tmux("kill-server")
     waiter.finish()
+
+
+def test_a_copy_of_a_pool_does_not_start_while_the_original_runs(start_pool):
+    original = start_pool(5)
+    original.connect().create("a", (MIB,), "u1")[:] = noise(1, MIB)
+    original.command("down")
+    copy = StandIns(shutil.copytree(original.dir, original.dir.with_name("copy")))
+    original.up()
+    original.connect().open("a")[:] = noise(2, MIB)
+    try:
+        for args in [(), ("--node", 4), ("--nodes", 6)]:
+            done = copy.command("up", *args, check=False)
+            assert done.returncode == 1
+            assert str(original.dir) in done.stderr
+        np.testing.assert_array_equal(original.connect(4).open("a")[:], noise(2, MIB))
+        original.command("down")
+        copy.up()
+        np.testing.assert_array_equal(copy.connect(4).open("a")[:], noise(1, MIB))
+    finally:
+        copy.command("down")
+
+
+def test_files_that_root_left_behind_are_not_called_lost(second_user, public_dir):
+    home = Path(public_dir, "home")
+    home.mkdir()
+    os.chown(home, second_user, second_user)
+    stand_ins = StandIns(home / "pool")
+    command = [shutil.copy(COMMAND, public_dir), "--pool", stand_ins.dir]
+
+    def as_user(*args):
+        options = {"user": second_user, "cwd": "/", "capture_output": True, "text": True}
+        return subprocess.run([*command, *args], **options)
+
+    try:
+        assert as_user("up", "--nodes", "3").returncode == 0
+        stand_ins.command("down")
+        stand_ins.up()
+        stand_ins.connect().create("a", (8 * MIB,), "u1")[:] = noise(1, 8 * MIB)
+        stand_ins.command("down")
+        done = as_user("up")
+        assert done.returncode == 1
+        assert "chown" in done.stderr
+        subprocess.run(["chown", "-R", str(second_user), home], check=True)
+        assert as_user("up").returncode == 0
+        np.testing.assert_array_equal(stand_ins.connect().open("a")[:], noise(1, 8 * MIB))
+    finally:
+        stand_ins.command("down", check=False)
+
+
+def test_up_does_not_call_nodes_running_that_were_stopped_meanwhile(start_pool):
+    stand_ins = start_pool(5)
+    stand_ins.command("down")
+    stand_ins.command("up", "--node", 0)
+    with ThreadPoolExecutor() as threads:
+        # Both wait for a quorum, and only one of them is the node's parent.
+        ups = [threads.submit(stand_ins.command, "up", "--node", 1, check=False) for _ in range(2)]
+        time.sleep(3)
+        stand_ins.command("down")
+    assert [up.result().returncode for up in ups] == [1, 1]

@@ -6,6 +6,7 @@ mod layout;
 mod ports;
 mod process;
 mod ready;
+mod twin;
 mod up;
 
 use std::ffi::OsString;

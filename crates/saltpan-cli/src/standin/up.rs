@@ -7,7 +7,7 @@ use saltpan_node::{Config, FlashDir};
 use saltpan_proto::{NodeId, PoolId, Size};
 
 use super::layout::{self, StandIns};
-use super::{cgroup, launch, ports, process, ready};
+use super::{cgroup, launch, ports, process, ready, twin};
 use crate::words::node_id;
 
 const MAX_NODES: i64 = 1024;
@@ -80,6 +80,7 @@ fn prepare(pool: &mut StandIns, args: &UpArgs) -> Result<Vec<NodeId>> {
         );
     }
     let pool_id = pool.nodes[0].load_key()?.pool_id();
+    twin::check_none_runs(pool, pool_id)?;
     let like = pool.nodes[0].clone();
     pool.nodes = grown(&pool.dir, std::mem::take(&mut pool.nodes), count, &like)?;
     let mut stopped = Vec::new();
