@@ -249,3 +249,13 @@ def test_booleans_with_a_fill_value_do_not_all_turn_true(pool, tmp_path):
     assert xr.load_dataset(tmp_path / "ocean.nc").wet.values.tolist() == [True, False]
     write_dataset(open_ocean(pool), "copy", pool=pool)
     assert xr.load_dataset("copy", engine="saltpan", pool=pool).wet.values.tolist() == [True, False]
+
+
+def test_a_missing_string_in_a_region_becomes_the_fill_value(pool):
+    names = xr.Dataset({"name": ("n", np.array(["ab", np.nan, "cd"], object))})
+    names["name"].encoding["_FillValue"] = "NA"
+    write_dataset(names, "d", pool=pool)
+    gap = xr.Dataset({"name": ("n", np.array([np.nan, "ef"], object))})
+    write_dataset(gap, "d", region={"n": slice(0, 2)}, pool=pool)
+    back = xr.open_dataset("d", engine="saltpan", pool=pool)
+    assert back["name"].isnull().values.tolist() == [True, False, False]

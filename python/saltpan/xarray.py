@@ -169,12 +169,14 @@ def _write_new(dataset: xr.Dataset, name: str, pool: Pool) -> None:
         _store(pool, writes)
 
 
-def _without_objects(variable: xr.Variable, path: str) -> xr.Variable:
-    """Strings at a fixed width. A missing one becomes empty, as when xarray writes a file."""
+def _without_objects(variable: xr.Variable, path: str, fill: object = None) -> xr.Variable:
+    """Strings at a fixed width. A missing one becomes `fill`, or empty as in xarray's files."""
     if variable.dtype.kind not in "OT":
         return variable
     values = variable.values.astype(object)
     missing = variable.isnull().values
+    if fill is not None:
+        values[missing], missing = fill, np.zeros_like(missing)
     for text in (str, bytes):
         found = [isinstance(value, text) for value in values[~missing]]
         if any(found):
@@ -215,7 +217,7 @@ def _encoded_like(
     variable: xr.Variable, stored: xr.Variable, decoded: xr.Variable, path: str
 ) -> xr.Variable:
     if stored.dtype.kind in "SU":
-        variable = _without_objects(variable, path)
+        variable = _without_objects(variable, path, stored.attrs.get("_FillValue"))
     if stored.dtype.kind in "mM":
         return _as_numpy_times(variable, stored.dtype, path)
     encoding = _encoding_left(variable, decoded.encoding, path)
