@@ -19,6 +19,16 @@ NumPy has a path that copies in small pieces, for files with no descriptor, but 
 view must be a plain ndarray. So `numpy.lib.format.write_array` is wrapped. If NumPy stops calling it, the result is an
 `OSError`, not a wrong file. `np.fromfile` was worse, and returned zeros: see [audit.md](audit.md).
 
+## Threads kept what they had freed
+
+The count is of live arrays, but glibc keeps a freed one in the arena of its thread. Eight threads that took turns, with one
+30 MiB temporary alive at a time, were killed on a stand-in. Eight with 16 MiB each held 146 MiB. `MALLOC_MMAP_THRESHOLD_`
+cured it, which showed the cause, but would make every program's temporaries take fresh pages. So only worker threads hand
+their pages back, and only when their arenas could keep over an eighth of the node (`arenas.rs`): 48 and 34 MiB now.
+
+**Left.** When the kernel kills a program for memory, its node can be killed a few milliseconds later, before the program's
+pages are free: 2 of 6 such kills, on Linux 6.18. The pool takes it as any other loss.
+
 ## What scikit-learn showed
 
 The tutorial runs k-means on 307 MiB inside a 256 MiB node. Python with scikit-learn holds 135 MiB of that itself, so little

@@ -16,6 +16,7 @@ use pyo3::ffi;
 use pyo3::prelude::*;
 use saltpan_client::{Pool, View};
 
+use crate::arenas;
 use crate::connection::Connection;
 
 /// Smaller arrays are not counted: one block is the least that a spill holds in memory anyway.
@@ -56,7 +57,7 @@ struct Policy {
 
 /// A large array that is alive.
 enum Large {
-    OnHeap { bytes: usize, purpose: Purpose },
+    OnHeap { bytes: usize, purpose: Purpose, discard: bool },
     Spilled(View),
 }
 
@@ -92,7 +93,7 @@ fn ledger() -> MutexGuard<'static, Ledger> {
 
 impl Ledger {
     fn insert(&mut self, address: *mut c_void, large: Large) {
-        if let Large::OnHeap { bytes, purpose } = large {
+        if let Large::OnHeap { bytes, purpose, .. } = large {
             self.heap_bytes[purpose as usize] += bytes;
         }
         self.large.insert(address.addr(), large);
@@ -100,7 +101,7 @@ impl Ledger {
 
     fn remove(&mut self, address: *mut c_void) -> Option<Large> {
         let large = self.large.remove(&address.addr())?;
-        if let Large::OnHeap { bytes, purpose } = large {
+        if let Large::OnHeap { bytes, purpose, .. } = large {
             self.heap_bytes[purpose as usize] -= bytes;
         }
         Some(large)
@@ -212,7 +213,11 @@ fn allocate(bytes: usize, on_heap: impl FnOnce() -> *mut c_void) -> *mut c_void 
         if fits || is_for_a_file() { None } else { spill(&pool, bytes, heap_share_bytes) };
     let (address, large) = match spilled {
         Some(view) => (view.as_ptr().cast(), Large::Spilled(view)),
-        None => (on_heap(), Large::OnHeap { bytes, purpose }),
+        None => {
+            let discard = matches!(purpose, Purpose::Temporary)
+                && arenas::must_discard(heap_share_bytes, pool.memory_bytes());
+            (on_heap(), Large::OnHeap { bytes, purpose, discard })
+        }
     };
     if !address.is_null() {
         ledger().insert(address, large);
@@ -266,7 +271,8 @@ unsafe extern "C" fn realloc(context: usize, old: *mut c_void, bytes: usize) -> 
         // Its size is not known, so only the heap can move it. It is counted from here on.
         let new = resize(old, bytes);
         if bytes >= LARGE_BYTES && !new.is_null() && is_spilling() {
-            ledger().insert(new, Large::OnHeap { bytes, purpose: Purpose::Temporary });
+            ledger()
+                .insert(new, Large::OnHeap { bytes, purpose: Purpose::Temporary, discard: false });
         }
         return new;
     };
@@ -297,6 +303,10 @@ unsafe extern "C" fn realloc(context: usize, old: *mut c_void, bytes: usize) -> 
 unsafe extern "C" fn free(context: usize, address: *mut c_void, bytes: usize) {
     // `bytes` is only NumPy's best guess, so it cannot tell a spill from the rest.
     let large = ledger().remove(address);
+    if let Some(Large::OnHeap { bytes, discard: true, .. }) = large {
+        // SAFETY: the array is this long, and is being freed.
+        unsafe { arenas::discard(address, bytes) };
+    }
     if !matches!(large, Some(Large::Spilled(_))) {
         // SAFETY: NumPy's call, passed on for memory that came from its own allocator.
         unsafe { (numpys_own().free)(context, address, bytes) }

@@ -4,6 +4,7 @@
 //! `python/saltpan/_native.pyi` describes this module.
 
 mod allocator;
+mod arenas;
 mod call;
 mod catalog;
 mod connection;
