@@ -25,6 +25,7 @@ The count is of live arrays, but glibc keeps a freed one in the arena of its thr
 30 MiB temporary alive at a time, were killed on a stand-in. Eight with 16 MiB each held 146 MiB. `MALLOC_MMAP_THRESHOLD_`
 cured it, which showed the cause, but would make every program's temporaries take fresh pages. So only worker threads hand
 their pages back, and only when their arenas could keep over an eighth of the node (`arenas.rs`): 48 and 34 MiB now.
+Copies such as `temp[:]` did the same, and go by an eighth of the process's limit.
 
 **Left.** When the kernel kills a program for memory, its node can be killed a few milliseconds later, before the program's
 pages are free: 2 of 6 such kills, on Linux 6.18. The pool takes it as any other loss.

@@ -71,15 +71,16 @@ def test_temporaries_spill_in_other_threads_and_in_nested_transactions(run_withi
     """)
 
 
-def test_hazard_9_threads_do_not_each_keep_the_temporaries_that_they_freed(run_within_cap):
-    run_within_cap("""
+@pytest.mark.parametrize("made", ["x + n", "a[:] + n"])
+def test_hazard_9_threads_do_not_each_keep_the_temporaries_that_they_freed(run_within_cap, made):
+    run_within_cap(f"""
         import threading
         from concurrent.futures import ThreadPoolExecutor
         everyone, one_at_a_time = threading.Barrier(16), threading.Lock()
         def work(n):
             everyone.wait()
             with one_at_a_time:
-                return max((x + n).min() for _ in range(3))
+                return max(({made}).min() for _ in range(3))
         with a.read() as x, ThreadPoolExecutor(16) as threads:
             assert list(threads.map(work, range(16))) == list(range(1, 17))
     """)

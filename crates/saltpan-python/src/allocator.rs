@@ -214,8 +214,12 @@ fn allocate(bytes: usize, on_heap: impl FnOnce() -> *mut c_void) -> *mut c_void 
     let (address, large) = match spilled {
         Some(view) => (view.as_ptr().cast(), Large::Spilled(view)),
         None => {
-            let discard = matches!(purpose, Purpose::Temporary)
-                && arenas::must_discard(heap_share_bytes, pool.memory_bytes());
+            let spare_bytes = match purpose {
+                Purpose::Temporary => pool.memory_bytes() as usize / 8,
+                // This share follows the process's limit, so a program outside any cap keeps all.
+                Purpose::Copy => heap_share_bytes / 3,
+            };
+            let discard = arenas::must_discard(heap_share_bytes, spare_bytes);
             (on_heap(), Large::OnHeap { bytes, purpose, discard })
         }
     };

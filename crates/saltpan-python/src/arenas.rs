@@ -1,4 +1,4 @@
-//! Keeps threads from hoarding the memory of temporaries that they have freed.
+//! Keeps threads from hoarding the memory of arrays that they have freed.
 //!
 //! glibc gives each thread an arena, which holds on to its last large arrays where no other thread
 //! can use them, and which `malloc_trim` does not shrink. Eight such threads fill a small node.
@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 /// The most that glibc leaves at the top of an arena.
 const KEPT_BYTES: usize = 64 << 20;
 
-/// The live threads, other than the main one, that have made a large temporary.
+/// The live threads, other than the main one, that have made a large array.
 static WORKERS: AtomicUsize = AtomicUsize::new(0);
 
 struct Worker;
@@ -31,12 +31,12 @@ thread_local! {
     };
 }
 
-/// Whether a temporary that this thread makes must be [`discard`]ed before it is freed. Fresh pages
-/// are slower, so only if the arenas could otherwise keep over an eighth of the node.
-pub fn must_discard(heap_share_bytes: usize, node_bytes: u64) -> bool {
+/// Whether an array that this thread makes must be [`discard`]ed before it is freed. Fresh pages
+/// are slower, so only if the arenas could otherwise keep over `spare_bytes`.
+pub fn must_discard(heap_share_bytes: usize, spare_bytes: usize) -> bool {
     let is_worker = WORKER.try_with(Option::is_some).unwrap_or(true);
     let kept = WORKERS.load(Ordering::Relaxed) * heap_share_bytes.min(KEPT_BYTES);
-    is_worker && kept as u64 > node_bytes / 8
+    is_worker && kept > spare_bytes
 }
 
 /// Hands an array's whole pages back to the kernel.
