@@ -55,7 +55,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [simulation-bugs](simulation-bugs.md) | What did that find? |
 | [history-checker](history-checker.md) | How are real processes held to the promises, with a small record? |
 | [audit](audit.md) | What did a stranger find by reading it all, and by using it? |
-| [last-reading](last-reading.md) | What did one more reading find, after every checker had passed? |
+| [last-reading](last-reading.md) | What did one more reading and trial find, after every checker had passed? |
 
 ## Measuring
 

@@ -1,4 +1,4 @@
-# Reading everything once more, before the release
+# Reading and trying everything once more, before the release
 
 **The problem.** By then the code had passed two hours of the history checker, 20,000 simulated seeds and an
 [audit](audit.md). The plan was to read it for style alone, and the guess was that a sample would do: five of the places
@@ -30,6 +30,31 @@ spare. Dropping appends is a lost message to Raft, so it needs no new argument f
 
 Counting the catalog changes which commands the directory accepts, and an old log is replayed under the new rule. That
 was harmless only because no pool had been released. From 0.1 on, such a change must take effect by an entry in the log.
+
+## Then strangers used it
+
+If reading found that much, using it might find more. Four people wrote their own programs against the interface, each on
+ground of their own, and compared every answer with NumPy's or xarray's. Some thousands of random transactions, also under
+faults, gave no wrong byte. But **the edges gave wrong values, and one way to lose commits**:
+
+| Where | What went wrong | Fixed in |
+|---|---|---|
+| `up` | A copy of a stand-in pool, started beside the original, joined it, and the original lost committed bytes. | `fe22d25` |
+| Node | It did not notice that its directory was deleted, and went on counting as a copy. | `1865be2` |
+| Node | After one run as root it skipped the files that it could not open, and `status` called intact data lost. | `3531694` |
+| `drain`, `up` | One waited for ever if too few nodes were left. The other reported success after a concurrent `down`. | `57eb9d6`, `8d6f9e4` |
+| Python | Ctrl-C in a block's last statement skipped the end call, and kept the locks ([audit](audit.md#ctrl-c-skipped-the-end-call)). | `993385e` |
+| Python | Threads hoarded freed temporaries until the program was killed ([numpy-temporaries](numpy-temporaries.md)). | `08264af`, `ca105fe` |
+| Records | String fields were exported as one letter repeated, big-endian ones swapped; some dtypes became raw bytes. | `dc32dc9`, `fc1a28f` |
+| xarray | Regions stored wrong times, packed values twice, and stored missing strings as `nan`. Booleans with a fill value all read as true. | `bf11c01`, `d330eca`, `3874ae4` |
+| Fortran | A stride that began below 1 took the wrong elements, and begin was not safe under OpenMP. | `56ddaef` |
+
+The lesson is that the checkers guard the core and only the core. Each new pair of eyes on the conversions and the command
+line still found something, so **more is probably there**. The next checker to build is a differential one, of random
+datasets through import, export and `write_dataset`, against xarray on files.
+
+Two steps of one random run took 17 s at a load average of 80. Which call was slow was not recorded, and a replay did not
+show it, so an end call of over 10 s on so busy a machine is not ruled out.
 
 ## What was changed for the reader
 

@@ -28,7 +28,8 @@ their pages back, and only when their arenas could keep over an eighth of the no
 Copies such as `temp[:]` did the same, and go by an eighth of the process's limit.
 
 **Left.** When the kernel kills a program for memory, its node can be killed a few milliseconds later, before the program's
-pages are free: 2 of 6 such kills, on Linux 6.18. The pool takes it as any other loss.
+pages are free: 2 of 6 such kills, on Linux 6.18. The pool takes it as any other loss. Making the node immune
+(`oom_score_adj` of -1000) takes a privilege that users lack, and would turn a node's own overrun into a hang. It was not tried.
 
 ## What scikit-learn showed
 

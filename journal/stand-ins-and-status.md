@@ -84,4 +84,4 @@ of it is not the allocator's.
 Once, in a test that kills the leader and another voter, `status` showed nothing at risk. It did not recur in 408 tries, so the
 cause is inferred. A node asked the directory for its totals and its members side by side. If the two leases ended between
 the answers, the members said *down*, so the command stopped waiting, and the totals were from before. Now the members are asked
-for first. The test is unchanged. This, and freeing the page tables of vast views, are the only changes to the code since the [last long runs](history-checker.md#the-last-runs).
+for first. The test is unchanged.
