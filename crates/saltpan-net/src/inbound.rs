@@ -75,7 +75,7 @@ async fn admit(shared: Arc<Shared>, stream: TcpStream, from: SocketAddr) {
 }
 
 async fn serve(shared: Arc<Shared>, session: Session, lane: Lane, from: SocketAddr) {
-    let _counted = shared.count_connection();
+    let counted = shared.count_connection();
     let (reader, writer) = session.split(REPLY_PATIENCE);
     let (replies, mut queued) = mpsc::channel(MAX_QUEUED_FRAMES);
     let ended = tokio::select! {
@@ -88,6 +88,11 @@ async fn serve(shared: Arc<Shared>, session: Session, lane: Lane, from: SocketAd
         }
         _ => tracing::debug!(%from, ?lane, ?ended, "connection ended"),
     }
+    drop(counted);
+    // Replies hold memory that this connection's other handlers may be waiting for, and a channel
+    // that nobody reads keeps them until its last handler is done.
+    queued.close();
+    while queued.recv().await.is_some() {}
 }
 
 async fn read_requests(
