@@ -362,3 +362,33 @@ def test_repair_and_jobs_do_not_starve_each_other(start_pool):
     # Repair itself is the clock, so that a slow machine changes nothing. A dozen is usual.
     print(meanwhile)
     assert min(meanwhile) >= 3
+
+
+def test_a_node_still_serves_after_a_reader_died_with_its_reads_in_flight(start_pool):
+    stand_ins = start_pool(7, memory="2GiB")
+    holder, reader = bystanders(stand_ins)
+    # The reader may then ask for more at once than the holder serves at once.
+    stand_ins.kill(holder)
+    stand_ins.up("--node", holder, "--memory", "128MiB")
+    # One copy, so that nobody can work round its holder.
+    array = stand_ins.connect(holder).create("a", (32, 2 * MIB), "u1", scratch=True)
+    for row in range(32):
+        array[row] = noise(row, 2 * MIB)
+    code = """
+        from concurrent.futures import ThreadPoolExecutor
+        a = pool.open("a")
+        a[0]  # Its node now has a connection to the holder.
+        print("ready"); input()
+        list(ThreadPoolExecutor(31).map(a.__getitem__, range(1, 32)))
+    """
+    for turn, frozen_s in enumerate([0.9, 1.3, 2]):  # When its reads are sent varies.
+        program = stand_ins.start(reader, code)
+        program.hear()
+        stand_ins.signal(signal.SIGSTOP, holder)
+        program.tell()
+        time.sleep(frozen_s)  # Its requests pile up in the holder's socket.
+        stand_ins.kill(reader)
+        stand_ins.signal(signal.SIGCONT, holder)
+        stand_ins.up()
+        theirs = stand_ins.connect(stand_ins.leader()).open("a")
+        assert np.array_equal(theirs[turn], noise(turn, 2 * MIB))
