@@ -268,6 +268,18 @@ def test_two_other_losses_never_kill_a_program(record, down, broken):
     assert record.broken() == broken
 
 
+@pytest.mark.parametrize(("second_fault_s", "broken"), [(20, {"Reads"}), (60, set())])
+def test_a_read_may_not_go_on_failing_once_the_pool_is_whole(record, second_fault_s, broken):
+    record.fault("isolate", 0, seconds=20)
+    record.add("call", stamp=9, ranges=[["read", A.encode()]], views=False)
+    record.add("begun", stamp=9, id="t9", version=1)
+    record.now += 20
+    record.fault("isolate", 0, seconds=second_fault_s)
+    record.now += 40
+    record.add("failed", stamp=9, result="Unavailable")
+    assert record.broken() == broken
+
+
 def test_a_healthy_pool_refuses_nothing(record):
     record.write(A, at=1, result="Refused")
     assert record.broken() == {"Unharmed"}

@@ -18,6 +18,7 @@ def violations(history: History, skew_s: float = 0) -> list[Violation]:
         *catalog.check_catalog(history, skew_s),
         *service.check_bounds(history),
         *service.check_errors(history),
+        *service.check_reads(history),
         *service.check_deaths(history),
         *service.check_recovery(history),
     ]

@@ -11,6 +11,8 @@ from ..layout import ARRAYS, PREFIX, Tile
 from .history import History, Transaction, Violation
 
 LIMIT_S = 10
+_RESTING_S, _TRYING_S = 27, 30
+_CALM_S = 0.9  # Just under a run's rest between two episodes.
 
 # Faults in which a node's process does not run, or may stop itself.
 _STOPPED = {"kill", "pause", "wipe", "rollback", "flip", "failing-disk", "power-cut", "destroy"}
@@ -154,6 +156,25 @@ def check_errors(history: History) -> Iterator[Violation]:
             timed_out = not txn.begun and txn.locks and txn.ended - txn.called > 2.9
             if not (timed_out or any(answer.called < txn.ended for answer in txn.answers)):
                 yield Violation("Unharmed", failure)
+
+
+def check_reads(history: History) -> Iterator[Violation]:
+    """No fault excuses a read that went on failing through a time when the pool was whole."""
+    for txn in history.transactions:
+        if txn.begun and not txn.ending and txn.result == "Unavailable":
+            # A program may rest or be frozen before it reads, so only its last half minute counts.
+            start, stop = txn.ended - _TRYING_S, txn.ended
+            if start - txn.begun > _RESTING_S and _longest_calm(history, start, stop) > _CALM_S:
+                context = _context(history, start, stop)
+                yield Violation("Reads", f"{txn} waited in vain: {txn.why} ({context})")
+
+
+def _longest_calm(history: History, start: float, stop: float) -> float:
+    longest = 0.0
+    for episode in history.during(start, stop):
+        longest = max(longest, episode.harms[0].start - start)
+        start = max(start, episode.recovered or math.inf)
+    return max(longest, stop - start)
 
 
 def check_deaths(history: History) -> Iterator[Violation]:
