@@ -85,6 +85,14 @@ catches it in CI, as a `RangeLost` with no excuse.
    silence for death, and ended three sound nodes' leases. Now a node tries all the voters at once with a
    harmless poll, and the leader asks the other voters before it ends a lease early. A test of just this failed
    on 15 of 24 seeds before. The simulation cannot have seen it: it excuses any ragged partition as an outage.
+8. **A node stopped serving large reads for good, while status said healthy** (`ab60714`). The run *passed*. I found it by
+   listing its longest transactions: two reads of scratch bytes had failed after a minute, and all other nodes had reads
+   of just 6.0 s, which is how long a reader waits before it works round a holder. That began when node 1 woke from a pause
+   in which three of its readers had died, and lasted the 68 s until its next restart. A reply counts against the holder's
+   budget until it is sent. Once its connection has ended, the channel keeps it until that connection's last handler is done,
+   and those were waiting for the budget. Such a node is a third loss that nobody knows of. The channel is now emptied as
+   replies come. The simulation has a network of its own, and could not see this. My first tests froze the holder for
+   0.5 to 0.7 s and passed; with 0.9 to 2 s, four runs of four failed.
 
 ## Where the checker was wrong
 
@@ -97,12 +105,43 @@ catches it in CI, as a `RangeLost` with no excuse.
   exist before the audit could notice. Now the listing is on record first, and each node's oldest stays to the end.
 - I took a sweep that stood still for 29 s for a hang. Its node had been frozen and its version collected; a view
   tries for 30 s before its SIGBUS.
+- It passed the run that had 8. Scratch bytes may be lost after any fault, and it excused every error about them. Now a read
+  that keeps failing through a time when the pool is whole breaks *Reads*, twice in that record
+  (`history-holder-stops-serving.json`). This still needs a scratch read to meet such a node. Reads that are merely slow pass.
 
 ## The last runs
 
-All are of the code at `d0edd5b`, on virtual machines with AMD EPYC cores. The summaries are `bench/results/history-*.json`
-and `simulation.txt`. A *stall* is the longest that a node which no fault had touched went without a commit. *Protection*
-runs from the loss of two nodes until the pool survives two more without them; 10 s of it is the wait for a quick restart.
+These are of release 0.1, the code at `ab60714`, on virtual machines with AMD EPYC cores. The summaries are
+`bench/results/history-release-*` and `simulation.txt`. A *stall* is the longest that a node which no fault had touched
+went without a commit. *Protection* runs from the loss of two nodes until the pool survives two more without them; 10 s
+of it is the wait for a quick restart.
+
+| Run | Transactions | Episodes | Violations | Stall | Lock wait | Protection: median, most |
+|---|--:|--:|--:|--:|--:|--:|
+| An hour on one machine, every fault | 821,431 | 355 | 0 | 3.5 s | 5.2 s | 11.6 s, 12.0 s |
+| Another, with sweeps through the caches | 811,087 | 351 | 0 | 3.7 s | 7.3 s | 11.7 s, 12.1 s |
+| Eight machines, 1,083 s | 183,325 | 26 | 0 | 3.6 s | 4.6 s | 13.1 s, 15.4 s |
+| Simulation, 10,000 new seeds | | | 0 | 7.6 s; 99% of seeds 3.8 s | | most 26.3 s |
+
+All three stalls miss the aim of 3 s. Each came while the leader's links were lossy or partly cut. On a node that no fault had
+touched, the longest end call took 6.2 s; on one that was cut off, 9.3 s. The simulation was built at `ca105fe`, before the
+fix for 8, which is in a crate that it does not use.
+
+The eight machines had seven power cuts to two and four to all; partitions of two (full, partial and each way), of four against
+four one way, and into four pairs; three freezes; and loss and delay. The leader and another voter lost power and were destroyed.
+Before they were replaced, two more lost power, two were cut off, and then all six lost power. These power cuts keep direct
+writes whether or not they were synced, so a missing sync of a shard is still for the simulation to catch.
+
+Since the checker lets slow reads pass, I counted those of 5.9 s or more on nodes that no fault had touched: 5, 6 and 1 in
+these runs, never two in a minute. The run with 8 had 22 in one minute.
+
+## Earlier runs
+
+In the two hours before the release, 35 minutes at `3c7c29b` found 8. Six other runs of code that still had that bug,
+with 2.4 million transactions, two of them of an hour, had no violation (`history-release-candidates.json`). Their worst stall
+was 5.8 s, and lock wait 8.1 s.
+
+These are of `d0edd5b`, and were not checked for *Reads*. Their summaries are the other `bench/results/history-*.json`.
 
 | Run | Transactions | Episodes | Violations | Stall | Lock wait | Protection: median, most |
 |---|--:|--:|--:|--:|--:|--:|
@@ -113,16 +152,8 @@ runs from the loss of two nodes until the pool survives two more without them; 1
 | The same faults, with the 60 snapshots | 130,738 | 22 | **95** | 2.7 s | 2.9 s | 14.1 s, 16.3 s |
 | Simulation, 20,000 new seeds | | | 0 | 8.9 s; 99% of seeds 3.9 s | | most 24.8 s |
 
-The stall of 5.2 s misses the aim of 3 s: a voter was killed while the leader's link lost and delayed packets. The checker
-puts no bound on how long a read may take.
+The stall of 5.2 s came when a voter was killed while the leader's link lost and delayed packets. Six minutes after a later
+fix to `status` gave no violation in 78,483 transactions (`history-after-status-fix.json`).
 
-The eight machines had six power cuts to two and six to all, partitions of two (full, partial and each way), one of four
-against four, loss and delay, and a freeze. The leader and another voter were destroyed; before they were replaced, two
-more lost power, and then all six. The longest end call was 9.3 s, on a node that was cut off. These power cuts keep
-direct writes whether or not they were synced, so a missing sync of a shard is still for the simulation to catch.
-
-Two small fixes came later, to `status` and to the page tables of views over 1 TiB. After the first, six minutes with a new seed
-gave no violation in 78,483 transactions (`history-after-status-fix.json`). The long runs have not been repeated since.
-
-Before the fixes above, 30 minutes on one machine gave 11 violations, all of them 4 and 6 (`history-first-long-run.json`).
+Before the fixes for 4 to 7, 30 minutes on one machine gave 11 violations, all of them 4 and 6 (`history-first-long-run.json`).
 An earlier run on eight machines, which also moved their clocks, had none (`history-eight-machines-early.json`).
