@@ -24,8 +24,9 @@ median and 2.8 s at worst, and at most 0.146 of its sweep. Meeting through the p
 the median. Of 204,177 prefetched blocks, 2 went unused. Memory peaked at 230 MiB of 256 MiB, and
 nothing was killed. The pool took 17 GB of disk, in Reed-Solomon 6+2.
 
-Later, on an idle machine, it took **259, 307 and 326 s**, in turn with 48, 64 and 49 s for the code of release 0.1
-(`bench/results/baseline-alternately.txt`). [bottlenecks.md](bottlenecks.md) tells what lies between.
+Later, on an idle machine, it took **259, 307 and 326 s**, in turn with 48, 64 and 49 s for 8b08241
+(`bench/results/baseline-alternately.txt`); and 269, 258 and 265 s in turn with 48, 49 and 48 s for the release
+(`release-alternately.txt`). [bottlenecks.md](bottlenecks.md) tells what lies between.
 
 ## What it shows
 

@@ -58,6 +58,9 @@ One more try gained nothing. k-means's last sweep was sometimes twice as slow, a
 compressed copies made way. Reusing the slot that a range had just left (`a5edd0c`, since removed) gave 19.6, 20.5 and 21.6 s
 against 18.5, 19.6 and 21.5 s, and the slow sweep stayed.
 
+In the release's runs the same showed once in twelve jobs: sweeps of 0.12 s, and then 0.33 and 0.36 s for the last two. Another
+job had such a bump at its 14th sweep, so it is not growth with time. Its cause is still not known.
+
 ## What is left
 
 The profile is flat. Of all processor time, on a Xeon that had other work too: the codec 17%, the kernels themselves 14%, TCP 7%, mapping and unmapping views 6%,

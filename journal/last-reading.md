@@ -49,9 +49,12 @@ faults, gave no wrong byte. But **the edges gave wrong values, and one way to lo
 | xarray | Regions stored wrong times, packed values twice, and stored missing strings as `nan`. Booleans with a fill value all read as true. | `bf11c01`, `d330eca`, `3874ae4` |
 | Fortran | A stride that began below 1 took the wrong elements, and begin was not safe under OpenMP. | `56ddaef` |
 
-The lesson is that the checkers guard the core and only the core. Each new pair of eyes on the conversions and the command
+The lesson is that the checkers guard only the core. Each new pair of eyes on the conversions and the command
 line still found something, so **more is probably there**. The next checker to build is a differential one, of random
 datasets through import, export and `write_dataset`, against xarray on files.
+
+The core had one more too, which the history checker's *record* showed and its checks did not: a node could stop serving
+large reads for good ([history-checker](history-checker.md), `ab60714`).
 
 Two steps of one random run took 17 s at a load average of 80. Which call was slow was not recorded, and a replay did not
 show it, so an end call of over 10 s on so busy a machine is not ruled out.

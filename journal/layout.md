@@ -11,7 +11,7 @@ The code is systematic, so a healthy read touches one shard and decodes nothing.
 ## Measured
 
 `saltpan bench campaign --set data_shards=1` and `=6`, alternately, in seconds. Raw figures are in
-`bench/results/`: `campaign-steps.txt`, `yardsticks/other-rows.txt` and `layout-eight-machines.txt`.
+`bench/results/`: `campaign-steps.txt`, `yardsticks/earlier/other-rows.txt` and `layout-eight-machines.txt`.
 
 | | Three copies | 6+2 |
 |---|---|---|

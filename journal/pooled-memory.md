@@ -40,8 +40,8 @@ and freezes another.
 **Ranks lent to each other.** With two ranks that start a moment apart, one of them went on reading 2 to 4 MiB from flash in
 every sweep. I suspected timeouts, but a count of failures by lender named only the other rank's node. It had been idle when
 it was asked, took some fifty blocks while its cache was still empty, and then needed the room. A node whose own sweeps
-will fill its cache now takes none. What it took before its own rank began, 0 to 10 blocks in three runs, is still read again: 3, 7 and 8 MiB in the release's
-`pooled` yardstick, of 3,840 swept.
+will fill its cache now takes none. What it took before its own rank began, 0 to 10 blocks in three runs, is still read again: 3, 7 and 8 MiB in the
+`pooled` yardstick, of 3,840 swept, and 4, 2 and 0 for the release.
 
 Blocks that a job *writes* are not lent, so a stencil on a few nodes gains nothing from this. With no
 hint, lending starts in the second sweep, when the repeat is first seen.

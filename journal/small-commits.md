@@ -14,7 +14,7 @@ commit. On a virtual machine waking a thread is slow, and reading the code sugge
 Together they gave 11.4 and 11.8 in two runs, so **the target is still missed**. The slowest 1% during a campaign is
 4 to 5 times the disk's own, which meets it.
 
-The release measures 12.3, 13.2 and 13.3. In between, commits began to wait for a fourth voter's sync, which closes a way to
+Later it measured 12.3, 13.2 and 13.3, and the release 13.7, 13.7 and 13.8 on another machine. In between, commits began to wait for a fourth voter's sync, which closes a way to
 lose one ([audit](audit.md)). That is the likely cause, though it was not measured alone, and it is worth the price.
 
 What is left is mostly the shared disk. Eight stand-ins put 13 syncs and 16 writes for each transaction through one
