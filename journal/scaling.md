@@ -53,3 +53,6 @@ one and no simulation had: [racks skewed placement](placement.md), and
 arrays ([`scale-simulation.txt`](../bench/results/scale-simulation.txt)). In 16 seeds and 911,000 commits,
 no promise broke. The longest stall was 2.1 s, and the longest return to full protection 12.2 s. Work takes
 no time there, so this checks the logic, and says nothing about speed.
+
+In those runs, most nodes' commits were of no bytes, [by mistake](last-reading.md). With that mended, 8 new seeds broke no promise
+either; the longest stall was 3.8 s.
