@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::{NodeId, Size};
+use saltpan_proto::{MAX_DRAIN_FILL_PERCENT, NodeId, Size, TOLERATED_LOSSES};
 
 use crate::status::{self, Report};
 use crate::target::Target;
@@ -17,9 +17,8 @@ const POLL_EVERY: Duration = Duration::from_millis(200);
 const LINE_EVERY: Duration = Duration::from_secs(5);
 /// How long the directory may be unavailable, or copies unable to move, before waiting seems pointless.
 const PATIENCE: Duration = Duration::from_secs(60);
-/// What a drain needs of the other nodes. The directory checks both when it starts one.
-const MIN_DOMAINS: usize = 3;
-const MAX_FILL_PERCENT: u128 = 90;
+/// One for each full copy.
+const MIN_DOMAINS: usize = TOLERATED_LOSSES as usize + 1;
 
 enum Progress {
     Done,
@@ -110,7 +109,7 @@ fn lack_of_room(report: &Report, pool_bytes: u64) -> Option<String> {
     if domains.len() < MIN_DOMAINS {
         return Some("too few other nodes or failure domains are up to take its copies".into());
     }
-    (u128::from(pool_bytes) * 100 > offered * MAX_FILL_PERCENT)
+    (u128::from(pool_bytes) * 100 > offered * MAX_DRAIN_FILL_PERCENT)
         .then(|| "the other nodes that are up have too little flash for its copies".into())
 }
 

@@ -3,13 +3,10 @@
 use std::collections::BTreeSet;
 
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::{Error, Life, NodeId, Result, User};
+use saltpan_proto::{Error, Life, MAX_DRAIN_FILL_PERCENT, NodeId, Result, User};
 
 use crate::Directory;
 use crate::nodes::{FULL_COPIES, Tenure};
-
-/// A drain must leave the other nodes no fuller than this.
-const MAX_FILL_PERCENT: u128 = 90;
 
 impl Directory {
     /// A node that is down may be drained too: that is how one is retired for good.
@@ -48,7 +45,7 @@ impl Directory {
         }
         let held: u128 = members.keys().map(|&any| u128::from(self.extents.held_bytes(any))).sum();
         let offered: u128 = others.iter().map(|member| u128::from(member.capacity_bytes)).sum();
-        if held * 100 > offered * MAX_FILL_PERCENT {
+        if held * 100 > offered * MAX_DRAIN_FILL_PERCENT {
             return Err(Error::NoSpace(format!(
                 "draining node {node} would leave {} MiB of flash for {} MiB of data; add a node or delete arrays first",
                 offered >> 20,

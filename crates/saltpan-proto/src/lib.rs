@@ -38,5 +38,8 @@ pub const TOLERATED_LOSSES: u8 = 2;
 /// How many nodes vote in a pool that has enough of them: a majority outlasts those losses.
 pub const VOTERS: usize = 2 * TOLERATED_LOSSES as usize + 1;
 
+/// A drain must leave the other nodes' flash no fuller than this.
+pub const MAX_DRAIN_FILL_PERCENT: u128 = 90;
+
 /// The most separate runs that one write range may have.
 pub const MAX_WRITE_RUNS: u64 = 65_536;
