@@ -49,6 +49,10 @@ faults, gave no wrong byte. But **the edges gave wrong values, and one way to lo
 | xarray | Regions stored wrong times, packed values twice, and stored missing strings as `nan`. Booleans with a fill value all read as true. | `bf11c01`, `d330eca`, `3874ae4` |
 | Fortran | A stride that began below 1 took the wrong elements, and begin was not safe under OpenMP. | `56ddaef` |
 
+The guard against a copied pool is shallow: `up` looks for such a node among this machine's processes. Two copies that start
+at one instant get past it, and so does a cloned disk that is started with `saltpan node`. The cure would be for a pool to
+turn away a second live node with the same id, which changes the protocol and was not tried.
+
 The lesson is that the checkers guard only the core. Each new pair of eyes on the conversions and the command
 line still found something, so **more is probably there**. The next checker to build is a differential one, of random
 datasets through import, export and `write_dataset`, against xarray on files.
