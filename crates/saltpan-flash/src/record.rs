@@ -16,7 +16,7 @@ pub const EMPTY: Slot = [0; SLOT_BYTES];
 
 const SEALED_BYTES: usize = SLOT_BYTES - SUM_BYTES;
 const MAGIC: &[u8; 12] = b"saltpan slab";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// A [`ShardKey`] in 38 bytes instead of 64, and in the same order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
