@@ -2,6 +2,8 @@
 
 import signal
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import netCDF4
@@ -14,6 +16,7 @@ from numpy.testing import assert_array_equal, assert_equal
 from saltpan import transfer
 from saltpan.pool import STAGING_PREFIX
 from saltpan.transfer._copying import tile_shape, with_long_runs
+from saltpan.xarray import write_dataset
 from standins import COMMAND, MIB, wait_until
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*(specification|Consolidated metadata)")
@@ -267,3 +270,23 @@ def test_an_attribute_that_netcdf_turns_down_fails_in_one_line(stand_ins, pool, 
     failed = stand_ins.command("export", "d", tmp_path / "out.nc", check=False)
     assert failed.returncode == 1
     assert len(failed.stderr.splitlines()) == 1
+
+
+def test_parallel_imports_leave_each_others_staging_alone(stand_ins, pool):
+    """Each builder dawdles wherever it calls the pool, while another keeps cleaning up."""
+    cleaner = stand_ins.start(
+        1,
+        """
+        print("cleaning")
+        from saltpan._staging import remove_abandoned
+        while True:
+            remove_abandoned(pool)
+        """,
+    )
+    cleaner.hear()
+    rename = pool.rename
+    pool.rename = lambda names: (time.sleep(1), rename(names))
+    dataset = xr.Dataset({"v": ("x", [1, 2])})
+    with ThreadPoolExecutor(12) as threads:
+        list(threads.map(lambda n: write_dataset(dataset, f"d{n}", pool=pool), range(36)))
+    assert len(pool.list()) == 36

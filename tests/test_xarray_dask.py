@@ -12,7 +12,7 @@ import xarray as xr
 from numpy.testing import assert_array_equal
 
 import saltpan
-from saltpan.transfer import export_dataset
+from saltpan.transfer import export_dataset, import_dataset
 from saltpan.xarray import write_dataset
 
 
@@ -259,3 +259,34 @@ def test_a_missing_string_in_a_region_becomes_the_fill_value(pool):
     write_dataset(gap, "d", region={"n": slice(0, 2)}, pool=pool)
     back = xr.open_dataset("d", engine="saltpan", pool=pool)
     assert back["name"].isnull().values.tolist() == [True, False, False]
+
+
+@pytest.mark.parametrize("file", ["tree.nc", "tree.zarr"])
+@pytest.mark.filterwarnings("ignore:.*Consolidated metadata")
+def test_a_variable_in_a_group_has_the_coordinates_of_that_group(pool, tmp_path, file):
+    groups = {
+        None: xr.Dataset({"v": ("x", [1, 2])}, {"x": [0, 1], "lat": ("x", [5, 6])}),
+        "own": xr.Dataset({"v": ("x", [3, 4])}, {"x": [10, 11], "lat": ("x", [7, 8])}),
+    }
+    for group, dataset in groups.items():
+        save = dataset.to_netcdf if file.endswith(".nc") else dataset.to_zarr
+        save(tmp_path / file, group=group, mode="a" if group else "w")
+    import_dataset(pool, tmp_path / file, "ocean")
+    coords = open_ocean(pool)["own/v"].coords
+    assert {name: each.values.tolist() for name, each in coords.items()} == {
+        "own/x": [10, 11],
+        "own/lat": [7, 8],
+    }
+
+
+def test_a_region_with_other_coordinates_or_another_fill_value_is_turned_down(pool):
+    expected, region = sample(), {"time": slice(0, 2)}
+    write_dataset(expected, "ocean", pool=pool)
+    flipped = expected[["temp"]].isel(region).isel(x=slice(None, None, -1))
+    with pytest.raises(ValueError, match="coordinate 'x'"):
+        write_dataset(flipped, "ocean", region=region, pool=pool)
+    raw = open_ocean(pool, mask_and_scale=False)[["count"]].isel(region).load()
+    raw["count"][0, 0] = raw["count"].attrs["_FillValue"] = -99
+    with pytest.raises(ValueError, match="_FillValue"):
+        write_dataset(raw, "ocean", region=region, pool=pool)
+    xr.testing.assert_identical(open_ocean(pool).load(), expected)

@@ -5,7 +5,7 @@ attributes hold the rest, so that there is no extra object to list, rename or de
 """
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from dataclasses import asdict, dataclass, field
 from typing import Any
 
@@ -46,6 +46,11 @@ class Variable:
         return self.path.rpartition("/")[0]
 
     @property
+    def name(self) -> str:
+        """Its name within its group."""
+        return self.path.rpartition("/")[2]
+
+    @property
     def nbytes(self) -> int:
         """The size of its raw values."""
         return math.prod(self.shape) * self.dtype.itemsize
@@ -73,6 +78,21 @@ class Dataset:
         dims = {} if variable.dims is None else {DIMENSIONS_KEY: variable.dims}
         return {**variable.attrs, **dims, _LAYOUT_KEY: layout}
 
+    def flat_dims(self) -> dict[str, tuple[str, ...]]:
+        """Like `named_dims`, for one namespace: a group's own dimension is called `group/dim`."""
+        named = self.named_dims()
+        own = {_join(at, dim) for at, group in self.groups.items() for dim in group.dims}
+        own |= {each.path for each in self.variables if each.name in named[each.path]}
+        lengths: dict[str, int] = {}
+        flat = {}
+        for variable in self.variables:
+            dims = [resolve(dim, variable.group, own) for dim in named[variable.path]]
+            flat[variable.path] = tuple(
+                dim if lengths.setdefault(dim, n) == n else f"{dim}_{n}"
+                for dim, n in zip(dims, variable.shape, strict=True)
+            )
+        return flat
+
     def named_dims(self) -> dict[str, tuple[str, ...]]:
         """Each variable's dimensions, by path, such that one name in one group has one length.
 
@@ -87,6 +107,17 @@ class Dataset:
                 for dim, n in zip(wanted, variable.shape, strict=True)
             )
         return named
+
+
+def resolve(name: str, group: str, paths: Container[str]) -> str:
+    """What `name` means in `group`: the nearest of `paths` there or above, as netCDF looks."""
+    while group and _join(group, name) not in paths:
+        group = group.rpartition("/")[0]
+    return _join(group, name)
+
+
+def _join(group: str, name: str) -> str:
+    return f"{group}/{name}" if group else name
 
 
 def from_arrays(name: str, arrays: Iterable[Array]) -> Dataset:

@@ -46,6 +46,32 @@ def decode_dtype(text: str, item_bytes: int) -> np.dtype[Any]:
     return dtype
 
 
+def encode_fill(fill_value: Any, attrs: Mapping[str, Any], dtype: np.dtype[Any]) -> bytes:
+    """The bytes of an unwritten element, less the zeros at their end."""
+    if fill_value is not None:
+        return _element(fill_value, dtype).rstrip(b"\0")
+    try:
+        return _element(attrs["_FillValue"], dtype).rstrip(b"\0")
+    except (KeyError, TypeError, ValueError):
+        return b""  # Files have all sorts in that attribute, and must still be imported.
+
+
+def _element(value: Any, dtype: np.dtype[Any]) -> bytes:
+    """One element. A float may be rounded to a narrower float; nothing else may change."""
+    element = np.zeros(1, dtype)  # Zeros, for the padding between fields.
+    try:
+        with np.errstate(all="raise"):
+            element[:] = value
+        fits = value is not None and (dtype.kind not in "biu" or element == value)
+        if dtype.kind in "SU":
+            fits = fits and element == np.asarray(value, dtype.kind)
+    except (ArithmeticError, ValueError):
+        fits = False
+    if not fits:
+        raise ValueError(f"the fill value {value!r} is not one element of dtype {dtype}")
+    return element.tobytes()
+
+
 def encode_attrs(attrs: Mapping[str, Any]) -> str:
     """Strict JSON, with what JSON lacks (NumPy's types, bytes, NaN) in tagged objects."""
     return json.dumps(_tagged(attrs), allow_nan=False)

@@ -22,6 +22,7 @@ class ArrayInfo:
     item_bytes: int
     scratch: bool
     attrs: str
+    fill: bytes
     owner: int
     group: int
     mode: int

@@ -1,20 +1,18 @@
 """Making a whole dataset appear at once: it is built under hidden names, then renamed.
 
-Its builder holds a lock on the first of those arrays, the claim. Locks die with their process, so
-whoever can take a claim's lock knows that the rest was abandoned.
+Its builder holds a lock on one more hidden array, the claim, from before it makes the others until
+after it has renamed them. Locks die with their process, so whoever gets a claim's lock knows that
+the arrays under it were abandoned, and deletes them while holding it.
 """
 
 import contextlib
 import secrets
-import time
 from collections.abc import Iterator
 
 from saltpan._dataset import Dataset
 from saltpan.array import Array
 from saltpan.errors import AlreadyExists, Deadlock, Error, NotFound, PermissionDenied, Unavailable
 from saltpan.pool import STAGING_PREFIX, Pool
-
-_CLAIM_WAIT_S = 0.5
 
 
 @contextlib.contextmanager
@@ -30,44 +28,58 @@ def staged(pool: Pool, name: str, dataset: Dataset) -> Iterator[list[Array]]:
             f"{taken[0]!r} exists; pick another name, or run `saltpan rm -r {name}`"
         )
     remove_abandoned(pool)
-    claim = pool.create(f"{STAGING_PREFIX}/{secrets.token_hex(8)}", 1, "u1", mode=0o600)
-    try:
-        with claim.update().copying():
-            arrays = [
-                pool.create(
-                    f"{claim.name}/{variable.path}",
-                    variable.shape,
-                    variable.dtype,
-                    attrs=dataset.stored_attrs(position),
-                )
-                for position, variable in enumerate(dataset.variables)
-            ]
-            yield arrays
-        # Not while the lock is held: its end call can fail, and must not do so after publishing.
-        pool.rename({array.name: name + array.name[len(claim.name) :] for array in arrays})
-    finally:
-        with contextlib.suppress(Error):  # What is left is removed by the next import.
-            _remove(pool, claim.name)
+    with _claimed(pool) as claim:
+        arrays = [
+            pool.create(
+                f"{claim}/{variable.path}",
+                variable.shape,
+                variable.dtype,
+                attrs=dataset.stored_attrs(position),
+            )
+            for position, variable in enumerate(dataset.variables)
+        ]
+        yield arrays
+        pool.rename({array.name: name + array.name[len(claim) :] for array in arrays})
 
 
 def remove_abandoned(pool: Pool) -> None:
     """Delete what this user's interrupted imports left behind."""
-    claims = {"/".join(name.split("/")[:2]) for name in pool.list(STAGING_PREFIX)}
-    for claim in claims:
-        with contextlib.suppress(Deadlock, NotFound, PermissionDenied, Unavailable):
-            if _is_free(pool, claim):
-                # A live builder is without the lock for a moment, at its start and at its end.
-                time.sleep(_CLAIM_WAIT_S)
-                if _is_free(pool, claim):
-                    _remove(pool, claim)
+    for claim in {"/".join(name.split("/")[:2]) for name in pool.list(STAGING_PREFIX)}:
+        with (
+            contextlib.suppress(Deadlock, NotFound, PermissionDenied, Unavailable),
+            _locked(pool.open(claim), timeout=0),
+        ):
+            _remove(pool, claim)
 
 
-def _is_free(pool: Pool, claim: str) -> bool:
+@contextlib.contextmanager
+def _claimed(pool: Pool) -> Iterator[str]:
+    """Give a new hidden name to build under, and delete what is left under it afterwards."""
+    with contextlib.ExitStack() as stack:
+        while True:
+            claim = pool.create(f"{STAGING_PREFIX}/{secrets.token_hex(8)}", 1, "u1", mode=0o600)
+            # Until it is locked it looks abandoned, and another import may delete it.
+            with contextlib.suppress(NotFound):
+                stack.enter_context(_locked(claim, timeout=None))
+                if claim.name in pool:
+                    break
+        try:
+            yield claim.name
+        finally:
+            with contextlib.suppress(Error):  # What is left is removed by the next import.
+                _remove(pool, claim.name)
+
+
+@contextlib.contextmanager
+def _locked(claim: Array, timeout: float | None) -> Iterator[None]:
+    """Ends with an abort, since a commit could fail after the dataset has been published."""
+    transaction = claim.update(timeout=timeout)
     try:
-        with pool.open(claim).update(timeout=0).copying():
-            return True
-    except Unavailable:
-        return False
+        transaction._begin()
+        yield
+    finally:
+        with contextlib.suppress(Error):
+            transaction._abandon()
 
 
 def _remove(pool: Pool, claim: str) -> None:

@@ -60,6 +60,7 @@ class Array:
         self.ndim = len(info.shape)
         self.scratch = info.scratch
         self._id = info.id
+        self._fill = info.fill
         self._pin = pin
         self._frozen = None if pin is None else _Description(info)
 
@@ -77,6 +78,11 @@ class Array:
     def nbytes(self) -> int:
         """Its size in bytes, written or not."""
         return self.size * self.dtype.itemsize
+
+    @property
+    def fill_value(self) -> Any:
+        """What its elements read as until they are written. It is fixed when the array is made."""
+        return np.frombuffer(self._fill.ljust(self.dtype.itemsize, b"\0"), self.dtype)[0]
 
     @property
     def version(self) -> int | None:

@@ -79,17 +79,20 @@ class Pool:
         dtype: DTypeLike = "f8",
         *,
         scratch: bool = False,
+        fill_value: Any = None,
         attrs: Mapping[str, Any] | None = None,
         dims: Sequence[str] | None = None,
         mode: int | None = None,
     ) -> Array:
-        """Make an array of zeros. It takes no room until it is written.
+        """Make an array. It takes no room until it is written.
 
         Args:
             name: Parts separated by `/`, such as "ocean/temp".
             shape: Axis 0 may start empty, and grow by `Array.append`.
             dtype: Any NumPy dtype of a fixed size.
             scratch: Keep one copy only, for data that can be recomputed. Its loss is loud.
+            fill_value: What elements read as until they are written. The default is the attribute
+                `_FillValue`, if the dtype can hold that, or else zero.
             attrs: Its first attributes.
             dims: The names of its axes, for xarray and for export.
             mode: Who may read and write it. The default is 0o666 less the umask, as for a file.
@@ -108,6 +111,7 @@ class Pool:
             "item_bytes": sample.itemsize,
             "scratch": bool(scratch),
             "attrs": _encoding.encode_attrs(attrs or {}),
+            "fill": [*_encoding.encode_fill(fill_value, attrs or {}, sample.dtype)],
         }
         mode = None if mode is None else _checked_mode(mode)
         return Array(self, self._connection().create(json.dumps(spec), mode))

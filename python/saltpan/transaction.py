@@ -113,7 +113,7 @@ class Transaction(_native.Scope, Generic[Views_co]):
         """Run the transaction with no flat views, for `read_into` and `write_from`.
 
         These need no userfaultfd. Bytes that are not written keep their value, even in a `write`
-        range. An appended row that is not written is zeros.
+        range. An appended row that is not written holds the array's fill value.
         """
         return _Copying(self)
 

@@ -112,19 +112,19 @@ def _adapt_to_dask(raw: xr.Dataset, snapshot: Snapshot) -> None:
 
 
 def _raw_dataset(dataset: _dataset.Dataset) -> xr.Dataset:
-    dims, lengths = dataset.named_dims(), dict[str, int]()
+    dims = dataset.flat_dims()
     variables = {}
     for variable in dataset.variables:
-        # xarray has one namespace for dimensions, where each group had its own.
-        names = [
-            dim if lengths.setdefault(dim, length) == length else f"{dim}_{length}"
-            for dim, length in zip(dims[variable.path], variable.shape, strict=True)
-        ]
+        names, attrs = dims[variable.path], dict(variable.attrs)
+        for key in ("coordinates", *conventions.CF_RELATED_DATA):
+            if variable.group and isinstance(attrs.get(key), str):
+                words = attrs[key].split()
+                attrs[key] = " ".join(_dataset.resolve(w, variable.group, dims) for w in words)
         first = next(_indexing.slabs(variable.shape, variable.dtype.itemsize, _CHUNK_BYTES), ())
         chunks = [part.stop for part in first] + list(variable.shape[len(first) :])
         encoding = {"preferred_chunks": {d: n for d, n in zip(names, chunks, strict=True) if n}}
         data = indexing.LazilyIndexedArray(_LazyArray(variable.data))
-        variables[variable.path] = xr.Variable(names, data, variable.attrs, encoding)
+        variables[variable.path] = xr.Variable(names, data, attrs, encoding)
     root = dataset.groups[""]
     raw = xr.Dataset(coords=xr.Coordinates({}), attrs=root.attrs).assign(variables)
     raw.encoding["unlimited_dims"] = set(root.unlimited)
@@ -200,6 +200,8 @@ def _write_region(dataset: xr.Dataset, name: str, region: Mapping[str, slice], p
     writes = []
     for path, variable in dataset.variables.items():
         if region and region.keys().isdisjoint(variable.dims):
+            if path in dataset.indexes and path in decoded.variables:
+                _check_coordinate(variable, raw.variables[path], decoded.variables[path], str(path))
             continue
         array, stored = pool.open(f"{name}/{path}"), raw.variables[path]
         variable = variable.transpose(*stored.dims)
@@ -213,6 +215,16 @@ def _write_region(dataset: xr.Dataset, name: str, region: Mapping[str, slice], p
     _store(pool, writes)
 
 
+def _check_coordinate(
+    given: xr.Variable, stored: xr.Variable, decoded: xr.Variable, path: str
+) -> None:
+    if not any(map(given.equals, (decoded, stored))):
+        raise ValueError(
+            f"coordinate {path!r} differs from the stored one, so the values would land in the "
+            "wrong places; reindex the dataset, or drop that coordinate"
+        )
+
+
 def _encoded_like(
     variable: xr.Variable, stored: xr.Variable, decoded: xr.Variable, path: str
 ) -> xr.Variable:
@@ -220,6 +232,11 @@ def _encoded_like(
         variable = _without_objects(variable, path, stored.attrs.get("_FillValue"))
     if stored.dtype.kind in "mM":
         return _as_numpy_times(variable, stored.dtype, path)
+    # Values that were left undecoded mark their gaps with a fill value of their own.
+    for key in ("_FillValue", "missing_value"):
+        theirs, ours = (np.ravel(each.attrs.get(key, ())) for each in (variable, stored))
+        if theirs.size and not xr.DataArray(theirs).equals(xr.DataArray(ours)):
+            raise ValueError(f"{path!r} is encoded with another {key}; decode it first")
     encoding = _encoding_left(variable, decoded.encoding, path)
     bare = xr.Variable(variable.dims, variable.data, encoding=encoding)
     encoded: xr.Variable = conventions.encode_cf_variable(bare, name=path)

@@ -40,6 +40,24 @@ static void catalog(void) {
     saltpan_close(other);
 }
 
+static void fill_values(void) {
+    saltpan_array *filled, *other;
+    saltpan_txn *txn;
+    int64_t shape[] = {3};
+    float land = -9.5f, sea = 1, got[3];
+    OK(saltpan_create_filled(pool, "filled", "f4", 1, shape, &land, 0, &filled));
+    EXPECT(saltpan_create_filled(pool, "filled", "f4", 1, shape, &sea, SALTPAN_EXIST_OK, &other) ==
+           SALTPAN_ALREADY_EXISTS);
+    saltpan_range range = saltpan_update(filled, 0, SALTPAN_END);
+    OK(saltpan_begin(pool, &range, 1, NULL, &txn));
+    OK(saltpan_copy_in(txn, 0, sizeof sea, &sea, sizeof sea));
+    OK(saltpan_copy_out(txn, 0, 0, got, sizeof got));
+    EXPECT(got[0] == land && got[1] == sea && got[2] == land);
+    OK(saltpan_end(txn));
+    saltpan_close(filled);
+    OK(saltpan_delete(pool, "filled"));
+}
+
 static void copies_strides_and_pins(void) {
     saltpan_txn *txn;
     int32_t values[60], got[6];
@@ -110,6 +128,7 @@ static void appends_aborts_and_versions(void) {
 int main(void) {
     OK(saltpan_connect_to(getenv("SALTPAN_POOL"), -1, &pool));
     catalog();
+    fill_values();
     copies_strides_and_pins();
     appends_aborts_and_versions();
     OK(saltpan_delete(pool, "grid"));

@@ -17,6 +17,15 @@ program calls
   call saltpan_connect(pool)
   call saltpan_open(pool, "absent", grid, stat)
   if (stat /= saltpan_not_found .or. index(saltpan_last_error(), "absent") == 0) error stop 1
+  call saltpan_create(pool, "filled", "f8", [3_int64], grid, stat=stat, fill_value=-9.0_real32)
+  if (stat /= saltpan_bad_value .or. index(saltpan_last_error(), "fill_value") == 0) error stop 20
+  call saltpan_create(pool, "filled", "i4", [3_int64, 2_int64], grid, fill_value=-9_int32)
+  call saltpan_begin(pool, [saltpan_read(grid)], txn)
+  call saltpan_view(txn, 1, x)
+  if (any(x /= -9)) error stop 21
+  call saltpan_end(txn)
+  call saltpan_close(grid)
+  call saltpan_delete(pool, "filled")
   call saltpan_create(pool, "grid", "i4", [10_int64, 6_int64], grid)
   if (any(saltpan_shape(grid) /= [10, 6])) error stop 2
 

@@ -50,7 +50,15 @@ fn persist<T>(call: impl Fn() -> saltpan_client::Result<T>) -> Result<T> {
 
 fn open_or_create(pool: &Pool, name: &str, shape: &[u64], attrs: &str) -> Result<ArrayId> {
     let (shape, dtype, attrs) = (shape.into(), "|u1".into(), attrs.into());
-    let spec = ArraySpec { name: name.into(), shape, dtype, item_bytes: 1, scratch: false, attrs };
+    let spec = ArraySpec {
+        name: name.into(),
+        shape,
+        dtype,
+        item_bytes: 1,
+        scratch: false,
+        attrs,
+        fill: Default::default(),
+    };
     let array = persist(|| match pool.create(spec.clone(), 0o600) {
         Err(Error::AlreadyExists(_)) => pool.open(name),
         created => created,

@@ -107,20 +107,49 @@ contains
     pool%handle = c_null_ptr
   end subroutine
 
-  ! Makes an array of zeros. `dtype` is "f4", "f8", "i1", "i4" or "i8". Appends grow the last dimension.
-  subroutine saltpan_create(pool, name, dtype, extents, array, scratch, exist_ok, stat)
+  ! Makes an array. `dtype` is "f4", "f8", "i1", "i4" or "i8". Appends grow the last dimension.
+  ! Until they are written, elements read as zero, or as `fill_value`, which must be of that type.
+  subroutine saltpan_create(pool, name, dtype, extents, array, scratch, exist_ok, stat, fill_value)
     type(saltpan_pool), intent(in) :: pool
     character(*), intent(in) :: name, dtype
     integer(int64), intent(in) :: extents(:)
     type(saltpan_array), intent(out) :: array
     logical, intent(in), optional :: scratch, exist_ok
     integer, intent(out), optional :: stat
+    class(*), intent(in), optional :: fill_value
     integer(c_int64_t) :: c_order(size(extents))
+    integer(int8) :: fill(16)
+    character(:), allocatable :: checked
     c_order = extents(size(extents):1:-1)
-    call check(c_create(pool%handle, to_c(name), to_c(dtype), size(extents), c_order, &
+    fill = 0
+    checked = dtype
+    if (present(fill_value)) then
+      ! The library turns this down as a dtype, and so reports it like any other mistake.
+      if (dtype_of(fill_value, fill) /= dtype) checked = dtype//" with a fill_value of another type"
+    end if
+    call check(c_create(pool%handle, to_c(name), to_c(checked), size(extents), c_order, fill, &
                         merge(1, 0, is_set(scratch)) + merge(2, 0, is_set(exist_ok)), &
                         array%handle), stat)
   end subroutine
+
+  ! The dtype of a number, whose bytes are put at the start of `bytes`.
+  character(2) function dtype_of(value, bytes)
+    class(*), intent(in) :: value
+    integer(int8), intent(inout) :: bytes(:)
+    dtype_of = "??"
+    select type (value)
+    type is (real(real32))
+      dtype_of = "f4"; bytes(:4) = transfer(value, bytes)
+    type is (real(real64))
+      dtype_of = "f8"; bytes(:8) = transfer(value, bytes)
+    type is (integer(int8))
+      dtype_of = "i1"; bytes(1) = value
+    type is (integer(int32))
+      dtype_of = "i4"; bytes(:4) = transfer(value, bytes)
+    type is (integer(int64))
+      dtype_of = "i8"; bytes(:8) = transfer(value, bytes)
+    end select
+  end function
 
   subroutine saltpan_open(pool, name, array, stat)
     type(saltpan_pool), intent(in) :: pool

@@ -53,13 +53,14 @@ module saltpan_c
       type(c_ptr), value :: pool
     end subroutine
 
-    integer(c_int) function c_create(pool, name, dtype, axes, shape, flags, array) &
-        bind(c, name="saltpan_create")
+    integer(c_int) function c_create(pool, name, dtype, axes, shape, fill, flags, array) &
+        bind(c, name="saltpan_create_filled")
       import
       type(c_ptr), value :: pool
       character(kind=c_char), intent(in) :: name(*), dtype(*)
       integer(c_int), value :: axes
       integer(c_int64_t), intent(in) :: shape(*)
+      integer(c_int8_t), intent(in) :: fill(*)
       integer(c_int), value :: flags
       type(c_ptr) :: array
     end function

@@ -74,6 +74,12 @@ typedef struct saltpan_array saltpan_array;
 saltpan_status saltpan_create(saltpan_pool *pool, const char *name, const char *dtype, int axes,
                               const int64_t *shape, unsigned flags, saltpan_array **array);
 
+/* Likewise, but every element reads as `*fill_value`, one element of `dtype`, until it is written.
+ * NULL stands for zeros. The view of a write-only or appended range still starts as zeros. */
+saltpan_status saltpan_create_filled(saltpan_pool *pool, const char *name, const char *dtype,
+                                     int axes, const int64_t *shape, const void *fill_value,
+                                     unsigned flags, saltpan_array **array);
+
 saltpan_status saltpan_open(saltpan_pool *pool, const char *name, saltpan_array **array);
 
 /* Frees the handle; the array stays. NULL is allowed. */

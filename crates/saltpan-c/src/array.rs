@@ -1,6 +1,7 @@
 //! Making, opening and describing arrays.
 
 use std::ffi::{CString, c_char, c_int, c_uint};
+use std::ptr::null;
 
 use saltpan_client::{Pool, default_mode};
 use saltpan_proto::{ArrayInfo, ArraySpec, CatalogChange, Error, Result};
@@ -48,12 +49,13 @@ fn open_alike(pool: &Pool, spec: &ArraySpec) -> Result<ArrayInfo> {
     let found = &info.spec;
     if (&found.dtype, found.scratch, found.shape.get(1..))
         == (&spec.dtype, spec.scratch, spec.shape.get(1..))
+        && (spec.fill.is_zeros() || found.fill == spec.fill)
         && found.rows() >= spec.rows()
     {
         return Ok(info);
     }
     Err(Error::AlreadyExists(format!(
-        "array {:?} exists with shape {:?}, dtype {} and scratch {}; delete it or use another name",
+        "array {:?} exists with shape {:?}, dtype {} and scratch {}, or another fill value; delete it or use another name",
         found.name, found.shape, found.dtype, found.scratch
     )))
 }
@@ -68,6 +70,21 @@ unsafe extern "C" fn saltpan_create(
     flags: c_uint,
     array: Out<Box<Array>>,
 ) -> c_int {
+    // SAFETY: the header's contract, which is the same for both.
+    unsafe { saltpan_create_filled(pool, name, dtype, axes, shape, null(), flags, array) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_create_filled(
+    pool: Option<&Pool>,
+    name: *const c_char,
+    dtype: *const c_char,
+    axes: c_int,
+    shape: *const i64,
+    fill_value: *const u8,
+    flags: c_uint,
+    array: Out<Box<Array>>,
+) -> c_int {
     status(|| {
         let (pool, array) = (required(pool, "pool")?, required(array, "array")?);
         let axes = unsigned(axes, "the number of axes")?;
@@ -78,6 +95,9 @@ unsafe extern "C" fn saltpan_create(
             return Err(Error::BadValue(format!("unknown flags {flags:#x}")));
         }
         let (dtype, item_bytes) = parse_dtype(dtype)?;
+        let fill_bytes = if fill_value.is_null() { 0 } else { item_bytes as usize };
+        // SAFETY: the header's contract.
+        let fill = unsafe { items(fill_value, fill_bytes, "fill_value") }?.to_vec().into();
         let shape = shape.iter().map(|&length| unsigned(length, "an axis's length"));
         let spec = ArraySpec {
             name: name.into(),
@@ -86,6 +106,7 @@ unsafe extern "C" fn saltpan_create(
             item_bytes,
             scratch: flags & SCRATCH != 0,
             attrs: "{}".into(),
+            fill,
         };
         let info = match pool.create(spec.clone(), default_mode()) {
             Err(Error::AlreadyExists(_)) if flags & EXIST_OK != 0 => open_alike(pool, &spec),

@@ -134,7 +134,15 @@ fn main() -> Result<()> {
     let pool = Pool::connect()?;
     let name = format!("rates-{}", std::process::id());
     let (shape, dtype, attrs) = (vec![LARGE_BYTES], "|u1".into(), "{}".into());
-    let spec = ArraySpec { name: name.clone(), shape, dtype, item_bytes: 1, scratch: false, attrs };
+    let spec = ArraySpec {
+        name: name.clone(),
+        shape,
+        dtype,
+        item_bytes: 1,
+        scratch: false,
+        attrs,
+        fill: Default::default(),
+    };
     let bench = Bench { array: pool.create(spec, 0o600)?.id, pool };
     println!("faults by {}", fault_mechanism()?);
     bench.large()?;

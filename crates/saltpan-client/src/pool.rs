@@ -111,7 +111,7 @@ impl Pool {
         &self.socket
     }
 
-    /// Makes an array of zeros, with a Unix mode such as `0o640` or [`default_mode`].
+    /// Makes an array of its fill value, with a Unix mode such as `0o640` or [`default_mode`].
     pub fn create(&self, spec: ArraySpec, mode: u16) -> Result<ArrayInfo> {
         spec.check()?;
         let name = spec.name.clone();

@@ -48,6 +48,9 @@ struct OpenRange {
     remote: RemoteRange,
     intent: Intent,
     hints: Hints,
+    /// Whether unwritten bytes have a value that the range does not show: their old one, or for
+    /// appended rows a fill value other than zeros.
+    has_hidden_bytes: bool,
     /// Copy calls hold this shared, so that a view is never made halfway through one.
     view: RwLock<Option<View>>,
     /// The bytes of a write-only range that copy calls have written.
@@ -62,9 +65,7 @@ impl OpenRange {
     /// Unwritten bytes of a write-only range keep a value that was never fetched, and that the user
     /// may have no right to read. Zeros in their place would be wrong data.
     fn check_readable(&self, bytes: Range<u64>) -> Result<()> {
-        if matches!(self.intent, Intent::Write(_))
-            && lock(&self.copied_to).gaps(&bytes).next().is_some()
-        {
+        if self.has_hidden_bytes && lock(&self.copied_to).gaps(&bytes).next().is_some() {
             let problem = "a write range cannot be read where it has not been written; use update";
             return Err(Error::BadValue(problem.into()));
         }
@@ -86,6 +87,11 @@ impl Transaction {
                 remote: RemoteRange { txn: Arc::clone(&remote), position, grid },
                 intent: declared.intent.clone(),
                 hints: *hints,
+                has_hidden_bytes: match declared.intent {
+                    Intent::Write(_) => true,
+                    Intent::Append(_) => !opened.array.spec.fill.is_zeros(),
+                    Intent::Read(_) | Intent::Update(_) => false,
+                },
                 view: RwLock::default(),
                 copied_to: Mutex::default(),
             }
@@ -173,7 +179,7 @@ impl Transaction {
             hints: range.hints,
         };
         let view = View::open(&open.session, spec)?;
-        if matches!(range.intent, Intent::Write(_)) {
+        if range.has_hidden_bytes {
             open.remote.write_behind(Call::Clear { range: range.remote.name() }, ());
         }
         Ok(place.insert(view).clone())

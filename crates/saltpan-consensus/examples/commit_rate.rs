@@ -215,6 +215,7 @@ async fn measure(dir: &Path, runtimes: &mut Vec<Runtime>, map_entries: Option<u6
         item_bytes: 1,
         scratch: false,
         attrs: String::new(),
+        fill: Default::default(),
     };
     let (txn, change) = (nodes[0].next_txn(), CatalogChange::Create { spec, mode: 0o644 });
     let create = Command::Catalog { txn, user: operator(), change, fresh_id: ARRAY };

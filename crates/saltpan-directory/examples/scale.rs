@@ -80,7 +80,15 @@ impl Bench {
             [(FIELD, vec![EXTENTS * EXTENT_BYTES]), (GRID, vec![4096, 1 << 20])]
         {
             let (name, dtype, attrs) = (fresh_id.to_string(), "u1".into(), "{}".into());
-            let spec = ArraySpec { name, shape, dtype, item_bytes: 1, scratch: false, attrs };
+            let spec = ArraySpec {
+                name,
+                shape,
+                dtype,
+                item_bytes: 1,
+                scratch: false,
+                attrs,
+                fill: Default::default(),
+            };
             let (txn, change) = (bench.txn(), CatalogChange::Create { spec, mode: 0o600 });
             bench.apply(Command::Catalog { txn, user: operator(), change, fresh_id });
         }

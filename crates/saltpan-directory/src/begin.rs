@@ -67,7 +67,7 @@ impl Directory {
         let (covers, pieces) = array.map.page(version, bytes);
         let ids = pieces.iter().filter_map(|piece| match piece.source {
             Source::Extent { id, .. } => Some(id),
-            Source::Zeros => None,
+            Source::Hole => None,
         });
         let extents = self.descriptors(ids.collect::<BTreeSet<_>>());
         MapPage { covers, pieces, extents }

@@ -116,7 +116,7 @@ impl Directory {
         self.catalog.names.remove(name);
         let mut edit = Edit { array: id, version, extents: &mut self.extents };
         self.arrays.update(id, |array| {
-            array.map.put(&mut edit, &Piece { bytes: 0..u64::MAX, source: Source::Zeros }, version);
+            array.map.put(&mut edit, &Piece { bytes: 0..u64::MAX, source: Source::Hole }, version);
             array.close_epoch(version);
             // Its readers are not given them, and a snapshot has its own copy.
             array.attrs = String::new();

@@ -145,7 +145,7 @@ impl Directory {
 fn growth_bytes(array: &Array, write: &ArrayWrite) -> i128 {
     let mut growth = 0;
     for piece in &write.pieces {
-        if piece.source != Source::Zeros {
+        if piece.source != Source::Hole {
             growth += i128::from(length(&piece.bytes));
         }
         if write.appended_rows.is_none() {

@@ -23,8 +23,8 @@ fn weight(entries: u64, extents: u64, shards: u64) -> u64 {
 
 fn weight_of<'a>(pieces: impl Iterator<Item = &'a Piece>, extents: &[Extent]) -> u64 {
     let shards = extents.iter().map(|extent| extent.holders.len() as u64).sum();
-    // Zeros have no entry of their own, but may split another.
-    let entries = pieces.map(|piece| if piece.source == Source::Zeros { 1 } else { 2 }).sum();
+    // A hole has no entry of its own, but may split another.
+    let entries = pieces.map(|piece| if piece.source == Source::Hole { 1 } else { 2 }).sum();
     weight(entries, extents.len() as u64, shards)
 }
 
@@ -33,7 +33,10 @@ pub(crate) fn weight_of_text(text: &str) -> u64 {
 }
 
 fn weight_of_texts(spec: &ArraySpec, attrs: &str) -> u64 {
-    weight_of_text(&spec.name) + weight_of_text(&spec.dtype) + weight_of_text(attrs)
+    weight_of_text(&spec.name)
+        + weight_of_text(&spec.dtype)
+        + weight_of_text(attrs)
+        + COPIES_OF_TEXT * spec.fill.leading_bytes().len() as u64
 }
 
 pub(crate) fn weight_of_array(spec: &ArraySpec, attrs: &str) -> u64 {

@@ -24,6 +24,7 @@ impl NewExtents {
                 let end = offset.saturating_add(length(bytes));
                 match self.0.get_mut(&id) {
                     Some((len, only_scratch)) if end <= *len => *only_scratch &= scratch,
+                    None if id == ExtentId::ZEROS && end <= ExtentId::ZEROS_BYTES => {}
                     _ => return Err(malformed("a piece lies outside its extents")),
                 }
             }
@@ -46,7 +47,7 @@ impl Directory {
                 return Err(malformed("a shard was placed by another transaction"));
             }
             let repeated = new.insert(extent.id, (extent.len, true)).is_some();
-            if repeated || self.extents.get(extent.id).is_some() {
+            if repeated || extent.id == ExtentId::ZEROS || self.extents.get(extent.id).is_some() {
                 return Err(malformed("an extent's id is in use"));
             }
         }

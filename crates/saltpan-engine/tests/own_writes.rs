@@ -78,6 +78,7 @@ async fn write(engine: &Engine) -> Transaction {
         item_bytes: 1,
         scratch: false,
         attrs: String::new(),
+        fill: Default::default(),
     };
     engine.catalog(&user, CatalogChange::Create { spec, mode: 0o600 }).await.unwrap();
     let array = engine.array("field").await.unwrap().id;

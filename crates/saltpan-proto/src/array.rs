@@ -8,6 +8,7 @@ const MAX_NAME_BYTES: usize = 512;
 const MAX_AXES: usize = 32;
 const MAX_ATTRS_BYTES: usize = 1 << 20;
 const MAX_DTYPE_BYTES: usize = 4096;
+const MAX_FILL_BYTES: u64 = 4096;
 /// Leaves room to add offsets and lengths without overflow.
 const MAX_ARRAY_BYTES: u64 = 1 << 60;
 
@@ -77,6 +78,45 @@ pub struct ArraySpec {
     pub scratch: bool,
     /// A JSON object. The pool does not interpret it.
     pub attrs: String,
+    /// What an element holds until it is written.
+    pub fill: Fill,
+}
+
+/// An element's bytes, without the zeros at their end. So the default stands for all zeros.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Vec<u8>")]
+pub struct Fill(Vec<u8>);
+
+impl From<Vec<u8>> for Fill {
+    fn from(mut element: Vec<u8>) -> Self {
+        element.truncate(element.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
+        Self(element)
+    }
+}
+
+impl Fill {
+    /// Whether every byte of the element is zero.
+    pub fn is_zeros(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The element's first bytes. The others are zeros.
+    pub fn leading_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// Fills `out` with elements of `item_bytes`, from byte `offset` of an endless row of them.
+    pub fn paint(&self, item_bytes: u64, offset: u64, out: &mut [u8]) {
+        let mut done = item_bytes.min(out.len() as u64) as usize;
+        for (byte, at) in out[..done].iter_mut().zip(offset..) {
+            *byte = self.0.get((at % item_bytes) as usize).copied().unwrap_or(0);
+        }
+        while done < out.len() {
+            let more = done.min(out.len() - done);
+            out.copy_within(..more, done);
+            done += more;
+        }
+    }
 }
 
 impl ArraySpec {
@@ -96,6 +136,8 @@ impl ArraySpec {
             "its dtype must have a name and a size".into()
         } else if bytes.is_none_or(|bytes| bytes > MAX_ARRAY_BYTES) {
             format!("shape {:?} is too large: an array has at most 1 EiB", self.shape)
+        } else if self.fill.0.len() as u64 > self.item_bytes.min(MAX_FILL_BYTES) {
+            "its fill value must be one element, of at most 4 KiB".into()
         } else if self.attrs.len() > MAX_ATTRS_BYTES {
             "its attributes are over 1 MiB; store large values as arrays".into()
         } else {
@@ -163,7 +205,7 @@ pub struct SnapshotInfo {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum CatalogChange {
-    /// Makes an array of zeros, owned by the caller.
+    /// Makes an array that holds only its fill value, owned by the caller.
     Create { spec: ArraySpec, mode: u16 },
     /// Deletes an array. Readers that have it open keep their version.
     Delete { name: String },

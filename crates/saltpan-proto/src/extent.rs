@@ -153,8 +153,8 @@ impl Extent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum Source {
-    /// Zeros, which take no flash.
-    Zeros,
+    /// Nowhere: they read as the array's fill value, which is zeros unless it has another.
+    Hole,
     /// An extent's bytes from `offset` on.
     Extent { id: ExtentId, offset: u64 },
 }
@@ -168,7 +168,25 @@ pub struct Piece {
     pub source: Source,
 }
 
+impl ExtentId {
+    /// Stands for [`ZEROS_BYTES`](Self::ZEROS_BYTES) of zeros, and has no record and no shards.
+    /// Zeros that are written to an array with another fill value are mapped to it.
+    pub const ZEROS: Self = Self(u128::MAX);
+    /// The length of [`ZEROS`](Self::ZEROS).
+    pub const ZEROS_BYTES: u64 = 1 << 31;
+}
+
 impl Piece {
+    /// The pieces that map `bytes` to [`ExtentId::ZEROS`]. Neighbours continue each other there,
+    /// so the directory can join them.
+    pub fn zeros(bytes: Range<u64>) -> impl Iterator<Item = Self> {
+        let step = ExtentId::ZEROS_BYTES;
+        (bytes.start / step..bytes.end.div_ceil(step)).filter_map(move |number| {
+            let source = Source::Extent { id: ExtentId::ZEROS, offset: 0 };
+            Self { bytes: number * step..(number + 1) * step, source }.clip(&bytes)
+        })
+    }
+
     /// The part of this piece within `bytes`, if any.
     pub fn clip(&self, bytes: &Range<u64>) -> Option<Self> {
         let clipped = self.bytes.start.max(bytes.start)..self.bytes.end.min(bytes.end);
@@ -176,7 +194,7 @@ impl Piece {
             return None;
         }
         let source = match self.source {
-            Source::Zeros => Source::Zeros,
+            Source::Hole => Source::Hole,
             Source::Extent { id, offset } => {
                 Source::Extent { id, offset: offset + (clipped.start - self.bytes.start) }
             }

@@ -14,7 +14,9 @@ mod size;
 pub mod status;
 mod transaction;
 
-pub use array::{Access, ArrayInfo, ArraySpec, CatalogChange, SnapshotInfo, User, check_name};
+pub use array::{
+    Access, ArrayInfo, ArraySpec, CatalogChange, Fill, SnapshotInfo, User, check_name,
+};
 pub use error::{Error, Result};
 pub use extent::{Extent, Holder, Layout, Piece, ShardKey, ShardName, Source};
 pub use ids::{ArrayId, ExtentId, Life, NodeId, PoolId, TxnId, Version};

@@ -14,7 +14,7 @@ pub enum Intent {
     Write(Index),
     /// Read and write.
     Update(Index),
-    /// Add this many rows along axis 0, zeros until written. The commit picks their place.
+    /// Add this many rows along axis 0, unwritten at first. The commit picks their place.
     Append(u64),
 }
 

@@ -57,6 +57,7 @@ impl Array {
             item_bytes: item_bytes as u64,
             scratch: self == Self::Scratch,
             attrs: "{}".into(),
+            fill: Default::default(),
         }
     }
 }

@@ -316,8 +316,15 @@ fn open(intent: &Intent) -> Opened {
         unimplemented!("appends are tested against real nodes")
     };
     let (name, dtype, attrs) = ("field".into(), "u1".into(), String::new());
-    let spec =
-        ArraySpec { name, shape: vec![1 << 46], dtype, item_bytes: 1, scratch: false, attrs };
+    let spec = ArraySpec {
+        name,
+        shape: vec![1 << 46],
+        dtype,
+        item_bytes: 1,
+        scratch: false,
+        attrs,
+        fill: Default::default(),
+    };
     let (selection, shape) = index.resolve(&spec.shape, 1).unwrap();
     let access = Access { owner: 0, group: 0, mode: 0o666 };
     Opened { array: ArrayInfo { id: ArrayId(1), spec, access }, selection, shape }

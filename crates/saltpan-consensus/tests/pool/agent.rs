@@ -104,6 +104,7 @@ impl Agent {
             item_bytes: 1,
             scratch: false,
             attrs: "x".repeat(padding_bytes),
+            fill: Default::default(),
         };
         let change = CatalogChange::Create { spec, mode: 0o644 };
         let command = Command::Catalog { txn, user: operator(), change, fresh_id: ArrayId(number) };

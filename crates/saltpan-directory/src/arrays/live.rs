@@ -75,7 +75,7 @@ pub(crate) struct Window {
     pub commits: u32,
 }
 
-/// Disjoint segments. Bytes in none of them are zeros.
+/// Disjoint segments. Bytes in none of them hold the fill value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LiveMap {
     segments: Leaves<Segment>,

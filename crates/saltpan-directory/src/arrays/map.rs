@@ -57,7 +57,7 @@ impl VersionedMap {
             self.last_death = edit.version;
         }
         match piece.source {
-            Source::Zeros => self.note_zeroed(piece.bytes.clone(), edit.version),
+            Source::Hole => self.note_zeroed(piece.bytes.clone(), edit.version),
             Source::Extent { id, offset } => {
                 edit.extents.refer(id, edit.array, &piece.bytes);
                 self.live.insert(Segment {

@@ -99,6 +99,7 @@ pub(crate) fn begin_spill(node: &Arc<Node>, bytes: u64) -> Result<Transaction> {
         item_bytes: 1,
         scratch: true,
         attrs: String::new(),
+        fill: Default::default(),
     };
     spec.check()?;
     let array = ArrayInfo { id: ArrayId(0), spec, access: Access { owner: 0, group: 0, mode: 0 } };

@@ -161,12 +161,18 @@ async fn give_up(
 
 fn record(txn: &Transaction) -> Result<Commit> {
     let writes: Vec<_> = (txn.ranges.iter().filter(|range| range.intent.writes()))
-        .map(|range| ArrayWrite {
-            array: range.opened.array.id,
-            appended_rows: if let Intent::Append(rows) = range.intent { Some(rows) } else { None },
-            pieces: range.draft.pieces(&range.opened.selection),
+        .map(|range| {
+            Ok(ArrayWrite {
+                array: range.opened.array.id,
+                appended_rows: if let Intent::Append(rows) = range.intent {
+                    Some(rows)
+                } else {
+                    None
+                },
+                pieces: range.draft.pieces(&range.opened)?,
+            })
         })
-        .collect();
+        .collect::<Result<_>>()?;
     let named: BTreeSet<_> = (writes.iter().flat_map(|write| &write.pieces))
         .filter_map(
             |piece| if let Source::Extent { id, .. } = piece.source { Some(id) } else { None },

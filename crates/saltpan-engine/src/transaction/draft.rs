@@ -7,11 +7,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 use saltpan_codec::Grain;
-use saltpan_proto::{BLOCK_BYTES, Opened, PAGE_BYTES, Piece, Result, Selection, Source};
+use saltpan_proto::{BLOCK_BYTES, Error, Opened, PAGE_BYTES, Piece, Result, Source};
 
 use super::fresh::Fresh;
 use super::outgoing::Outgoing;
 use crate::shards::{Compressed, Compressor, Protection};
+
+/// Zeros over another fill value cost an entry of the map for each 2 GiB, so they have a bound.
+const MAX_MAPPED_ZEROS_BYTES: u64 = 1 << 47;
 
 /// Where written bytes are.
 #[derive(Clone, PartialEq, Eq)]
@@ -181,13 +184,20 @@ impl Draft {
     }
 
     /// Everything written, by array offset.
-    pub fn pieces(&self, selection: &Selection) -> Vec<Piece> {
+    pub fn pieces(&self, Opened { array, selection, .. }: &Opened) -> Result<Vec<Piece>> {
+        let mut zeros_left = MAX_MAPPED_ZEROS_BYTES;
         let mut pieces = Vec::new();
         for (packed, written) in self.written.lock().iter() {
             let mut next = packed.start;
             for bytes in selection.runs_of(packed.clone()) {
                 let source = match written {
-                    Written::Zeros => Source::Zeros,
+                    Written::Zeros if array.spec.fill.is_zeros() => Source::Hole,
+                    Written::Zeros => {
+                        let left = zeros_left.checked_sub(bytes.end - bytes.start);
+                        zeros_left = left.ok_or_else(|| too_many_zeros(&array.spec.name))?;
+                        pieces.extend(Piece::zeros(bytes));
+                        continue;
+                    }
                     Written::In { extent, shift } => {
                         Source::Extent { id: extent.id(), offset: next.wrapping_add_signed(*shift) }
                     }
@@ -196,8 +206,14 @@ impl Draft {
                 pieces.push(Piece { bytes, source });
             }
         }
-        pieces
+        Ok(pieces)
     }
+}
+
+fn too_many_zeros(array: &str) -> Error {
+    Error::Refused(format!(
+        "it writes over 128 TiB of zeros to {array:?}, which has another fill value; declare less"
+    ))
 }
 
 /// Shorter runs of zeros cost less on flash than as entries of the map.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{Answer, MapPage, Query};
-use saltpan_proto::{ArrayId, Result, Source, Version};
+use saltpan_proto::{ArrayId, ExtentId, Result, Source, Version};
 
 use crate::node::{Node, unexpected};
 use crate::shards::{KEEP_TRYING_FOR, Location};
@@ -191,10 +191,12 @@ impl ArrayMap {
     }
 }
 
-/// A slice of a map. Bytes that it covers and that are in no entry are zeros.
+/// A slice of a map. Bytes that it covers, and does not list, hold the array's fill value.
 pub(crate) struct Page {
     pub covers: Range<u64>,
     entries: Vec<Entry>,
+    /// Zeros that were written to an array with another fill value, ascending.
+    zeros: Vec<Range<u64>>,
 }
 
 /// A run of an array's bytes that lies in an extent.
@@ -209,15 +211,20 @@ impl Page {
     fn of(page: MapPage) -> Option<Self> {
         let locations: BTreeMap<_, _> =
             page.extents.into_iter().map(|extent| (extent.id, Location::new(extent))).collect();
+        let mut zeros = Vec::new();
         let entries = page.pieces.into_iter().filter_map(|piece| match piece.source {
-            Source::Zeros => None,
+            Source::Hole => None,
+            Source::Extent { id: ExtentId::ZEROS, .. } => {
+                zeros.push(piece.bytes);
+                None
+            }
             Source::Extent { id, offset } => Some(locations.get(&id).map(|location| Entry {
                 bytes: piece.bytes,
                 location: location.clone(),
                 offset,
             })),
         });
-        Some(Self { covers: page.covers, entries: entries.collect::<Option<_>>()? })
+        Some(Self { covers: page.covers, entries: entries.collect::<Option<_>>()?, zeros })
     }
 
     /// The entries that share a byte with `bytes`.
@@ -226,7 +233,14 @@ impl Page {
         self.entries[first..].iter().take_while(move |entry| entry.bytes.start < bytes.end)
     }
 
+    /// The written zeros within `bytes`, clipped to them.
+    pub fn zeros_in(&self, bytes: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        let first = self.zeros.partition_point(|zeros| zeros.end <= bytes.start);
+        let clip = move |zeros: &Range<u64>| zeros.start.max(bytes.start)..zeros.end.min(bytes.end);
+        self.zeros[first..].iter().map(clip).take_while(|zeros| !zeros.is_empty())
+    }
+
     fn weight(&self) -> usize {
-        self.entries.len() + 1
+        self.entries.len() + self.zeros.len() + 1
     }
 }

@@ -1,4 +1,5 @@
-//! A plan names immutable bytes: these parts of these extents, and zeros between them.
+//! A plan names immutable bytes: these parts of these extents, these runs of the array's fill value,
+//! and zeros between them.
 //!
 //! That makes its key a name for the bytes themselves. A cache that goes by it is never stale, and
 //! needs no invalidation.
@@ -7,6 +8,7 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::sync::Arc;
 
+use rangemap::RangeSet;
 use saltpan_proto::{ExtentId, NodeId, Opened, Result, Version};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -26,6 +28,8 @@ pub struct Plan {
     pub(super) packed: Range<u64>,
     /// Ascending.
     pub(super) parts: Vec<Part>,
+    /// The packed offsets that were never written. Empty if the fill value is zeros.
+    unwritten: RangeSet<u64>,
 }
 
 #[derive(Clone)]
@@ -75,7 +79,7 @@ impl Origin {
 
 impl Plan {
     pub(super) fn new(node: NodeId, range: Arc<Opened>, packed: Range<u64>) -> Self {
-        Self { node, range, packed, parts: Vec::new() }
+        Self { node, range, packed, parts: Vec::new(), unwritten: RangeSet::new() }
     }
 
     /// Equal keys mean equal bytes, on any node and for ever. A block that a transaction wrote has
@@ -92,7 +96,22 @@ impl Plan {
                 (&self.range.selection, part.packed.start).hash(&mut hasher);
             }
         }
+        let spec = &self.range.array.spec;
+        for run in self.unwritten.iter() {
+            (run.start - self.packed.start, run.end - self.packed.start).hash(&mut hasher);
+            (&spec.fill, spec.item_bytes, run.start % spec.item_bytes).hash(&mut hasher);
+        }
         hasher.digest128()
+    }
+
+    /// Puts the fill value where it belongs in `out`, which is as long as the plan.
+    pub(super) fn paint_unwritten(&self, out: &mut [u8]) {
+        let spec = &self.range.array.spec;
+        for run in self.unwritten.iter() {
+            let place =
+                (run.start - self.packed.start) as usize..(run.end - self.packed.start) as usize;
+            spec.fill.paint(spec.item_bytes, run.start, &mut out[place]);
+        }
     }
 
     /// How many bytes it stands for.
@@ -107,7 +126,7 @@ impl Plan {
 
     /// Whether all of them are zeros that need no reading.
     pub fn is_zeros(&self) -> bool {
-        self.parts.is_empty()
+        self.parts.is_empty() && self.unwritten.is_empty()
     }
 
     /// A node that holds the first of its bytes, if those are committed. All readers get the same.
@@ -137,8 +156,12 @@ impl Plan {
         })
     }
 
-    /// None for bytes that are strided, or in so many parts that a cache should not keep the list.
+    /// None for bytes that are strided, hold a fill value, or are in so many parts that a cache
+    /// should not keep the list.
     pub fn outline(&self) -> Option<Outline> {
+        if !self.unwritten.is_empty() {
+            return None;
+        }
         let start = self.packed.start;
         let run = |part: &Part| {
             let bytes = part.packed.start - start..part.packed.end - start;
@@ -169,13 +192,23 @@ impl Plan {
     ) -> Result<()> {
         let range = self.range.clone();
         let selection = &range.selection;
+        if !range.array.spec.fill.is_zeros() && !packed.is_empty() {
+            self.unwritten.insert(packed.clone());
+        }
         let mut next = packed.start;
         while next < packed.end {
             let span = selection.span_of(next..packed.end);
             let page = map.page(node, version, span.start..selection.span().end).await?;
+            let planned = |bytes: Range<u64>| {
+                let picked = selection.packed_within(bytes);
+                picked.start.max(next)..picked.end.min(packed.end)
+            };
+            for zeros in page.zeros_in(span.clone()) {
+                self.mark_written(planned(zeros));
+            }
             for entry in page.entries_in(span) {
-                let picked = selection.packed_within(entry.bytes.clone());
-                let packed = picked.start.max(next)..picked.end.min(packed.end);
+                let packed = planned(entry.bytes.clone());
+                self.mark_written(packed.clone());
                 let shift = entry.offset as i64 - entry.bytes.start as i64;
                 self.push(Part {
                     packed,
@@ -188,6 +221,12 @@ impl Plan {
         }
         node.lookups.add(1);
         Ok(())
+    }
+
+    fn mark_written(&mut self, packed: Range<u64>) {
+        if !packed.is_empty() {
+            self.unwritten.remove(packed);
+        }
     }
 
     /// Keeps parts in their simplest form, so that the same bytes get the same key.

@@ -45,6 +45,7 @@ pub(super) async fn read(
         push_windows(plan, part, &mut windows);
     }
     out[filled..].fill(0);
+    plan.paint_unwritten(out);
 
     let (mut untried, mut fetches, mut fetching_bytes) =
         (windows.iter(), FuturesUnordered::new(), 0);

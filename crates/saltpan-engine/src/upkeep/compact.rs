@@ -21,8 +21,8 @@ use crate::shards::{
 
 const FETCHED_AT_ONCE: usize = 16;
 
-/// Some bytes of the array, and where the first of them lies now.
-type Run = (Range<u64>, Arc<Location>, u64);
+/// Some bytes of the array, and where the first of them lies now. Written zeros lie nowhere.
+type Run = (Range<u64>, Option<Arc<Location>>, u64);
 
 pub(super) async fn compact(
     node: &Arc<Node>,
@@ -83,10 +83,12 @@ async fn written_runs(
         for entry in page.entries_in(next..window.end) {
             let bytes = entry.bytes.start.max(next)..entry.bytes.end.min(window.end);
             let offset = entry.offset + (bytes.start - entry.bytes.start);
-            runs.push((bytes, entry.location.clone(), offset));
+            runs.push((bytes, Some(entry.location.clone()), offset));
         }
+        runs.extend(page.zeros_in(next..window.end).map(|bytes| (bytes, None, 0)));
         next = page.covers.end;
     }
+    runs.sort_by_key(|(bytes, ..)| bytes.start);
     Ok(runs)
 }
 
@@ -113,7 +115,7 @@ fn batches(runs: &[Run]) -> Vec<Batch> {
     let (mut placed, mut next) = (Vec::new(), 0);
     for (bytes, location, offset) in runs {
         let len = bytes.end - bytes.start;
-        placed.push((location, *offset..offset + len, next));
+        placed.extend(location.iter().map(|location| (location, *offset..offset + len, next)));
         next += len as usize;
     }
     placed.sort_by_key(|(location, source, _)| (location.id(), source.start));
@@ -143,6 +145,7 @@ async fn pack(node: &Arc<Node>, runs: &[Run], len: u64) -> Result<Buffer> {
     });
     let mut fetches = fetches.buffered(FETCHED_AT_ONCE);
     let mut packed = Buffer::new(len as usize);
+    packed.fill(0);
     while let Some((fetched, batch)) = fetches.next().await {
         let fetched = fetched.and_then(Fetched::into_bytes);
         let span = fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?;

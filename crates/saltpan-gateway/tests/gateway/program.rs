@@ -141,6 +141,7 @@ impl Program {
             item_bytes: 1,
             scratch: false,
             attrs: "{}".into(),
+            fill: Default::default(),
         };
         self.change(CatalogChange::Create { spec, mode }).expect("created");
         match self.call(Call::Array { name: name.into() }) {

@@ -90,7 +90,7 @@ pub struct MapPage {
     /// The bytes that it speaks for: never empty, and starting where the question did. Outside
     /// them it says nothing.
     pub covers: Range<u64>,
-    /// Ascending, and clipped to `covers`. Bytes in no piece are zeros.
+    /// Ascending, and clipped to `covers`. Bytes in no piece hold the fill value.
     pub pieces: Vec<Piece>,
     /// The descriptor of every extent that `pieces` name.
     pub extents: Vec<Extent>,
