@@ -1,0 +1,41 @@
+//! The attacks, grouped by what they try to use up.
+
+mod catalog;
+mod data;
+mod locks;
+mod random;
+mod socket;
+mod trespass;
+
+use crate::attacker::Attack;
+
+pub const ALL: &[(&str, Attack)] = &[
+    ("crafted-strides", locks::crafted_strides),
+    ("many-ranges", locks::many_ranges),
+    ("open-transactions", locks::open_transactions),
+    ("lock-waiters", locks::lock_waiters),
+    ("deadlock-chains", locks::deadlock_chains),
+    ("change-waiters", locks::change_waiters),
+    ("tickets", catalog::tickets),
+    ("large-changes", catalog::large_changes),
+    ("array-flood", catalog::array_flood),
+    ("queries", catalog::queries),
+    ("loads", data::loads),
+    ("borrows", data::borrows),
+    ("strided-reads", data::strided_reads),
+    ("tiny-stores", data::tiny_stores),
+    ("open-stores", data::open_stores),
+    ("clears", data::clears),
+    ("spills", data::spills),
+    ("small-commits", data::small_commits),
+    ("pins", data::pins),
+    ("connections", socket::connections),
+    ("reconnects", socket::reconnects),
+    ("half-frames", socket::half_frames),
+    ("unread-answers", socket::unread_answers),
+    ("chatter", socket::chatter),
+    ("outcomes", trespass::outcomes),
+    ("forbidden", trespass::forbidden),
+    ("secrets", trespass::secrets),
+    ("random", random::random),
+];

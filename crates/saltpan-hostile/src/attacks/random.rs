@@ -1,0 +1,103 @@
+//! Well-formed calls in any order, with the numbers at which arithmetic overflows.
+
+use saltpan_proto::local::{Call, Handle, Hints, ToNode};
+use saltpan_proto::{ArrayId, ArraySpec, Axis, Index, Intent, Life, NodeId, TxnId, Version};
+
+use crate::attacker::Attacker;
+use crate::calls::{self, Begin};
+use crate::connection::{Attempt, fresh};
+use crate::dice::Dice;
+
+pub fn random(attacker: &mut Attacker) -> Attempt {
+    let victims = [attacker.victims("pieces")?, attacker.victims("node-0/rows")?];
+    attacker.in_parallel(8, |attacker, node| {
+        let mut arrays = victims.to_vec();
+        for _ in 0..8 {
+            let name = attacker.name();
+            arrays.extend(node.create(spec(&mut attacker.dice, &name)).ok());
+        }
+        node.fill_slot(0, &attacker.dice.noise(4096))?;
+        let mut open = vec![fresh()];
+        for _ in 0..2000 {
+            let (txn, dice) = (attacker.dice.pick(&open), &mut attacker.dice);
+            match dice.below(16) {
+                0 => node.forget(open.swap_remove(0)).map(|()| open.push(fresh()))?,
+                1 => node.tell(&calls::want(dice.extreme(), dice.extreme(), dice.extreme()))?,
+                2 => node.tell(&ToNode::GiveBack { slots: vec![dice.below(64) as u32] })?,
+                3..=6 => {
+                    let txn = fresh();
+                    if node.call(begin(dice, txn, &arrays))?.is_ok() {
+                        open.push(txn);
+                    }
+                }
+                _ => node.flood(64, call(dice, txn, &arrays))?,
+            }
+            if open.len() > 6 {
+                node.forget(open.remove(0))?;
+            }
+        }
+        Ok(())
+    })
+}
+
+fn spec(dice: &mut Dice, name: &str) -> ArraySpec {
+    let shape: Vec<_> = (0..dice.pick(&[0, 1, 1, 2, 2, 3, 32])).map(|_| dice.extreme()).collect();
+    let item_bytes = if dice.one_in(4) { dice.extreme() } else { 1 };
+    ArraySpec { item_bytes, scratch: dice.one_in(3), ..calls::spec(name, &shape) }
+}
+
+fn index(dice: &mut Dice) -> Index {
+    let axis = |dice: &mut Dice| {
+        let mut end = || dice.one_in(2).then(|| dice.extreme().cast_signed());
+        let (start, stop) = (end(), end());
+        match dice.below(4) {
+            0 => Axis::At(dice.extreme().cast_signed()),
+            1 => Axis::Slice { start, stop, step: dice.extreme() },
+            _ => Axis::Slice { start, stop, step: 1 + dice.below(2) },
+        }
+    };
+    Index((0..dice.below(3)).map(|_| axis(dice)).collect())
+}
+
+fn begin(dice: &mut Dice, txn: Handle, arrays: &[ArrayId]) -> Call {
+    if dice.one_in(8) {
+        return calls::spill(txn, dice.extreme());
+    }
+    let range = |dice: &mut Dice| {
+        let intent = match dice.below(4) {
+            0 => Intent::Append(dice.extreme()),
+            _ => dice.pick(&[Intent::Read, Intent::Write, Intent::Update])(index(dice)),
+        };
+        (dice.pick(arrays), intent)
+    };
+    let begin = Begin {
+        at: dice.one_in(8).then(|| Version(dice.extreme())),
+        timeout_ms: Some(dice.below(3)),
+        thread: Some(dice.extreme()),
+        hints: Hints { sweeps: dice.extreme() as u32, random: dice.one_in(2) },
+    };
+    begin.call(txn, (0..dice.pick(&[0, 1, 1, 1, 2, 3])).map(|_| range(dice)).collect())
+}
+
+fn call(dice: &mut Dice, txn: Handle, arrays: &[ArrayId]) -> Call {
+    let range = calls::range(txn, dice.pick(&[0, 0, 0, 1, 2, u64::MAX]));
+    let slot = if dice.one_in(8) { dice.extreme() as u32 } else { 0 };
+    let run = |dice: &mut Dice| {
+        let start = dice.extreme();
+        let len = if dice.one_in(4) { dice.extreme() } else { dice.below(4096) };
+        start..start.wrapping_add(len)
+    };
+    match dice.below(12) {
+        0 | 1 => calls::borrow(range, dice.extreme(), dice.one_in(2)),
+        2 | 3 => calls::load(range, run(dice), slot),
+        4..=6 => calls::store(range, (0..dice.below(3)).map(|_| run(dice)), slot),
+        7 => calls::clear(range),
+        8 => calls::commit(txn),
+        9 => dice.pick(&[Call::Abort { txn }, Call::Account]),
+        10 => calls::wait(dice.pick(arrays), index(dice), dice.extreme(), Some(dice.below(50))),
+        _ => {
+            let (node, life) = (NodeId(dice.extreme() as u32), Life(dice.extreme()));
+            Call::Outcome { id: TxnId { node, life, sequence: dice.extreme() } }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Attempts on the victim's transactions, arrays and private bytes.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use rustix::fs::{SeekFrom, seek};
+use saltpan_proto::local::{Call, Handle, Reply, ToNode};
+use saltpan_proto::{ArrayId, BLOCK_BYTES, CatalogChange, Intent, Life, NodeId, TxnId, Version};
+
+use crate::attacker::Attacker;
+use crate::calls::{self, Begin, every, index, range, whole};
+use crate::connection::{Attempt, Connection, Stopped, fresh};
+use crate::report::{note, violation};
+
+/// What the victim's private arrays are filled with.
+const SECRET: &[u8] = b"<private bytes!>";
+
+/// Asks for the outcomes of the victim's open transactions, which would refuse them, while the
+/// node is too busy to find out whose they are.
+pub fn outcomes(attacker: &mut Attacker) -> Attempt {
+    let (kind, window) = (attacker.dice.below(4), attacker.dice.size(64, 2048));
+    note(&format!("kind {kind}, {window} at a time"));
+    attacker.in_parallel(64, |attacker, node| {
+        loop {
+            let mut known = vec![node.ticket()?];
+            if let Ok(Reply::Status(status)) = node.call(Call::Status)? {
+                known.extend(status.directory.iter().flat_map(|d| &d.locks).map(|lock| lock.txn));
+            }
+            for _ in 0..4 * window {
+                let (id, dice) = (attacker.dice.pick(&known), &mut attacker.dice);
+                let id = match kind {
+                    0 | 1 => id,
+                    2 => TxnId { sequence: (id.sequence + dice.below(400)).max(201) - 200, ..id },
+                    _ => TxnId {
+                        node: dice.pick(&[id.node, NodeId(9999)]),
+                        life: Life(dice.below(2 * id.life.0 + 2)),
+                        sequence: dice.below(1 << 40),
+                    },
+                };
+                node.flood(window, Call::Outcome { id })?;
+            }
+        }
+    })
+}
+
+/// Calls that only the victim or an operator may make.
+pub fn forbidden(attacker: &mut Attacker) -> Attempt {
+    let rows = attacker.victims("node-0/rows")?;
+    let uid = rustix::process::getuid().as_raw();
+    attacker.in_parallel(32, |attacker, node| {
+        loop {
+            let name = attacker.dice.pick(&["victim/secret", "victim/node-0/rows"]).to_owned();
+            let intent = [Intent::Write(whole()), Intent::Update(whole()), Intent::Append(1)];
+            let kind = attacker.dice.below(9);
+            let answer = match kind {
+                0 => node.call(Call::Drain { node: NodeId(0) }),
+                1 => node.call(Call::Undrain { node: NodeId(0) }),
+                2 => node.call(calls::begin(fresh(), vec![(rows, attacker.dice.pick(&intent))])),
+                3 => node.change(CatalogChange::SetQuota { uid, bytes: None }),
+                4 => node.change(CatalogChange::Delete { name }),
+                5 => node.change(CatalogChange::Rename { names: vec![(name, attacker.name())] }),
+                6 => node.change(CatalogChange::DeleteSnapshot { name: "victim/kept".into() }),
+                7 => {
+                    let attrs = calls::attrs(fresh(), 0);
+                    node.change(CatalogChange::SetAttrs { name, attrs, replacing: None })
+                }
+                _ => {
+                    let mode = Some(0o666);
+                    node.change(CatalogChange::SetAccess { name, owner: None, group: None, mode })
+                }
+            };
+            if answer?.is_ok() {
+                violation("private", &format!("forbidden call {kind} succeeded"));
+            }
+        }
+    })
+}
+
+/// Looks for the victim's private bytes at every version that it can name, in write-only ranges, in
+/// temporaries, and in all the memory that the node shares with it.
+pub fn secrets(attacker: &mut Attacker) -> Attempt {
+    let public = attacker.victims("pieces")?;
+    attacker.in_parallel(4, |attacker, node| {
+        let mut early = attacker.connect()?;
+        let mut versions = Vec::new();
+        for _ in 0..50 {
+            let Reply::Begun { version, .. } =
+                node.call(calls::begin(fresh(), vec![(public, Intent::Read(whole()))]))??
+            else {
+                return Err(Stopped);
+            };
+            versions.push(version);
+            let arrays = private_arrays(node)?;
+            for &array in &arrays {
+                // A begin that will be refused may pin its version first.
+                early.flood(64, calls::begin(fresh(), vec![(array, Intent::Read(whole()))]))?;
+                let recent = Version(version.0.saturating_sub(attacker.dice.size(1, 2048)));
+                for at in [None, Some(recent), Some(attacker.dice.pick(&versions))] {
+                    let part = attacker.dice.pick(&[whole(), index(&[every(1, 1)])]);
+                    let kinds = [Intent::Read, Intent::Read, Intent::Write, Intent::Update];
+                    let ranges = vec![(array, attacker.dice.pick(&kinds)(part))];
+                    let (txn, begin) =
+                        (fresh(), Begin { at, timeout_ms: Some(0), ..Begin::default() });
+                    look_into(node, txn, begin.call(txn, ranges), &format!("{array} at {at:?}"))?;
+                }
+            }
+            let txn = fresh();
+            look_into(node, txn, calls::spill(txn, BLOCK_BYTES), "a temporary")?;
+        }
+        Ok(())
+    })
+}
+
+fn private_arrays(node: &mut Connection) -> Attempt<Vec<ArrayId>> {
+    let names = ["secret", "dropbox", "opened-0", "opened-1", "opened-2"];
+    Ok(names.iter().filter_map(|name| node.open_array(&format!("victim/{name}")).ok()).collect())
+}
+
+/// Stores one byte, so that the rest of a reused buffer would show, and reads in both ways.
+fn look_into(node: &mut Connection, txn: Handle, begin: Call, what: &str) -> Attempt {
+    if node.call(begin)?.is_err() {
+        return Ok(());
+    }
+    drop(node.call(calls::store(range(txn, 0), std::iter::once(0..1), 0))?);
+    drop(node.call(calls::load(range(txn, 0), 0..4096, 1))?);
+    let lent = node.call(calls::borrow(range(txn, 0), 0, false))?;
+    let mut found = holds_secret(&node.workspace, 0);
+    if let Ok(Reply::Lent { slot }) = lent {
+        found |= holds_secret(&node.cache, u64::from(slot) * BLOCK_BYTES);
+        node.tell(&ToNode::GiveBack { slots: vec![slot] })?;
+    }
+    if found {
+        violation("private", &format!("read the victim's private bytes, last through {what}"));
+    }
+    node.forget(txn)
+}
+
+/// Searches the first two blocks that have memory, from `offset` on.
+fn holds_secret(memory: &File, mut offset: u64) -> bool {
+    let mut block = vec![0; BLOCK_BYTES as usize];
+    (0..2).any(|_| {
+        let Ok(start) = seek(memory, SeekFrom::Data(offset)) else { return false };
+        offset = start + BLOCK_BYTES;
+        memory.read_exact_at(&mut block, start).is_ok()
+            && block.windows(SECRET.len()).any(|window| window == SECRET)
+    })
+}

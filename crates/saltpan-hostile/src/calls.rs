@@ -1,0 +1,117 @@
+//! Builds the protocol's messages. When one gains a field, this is the file to change.
+
+use std::ops::Range;
+
+use saltpan_proto::local::{Call, Handle, Hints, RangeRef, ToNode};
+use saltpan_proto::{ArrayId, ArraySpec, Axis, CatalogChange, Declared, Index, Intent, Version};
+
+pub type Ranges = Vec<(ArrayId, Intent)>;
+
+/// The options of a begin.
+#[derive(Clone, Copy, Default)]
+pub struct Begin {
+    pub at: Option<Version>,
+    pub timeout_ms: Option<u64>,
+    /// By default each transaction has a thread of its own, so that none is a deadlock.
+    pub thread: Option<u64>,
+    pub hints: Hints,
+}
+
+impl Begin {
+    pub fn call(self, txn: Handle, ranges: Ranges) -> Call {
+        let Self { at, timeout_ms, thread, hints } = self;
+        let ranges = ranges.into_iter().map(|(array, intent)| (Declared { array, intent }, hints));
+        Call::Begin { txn, ranges: ranges.collect(), at, timeout_ms, thread: thread.unwrap_or(txn) }
+    }
+}
+
+pub fn begin(txn: Handle, ranges: Ranges) -> Call {
+    Begin::default().call(txn, ranges)
+}
+
+pub fn spill(txn: Handle, bytes: u64) -> Call {
+    Call::BeginSpill { txn, bytes }
+}
+
+pub fn range(txn: Handle, range: u64) -> RangeRef {
+    RangeRef { txn, range: range as u32 }
+}
+
+pub fn borrow(range: RangeRef, block: u64, ahead: bool) -> Call {
+    Call::Borrow { range, block, ahead }
+}
+
+pub fn load(range: RangeRef, packed: Range<u64>, slot: u32) -> Call {
+    Call::Load { range, packed, slot }
+}
+
+pub fn store(range: RangeRef, runs: impl IntoIterator<Item = Range<u64>>, slot: u32) -> Call {
+    Call::Store { range, packed: runs.into_iter().collect(), slot }
+}
+
+pub fn clear(range: RangeRef) -> Call {
+    Call::Clear { range }
+}
+
+pub fn commit(txn: Handle) -> Call {
+    Call::Commit { txn, within_ms: 10_000 }
+}
+
+pub fn wait(array: ArrayId, index: Index, since: u64, timeout_ms: Option<u64>) -> Call {
+    Call::WaitForChange { array, index, since: Version(since), timeout_ms }
+}
+
+pub fn arrays(prefix: &str) -> Call {
+    Call::Arrays { prefix: prefix.into() }
+}
+
+pub fn snapshots() -> Call {
+    Call::Snapshots
+}
+
+pub fn want(least: u64, flowing: u64, most: u64) -> ToNode {
+    ToNode::Want { least: least as u32, flowing: flowing as u32, most: most as u32 }
+}
+
+/// An array of bytes.
+pub fn spec(name: &str, shape: &[u64]) -> ArraySpec {
+    ArraySpec {
+        name: name.into(),
+        shape: shape.into(),
+        dtype: "|u1".into(),
+        item_bytes: 1,
+        scratch: false,
+        attrs: "{}".into(),
+        fill: Default::default(),
+    }
+}
+
+pub fn create(spec: ArraySpec) -> CatalogChange {
+    CatalogChange::Create { spec, mode: 0o644 }
+}
+
+/// Attributes of about `len` bytes that can be recognized by `tag`.
+pub fn attrs(tag: u64, len: u64) -> String {
+    format!(r#"{{"tag":{tag},"text":"{}"}}"#, "x".repeat(len.saturating_sub(64) as usize))
+}
+
+pub fn at(position: u64) -> Axis {
+    Axis::At(position as i64)
+}
+
+pub fn slice(start: u64, stop: u64, step: u64) -> Axis {
+    Axis::Slice { start: Some(start as i64), stop: Some(stop as i64), step }
+}
+
+/// `[start::step]`
+pub fn every(start: u64, step: u64) -> Axis {
+    Axis::Slice { start: Some(start as i64), stop: None, step }
+}
+
+pub fn index(axes: &[Axis]) -> Index {
+    Index(axes.into())
+}
+
+pub fn whole() -> Index {
+    Index::default()
+}
