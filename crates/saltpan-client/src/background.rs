@@ -1,12 +1,83 @@
 //! The library's own threads, which have no caller to return an error to.
+//!
+//! They do not share the program's descriptor table. If the program closed the userfaultfd, its
+//! views would read as zeros; if it closed the socket, the node would reuse slots that are mapped.
 
+use std::cell::RefCell;
+use std::os::fd::RawFd;
 use std::panic::{self, AssertUnwindSafe};
+use std::sync::mpsc::{self, Sender};
 
+use crate::descriptor::PrivateFd;
+use crate::fork::PerProcess;
 use crate::{Result, system_error};
 
-/// Starts a background thread. It takes none of the program's signals, whose handlers might touch
-/// a view.
-pub(crate) fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> Result<()> {
+type Task = Box<dyn FnOnce() + Send>;
+
+thread_local! {
+    /// On a library thread: the way to the one thread that does share the program's table.
+    static PROXY: RefCell<Option<Sender<Task>>> = const { RefCell::new(None) };
+}
+
+/// Starts a library thread that has only these descriptors, under the same numbers.
+pub(crate) fn spawn(
+    name: &str,
+    descriptors: &[&PrivateFd],
+    body: impl FnOnce() + Send + 'static,
+) -> Result<()> {
+    for descriptor in descriptors {
+        descriptor.get().map_err(|error| system_error("use the library's descriptors", error))?;
+    }
+    let kept = descriptors.iter().map(|descriptor| descriptor.number()).collect();
+    let (proxy, (isolated, wait)) = (proxy()?, mpsc::sync_channel(1));
+    start_thread(name, move || {
+        keep_only(kept);
+        PROXY.set(Some(proxy));
+        let _ = isolated.send(());
+        body();
+    })?;
+    let _ = wait.recv();
+    Ok(())
+}
+
+/// Runs a task on a thread that has the program's descriptor table, and waits for it.
+pub(crate) fn with_program_descriptors(task: impl FnOnce() + Send + 'static) {
+    let Ok(Some(proxy)) = PROXY.try_with(|proxy| proxy.borrow().clone()) else { return task() };
+    let (done, wait) = mpsc::sync_channel(1);
+    let _ = proxy.send(Box::new(move || {
+        task();
+        let _ = done.send(());
+    }));
+    let _ = wait.recv();
+}
+
+fn proxy() -> Result<Sender<Task>> {
+    static OF_PROCESS: PerProcess<Result<Sender<Task>>> = PerProcess::new();
+    let start = || {
+        let (proxy, tasks) = mpsc::channel::<Task>();
+        start_thread("saltpan-proxy", || tasks.into_iter().for_each(|task| task())).map(|()| proxy)
+    };
+    OF_PROCESS.get(|_| true, start).clone()
+}
+
+/// Gives this thread a table of its own. Before Linux 5.9 it goes on sharing the program's.
+fn keep_only(mut kept: Vec<RawFd>) {
+    let close = |first: RawFd, last: RawFd| {
+        // SAFETY: the flag makes the kernel copy the table first, so the program loses nothing.
+        unsafe { libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) }
+    };
+    kept.sort_unstable();
+    let mut last = RawFd::MAX;
+    for number in kept.into_iter().rev().chain([-1]) {
+        if number < last {
+            close(number + 1, last);
+        }
+        last = number - 1;
+    }
+}
+
+/// The thread takes none of the program's signals, whose handlers might touch a view.
+fn start_thread(name: &str, body: impl FnOnce() + Send + 'static) -> Result<()> {
     // SAFETY: a zeroed signal set is valid, and the calls only change this thread's mask.
     let before = unsafe {
         let (mut all, mut before) = (std::mem::zeroed(), std::mem::zeroed());
@@ -16,8 +87,10 @@ pub(crate) fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> Result<
     };
     let spawned = std::thread::Builder::new().name(name.into()).spawn(|| {
         // The program's threads would wait for this one for ever.
-        if panic::catch_unwind(AssertUnwindSafe(body)).is_err() {
-            die("a background thread failed; please report this bug");
+        if let Err(panic) = panic::catch_unwind(AssertUnwindSafe(body)) {
+            let text = panic.downcast_ref::<String>().map(String::as_str);
+            let why = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no reason given");
+            die(&format!("a background thread failed ({why}); please report this bug"));
         }
     });
     // SAFETY: this puts back the mask that the thread had.
@@ -29,8 +102,10 @@ pub(crate) fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> Result<
 /// hold.
 pub(crate) fn complain(problem: &str) {
     let line = format!("saltpan: {problem}\n");
-    // SAFETY: the line is this long.
-    unsafe { libc::write(libc::STDERR_FILENO, line.as_ptr().cast(), line.len()) };
+    with_program_descriptors(move || {
+        // SAFETY: the line is this long.
+        unsafe { libc::write(libc::STDERR_FILENO, line.as_ptr().cast(), line.len()) };
+    });
 }
 
 /// Ends the program with SIGBUS: the last resort when a view could no longer be trusted.

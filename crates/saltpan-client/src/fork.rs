@@ -5,22 +5,33 @@
 //! addresses of views are fenced off (or its next allocation could land there and read as zeros).
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::mem::ManuallyDrop;
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Mutex, MutexGuard, Once};
+use std::sync::atomic::{AtomicPtr, AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard, Once, OnceLock};
 
-use crate::{Error, Result, lock, mapping};
+use crate::descriptor::Registry;
+use crate::mapping::{self, Rights};
+use crate::{Error, Result, lock};
 
-struct Withheld {
-    descriptors: BTreeSet<RawFd>,
-    spans: BTreeMap<usize, usize>,
+/// What a child must not have.
+pub(crate) struct Withheld {
+    pub(crate) descriptors: Registry,
+    /// By the start of a view's addresses: their end, and whether the child may go on reading them.
+    spans: BTreeMap<usize, (usize, InChild)>,
+}
+
+/// What becomes of a view's addresses in a child.
+#[derive(Clone, Copy)]
+pub(crate) enum InChild {
+    Forbidden,
+    /// They are ordinary memory, so the child has a right copy. Its stores would reach nobody.
+    ReadOnly,
 }
 
 static WITHHELD: Mutex<Withheld> =
-    Mutex::new(Withheld { descriptors: BTreeSet::new(), spans: BTreeMap::new() });
+    Mutex::new(Withheld { descriptors: Registry::new(), spans: BTreeMap::new() });
 static GENERATION: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
@@ -32,7 +43,8 @@ pub(crate) fn generation() -> u64 {
     GENERATION.load(Ordering::Relaxed)
 }
 
-fn withheld() -> MutexGuard<'static, Withheld> {
+/// No fork happens while this is held.
+pub(crate) fn withheld() -> MutexGuard<'static, Withheld> {
     static HANDLERS: Once = Once::new();
     HANDLERS.call_once(|| {
         // SAFETY: the handlers are plain functions that last as long as the process.
@@ -52,21 +64,22 @@ extern "C" fn in_parent() {
 extern "C" fn in_child() {
     GENERATION.fetch_add(1, Ordering::Relaxed);
     let Some(mut withheld) = FORKING.take() else { return };
-    for descriptor in std::mem::take(&mut withheld.descriptors) {
-        // SAFETY: its owner is behind a `Parental` or on a thread that the child does not have, so
-        // it is never used or closed again.
-        unsafe { libc::close(descriptor) };
-    }
-    for (start, end) in std::mem::take(&mut withheld.spans) {
-        // SAFETY: these addresses are a view's, which the child must not use. If this fails they
-        // stay unmapped, which faults too.
-        let _ = unsafe { mapping::forbid(start..end) };
+    withheld.descriptors.close_all();
+    for (start, (end, in_child)) in std::mem::take(&mut withheld.spans) {
+        // SAFETY: these addresses are a view's. If forbidding fails they stay unmapped, which faults
+        // too.
+        let _ = unsafe {
+            match in_child {
+                InChild::Forbidden => mapping::forbid(start..end),
+                InChild::ReadOnly => mapping::protect(start..end, Rights::Read),
+            }
+        };
     }
 }
 
 /// Keeps a view's addresses from children, until [`release_span`].
-pub(crate) fn withhold_span(span: Range<usize>) {
-    withheld().spans.insert(span.start, span.end);
+pub(crate) fn withhold_span(span: Range<usize>, in_child: InChild) {
+    withheld().spans.insert(span.start, (span.end, in_child));
 }
 
 /// To be called before the span is unmapped.
@@ -74,37 +87,28 @@ pub(crate) fn release_span(start: usize) {
     withheld().spans.remove(&start);
 }
 
-/// A descriptor that is closed in forked children.
-pub(crate) struct PrivateFd(ManuallyDrop<OwnedFd>);
+/// A static that each process makes for itself, without touching its parent's locks.
+pub(crate) struct PerProcess<T>(AtomicPtr<(u64, OnceLock<T>)>);
 
-impl PrivateFd {
-    /// No fork can come between `open` and the descriptor's being listed.
-    pub(crate) fn open<E>(open: impl FnOnce() -> Result<OwnedFd, E>) -> Result<Self, E> {
-        let mut withheld = withheld();
-        let descriptor = open()?;
-        withheld.descriptors.insert(descriptor.as_raw_fd());
-        Ok(Self(ManuallyDrop::new(descriptor)))
+impl<T: Send + Sync> PerProcess<T> {
+    pub(crate) const fn new() -> Self {
+        Self(AtomicPtr::new(std::ptr::null_mut()))
     }
 
-    /// Takes over a descriptor that does no harm if a child that is forked just now keeps it.
-    pub(crate) fn adopt(descriptor: OwnedFd) -> Self {
-        withheld().descriptors.insert(descriptor.as_raw_fd());
-        Self(ManuallyDrop::new(descriptor))
-    }
-}
-
-impl AsFd for PrivateFd {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
-    }
-}
-
-impl Drop for PrivateFd {
-    fn drop(&mut self) {
-        let mut withheld = withheld();
-        withheld.descriptors.remove(&self.0.as_raw_fd());
-        // SAFETY: this is the field's last use.
-        unsafe { ManuallyDrop::drop(&mut self.0) };
+    /// The value, made anew if it is the parent's or is no longer usable. Old ones are leaked.
+    pub(crate) fn get(&self, is_usable: impl Fn(&T) -> bool, make: impl FnOnce() -> T) -> &T {
+        loop {
+            let current = self.0.load(Ordering::Acquire);
+            // SAFETY: cells are leaked, so one that was published stays valid.
+            if let Some((made_in, value)) = unsafe { current.as_ref() }
+                && *made_in == generation()
+                && value.get().is_none_or(&is_usable)
+            {
+                return value.get_or_init(make);
+            }
+            let fresh = Box::into_raw(Box::new((generation(), OnceLock::new())));
+            let _ = self.0.compare_exchange(current, fresh, Ordering::AcqRel, Ordering::Acquire);
+        }
     }
 }
 

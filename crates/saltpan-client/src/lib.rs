@@ -20,6 +20,7 @@
 mod background;
 mod changes;
 mod copy;
+mod descriptor;
 mod fork;
 mod interrupt;
 mod link;

@@ -2,7 +2,8 @@
 //!
 //! Sending never blocks, so a frozen node cannot hold a caller past its deadline. A caller that
 //! waits reads the socket itself if nobody else is, which saves a thread hand-off on each call. A
-//! background thread reads it at all other times.
+//! background thread reads it at all other times, and does all the work if the program has closed
+//! its own descriptor.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -16,7 +17,7 @@ use rustix::io::Errno;
 use rustix::net::{self, SendFlags, Shutdown};
 use saltpan_proto::local::{Call, Reply, ToNode, ToProgram};
 
-use crate::fork::PrivateFd;
+use crate::descriptor::PrivateFd;
 use crate::interrupt::Patience;
 use crate::memory::{CopyShare, Memory, Want};
 use crate::wire::{self, Inbox};
@@ -49,6 +50,8 @@ struct Outbox {
     unanswered: HashMap<u64, Callback>,
     /// A caller is reading the socket, so the background thread need not wake for it.
     caller_reads: bool,
+    /// The connection is to be shut down after the next attempt to send.
+    closing: bool,
     /// What the background thread does wake for.
     watched: EventFlags,
 }
@@ -63,9 +66,15 @@ impl Link {
         let failed = |error| system_error("watch the node's socket", error);
         let epoll = PrivateFd::open(|| epoll::create(CreateFlags::CLOEXEC)).map_err(failed)?;
         let watched = EventFlags::IN;
-        epoll::add(&epoll, &socket, EventData::new_u64(0), watched).map_err(failed)?;
-        let outbox =
-            Outbox { unsent: Vec::new(), unanswered: HashMap::new(), caller_reads: false, watched };
+        let (watcher, file) = (epoll.get().map_err(failed)?, socket.get().map_err(failed)?);
+        epoll::add(watcher, file, EventData::new_u64(0), watched).map_err(failed)?;
+        let outbox = Outbox {
+            unsent: Vec::new(),
+            unanswered: HashMap::new(),
+            caller_reads: false,
+            closing: false,
+            watched,
+        };
         let link = Arc::new(Self {
             node,
             memory,
@@ -77,8 +86,13 @@ impl Link {
             broken: OnceLock::new(),
         });
         let served = Arc::clone(&link);
-        background::spawn("saltpan-link", move || served.serve())?;
+        background::spawn("saltpan-link", &link.descriptors(), move || served.serve())?;
         Ok(link)
+    }
+
+    /// What a thread needs to use it, and its shared memory.
+    pub(crate) fn descriptors(&self) -> [&PrivateFd; 4] {
+        [&self.socket, &self.epoll, &self.memory.cache, &self.memory.workspace]
     }
 
     /// A number that this connection has not used before, for a call or a transaction.
@@ -144,7 +158,7 @@ impl Link {
                 return Ok(answer);
             }
             let nap = patience.next_nap().inspect_err(|_| self.flush())?;
-            let Ok(mut inbox) = self.inbox.try_lock() else {
+            let (Ok(_), Ok(mut inbox)) = (self.socket.get(), self.inbox.try_lock()) else {
                 self.flush();
                 match answers.recv_timeout(nap) {
                     Ok(answer) => return Ok(answer),
@@ -178,8 +192,9 @@ impl Link {
 
     /// Hangs up, after which the node may reuse every slot that it lent.
     pub(crate) fn close(&self) {
-        self.flush();
-        let _ = net::shutdown(&self.socket, Shutdown::Both);
+        let mut outbox = lock(&self.outbox);
+        outbox.closing = true;
+        self.send_unsent(&mut outbox);
     }
 
     /// Announces a copy call that could keep `most` slots busy.
@@ -203,9 +218,9 @@ impl Link {
     }
 
     fn send_unsent(&self, outbox: &mut Outbox) {
+        let Ok(socket) = self.socket.get() else { return };
         while !outbox.unsent.is_empty() {
-            match net::send(&self.socket, &outbox.unsent, SendFlags::DONTWAIT | SendFlags::NOSIGNAL)
-            {
+            match net::send(socket, &outbox.unsent, SendFlags::DONTWAIT | SendFlags::NOSIGNAL) {
                 Ok(sent) => drop(outbox.unsent.drain(..sent)),
                 Err(Errno::INTR) => {}
                 Err(Errno::AGAIN | Errno::NOBUFS | Errno::NOMEM) => break,
@@ -213,11 +228,15 @@ impl Link {
                 Err(_) => outbox.unsent.clear(),
             }
         }
+        if outbox.closing {
+            let _ = net::shutdown(socket, Shutdown::Both);
+        }
         let mut wanted = EventFlags::empty();
         wanted.set(EventFlags::IN, !outbox.caller_reads);
         wanted.set(EventFlags::OUT, !outbox.unsent.is_empty());
         if wanted != outbox.watched
-            && epoll::modify(&self.epoll, &self.socket, EventData::new_u64(0), wanted).is_ok()
+            && let Ok(epoll) = self.epoll.get()
+            && epoll::modify(epoll, socket, EventData::new_u64(0), wanted).is_ok()
         {
             outbox.watched = wanted;
         }
@@ -239,8 +258,8 @@ impl Link {
                 self.memory.tidy(&|want| self.ask_for_room(want));
             }
             events.clear();
-            let _ =
-                epoll::wait(&self.epoll, rustix::buffer::spare_capacity(&mut events), Some(&nap));
+            let room = rustix::buffer::spare_capacity(&mut events);
+            let _ = self.epoll.get().and_then(|epoll| epoll::wait(epoll, room, Some(&nap)));
         }
     }
 

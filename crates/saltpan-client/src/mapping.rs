@@ -1,4 +1,7 @@
 //! The system calls that change the page tables, on ranges of addresses.
+//!
+//! They bypass the C library, where MPI libraries watch for memory that goes away. So whoever takes
+//! pages from a view, or the right to write them, must [`announce_unmapped`].
 
 use std::ffi::c_void;
 use std::mem::ManuallyDrop;
@@ -92,6 +95,18 @@ impl Drop for Mapping {
         // SAFETY: the addresses are ours, and whoever lent them out has outlived the borrowers.
         let _ = unsafe { mm::munmap(pointer(self.0.start), self.0.len()) };
     }
+}
+
+/// Tells the registration caches of UCX, libfabric and Open MPI that some addresses no longer have
+/// the pages that they had. Otherwise a network card would go on using those.
+///
+/// They all hook the C library's `madvise`, and take `MADV_DONTNEED` to mean that. The address is
+/// one byte early, so the kernel turns the call down and nothing is dropped.
+pub(crate) fn announce_unmapped(addresses: Range<usize>) {
+    // SAFETY: with an address that is not aligned to a page, the call does nothing.
+    unsafe {
+        libc::madvise(pointer(addresses.start - 1), addresses.len() + 1, libc::MADV_DONTNEED)
+    };
 }
 
 /// Leaves addresses out of forked children and of core dumps, which would walk all of a view.

@@ -1,12 +1,11 @@
 //! A connection's shared memory, and the one allowance that its views and copy calls share.
 
-use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use rustix::fs::FallocateFlags;
 
-use crate::fork::PrivateFd;
+use crate::descriptor::PrivateFd;
 use crate::mapping::{self, Mapping};
 use crate::{BLOCK_BYTES, Error, Result, lock, system_error};
 
@@ -44,8 +43,8 @@ pub(crate) type Ask<'a> = &'a dyn Fn(Want);
 pub(crate) struct Memory {
     /// The node's whole budget.
     pub(crate) node_slots: u32,
-    cache: PrivateFd,
-    workspace: PrivateFd,
+    pub(crate) cache: PrivateFd,
+    pub(crate) workspace: PrivateFd,
     mapped_workspace: Mapping,
     ledger: Mutex<Ledger>,
     room_changed: OnceLock<Box<dyn Fn() + Send + Sync>>,
@@ -123,7 +122,9 @@ impl Memory {
         let node_slots =
             u32::try_from(memory_bytes / BLOCK_BYTES).unwrap_or(u32::MAX).min(MAX_NODE_SLOTS);
         let bytes = (node_slots + SPARE_SLOTS) as usize * BLOCK_BYTES as usize;
-        let mapped_workspace = Mapping::shared(workspace.as_fd(), bytes)
+        let mapped_workspace = workspace
+            .get()
+            .and_then(|file| Mapping::shared(file, bytes))
             .map_err(|error| system_error("map the node's shared memory", error))?;
         Ok(Arc::new(Self {
             node_slots,
@@ -136,8 +137,8 @@ impl Memory {
     }
 
     /// Where a cache slot can be mapped from.
-    pub(crate) fn cache_slot(&self, slot: u32) -> (BorrowedFd<'_>, u64) {
-        (self.cache.as_fd(), u64::from(slot) * BLOCK_BYTES)
+    pub(crate) fn cache_slot(&self, slot: u32) -> (&PrivateFd, u64) {
+        (&self.cache, u64::from(slot) * BLOCK_BYTES)
     }
 
     /// A workspace slot with any contents. The caller keeps within its part of the allowance.
@@ -243,7 +244,8 @@ impl Memory {
         while ledger.warm.len() > keep {
             let number = ledger.warm[ledger.warm.len() - 1];
             let offset = u64::from(number) * BLOCK_BYTES;
-            if rustix::fs::fallocate(&self.workspace, punch, offset, BLOCK_BYTES).is_err() {
+            let free = |file| rustix::fs::fallocate(file, punch, offset, BLOCK_BYTES);
+            if self.workspace.get().and_then(free).is_err() {
                 break;
             }
             ledger.warm.pop();
@@ -290,8 +292,8 @@ pub(crate) struct Slot {
 
 impl Slot {
     /// Where it can be mapped from.
-    pub(crate) fn source(&self) -> (BorrowedFd<'_>, u64) {
-        (self.memory.workspace.as_fd(), u64::from(self.number) * BLOCK_BYTES)
+    pub(crate) fn source(&self) -> (&PrivateFd, u64) {
+        (&self.memory.workspace, u64::from(self.number) * BLOCK_BYTES)
     }
 
     /// Its bytes.

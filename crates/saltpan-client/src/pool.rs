@@ -243,7 +243,7 @@ impl Pool {
     fn session(&self) -> Result<Arc<Session>> {
         let current = self.session.get()?;
         let session = Arc::clone(&lock(current));
-        if session.link.check().is_ok() {
+        if session.is_usable() {
             return Ok(session);
         }
         let fresh = Session::connect(&self.socket)?;

@@ -5,12 +5,12 @@ use std::sync::{Arc, Mutex};
 
 use saltpan_proto::local::Reply;
 
-use crate::fork::PrivateFd;
+use crate::descriptor::PrivateFd;
 use crate::link::{Link, unexpected};
 use crate::memory::Memory;
 use crate::pager::{Paged, Pager, Stalls};
 use crate::view_spec::ViewSpec;
-use crate::{Error, PoolId, Result, lock, wire};
+use crate::{Error, PoolId, Result, lock, system_error, wire};
 
 /// A connection. Pools, transactions and views keep it, and the last of them hangs up.
 pub(crate) struct Session {
@@ -28,10 +28,14 @@ impl Session {
         let Reply::Welcome { pool, node, memory_bytes, allowance } = greeted.welcome else {
             return Err(unexpected(&greeted.welcome));
         };
-        let descriptors = <[_; 2]>::try_from(greeted.descriptors).map_err(|_| {
+        let [cache, workspace] = <[_; 2]>::try_from(greeted.descriptors).map_err(|_| {
             Error::Unavailable("the node's shared memory did not arrive; check `ulimit -n`".into())
         })?;
-        let memory = Memory::new(descriptors.map(PrivateFd::adopt), memory_bytes, allowance)?;
+        let adopt = |descriptor| {
+            PrivateFd::open(|| Ok(descriptor))
+                .map_err(|error| system_error("keep the node's shared memory", error))
+        };
+        let memory = Memory::new([adopt(cache)?, adopt(workspace)?], memory_bytes, allowance)?;
         let link = Link::start(greeted.socket, greeted.inbox, node, memory)?;
         Ok(Arc::new(Self {
             pool,
@@ -40,6 +44,13 @@ impl Session {
             stalls: Arc::default(),
             pager: Mutex::default(),
         }))
+    }
+
+    /// Whether it is fit for new calls: the node is there, and the program has not closed it.
+    pub(crate) fn is_usable(&self) -> bool {
+        self.link.check().is_ok()
+            && self.link.descriptors().iter().all(|descriptor| descriptor.get().is_ok())
+            && lock(&self.pager).as_ref().is_none_or(|pager| pager.trap.is_open())
     }
 
     /// Has the pager serve a view.

@@ -18,7 +18,7 @@ use saltpan_proto::local::{
     Call, MAX_FRAME_BYTES, PROTOCOL, Reply, SYSTEM_SOCKET, ToNode, ToProgram,
 };
 
-use crate::fork::PrivateFd;
+use crate::descriptor::PrivateFd;
 use crate::interrupt::Patience;
 use crate::{Error, Result};
 
@@ -49,7 +49,7 @@ impl Inbox {
         self.bytes.drain(..std::mem::take(&mut self.taken));
         self.bytes.reserve(READ_BYTES);
         let room = rustix::buffer::spare_capacity(&mut self.bytes);
-        arrived(net::recv(socket, room, RecvFlags::DONTWAIT).map(|(bytes, _)| bytes))
+        arrived(net::recv(socket.get()?, room, RecvFlags::DONTWAIT).map(|(bytes, _)| bytes))
     }
 
     /// The next whole message.
@@ -75,7 +75,8 @@ impl Inbox {
         let mut control = RecvAncillaryBuffer::new(&mut space);
         let mut chunk = [0; 256];
         let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
-        let read = net::recvmsg(socket, &mut [IoSliceMut::new(&mut chunk)], &mut control, flags);
+        let read =
+            net::recvmsg(socket.get()?, &mut [IoSliceMut::new(&mut chunk)], &mut control, flags);
         for message in control.drain() {
             if let RecvAncillaryMessage::ScmRights(received) = message {
                 descriptors.extend(received);
@@ -99,7 +100,8 @@ fn arrived(read: rustix::io::Result<usize>) -> io::Result<()> {
 pub(crate) fn await_readable(socket: &PrivateFd, nap: Duration) {
     let nap = Timespec::try_from(nap).unwrap_or_default();
     // Whatever went wrong, the read that follows finds out.
-    let _ = rustix::event::poll(&mut [PollFd::new(socket, PollFlags::IN)], Some(&nap));
+    let poll = |socket| rustix::event::poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&nap));
+    let _ = socket.get().and_then(poll);
 }
 
 /// A connection on which the node has answered `Hello`.
@@ -127,7 +129,8 @@ pub(crate) fn greet(path: &Path) -> Result<Greeted> {
     let socket = connect(path).map_err(unreachable)?;
     let mut hello = Vec::new();
     put_frame(&mut hello, &ToNode::Call { id: 0, call: Call::Hello { protocol: PROTOCOL } })?;
-    net::send(&socket, &hello, SendFlags::NOSIGNAL).map_err(|error| unreachable(error.into()))?;
+    let sent = socket.get().and_then(|socket| net::send(socket, &hello, SendFlags::NOSIGNAL));
+    sent.map_err(|error| unreachable(error.into()))?;
 
     let (mut inbox, mut descriptors) = (Inbox::default(), Vec::new());
     let mut patience = Patience::interruptible(Some(GREETING_LIMIT));
@@ -149,7 +152,7 @@ fn connect(path: &Path) -> io::Result<PrivateFd> {
     let socket = PrivateFd::open(|| {
         net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)
     })?;
-    sockopt::set_socket_timeout(&socket, sockopt::Timeout::Send, Some(GREETING_LIMIT))?;
+    sockopt::set_socket_timeout(socket.get()?, sockopt::Timeout::Send, Some(GREETING_LIMIT))?;
     // A socket's address holds 108 bytes, so a longer path is reached through a descriptor.
     let (address, _keep_open) = match SocketAddrUnix::new(path) {
         Ok(address) => (address, None),
@@ -158,6 +161,6 @@ fn connect(path: &Path) -> io::Result<PrivateFd> {
             (SocketAddrUnix::new(format!("/proc/self/fd/{}", file.as_raw_fd()))?, Some(file))
         }
     };
-    rustix::io::retry_on_intr(|| net::connect(&socket, &address))?;
+    rustix::io::retry_on_intr(|| net::connect(socket.get()?, &address))?;
     Ok(socket)
 }

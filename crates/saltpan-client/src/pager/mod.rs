@@ -23,13 +23,14 @@ use self::event::Event;
 pub(crate) use self::stalls::Stalls;
 use crate::link::Link;
 use crate::mapping::Rights;
-use crate::trap::Span;
+use crate::trap::{Span, Trap};
 use crate::view_spec::ViewSpec;
 use crate::{Result, background};
 
 /// A connection's pager. Dropping this hangs up, once the last view is unmapped.
 pub(crate) struct Pager {
     link: Arc<Link>,
+    pub(crate) trap: &'static Trap,
     events: Sender<Event>,
 }
 
@@ -37,10 +38,12 @@ impl Pager {
     pub(crate) fn start(link: &Arc<Link>, stalls: &Arc<Stalls>) -> Result<Self> {
         let (events, inbox) = mpsc::channel();
         let server = serve::Server::new(Arc::clone(link), Arc::clone(stalls), events.clone());
-        background::spawn("saltpan-pager", move || server.run(&inbox))?;
+        let trap = Trap::get()?;
+        let descriptors: Vec<_> = link.descriptors().into_iter().chain(trap.descriptor()).collect();
+        background::spawn("saltpan-pager", &descriptors, move || server.run(&inbox))?;
         let wake = events.clone();
         link.memory.watch_room(move || drop(wake.send(Event::RoomChanged)));
-        Ok(Self { link: Arc::clone(link), events })
+        Ok(Self { link: Arc::clone(link), trap, events })
     }
 
     /// Reserves the addresses of a view that is not empty, and starts to serve it.
@@ -51,7 +54,7 @@ impl Pager {
         let reserve = || {
             let faults = self.events.clone();
             let route = move |fault| drop(faults.send(Event::Fault { view, fault }));
-            Span::reserve((pages.end - pages.start) as usize, rights, route)
+            Span::reserve(self.trap, (pages.end - pages.start) as usize, rights, route)
         };
         // A vast view that was dropped a moment ago may not have given up its addresses yet.
         let span = reserve().or_else(|_| {

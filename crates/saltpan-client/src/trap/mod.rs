@@ -9,15 +9,16 @@ mod userfault;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicPtr, Ordering};
-use std::sync::{Mutex, OnceLock};
+use std::sync::Mutex;
 use std::time::Instant;
 
 use self::signal::Signals;
 pub(crate) use self::span::Span;
 use self::userfault::Userfault;
+use crate::descriptor::PrivateFd;
+use crate::fork::PerProcess;
 use crate::mapping::{Mapping, Rights};
-use crate::{Error, Result, background, fork, lock, system_error};
+use crate::{Error, Result, background, lock, system_error};
 
 /// Picks the mechanism: `userfaultfd` or `signal`. The default is the first that works.
 const MECHANISM_VARIABLE: &str = "SALTPAN_FAULTS";
@@ -66,28 +67,32 @@ enum Mechanism {
 }
 
 /// The process's one way of catching faults. It is never closed: views would then read as zeros.
-struct Trap {
+pub(crate) struct Trap {
     mechanism: Mechanism,
     /// By the start of each span: its end, and where its faults go.
     routes: Mutex<BTreeMap<usize, (usize, Route)>>,
 }
 
 impl Trap {
-    /// This process's trap. A forked child makes its own, without touching its parent's locks.
-    fn get() -> Result<&'static Self> {
-        type Cell = (u64, OnceLock<Result<&'static Trap>>);
-        static CURRENT: AtomicPtr<Cell> = AtomicPtr::new(std::ptr::null_mut());
-        loop {
-            let current = CURRENT.load(Ordering::Acquire);
-            // SAFETY: cells are leaked, so one that was published stays valid.
-            if let Some((generation, trap)) = unsafe { current.as_ref() }
-                && *generation == fork::generation()
-            {
-                return trap.get_or_init(Self::start).clone();
-            }
-            let fresh = Box::into_raw(Box::new((fork::generation(), OnceLock::new())));
-            let _ = CURRENT.compare_exchange(current, fresh, Ordering::AcqRel, Ordering::Acquire);
+    /// This process's trap. If the program has closed it, it goes on serving the views that it has,
+    /// and another is made.
+    pub(crate) fn get() -> Result<&'static Self> {
+        static CURRENT: PerProcess<Result<&'static Trap>> = PerProcess::new();
+        let is_usable = |trap: &Result<&Self>| trap.as_ref().map_or(true, |trap| trap.is_open());
+        CURRENT.get(is_usable, Self::start).clone()
+    }
+
+    /// What a thread needs to use it.
+    pub(crate) fn descriptor(&self) -> Option<&PrivateFd> {
+        match &self.mechanism {
+            Mechanism::Userfault(userfault) => Some(userfault.descriptor()),
+            Mechanism::Signal(_) => None,
         }
+    }
+
+    /// Whether this thread can use it.
+    pub(crate) fn is_open(&self) -> bool {
+        self.descriptor().is_none_or(|descriptor| descriptor.get().is_ok())
     }
 
     fn start() -> Result<&'static Self> {
@@ -105,7 +110,7 @@ impl Trap {
         };
         let mechanism = mechanism.map_err(|error| system_error("catch page faults", error))?;
         let trap: &Self = Box::leak(Box::new(Self { mechanism, routes: Mutex::default() }));
-        background::spawn("saltpan-faults", || trap.listen())?;
+        background::spawn("saltpan-faults", trap.descriptor().as_slice(), || trap.listen())?;
         Ok(trap)
     }
 
@@ -113,7 +118,10 @@ impl Trap {
         loop {
             let heard = match &self.mechanism {
                 Mechanism::Userfault(userfault) => userfault.listen(|fault| self.route(fault)),
-                Mechanism::Signal(signals) => signals.listen(|fault| self.route(fault)),
+                Mechanism::Signal(signals) => {
+                    signals.listen(|fault| self.route(fault));
+                    Ok(())
+                }
             };
             match heard {
                 Ok(()) | Err(rustix::io::Errno::INTR | rustix::io::Errno::AGAIN) => {}

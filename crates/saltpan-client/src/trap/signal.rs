@@ -1,30 +1,36 @@
 //! Faults through a SIGSEGV handler, for machines that forbid userfaultfd.
 //!
-//! The handler does only what is safe in one: it writes its address to a pipe and sleeps on a
+//! The handler does only what is safe in one: it adds its address to a list and sleeps on a
 //! futex. Faults that are not a view's go on to the program's own handler.
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
-use std::os::fd::{AsFd, AsRawFd};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicI32, AtomicPtr, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicPtr, AtomicU32, AtomicU64, Ordering};
 use std::time::Instant;
 
 use rustix::io::{Errno, Result};
-use rustix::pipe::{PipeFlags, pipe_with};
 use rustix::thread::futex;
 
 use super::{Fault, Waker};
-use crate::fork::{self, PrivateFd};
+use crate::fork;
 
 const ASLEEP: u32 = 0;
 const RESUME: u32 = 1;
 const DISOWN: u32 = 2;
 
-/// The address, the thread, and where its verdict goes. Short enough to be written whole.
-type Report = [[u8; size_of::<usize>()]; 3];
+/// A fault, on the stack of the thread that waits in the handler.
+struct Report {
+    address: usize,
+    thread: u32,
+    verdict: AtomicU32,
+    earlier: AtomicPtr<Report>,
+}
 
-static REPORTS: AtomicI32 = AtomicI32::new(-1);
+/// The newest report that the listener has not taken.
+static REPORTS: AtomicPtr<Report> = AtomicPtr::new(std::ptr::null_mut());
+/// How many there have been. The listener sleeps on this.
+static REPORTED: AtomicU32 = AtomicU32::new(0);
 /// The process that `REPORTS` is good for.
 static GENERATION: AtomicU64 = AtomicU64::new(u64::MAX);
 /// The handler that was there before the first view.
@@ -37,20 +43,14 @@ thread_local! {
     static IN_LATER: Cell<bool> = const { Cell::new(false) };
 }
 
-pub(super) struct Signals {
-    reports: PrivateFd,
-    _handlers_end: PrivateFd,
-}
+pub(super) struct Signals;
 
 impl Signals {
     pub(super) fn install() -> Result<Self> {
-        let (reports, handlers_end) = pipe_with(PipeFlags::CLOEXEC)?;
-        let (reports, handlers_end) = (PrivateFd::adopt(reports), PrivateFd::adopt(handlers_end));
-        REPORTS.store(handlers_end.as_fd().as_raw_fd(), Ordering::SeqCst);
+        REPORTS.store(std::ptr::null_mut(), Ordering::SeqCst);
         GENERATION.store(fork::generation(), Ordering::SeqCst);
-        let signals = Self { reports, _handlers_end: handlers_end };
-        signals.come_first()?;
-        Ok(signals)
+        Self.come_first()?;
+        Ok(Self)
     }
 
     /// Puts the handler in front of whichever the program has installed meanwhile.
@@ -77,16 +77,19 @@ impl Signals {
         }
     }
 
-    /// Waits for a fault.
-    pub(super) fn listen(&self, mut caught: impl FnMut(Fault)) -> Result<()> {
-        let mut report = Report::default();
-        if rustix::io::read(&self.reports, report.as_flattened_mut())? != size_of::<Report>() {
-            return Err(Errno::PIPE);
+    /// Waits for some faults.
+    pub(super) fn listen(&self, mut caught: impl FnMut(Fault)) {
+        let reported = REPORTED.load(Ordering::SeqCst);
+        let mut next = REPORTS.swap(std::ptr::null_mut(), Ordering::SeqCst);
+        if next.is_null() {
+            let _ = futex::wait(&REPORTED, futex::Flags::PRIVATE, reported, None);
         }
-        let [address, thread, verdict] = report.map(usize::from_ne_bytes);
-        let waker = Waker::Signal(Sleeper(verdict));
-        caught(Fault { address, thread: thread as u32, since: Instant::now(), waker });
-        Ok(())
+        // SAFETY: a report stays until it has its verdict, and is not looked at after `caught`.
+        while let Some(Report { address, thread, verdict, earlier }) = unsafe { next.as_ref() } {
+            next = earlier.load(Ordering::SeqCst);
+            let waker = Waker::Signal(Sleeper(std::ptr::from_ref(verdict).expose_provenance()));
+            caught(Fault { address: *address, thread: *thread, since: Instant::now(), waker });
+        }
     }
 }
 
@@ -129,17 +132,17 @@ fn report(address: usize) -> u32 {
     if GENERATION.load(Ordering::SeqCst) != fork::generation() {
         return DISOWN;
     }
-    let verdict = AtomicU32::new(ASLEEP);
-    let thread = rustix::thread::gettid().as_raw_nonzero().get() as usize;
-    let report: Report =
-        [address, thread, (&raw const verdict).expose_provenance()].map(usize::to_ne_bytes);
-    // SAFETY: this generation's pipe is never closed.
-    let pipe = unsafe { std::os::fd::BorrowedFd::borrow_raw(REPORTS.load(Ordering::SeqCst)) };
-    if rustix::io::retry_on_intr(|| rustix::io::write(pipe, report.as_flattened())).is_err() {
-        return DISOWN;
-    }
+    let thread = rustix::thread::gettid().as_raw_nonzero().get().unsigned_abs();
+    let report = Report { address, thread, verdict: ASLEEP.into(), earlier: AtomicPtr::default() };
+    let _ = REPORTS.fetch_update(Ordering::SeqCst, Ordering::SeqCst, |earlier| {
+        report.earlier.store(earlier, Ordering::SeqCst);
+        Some((&raw const report).cast_mut())
+    });
+    REPORTED.fetch_add(1, Ordering::SeqCst);
+    let _ = futex::wake(&REPORTED, futex::Flags::PRIVATE, 1);
+    let verdict = &report.verdict;
     while verdict.load(Ordering::Acquire) == ASLEEP {
-        let _ = futex::wait(&verdict, futex::Flags::PRIVATE, ASLEEP, None);
+        let _ = futex::wait(verdict, futex::Flags::PRIVATE, ASLEEP, None);
     }
     verdict.load(Ordering::Acquire)
 }

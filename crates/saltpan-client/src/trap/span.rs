@@ -1,14 +1,16 @@
 //! The addresses of one view.
 
 use std::ops::Range;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::AsFd;
 
 use rustix::fs::MemfdFlags;
 use rustix::io::Result as SystemResult;
 
 use super::{Fault, Mechanism, Trap};
+use crate::descriptor::PrivateFd;
+use crate::fork::{self, InChild};
 use crate::mapping::{self, Mapping, Rights};
-use crate::{Error, Result, fork, lock, system_error};
+use crate::{Error, Result, lock, system_error};
 
 /// Reserved addresses. At every instant each of them either shows the right bytes or traps.
 pub(crate) struct Span {
@@ -20,11 +22,15 @@ pub(crate) struct Span {
 impl Span {
     /// Reserves whole pages, whose faults go to `route`. That must not block.
     pub(crate) fn reserve(
+        trap: &'static Trap,
         bytes: usize,
         rights: Rights,
         route: impl Fn(Fault) + Send + 'static,
     ) -> Result<Self> {
-        let trap = Trap::get()?;
+        if !trap.is_open() {
+            let problem = "the program has closed the library's descriptors; begin again";
+            return Err(Error::Unavailable(problem.into()));
+        }
         if let Mechanism::Signal(signals) = &trap.mechanism {
             signals.come_first().map_err(|error| system_error("catch page faults", error))?;
         }
@@ -35,7 +41,7 @@ impl Span {
                  about 90 TB in one piece, so drop views that are no longer needed, or open a part"
             ))
         })?;
-        fork::withhold_span(mapping.addresses());
+        fork::withhold_span(mapping.addresses(), InChild::Forbidden);
         trap.add_route(mapping.addresses(), Box::new(route));
         Ok(Self { trap, mapping, rights })
     }
@@ -52,8 +58,9 @@ impl Span {
     pub(crate) fn show(
         &self,
         part: Range<usize>,
-        source: Option<(BorrowedFd<'_>, u64)>,
+        source: Option<(&PrivateFd, u64)>,
     ) -> SystemResult<()> {
+        let source = source.map(|(file, at)| file.get().map(|file| (file, at))).transpose()?;
         // SAFETY: the part is this span's.
         unsafe { mapping::place(self.own(part), source, self.rights) }
     }
@@ -68,20 +75,23 @@ impl Span {
             Mechanism::Userfault(_) => {
                 let armed = self.trap.arm(Mapping::apart(part.len())?, self.rights)?;
                 // SAFETY: the part is this span's.
-                unsafe { armed.move_to(part.start) }
+                unsafe { armed.move_to(part.start) }?;
             }
             Mechanism::Signal(_) => {
                 // SAFETY: the part is this span's.
                 unsafe { mapping::forbid(part.clone()) }?;
-                mapping::hide_from_children(part)
+                mapping::hide_from_children(part.clone())?;
             }
         }
+        mapping::announce_unmapped(part);
+        Ok(())
     }
 
     /// Makes every access to a part raise SIGBUS, as it does beyond the end of a file.
     pub(crate) fn poison(&self, part: Range<usize>) -> SystemResult<()> {
         let empty = rustix::fs::memfd_create("saltpan-unreachable", MemfdFlags::CLOEXEC)?;
-        self.show(part, Some((empty.as_fd(), 0)))
+        // SAFETY: the part is this span's.
+        unsafe { mapping::place(self.own(part), Some((empty.as_fd(), 0)), self.rights) }
     }
 
     /// Takes away the right to write, for good. `shown` is all that is shown now.
@@ -93,10 +103,12 @@ impl Span {
         // SAFETY: the part is this span's.
         let protect = |part| unsafe { mapping::protect(self.own(part), Rights::Read) };
         match self.trap.mechanism {
-            Mechanism::Userfault(_) => protect(self.addresses()),
+            Mechanism::Userfault(_) => protect(self.addresses())?,
             // Here the rest traps only because it cannot be read, and must stay so.
-            Mechanism::Signal(_) => shown.try_for_each(protect),
+            Mechanism::Signal(_) => shown.try_for_each(protect)?,
         }
+        mapping::announce_unmapped(self.addresses());
+        Ok(())
     }
 
     fn own(&self, part: Range<usize>) -> Range<usize> {
@@ -112,5 +124,6 @@ impl Drop for Span {
         let route = lock(&self.trap.routes).remove(&start);
         drop(route);
         fork::release_span(start);
+        mapping::announce_unmapped(self.addresses());
     }
 }

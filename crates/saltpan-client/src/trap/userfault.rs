@@ -1,6 +1,6 @@
 //! Faults through userfaultfd, with only what an unprivileged user has on RHEL 9.
 
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::AsRawFd;
 use std::time::Instant;
 
 use rustix::io::{Errno, Result};
@@ -8,7 +8,7 @@ use rustix::mm::{self, UserfaultfdFlags};
 use saltpan_proto::PAGE_BYTES;
 
 use super::{Fault, Waker};
-use crate::fork::PrivateFd;
+use crate::descriptor::PrivateFd;
 use crate::mapping::{self, Mapping, Rights};
 
 // From linux/userfaultfd.h, whose structures are all arrays of 64-bit words.
@@ -35,6 +35,10 @@ impl Userfault {
         Ok(userfault)
     }
 
+    pub(super) fn descriptor(&self) -> &PrivateFd {
+        &self.0
+    }
+
     /// Catches accesses to an inaccessible mapping, and only then opens it up. In that order not
     /// even `mlockall` can fill it with zeros.
     pub(super) fn register(&self, mapping: &Mapping, rights: Rights) -> Result<()> {
@@ -57,7 +61,7 @@ impl Userfault {
     /// Waits for some faults. Reading a remap event is all that it needs.
     pub(super) fn listen(&'static self, mut caught: impl FnMut(Fault)) -> Result<()> {
         let mut messages = [0; 16 * MESSAGE_BYTES];
-        let bytes = rustix::io::read(&self.0, &mut messages)?;
+        let bytes = rustix::io::read(self.0.get()?, &mut messages)?;
         for message in messages[..bytes].as_chunks::<MESSAGE_BYTES>().0 {
             if message[0] == EVENT_PAGEFAULT {
                 let address = u64::from_ne_bytes(message.as_chunks().0[2]) as usize;
@@ -75,7 +79,7 @@ impl Userfault {
         mut words: [u64; WORDS],
     ) -> Result<()> {
         // SAFETY: each request above is paired with an argument of the size that it encodes.
-        match unsafe { libc::ioctl(self.0.as_fd().as_raw_fd(), request, words.as_mut_ptr()) } {
+        match unsafe { libc::ioctl(self.0.get()?.as_raw_fd(), request, words.as_mut_ptr()) } {
             0 => Ok(()),
             _ => Err(Errno::from_io_error(&std::io::Error::last_os_error()).unwrap_or(Errno::IO)),
         }

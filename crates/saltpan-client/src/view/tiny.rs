@@ -2,6 +2,7 @@
 //! part of the allowance, and its writes travel in the same packet as the commit.
 
 use crate::changes::Baseline;
+use crate::fork::{self, InChild};
 use crate::mapping::{self, Mapping, Rights};
 use crate::remote::RemoteRange;
 use crate::view_spec::{Backdrop, ViewSpec};
@@ -19,6 +20,7 @@ impl Tiny {
         let len = spec.range.grid.len as usize;
         let mapping = Mapping::anonymous(len.max(1), Rights::ReadWrite)
             .map_err(|error| system_error("allocate a view", error))?;
+        fork::withhold_span(mapping.addresses(), InChild::ReadOnly);
         let mut tiny = Self { mapping, range: spec.range, baseline: None };
         // SAFETY: the mapping is this long, and nobody else knows of it yet.
         let bytes = unsafe { std::slice::from_raw_parts_mut(tiny.start(), len) };
@@ -41,6 +43,7 @@ impl Tiny {
     pub(super) fn freeze(&self) -> Result<()> {
         let Some(baseline) = &self.baseline else { return Ok(()) };
         self.protect()?;
+        mapping::announce_unmapped(self.mapping.addresses());
         // SAFETY: the mapping is this long, and can no longer change.
         let bytes =
             unsafe { std::slice::from_raw_parts(self.start(), self.range.grid.len as usize) };
@@ -55,5 +58,12 @@ impl Tiny {
         // SAFETY: the addresses are this view's.
         unsafe { mapping::protect(self.mapping.addresses(), Rights::Read) }
             .map_err(|error| system_error("write-protect a view", error))
+    }
+}
+
+impl Drop for Tiny {
+    fn drop(&mut self) {
+        fork::release_span(self.address());
+        mapping::announce_unmapped(self.mapping.addresses());
     }
 }

@@ -1,0 +1,119 @@
+"""Views beside what else a process does: registering memory, closing descriptors and forking."""
+
+import signal
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from standins import MIB
+
+MECHANISMS = pytest.mark.parametrize("mechanism", ["userfaultfd", "signal"])
+
+
+@MECHANISMS
+@pytest.mark.parametrize("hooks", ["bistro", "reloc"])
+def test_ucx_hears_whenever_a_views_pages_go(stand_ins, pool, tmp_path, mechanism, hooks):
+    library = tmp_path / "ucm_events.so"
+    source = Path(__file__).parent / "native/ucm_events.c"
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-lucm", "-lucs", "-o", library], check=True)
+    pool.create("a", 300 * MIB, "u1")[:] = 1
+    code = """
+        import ctypes
+        os.environ["SALTPAN_FAULTS"], os.environ["UCX_MEM_MMAP_HOOK_MODE"] = sys.argv[2:]
+        ucm = ctypes.CDLL(sys.argv[1])
+        assert ucm.listen_to_ucm() == 0
+        def heard(address, within_s=0):
+            deadline = time.monotonic() + within_s
+            while not ucm.was_unmapped(ctypes.c_size_t(address)) and time.monotonic() < deadline:
+                time.sleep(0.01)
+            return ucm.was_unmapped(ctypes.c_size_t(address))
+        a = pool.open("a")
+        for begin in (a.read, a.update):
+            with begin() as x:
+                with saltpan.pinned(x[:4096]):
+                    ucm.forget_events()
+                assert x[1 << 20 :].min() == 1
+                assert heard(x.ctypes.data), "an evicted block"
+        for size in (100, 4 << 20, 40 << 20):
+            with a.update(np.s_[:size]) as x, saltpan.pinned(x[:100]):
+                address = x.ctypes.data
+                ucm.forget_events()
+            assert heard(address), "a view that can no longer be written"
+            with a.read(np.s_[:size]) as x, saltpan.pinned(x[:100]):
+                address = x.ctypes.data
+                ucm.forget_events()
+            del x
+            assert heard(address, within_s=20), "a dropped view"
+    """
+    stand_ins.run(0, code, library, mechanism, hooks)
+
+
+@MECHANISMS
+def test_views_survive_the_closing_of_every_descriptor(
+    stand_ins, pool, unprivileged, public_dir, mechanism
+):
+    pool.create("from", 300 * MIB, "u1", mode=0o666)[:] = 1
+    target = pool.create("to", 300 * MIB, "u1", mode=0o666)
+    code = """
+        os.environ["SALTPAN_FAULTS"] = sys.argv[2]
+        os.chdir(sys.argv[1])
+        with pool.transaction(pool.open("from").read(), pool.open("to").write()) as (x, y):
+            y[0] = x[0] + 1
+            os.closerange(3, 1 << 16)
+            # These take the numbers that were closed.
+            files = [open(f"file-{number}", "w+b", buffering=0) for number in range(20)]
+            for file in files:
+                file.write(b"own bytes")
+            np.add(x[1:], 1, out=y[1:])
+        with pool.open("to").read() as z:
+            assert z.min() == z.max() == 2
+        del x, y, z
+        if (pid := os.fork()) == 0:
+            os._exit(sum(os.pread(file.fileno(), 99, 0) != b"own bytes" for file in files))
+        assert os.waitpid(pid, 0)[1] == 0
+        time.sleep(0.5)
+        assert all(os.pread(file.fileno(), 99, 0) == b"own bytes" for file in files)
+    """
+    stand_ins.run(1, code, public_dir, mechanism, uid=unprivileged)
+    with target.read() as y:
+        assert y.min() == y.max() == 2
+
+
+def test_the_library_keeps_none_of_the_programs_descriptors_open(stand_ins, pool):
+    pool.create("a", 20 * MIB, "u1")[:] = 1
+    code = """
+        reader, writer = os.pipe()
+        with saltpan.connect().open("a").read() as x:
+            assert x.min() == 1
+            os.close(writer)
+            os.set_blocking(reader, False)
+            assert os.read(reader, 1) == b""
+        del x
+        before = len(os.listdir("/proc/self/fd"))
+        for _ in range(20):
+            with saltpan.connect().open("a").read() as x:
+                assert x.min() == 1
+        del x
+        deadline = time.monotonic() + 20
+        while len(os.listdir("/proc/self/fd")) > before:
+            assert time.monotonic() < deadline, "descriptors leak"
+            time.sleep(0.01)
+    """
+    stand_ins.run(0, code)
+
+
+@pytest.mark.parametrize("size", [100, 4 * MIB, 40 * MIB])
+def test_a_forked_childs_store_to_a_view_is_loud(stand_ins, pool, size):
+    array = pool.create("a", size, "u1")
+    code = """
+        with pool.open("a").update() as y:
+            part = y[1:]
+            if (pid := os.fork()) == 0:
+                part[0] = 1
+                os._exit(0)
+            print(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]))
+    """
+    assert int(stand_ins.run(0, code)) == -signal.SIGSEGV
+    assert not np.any(array[:])
