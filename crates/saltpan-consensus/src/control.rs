@@ -158,6 +158,7 @@ impl Control {
                 membership.members.clear();
             }
             membership.members.extend(news.members);
+            membership.quotas = news.quotas;
             self.shared.learn_membership(&membership);
         }
         membership

@@ -16,7 +16,6 @@ use crate::footprint::{weight_of_array, weight_of_snapshot, weight_of_text};
 pub(crate) struct Catalog {
     pub names: BTreeMap<String, ArrayId>,
     pub snapshots: BTreeMap<String, SnapshotInfo>,
-    pub quotas: BTreeMap<u32, u64>,
     /// What the named arrays and the snapshots add to the directory's footprint.
     #[serde(skip)]
     pub footprint_bytes: u64,
@@ -70,8 +69,10 @@ impl Directory {
                 Err(Error::PermissionDenied("only an operator may set a quota".into()))
             }
             CatalogChange::SetQuota { uid, bytes } => {
-                self.catalog.quotas.remove(&uid);
-                self.catalog.quotas.extend(bytes.map(|bytes| (uid, bytes)));
+                let membership = &mut self.nodes.membership;
+                membership.quotas.remove(&uid);
+                membership.quotas.extend(bytes.map(|bytes| (uid, bytes)));
+                membership.changed = self.version;
                 Ok(())
             }
         }

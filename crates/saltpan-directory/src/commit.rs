@@ -100,14 +100,14 @@ impl Directory {
         let mut growth: BTreeMap<u32, i128> = BTreeMap::new();
         for (&id, writes) in by_array {
             let array = self.arrays.existing(id)?;
-            if self.catalog.quotas.contains_key(&array.access.owner) {
+            if self.membership().quotas.contains_key(&array.access.owner) {
                 let added: i128 = writes.iter().map(|write| growth_bytes(array, write)).sum();
                 *growth.entry(array.access.owner).or_default() += added;
             }
         }
         for (uid, added) in growth {
             let used = self.arrays.written_bytes().get(&uid).copied().unwrap_or(0);
-            let quota = self.catalog.quotas[&uid];
+            let quota = self.membership().quotas[&uid];
             if added > 0 && i128::from(used) + added > i128::from(quota) {
                 return Err(Error::NoSpace(format!(
                     "user {uid} has written {used} bytes of a quota of {quota}, and this adds {added}; delete arrays, or ask an operator for more"

@@ -58,7 +58,11 @@ impl Nodes {
         let members = self.membership.members.iter().zip(self.tenures.values());
         let changed = members.filter(|(_, tenure)| tenure.changed > known);
         let members = changed.map(|((&node, member), _)| (node, member.clone())).collect();
-        Membership { changed: self.membership.changed, members }
+        Membership {
+            changed: self.membership.changed,
+            members,
+            quotas: self.membership.quotas.clone(),
+        }
     }
 
     /// A holder in the same failure domain as another, if the pool has domains enough to avoid that.

@@ -18,7 +18,7 @@ impl Directory {
         let with_data = written.iter().filter(|&(_, &bytes)| bytes > 0);
         let mut users: BTreeMap<_, _> =
             with_data.map(|(&uid, &bytes)| (uid, (bytes, None))).collect();
-        for (&uid, &quota) in &self.catalog.quotas {
+        for (&uid, &quota) in &self.membership().quotas {
             users.entry(uid).or_default().1 = Some(quota);
         }
         let (lost_bytes, lost) = self.lost();

@@ -6,12 +6,13 @@ use std::time::Duration;
 use saltpan_consensus::Control;
 use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{Answer, Applied, Command, NodeState, Query};
+use saltpan_proto::share::Limit;
 use saltpan_proto::status::PoolStatus;
 use saltpan_proto::{
     ArrayId, ArrayInfo, CatalogChange, Error, Index, NodeId, Outcome, Result, SnapshotInfo, TxnId,
     User, Version,
 };
-use saltpan_runtime::{Host, Network, Service};
+use saltpan_runtime::{Counter, Host, Network, Service};
 use tokio::time::{Instant, timeout};
 
 use crate::membership::{Issued, Job, keep_lease};
@@ -110,8 +111,14 @@ impl Engine {
 
     /// Room for a temporary: a transaction over `bytes` zeros that goes no further than this
     /// node's flash, and cannot commit.
-    pub fn spill(&self, bytes: u64) -> Result<Transaction> {
-        transaction::begin_spill(&self.0, bytes)
+    pub fn spill(&self, user: &User, bytes: u64) -> Result<Transaction> {
+        transaction::begin_spill(&self.0, user, bytes)
+    }
+
+    /// Has `status` name a user who was just turned down, for as long as it holds about as much as
+    /// `held` says now.
+    pub fn note_refusal(&self, uid: u32, limit: Limit, held: &Counter) {
+        self.0.refusals.note(uid, limit, held, self.0.host.now());
     }
 
     /// Changes the catalog.

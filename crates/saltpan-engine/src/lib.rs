@@ -11,6 +11,8 @@ mod config;
 mod engine;
 mod membership;
 mod node;
+mod outbox;
+mod refusals;
 mod shards;
 mod status;
 mod transaction;

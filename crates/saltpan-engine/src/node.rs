@@ -7,14 +7,16 @@ use parking_lot::Mutex;
 use saltpan_consensus::{Control, Freshness};
 use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{Answer, Applied, Command, Query};
-use saltpan_proto::{Error, ExtentId, Result};
+use saltpan_proto::{Error, ExtentId, Result, ShardKey};
 use saltpan_runtime::{Counter, Host, Network};
 use tokio::sync::Notify;
 
 use crate::budget::Budget;
 use crate::config::Config;
 use crate::membership::{Ids, Lease, Pins, Roster};
-use crate::shards::Inbox;
+use crate::outbox::Outbox;
+use crate::refusals::Refusals;
+use crate::shards::{FlashShares, Inbox};
 use crate::transaction::{BeginQueue, MapCache};
 use crate::upkeep::Unjudged;
 
@@ -41,10 +43,13 @@ pub(crate) struct Node {
     pub inbox: Inbox,
     /// Shards that have arrived, and that the directory has not yet listed or condemned.
     pub unjudged: Unjudged,
+    /// What each user has on this flash that is not committed.
+    pub flash_shares: FlashShares,
+    pub refusals: Refusals,
     /// Wakes the scrub.
     pub damage_found: Notify,
     /// Extents being filled or sent.
-    pub outbox: Budget,
+    pub outbox: Outbox,
     /// A little more, so that a small write need not queue behind large ones or behind repair.
     pub small_outbox: Budget,
     /// Bytes on their way here.
@@ -74,8 +79,10 @@ impl Node {
             maps: Mutex::new(MapCache::new(config.memory_bytes)),
             inbox: Inbox::new(config.transfer_bytes()),
             unjudged: Unjudged::default(),
+            flash_shares: FlashShares::default(),
+            refusals: Refusals::default(),
             damage_found: Notify::new(),
-            outbox: Budget::new(config.outbox_bytes()),
+            outbox: Outbox::new(config.outbox_bytes()),
             small_outbox: Budget::new(config.outbox_bytes() / 32),
             compressing: Budget::new(2 * config.transfer_bytes()),
             fetching: Budget::new(2 * config.transfer_bytes()),
@@ -98,6 +105,12 @@ impl Node {
     pub async fn submit(&self, command: Command) -> Result<Applied> {
         let answer = self.control.submit(command, PATIENCE).await;
         answer.map_err(|silence| Error::Unavailable(silence.why))?
+    }
+
+    /// Frees a shard on this node's flash.
+    pub fn delete_shard(&self, key: ShardKey) {
+        self.store.delete(key);
+        self.flash_shares.release(key);
     }
 
     pub fn new_extent_id(&self) -> ExtentId {

@@ -55,5 +55,6 @@ pub(crate) fn own_report(node: &Node) -> NodeReport {
         voter: role.voter,
         leader: role.leader,
         counters,
+        at_limit: node.refusals.at_limit(node.host.now()),
     }
 }

@@ -10,6 +10,7 @@ mod index;
 pub mod local;
 pub mod planted;
 mod selection;
+pub mod share;
 mod size;
 pub mod status;
 mod transaction;

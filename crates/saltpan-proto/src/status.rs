@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::NodeState;
+use crate::share::Limit;
 use crate::{NodeId, TxnId, Version};
 
 /// Named figures of one node, from its start: `flash_read_bytes`, `data_sent_bytes` and so on.
@@ -48,6 +49,8 @@ pub struct NodeReport {
     pub leader: bool,
     /// Its figures.
     pub counters: Counters,
+    /// The users who have reached one of its limits.
+    pub at_limit: Vec<(u32, Limit)>,
 }
 
 /// The directory's account of the pool. Long lists are cut short; the totals are exact.

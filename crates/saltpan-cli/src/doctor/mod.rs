@@ -64,8 +64,11 @@ fn pool(report: Result<Report>) -> Vec<Finding> {
             .chain(report.notes.into_iter().map(Finding::Warning))
             .collect(),
         Ok(report) => {
-            let grade =
-                if report.health == Health::Degraded { Finding::Warning } else { Finding::Broken };
+            let grade = if matches!(report.health, Health::UserAtLimit | Health::Degraded) {
+                Finding::Warning
+            } else {
+                Finding::Broken
+            };
             report.problems.into_iter().map(grade).collect()
         }
     }

@@ -1,9 +1,13 @@
 //! What a report's figures mean: the pool's health, its problems, and what to do about each. Pure.
 
+use std::collections::BTreeMap;
+
 use saltpan_proto::Size;
 use saltpan_proto::directory::NodeState;
+use saltpan_proto::share::Limit;
 
 use super::report::{Health, Node, Report};
+use crate::accounts::user_name;
 use crate::words::count;
 
 impl Report {
@@ -13,13 +17,35 @@ impl Report {
         self.diagnose_nodes();
         let members = self.nodes.iter().filter(|node| node.state != NodeState::Drained).count();
         self.notes.extend(small_pool_cost(members));
+        let limits = self.limits_reached();
         self.health = match &self.directory {
             None => Health::Unavailable,
             Some(directory) if directory.lost_bytes > 0 => Health::DataLost,
-            Some(_) if self.problems.is_empty() => Health::Healthy,
-            Some(_) => Health::Degraded,
+            Some(_) if !self.problems.is_empty() => Health::Degraded,
+            Some(_) if !limits.is_empty() => Health::UserAtLimit,
+            Some(_) => Health::Healthy,
         };
+        self.problems.extend(limits);
         self
+    }
+
+    /// One line for each user and limit, however many nodes report it.
+    fn limits_reached(&self) -> Vec<String> {
+        let mut reached: BTreeMap<(u32, Limit), Vec<String>> = BTreeMap::new();
+        for node in &self.nodes {
+            for &key in &node.at_limit {
+                reached.entry(key).or_default().push(node.id.to_string());
+            }
+        }
+        let line = |((uid, limit), nodes): ((u32, Limit), Vec<String>)| {
+            let place = match nodes.len() {
+                0 => String::new(),
+                1..=8 => format!("on node {}, ", nodes.join(", ")),
+                many => format!("on {many} nodes, "),
+            };
+            format!("{place}user {} ({uid}) has reached {}", user_name(uid), limit.describe())
+        };
+        reached.into_iter().map(line).collect()
     }
 
     fn diagnose_directory(&mut self) {

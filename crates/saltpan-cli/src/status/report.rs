@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use saltpan_node::{Config, Presence};
 use saltpan_proto::directory::NodeState;
+use saltpan_proto::share::Limit;
 use saltpan_proto::status::{Counters, DirectoryStatus, NodeReport, NodeStatus, PoolStatus};
 use saltpan_proto::{NodeId, VOTERS};
 use serde::{Serialize, Serializer};
@@ -37,6 +38,8 @@ pub struct Report {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Health {
     Healthy,
+    /// Nothing is wrong with the pool, but it is turning a user down.
+    UserAtLimit,
     Degraded,
     DataLost,
     Unavailable,
@@ -46,6 +49,7 @@ impl Health {
     pub fn name(self) -> &'static str {
         match self {
             Self::Healthy => "healthy",
+            Self::UserAtLimit => "user at limit",
             Self::Degraded => "degraded",
             Self::DataLost => "data lost",
             Self::Unavailable => "unavailable",
@@ -72,6 +76,8 @@ pub struct Node {
     pub answering: bool,
     pub address: String,
     pub domain: String,
+    /// The users who have reached one of its limits.
+    pub at_limit: Vec<(u32, Limit)>,
     #[serde(flatten)]
     pub counters: Counters,
 }
@@ -90,12 +96,13 @@ fn totals_or_nulls<S: Serializer>(
 impl Node {
     fn new(NodeStatus { id, state, address, domain, report }: NodeStatus) -> Self {
         let answering = report.is_some();
-        let NodeReport { pid, dir, voter, leader, mut counters } = report.unwrap_or_default();
+        let NodeReport { pid, dir, voter, leader, mut counters, at_limit } =
+            report.unwrap_or_default();
         for name in PROMISED_COUNTERS {
             counters.entry(name.into()).or_default();
         }
         let (pid, dir) = (answering.then_some(pid), answering.then_some(dir));
-        Self { id, state, pid, dir, voter, leader, answering, address, domain, counters }
+        Self { id, state, pid, dir, voter, leader, answering, address, domain, at_limit, counters }
     }
 
     fn unheard_of(config: &Config) -> Self {

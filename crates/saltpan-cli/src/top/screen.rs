@@ -81,7 +81,7 @@ impl Screen {
         let report = &self.newest.report;
         let color = match report.health {
             Health::Healthy => Color::Green,
-            Health::Degraded => Color::Yellow,
+            Health::UserAtLimit | Health::Degraded => Color::Yellow,
             Health::DataLost | Health::Unavailable => Color::Red,
         };
         let [read, written, sent, _] = FLOWS.map(|(_, name)| Size(self.pool_rate(name)));

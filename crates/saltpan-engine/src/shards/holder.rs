@@ -7,12 +7,13 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use saltpan_flash::Durability;
 use saltpan_proto::planted::Bug;
+use saltpan_proto::share::Payer;
 use saltpan_proto::{ShardKey, ShardName};
 use saltpan_runtime::{Handler, Message};
 
-use super::Load;
 use super::inbox::Offered;
 use super::peer::{Failure, Reply, Request, SMALL_BYTES};
+use super::{Load, ShardUse, check_room};
 use crate::budget::Reservation;
 use crate::node::Node;
 use crate::status;
@@ -33,17 +34,17 @@ impl Handler for PeerHandler {
 
 async fn answer(node: &Node, request: Request, body: Bytes) -> Result<Message, Failure> {
     let reply = match request {
-        Request::Offer { bytes } => offer(node, bytes).await?,
-        Request::Put { key, synced, credit } => {
+        Request::Offer { bytes, payer } => offer(node, bytes, payer).await?,
+        Request::Put { key, synced, credit, payer } => {
             let _room = credit.and_then(|credit| node.inbox.redeem(credit));
-            put(node, key, body, synced).await?
+            put(node, key, body, synced, payer).await?
         }
         Request::Confirm { key } => acknowledge(node, key)?,
         Request::Read { name, bytes } => {
             return Ok(Message::with_body(&Reply::Bytes, read(node, name, bytes).await?));
         }
         Request::Discard { key } => {
-            node.store.delete(key);
+            node.delete_shard(key);
             return Ok(Message::default());
         }
         Request::Report => Reply::Report(status::own_report(node)),
@@ -52,11 +53,11 @@ async fn answer(node: &Node, request: Request, body: Bytes) -> Result<Message, F
     Ok(Message::new(&reply))
 }
 
-async fn offer(node: &Node, bytes: u64) -> Result<Reply, Failure> {
-    let free_bytes = node.store.capacity_bytes().saturating_sub(node.store.used_bytes());
-    if bytes > LARGEST_SHARD_BYTES.min(free_bytes) {
+async fn offer(node: &Node, bytes: u64, payer: Payer) -> Result<Reply, Failure> {
+    if bytes > LARGEST_SHARD_BYTES {
         return Err(Failure::Full);
     }
+    check_room(node, payer, bytes, ShardUse::Commit)?;
     match node.inbox.offer(bytes, || node.host.now()).await {
         Offered::Credit(credit) => Ok(Reply::Credit(credit)),
         Offered::Busy => Ok(Reply::Busy),
@@ -64,11 +65,19 @@ async fn offer(node: &Node, bytes: u64) -> Result<Reply, Failure> {
     }
 }
 
-async fn put(node: &Node, key: ShardKey, shard: Bytes, synced: bool) -> Result<Reply, Failure> {
+async fn put(
+    node: &Node,
+    key: ShardKey,
+    shard: Bytes,
+    synced: bool,
+    payer: Payer,
+) -> Result<Reply, Failure> {
     let bytes = shard.len() as u64;
+    check_room(node, payer, bytes, ShardUse::Commit)?;
     let synced = synced && !Bug::AckBeforeSync.is_planted();
     let durability = if synced { Durability::Synced } else { Durability::Unsynced };
     node.store.put(key, shard, durability).await?;
+    node.flash_shares.charge(payer, key, bytes);
     node.unjudged.add([key], node.host.now());
     if bytes > SMALL_BYTES {
         node.lease.expect_garbage(node.host.now());

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use saltpan_flash::StoreError;
+use saltpan_proto::share::Payer;
 use saltpan_proto::status::NodeReport;
 use saltpan_proto::{Life, NodeId, ShardKey, ShardName, TxnId};
 use saltpan_runtime::{Lane, Message, Service};
@@ -32,9 +33,9 @@ pub enum Urgency {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
     /// Asks for credit to send a shard. Answered by `Credit`, `Busy` or `Failed`.
-    Offer { bytes: u64 },
+    Offer { bytes: u64, payer: Payer },
     /// The body is the shard. Answered by `Stored` or `Failed`.
-    Put { key: ShardKey, synced: bool, credit: Option<u64> },
+    Put { key: ShardKey, synced: bool, credit: Option<u64>, payer: Payer },
     /// Asks again for the acknowledgement of a shard. Answered as `Put` is.
     Confirm { key: ShardKey },
     /// Answered by `Bytes` or `Failed`.
@@ -70,6 +71,8 @@ pub(crate) enum Failure {
     /// It does not answer, is not in service, or its disk fails.
     Unresponsive,
     Full,
+    /// The payer has too much there that is not committed.
+    OverShare,
     /// It does not have a good copy of that shard.
     Absent,
 }
@@ -94,20 +97,27 @@ pub(super) async fn put(
     key: ShardKey,
     shard: Bytes,
     synced: bool,
+    payer: Payer,
 ) -> Result<Life, Failure> {
     let bytes = shard.len() as u64;
     let (lane, credit) = if bytes <= SMALL_BYTES {
         (Lane::Urgent, None)
     } else {
-        (Lane::Write, Some(wait_for_credit(node, holder, bytes).await?))
+        (Lane::Write, Some(wait_for_credit(node, holder, bytes, payer).await?))
     };
-    let put = Message::with_body(&Request::Put { key, synced, credit }, shard);
+    let put = Message::with_body(&Request::Put { key, synced, credit, payer }, shard);
     acknowledgement(node, holder, call(node, holder, lane, put).await?.0)
 }
 
-async fn wait_for_credit(node: &Node, holder: NodeId, bytes: u64) -> Result<u64, Failure> {
+async fn wait_for_credit(
+    node: &Node,
+    holder: NodeId,
+    bytes: u64,
+    payer: Payer,
+) -> Result<u64, Failure> {
     loop {
-        match call(node, holder, Lane::Urgent, Message::new(&Request::Offer { bytes })).await?.0 {
+        let offer = Message::new(&Request::Offer { bytes, payer });
+        match call(node, holder, Lane::Urgent, offer).await?.0 {
             Reply::Credit(credit) => return Ok(credit),
             Reply::Busy => {}
             _ => return Err(Failure::Unresponsive),
@@ -153,7 +163,7 @@ pub(super) async fn read(
 /// Frees a shard early. If this is lost, the directory condemns the shard later.
 pub(crate) fn discard(node: &Node, holder: NodeId, key: ShardKey) {
     if holder == node.config.node {
-        node.store.delete(key);
+        node.delete_shard(key);
     } else if let Some(address) = node.roster.address(holder) {
         node.network.send(&address, Service::Engine, Message::new(&Request::Discard { key }));
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use saltpan_proto::share::{Limit, Payer};
 use saltpan_proto::{Error, Holder, NodeId, Result, ShardKey, TxnId};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -55,6 +56,7 @@ pub(crate) async fn prepare(node: &Node, mut stored: Stored, compressor: &Compre
 pub(crate) struct Protector<'a> {
     pub node: &'a Node,
     pub job: TxnId,
+    pub payer: Payer,
     pub protection: Protection,
     /// A node that should hold a shard if it can.
     pub near: NodeId,
@@ -78,10 +80,23 @@ impl Protector<'_> {
                 continue;
             }
             let stuck_for = stuck_since.get_or_insert_with(Instant::now).elapsed();
+            self.check_share(&failed, stuck_for)?;
             check_worth_waiting(&failed, stuck_for)?;
             failed.clear();
             sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// A user who is over their share waits for room like anyone else, but not while the extent
+    /// holds a part of the outbox that others are waiting for.
+    fn check_share(&self, failed: &[(NodeId, Failure)], stuck_for: Duration) -> Result<()> {
+        if let Payer::User(uid) = self.payer
+            && failed.iter().any(|&(_, failure)| failure == Failure::OverShare)
+            && (stuck_for >= WAIT_FOR_SPACE || self.node.outbox.is_wanted_by_others(self.payer))
+        {
+            return Err(Error::NoSpace(Limit::UncommittedFlash.reached_by(uid)));
+        }
+        Ok(())
     }
 
     /// A holder for every position, changing the layout if it must. Suspects are a last resort.
@@ -138,7 +153,10 @@ impl Protector<'_> {
             .filter(|(position, _)| placed.extent.holders[*position].is_none())
             .map(|(position, shard)| async move {
                 let key = ShardKey { name: layout.shard_name(id, position), placed_by: self.job };
-                (position, peer::put(self.node, targets[position], key, shard, synced).await)
+                (
+                    position,
+                    peer::put(self.node, targets[position], key, shard, synced, self.payer).await,
+                )
             })
             .collect();
         let (mut failed, started) = (Vec::new(), Instant::now());

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use saltpan_proto::directory::{
     Answer, Applied, BeginQuery, Begun, Command, LockOwner, LockRequest, NodeState, Pin, Query,
 };
+use saltpan_proto::share::Payer;
 use saltpan_proto::{
     Access, ArrayId, ArrayInfo, ArraySpec, Declared, Error, Index, Intent, Opened, Result,
     Selection, TxnId, User, Version,
@@ -81,17 +82,17 @@ pub(crate) async fn begin(
         node: node.clone(),
         id,
         version: begun.version,
+        outgoing: Outgoing::new(node.clone(), id, Payer::of(&request.user)),
         user: request.user,
         pid: request.owner.pid,
         opened: begun.ranges,
         ranges,
         pins: vec![pins].into(),
-        outgoing: Outgoing::new(node.clone(), id),
         job,
     })
 }
 
-pub(crate) fn begin_spill(node: &Arc<Node>, bytes: u64) -> Result<Transaction> {
+pub(crate) fn begin_spill(node: &Arc<Node>, user: &User, bytes: u64) -> Result<Transaction> {
     let spec = ArraySpec {
         name: "(a temporary)".into(),
         shape: vec![bytes],
@@ -109,12 +110,12 @@ pub(crate) fn begin_spill(node: &Arc<Node>, bytes: u64) -> Result<Transaction> {
         node: node.clone(),
         id,
         version: Version(0),
-        user: User { uid: 0, gids: Vec::new(), operator: false },
+        user: user.clone(),
         pid: 0,
         ranges: vec![OpenRange::new(opened.clone(), Intent::Write(Index::default()), None)],
         opened: vec![opened],
         pins: Vec::new().into(),
-        outgoing: Outgoing::new(node.clone(), id),
+        outgoing: Outgoing::new(node.clone(), id, Payer::of(user)),
         job: None,
     })
 }

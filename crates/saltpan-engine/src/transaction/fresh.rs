@@ -10,15 +10,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use saltpan_flash::{Durability, StoreError};
+use saltpan_proto::share::{Limit, Payer};
 use saltpan_proto::{Error, ExtentId, Holder, Life, NodeId, Result, ShardKey};
 use tokio::time::sleep;
 
 use super::filling::Filling;
 use super::outgoing::Outgoing;
 use crate::budget::Reservation;
+use crate::shards::peer::Failure;
 use crate::shards::{
-    Compressed, Compressor, FetchError, Fetched, Location, Placed, Protection, Protector, Stored,
-    Urgency, fetch, fetch_whole, peer, planned_extent_bytes, prepare,
+    Compressed, Compressor, FetchError, Fetched, Location, Placed, Protection, Protector, ShardUse,
+    Stored, Urgency, check_room, fetch, fetch_whole, peer, planned_extent_bytes, prepare,
 };
 
 /// An extent that has not grown for this long gives its room up to writers who wait.
@@ -57,7 +59,7 @@ impl Fresh {
             (capacity <= peer::SMALL_BYTES).then(|| node.small_outbox.try_reserve(bytes));
         let room = match small_room.flatten() {
             Some(room) => room,
-            None => node.outbox.reserve(bytes).await,
+            None => node.outbox.reserve(outgoing.payer, bytes).await,
         };
         let stage = Mutex::new(Stage::Filling(Filling::new(capacity), room));
         let fresh = Arc::new(Self {
@@ -141,7 +143,8 @@ impl Fresh {
         if job.is_read_only() {
             return self.spill(placed, bytes).await;
         }
-        Protector { node, job, protection: self.protection, near: node.config.node, shun: &[] }
+        let (payer, protection) = (self.outgoing.payer, self.protection);
+        Protector { node, job, payer, protection, near: node.config.node, shun: &[] }
             .protect(placed, &bytes)
             .await
     }
@@ -150,12 +153,19 @@ impl Fresh {
     async fn spill(&self, mut placed: Placed, bytes: Bytes) -> Result<Placed> {
         let (node, placed_by) = (&self.outgoing.node, self.outgoing.id);
         let key = ShardKey { name: placed.extent.layout.shard_name(self.id, 0), placed_by };
-        node.store.put(key, bytes, Durability::Unsynced).await.map_err(|error| match error {
-            StoreError::Full => {
-                Error::NoSpace("this node's flash has no room for a temporary".into())
+        let (payer, len) = (self.outgoing.payer, bytes.len() as u64);
+        let full = || Error::NoSpace("this node's flash has no room for a temporary".into());
+        check_room(node, payer, len, ShardUse::Temporary).map_err(|why| match (why, payer) {
+            (Failure::OverShare, Payer::User(uid)) => {
+                Error::NoSpace(Limit::UncommittedFlash.reached_by(uid))
             }
+            _ => full(),
+        })?;
+        node.store.put(key, bytes, Durability::Unsynced).await.map_err(|error| match error {
+            StoreError::Full => full(),
             error => Error::Unavailable(format!("a temporary could not spill to flash: {error}")),
         })?;
+        node.flash_shares.charge(payer, key, len);
         placed.extent.holders[0] = Some(Holder { node: node.config.node, placed_by });
         Ok(placed)
     }
@@ -179,8 +189,8 @@ impl Fresh {
         let node = &self.outgoing.node;
         placed.reconfirm(node, doubt).await;
         if !placed.is_full() {
-            let _room =
-                node.outbox.reserve(self.protection.bytes_in_flight(placed.extent.len)).await;
+            let room_bytes = self.protection.bytes_in_flight(placed.extent.len);
+            let _room = node.outbox.reserve(self.outgoing.payer, room_bytes).await;
             let bytes = fetch_whole(node, &location).await.map_err(|_| {
                 Error::Refused(
                     "too many of the nodes that held its writes were lost while it was open".into(),
@@ -215,7 +225,9 @@ async fn seal_when_idle(fresh: Weak<Fresh>) {
             Stage::Filling(filling, _) => filling.len(),
             _ => return,
         };
-        if len == last_len && fresh.outgoing.node.outbox.is_contended() {
+        // A trickle of bytes must not keep another user waiting.
+        let (outbox, payer) = (&fresh.outgoing.node.outbox, fresh.outgoing.payer);
+        if (len == last_len && outbox.is_contended()) || outbox.is_wanted_by_others(payer) {
             return fresh.seal();
         }
         last_len = len;

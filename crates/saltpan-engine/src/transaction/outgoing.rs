@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use saltpan_proto::share::Payer;
 use saltpan_proto::{Error, Life, NodeId, Result, TxnId};
 use tokio::sync::watch;
 use tokio::time::{Duration, timeout};
@@ -20,6 +21,7 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub(super) struct Outgoing {
     pub node: Arc<Node>,
     pub id: TxnId,
+    pub payer: Payer,
     state: Mutex<State>,
     in_flight: watch::Sender<usize>,
     topping_up: watch::Sender<bool>,
@@ -45,9 +47,9 @@ impl Drop for InFlight {
 }
 
 impl Outgoing {
-    pub fn new(node: Arc<Node>, id: TxnId) -> Arc<Self> {
+    pub fn new(node: Arc<Node>, id: TxnId, payer: Payer) -> Arc<Self> {
         let (in_flight, topping_up) = (watch::Sender::new(0), watch::Sender::new(false));
-        Arc::new(Self { node, id, state: Mutex::default(), in_flight, topping_up })
+        Arc::new(Self { node, id, payer, state: Mutex::default(), in_flight, topping_up })
     }
 
     /// Fails if the transaction has ended, or can no longer commit.

@@ -53,7 +53,7 @@ pub(crate) fn delete_in_background(node: &Arc<Node>, garbage: Vec<ShardKey>) {
 }
 
 fn delete(node: &Node, garbage: &[ShardKey]) {
-    garbage.iter().for_each(|&key| node.store.delete(key));
+    garbage.iter().for_each(|&key| node.delete_shard(key));
 }
 
 pub(super) async fn judge_for_ever(node: Arc<Node>) {
@@ -81,6 +81,7 @@ pub(super) async fn judge_for_ever(node: Arc<Node>) {
 async fn judge(node: &Node, keys: &[ShardKey]) -> Result<Vec<ShardKey>> {
     let verdicts = Verdicts::ask(node, keys, Freshness::AtLeast(node.pins.newest_known())).await?;
     delete(node, &verdicts.of(Verdict::Garbage));
+    verdicts.of(Verdict::Listed).into_iter().for_each(|key| node.flash_shares.release(key));
     report_missing(node, verdicts.of(Verdict::Listed)).await?;
     // Those found are judged once more, in case an earlier order to delete them crossed the report.
     let found = report_found(node, verdicts.of(Verdict::Wanted)).await?;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use saltpan_codec::Grain;
 use saltpan_proto::directory::{Command, Pin};
+use saltpan_proto::share::Payer;
 use saltpan_proto::{
     ArrayId, BLOCK_BYTES, Error, ExtentId, PAGE_BYTES, Piece, Result, Source, Version,
 };
@@ -41,12 +42,13 @@ pub(super) async fn compact(
     if len == 0 {
         return Ok(());
     }
-    let _room = node.outbox.reserve(protection.bytes_in_flight(len)).await;
+    let payer = Payer::Operator;
+    let _room = node.outbox.reserve(payer, protection.bytes_in_flight(len)).await;
     let (job, id) = (Job::start_chore(node).await?, node.new_extent_id());
     let plain = Stored::verbatim(pack(node, &runs, len).await?.freeze());
     let stored = prepare(node, plain, &Compressor::new(Grain::default())).await;
     let protector =
-        Protector { node, job: job.id(), protection, near: node.config.node, shun: &[] };
+        Protector { node, job: job.id(), payer, protection, near: node.config.node, shun: &[] };
     let placed = [protector.protect(Placed::nowhere(id, &stored), &stored.bytes).await?];
 
     let pieces = pieces_in(id, runs);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use saltpan_proto::directory::Command;
+use saltpan_proto::share::Payer;
 use saltpan_proto::{Error, Extent, NodeId, Result};
 
 use crate::membership::Job;
@@ -17,7 +18,8 @@ pub(super) async fn reprotect(
     prefer: Option<NodeId>,
 ) -> Result<()> {
     let (protection, len) = (Protection::of(scratch), extent.len);
-    let _room = node.outbox.reserve(protection.bytes_in_flight(len)).await;
+    let payer = Payer::Repair;
+    let _room = node.outbox.reserve(payer, protection.bytes_in_flight(len)).await;
     let job = Job::start_chore(node).await?;
     let bytes = fetch_whole(node, &Location::new(extent.clone())).await;
     let bytes = bytes.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
@@ -27,7 +29,8 @@ pub(super) async fn reprotect(
     let near = prefer
         .or(placed.extent.shards().map(|(holder, _)| holder).next())
         .unwrap_or(node.config.node);
-    let protector = Protector { node, job: job.id(), protection, near, shun: vacate.as_slice() };
+    let protector =
+        Protector { node, job: job.id(), payer, protection, near, shun: vacate.as_slice() };
     let placed = [protector.protect(placed, &bytes).await?];
 
     let (lives, [Placed { extent, .. }]) = (lives_of(&placed), placed);

@@ -50,7 +50,7 @@ pub(super) fn begin(
 
 pub(super) fn begin_spill(session: &Session, handle: Handle, bytes: u64) -> Result<Work> {
     let reservation = session.transactions.reserve(handle)?;
-    let txn = session.gateway.engine.spill(bytes)?;
+    let txn = session.gateway.engine.spill(&session.user, bytes)?;
     let temporary = RangeUse { hints: Hints::default(), writable: true, placed: false };
     Ok(future::ready(open(session, reservation, txn, &[temporary])).boxed())
 }

@@ -51,4 +51,6 @@ pub struct Membership {
     pub changed: Version,
     /// The nodes.
     pub members: BTreeMap<NodeId, Member>,
+    /// The users' quotas, in bytes. Every node needs them, to bound what is not committed yet.
+    pub quotas: BTreeMap<u32, u64>,
 }

@@ -1,0 +1,92 @@
+//! Who may put more on this node's flash.
+//!
+//! The directory charges users for what they have committed. Temporaries and the shards of open
+//! transactions are unknown to it, so the node that holds them keeps that account.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use saltpan_proto::ShardKey;
+use saltpan_proto::share::{
+    FLASH_FACTOR, Limit, OPERATOR_FLASH_PERCENT, Payer, USERS_FLASH_PERCENT, is_within_share,
+};
+use saltpan_runtime::Counter;
+
+use super::peer::Failure;
+use crate::node::Node;
+
+/// A user's temporaries take at most as much flash as they leave free, since repair may need it.
+const TEMPORARY_FACTOR: u64 = 1;
+/// However small a user's quota is, it allows this much on each node that is not committed.
+const LEAST_QUOTA_BYTES: u64 = 32 << 20;
+
+/// What a new shard is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ShardUse {
+    Commit,
+    Temporary,
+}
+
+/// The shards that users have put here, until they are deleted or known to be committed.
+#[derive(Default)]
+pub(crate) struct FlashShares(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    shards: BTreeMap<ShardKey, (Counter, u64)>,
+    bytes_by_user: BTreeMap<u32, Counter>,
+}
+
+impl FlashShares {
+    pub fn charge(&self, payer: Payer, key: ShardKey, bytes: u64) {
+        let Payer::User(uid) = payer else { return };
+        let (held, mut state) = (self.held_by(uid), self.0.lock());
+        if state.shards.insert(key, (held.clone(), bytes)).is_none() {
+            held.add(bytes);
+        }
+    }
+
+    pub fn release(&self, key: ShardKey) {
+        let mut state = self.0.lock();
+        if let Some((held, bytes)) = state.shards.remove(&key) {
+            held.set(held.get().saturating_sub(bytes));
+        }
+    }
+
+    fn held_by(&self, uid: u32) -> Counter {
+        self.0.lock().bytes_by_user.entry(uid).or_default().clone()
+    }
+}
+
+/// Whether `payer` may put a shard of `bytes` here.
+pub(crate) fn check_room(
+    node: &Node,
+    payer: Payer,
+    bytes: u64,
+    shard_use: ShardUse,
+) -> Result<(), Failure> {
+    let percent = match payer {
+        Payer::Repair => 100,
+        Payer::Operator => OPERATOR_FLASH_PERCENT,
+        Payer::User(_) => USERS_FLASH_PERCENT,
+    };
+    let room_bytes = node.store.capacity_bytes() / 100 * percent;
+    let total_bytes = node.store.used_bytes().saturating_add(bytes);
+    let Payer::User(uid) = payer else {
+        return if total_bytes <= room_bytes { Ok(()) } else { Err(Failure::Full) };
+    };
+    let held = node.flash_shares.held_by(uid);
+    let held_bytes = held.get().saturating_add(bytes);
+    let factor = if shard_use == ShardUse::Temporary { TEMPORARY_FACTOR } else { FLASH_FACTOR };
+    let quota_bytes = node.roster.membership().quotas.get(&uid).copied().unwrap_or(u64::MAX);
+    // Twice, because the shards of a commit are counted until this node hears of it.
+    let is_within_quota = held_bytes <= quota_bytes.max(LEAST_QUOTA_BYTES).saturating_mul(2);
+    if is_within_quota && is_within_share(held_bytes, total_bytes, room_bytes, factor) {
+        Ok(())
+    } else if held.get() == 0 {
+        Err(Failure::Full)
+    } else {
+        node.refusals.note(uid, Limit::UncommittedFlash, &held, node.host.now());
+        Err(Failure::OverShare)
+    }
+}

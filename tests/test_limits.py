@@ -1,0 +1,119 @@
+"""Whatever a user can make the pool hold is charged to that user, and the others carry on.
+
+The greedy user is `nobody`, and its neighbour another unprivileged user. That the neighbour's
+commits also stay quick is checked by the fuzzer of costly calls.
+"""
+
+import contextlib
+
+import pytest
+
+from standins import MIB, NOBODY, noise, wait_until
+
+NEIGHBOUR = NOBODY - 1
+
+
+@contextlib.contextmanager
+def neighbour_commits(stand_ins, node=0):
+    """Another user commits on `node` throughout, and then once more. No node may die."""
+    code = """
+        import threading
+        told = threading.Thread(target=input)
+        told.start()
+        array, turn = pool.create("neighbour", (4, 1 << 18), "u1"), 0
+        print("ready")
+        while True:
+            told.join(0.05)
+            is_last = not told.is_alive()
+            turn += 1
+            with array.update(turn % 4) as y:
+                y[:] = turn % 251
+            assert (array[turn % 4] == turn % 251).all()
+            if is_last:
+                break
+        again = saltpan.connect()
+        again.create("neighbour-too", 1000, "u1", attrs={"units": "K"})[::2] = 1
+        again.create_snapshot("neighbour", "neighbour-too")
+    """
+    pids = stand_ins.counters("pid")
+    neighbour = stand_ins.start(node, code, uid=NEIGHBOUR)
+    assert neighbour.hear() == "ready"
+    yield
+    neighbour.tell()
+    neighbour.finish()
+    assert stand_ins.counters("pid") == pids
+    assert [node["state"] for node in stand_ins.status()["nodes"]] == ["up"] * len(pids)
+    assert stand_ins.total("oom_kills") == 0
+
+
+def assert_named(stand_ins, words):
+    status = stand_ins.status()
+    assert status["health"] != "healthy"
+    assert any("nobody" in line and words in line for line in status["problems"]), status[
+        "problems"
+    ]
+
+
+def assert_healthy_again(stand_ins):
+    wait_until(lambda: stand_ins.status()["health"] == "healthy", "the user to be within limits")
+
+
+HOLD_FLASH = {
+    "temporaries": """
+        with pool.create("small", 1 << 20, "u1").read() as x:
+            kept = np.empty(1 << 30, "u1")
+            for start in range(0, len(kept), 1 << 20):
+                kept[start : start + (1 << 20)] = block
+            print(kept.max())
+        """,
+    "uncommitted": """
+        with pool.create("never", 1 << 30, "u1").write() as y:
+            for start in range(0, len(y), 1 << 20):
+                y[start : start + (1 << 20)] = block
+        """,
+}
+
+
+@pytest.mark.parametrize("what", HOLD_FLASH)
+@pytest.mark.parametrize(("quota", "most_mib"), [("1MiB", 80), ("none", 225)])
+def test_flash_that_is_not_committed_is_charged_to_its_user(
+    start_pool, second_user, what, quota, most_mib
+):
+    stand_ins = start_pool(3, "--flash", "256MiB")
+    stand_ins.command("quota", NOBODY, quota)
+    block = "block = np.frombuffer(np.random.default_rng(0).bytes(1 << 20), 'u1')\nif True:"
+    with neighbour_commits(stand_ins):
+        hog, most = stand_ins.start(0, block + HOLD_FLASH[what], uid=second_user), 0
+        while hog.poll() is None:
+            most = max(most, *stand_ins.counters("flash_used_bytes"))
+        assert "temporaries and uncommitted writes" in hog.stderr.read()
+        assert_named(stand_ins, "temporaries and uncommitted writes")
+    assert most <= most_mib * MIB
+    assert_healthy_again(stand_ins)
+
+
+def test_repair_has_room_when_writers_have_none(start_pool):
+    stand_ins = start_pool(4, "--flash", "128MiB")
+    pool = stand_ins.connect()
+    pool.create("saved", 8 * MIB, "u1")[:] = noise(0, 8 * MIB)
+    stand_ins.kill(3, wipe=True)
+    stand_ins.up()
+    stand_ins.wait_for_health()
+    # Scratch arrays have one copy, which repair leaves alone.
+    code = """
+        import itertools
+        array = pool.create(sys.argv[1], (1000, 1 << 19), "u1", scratch=True)
+        try:
+            for row in itertools.count():
+                array[row] = np.frombuffer(np.random.default_rng(row).bytes(1 << 19), "u1")
+        except saltpan.NoSpace:
+            pass
+    """
+    stand_ins.run(0, code, "filler")
+    assert min(stand_ins.counters("flash_used_bytes")) > 100 * MIB
+    stand_ins.kill(3, wipe=True)
+    wait_until(lambda: stand_ins.status()["lost_bytes"], "the loss to be known")
+    wait_until(lambda: stand_ins.status()["under_protected_bytes"] == 0, "repair")
+    stand_ins.kill(1, wipe=True)
+    stand_ins.up()
+    assert (pool.open("saved")[:] == noise(0, 8 * MIB)).all()
