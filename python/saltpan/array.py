@@ -211,6 +211,21 @@ class Array:
             since = connection.begin([self._nothing()], None, timeout).version
         return connection.wait_for_change(self._id, axes, since, timeout)
 
+    def locate(self, index: Any = ...) -> dict[int, int]:
+        """Which nodes hold a range, so that a job can run beside its data.
+
+        Returns:
+            For each node's number, about how many of the range's bytes a program there would read
+            from the node's own flash. The node with the most comes first. Unwritten bytes are on no
+            node, and bytes that are kept as copies count on each.
+        """
+        declared = Range(self, "read", _indexing.parse(index, self.ndim))
+        transaction = self.pool._connection().begin([declared], self.version, None)
+        try:
+            return dict(transaction.locate(0))
+        finally:
+            transaction.abort()
+
     def __getitem__(self, index: Any) -> Any:
         """A copy of a range, made in a transaction of its own."""
         with self.read(index).copying() as transaction:

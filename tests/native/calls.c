@@ -117,6 +117,10 @@ static void appends_aborts_and_versions(void) {
     }
     OK(saltpan_wait_for_change(pool, &all, old, -1, &changed));
     EXPECT(changed > old);
+    int64_t nodes[2], held[2];
+    int holders;
+    OK(saltpan_locate(pool, &all, 2, nodes, held, &holders));
+    EXPECT(holders == 2 && nodes[0] != nodes[1] && held[0] >= held[1] && held[1] > 0);
 
     OK(saltpan_begin(pool, &all, 1, &(saltpan_options){-1, old}, &txn));
     OK(saltpan_view_shape(txn, 0, NULL, shape));

@@ -53,6 +53,12 @@ program calls
 
   call saltpan_wait_for_change(pool, saltpan_read(grid), written, changed)
   if (changed <= written) error stop 8
+  block
+    integer(int64) :: nodes(8), held(8)
+    integer :: holders
+    call saltpan_locate(pool, saltpan_read(grid), nodes, held, holders)
+    if (holders /= 3 .or. any(held(:3) <= 0)) error stop 80
+  end block
   call saltpan_begin(pool, [saltpan_read(grid, 0_int64, 5_int64, sweeps=2)], txn)
   call saltpan_view(txn, 1, x)
   if (any(shape(x) /= [10, 5]) .or. any(x(1:3, 5) /= [41, -42, 43])) error stop 9

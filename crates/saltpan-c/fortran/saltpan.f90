@@ -15,7 +15,7 @@ module saltpan
   public :: saltpan_create, saltpan_open, saltpan_close, saltpan_delete, saltpan_shape
   public :: saltpan_read, saltpan_write, saltpan_update, saltpan_append, saltpan_narrow
   public :: saltpan_begin, saltpan_view, saltpan_end, saltpan_commit, saltpan_release
-  public :: saltpan_copy_out, saltpan_copy_in, saltpan_pin, saltpan_unpin
+  public :: saltpan_copy_out, saltpan_copy_in, saltpan_pin, saltpan_unpin, saltpan_locate
   public :: saltpan_version, saltpan_id, saltpan_outcome, saltpan_wait_for_change
 
   integer, parameter, public :: saltpan_ok = 0, saltpan_range_lost = 1, saltpan_unavailable = 2, &
@@ -422,5 +422,17 @@ contains
     type(c_options) :: options
     if (present(timeout_s)) options%timeout_s = timeout_s
     call check(c_wait_for_change(pool%handle, range%c, since, options%timeout_s, version), stat)
+  end subroutine
+
+  ! The nodes that hold a range, the one with the most first, and about how many bytes each holds.
+  subroutine saltpan_locate(pool, range, nodes, bytes, count, stat)
+    type(saltpan_pool), intent(in) :: pool
+    type(saltpan_range), intent(in) :: range
+    integer(int64), intent(out) :: nodes(:), bytes(:)
+    integer, intent(out) :: count
+    integer, intent(out), optional :: stat
+    count = 0
+    call check(c_locate(pool%handle, range%c, min(size(nodes), size(bytes)), nodes, bytes, count), &
+      stat)
   end subroutine
 end module

@@ -110,6 +110,16 @@ module saltpan_c
       integer(c_int64_t), optional :: version
     end function
 
+    integer(c_int) function c_locate(pool, range, most, nodes, bytes, count) &
+        bind(c, name="saltpan_locate")
+      import
+      type(c_ptr), value :: pool
+      type(c_range), intent(in) :: range
+      integer(c_int), value :: most
+      integer(c_int64_t) :: nodes(*), bytes(*)
+      integer(c_int) :: count
+    end function
+
     integer(c_int) function c_begin(pool, ranges, count, options, txn) &
         bind(c, name="saltpan_begin")
       import

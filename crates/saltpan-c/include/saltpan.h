@@ -141,6 +141,11 @@ saltpan_range saltpan_append(const saltpan_array *array, int64_t rows);
 saltpan_status saltpan_wait_for_change(saltpan_pool *pool, const saltpan_range *range,
                                        uint64_t since, double timeout_s, uint64_t *version);
 
+/* Which nodes hold a range, so that a job can run beside its data. Gives the numbers of up to `most`
+ * nodes, the one that holds the most first, and about how many of the range's bytes each holds. */
+saltpan_status saltpan_locate(saltpan_pool *pool, const saltpan_range *range, int most,
+                              int64_t *nodes, int64_t *bytes, int *count);
+
 /* ---- Transactions ---- */
 
 typedef struct saltpan_txn saltpan_txn;

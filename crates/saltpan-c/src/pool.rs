@@ -3,10 +3,10 @@
 use std::ffi::{c_char, c_int};
 use std::path::Path;
 
-use saltpan_client::Pool;
-use saltpan_proto::{NodeId, Outcome, Version};
+use saltpan_client::{BeginOptions, Pool};
+use saltpan_proto::{Declared, Intent, NodeId, Outcome, Version};
 
-use crate::argument::{Out, give, required, text, timeout};
+use crate::argument::{Out, give, give_list, required, text, timeout, unsigned};
 use crate::range::Range;
 use crate::status::status;
 
@@ -50,6 +50,33 @@ extern "C" fn saltpan_wait_for_change(
         let (pool, range) = (required(pool, "pool")?, required(range, "range")?);
         let (array, index) = (range.array()?.info.id, range.index()?);
         give(version, pool.wait_for_change(array, index, Version(since), timeout(timeout_s))?.0);
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_locate(
+    pool: Option<&Pool>,
+    range: Option<&Range>,
+    most: c_int,
+    nodes: *mut i64,
+    bytes: *mut i64,
+    count: Out<c_int>,
+) -> c_int {
+    status(|| {
+        let (pool, range) = (required(pool, "pool")?, required(range, "range")?);
+        let most: usize = unsigned(most, "the number of nodes to give")?;
+        let declared =
+            Declared { array: range.array()?.info.id, intent: Intent::Read(range.index()?) };
+        let txn = pool.begin(&[(declared, <_>::default())], BeginOptions::default())?;
+        let held = txn.locate(0)?.into_iter().take(most);
+        let (ids, sizes): (Vec<_>, Vec<_>) = held.map(|(id, size)| (u64::from(id.0), size)).unzip();
+        // SAFETY: the header's contract: each is null, or has room for `most`.
+        unsafe {
+            give_list(nodes, &ids);
+            give_list(bytes, &sizes);
+        }
+        give(count, ids.len() as c_int);
         Ok(())
     })
 }

@@ -8,6 +8,7 @@ use saltpan_proto::NodeId;
 
 use crate::catalog::CatalogCommand;
 use crate::founding::RebuildArgs;
+use crate::locate::LocateArgs;
 use crate::standin::UpArgs;
 use crate::words::node_id;
 
@@ -54,6 +55,8 @@ pub enum Command {
     },
     #[command(flatten)]
     Catalog(CatalogCommand),
+    /// Show which nodes hold an array, so that a job can run beside its data
+    Locate(LocateArgs),
     /// Load a netCDF file or Zarr store: import FILE NAME
     Import(HandedOver),
     /// Write a netCDF file or Zarr store: export NAME FILE

@@ -7,6 +7,7 @@ mod doctor;
 mod drain;
 mod exit;
 mod founding;
+mod locate;
 mod python;
 mod standin;
 mod status;
@@ -46,6 +47,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Drain { node, cancel: false } => drain::drain(&target, node),
         Command::Drain { node, cancel: true } => drain::cancel(&target, node),
         Command::Catalog(command) => catalog::run(&target, command),
+        Command::Locate(args) => locate::run(&target, &args),
         Command::Demo(args) => saltpan_campaign::demo(args),
         Command::Bench(args) => saltpan_bench::bench(args),
         Command::Import(rest) => python::hand_over(&target, "import", &rest.args),

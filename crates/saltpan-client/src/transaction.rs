@@ -1,5 +1,7 @@
 //! A transaction, from begin to end.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard};
 use std::time::{Duration, Instant};
@@ -14,7 +16,8 @@ use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
 use crate::view_spec::{Backdrop, ViewSpec};
 use crate::{
-    Committed, Declared, Error, Hints, Intent, Opened, Result, TxnId, Version, View, copy, lock,
+    Committed, Declared, Error, Hints, Intent, NodeId, Opened, Result, TxnId, Version, View, copy,
+    lock,
 };
 
 /// An end call is promised to take under 10 s. The rest is for a busy machine to wake the caller.
@@ -128,6 +131,29 @@ impl Transaction {
                 copy::read(&range.remote, packed_offset, out)
             }
         }
+    }
+
+    /// The nodes that hold a range's committed bytes, each with about how many, the most first. A
+    /// program on such a node reads them from its own flash. Parity does not count, and copies do.
+    pub fn locate(&self, range: usize) -> Result<Vec<(NodeId, u64)>> {
+        let open = self.open()?;
+        let range = &open.range(range, 0, 0)?.remote;
+        let (mut totals, mut from) = (BTreeMap::new(), 0);
+        while from < range.grid.len {
+            let call = Call::Locate { range: range.name(), from };
+            match open.session.link.call(call, Patience::interruptible(None))? {
+                Reply::Located { held_bytes, until } if until > from => {
+                    for (node, bytes) in held_bytes {
+                        *totals.entry(node).or_default() += bytes;
+                    }
+                    from = until;
+                }
+                other => return Err(unexpected(&other)),
+            }
+        }
+        let mut totals = Vec::from_iter(totals);
+        totals.sort_by_key(|&(_, bytes)| Reverse(bytes));
+        Ok(totals)
     }
 
     /// Copies bytes into a range. The range's other bytes keep their value.

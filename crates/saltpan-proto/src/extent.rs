@@ -124,6 +124,13 @@ impl Extent {
         })
     }
 
+    /// The nodes that hold its bytes as they are, each with about how many of any `bytes` of them.
+    pub fn shares(&self, bytes: u64) -> impl Iterator<Item = (NodeId, u64)> + '_ {
+        let data = usize::from(self.layout.data);
+        let holders = if data == 1 { &self.holders[..] } else { &self.holders[..data] };
+        holders.iter().flatten().map(move |holder| (holder.node, bytes / data as u64))
+    }
+
     /// The offsets in this extent that cannot be read from the nodes that are `reachable`.
     pub fn unreadable(&self, reachable: impl Fn(NodeId) -> bool) -> Vec<Range<u64>> {
         let present = |holder: &Option<Holder>| holder.is_some_and(|holder| reachable(holder.node));

@@ -170,6 +170,8 @@ pub enum Call {
     /// Draws the id of a catalog change, so that the program can ask for its outcome if the node is
     /// lost meanwhile. Answers `Ticket`.
     Ticket,
+    /// Which nodes hold a range's committed bytes, from this packed offset on. Answers `Located`.
+    Locate { range: RangeRef, from: u64 },
 }
 
 /// From a node to a program.
@@ -213,4 +215,9 @@ pub enum Reply {
     Account(Counters),
     Status(PoolStatus),
     Ticket(TxnId),
+    /// How many bytes each node holds, up to the packed offset `until`. Ask again from there.
+    Located {
+        held_bytes: Vec<(NodeId, u64)>,
+        until: u64,
+    },
 }

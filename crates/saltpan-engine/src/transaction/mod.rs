@@ -6,18 +6,22 @@ mod commit;
 mod draft;
 mod filling;
 mod fresh;
+mod locate;
 mod map;
 mod outgoing;
 mod plan;
 mod read;
 mod stall;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use saltpan_proto::{BLOCK_BYTES, Committed, Error, Intent, Opened, Result, TxnId, User, Version};
+use saltpan_proto::{
+    BLOCK_BYTES, Committed, Error, Intent, NodeId, Opened, Result, TxnId, User, Version,
+};
 
 pub use self::begin::BeginRequest;
 pub(crate) use self::begin::{begin, begin_spill};
@@ -95,6 +99,12 @@ impl Transaction {
             }
         }
         Ok(plan)
+    }
+
+    /// How many of a range's committed bytes each node holds, from the packed offset `from` up to
+    /// the one that is returned.
+    pub async fn locate(&self, range: usize, from: u64) -> Result<(BTreeMap<NodeId, u64>, u64)> {
+        locate::locate(self, range, from).await
     }
 
     /// Fills `out`, which is as long as the plan, with its bytes.

@@ -27,6 +27,7 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
         Call::BeginSpill { txn, bytes } => beginning::begin_spill(&shared, txn, bytes),
         Call::Borrow { range, block, ahead } => reading::borrow(shared, range, block, ahead),
         Call::Load { range, packed, slot } => reading::load(shared, range, packed, slot),
+        Call::Locate { range, from } => reading::locate(&shared, range, from),
         Call::Store { range, packed, slot } => writing::store(shared, range, packed, slot),
         Call::Clear { range } => writing::clear(&shared, range),
         Call::Commit { txn, within_ms } => {

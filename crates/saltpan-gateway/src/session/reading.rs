@@ -98,3 +98,13 @@ pub(super) fn load(
     };
     Ok(txn.unless_forgotten(work.boxed()))
 }
+
+pub(super) fn locate(session: &Session, at: RangeRef, from: u64) -> Result<Work> {
+    let (txn, range) = session.transactions.range(at)?;
+    let asked = txn.clone();
+    let work = async move {
+        let (held_bytes, until) = asked.engine.locate(range, from).await?;
+        Ok(Reply::Located { held_bytes: held_bytes.into_iter().collect(), until })
+    };
+    Ok(txn.unless_forgotten(work.boxed()))
+}

@@ -1,0 +1,40 @@
+//! Which nodes hold a range, so that a job can be started beside its data.
+
+use std::collections::BTreeMap;
+
+use saltpan_proto::{BLOCK_BYTES, NodeId, Result};
+
+use super::Transaction;
+use super::plan::Origin;
+
+const STEP_BYTES: u64 = 4 * BLOCK_BYTES;
+/// One answer covers this many steps at most, or fewer if the map has this many parts there.
+const MAX_STEPS: usize = 1024;
+const MAX_PARTS: usize = 16_384;
+
+/// How many bytes each serving node holds of a range, from the packed offset `from` up to the one
+/// that is returned.
+pub(super) async fn locate(
+    txn: &Transaction,
+    range: usize,
+    from: u64,
+) -> Result<(BTreeMap<NodeId, u64>, u64)> {
+    let len = txn.range(range, &(from..from))?.opened.selection.len();
+    let (mut held_bytes, mut next, mut parts) = (BTreeMap::new(), from, 0);
+    for _ in 0..MAX_STEPS {
+        if next == len || parts >= MAX_PARTS {
+            break;
+        }
+        let plan = txn.plan(range, next..len.min(next + STEP_BYTES)).await?;
+        for part in &plan.parts {
+            let Origin::Committed(location) = &part.origin else { continue };
+            for (node, bytes) in location.extent().shares(part.packed.end - part.packed.start) {
+                *held_bytes.entry(node).or_default() += bytes;
+            }
+        }
+        (next, parts) = (plan.packed.end, parts + plan.parts.len());
+        tokio::task::yield_now().await;
+    }
+    held_bytes.retain(|&node, bytes| *bytes > 0 && txn.node.roster.serves(node));
+    Ok((held_bytes, next))
+}
