@@ -125,7 +125,7 @@ def scattered_writes(me: Attacker, pool: Pool) -> None:
 def tiles(me: Attacker, pool: Pool) -> None:
     """Tiles that cut across each other, so that every commit splits what the others left."""
     side = me.size("rows and columns", 1024, 65536)
-    array = pool.create(me.name(), (side, side), "u1")
+    array = pool.create(me.name(), (side, side), "u1", fill_value=me.dice.choice([0, 9]))
 
     def write(_: int, dice: random.Random) -> None:
         line, step = dice.randrange(side), dice.choice([1, 2, 3, 7])
@@ -193,7 +193,7 @@ def temporaries(me: Attacker, pool: Pool) -> None:
 def sparse_views(me: Attacker, pool: Pool) -> None:
     """One byte here and there in a view of terabytes."""
     name, count_bytes = me.name(), me.size("bytes", 1 << 30, 1 << 42)
-    array = pool.create(name, (8, count_bytes), "u1")
+    array = pool.create(name, (8, count_bytes), "u1", fill_value=me.dice.choice([0, 9]))
     touches = me.size("stores", 16, 4096)
 
     def touch(rank: int, dice: random.Random) -> None:

@@ -5,6 +5,7 @@ the same: the probes only say where to look, and the pool may well be what starv
 """
 
 import os
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -27,6 +28,7 @@ def _probe(name: str, work: Callable[[], object]) -> None:
 
 def probe(path: str) -> None:
     file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
-    disk = "disk", lambda: os.pwrite(file, bytes(4096), 0)
-    threading.Thread(target=_probe, args=disk, daemon=True).start()
-    _probe("cpu", lambda: sum(range(20_000)))
+    probes = {"disk": lambda: os.pwrite(file, bytes(4096), 0), "cpu": lambda: sum(range(20_000))}
+    for named in probes.items():
+        threading.Thread(target=_probe, args=named, daemon=True).start()
+    sys.stdin.read()

@@ -29,6 +29,8 @@ class Episode:
 
     def __str__(self) -> str:
         attacks = ", ".join(f"{attack.name} on node {attack.node}" for attack in self.attacks)
+        if len(self.attacks) > 3:
+            attacks = f"{self.attacks[0].name} on every node"
         return f"episode {self.number}: {attacks}; quota {self.quota}; {self.seconds} s"
 
 
@@ -38,12 +40,15 @@ def episodes(seed: int, names: Sequence[str], nodes: int, quota: str | None) -> 
     deck = itertools.chain.from_iterable(draws.sample(names, len(names)) for _ in itertools.count())
     last_quota = None
     for number in itertools.count():
-        shared_node = draws.randrange(nodes)
-        attacks = tuple(
-            Attack(name, draws.choice([shared_node, draws.randrange(nodes)]), draws.getrandbits(32))
-            for name in itertools.islice(deck, draws.choice([1, 2, 2, 3]))
-        )
+        if draws.random() < 0.2:
+            name = next(deck)
+            places = [(name, node) for node in range(nodes)]
+        else:
+            shared_node = draws.randrange(nodes)
+            dealt = itertools.islice(deck, draws.choice([1, 2, 2, 3]))
+            places = [(name, draws.choice([shared_node, draws.randrange(nodes)])) for name in dealt]
+        attacks = tuple(Attack(name, node, draws.getrandbits(32)) for name, node in places)
         drawn_quota = draws.choice(["none", "none", "1MiB", "64MiB"])
         keeps = draws.random() < 0.75 and (quota or drawn_quota) == last_quota
         last_quota = quota or drawn_quota
-        yield Episode(number, attacks, draws.choice([3, 3, 4, 6, 10]), last_quota, not keeps)
+        yield Episode(number, attacks, draws.choice([3, 3, 3, 4, 6, 12]), last_quota, not keeps)

@@ -25,6 +25,7 @@ _FLASH = "512MiB"
 _UNLIMITED_MIB = 1 << 30
 _SHARE_OF_FLASH_MIB = 192
 _GRACE_S = 10
+_ATTACKERS_NICENESS = 5
 _ONE_THREAD = {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
 
 
@@ -43,6 +44,8 @@ class Child:
             text=True,
             errors="replace",
             env=os.environ | _ONE_THREAD,
+            # Linux shares processors between sessions first, much as it would between jobs.
+            start_new_session=True,
             **options,
         )
         self._reader = threading.Thread(target=self._read, args=(record,), daemon=True)
@@ -183,11 +186,14 @@ class Run:
                 for trace in record.bodies("absent", attacker.who):
                     if traces.is_present(operator, trace):
                         record.violation(attacker.who, "refusal", f"a refused call left {trace}")
-        except (saltpan.Error, RuntimeError) as error:
+        except (saltpan.Error, ValueError, RuntimeError) as error:
             record.violation("operator", "operator", repr(error)[:300], fatal=True)
 
     def _attack(self, episode: Episode) -> list[Child]:
         attackers = [self._start(episode, *numbered) for numbered in enumerate(episode.attacks)]
+        for attacker in attackers:
+            # What its own threads take of the machine is the scheduler's business, not the pool's.
+            os.setpriority(os.PRIO_PROCESS, attacker.process.pid, _ATTACKERS_NICENESS)
         self.record.fatal.wait(episode.seconds)
         deadline = time.monotonic() + (0 if self.record.fatal.is_set() else _GRACE_S)
         for attacker in attackers:

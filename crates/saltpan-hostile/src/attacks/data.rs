@@ -1,7 +1,7 @@
 //! Loads, stores and commits that make a node hold memory or flash, or do much work for few bytes.
 
 use saltpan_proto::local::{Reply, ToNode};
-use saltpan_proto::{BLOCK_BYTES, Intent};
+use saltpan_proto::{ArraySpec, BLOCK_BYTES, Intent};
 use serde_json::json;
 
 use crate::attacker::Attacker;
@@ -124,7 +124,9 @@ pub fn open_stores(attacker: &mut Attacker) -> Attempt {
 
 /// Zeros over many strided ranges: a few bytes on the socket, and a record of millions of runs.
 pub fn clears(attacker: &mut Attacker) -> Attempt {
-    let array = attacker.array(&[1 << 29, 1 << 29])?;
+    let fill = vec![attacker.dice.pick(&[0, 9])].into();
+    let spec = ArraySpec { fill, ..calls::spec(&attacker.name(), &[1 << 29, 1 << 29]) };
+    let array = attacker.connect()?.create(spec)?;
     let (ranges, runs) = (attacker.dice.size(1, 1024), attacker.dice.size(256, 1 << 29));
     note(&format!("{ranges} ranges of {runs} runs"));
     attacker.in_parallel(4, |_, node| {

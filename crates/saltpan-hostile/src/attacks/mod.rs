@@ -34,6 +34,7 @@ pub const ALL: &[(&str, Attack)] = &[
     ("half-frames", socket::half_frames),
     ("unread-answers", socket::unread_answers),
     ("chatter", socket::chatter),
+    ("shared-memory", socket::shared_memory),
     ("outcomes", trespass::outcomes),
     ("forbidden", trespass::forbidden),
     ("secrets", trespass::secrets),

@@ -43,7 +43,8 @@ pub fn random(attacker: &mut Attacker) -> Attempt {
 fn spec(dice: &mut Dice, name: &str) -> ArraySpec {
     let shape: Vec<_> = (0..dice.pick(&[0, 1, 1, 2, 2, 3, 32])).map(|_| dice.extreme()).collect();
     let item_bytes = if dice.one_in(4) { dice.extreme() } else { 1 };
-    ArraySpec { item_bytes, scratch: dice.one_in(3), ..calls::spec(name, &shape) }
+    let fill = vec![1; dice.pick(&[0, 1, item_bytes.min(4096) as usize])].into();
+    ArraySpec { item_bytes, fill, scratch: dice.one_in(3), ..calls::spec(name, &shape) }
 }
 
 fn index(dice: &mut Dice) -> Index {

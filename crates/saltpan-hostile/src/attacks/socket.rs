@@ -4,7 +4,8 @@ use std::os::unix::net::UnixStream;
 use std::thread::sleep;
 use std::time::Duration;
 
-use saltpan_proto::local::{Call, MAX_FRAME_BYTES, ToNode};
+use rustix::fs::{FallocateFlags, SealFlags, fallocate, fcntl_add_seals};
+use saltpan_proto::local::{ARENA_BYTES, Call, MAX_FRAME_BYTES, ToNode};
 use saltpan_proto::{BLOCK_BYTES, Intent};
 
 use super::catalog::costly_questions;
@@ -108,6 +109,29 @@ pub fn chatter(attacker: &mut Attacker) -> Attempt {
                 1 => ToNode::GiveBack { slots: vec![1; slots] },
                 _ => dice.pick(&[ToNode::Cancel { id: 1 }, ToNode::Forget { txn: 1 }]),
             })?;
+        }
+    })
+}
+
+/// Resizes, seals, fills and empties the shared memory while the node is using it.
+pub fn shared_memory(attacker: &mut Attacker) -> Attempt {
+    let bulk = attacker.victims("bulk")?;
+    let filled_bytes = attacker.dice.size(1, 512) * BLOCK_BYTES;
+    note(&format!("fills {filled_bytes} bytes of a workspace"));
+    // These pages are the program's own, but the node's budget counts them.
+    let idle = attacker.connect()?;
+    let _ = fallocate(&idle.workspace, FallocateFlags::KEEP_SIZE, 0, filled_bytes);
+    attacker.in_parallel(8, |_, node| {
+        let txn = node.begin(vec![(bulk, Intent::Read(calls::whole()))])?;
+        let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        loop {
+            node.flood(16, calls::load(range(txn, 0), 0..BLOCK_BYTES, 0))?;
+            node.flood(16, calls::borrow(range(txn, 0), 0, false))?;
+            for memory in [&node.workspace, &node.cache] {
+                let _ = memory.set_len(0);
+                let _ = fcntl_add_seals(memory, SealFlags::FUTURE_WRITE);
+                let _ = fallocate(memory, hole, 0, ARENA_BYTES);
+            }
         }
     })
 }
