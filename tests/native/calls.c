@@ -120,6 +120,9 @@ static void appends_aborts_and_versions(void) {
     int64_t nodes[2], held[2];
     int holders;
     OK(saltpan_locate(pool, &all, 2, nodes, held, &holders));
+    EXPECT(holders == 0); /* The rows were appended, and never written. */
+    saltpan_range written = saltpan_read(grid, 0, SALTPAN_END);
+    OK(saltpan_locate(pool, &written, 2, nodes, held, &holders));
     EXPECT(holders == 2 && nodes[0] != nodes[1] && held[0] >= held[1] && held[1] > 0);
 
     OK(saltpan_begin(pool, &all, 1, &(saltpan_options){-1, old}, &txn));
