@@ -34,6 +34,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | Entry | The question |
 |---|---|
 | [view-mechanism](view-mechanism.md) | How does a flat view get and lose its blocks, without privilege? |
+| [views-and-the-process](views-and-the-process.md) | How does a view stay right beside RDMA, `closerange` and `fork`? |
 | [view-window](view-window.md) | Which blocks does a view keep mapped? |
 | [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |
 | [eviction](eviction.md) | What is evicted, when LRU hits nothing? |

@@ -59,7 +59,7 @@ to 64 KiB in 24 runs of each mechanism.
 ## The fallback: a SIGSEGV handler
 
 Where userfaultfd is forbidden (or with `SALTPAN_FAULTS=signal`) absent blocks have no rights, and a
-handler passes the address to the same listener through a pipe. Every view test runs under both.
+handler passes the address to the same listener through a list and a futex. Every view test runs under both.
 
 It is not the slower one: it needs no remap event, and swept 64 MiB from the node's cache at
 3.95 GB/s against 2.56 (`examples/rates.rs`, one run each on a machine with a load of 45, so only a
@@ -81,7 +81,8 @@ after the program has lost access. A write-only block is only checked for being 
 `MADV_DONTFORK` keeps a child from reading zeros through the view, but leaves a hole where its next
 allocation can land, and then the old pointer reads zeros after all. A fork handler therefore fences
 those addresses off, and closes the child's copies of the socket. The first test for this relied on
-`malloc` to fill the hole and passed without the fence; it now maps at the view's address.
+`malloc` to fill the hole and passed without the fence; it now maps at the view's address. Since 0.2 the child then takes
+the views over: see [views-and-the-process.md](views-and-the-process.md).
 
 ## Small views
 

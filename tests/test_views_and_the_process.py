@@ -117,3 +117,64 @@ def test_a_forked_childs_store_to_a_view_is_loud(stand_ins, pool, size):
     """
     assert int(stand_ins.run(0, code)) == -signal.SIGSEGV
     assert not np.any(array[:])
+
+
+@MECHANISMS
+def test_forked_workers_read_views_and_spilled_arrays(stand_ins, pool, unprivileged, mechanism):
+    pool.create("a", (100, MIB), "u1", mode=0o666)[:] = np.arange(100, dtype="u1")[:, None]
+    code = """
+        import multiprocessing.pool
+        from multiprocessing import popen_fork, queues, synchronize  # While they can be read.
+        os.environ["SALTPAN_FAULTS"] = sys.argv[1]
+        if sys.argv[2] != "None":
+            os.setuid(int(sys.argv[2]))
+        a = saltpan.connect().open("a")
+        with a.read() as x:
+            kept = x + 1
+        assert saltpan.views.view_behind(kept) is not None
+        def look(row):
+            with saltpan.pinned(kept[row]):
+                return int(x[row].max()), int(kept[row].min()), int(y[row, 0])
+        def store(row):
+            y[row] = 0
+        with a.update() as y:
+            y[:, 0] += 2
+            with multiprocessing.get_context("fork").Pool(2) as workers:
+                seen = workers.map_async(look, range(100)).get(timeout=100)
+                assert seen == [(row, row + 1, row + 2) for row in range(100)]
+                try:
+                    workers.apply_async(store, [0]).get(timeout=100)
+                except ValueError as error:
+                    print(error)
+    """
+    assert "read-only" in stand_ins.run(0, code, mechanism, unprivileged)
+
+
+def test_after_a_fork_each_process_has_its_own_spilled_array(stand_ins, pool):
+    pool.create("a", 60 * MIB, "u1")[:] = 1
+    code = """
+        with pool.open("a").read() as x:
+            kept = x + 1
+        del x
+        def in_child(action):
+            if (pid := os.fork()) == 0:
+                os._exit(action())
+            return lambda: os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+        def is_all(value):
+            return kept.min() == kept.max() == value
+        def child():
+            os.read(reader, 1)
+            unchanged = is_all(2)
+            kept[:] += 10
+            return 0 if unchanged and is_all(12) and in_child(lambda: int(is_all(12)))() else 1
+        reader, writer = os.pipe()
+        wait = in_child(child)
+        kept[::2] += 1
+        kept[::2] -= 1
+        assert is_all(2)
+        kept[:] = 7
+        del kept
+        os.write(writer, b"x")
+        assert wait() == 0
+    """
+    stand_ins.run(0, code)

@@ -46,7 +46,7 @@ class Range:
         return self.index.axes
 
 
-@dataclass
+@dataclass(eq=False)
 class _Open:
     """What a transaction holds from begin to end, and no longer."""
 
@@ -55,6 +55,27 @@ class _Open:
     pid: int = field(default_factory=os.getpid)
     views: list[weakref.ref[NDArray[Any]]] = field(default_factory=list)
     spilling: _native.Spilling | None = None
+
+    def __post_init__(self) -> None:
+        _OPEN.add(self)
+
+    def make_read_only(self) -> None:
+        """Slices taken earlier ignore this. The mapping's own protection stops them."""
+        for reference in self.views:
+            if (view := reference()) is not None:
+                view.flags.writeable = False
+
+
+_OPEN: weakref.WeakSet[_Open] = weakref.WeakSet()
+
+
+def _protect_inherited_views() -> None:
+    """Make a forked child's store raise, since `multiprocessing` hangs if a worker is killed."""
+    for opened in _OPEN:
+        opened.make_read_only()
+
+
+os.register_at_fork(after_in_child=_protect_inherited_views)
 
 
 class Transaction(_native.Scope, Generic[Views_co]):
@@ -179,15 +200,13 @@ class Transaction(_native.Scope, Generic[Views_co]):
 
     def _end(self, commit: bool) -> None:
         opened = self._opened()
-        # Slices taken earlier ignore this flag. The mapping's own protection stops them.
-        for reference in opened.views:
-            if (view := reference()) is not None:
-                view.flags.writeable = False
+        opened.make_read_only()
         try:
             self._finish(opened, commit=commit)
         finally:
             # A traceback keeps this frame, which must not keep the version pinned.
             self._open = None
+            _OPEN.discard(opened)
             vars(opened).clear()
 
     def _abandon(self) -> None:

@@ -66,9 +66,11 @@ impl Registry {
     }
 
     /// Closes all that a forked child has of its parent's. Their owners must never be used there.
-    pub(crate) fn close_all(&mut self) {
+    pub(crate) fn close_all(&mut self, except: &[&PrivateFd]) {
         for (number, (serial, _)) in self.open.clone() {
-            self.close(number, serial);
+            if except.iter().all(|kept| kept.serial != serial) {
+                self.close(number, serial);
+            }
         }
     }
 }

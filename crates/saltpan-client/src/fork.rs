@@ -1,18 +1,20 @@
-//! What a forked child inherits: nothing that works, and nothing that misleads.
+//! What a forked child inherits: its parent's views as they were, and nothing that misleads.
 //!
 //! The child has none of the threads that serve connections and views. So, before it runs, its
 //! copies of their descriptors are closed (or it would keep its parent's locks alive), and the
 //! addresses of views are fenced off (or its next allocation could land there and read as zeros).
+//! Then it takes the views over on a connection of its own: see [`Inheritance`].
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::mem::ManuallyDrop;
+use std::marker::PhantomData;
 use std::ops::Range;
 use std::sync::atomic::{AtomicPtr, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, Once, OnceLock};
 
 use crate::descriptor::Registry;
 use crate::mapping::{self, Rights};
+use crate::view::Inheritance;
 use crate::{Error, Result, lock};
 
 /// What a child must not have.
@@ -35,7 +37,7 @@ static WITHHELD: Mutex<Withheld> =
 static GENERATION: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
-    static FORKING: RefCell<Option<MutexGuard<'static, Withheld>>> = const { RefCell::new(None) };
+    static FORKING: RefCell<Option<(MutexGuard<'static, Withheld>, Vec<Inheritance>)>> = const { RefCell::new(None) };
 }
 
 /// How many forks lie between the first process that connected and this one.
@@ -54,7 +56,8 @@ pub(crate) fn withheld() -> MutexGuard<'static, Withheld> {
 }
 
 extern "C" fn before() {
-    FORKING.set(Some(lock(&WITHHELD)));
+    let inheritances = Inheritance::prepare_all();
+    FORKING.set(Some((lock(&WITHHELD), inheritances)));
 }
 
 extern "C" fn in_parent() {
@@ -63,8 +66,9 @@ extern "C" fn in_parent() {
 
 extern "C" fn in_child() {
     GENERATION.fetch_add(1, Ordering::Relaxed);
-    let Some(mut withheld) = FORKING.take() else { return };
-    withheld.descriptors.close_all();
+    let Some((mut withheld, inheritances)) = FORKING.take() else { return };
+    let kept: Vec<_> = inheritances.iter().map(Inheritance::socket).collect();
+    withheld.descriptors.close_all(&kept);
     for (start, (end, in_child)) in std::mem::take(&mut withheld.spans) {
         // SAFETY: these addresses are a view's. If forbidding fails they stay unmapped, which faults
         // too.
@@ -75,6 +79,8 @@ extern "C" fn in_child() {
             }
         };
     }
+    drop(withheld);
+    inheritances.into_iter().for_each(Inheritance::take_over);
 }
 
 /// Keeps a view's addresses from children, until [`release_span`].
@@ -114,31 +120,35 @@ impl<T: Send + Sync> PerProcess<T> {
 
 /// A value that only the process that made it may use or drop. In a child its locks may be held
 /// by threads that do not exist, so there it gives errors, and leaks.
-pub(crate) struct Parental<T> {
-    value: ManuallyDrop<T>,
-    generation: u64,
-}
+pub(crate) struct Parental<T>(AtomicPtr<(u64, T)>, PhantomData<T>);
 
 impl<T> Parental<T> {
     pub(crate) fn new(value: T) -> Self {
-        Self { value: ManuallyDrop::new(value), generation: generation() }
+        Self(Box::into_raw(Box::new((generation(), value))).into(), PhantomData)
     }
 
     pub(crate) fn get(&self) -> Result<&T> {
-        if self.generation == generation() {
-            return Ok(&self.value);
+        // SAFETY: a value is freed only when `self` is dropped.
+        let (made_in, value) = unsafe { &*self.0.load(Ordering::Acquire) };
+        if *made_in == generation() {
+            return Ok(value);
         }
         Err(Error::Unavailable(
             "this object belongs to the parent process; connect again after a fork".into(),
         ))
     }
+
+    /// Gives a child a value of its own. The parent's is leaked.
+    pub(crate) fn replace_in_child(&self, value: T) {
+        self.0.store(Box::into_raw(Box::new((generation(), value))), Ordering::Release);
+    }
 }
 
 impl<T> Drop for Parental<T> {
     fn drop(&mut self) {
-        if self.generation == generation() {
-            // SAFETY: this is the field's last use.
-            unsafe { ManuallyDrop::drop(&mut self.value) };
+        if self.get().is_ok() {
+            // SAFETY: it came from a box, and this is its last use.
+            drop(unsafe { Box::from_raw(*self.0.get_mut()) });
         }
     }
 }

@@ -69,6 +69,14 @@ impl Mapping {
         Ok(mapping)
     }
 
+    /// Takes over addresses that are mapped already.
+    ///
+    /// # Safety
+    /// Nothing else may unmap them.
+    pub(crate) unsafe fn adopt(addresses: Range<usize>) -> Self {
+        Self(addresses)
+    }
+
     fn at(start: *mut c_void, bytes: usize) -> Self {
         Self(start.expose_provenance()..start.addr() + bytes)
     }

@@ -14,7 +14,7 @@ use crate::session::Session;
 use crate::{
     ArrayId, ArrayInfo, ArraySpec, CatalogChange, Counters, Declared, Error, Hints, Index, NodeId,
     Outcome, PoolId, PoolStatus, Result, SnapshotInfo, Transaction, TxnId, Version, View, locate,
-    lock,
+    lock, wire,
 };
 
 /// A running node answers well within this, if only to say that it has no quorum.
@@ -228,10 +228,11 @@ impl Pool {
         let session = self.session()?;
         let txn = Remote::new(&session.link);
         let call = Call::BeginSpill { txn: txn.handle, bytes };
-        session.link.call(call, Patience::interruptible(Some(ANSWER_LIMIT)))?;
+        let id =
+            wire::begun(session.link.call(call, Patience::interruptible(Some(ANSWER_LIMIT)))?)?;
         View::temporary(
             &session,
-            RemoteRange { txn, position: 0, grid: BlockGrid { lead: 0, len: bytes } },
+            RemoteRange { txn, id, position: 0, grid: BlockGrid { lead: 0, len: bytes } },
         )
     }
 

@@ -8,7 +8,7 @@ use saltpan_proto::local::{BlockGrid, Call, Handle, RangeRef, ToNode};
 
 use crate::interrupt::Patience;
 use crate::link::Link;
-use crate::{Error, Result, lock};
+use crate::{Error, Result, TxnId, lock};
 
 /// Each write that nobody waits for holds a slot, and counts as a call in flight.
 const MAX_WRITES_BEHIND: usize = 32;
@@ -25,9 +25,13 @@ pub(crate) struct Remote {
 
 impl Remote {
     pub(crate) fn new(link: &Arc<Link>) -> Arc<Self> {
+        Self::with_handle(link, link.fresh_id())
+    }
+
+    pub(crate) fn with_handle(link: &Arc<Link>, handle: Handle) -> Arc<Self> {
         Arc::new(Self {
             link: Arc::clone(link),
-            handle: link.fresh_id(),
+            handle,
             failure: Mutex::default(),
             behind: Mutex::default(),
         })
@@ -77,6 +81,8 @@ impl Drop for Remote {
 #[derive(Clone)]
 pub(crate) struct RemoteRange {
     pub(crate) txn: Arc<Remote>,
+    /// The transaction's id, by which another connection can name it.
+    pub(crate) id: TxnId,
     pub(crate) position: u32,
     pub(crate) grid: BlockGrid,
 }

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use saltpan_proto::local::Reply;
 
 use crate::descriptor::PrivateFd;
+use crate::interrupt::Patience;
 use crate::link::{Link, unexpected};
 use crate::memory::Memory;
 use crate::pager::{Paged, Pager, Stalls};
@@ -14,6 +15,7 @@ use crate::{Error, PoolId, Result, lock, system_error, wire};
 
 /// A connection. Pools, transactions and views keep it, and the last of them hangs up.
 pub(crate) struct Session {
+    pub(crate) socket: Arc<Path>,
     pub(crate) pool: PoolId,
     pub(crate) memory_bytes: u64,
     pub(crate) link: Arc<Link>,
@@ -24,7 +26,11 @@ pub(crate) struct Session {
 
 impl Session {
     pub(crate) fn connect(socket: &Path) -> Result<Arc<Self>> {
-        let greeted = wire::greet(socket)?;
+        let greeted = wire::greet(socket, Patience::interruptible(Some(wire::GREETING_LIMIT)))?;
+        Self::start(socket.into(), greeted)
+    }
+
+    pub(crate) fn start(socket: Arc<Path>, greeted: wire::Greeted) -> Result<Arc<Self>> {
         let Reply::Welcome { pool, node, memory_bytes, allowance } = greeted.welcome else {
             return Err(unexpected(&greeted.welcome));
         };
@@ -38,6 +44,7 @@ impl Session {
         let memory = Memory::new([adopt(cache)?, adopt(workspace)?], memory_bytes, allowance)?;
         let link = Link::start(greeted.socket, greeted.inbox, node, memory)?;
         Ok(Arc::new(Self {
+            socket,
             pool,
             memory_bytes,
             link,
@@ -53,11 +60,11 @@ impl Session {
             && lock(&self.pager).as_ref().is_none_or(|pager| pager.trap.is_open())
     }
 
-    /// Has the pager serve a view.
-    pub(crate) fn page(&self, spec: ViewSpec) -> Result<Paged> {
+    /// Has the pager serve a view: at new addresses, or at those of an inherited one.
+    pub(crate) fn page(&self, spec: ViewSpec, inherited: Option<usize>) -> Result<Paged> {
         match &mut *lock(&self.pager) {
-            Some(pager) => pager.open(spec),
-            none => none.insert(Pager::start(&self.link, &self.stalls)?).open(spec),
+            Some(pager) => pager.open(spec, inherited),
+            none => none.insert(Pager::start(&self.link, &self.stalls)?).open(spec, inherited),
         }
     }
 }

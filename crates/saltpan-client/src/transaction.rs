@@ -87,7 +87,7 @@ impl Transaction {
         let range = |(position, ((declared, hints), opened)): (u32, (&(Declared, _), &Opened))| {
             let grid = BlockGrid::of(&opened.selection);
             OpenRange {
-                remote: RemoteRange { txn: Arc::clone(&remote), position, grid },
+                remote: RemoteRange { txn: Arc::clone(&remote), id, position, grid },
                 intent: declared.intent.clone(),
                 hints: *hints,
                 has_hidden_bytes: match declared.intent {

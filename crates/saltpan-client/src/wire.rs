@@ -20,10 +20,11 @@ use saltpan_proto::local::{
 
 use crate::descriptor::PrivateFd;
 use crate::interrupt::Patience;
-use crate::{Error, Result};
+use crate::link::unexpected;
+use crate::{Error, Result, TxnId, system_error};
 
 const READ_BYTES: usize = 64 << 10;
-const GREETING_LIMIT: Duration = Duration::from_secs(10);
+pub(crate) const GREETING_LIMIT: Duration = Duration::from_secs(10);
 
 /// Adds one frame to `out`.
 pub(crate) fn put_frame(out: &mut Vec<u8>, message: &ToNode) -> Result<()> {
@@ -113,7 +114,7 @@ pub(crate) struct Greeted {
 }
 
 /// Connects and says hello.
-pub(crate) fn greet(path: &Path) -> Result<Greeted> {
+pub(crate) fn greet(path: &Path, patience: Patience) -> Result<Greeted> {
     let unreachable = |error: io::Error| {
         let problem = format!("cannot reach the node at {}: {error}", path.display());
         match error.kind() {
@@ -127,24 +128,44 @@ pub(crate) fn greet(path: &Path) -> Result<Greeted> {
         }
     };
     let socket = connect(path).map_err(unreachable)?;
-    let mut hello = Vec::new();
-    put_frame(&mut hello, &ToNode::Call { id: 0, call: Call::Hello { protocol: PROTOCOL } })?;
-    let sent = socket.get().and_then(|socket| net::send(socket, &hello, SendFlags::NOSIGNAL));
-    sent.map_err(|error| unreachable(error.into()))?;
+    let mut greeted =
+        Greeted { socket, inbox: Inbox::default(), welcome: Reply::Done, descriptors: Vec::new() };
+    greeted.welcome =
+        greeted.exchange(Call::Hello { protocol: PROTOCOL }, patience).map_err(unreachable)??;
+    Ok(greeted)
+}
 
-    let (mut inbox, mut descriptors) = (Inbox::default(), Vec::new());
-    let mut patience = Patience::interruptible(Some(GREETING_LIMIT));
-    loop {
-        match inbox.next().map_err(unreachable)? {
-            Some(ToProgram::Reply { reply, .. }) => {
-                return Ok(Greeted { socket, inbox, welcome: reply?, descriptors });
-            }
-            Some(ToProgram::Allowance { .. }) => {}
-            None => {
-                await_readable(&socket, patience.next_nap()?);
-                inbox.fill_with_descriptors(&socket, &mut descriptors).map_err(unreachable)?;
+impl Greeted {
+    /// Makes a call, on a connection that has no thread of its own yet.
+    pub(crate) fn call(&mut self, call: Call, patience: Patience) -> Result<Reply> {
+        self.exchange(call, patience).map_err(|error| system_error("reach the node", error))?
+    }
+
+    fn exchange(&mut self, call: Call, mut patience: Patience) -> io::Result<Result<Reply>> {
+        let mut frame = Vec::new();
+        put_frame(&mut frame, &ToNode::Call { id: 0, call }).map_err(io::Error::other)?;
+        net::send(self.socket.get()?, &frame, SendFlags::NOSIGNAL)?;
+        loop {
+            match self.inbox.next()? {
+                Some(ToProgram::Reply { reply, .. }) => return Ok(reply),
+                Some(ToProgram::Allowance { .. }) => {}
+                None => {
+                    match patience.next_nap() {
+                        Ok(nap) => await_readable(&self.socket, nap),
+                        Err(error) => return Ok(Err(error)),
+                    }
+                    self.inbox.fill_with_descriptors(&self.socket, &mut self.descriptors)?;
+                }
             }
         }
+    }
+}
+
+/// The id of the transaction that a call has begun.
+pub(crate) fn begun(reply: Reply) -> Result<TxnId> {
+    match reply {
+        Reply::Begun { id, .. } => Ok(id),
+        other => Err(unexpected(&other)),
     }
 }
 

@@ -11,6 +11,7 @@ use crate::blocks::Blocks;
 use crate::config::GatewayConfig;
 use crate::keeper::Keeper;
 use crate::programs::Programs;
+use crate::session::Inheritable;
 use crate::strangers::Strangers;
 use crate::tiers::Tiers;
 
@@ -21,6 +22,7 @@ pub(crate) struct Gateway {
     pub tiers: Tiers,
     pub programs: Arc<Programs>,
     pub strangers: Arc<Strangers>,
+    pub inheritable: Inheritable,
     pub account: Arc<Account>,
 }
 
@@ -37,7 +39,10 @@ impl Gateway {
         let keeper = Keeper::start(&config, host.clone(), blocks.clone(), programs.clone())?;
         let tiers = Tiers::start(&engine, &blocks, cache_disk, &config).await;
         let account = Arc::new(Account::of_node(host.metrics()));
-        let strangers = Arc::default();
-        Ok((Self { config, engine, blocks, tiers, programs, strangers, account }, keeper))
+        let (strangers, inheritable) = Default::default();
+        Ok((
+            Self { config, engine, blocks, tiers, programs, strangers, inheritable, account },
+            keeper,
+        ))
     }
 }

@@ -172,6 +172,10 @@ pub enum Call {
     Ticket,
     /// Which nodes hold a range's committed bytes, from this packed offset on. Answers `Located`.
     Locate { range: RangeRef, from: u64 },
+    /// Begins a transaction over one range, which starts as a snapshot of a range of the same user's
+    /// transaction `from`, on any connection: a view for a forked child. Like a temporary, it is
+    /// never committed. Answers `Begun`.
+    Inherit { txn: Handle, from: TxnId, range: u32 },
 }
 
 /// From a node to a program.

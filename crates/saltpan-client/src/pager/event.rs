@@ -49,6 +49,15 @@ pub(super) enum Event {
         view: u64,
         flushed: SyncSender<Result<()>>,
     },
+    Checkpoint {
+        view: u64,
+        saved: SyncSender<Result<()>>,
+    },
+    /// The answer to a store of a block's copy.
+    CopyStored {
+        block: BlockRef,
+        reply: Result<Reply>,
+    },
     Close {
         view: u64,
     },

@@ -1,7 +1,7 @@
 //! The memory behind one view's blocks: fetching it, mapping it, and saving what was written.
 //! Mechanism only: what to hold is decided elsewhere.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::mpsc::Sender;
 
@@ -78,6 +78,9 @@ pub(super) struct Frames {
     mappings: u64,
     /// Blocks that were mapped and have no page-table entries yet.
     bare: Vec<u64>,
+    /// The blocks that a checkpoint has yet to look at, and those whose copies it is storing.
+    unchecked: BTreeSet<u64>,
+    copying: BTreeSet<u64>,
     /// Calls under way, of each kind.
     pub(super) fetching: usize,
     pub(super) storing: usize,
@@ -105,6 +108,8 @@ impl Frames {
             store_failure: None,
             mappings: 0,
             bare: Vec::new(),
+            unchecked: BTreeSet::new(),
+            copying: BTreeSet::new(),
             fetching: 0,
             storing: 0,
             borrowed: 0,
@@ -131,7 +136,7 @@ impl Frames {
     /// Whether a block is held, and no call for it is under way.
     pub(super) fn is_settled(&self, block: u64) -> bool {
         let busy = |held: &Block| matches!(held.frame, Frame::Fetching { .. } | Frame::Storing);
-        self.blocks.get(&block).is_some_and(|held| !busy(held))
+        self.blocks.get(&block).is_some_and(|held| !busy(held)) && !self.copying.contains(&block)
     }
 
     /// A number that is the same for as long as a block stays mapped.
@@ -230,8 +235,7 @@ impl Frames {
             Ok(_) if !wanted && held.mapped.is_none() => return,
             Ok(_) => self.own(slot, block),
             Err(error) => {
-                self.range.txn.fail(&error);
-                self.store_failure.get_or_insert(error);
+                self.fail(error);
                 Frame::Unsaved(slot)
             }
         };
@@ -312,6 +316,78 @@ impl Frames {
             self.store_changes(block);
         }
         self.storing == 0
+    }
+
+    /// Notes the blocks that may have changes now.
+    pub(super) fn start_checkpoint(&mut self) {
+        let exposed = self.blocks.iter().filter(|(_, held)| held.exposed);
+        self.unchecked.extend(exposed.map(|(&block, _)| block));
+    }
+
+    /// Stores their changes, with at most `limit` stores under way, and says whether all are answered.
+    pub(super) fn checkpoint(&mut self, limit: usize) -> bool {
+        while self.storing < limit
+            && let Some(&block) = self.unchecked.difference(&self.copying).next()
+        {
+            self.unchecked.remove(&block);
+            if let Err(error) = self.store_copy(block) {
+                self.fail(error);
+            }
+        }
+        self.storing == 0
+    }
+
+    /// The program may be writing the block. So it is a copy that is compared, sent, and taken for
+    /// the new baseline.
+    fn store_copy(&mut self, block: u64) -> Result<()> {
+        let packed = self.range.grid.packed(block);
+        let start = self.range.grid.locate(packed.start).1 as usize;
+        let in_slot = start..start + (packed.end - packed.start) as usize;
+        let Some(Frame::Own(slot, baseline)) = self.blocks.get_mut(&block).map(|b| &mut b.frame)
+        else {
+            return Ok(());
+        };
+        let link = &self.range.txn.link;
+        let mut copy = link.memory.take_slot()?;
+        // SAFETY: no call names the copy yet. The block's own bytes are only copied, and a fork that
+        // races with a store may see either value.
+        let bytes = unsafe {
+            let bytes = &mut copy.bytes()[in_slot.clone()];
+            slot.visit(|own| bytes.copy_from_slice(&own[in_slot]));
+            bytes
+        };
+        let packed = baseline.changes(bytes, packed.start);
+        if !packed.is_empty() {
+            *baseline = Baseline::of(bytes);
+            let store = Call::Store { range: self.range.name(), packed, slot: copy.number };
+            let (events, at) = (self.events.clone(), BlockRef { view: self.view, block });
+            link.queue(store, move |reply| {
+                drop((copy, events.send(Event::CopyStored { block: at, reply })));
+            });
+            link.flush();
+            self.copying.insert(block);
+            self.at_node.insert(block..block + 1);
+            self.storing += 1;
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_copy_stored(&mut self, block: u64, reply: Result<Reply>) {
+        self.copying.remove(&block);
+        self.storing -= 1;
+        let Err(error) = reply else { return };
+        self.fail(error);
+        if let Some(mut held) = self.blocks.remove(&block) {
+            if let Frame::Own(slot, _) = held.frame {
+                held.frame = Frame::Unsaved(slot);
+            }
+            self.blocks.insert(block, held);
+        }
+    }
+
+    fn fail(&mut self, error: Error) {
+        self.range.txn.fail(&error);
+        self.store_failure.get_or_insert(error);
     }
 
     /// Unmaps the view, and only then gives its cache slots back.

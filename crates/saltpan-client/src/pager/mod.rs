@@ -25,7 +25,7 @@ use crate::link::Link;
 use crate::mapping::Rights;
 use crate::trap::{Span, Trap};
 use crate::view_spec::ViewSpec;
-use crate::{Result, background};
+use crate::{Result, TxnId, background};
 
 /// A connection's pager. Dropping this hangs up, once the last view is unmapped.
 pub(crate) struct Pager {
@@ -47,25 +47,31 @@ impl Pager {
     }
 
     /// Reserves the addresses of a view that is not empty, and starts to serve it.
-    pub(crate) fn open(&self, spec: ViewSpec) -> Result<Paged> {
+    pub(crate) fn open(&self, spec: ViewSpec, inherited: Option<usize>) -> Result<Paged> {
         let view = self.link.fresh_id();
         let pages = frames::pages_of(spec.range.grid);
         let rights = if spec.writable { Rights::ReadWrite } else { Rights::Read };
+        let lead = (spec.range.grid.lead - pages.start) as usize;
+        let fenced = inherited.map(|address| address - lead);
         let reserve = || {
             let faults = self.events.clone();
             let route = move |fault| drop(faults.send(Event::Fault { view, fault }));
-            Span::reserve(self.trap, (pages.end - pages.start) as usize, rights, route)
+            Span::reserve(self.trap, (pages.end - pages.start) as usize, fenced, rights, route)
         };
         // A vast view that was dropped a moment ago may not have given up its addresses yet.
-        let span = reserve().or_else(|_| {
+        let span = reserve().or_else(|error| {
+            if fenced.is_some() {
+                return Err(error);
+            }
             let (caught_up, answer) = mpsc::sync_channel(1);
             let _ = self.events.send(Event::CatchUp(caught_up));
             let _ = answer.recv();
             reserve()
         })?;
-        let address = span.addresses().start + (spec.range.grid.lead - pages.start) as usize;
+        let address = span.addresses().start + lead;
+        let origin = (spec.range.id, spec.range.position);
         let _ = self.events.send(Event::Open { view, span, spec });
-        Ok(Paged { address, view, events: self.events.clone(), pins: AtomicU64::new(0) })
+        Ok(Paged { address, origin, view, events: self.events.clone(), pins: AtomicU64::new(0) })
     }
 }
 
@@ -79,6 +85,8 @@ impl Drop for Pager {
 pub(crate) struct Paged {
     /// Of its first byte.
     pub(crate) address: usize,
+    /// Its transaction, and its range there.
+    pub(crate) origin: (TxnId, u32),
     view: u64,
     events: Sender<Event>,
     pins: AtomicU64,
@@ -95,6 +103,13 @@ impl Paged {
 
     pub(crate) fn unpin(&self, pin: u64) {
         let _ = self.events.send(Event::Unpin { view: self.view, pin });
+    }
+
+    /// The answer comes when the node has all that was written so far. The view stays writable.
+    pub(crate) fn checkpoint(&self) -> Receiver<Result<()>> {
+        let (saved, answer) = mpsc::sync_channel(1);
+        let _ = self.events.send(Event::Checkpoint { view: self.view, saved });
+        answer
     }
 
     /// Makes the view read-only. The answer comes when the node has all that was written.

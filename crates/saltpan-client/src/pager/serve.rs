@@ -87,6 +87,14 @@ impl Server {
             Event::Pin { view, pin, blocks, done } => self.handle_pin(view, pin, blocks, done),
             Event::Unpin { view, pin } => drop(self.window(view).pins.remove(&pin)),
             Event::Freeze { view, flushed } => self.window(view).freeze(flushed),
+            Event::Checkpoint { view, saved } => {
+                self.window(view).checkpoints.push(saved);
+                self.window(view).frames.start_checkpoint();
+            }
+            Event::CopyStored { block: at, reply } => match self.windows.get_mut(&at.view) {
+                Some(window) => window.frames.handle_copy_stored(at.block, reply),
+                None => self.orphans -= 1,
+            },
             Event::Close { view } => self.handle_close(view),
             Event::CatchUp(caught_up) => drop(caught_up.try_send(())),
             Event::RoomChanged | Event::Stop => {}
@@ -222,6 +230,7 @@ impl Server {
 
         for window in self.windows.values_mut() {
             window.streams.retire(self.now, |block| window.frames.is_mapped(block));
+            window.continue_checkpoint();
             if window.flushed.is_some() && window.frames.flush(MAX_CALLS) {
                 let outcome = window.frames.store_failure().cloned().map_or(Ok(()), Err);
                 let _ = window.flushed.take().map(|flushed| flushed.try_send(outcome));

@@ -33,6 +33,8 @@ pub(super) struct Window {
     pub(super) pins: BTreeMap<u64, Pin>,
     /// Who waits for the end call's flush.
     pub(super) flushed: Option<SyncSender<Result<()>>>,
+    /// Who waits for a checkpoint.
+    pub(super) checkpoints: Vec<SyncSender<Result<()>>>,
     pub(super) reach: Reach,
     /// There is room for all of it.
     pub(super) whole: bool,
@@ -64,6 +66,7 @@ impl Window {
             streams: Streams::new(blocks, hints, now),
             pins: BTreeMap::new(),
             flushed: None,
+            checkpoints: Vec::new(),
             reach: Reach { depth: 0, slow: frames.is_at_node(0) },
             whole: false,
             resident: false,
@@ -149,6 +152,14 @@ impl Window {
         (self.flushed, self.ended) = (Some(flushed), true);
         self.streams.reset();
         self.trail.release();
+    }
+
+    /// Goes on with a checkpoint, and answers those who wait once it is over.
+    pub(super) fn continue_checkpoint(&mut self) {
+        if !self.checkpoints.is_empty() && self.frames.checkpoint(WRITE_BEHIND_BLOCKS as usize) {
+            let outcome = self.frames.store_failure().cloned().map_or(Ok(()), Err);
+            self.checkpoints.drain(..).for_each(|saved| drop(saved.try_send(outcome.clone())));
+        }
     }
 
     pub(super) fn fetch(&mut self, block: u64, ahead: bool, now: u64) -> Result<()> {

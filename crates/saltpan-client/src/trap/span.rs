@@ -20,10 +20,12 @@ pub(crate) struct Span {
 }
 
 impl Span {
-    /// Reserves whole pages, whose faults go to `route`. That must not block.
+    /// Reserves whole pages, whose faults go to `route`. That must not block. In a forked child,
+    /// they may be the `fenced` addresses of a view of its parent's.
     pub(crate) fn reserve(
         trap: &'static Trap,
         bytes: usize,
+        fenced: Option<usize>,
         rights: Rights,
         route: impl Fn(Fault) + Send + 'static,
     ) -> Result<Self> {
@@ -34,7 +36,11 @@ impl Span {
         if let Mechanism::Signal(signals) = &trap.mechanism {
             signals.come_first().map_err(|error| system_error("catch page faults", error))?;
         }
-        let mapping = Mapping::anonymous(bytes, Rights::None);
+        let mapping = match fenced {
+            // SAFETY: their old owner is the parent's, and is never dropped here.
+            Some(start) => Ok(unsafe { Mapping::adopt(start..start + bytes) }),
+            None => Mapping::anonymous(bytes, Rights::None),
+        };
         let mapping = mapping.and_then(|mapping| trap.arm(mapping, rights)).map_err(|error| {
             Error::Unavailable(format!(
                 "cannot reserve {bytes} bytes of address space for a view: {error}; a process has \

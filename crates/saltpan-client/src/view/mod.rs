@@ -1,5 +1,6 @@
 //! Flat views: a range of any size behind one pointer.
 
+mod inherit;
 mod tiny;
 
 use std::ops::Range;
@@ -10,14 +11,15 @@ use std::time::Instant;
 
 use saltpan_proto::local::BlockGrid;
 
+pub(crate) use self::inherit::Inheritance;
 use self::tiny::Tiny;
-use crate::fork::Parental;
+use crate::fork::{self, Parental};
 use crate::interrupt::Patience;
 use crate::pager::Paged;
 use crate::remote::RemoteRange;
 use crate::session::Session;
 use crate::view_spec::{Backdrop, RESIDENT_BLOCKS, ViewSpec};
-use crate::{Error, Hints, Result, copy, mapping};
+use crate::{Error, Hints, Opened, Result, copy, mapping};
 
 /// Views up to this size are private copies.
 const TINY_BYTES: u64 = 256 << 10;
@@ -27,14 +29,19 @@ const TINY_BYTES: u64 = 256 << 10;
 /// Loads and stores work anywhere in it, from any thread and in any order. A system call on it
 /// either works or fails with `EFAULT`; [`View::pin`] makes it work. If bytes cannot be fetched,
 /// the program prints which and dies of SIGBUS. After its transaction's end a view stays readable
-/// with what it held, and a store to it raises SIGSEGV.
+/// with what it held, and a store to it raises SIGSEGV. A forked child sees it as it was at the fork,
+/// and may store only to a temporary.
 #[derive(Clone)]
 pub struct View(Arc<Shared>);
 
 struct Shared {
     address: usize,
     grid: BlockGrid,
+    /// The array and its bytes; nothing for a temporary.
+    opened: Option<Opened>,
     writable: AtomicBool,
+    /// The process that opened it, as [`fork::generation`] counts them.
+    opened_in: u64,
     /// In this order, so that the view is closed before its connection.
     backing: Parental<(Backing, Arc<Session>)>,
 }
@@ -44,16 +51,34 @@ enum Backing {
     Paged(Paged),
 }
 
+impl Shared {
+    fn backing(&self) -> Result<&(Backing, Arc<Session>)> {
+        self.backing.get()
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        if let Ok((Backing::Paged(_), _)) = self.backing() {
+            inherit::remove(self.address);
+        }
+    }
+}
+
 impl View {
     pub(crate) fn open(session: &Arc<Session>, spec: ViewSpec) -> Result<Self> {
         let (grid, writable) = (spec.range.grid, AtomicBool::new(spec.writable));
+        let (opened, opened_in) = (spec.opened.clone(), fork::generation());
         let (address, backing) = if grid.len <= TINY_BYTES {
             Tiny::load(spec).map(|tiny| (tiny.address(), Backing::Tiny(tiny)))?
         } else {
-            session.page(spec).map(|paged| (paged.address, Backing::Paged(paged)))?
+            session.page(spec, None).map(|paged| (paged.address, Backing::Paged(paged)))?
         };
         let backing = Parental::new((backing, Arc::clone(session)));
-        let view = Self(Arc::new(Shared { address, grid, writable, backing }));
+        let view = Self(Arc::new(Shared { address, grid, opened, writable, opened_in, backing }));
+        if let Backing::Paged(_) = view.backing()? {
+            inherit::add(&view.0);
+        }
         if grid.blocks() <= RESIDENT_BLOCKS {
             match view.pin(0..grid.len) {
                 // With no room to pin it, it is served by faults like a large one.
@@ -86,7 +111,8 @@ impl View {
 
     /// Whether the program may store to it now.
     pub fn is_writable(&self) -> bool {
-        self.0.writable.load(Ordering::Relaxed)
+        let is_own = self.0.opened.is_none() || self.0.opened_in == fork::generation();
+        is_own && self.0.writable.load(Ordering::Relaxed)
     }
 
     /// Keeps some bytes in memory until the result is dropped, so that the kernel can reach them:
@@ -100,7 +126,7 @@ impl View {
         if let (Backing::Paged(paged), false) = (self.backing()?, bytes.is_empty()) {
             let block = |packed| self.0.grid.locate(packed).0;
             let (pin, answer) = paged.pin(block(bytes.start)..block(bytes.end - 1) + 1);
-            span.pin = Some(pin);
+            span.pin = Some((pin, fork::generation()));
             Patience::interruptible(None).receive(&answer)??;
         }
         Ok(span)
@@ -159,7 +185,7 @@ impl View {
     }
 
     fn backing(&self) -> Result<&Backing> {
-        Ok(&self.0.backing.get()?.0)
+        Ok(&self.0.backing()?.0)
     }
 }
 
@@ -183,7 +209,8 @@ impl Flush {
 pub struct PinnedSpan {
     view: View,
     bytes: Range<u64>,
-    pin: Option<u64>,
+    /// Its number, and the process whose pager knows it.
+    pin: Option<(u64, u64)>,
 }
 
 impl PinnedSpan {
@@ -205,7 +232,9 @@ impl PinnedSpan {
 
 impl Drop for PinnedSpan {
     fn drop(&mut self) {
-        if let (Some(pin), Ok(Backing::Paged(paged))) = (self.pin, self.view.backing()) {
+        if let (Some((pin, pinned_in)), Ok(Backing::Paged(paged))) = (self.pin, self.view.backing())
+            && pinned_in == fork::generation()
+        {
             paged.unpin(pin);
         }
     }

@@ -20,7 +20,10 @@ impl Tiny {
         let len = spec.range.grid.len as usize;
         let mapping = Mapping::anonymous(len.max(1), Rights::ReadWrite)
             .map_err(|error| system_error("allocate a view", error))?;
-        fork::withhold_span(mapping.addresses(), InChild::ReadOnly);
+        // A temporary is the program's own memory, of which a child may do with its copy as it likes.
+        if spec.opened.is_some() {
+            fork::withhold_span(mapping.addresses(), InChild::ReadOnly);
+        }
         let mut tiny = Self { mapping, range: spec.range, baseline: None };
         // SAFETY: the mapping is this long, and nobody else knows of it yet.
         let bytes = unsafe { std::slice::from_raw_parts_mut(tiny.start(), len) };

@@ -1,6 +1,9 @@
 //! Lost bytes, lost nodes, stray stores and forks: always loud, never zeros.
 
+use std::os::fd::BorrowedFd;
 use std::os::unix::process::ExitStatusExt;
+
+use rustix::net::SocketAddrUnix;
 
 use crate::node::{Node, original};
 use crate::*;
@@ -202,6 +205,7 @@ fn hazard_8_a_forked_child_sees_no_zeros_keeps_no_locks_and_can_connect_anew() {
         let txn = begin(&pool, Intent::Update, 0..50 * MIB);
         let view = txn.view(0).unwrap();
         store(&view, 0, 1);
+        // This node keeps no snapshots for children, so their views stay fenced off.
         for word in [0, 40 * WORDS_PER_MIB] {
             let status = fork(|| {
                 // Were the view's addresses free, this would fill them with zeros.
@@ -226,9 +230,12 @@ fn hazard_8_a_forked_child_sees_no_zeros_keeps_no_locks_and_can_connect_anew() {
 
         // The node runs in this process, so the child has its sockets, but must not have ours.
         let sockets = || {
-            let links = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
-            let targets = links.filter_map(|link| link.path().read_link().ok());
-            targets.filter(|target| target.to_string_lossy().starts_with("socket:")).count()
+            let is_a_programs = |number| {
+                // SAFETY: the descriptor is only asked for its name, and the node's all have one.
+                let name = rustix::net::getsockname(unsafe { BorrowedFd::borrow_raw(number) });
+                name.and_then(SocketAddrUnix::try_from).is_ok_and(|name| name.path().is_none())
+            };
+            (0..1024).filter(|&number| is_a_programs(number)).count()
         };
         eventually("the child has hung up", || node.state().connections == 1);
         let in_parent = sockets();

@@ -248,6 +248,7 @@ impl Connection {
                 let all = Intent::Update(Index(vec![Axis::range(0, bytes as i64)]));
                 return Ok(self.begin(txn, zeros, vec![open(&all)], state));
             }
+            Call::Inherit { .. } => return Err(Error::Unavailable("not scripted".into())),
             Call::Borrow { .. } if state.cut_off => {
                 return Err(Error::Unavailable("cut off".into()));
             }

@@ -120,6 +120,33 @@ pub(crate) fn begin_spill(node: &Arc<Node>, user: &User, bytes: u64) -> Result<T
     })
 }
 
+impl Transaction {
+    /// A transaction over one of this one's ranges, as it is now. Neither sees what the other writes
+    /// later. Like a temporary, it holds no locks and is never committed.
+    pub fn fork(&self, range: usize) -> Result<Self> {
+        let OpenRange { opened, intent, map, draft } = self.range(range, &(0..0))?;
+        let range = OpenRange {
+            opened: opened.clone(),
+            intent: intent.clone(),
+            map: map.clone(),
+            draft: draft.fork(opened),
+        };
+        let id = read_only_id(&self.node);
+        Ok(Self {
+            node: self.node.clone(),
+            id,
+            version: self.version,
+            user: self.user.clone(),
+            pid: self.pid,
+            opened: vec![Opened::clone(opened)],
+            ranges: vec![range],
+            pins: self.pins.lock().clone().into(),
+            outgoing: Outgoing::new(self.node.clone(), id, self.outgoing.payer),
+            job: None,
+        })
+    }
+}
+
 impl OpenRange {
     fn new(opened: Opened, intent: Intent, map: Option<Arc<ArrayMap>>) -> Self {
         Self { draft: Draft::new(&opened), opened: Arc::new(opened), intent, map }

@@ -56,6 +56,12 @@ impl Draft {
         }
     }
 
+    /// A draft of the same range that starts with what this one has now.
+    pub fn fork(&self, opened: &Opened) -> Self {
+        let written = self.written.lock().clone().into();
+        Self { written, protection: Protection::of(true), ..Self::new(opened) }
+    }
+
     /// If the runs are one whole block and it was kept compressed, says where, and gives that form.
     pub async fn write(
         &self,

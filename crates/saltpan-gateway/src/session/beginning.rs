@@ -7,7 +7,7 @@ use futures::{FutureExt, future};
 use saltpan_engine::{BeginRequest, Transaction};
 use saltpan_proto::directory::LockOwner;
 use saltpan_proto::local::{Handle, Hints, Reply};
-use saltpan_proto::{Declared, Intent, Result, Version};
+use saltpan_proto::{Declared, Intent, Result, TxnId, Version};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::range::{OpenRange, RangeUse};
@@ -55,6 +55,15 @@ pub(super) fn begin_spill(session: &Session, handle: Handle, bytes: u64) -> Resu
     Ok(future::ready(open(session, reservation, txn, &[temporary])).boxed())
 }
 
+pub(super) fn inherit(session: &Session, handle: Handle, from: TxnId, range: u32) -> Result<Work> {
+    let reservation = session.transactions.reserve(handle)?;
+    let parent = session.gateway.inheritable.get(session.user.uid, from)?;
+    let txn = parent.engine.fork(range as usize)?;
+    let writable = parent.ranges[range as usize].writable;
+    let snapshot = RangeUse { hints: Hints::default(), writable, placed: !writable };
+    Ok(future::ready(open(session, reservation, txn, &[snapshot])).boxed())
+}
+
 /// Hands the program a transaction that the engine has begun.
 fn open(
     session: &Session,
@@ -67,7 +76,8 @@ fn open(
     let ranges = (txn.ranges().iter().zip(uses).enumerate())
         .map(|(number, (opened, &usage))| OpenRange::new(session.user.uid, number, opened, usage))
         .collect();
-    reservation.fill(txn, ranges, session.gateway.blocks.clone())?;
+    let txn = reservation.fill(txn, ranges, session.gateway.blocks.clone())?;
+    session.gateway.inheritable.add(session.user.uid, &txn);
     Ok(begun)
 }
 

@@ -25,6 +25,7 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
             beginning::begin(shared, txn, ranges, at, thread, timeout_ms)
         }
         Call::BeginSpill { txn, bytes } => beginning::begin_spill(&shared, txn, bytes),
+        Call::Inherit { txn, from, range } => beginning::inherit(&shared, txn, from, range),
         Call::Borrow { range, block, ahead } => reading::borrow(shared, range, block, ahead),
         Call::Load { range, packed, slot } => reading::load(shared, range, packed, slot),
         Call::Locate { range, from } => reading::locate(&shared, range, from),

@@ -7,6 +7,7 @@ mod beginning;
 mod calls;
 mod credentials;
 mod dispatcher;
+mod inheritance;
 mod loans;
 mod range;
 mod reading;
@@ -29,6 +30,7 @@ use saltpan_proto::{Error, Result};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 
+pub(crate) use self::inheritance::Inheritable;
 use self::state::Session;
 use crate::gateway::Gateway;
 

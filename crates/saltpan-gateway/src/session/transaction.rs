@@ -120,7 +120,7 @@ impl Reservation {
         engine: Transaction,
         ranges: Vec<OpenRange>,
         blocks: Arc<Blocks>,
-    ) -> Result<()> {
+    ) -> Result<Arc<OpenTxn>> {
         let txn = OpenTxn {
             engine,
             ranges,
@@ -129,10 +129,11 @@ impl Reservation {
             forgotten: self.forgotten.clone(),
             blocks,
         };
+        let txn = Arc::new(txn);
         let mut entries = self.entries.lock();
         let entry = entries.get_mut(&self.handle).filter(|entry| self.owns(entry));
-        entry.ok_or_else(|| Error::Unavailable(FORGOTTEN.into()))?.open = Some(Arc::new(txn));
-        Ok(())
+        entry.ok_or_else(|| Error::Unavailable(FORGOTTEN.into()))?.open = Some(txn.clone());
+        Ok(txn)
     }
 
     fn owns(&self, entry: &Entry) -> bool {

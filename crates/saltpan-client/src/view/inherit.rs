@@ -1,0 +1,133 @@
+//! Gives a forked child its parent's views, as they were at the fork.
+//!
+//! A temporary that has spilled looks like any other array, and `multiprocessing` hangs if a worker
+//! dies of touching one. So just before a fork, the parent sends the node what it has changed, and
+//! opens a connection on which the node keeps a snapshot of each view. The child pages its views in
+//! from that connection. If any step fails, the addresses stay fenced off.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, Instant};
+
+use saltpan_proto::local::{Call, Handle};
+
+use super::{Backing, Shared};
+use crate::descriptor::PrivateFd;
+use crate::fork::PerProcess;
+use crate::interrupt::Patience;
+use crate::remote::{Remote, RemoteRange};
+use crate::session::Session;
+use crate::view_spec::{Backdrop, ViewSpec};
+use crate::wire::{self, Greeted};
+use crate::{Hints, Result, TxnId, background, lock};
+
+/// How long a fork waits for the node.
+const FORK_LIMIT: Duration = Duration::from_secs(60);
+
+/// This process's paged views, by address.
+fn views() -> &'static Mutex<BTreeMap<usize, Weak<Shared>>> {
+    static VIEWS: PerProcess<Mutex<BTreeMap<usize, Weak<Shared>>>> = PerProcess::new();
+    VIEWS.get(|_| true, Mutex::default)
+}
+
+pub(super) fn add(view: &Arc<Shared>) {
+    lock(views()).insert(view.address, Arc::downgrade(view));
+}
+
+/// To be called while the view still has its addresses.
+pub(super) fn remove(address: usize) {
+    lock(views()).remove(&address);
+}
+
+/// Some views of one connection, and the new connection that has their snapshots.
+pub(crate) struct Inheritance {
+    parent: Arc<Session>,
+    connection: Greeted,
+    /// Each with its snapshot's id.
+    views: Vec<(Arc<Shared>, TxnId)>,
+}
+
+/// The handle of the `nth` snapshot, which the child's own numbering never reaches.
+fn handle_of(nth: usize) -> Handle {
+    Handle::MAX - nth as Handle
+}
+
+impl Inheritance {
+    /// Runs in the parent, before the fork.
+    pub(crate) fn prepare_all() -> Vec<Self> {
+        let alive: Vec<_> = lock(views()).values().filter_map(Weak::upgrade).collect();
+        let mut by_session = BTreeMap::new();
+        for view in alive {
+            if let Ok((_, session)) = view.backing() {
+                let (key, session) = (Arc::as_ptr(session), Arc::clone(session));
+                by_session.entry(key).or_insert_with(|| (session, Vec::new())).1.push(view);
+            }
+        }
+        let patience = Patience::until(Instant::now() + FORK_LIMIT);
+        let prepare = |(session, views)| {
+            let prepared = Self::prepare(session, views, patience);
+            prepared.inspect_err(|error| warn_of(&error.to_string())).ok()
+        };
+        by_session.into_values().filter_map(prepare).collect()
+    }
+
+    fn prepare(
+        parent: Arc<Session>,
+        all: Vec<Arc<Shared>>,
+        mut patience: Patience,
+    ) -> Result<Self> {
+        parent.link.check()?;
+        let mut connection = wire::greet(&parent.socket, patience)?;
+        let mut views = Vec::new();
+        for view in all {
+            let Ok((Backing::Paged(paged), _)) = view.backing() else { continue };
+            patience.receive(&paged.checkpoint())??;
+            let (from, range) = paged.origin;
+            let call = Call::Inherit { txn: handle_of(views.len()), from, range };
+            let id = wire::begun(connection.call(call, patience)?)?;
+            views.push((view, id));
+        }
+        Ok(Self { parent, connection, views })
+    }
+
+    /// The one descriptor that the child keeps for it.
+    pub(crate) fn socket(&self) -> &PrivateFd {
+        &self.connection.socket
+    }
+
+    /// Runs in the child, before the program does, once the views' addresses are fenced off.
+    pub(crate) fn take_over(self) {
+        let socket = Arc::clone(&self.parent.socket);
+        // Its locks may be held by threads that the child does not have.
+        std::mem::forget(self.parent);
+        let session = Session::start(socket, self.connection);
+        for (nth, (view, id)) in self.views.iter().enumerate() {
+            let opened = session.clone().and_then(|session| reopen(view, session, nth, *id));
+            if let Err(error) = opened {
+                warn_of(&error.to_string());
+            }
+        }
+    }
+}
+
+fn reopen(view: &Arc<Shared>, session: Arc<Session>, nth: usize, id: TxnId) -> Result<()> {
+    let txn = Remote::with_handle(&session.link, handle_of(nth));
+    let spec = ViewSpec {
+        range: RemoteRange { txn, id, position: 0, grid: view.grid },
+        opened: view.opened.clone(),
+        // The child's stores to a temporary are its own, as with ordinary memory.
+        writable: view.opened.is_none(),
+        backdrop: Backdrop::Node,
+        hints: Hints::default(),
+    };
+    let paged = session.page(spec, Some(view.address))?;
+    view.backing.replace_in_child((Backing::Paged(paged), session));
+    add(view);
+    Ok(())
+}
+
+fn warn_of(problem: &str) {
+    background::complain(&format!(
+        "a forked child will die if it touches its parent's views or spilled arrays: {problem}"
+    ));
+}

@@ -1,0 +1,33 @@
+//! Finds a transaction of another connection, so that a forked child can inherit its views.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use saltpan_proto::{Error, Result, TxnId};
+
+use super::transaction::OpenTxn;
+
+/// The transactions of all connections, by their user and id.
+#[derive(Default)]
+pub(crate) struct Inheritable(Mutex<HashMap<(u32, TxnId), Weak<OpenTxn>>>);
+
+impl Inheritable {
+    pub(super) fn add(&self, uid: u32, txn: &Arc<OpenTxn>) {
+        let mut all = self.0.lock();
+        if all.len() == all.capacity() {
+            all.retain(|_, txn| txn.strong_count() > 0);
+            // Otherwise a nearly full table would be searched again at once.
+            let room = all.len();
+            all.reserve(room);
+        }
+        all.insert((uid, txn.engine.id()), Arc::downgrade(txn));
+    }
+
+    pub(super) fn get(&self, uid: u32, id: TxnId) -> Result<Arc<OpenTxn>> {
+        let txn = self.0.lock().get(&(uid, id)).and_then(Weak::upgrade);
+        txn.ok_or_else(|| {
+            Error::BadValue(format!("this user has no transaction {id} on this node"))
+        })
+    }
+}
