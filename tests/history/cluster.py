@@ -9,6 +9,7 @@ import struct
 import subprocess
 import sys
 import time
+import tomllib
 from collections.abc import Callable
 from pathlib import Path
 
@@ -17,6 +18,11 @@ from .network import Network
 
 _KNOBS = ["clock_offset_s", "write_errno", "sync_errno"]  # As in spoiler.c.
 VOTERS = 5
+DUPLICATE_NODE = 17  # The exit status of a node that finds another process with its id.
+
+
+class TroubleError(Exception):
+    """The pool did not recover, so the run cannot go on."""
 
 
 def _free_addresses(count: int) -> list[str]:
@@ -29,6 +35,10 @@ def _free_addresses(count: int) -> list[str]:
         if len(addresses) == count:
             break
     return addresses
+
+
+def _write_settings(path: Path, settings: dict) -> None:
+    path.write_text("".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items()))
 
 
 class Cluster:
@@ -69,8 +79,7 @@ class Cluster:
                 "flash_cache": "32MiB" if node % 2 else "0B",
                 "log": "text",
             }
-            lines = (f"{name} = {json.dumps(value)}\n" for name, value in settings.items())
-            self._config(node).write_text("".join(lines))
+            _write_settings(self._config(node), settings)
             self._knobs(node).write_bytes(bytes(8 * len(_KNOBS)))
 
     def _config(self, node: int) -> Path:
@@ -96,19 +105,38 @@ class Cluster:
 
     def start(self, *nodes: int) -> None:
         for node in nodes:
-            command = [
-                "setpriv",
-                "--pdeathsig=KILL",
-                *(self.network.entering(node) if self.network else []),
-            ]
-            command += [
-                "env",
-                f"LD_PRELOAD={self.dir / 'spoiler.so'}",
-                f"SPOILER={self._knobs(node)}",
-            ]
-            command += [self.command, "node", "--config", self._config(node)]
-            with (self.dir / "log" / f"node-{node}.log").open("a") as log:
-                self._processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
+            self._processes[node] = self._spawn(node, self._config(node), f"node-{node}.log")
+
+    def start_clone(self, node: int) -> subprocess.Popen:
+        """Starts a second process with a node's id, on a copy of its flash and at another port."""
+        home = self.dir / f"node-{node}.clone"
+        shutil.rmtree(home, ignore_errors=True)
+        home.mkdir()
+        # A file may vanish meanwhile, which makes for a worse disk, and no worse a test.
+        subprocess.run(["cp", "-a", self.flash(node), home / "flash"], capture_output=True)
+        settings = tomllib.loads(self._config(node).read_text())
+        if self.network:
+            address = f"{network.address(node)}:{network.PORT + 1}"
+        else:  # Another loopback address, since a free port may be that of a node that is down.
+            address = settings["address"].replace("127.0.0.1", "127.0.0.2")
+        settings |= {"address": address, "dir": "flash", "socket": "node.sock"}
+        _write_settings(home / "node.toml", settings)
+        return self._spawn(node, home / "node.toml", f"clone-{node}.log")
+
+    def _spawn(self, node: int, config: Path, log_name: str) -> subprocess.Popen:
+        command = [
+            "setpriv",
+            "--pdeathsig=KILL",
+            *(self.network.entering(node) if self.network else []),
+        ]
+        command += [
+            "env",
+            f"LD_PRELOAD={self.dir / 'spoiler.so'}",
+            f"SPOILER={self._knobs(node)}",
+        ]
+        command += [self.command, "node", "--config", config]
+        with (self.dir / "log" / log_name).open("a") as log:
+            return subprocess.Popen(command, stdout=log, stderr=log)
 
     def signal(self, number: int, *nodes: int) -> None:
         for node in nodes:

@@ -9,7 +9,7 @@ import saltpan
 
 from . import audit, faults, stamps
 from .client import Client
-from .cluster import Cluster, wait_until
+from .cluster import Cluster, TroubleError, wait_until
 from .layout import ARRAYS, Tile
 from .record import Episode, Harm, Log
 from .workload import Plan, Step
@@ -18,10 +18,6 @@ _RECOVERY_LIMIT_S = 120
 _AIMS = ["leader", "leader", "voter", "voter", "holder", "holder", "any"]
 # Some outlast the 10 s that the promises allow, or a pool that simply waited would pass.
 _HOLDS_S = [0.5, 3, 6, 12, 12]
-
-
-class TroubleError(Exception):
-    """The pool did not recover, so the run cannot go on."""
 
 
 def _deck(draw: random.Random, cards: list) -> Iterator:

@@ -10,7 +10,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from .cluster import Cluster
+from .cluster import DUPLICATE_NODE, Cluster, TroubleError, wait_until
 from .network import PORT
 
 Fault = Iterator[None]
@@ -68,6 +68,31 @@ def rollback(cluster: Cluster, node: int, draw: random.Random) -> Fault:
     _older(cluster, node).rename(cluster.flash(node))
     cluster.start(node)
     yield
+
+
+def clone(cluster: Cluster, node: int, draw: random.Random) -> Fault:
+    """A second process with its id: beside it, in a race with its restart, or while it is frozen.
+
+    Exactly one may go on. If that is the clone, the original comes back with what is an old disk.
+    """
+    when = draw.choice(["beside", "race", "frozen"])
+    if when == "race":
+        cluster.kill(node)
+    elif when == "frozen":
+        cluster.signal(signal.SIGSTOP, node)
+    copy = cluster.start_clone(node)
+    if when == "race":
+        cluster.start(node)
+    yield
+    cluster.signal(signal.SIGCONT, node)
+    wait_until(lambda: copy.poll() is not None or cluster.exit_status(node) is not None, 60)
+    statuses = [cluster.exit_status(node), copy.poll()]
+    copy.kill()
+    copy.wait()
+    if set(statuses) != {None, DUPLICATE_NODE}:
+        raise TroubleError(f"node {node} and its clone ({when}) ended with {statuses}")
+    if statuses[0] is not None:
+        _restart(cluster, node)
 
 
 def _flip_bits(path: Path, draw: random.Random) -> None:
@@ -211,5 +236,5 @@ def _named(*faults) -> dict:
     return {fault.__name__.replace("_", "-"): fault for fault in faults}
 
 
-OF_NODES = _named(kill, pause, wipe, rollback, flip, full_disk, failing_disk, clock, drain)
+OF_NODES = _named(kill, pause, wipe, rollback, clone, flip, full_disk, failing_disk, clock, drain)
 OF_NETWORK = _named(isolate, partial, stranded, deaf, mute, firewall, lossy)

@@ -8,8 +8,8 @@ from pathlib import Path
 import saltpan
 
 from .client import create_arrays
-from .cluster import Cluster
-from .episodes import Nemesis, TroubleError
+from .cluster import Cluster, TroubleError
+from .episodes import Nemesis
 from .record import Log
 from .recorder import Post, Recorder
 

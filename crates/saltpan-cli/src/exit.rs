@@ -6,10 +6,12 @@ use std::process::ExitCode;
 
 use clap::error::ErrorKind;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use saltpan_node::PortInUse;
+use saltpan_node::{DuplicateNode, PortInUse};
 
 const FAILED: u8 = 1;
 const USAGE: u8 = 2;
+/// `EEXIST`. It tells systemd not to restart a clone, which would take over at the next chance.
+const DUPLICATE_NODE: u8 = 17;
 /// `EADDRINUSE`. It tells `up` to try a stand-in on another port.
 pub const PORT_IN_USE: u8 = 98;
 
@@ -29,7 +31,12 @@ pub fn failure(error: &anyhow::Error) -> ExitCode {
     if reader_has_left(error, io::stdout()) {
         return ExitCode::SUCCESS;
     }
-    report(&format!("{error:#}"), if error.is::<PortInUse>() { PORT_IN_USE } else { FAILED })
+    let code = match error {
+        _ if error.is::<PortInUse>() => PORT_IN_USE,
+        _ if error.is::<DuplicateNode>() => DUPLICATE_NODE,
+        _ => FAILED,
+    };
+    report(&format!("{error:#}"), code)
 }
 
 /// Whether the error only means that whoever reads `output`, such as `head`, has had enough. Any

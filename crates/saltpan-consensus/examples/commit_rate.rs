@@ -90,7 +90,7 @@ async fn start(id: NodeId, dir: &Path, key: &PoolKey, runtime: &Handle) -> Resul
     let join = Command::Join {
         node: id,
         after: Life(0),
-        nonce: 1,
+        instance: 1,
         address,
         domain,
         capacity_bytes: 1 << 50,

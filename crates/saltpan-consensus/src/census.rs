@@ -10,6 +10,7 @@ use saltpan_proto::directory::{Membership, NodeState};
 use saltpan_proto::{NodeId, TOLERATED_LOSSES, VOTERS};
 
 use crate::Position;
+use crate::identity::Sender;
 use crate::knowledge::Knowledge;
 use crate::seats::{Seats, list};
 use crate::wire::{Activity, Report};
@@ -48,7 +49,28 @@ impl Census<'_> {
         self.knowledge.seats.is_quorum(|node| self.activity(node) > Activity::Absent)
     }
 
-    pub fn verdict(&self) -> Verdict {
+    /// A voter at a new address may be a clone, whose original is running where it cannot be heard.
+    /// So it joins instead if there is a leader, and waits if that original could have a quorum.
+    pub fn verdict_for(&self, asker: &Sender) -> Verdict {
+        let Knowledge { seats, membership, .. } = self.knowledge;
+        let node = asker.node;
+        let silent: Vec<NodeId> = seats.all_voters().filter(|&n| !self.answered(n)).collect();
+        if membership.members.get(&node).is_none_or(|member| member.address == asker.address) {
+            self.verdict()
+        } else if self.hears_leader() {
+            Verdict::Wait("a voter that has moved is joining the pool".into())
+        } else if !silent.is_empty() && seats.is_quorum(|n| n == node || silent.contains(&n)) {
+            Verdict::Wait(format!(
+                "the directory is stopped: node {node} has a new address, and too few voters \
+                 answer to confirm that it has left the old one; {}",
+                remedy(&silent)
+            ))
+        } else {
+            self.verdict()
+        }
+    }
+
+    fn verdict(&self) -> Verdict {
         let Knowledge { seats, committed, .. } = self.knowledge;
         let silent: Vec<NodeId> = seats.all_voters().filter(|&n| !self.answered(n)).collect();
         let floor = seats.all_voters().filter_map(|node| self.reports.get(&node));
@@ -72,7 +94,7 @@ impl Census<'_> {
         let mut conditions = Conditions { term: reported_term.unwrap_or(0).max(floor.term), floor };
         if !silent.is_empty() {
             // A leader that we cannot hear may still commit what we acknowledged and forgot.
-            if self.reports.keys().any(|&node| self.activity(node) > Activity::Leaderless) {
+            if self.hears_leader() {
                 return Verdict::Wait("a restarted voter is waiting for the leader".into());
             }
             conditions.term += TERM_MARGIN;
@@ -104,6 +126,10 @@ impl Census<'_> {
                 remedy(&silent)
             ))
         }
+    }
+
+    fn hears_leader(&self) -> bool {
+        self.reports.values().any(|report| report.activity > Activity::Leaderless)
     }
 
     fn answered(&self, node: NodeId) -> bool {
@@ -191,7 +217,7 @@ mod tests {
             let last = Position { term: index.min(1), index };
             let holding =
                 Holding { term: 3 * last.term, last, whole: index > 0, ..Holding::default() };
-            Some((node, Report { node, holding, has_kept_watch: true, ..Report::default() }))
+            Some((node, Report { holding, has_kept_watch: true, ..Report::default() }))
         };
         (0..).zip(logs).filter_map(report).collect()
     }
@@ -207,6 +233,17 @@ mod tests {
         match (Census { knowledge, reports }).verdict() {
             Verdict::Resume { conditions, .. } => Some(conditions),
             Verdict::Wait(_) => None,
+        }
+    }
+
+    fn member() -> Member {
+        Member {
+            address: "old".into(),
+            domain: String::new(),
+            life: Life(1),
+            instance: 1,
+            state: NodeState::Up,
+            capacity_bytes: 0,
         }
     }
 
@@ -258,16 +295,9 @@ mod tests {
 
     #[test]
     fn hazard_2_most_of_the_panel_must_answer_however_many_others_do() {
-        let member = Member {
-            address: String::new(),
-            domain: String::new(),
-            life: Life(1),
-            state: NodeState::Up,
-            capacity_bytes: 0,
-        };
         let mut knowledge = Knowledge::default();
         knowledge.seats.voters = FIVE.iter().copied().map(NodeId).collect();
-        knowledge.membership.members = (0..100).map(|id| (NodeId(id), member.clone())).collect();
+        knowledge.membership.members = (0..100).map(|id| (NodeId(id), member())).collect();
         let panel = panel(&knowledge.membership, &knowledge.seats);
         let resumes_without = |away: &[NodeId]| {
             let mut reports = reports(&[Some(9); 100]);
@@ -277,6 +307,20 @@ mod tests {
         };
         assert_eq!((resumes_without(&panel[..7]), resumes_without(&panel[..8])), (true, false));
         assert!(resumes_without(&(5..38).map(NodeId).collect::<Vec<_>>()), "one rack in three");
+    }
+
+    #[test]
+    fn a_voter_that_has_moved_waits_while_its_original_could_have_a_quorum() {
+        let mut knowledge = Knowledge::default();
+        knowledge.seats.voters = FIVE.iter().copied().map(NodeId).collect();
+        knowledge.membership.members.insert(NodeId(0), member());
+        let resumes = |address: &str, answers: usize| {
+            let asker = Sender { address: address.into(), ..Sender::default() };
+            let census =
+                Census { knowledge: &knowledge, reports: &reports(&vec![Some(9); answers]) };
+            matches!(census.verdict_for(&asker), Verdict::Resume { .. })
+        };
+        assert_eq!([resumes("old", 3), resumes("new", 3), resumes("new", 4)], [true, false, true]);
     }
 
     #[test]

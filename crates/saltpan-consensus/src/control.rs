@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, HeartbeatReply, Membership, Query,
 };
-use saltpan_proto::{Error, Result, Version};
+use saltpan_proto::{Error, Life, Result, Version};
 use saltpan_runtime::{Disk, Host, Lane, Message, Network, Service};
 use tokio::time::{Instant, timeout};
 
@@ -15,7 +15,7 @@ use crate::client::{NoAnswer, Readers, call_leader, scout};
 use crate::shared::Shared;
 use crate::store::StoreError;
 use crate::wire::{Call, Freshness, Reply};
-use crate::{Config, Role, supervisor, witness};
+use crate::{Config, DuplicateNode, Role, rivals, supervisor, witness};
 
 /// An entry must fit in a message with room to spare, and in a voter's memory several times.
 const MAX_COMMAND_BYTES: usize = 16 << 20;
@@ -62,7 +62,7 @@ impl Control {
         command: Command,
         within: Duration,
     ) -> Result<Result<Applied>, NoAnswer> {
-        let request = self.shared.request(Call::Submit(command));
+        let request = self.shared.request(Call::Submit { command, instance: self.instance() });
         if request.head.len() > MAX_COMMAND_BYTES {
             let size_mib = request.head.len() >> 20;
             return Ok(Err(Error::BadValue(format!(
@@ -95,6 +95,28 @@ impl Control {
         };
         reply.membership = reply.membership.map(|news| self.merge_membership(news, reply.alive));
         Ok(reply)
+    }
+
+    /// The number that tells this process from others with the same node id.
+    pub fn instance(&self) -> u64 {
+        self.shared.instance()
+    }
+
+    /// The life that this process's next `Join` must end. Ask for the newest membership first. If
+    /// another process is this node, it never returns, and [`Self::duplicate`] does.
+    pub async fn prepare_join(&self) -> Life {
+        rivals::prepare_join(&self.shared).await
+    }
+
+    /// Returns once another process has turned out to be this node. The caller must then exit.
+    pub async fn duplicate(&self) -> DuplicateNode {
+        loop {
+            let lost = self.shared.claim_lost.notified();
+            if let Some(address) = self.shared.with_claim(|claim| claim.lost_to().map(Into::into)) {
+                return DuplicateNode { node: self.shared.config.node, address };
+            }
+            lost.await;
+        }
     }
 
     /// This node's part in keeping the directory.

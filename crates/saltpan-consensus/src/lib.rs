@@ -7,16 +7,19 @@
 //!
 //! No node trusts its own disk after a restart. Its `supervisor` keeps it out of Raft until a live
 //! leader has admitted it, or a `census` of the other nodes has shown how far its log may be behind.
+//! Nor does it trust that it is the only process with its id: see `identity` and `rivals`.
 
 mod census;
 mod client;
 mod config;
 mod control;
+mod identity;
 mod knowledge;
 mod operator;
 mod position;
 mod reach;
 mod replica;
+mod rivals;
 mod seating;
 mod seats;
 mod service;
@@ -29,6 +32,7 @@ mod witness;
 pub use client::NoAnswer;
 pub use config::Config;
 pub use control::Control;
+pub use identity::DuplicateNode;
 pub use operator::{Inspection, Rebuilt, found, inspect, rebuild};
 pub use position::Position;
 pub use shared::Role;

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use saltpan_proto::Version;
+use saltpan_proto::{NodeId, Version};
 use saltpan_runtime::{Handler, Lane, Message, Service, Unreachable};
 use tokio::sync::oneshot;
 
 use crate::shared::Shared;
-use crate::wire::{Call, Reply, Report, Request, Response};
+use crate::wire::{Call, Envelope, Reply, Report, Request, Response};
 use crate::witness;
 
 impl Handler for Shared {
@@ -50,22 +50,22 @@ impl Shared {
 
     fn dispatch(&self, call: Call, responder: oneshot::Sender<Reply>) {
         match &call {
-            Call::Poll { node, address, membership } => {
-                self.knowledge.lock().learn_address(*node, address);
-                let _ = responder.send(Reply::Report(self.report(*membership)));
+            Call::Poll { sender, membership } => {
+                self.hear_from(sender);
+                let _ = responder.send(Reply::Report(self.report(sender.node, *membership)));
                 return;
             }
             Call::Raft(envelope) if envelope.epoch < self.knowledge.lock().committed.epoch() => {
                 // Any request tells the sender that the directory was rebuilt without it.
                 let news = self.poll_request(None);
-                self.network.send(&envelope.address, Service::Directory, news);
+                self.network.send(&envelope.from.address, Service::Directory, news);
                 return;
             }
-            Call::Raft(envelope) => {
-                self.knowledge.lock().learn_address(envelope.from, &envelope.address);
-            }
-            Call::Admit { node, address, .. } => {
-                self.knowledge.lock().learn_address(*node, address);
+            Call::Raft(Envelope { from: sender, .. }) | Call::Admit { sender, .. }
+                if !self.hear_from(sender) =>
+            {
+                let _ = responder.send(Reply::Declined { maybe_logged: false });
+                return;
             }
             _ => {}
         }
@@ -78,14 +78,18 @@ impl Shared {
         let _ = responder.send(Reply::Declined { maybe_logged: false });
     }
 
-    fn report(&self, known_membership: Option<Version>) -> Report {
+    fn report(&self, asker: NodeId, known_membership: Option<Version>) -> Report {
         let membership = known_membership.and_then(|known| {
             let membership = &self.knowledge.lock().membership;
             (membership.changed > known).then(|| membership.clone())
         });
+        let (sender, rank) = (self.sender(), self.with_claim(|claim| claim.rank()));
+        let sightings = self.sightings.lock().addresses_of(asker);
         let local = self.local.lock();
         Report {
-            node: self.config.node,
+            sender,
+            rank,
+            sightings,
             holding: local.holding,
             activity: local.activity,
             has_kept_watch: local.has_kept_watch,

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use saltpan_proto::Version;
-use saltpan_proto::directory::Membership;
+use saltpan_proto::directory::{Member, Membership};
 use saltpan_runtime::{Host, Lane, Message, Network, Service, Unreachable};
 use tokio::sync::Notify;
 
+use crate::identity::{Claim, Sender, Sightings};
 use crate::knowledge::Knowledge;
 use crate::replica::Inbox;
 use crate::seats::Seats;
@@ -51,6 +52,10 @@ pub(crate) struct Shared {
     pub network: Arc<dyn Network>,
     pub config: Config,
     pub knowledge: Mutex<Knowledge>,
+    claim: Mutex<Claim>,
+    /// Another process has this node's id, and this one must stop.
+    pub claim_lost: Notify,
+    pub sightings: Mutex<Sightings>,
     pub leader: Mutex<Option<Leader>>,
     /// Not a `watch`: one task may have many calls waiting, and that would wake them in random order.
     pub leader_changed: Notify,
@@ -72,6 +77,9 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn new(host: Host, network: Arc<dyn Network>, config: Config, known: Knowledge) -> Self {
         Self {
+            claim: Mutex::new(Claim::new(host.random())),
+            claim_lost: Notify::new(),
+            sightings: Mutex::default(),
             host,
             network,
             config,
@@ -89,6 +97,46 @@ impl Shared {
         }
     }
 
+    pub fn with_claim<T>(&self, use_claim: impl FnOnce(&mut Claim) -> T) -> T {
+        let mut claim = self.claim.lock();
+        let result = use_claim(&mut claim);
+        if claim.lost_to().is_some() {
+            self.claim_lost.notify_waiters();
+        }
+        result
+    }
+
+    pub fn instance(&self) -> u64 {
+        self.claim.lock().rank().instance
+    }
+
+    pub fn sender(&self) -> Sender {
+        let succeeds = self.claim.lock().succeeds;
+        Sender { node: self.config.node, address: self.config.address.clone(), succeeds }
+    }
+
+    /// The directory's record of this node, as last heard. It may be that of another process.
+    pub fn own_member(&self) -> Option<Member> {
+        self.knowledge.lock().membership.members.get(&self.config.node).cloned()
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        let sender = self.sender();
+        sender.is_fenced(&self.knowledge.lock().membership)
+    }
+
+    /// Notes where a node is, and says whether the sender may speak for it.
+    pub fn hear_from(&self, sender: &Sender) -> bool {
+        let mut knowledge = self.knowledge.lock();
+        self.sightings.lock().add(sender, &knowledge.membership);
+        let is_rival = sender.node == self.config.node && sender.address != self.config.address;
+        let may_speak = !is_rival && !sender.is_fenced(&knowledge.membership);
+        if may_speak {
+            knowledge.learn_address(sender.node, &sender.address);
+        }
+        may_speak
+    }
+
     pub fn request(&self, call: Call) -> Message {
         let (committed, seats_since) = {
             let knowledge = self.knowledge.lock();
@@ -98,8 +146,7 @@ impl Shared {
     }
 
     pub fn poll_request(&self, membership: Option<Version>) -> Message {
-        let (node, address) = (self.config.node, self.config.address.clone());
-        self.request(Call::Poll { node, address, membership })
+        self.request(Call::Poll { sender: self.sender(), membership })
     }
 
     /// Makes one call, and takes in the news that comes with its reply.
@@ -150,8 +197,8 @@ impl Shared {
         if let Some(membership) = report.membership.take() {
             self.learn_membership(&membership);
         }
-        self.knowledge.lock().learn_address(report.node, to);
-        Ok(report)
+        // A process that only poses as its node says nothing about that node.
+        self.hear_from(&report.sender).then_some(report).ok_or(Unreachable::Lost)
     }
 
     pub fn learn_seats(&self, seats: &Seats) {
@@ -165,6 +212,11 @@ impl Shared {
 
     pub fn learn_membership(&self, membership: &Membership) {
         if self.knowledge.lock().learn_membership(membership) {
+            // The directory may have an address that this node has left, or that of a rival.
+            self.knowledge.lock().learn_address(self.config.node, &self.config.address);
+            if let Some(member) = membership.members.get(&self.config.node) {
+                self.with_claim(|claim| claim.handle_member(member));
+            }
             self.news.notify_one();
         }
     }

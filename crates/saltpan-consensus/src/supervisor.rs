@@ -10,7 +10,6 @@ use saltpan_proto::NodeId;
 use saltpan_runtime::Disk;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Position;
 use crate::census::{Census, Conditions, Verdict};
 use crate::client::admission;
 use crate::replica::{self, Exit};
@@ -18,6 +17,7 @@ use crate::seats::list;
 use crate::shared::{Local, Shared};
 use crate::store::{Contents, Store, StoreError, recover};
 use crate::wire::{Holding, Report};
+use crate::{Position, rivals};
 
 const RETRY_FLASH_AFTER: Duration = Duration::from_secs(1);
 const CENSUS_PAUSE: Duration = Duration::from_millis(100);
@@ -73,16 +73,21 @@ async fn serve_once(
         shared.summons.notified().await;
     }
     let committed = opened.as_ref().map_or(Position::default(), |log| log.contents.committed());
-    let (conditions, diverged) = tokio::select! {
+    let (conditions, diverged, sightings) = tokio::select! {
         biased;
         admission = admission(shared, committed) => {
             if !admission.seated {
                 return retire(shared, disk, opened.map(|opened| opened.store)).await;
             }
-            (Conditions { term: admission.entry.term, floor: admission.entry }, admission.diverged)
+            let conditions = Conditions { term: admission.entry.term, floor: admission.entry };
+            (conditions, admission.diverged, admission.sightings)
         }
-        conditions = hold_census(shared) => (conditions, false),
+        (conditions, sightings) = hold_census(shared) => (conditions, false, sightings),
     };
+    // A rival that was still running may have voted since these conditions were set.
+    if !rivals::await_none(shared, sightings).await {
+        return Ok(());
+    }
     let usable = !diverged && committed.epoch() == conditions.floor.epoch();
     let Opened { store, contents } = match opened {
         Some(opened) if usable => opened,
@@ -115,19 +120,25 @@ async fn retire(shared: &Shared, disk: &dyn Disk, store: Option<Store>) -> Resul
     Ok(())
 }
 
-/// Returns once this node may vote without having been admitted, which may be never.
-async fn hold_census(shared: &Shared) -> Conditions {
+/// Returns once this node may vote without having been admitted, which may be never. Also says
+/// where its id has been heard.
+async fn hold_census(shared: &Shared) -> (Conditions, BTreeSet<String>) {
     let mut live_quorum_since = None;
     let mut silent_since: BTreeMap<NodeId, Instant> = BTreeMap::new();
     loop {
-        let verdict = take_round(shared, &mut live_quorum_since).await;
+        rivals::check_old_address(shared).await;
+        let mut reports = BTreeMap::new();
+        let verdict = take_round(shared, &mut live_quorum_since, &mut reports).await;
         let earlier = std::mem::take(&mut silent_since);
         match verdict {
             Some(Verdict::Resume { conditions, silent }) => {
                 let since = |node| (node, earlier.get(&node).copied().unwrap_or_else(Instant::now));
                 silent_since = silent.iter().copied().map(since).collect();
                 if silent_since.values().all(|since| since.elapsed() >= PATIENCE) {
-                    return conditions;
+                    return (
+                        conditions,
+                        reports.into_values().flat_map(|it| it.sightings).collect(),
+                    );
                 }
                 shared.set_trouble(format!(
                     "the directory is restarting, and gives nodes {} a moment to answer",
@@ -142,24 +153,27 @@ async fn hold_census(shared: &Shared) -> Conditions {
 }
 
 /// Asks the voters, and every other node too if a census is called for.
-async fn take_round(shared: &Shared, live_quorum_since: &mut Option<Instant>) -> Option<Verdict> {
+async fn take_round(
+    shared: &Shared,
+    live_quorum_since: &mut Option<Instant>,
+    reports: &mut BTreeMap<NodeId, Report>,
+) -> Option<Verdict> {
     let votes = || shared.knowledge.lock().seats.votes(shared.config.node);
     let voters = shared.knowledge.lock().voter_addresses();
-    let mut reports = poll_all(shared, &voters).await;
-    let is_live =
-        Census { knowledge: &shared.knowledge.lock(), reports: &reports }.has_live_quorum();
+    *reports = poll_all(shared, &voters).await;
+    let is_live = Census { knowledge: &shared.knowledge.lock(), reports }.has_live_quorum();
     *live_quorum_since = is_live.then(|| live_quorum_since.unwrap_or_else(Instant::now));
     if !votes() || live_quorum_since.is_some_and(|since| since.elapsed() < PATIENCE) {
         return None;
     }
     reports.extend(poll_all(shared, &(&shared.all_addresses() - &voters)).await);
-    let knowledge = &*shared.knowledge.lock();
-    let still_votes = knowledge.seats.votes(shared.config.node);
-    still_votes.then(|| Census { knowledge, reports: &reports }.verdict())
+    let (sender, knowledge) = (shared.sender(), &*shared.knowledge.lock());
+    let may_vote = knowledge.seats.votes(sender.node) && !sender.is_fenced(&knowledge.membership);
+    may_vote.then(|| Census { knowledge, reports }.verdict_for(&sender))
 }
 
 async fn poll_all(shared: &Shared, addresses: &BTreeSet<String>) -> BTreeMap<NodeId, Report> {
     let polls = addresses.iter().map(|address| timeout(POLL_TIMEOUT, shared.poll(address, true)));
     let reports = join_all(polls).await.into_iter().flatten().flatten();
-    reports.map(|report| (report.node, report)).collect()
+    reports.map(|report| (report.sender.node, report)).collect()
 }

@@ -1,5 +1,7 @@
 //! The messages of `Service::Directory`, and the entries of the log.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, HeartbeatReply, Membership, Query,
@@ -8,6 +10,7 @@ use saltpan_proto::{NodeId, Result, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
+use crate::identity::{Rank, Sender};
 use crate::reach::Reach;
 use crate::seats::Seats;
 
@@ -39,7 +42,11 @@ pub(crate) enum Call {
         offset: u64,
         bytes: Bytes,
     },
-    Submit(Command),
+    /// `instance` is that of the process that sends it.
+    Submit {
+        command: Command,
+        instance: u64,
+    },
     /// `hold_ms` is how long the answer may be held back while it is *Pending*.
     Ask {
         query: Query,
@@ -49,15 +56,13 @@ pub(crate) enum Call {
     Heartbeat(Heartbeat),
     /// A node asks the leader whether, and from where, it may take part in Raft.
     Admit {
-        node: NodeId,
-        address: String,
+        sender: Sender,
         committed: Position,
     },
     /// Asks for a [`Report`], with the membership if that is newer than `membership`. The asker
     /// names itself, so that a wiped node whose seeds are wiped too learns whom to ask.
     Poll {
-        node: NodeId,
-        address: String,
+        sender: Sender,
         membership: Option<Version>,
     },
     /// An encoded [`Request`] to pass on, from a node that cannot reach `to` itself.
@@ -107,8 +112,7 @@ pub(crate) struct Leader {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Envelope {
     pub epoch: u64,
-    pub from: NodeId,
-    pub address: String,
+    pub from: Sender,
     /// Drawn anew whenever a replica starts: what it acknowledged in another run may be gone.
     pub from_run: u64,
     /// The receiver's run, as far as the sender knows.
@@ -119,7 +123,7 @@ pub(crate) struct Envelope {
 }
 
 /// The leader's answer to [`Call::Admit`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Admission {
     /// An entry that the other voters committed after the node asked.
     pub entry: Position,
@@ -127,12 +131,17 @@ pub(crate) struct Admission {
     pub seated: bool,
     /// The node's log claims a commit that the directory does not have, so it cannot be built on.
     pub diverged: bool,
+    /// See [`Report::sightings`].
+    pub sightings: BTreeSet<String>,
 }
 
 /// What a node says about its part in the directory.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
-    pub node: NodeId,
+    pub sender: Sender,
+    pub rank: Rank,
+    /// The addresses from which it has heard the asker's node id.
+    pub sightings: BTreeSet<String>,
     pub holding: Holding,
     pub activity: Activity,
     /// It has been neither stopped nor frozen since it last followed a leader, or led.

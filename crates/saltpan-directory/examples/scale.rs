@@ -68,7 +68,7 @@ impl Bench {
             bench.apply(Command::Join {
                 node,
                 after,
-                nonce: 1,
+                instance: 1,
                 address,
                 domain,
                 capacity_bytes,

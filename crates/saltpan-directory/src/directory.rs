@@ -93,15 +93,15 @@ impl Directory {
             Command::Join {
                 node,
                 after,
-                nonce,
+                instance,
                 address,
                 domain,
                 capacity_bytes,
                 directory_bytes,
             } => {
                 let (life, state) = (Life(self.version.0), NodeState::Joining);
-                let member = Member { address, domain, life, state, capacity_bytes };
-                self.join(node, after, nonce, member, directory_bytes)
+                let member = Member { address, domain, life, instance, state, capacity_bytes };
+                self.join(node, after, member, directory_bytes)
             }
             Command::Missing { node, shards } => {
                 shards.into_iter().for_each(|key| self.extents.forget_shard(node, key));

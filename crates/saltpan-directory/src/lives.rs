@@ -15,13 +15,13 @@ impl Directory {
         &mut self,
         node: NodeId,
         after: Life,
-        nonce: u64,
         member: Member,
         directory_bytes: u64,
     ) -> Result<Applied> {
         let last = self.nodes.last_life(node);
         if after != last {
-            if self.nodes.tenures.get(&node).is_some_and(|tenure| tenure.nonce == nonce) {
+            let known = self.nodes.membership.members.get(&node);
+            if known.is_some_and(|known| known.instance == member.instance) {
                 return Ok(Applied::Joined(last));
             }
             return Err(Error::Unavailable(format!(
@@ -37,7 +37,7 @@ impl Directory {
         self.outcomes.start_life(node, life);
         self.nodes.membership.members.insert(node, member);
         self.change_member(node, |_, tenure| {
-            (tenure.nonce, tenure.leased, tenure.directory_bytes) = (nonce, true, directory_bytes);
+            (tenure.leased, tenure.directory_bytes) = (true, directory_bytes);
         });
         Ok(Applied::Joined(life))
     }

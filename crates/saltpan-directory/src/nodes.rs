@@ -13,8 +13,6 @@ pub(crate) const FULL_COPIES: usize = TOLERATED_LOSSES as usize + 1;
 /// What the directory knows of a member besides what it tells the nodes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tenure {
-    /// That of its last `Join`, by which a repeat is known.
-    pub nonce: u64,
     /// The memory that it would give the directory as a voter.
     pub directory_bytes: u64,
     pub leased: bool,

@@ -139,8 +139,8 @@ impl Parts {
             };
             data.spawn(prometheus::serve(listener, sources));
         }
-        let engine =
-            Engine::start(data.clone(), network, control, store, engine_config(&config, &dir));
+        let settings = engine_config(&config, &dir);
+        let engine = Engine::start(data.clone(), network, control.clone(), store, settings);
         tracing::info!(node = %config.id, %pool, config.address, capacity_bytes, "started");
         data.spawn(announce_ready(engine.clone(), metrics.clone()));
         let gateway = GatewayConfig {
@@ -151,9 +151,13 @@ impl Parts {
             compress: config.compress.unwrap_or(true),
         };
         let programs = tokio::net::UnixListener::from_std(programs)?;
-        saltpan_gateway::serve(engine, programs, dir.disk(flash_dir::CACHE, &metrics)?, gateway)
-            .await
-            .context("cannot serve programs")
+        let cache = dir.disk(flash_dir::CACHE, &metrics)?;
+        tokio::select! {
+            served = saltpan_gateway::serve(engine, programs, cache, gateway) => {
+                served.context("cannot serve programs")
+            }
+            duplicate = control.duplicate() => Err(duplicate.into()),
+        }
     }
 }
 

@@ -13,5 +13,5 @@ pub use config::{Config, LogFormat};
 pub use daemon::{PortInUse, run};
 pub use flash_dir::FlashDir;
 pub use offline::{found, inspect, rebuild};
-pub use saltpan_consensus::Inspection;
+pub use saltpan_consensus::{DuplicateNode, Inspection};
 pub use socket::{Presence, presence};

@@ -45,6 +45,8 @@ pub struct Cluster {
     programs: Programs,
     /// Nodes whose disks were damaged while they were stopped.
     pub unscrubbed: Mutex<BTreeSet<usize>>,
+    /// Nodes that have ever had a clone.
+    cloned: Mutex<BTreeSet<usize>>,
     history: Mutex<History>,
     /// In the order of `Array::ALL`. Programs start once it is set.
     pub arrays: watch::Sender<Option<Vec<ArrayId>>>,
@@ -90,6 +92,7 @@ impl Cluster {
             history: Mutex::new(History { nodes: scenario.nodes, ..History::default() }),
             scenario,
             unscrubbed: Mutex::default(),
+            cloned: Mutex::default(),
             arrays: watch::Sender::new(None),
             committing: watch::Sender::new(None),
             is_winding_down: false.into(),
@@ -125,30 +128,65 @@ impl Cluster {
         }
     }
 
+    /// Starts a second process with a node's id, on a copy of its disk and at another address. It
+    /// runs no programs, and is dead once it has given way.
+    pub fn start_clone(self: &Arc<Self>, number: usize) -> FakeHost {
+        tracing::info!(target: "sim", "a clone of node {number} starts");
+        self.cloned.lock().insert(number);
+        let (cluster, fake, disk) = (self.clone(), self.world.boot(), FakeDisk::new(&self.world));
+        disk.roll_back(&self.disks[number].copy());
+        let clone = fake.clone();
+        fake.host().spawn(async move {
+            let address = format!("clone-{number}:1");
+            let node = cluster.assemble(number, &fake, fake.host(), &disk, address).await;
+            node.control.duplicate().await;
+            tracing::info!(target: "sim", "the clone of node {number} gives way");
+            fake.kill();
+        });
+        clone
+    }
+
     async fn boot(self: Arc<Self>, number: usize, fake: FakeHost, host: Host) {
-        let (network, disk) =
-            (self.network.attach(&fake, &address(number)), self.disks[number].mount(&fake));
+        let node = self.assemble(number, &fake, host, &self.disks[number], address(number)).await;
+        if let Some(process) = &mut self.processes.lock()[number] {
+            process.node = Some(node.clone());
+        }
+        let (cluster, control) = (self.clone(), node.control.clone());
+        fake.host().spawn(async move {
+            let duplicate = control.duplicate().await;
+            assert!(cluster.cloned.lock().contains(&number), "there is no clone, but {duplicate}");
+            cluster.kill(number);
+        });
+        (self.programs)(self, node).await;
+    }
+
+    async fn assemble(
+        &self,
+        number: usize,
+        fake: &FakeHost,
+        host: Host,
+        disk: &FakeDisk,
+        address: String,
+    ) -> Node {
+        let (network, disk) = (self.network.attach(fake, &address), disk.mount(fake));
         let store = ShardStore::open(
             host.clone(),
             disk.clone(),
             StoreConfig { pool: POOL, capacity_bytes: 1 << 30 },
         );
         let store = store.await.expect("no damage stops a store from opening");
-        let control =
-            Control::start(host.clone(), network.clone(), disk, self.consensus_config(number));
+        let config =
+            saltpan_consensus::Config { address: address.clone(), ..self.consensus_config(number) };
+        let control = Control::start(host.clone(), network.clone(), disk, config);
         let control = control.await.expect("no damage stops a node from starting");
         let engine = Engine::start(
             host,
             network,
             control.clone(),
             store.clone(),
-            self.engine_config(number),
+            saltpan_engine::Config { address, ..self.engine_config(number) },
         );
-        let node = Node { number, host: fake, engine, control, store };
-        if let Some(process) = &mut self.processes.lock()[number] {
-            process.node = Some(node.clone());
-        }
-        (self.programs)(self, node).await;
+        Node { number, host: fake.clone(), engine, control, store }
     }
 
     fn consensus_config(&self, number: usize) -> saltpan_consensus::Config {

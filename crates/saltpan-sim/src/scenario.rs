@@ -25,6 +25,8 @@ pub struct Scenario {
     pub bloats_log: bool,
     /// Whether it has named snapshots, all disks full at once, and commits hidden from a majority.
     pub has_rarities: bool,
+    /// Whether nodes are started twice, from copies of their disks.
+    pub has_clones: bool,
     pub episodes: usize,
     /// Whether it ends by destroying more than the pool can survive.
     pub ends_in_ruin: bool,
@@ -51,6 +53,7 @@ impl Scenario {
             // Taken from the seed, not drawn, so that seeds which once failed keep their other draws.
             bloats_log: seed % 5 == 2,
             has_rarities: seed % 10 == 1,
+            has_clones: seed.is_multiple_of(10),
             episodes: 2 + chance.index(3),
             ends_in_ruin: chance.percent(10),
         }

@@ -29,6 +29,8 @@ fn every_promise_holds_under_every_fault() {
     let counts = summary.counts();
     for path in [
         "begins: RangeLost",
+        "clones: the clone went on",
+        "clones: the original went on",
         "drains finished",
         "ends: Refused",
         "ends: committed unheard",

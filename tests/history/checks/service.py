@@ -16,6 +16,7 @@ _CALM_S = 0.9  # Just under a run's rest between two episodes.
 
 # Faults in which a node's process does not run, or may stop itself.
 _STOPPED = {"kill", "pause", "wipe", "rollback", "flip", "failing-disk", "power-cut", "destroy"}
+_STOPPED |= {"clone"}
 # Faults after which a node's locks must be freed.
 _SILENT = _STOPPED | {"isolate", "split", "deaf", "mute"}
 # Faults that are no excuse for anything.

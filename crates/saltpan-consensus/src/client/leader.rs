@@ -50,8 +50,7 @@ pub(crate) async fn call_leader(
 /// Asks the leader whether this node has a seat, until it answers.
 pub(crate) async fn admission(shared: &Shared, committed: Position) -> Admission {
     loop {
-        let (node, address) = (shared.config.node, shared.config.address.clone());
-        let request = shared.request(Call::Admit { node, address, committed });
+        let request = shared.request(Call::Admit { sender: shared.sender(), committed });
         match persist(shared, request, Route::Direct, Duration::ZERO, &mut false).await {
             Reply::Admission(admission) => return admission,
             _ => sleep(MAX_PAUSE).await,

@@ -93,7 +93,7 @@ async fn ask(shared: Arc<Shared>, search: Arc<Mutex<Search>>, address: String) {
         Ok(Ok(report)) => search.reports.insert(address, report),
         _ => search.reports.remove(&address),
     };
-    let reports = search.reports.values().map(|report| (report.node, report)).collect();
+    let reports = search.reports.values().map(|report| (report.sender.node, report)).collect();
     let diagnosis = diagnose(&shared.knowledge.lock().seats, &reports);
     *shared.diagnosis.lock() = diagnosis;
 }
@@ -106,7 +106,8 @@ fn diagnose(seats: &Seats, reports: &BTreeMap<NodeId, &Report>) -> String {
          node's seeds"
             .into()
     } else if let Some(leader) = of_voters().find(|report| report.activity == Activity::Leading) {
-        format!("the directory's leader, node {}, did not answer in time; try again", leader.node)
+        let node = leader.sender.node;
+        format!("the directory's leader, node {node}, did not answer in time; try again")
     } else if let Some(trouble) = of_voters().find_map(|report| report.trouble.clone()) {
         trouble
     } else if seats.is_quorum(|node| reports.contains_key(&node)) {

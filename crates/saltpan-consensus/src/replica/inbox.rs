@@ -110,10 +110,13 @@ mod tests {
             inbox.deliver(page, oneshot::channel().0);
         }
         let command = Command::Ready { node: NodeId(0), life: Life(1) };
-        inbox.deliver(Call::Submit(command), oneshot::channel().0);
+        inbox.deliver(Call::Submit { command, instance: 0 }, oneshot::channel().0);
 
         let turn: Vec<_> = queues.take_turn().collect();
-        assert!(matches!(turn[0], Event::Call(Call::Submit(_), _)), "it waits, or was declined");
+        assert!(
+            matches!(turn[0], Event::Call(Call::Submit { .. }, _)),
+            "it waits, or was declined"
+        );
         assert!((1..=8).contains(&turn[1..].len()), "a turn takes some pages, and only a few");
     }
 }

@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, VecDeque};
 use raft::prelude::{Entry, Message, MessageType};
 use raft::{ReadState, StateRole};
 use saltpan_directory::Steward;
-use saltpan_proto::directory::Applied;
-use saltpan_proto::{NodeId, Result, codec};
+use saltpan_proto::directory::{Applied, Command, Member};
+use saltpan_proto::{Error, NodeId, Result, codec};
 
 use super::alert::Alerts;
 use super::fitness::Fitness;
@@ -14,6 +14,7 @@ use super::queries::Question;
 use super::reseat::Roster;
 use super::{Replica, Responder, decline};
 use crate::Position;
+use crate::identity::Sender;
 use crate::wire::{Admission, Record, Reply};
 
 /// Lasts for one term. Dropping it tells every waiting caller to try again.
@@ -59,6 +60,32 @@ impl Replica {
         {
             leadership.steward = Some(Steward::new(self.shared.host.now(), &self.directory));
         }
+    }
+
+    /// What a clone finds on its disk says nothing about the node's own.
+    pub(super) fn handle_submit(&mut self, command: Command, instance: u64, responder: Responder) {
+        if let Command::Missing { node, .. } | Command::Found { node, .. } = &command
+            && self.leadership.is_some()
+            && self.member(*node).is_none_or(|member| member.instance != instance)
+        {
+            let why = format!("this process has not joined the pool as node {node}");
+            let _ = responder.send(Reply::Applied(Err(Error::Unavailable(why))));
+            return;
+        }
+        self.stage(&Record::Command(command), Position::default(), Some(responder));
+    }
+
+    /// A node that has moved must join first. That fences the process at its old address, which
+    /// then cannot help to commit the admission.
+    pub(super) fn handle_admit(&mut self, sender: &Sender, claim: Position, responder: Responder) {
+        if self.member(sender.node).is_some_and(|member| member.address != sender.address) {
+            return decline(responder);
+        }
+        self.stage(&Record::Admit(sender.node), claim, Some(responder));
+    }
+
+    fn member(&self, node: NodeId) -> Option<&Member> {
+        self.directory.membership().members.get(&node)
     }
 
     /// Queues a record for the end of this turn. For `claim`, see [`Waiter::claim`].
@@ -108,7 +135,8 @@ impl Replica {
         let Some(Waiter { responder, claim }) = self.take_waiter(entry.index) else { return };
         let log = &self.raft.raft.raft_log;
         let diverged = claim.index >= log.first_index() && !log.match_term(claim.index, claim.term);
-        let admission = Admission { entry, seated: self.seats.contains(node), diverged };
+        let sightings = self.shared.sightings.lock().addresses_of(node);
+        let admission = Admission { entry, seated: self.seats.contains(node), diverged, sightings };
         let _ = responder.send(Reply::Admission(admission));
     }
 

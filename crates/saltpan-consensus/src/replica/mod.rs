@@ -25,7 +25,7 @@ use std::sync::Arc;
 
 use raft::prelude::{Entry, HardState, RaftState, RawNode};
 use saltpan_directory::Directory;
-use saltpan_proto::{NodeId, codec};
+use saltpan_proto::{Life, NodeId, codec};
 use saltpan_runtime::Counter;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -46,7 +46,7 @@ use crate::reach::Reach;
 use crate::seats::{Seats, raft_id};
 use crate::shared::Shared;
 use crate::store::{Contents, Store};
-use crate::wire::{Activity, Call, Record};
+use crate::wire::{Activity, Call};
 use crate::{Position, Role};
 
 const MAX_MESSAGE_BYTES: usize = 256 << 10;
@@ -80,6 +80,8 @@ pub(crate) struct Replica {
     /// Whether its log was [whole](crate::wire::Holding::whole) when this run began.
     was_whole: bool,
     reach: Reach,
+    /// See [`crate::identity::Sender::succeeds`], as of the start of this run.
+    succeeds: Life,
     /// See [`crate::wire::Envelope::from_run`]. Never 0, which stands for a run that is not known.
     run: u64,
     ticks: u64,
@@ -160,6 +162,7 @@ impl Replica {
             floor: conditions.floor,
             was_whole: marks.whole,
             reach: marks.reach,
+            succeeds: shared.sender().succeeds,
             run: shared.host.random() | 1,
             ticks: 0,
             gave_way_at: None,
@@ -230,12 +233,8 @@ impl Replica {
             Call::Chunk { image, offset, bytes } => {
                 let _ = responder.send(self.handle_chunk(image, offset, &bytes));
             }
-            Call::Submit(command) => {
-                self.stage(&Record::Command(command), Position::default(), Some(responder));
-            }
-            Call::Admit { node, committed, .. } => {
-                self.stage(&Record::Admit(node), committed, Some(responder));
-            }
+            Call::Submit { command, instance } => self.handle_submit(command, instance, responder),
+            Call::Admit { sender, committed } => self.handle_admit(&sender, committed, responder),
             Call::Ask { query, freshness, hold_ms } => {
                 self.handle_ask(query, freshness, hold_ms, responder);
             }
@@ -246,6 +245,10 @@ impl Replica {
 
     fn tick(&mut self) -> Result<(), Exit> {
         self.ticks += 1;
+        // Another process has been this node meanwhile, and may have voted.
+        if self.shared.is_fenced() || self.shared.sender().succeeds != self.succeeds {
+            return Err(Exit::StartOver);
+        }
         self.writer.tick();
         let has_leader = self.activity() != Activity::Leaderless;
         self.shared.local.lock().has_kept_watch = self.watch.tick(Instant::now(), has_leader);

@@ -30,12 +30,14 @@ pub(super) struct Peer {
 
 impl Replica {
     pub(super) fn handle_envelope(&mut self, envelope: Envelope, responder: Responder) {
-        if envelope.epoch != self.floor.epoch() {
+        // Its sender may have been replaced while the message waited in the queue.
+        let is_fenced = envelope.from.is_fenced(&self.shared.knowledge.lock().membership);
+        if envelope.epoch != self.floor.epoch() || is_fenced {
             return;
         }
-        let from = raft_id(envelope.from);
+        let from = raft_id(envelope.from.node);
         let peer = Peer { run: envelope.from_run, heard_at_tick: self.ticks };
-        if self.peers.insert(envelope.from, peer).is_none_or(|known| known.run != peer.run) {
+        if self.peers.insert(envelope.from.node, peer).is_none_or(|known| known.run != peer.run) {
             self.forget_progress(from);
         }
         if let Some(reach) = envelope.reach {
@@ -117,8 +119,7 @@ impl Replica {
         let address = self.shared.knowledge.lock().addresses.get(&to)?.clone();
         let envelope = Envelope {
             epoch: self.floor.epoch(),
-            from: self.shared.config.node,
-            address: self.shared.config.address.clone(),
+            from: self.shared.sender(),
             from_run: self.run,
             to_run: self.peers.get(&to).map_or(0, |peer| peer.run),
             reach: self.leadership.is_some().then_some(self.reach),

@@ -45,12 +45,11 @@ impl Agent {
     }
 
     async fn join(&self, address: &str, domain: &str) -> Option<Life> {
-        let answer = self.control.ask(Query::Membership, Freshness::Newest, WITHIN).await;
-        let Ok(Answer::Membership(membership)) = answer else { return None };
+        self.control.ask(Query::Membership, Freshness::Newest, WITHIN).await.ok()?;
         let join = Command::Join {
             node: self.node,
-            after: membership.members.get(&self.node).map_or(Life(0), |member| member.life),
-            nonce: self.host.random(),
+            after: self.control.prepare_join().await,
+            instance: self.control.instance(),
             address: address.into(),
             domain: domain.into(),
             capacity_bytes: 1 << 30,

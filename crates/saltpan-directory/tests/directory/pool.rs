@@ -81,7 +81,7 @@ impl Pool {
         Command::Join {
             node: NodeId(node),
             after: self.life(node),
-            nonce: self.version().0,
+            instance: self.version().0,
             address: format!("node-{node}:1"),
             domain: node.to_string(),
             capacity_bytes: 1 << 30,

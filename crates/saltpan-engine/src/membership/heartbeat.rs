@@ -48,11 +48,10 @@ async fn retry<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> T {
 async fn join(node: &Node) -> Result<Life> {
     refresh_membership(node).await?;
     let config = &node.config;
-    let last_life = node.roster.membership().members.get(&config.node).map(|member| member.life);
     let command = Command::Join {
         node: config.node,
-        after: last_life.unwrap_or_default(),
-        nonce: node.host.random(),
+        after: node.control.prepare_join().await,
+        instance: node.control.instance(),
         address: config.address.clone(),
         domain: config.domain.clone(),
         capacity_bytes: node.store.capacity_bytes(),

@@ -12,13 +12,14 @@ use crate::{
 /// One entry of the directory's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Ends the node's last life and starts a new one, as `Joining`. A repeat of the same `nonce`
+    /// Ends the node's last life and starts a new one, as `Joining`. A repeat by the same process
     /// gives the same life, and a Join whose `after` is not the node's last life (0 for none) is
     /// turned down, so a delayed one cannot end a later life. Answers `Joined`.
     Join {
         node: NodeId,
         after: Life,
-        nonce: u64,
+        /// See [`Member::instance`](super::Member::instance).
+        instance: u64,
         address: String,
         domain: String,
         capacity_bytes: u64,

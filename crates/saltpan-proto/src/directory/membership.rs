@@ -38,6 +38,8 @@ pub struct Member {
     pub domain: String,
     /// Its present or last life.
     pub life: Life,
+    /// The process that has or had that life. Each process draws its own number at random.
+    pub instance: u64,
     /// Its standing.
     pub state: NodeState,
     /// The flash that it offers.

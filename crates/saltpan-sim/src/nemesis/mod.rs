@@ -2,6 +2,7 @@
 //! begins only when the pool's own status says that it is fully protected again.
 
 mod aim;
+mod clone;
 mod fault;
 
 use std::sync::Arc;
@@ -60,6 +61,9 @@ impl Nemesis {
             0..=2 => self.black_out().await,
             8..=10 if scenario.has_rarities => self.fill_all_disks().await,
             11..=15 if scenario.has_rarities && scenario.nodes >= 5 => self.hide_commits().await,
+            8..=10 if scenario.has_clones && scenario.tolerated_losses() > 0 => {
+                self.black_out_and_clone().await?;
+            }
             3 => self.split().await,
             4 => self.storm().await,
             _ if scenario.tolerated_losses() == 0 => self.black_out().await,
@@ -88,6 +92,10 @@ impl Nemesis {
             // The second may hit the successor of the first, or the repair that it set off.
             sleep(self.chance.millis(0..[0, 300, 6000][self.chance.index(3)]) * turn as u32).await;
             let (node, length) = (self.aim.choose().await, self.draw_length());
+            if self.cluster.scenario.has_clones && self.chance.percent(50) {
+                self.announce("Clone", format_args!("node {node}"));
+                return clone::strike(&self.cluster, &self.chance, node).await;
+            }
             let fault = Fault::ALL[self.chance.index(Fault::ALL.len())];
             self.announce(&format!("{fault:?}"), format_args!("node {node}, for {length:?}"));
             Strike {
@@ -182,6 +190,18 @@ impl Nemesis {
             join_all(self.cluster.numbers().map(restart)).await;
             sleep(self.chance.millis(0..1500)).await;
         }
+    }
+
+    /// With no leader to ask, the voters must still let only one of the two vote.
+    async fn black_out_and_clone(&self) -> Result<(), Violation> {
+        let Self { cluster, chance, .. } = self;
+        let cloned = self.aim.choose().await;
+        self.announce("BlackOutAndClone", format_args!("node {cloned}"));
+        cluster.excuse(Excuse::Outage);
+        self.cut_all_power();
+        cluster.numbers().filter(|&node| node != cloned).for_each(|node| cluster.start(node));
+        let clone = clone::start_both(cluster, chance, cloned).await;
+        clone::await_one_survivor(cluster, chance, cloned, clone).await
     }
 
     async fn fill_all_disks(&self) {

@@ -230,6 +230,7 @@ mod tests {
 
     pub fn pool(nodes: u32, domains: u32, down: &[u32]) -> Membership {
         let member = |id: u32| Member {
+            instance: 1,
             address: String::new(),
             domain: (id % domains).to_string(),
             life: Life(1),
