@@ -289,6 +289,19 @@ def test_a_copy_of_a_pool_does_not_start_while_the_original_runs(start_pool):
         copy.command("down")
 
 
+def test_of_copies_of_a_pool_that_start_at_one_instant_one_runs(start_pool):
+    original = start_pool(5)
+    original.command("down")
+    copy = StandIns(shutil.copytree(original.dir, original.dir.with_name("copy")))
+    try:
+        with ThreadPoolExecutor() as threads:
+            ups = list(threads.map(lambda pool: pool.command("up", check=False), [original, copy]))
+        assert sorted(up.returncode for up in ups) == [0, 1]
+        assert "a copy of this pool is running" in ups[0].stderr + ups[1].stderr
+    finally:
+        copy.command("down")
+
+
 def test_files_that_root_left_behind_are_not_called_lost(second_user, public_dir):
     home = Path(public_dir, "home")
     home.mkdir()

@@ -1,27 +1,60 @@
-//! Keeping a pool and a copy of its directory from running at once. They have the same key, ids and
-//! addresses, so they would merge, and each would take the other's shards for garbage.
+//! Keeps a pool and a copy of its directory from running at once. The nodes see to it that only one
+//! process serves each id, but the two would still merge into one pool with nodes from both.
 
 use std::ffi::OsStr;
 use std::fs;
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
+use rustix::io::Errno;
+use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use saltpan_node::Config;
 use saltpan_proto::PoolId;
 
 use super::layout::StandIns;
 
+/// An error if a copy of the pool is running. No copy is started while the result is held.
+pub fn exclude(pool: &StandIns) -> Result<Option<OwnedFd>> {
+    let pool_id = pool.nodes[0].load_key()?.pool_id();
+    // Any other user could pose as a copy, and keep the pool from starting.
+    let trusted = [0, fs::metadata(&pool.nodes[0].key)?.uid()];
+    let turn = take_turn(pool_id, trusted)?;
+    check_none_runs(pool, pool_id, trusted)?;
+    Ok(turn)
+}
+
+/// Copies share no file to lock, so they take turns on an abstract socket named after the pool.
+fn take_turn(pool_id: PoolId, trusted: [u32; 2]) -> Result<Option<OwnedFd>> {
+    let name = SocketAddrUnix::new_abstract_name(format!("saltpan-up-{pool_id}").as_bytes())?;
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    // A holder that has only just bound the name, or has just gone, refuses connections too.
+    let mut refusals_left = 50;
+    loop {
+        let socket = net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
+        match net::bind(&socket, &name).and_then(|()| net::listen(&socket, i32::MAX)) {
+            Err(Errno::ADDRINUSE) => {}
+            bound => return Ok(bound.map(|()| Some(socket))?),
+        }
+        match net::connect(&socket, &name).and_then(|()| net::sockopt::socket_peercred(&socket)) {
+            Ok(holder) if trusted.contains(&holder.uid.as_raw()) => {}
+            Err(_) if refusals_left > 0 => refusals_left -= 1,
+            _ => return Ok(None),
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
 /// An error if a node with this pool's key and one of its addresses runs from another directory.
-pub fn check_none_runs(pool: &StandIns, pool_id: PoolId) -> Result<()> {
+fn check_none_runs(pool: &StandIns, pool_id: PoolId, trusted: [u32; 2]) -> Result<()> {
     let is_twin = |other: &Config| {
         pool.nodes.iter().any(|node| node.address == other.address)
             && pool.nodes.iter().all(|node| node.dir != other.dir)
             && other.load_key().is_ok_and(|key| key.pool_id() == pool_id)
     };
-    // Any other user could feign such a process, and keep the pool from starting.
-    let trusted = [0, fs::metadata(&pool.nodes[0].key)?.uid()];
     let twin = fs::read_dir("/proc")
         .into_iter()
         .flatten()

@@ -59,9 +59,10 @@ pub fn up(dir: &Path, args: &UpArgs) -> Result<()> {
         }
         _ => StandIns::open(&dir)?,
     };
+    let no_copy = twin::exclude(&pool)?;
     let stopped = prepare(&mut pool, args)?;
     let mut started = launch::start(&mut pool, &stopped)?;
-    drop(turns);
+    drop((turns, no_copy));
     ready::wait(&pool, &mut started, args.node)
 }
 
@@ -80,7 +81,6 @@ fn prepare(pool: &mut StandIns, args: &UpArgs) -> Result<Vec<NodeId>> {
         );
     }
     let pool_id = pool.nodes[0].load_key()?.pool_id();
-    twin::check_none_runs(pool, pool_id)?;
     let like = pool.nodes[0].clone();
     pool.nodes = grown(&pool.dir, std::mem::take(&mut pool.nodes), count, &like)?;
     let mut stopped = Vec::new();

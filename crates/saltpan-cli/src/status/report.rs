@@ -149,6 +149,10 @@ impl Report {
             nodes.values().filter(|node| node.state.serves()).map(|node| node.id).collect();
         for (config, presence) in stand_ins {
             let node = nodes.entry(config.id).or_insert_with(|| Node::unheard_of(config));
+            // Its id is served by a process that `up` did not start.
+            if node.answering && !presence.running && node.pid != presence.pid {
+                continue;
+            }
             (node.pid, node.dir) = (presence.pid, Some(config.dir.display().to_string()));
             if !presence.running && node.state != NodeState::Drained {
                 (node.state, node.voter, node.leader) = (NodeState::Down, false, false);

@@ -11,11 +11,17 @@ fn copy_disks(pool: &Pool) -> Vec<DiskImage> {
 }
 
 async fn assert_stays_stopped(pool: &Pool, saying: &str) {
+    assert_stays_stopped_but_for(pool, saying, &[]).await;
+}
+
+/// The `excused` writes may still be acknowledged, by answers that were sent before the pool stopped.
+async fn assert_stays_stopped_but_for(pool: &Pool, saying: &str, excused: &[String]) {
     let acknowledged = pool.ledger.lock().acknowledged.len();
     sleep(seconds(15)).await;
     let reasons = pool.why_stopped().await.expect("a node answered");
     assert!(reasons.iter().all(|why| why.contains(saying)), "{reasons:#?}");
-    assert_eq!(pool.ledger.lock().acknowledged.len(), acknowledged);
+    let late = pool.ledger.lock().acknowledged[acknowledged..].to_vec();
+    assert!(late.iter().all(|name| excused.contains(name)), "{late:?} were acknowledged");
 }
 
 #[test]
@@ -254,6 +260,8 @@ fn hazard_2_five_nodes_hide_no_commit_though_nothing_gives_the_old_disks_away() 
             pool.network.isolate(&address(node));
             if are_frozen { pool.nodes[node].host.pause() } else { pool.kill(node) }
         }
+        // A frozen node finds the answer to its last write waiting for it when it wakes.
+        let in_flight = if are_frozen { pool.ledger.lock().begun() } else { Vec::new() };
         pool.write(*holder, seconds(4)).await.unwrap();
         sleep(seconds(1)).await;
         pool.cut_power(&voters[2..]);
@@ -265,7 +273,7 @@ fn hazard_2_five_nodes_hide_no_commit_though_nothing_gives_the_old_disks_away() 
         for &node in [old_a, old_b] {
             pool.nodes[node].disk.roll_back(&old[node]);
             pool.start(node);
-            assert_stays_stopped(&pool, "start nodes").await;
+            assert_stays_stopped_but_for(&pool, "start nodes", &in_flight).await;
         }
         pool.start(*holder);
         pool.await_health(seconds(10)).await;

@@ -25,6 +25,11 @@ impl Ledger {
         self.next_number
     }
 
+    /// The names of the commands that have been begun so far.
+    pub fn begun(&self) -> Vec<String> {
+        (1..=self.next_number).map(|number| format!("a{number}")).collect()
+    }
+
     /// Checks a listing that was asked for after the first `acknowledged` commands had returned.
     pub fn check_listing(&self, acknowledged: usize, names: &BTreeSet<String>) {
         for name in &self.acknowledged[..acknowledged] {
