@@ -52,6 +52,7 @@ impl Control {
         host.spawn(supervisor::supervise(shared.clone(), disk.clone(), opened));
         host.spawn(witness::keep(shared.clone(), disk, generation));
         host.spawn(scout::run(shared.clone()));
+        host.spawn(rivals::watch_until_joined(shared.clone()));
         Ok(Self { shared, readers: Arc::default() })
     }
 

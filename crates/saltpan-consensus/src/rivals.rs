@@ -1,6 +1,7 @@
 //! Looks for other processes with this node's id, before this one joins or votes.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -17,7 +18,21 @@ use crate::wire::{Reply, Report};
 /// How long the last ways to an address are waited for, once most have failed. They may lead
 /// through frozen voters.
 const LAST_CHANCE: Duration = Duration::from_millis(250);
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 const RECHECK_PAUSE: Duration = Duration::from_millis(50);
+
+/// Keeps asking the address on record until this process has joined. A clone that has kept the
+/// leader's address sends its own calls to itself, and so never gets as far as [`prepare_join`].
+pub(crate) async fn watch_until_joined(shared: Arc<Shared>) {
+    loop {
+        sleep(WATCH_INTERVAL).await;
+        match shared.own_member() {
+            Some(member) if member.instance == shared.instance() => return,
+            Some(member) => drop(has_rival(&shared, &member.address).await),
+            None => {}
+        }
+    }
+}
 
 /// The life that this process's next `Join` ends. Never returns if the process is to stop instead.
 pub(crate) async fn prepare_join(shared: &Shared) -> Life {
