@@ -56,6 +56,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [simulation](simulation.md) | How does a whole pool run in one thread, from a seed? |
 | [simulation-bugs](simulation-bugs.md) | What did that find? |
 | [history-checker](history-checker.md) | How are real processes held to the promises, with a small record? |
+| [hostile-user-fuzzer](hostile-user-fuzzer.md) | How do we look for valid calls by which one user harms another? |
 | [audit](audit.md) | What did a stranger find by reading it all, and by using it? |
 | [last-reading](last-reading.md) | What did one more reading and trial find, after every checker had passed? |
 

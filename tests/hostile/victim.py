@@ -19,6 +19,7 @@ PIECES = 4000, 8192
 BULK = 64, 1 << 20
 _ROWS = 64, 512
 _WIDE_BYTES = 2 << 20
+_LARGE_BYTES = 8 << 20
 _REST_S = 0.02
 _NOTABLE_GAP_S = 0.2
 _STUCK_S = 20
@@ -31,6 +32,11 @@ def _secret() -> np.ndarray:
     return np.frombuffer(SECRET * (1 << 16), "u1")
 
 
+def _noise(shape: int | tuple[int, ...]) -> np.ndarray:
+    """Bytes that do not compress, and so need their full room on flash."""
+    return np.random.default_rng(0).integers(0, 256, shape, "u1")
+
+
 def set_up(dir: str, nodes: int) -> None:
     pool = saltpan.connect(dir)
     for node in range(nodes):
@@ -39,8 +45,8 @@ def set_up(dir: str, nodes: int) -> None:
         pool.create(f"victim/node-{node}/held", 1, "u8", mode=0o644)
         pool.create(f"victim/node-{node}/log", (0, 8), "u8", mode=0o644)
     pool.create("victim/pieces", PIECES, "u1", mode=0o644)[::2] = 7
-    noise = np.random.default_rng(0).integers(0, 256, BULK, "u1")
-    pool.create("victim/bulk", BULK, "u1", mode=0o644)[:] = noise
+    pool.create("victim/bulk", BULK, "u1", mode=0o644)[:] = _noise(BULK)
+    pool.create("victim/large", _LARGE_BYTES, "u1", mode=0o600)
     pool.create("victim/secret", len(_secret()), "u1", mode=0o600)[:] = _secret()
     pool.create("victim/dropbox", len(_secret()), "u1", mode=0o622)[:] = _secret()
     pool.create_snapshot("victim/kept", "victim/secret")
@@ -122,6 +128,7 @@ def commit(dir: str, node: int, nodes: int, last_number: int) -> None:
     rows_elsewhere = other.open(rows.name)
     _expect(rows[last_number % _ROWS[0]], last_number, f"{rows.name}, after the restart,")
     numbers, confirmed = itertools.count(last_number + 1), [last_number]
+    noise = _noise(_WIDE_BYTES)
 
     def small(watch: _Stopwatch) -> None:
         number = next(numbers)
@@ -137,9 +144,9 @@ def commit(dir: str, node: int, nodes: int, last_number: int) -> None:
             _expect(view, number, rows.name)
         if number % 16 == 0:
             with watch.commit("a write of 2 MiB"), wide.write() as view:
-                view[:] = number // 16 % 256
+                view[:] = noise ^ number // 16 % 256
             with watch.call("a read of 2 MiB"), wide.read() as view:
-                _expect(view, number // 16 % 256, wide.name)
+                _expect(view ^ noise, number // 16 % 256, wide.name)
         elif number % 16 == 8:
             with watch.commit("an append on a new connection"):
                 saltpan.connect(dir, node)
@@ -160,7 +167,7 @@ def commit(dir: str, node: int, nodes: int, last_number: int) -> None:
 def manage(dir: str, nodes: int) -> None:
     """Keeps making private bytes, overwriting them and opening the array to all; and lists."""
     pools = [saltpan.connect(dir, node) for node in range(nodes)]
-    turns = itertools.count()
+    turns, noise = itertools.count(), _noise(_LARGE_BYTES)
 
     def step(watch: _Stopwatch) -> None:
         turn = next(turns)
@@ -180,6 +187,8 @@ def manage(dir: str, nodes: int) -> None:
             array[:] = 1
         with watch.commit("chmod"):
             array.chmod(0o644)
+        with watch.commit("a write of 8 MiB"):
+            pool.open("victim/large")[:] = noise
         watch.doing, started = "listing", time.monotonic()
         if name not in pool.list() or name not in pool.list_snapshots():
             violation("listing", f"{name} is not listed")

@@ -13,6 +13,7 @@ from .record import Record
 _MEMORY_EVERY_S = 0.02
 _COMMAND_EVERY_S = 0.25
 _COMMAND_WITHIN_S = 10
+_RECORDED = "flash_used_bytes", "directory_bytes", "memory_used_bytes"
 
 Command = Callable[..., subprocess.CompletedProcess[str]]
 
@@ -46,8 +47,10 @@ def nodes(record: Record, pids: list[int], budget_mib: int, stop: threading.Even
                 return
 
 
-def _problem_in_status(text: str) -> str | None:
+def _problem_in_status(record: Record, text: str) -> str | None:
     status = json.loads(text)
+    most = {name: max(node.get(name, 0) for node in status["nodes"]) for name in _RECORDED}
+    record.add("operator", "status", most | {"health": status["health"]})
     silent = [n["id"] for n in status["nodes"] if n["state"] != "up" or not n["answering"]]
     if silent or status["lost_bytes"] != 0:
         return f"{status['health']}, with nodes {silent} down or silent: {status['problems']}"
@@ -68,7 +71,7 @@ def commands(record: Record, command: Command, uid: int, count: int, stop: threa
             problem = f"no answer in {_COMMAND_WITHIN_S} s"
         else:
             if args[0] == "status" and done.stdout:
-                problem = _problem_in_status(done.stdout)
+                problem = _problem_in_status(record, done.stdout)
             elif done.returncode:
                 problem = done.stderr.strip()[:300]
             else:

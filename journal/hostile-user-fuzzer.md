@@ -1,0 +1,86 @@
+# A fuzzer of valid but costly calls
+
+## The problem
+
+An hour of trials by hand found five ways in which one user of release 0.1 could stop the pool or read
+another's bytes. None sent anything malformed, so neither the tests of bad input nor the history checker
+could have seen them. A list made in an hour is not complete, so we needed a program that goes on looking,
+and that says when the class is closed.
+
+## The design
+
+`python -m tests.hostile` runs a pool of six real nodes, a hostile user, a victim and an operator.
+[docs/security.md](../docs/security.md#the-hostile-user-fuzzer) lists what it checks.
+
+**Attacks are written by hand, and their sizes are drawn.** One attack, `raw-random`, sends well-formed
+calls in random order with extreme numbers. It found nothing in 0.1. Cost needs structure that chance does
+not find: 4,096 ranges whose spans all overlap and whose bytes never do, or a chain of threads that each
+wait for the one before. So we read the protocol call by call, and asked what each makes a node or the
+directory do or hold. The seed then draws the sizes, evenly over orders of magnitude and half the time on a
+power of two, because the costliest call that passes a limit is the one that sits on it.
+
+**The raw half is Rust, on the protocol's own types.** The client library keeps to its allowance, reads its
+answers and has few calls in flight; an attacker need not. An encoder in Python would have gone stale in
+silence: the node would hang up on every attack, and every run would pass. `crates/saltpan-hostile` stops
+compiling instead, and a hang-up on valid calls is itself a violation.
+
+**Episodes, not single calls.** An episode runs one to three attacks together for 3 to 12 s, or one attack
+on every node, with no quota or one of 1 or 64 MiB. Up to three episodes build on each other's leftovers.
+The operator then deletes those while the victim is still timed, since deleting is costly too. Every five
+minutes and at the end, the pool restarts with the leftovers in its log. A seed fixes the episodes and every
+draw within them. It cannot fix the order in which real processes run, so a replay repeats the load, and not
+always the exact failure.
+
+**A pause is the time from one of the victim's commits to the next,** with the reads between them. Timing
+only the end call would have missed a pool in which begins stall.
+
+**A starved machine is shown, and never excused.** Two probes that use no pool wake every 20 ms; one
+computes, and one writes a synced page to the same disk. Their lateness is printed beside each pause. We
+considered discounting pauses during which they were late, and did not: stand-ins share one disk, so a pool
+that lets one user fill the disk's queue makes the probe late as well. On 0.1, with a load average of 60 to 90
+on 32 cores, the processor probe was never late during a run's longest pause, and the disk probe by at most
+0.31 s during pauses of up to 11.5 s.
+
+**Memory is read from `/proc`,** as a node's peak resident set less its code, so the check needs no cgroup and
+does not take the node's word. The attackers run outside the nodes' caps. Inside, the kernel would kill
+the attacker first, and hide a node that had grown.
+
+## What is not a finding
+
+A user with no quota may fill the pool with data, as on any file system. So without a quota an episode stores
+at most 192 MiB in arrays. Metadata, temporaries, connections and calls have no such limit. The attackers'
+own threads run at a niceness of 5: how a machine shares its processors between jobs is not the pool's affair.
+
+## What it found in 0.1
+
+Each of the first 45 attacks ran alone for 12 s, and three ran again for longer or on every node.
+33 broke a check, and 15 of those killed a node or took it past its budget. The results are in
+[bench/results/hostile/release-0.1.txt](../bench/results/hostile/release-0.1.txt).
+
+| Known before | Attack | What it saw |
+|---|---|---|
+| Overlap checks of all pairs | `write-columns`, `raw-crafted-strides` | Pauses of 7.2 and 11.5 s |
+| Many columns of a map in many pieces | `read-columns` | A node killed |
+| Attributes and snapshots | `attributes`, `snapshots` | No listing for anyone; the victim's creates refused |
+| Temporaries fill flash | `temporaries` on every node | The victim's writes refused, at a quota of 1 MiB |
+| Connections; waiters | `many-programs`; `raw-lock-waiters` | A node killed; a pause of 10 s |
+| `outcome` fails open | `raw-outcomes` | The victim's transactions aborted, and the operator's too |
+| Old private bytes | `old-secrets`, `raw-secrets` | Read |
+
+| New | Attack | What it saw |
+|---|---|---|
+| Frames that lack their last byte; answers that are never read | `raw-half-frames`, `raw-unread-answers` | A node killed |
+| Calls of 16 MiB that will be refused | `raw-large-changes` | A node killed |
+| Loads into new slots; borrowed blocks; open transactions; buffers of open stores | `raw-loads`, `raw-borrows`, `raw-open-transactions`, `raw-open-stores` | A node killed |
+| Zeros over many strided ranges | `raw-clears` | A node killed |
+| Ids that are drawn and dropped | `raw-tickets` | A node lost its lease |
+| Long chains for the deadlock search | `raw-deadlock-chains` | No leader for 9 s |
+| Messages that have no answer | `raw-chatter` | A pause of 2 s |
+| Renames of many arrays; floods of questions and of small commits | `renames`, `raw-queries`, `raw-small-commits` | Pauses of 1.5 to 2.2 s |
+
+## Our wrong guesses
+
+The first victim wrote constant values, which compress to almost nothing. With every node's flash full of
+temporaries it still committed, in the last 3 MiB, and the fuzzer passed a bug that we knew was there. It now
+writes noise, up to 8 MiB at a time. The first plan also never attacked more than three nodes at once, and
+the pool simply placed the victim's shards on the others.
