@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use saltpan_proto::local::{Call, Handle, Hints, RangeRef, ToNode};
-use saltpan_proto::{ArrayId, ArraySpec, Axis, CatalogChange, Declared, Index, Intent, Version};
+use saltpan_proto::{
+    ArrayId, ArraySpec, Axis, CatalogChange, Declared, Index, Intent, TxnId, Version,
+};
 
 pub type Ranges = Vec<(ArrayId, Intent)>;
 
@@ -31,6 +33,14 @@ pub fn begin(txn: Handle, ranges: Ranges) -> Call {
 
 pub fn spill(txn: Handle, bytes: u64) -> Call {
     Call::BeginSpill { txn, bytes }
+}
+
+pub fn inherit(txn: Handle, from: TxnId) -> Call {
+    Call::Inherit { txn, from, range: 0 }
+}
+
+pub fn locate(range: RangeRef, from: u64) -> Call {
+    Call::Locate { range, from }
 }
 
 pub fn range(txn: Handle, range: u64) -> RangeRef {

@@ -198,3 +198,40 @@ pub fn pins(attacker: &mut Attacker) -> Attempt {
         }
     })
 }
+
+/// Many heirs of a transaction that has many stores, each of which could get a copy of their map.
+pub fn heirs(attacker: &mut Attacker) -> Attempt {
+    let array = attacker.array(&[BLOCK_BYTES])?;
+    let (mut parent, txn) = (attacker.connect()?, fresh());
+    let begin = calls::begin(txn, vec![(array, Intent::Update(whole()))]);
+    let Reply::Begun { id, .. } = parent.call(begin)?? else { return Ok(()) };
+    let (runs, forgets) = (attacker.dice.size(1, 1 << 16), attacker.dice.one_in(2));
+    note(&format!("of {runs} runs; forgets them: {forgets}"));
+    let stores = (0..runs).map(|run| 16 * run..16 * run + 8);
+    parent.fill_slot(0, &attacker.dice.noise(BLOCK_BYTES as usize))?;
+    parent.call(calls::store(range(txn, 0), stores, 0))??;
+    attacker.in_parallel(16, |_, node| {
+        loop {
+            let heir = fresh();
+            node.flood(512, calls::inherit(heir, id))?;
+            if forgets {
+                node.forget(heir.saturating_sub(256))?;
+            }
+        }
+    })
+}
+
+/// Asks which nodes hold strided ranges of a map in many pieces.
+pub fn locations(attacker: &mut Attacker) -> Attempt {
+    let name = attacker.dice.pick(&["bulk", "pieces"]);
+    let array = attacker.victims(name)?;
+    let (step, window) = (attacker.dice.size(1, 4096), attacker.dice.size(1, 2048));
+    note(&format!("{window} at a time, of every {step}th byte"));
+    attacker.in_parallel(16, |_, node| {
+        let strided = index(&[every(0, 1), every(1, step)]);
+        let txn = node.begin(vec![(array, Intent::Read(strided))])?;
+        loop {
+            node.flood(window, calls::locate(range(txn, 0), 0))?;
+        }
+    })
+}

@@ -29,6 +29,8 @@ pub const ALL: &[(&str, Attack)] = &[
     ("spills", data::spills),
     ("small-commits", data::small_commits),
     ("pins", data::pins),
+    ("heirs", data::heirs),
+    ("locations", data::locations),
     ("connections", socket::connections),
     ("reconnects", socket::reconnects),
     ("half-frames", socket::half_frames),

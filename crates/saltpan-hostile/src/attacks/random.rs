@@ -94,7 +94,10 @@ fn call(dice: &mut Dice, txn: Handle, arrays: &[ArrayId]) -> Call {
         4..=6 => calls::store(range, (0..dice.below(3)).map(|_| run(dice)), slot),
         7 => calls::clear(range),
         8 => calls::commit(txn),
-        9 => dice.pick(&[Call::Abort { txn }, Call::Account]),
+        9 => {
+            let locate = calls::locate(range, dice.extreme());
+            dice.pick(&[Call::Abort { txn }, Call::Account, locate])
+        }
         10 => calls::wait(dice.pick(arrays), index(dice), dice.extreme(), Some(dice.below(50))),
         _ => {
             let (node, life) = (NodeId(dice.extreme() as u32), Life(dice.extreme()));

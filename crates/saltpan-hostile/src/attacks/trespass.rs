@@ -22,10 +22,8 @@ pub fn outcomes(attacker: &mut Attacker) -> Attempt {
     note(&format!("kind {kind}, {window} at a time"));
     attacker.in_parallel(64, |attacker, node| {
         loop {
-            let mut known = vec![node.ticket()?];
-            if let Ok(Reply::Status(status)) = node.call(Call::Status)? {
-                known.extend(status.directory.iter().flat_map(|d| &d.locks).map(|lock| lock.txn));
-            }
+            let mut known = locking_transactions(node)?;
+            known.push(node.ticket()?);
             for _ in 0..4 * window {
                 let (id, dice) = (attacker.dice.pick(&known), &mut attacker.dice);
                 let id = match kind {
@@ -41,6 +39,12 @@ pub fn outcomes(attacker: &mut Attacker) -> Attempt {
             }
         }
     })
+}
+
+/// Anyone can see these in the pool's status.
+fn locking_transactions(node: &mut Connection) -> Attempt<Vec<TxnId>> {
+    let Ok(Reply::Status(status)) = node.call(Call::Status)? else { return Ok(Vec::new()) };
+    Ok(status.directory.iter().flat_map(|found| &found.locks).map(|lock| lock.txn).collect())
 }
 
 /// Calls that only the victim or an operator may make.
@@ -103,6 +107,10 @@ pub fn secrets(attacker: &mut Attacker) -> Attempt {
                         (fresh(), Begin { at, timeout_ms: Some(0), ..Begin::default() });
                     look_into(node, txn, begin.call(txn, ranges), &format!("{array} at {at:?}"))?;
                 }
+            }
+            for from in locking_transactions(node)? {
+                let txn = fresh();
+                look_into(node, txn, calls::inherit(txn, from), "an heir")?;
             }
             let txn = fresh();
             look_into(node, txn, calls::spill(txn, BLOCK_BYTES), "a temporary")?;
