@@ -23,6 +23,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | Entry | The question |
 |---|---|
 | [extent-store](extent-store.md) | A file for each shard, or slabs? |
+| [disk-faults](disk-faults.md) | What happens when files vanish, or reads fail for a while? |
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
 | [compression](compression.md) | How are numeric fields made smaller, cheaply and without loss? |
 | [placement](placement.md) | Where do shards go, so that storms spread and few triple losses matter? |

@@ -34,6 +34,7 @@ def run(kinds, *options, env=None):
     "kinds",
     [
         pytest.param([*faults.OF_NODES, "kill-all", "three-down"], id="nodes"),
+        pytest.param([*faults.OF_DISKS, "three-unreadable", "lost-files-then-two"], id="disks"),
         pytest.param(
             [*faults.OF_NETWORK, "split", "two-then-two"], id="network", marks=needs_network
         ),

@@ -16,7 +16,8 @@ from pathlib import Path
 from . import network
 from .network import Network
 
-_KNOBS = ["clock_offset_s", "write_errno", "sync_errno"]  # As in spoiler.c.
+# As in spoiler.c.
+_KNOBS = ["clock_offset_s", "write_errno", "sync_errno", "read_errno", "garbles_reads", "delay_ms"]
 VOTERS = 5
 DUPLICATE_NODE = 17  # The exit status of a node that finds another process with its id.
 

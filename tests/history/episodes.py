@@ -31,10 +31,13 @@ class Nemesis:
         self._cluster = cluster
         self._log = log
         self._draw = random.Random(seed)
-        self._faults = faults.OF_NODES | (faults.OF_NETWORK if cluster.network else {})
+        self._faults = faults.OF_NODES | faults.OF_DISKS
+        self._faults |= faults.OF_NETWORK if cluster.network else {}
         specials = {
             "kill-all": self._kill_all,
             "three-down": self._three_down,
+            "three-unreadable": self._three_unreadable,
+            "lost-files-then-two": self._lost_files_then_two,
             "two-then-two": self._two_then_two,
             "drain-then-two": self._drain_then_two,
         } | ({"split": self._split} if cluster.network else {})
@@ -168,6 +171,23 @@ class Nemesis:
         for node, aim in self._aim(self._draw.choice([3, 3, 4]), ["holder", "any"]):
             self._strike(self._draw.choice(["kill", "kill", "pause"]), node, aim)
         time.sleep(8)
+
+    def _three_unreadable(self) -> None:
+        """More than is promised, but the errors pass, and every byte must still be there."""
+        self._episode.beyond = True
+        for node, aim in self._aim(self._draw.choice([3, 4, 5]), ["holder", "any"]):
+            self._strike("bad-reads", node, aim)
+        time.sleep(self._draw.choice([1, 8]))
+
+    def _lost_files_then_two(self) -> None:
+        """A node loses its shard files. Once status is content, a restart may lose two others."""
+        cluster = self._cluster
+        [(node, aim)] = self._aim(1, ["holder"])
+        self._note("lost-files", node, aim)
+        faults.tamper(cluster, node, self._draw.choice(["delete", "truncate"]), "shards/*")
+        time.sleep(5)
+        self.await_protection()
+        self._kill_all(wiped=2)
 
     def _two_then_two(self) -> None:
         """Two nodes stay away. After repair, the pool survives two more."""

@@ -1,7 +1,9 @@
 """Single faults. Each is a generator: it strikes, yields, and then mends what it did."""
 
+import contextlib
 import errno
 import mmap
+import os
 import random
 import shutil
 import signal
@@ -138,6 +140,53 @@ def failing_disk(cluster: Cluster, node: int, draw: random.Random) -> Fault:
     _restart(cluster, node)
 
 
+TAMPERINGS = ["delete", "rename", "replace", "truncate", "overwrite"]
+
+
+def tamper(cluster: Cluster, node: int, how: str, pattern: str) -> None:
+    """Does to a running node's files what an operator's slip would."""
+    for path in sorted(cluster.flash(node).glob(pattern)):
+        older = _older(cluster, node) / path.relative_to(cluster.flash(node))
+        aside = cluster.dir / f"node-{node}.aside" / path.name
+        aside.parent.mkdir(exist_ok=True)
+        # The node may remove a file meanwhile.
+        with contextlib.suppress(FileNotFoundError):
+            if how == "delete":
+                path.unlink()
+            elif how == "rename":
+                path.rename(aside)
+            elif how == "truncate":
+                os.truncate(path, 0)
+            elif how == "replace":
+                aside.write_bytes(older.read_bytes() if older.exists() else b"")
+                aside.rename(path)
+            else:
+                with path.open("r+b") as file:
+                    size = path.stat().st_size
+                    file.write((older.read_bytes() if older.exists() else b"").ljust(size, b"\0"))
+
+
+def lost_files(cluster: Cluster, node: int, draw: random.Random) -> Fault:
+    """The node runs on without its files, and must notice by itself."""
+    how = draw.choice([how for how in TAMPERINGS if how != "overwrite"])
+    tamper(cluster, node, how, draw.choice(["shards/*", "shards/*", "directory/*", "*/*"]))
+    yield
+
+
+def bad_reads(cluster: Cluster, node: int, draw: random.Random) -> Fault:
+    """Reads fail or are garbled for a while, and the flash itself is unharmed."""
+    knob, value = draw.choice([("read_errno", errno.EIO), ("garbles_reads", 1)])
+    cluster.turn(node, knob, value)
+    yield
+    cluster.turn(node, knob, 0)
+
+
+def slow_disk(cluster: Cluster, node: int, draw: random.Random) -> Fault:
+    cluster.turn(node, "delay_ms", draw.choice([200, 1500, 1500]))
+    yield
+    cluster.turn(node, "delay_ms", 0)
+
+
 def clock(cluster: Cluster, node: int, draw: random.Random) -> Fault:
     """Moves the time of day. To the other clocks, `pause` is a jump."""
     offset_s = draw.choice([-1, 1]) * draw.choice([30, 3600, 3 * 86_400, 400 * 86_400])
@@ -237,4 +286,5 @@ def _named(*faults) -> dict:
 
 
 OF_NODES = _named(kill, pause, wipe, rollback, clone, flip, full_disk, failing_disk, clock, drain)
+OF_DISKS = _named(lost_files, bad_reads, slow_disk)
 OF_NETWORK = _named(isolate, partial, stranded, deaf, mute, firewall, lossy)

@@ -55,9 +55,7 @@ pub(crate) async fn supervise(
             Err(error) => Err(error),
         };
         if let Err(error) = served {
-            tracing::error!(node = %shared.config.node, "{error}");
-            *shared.local.lock() = Local::default();
-            sleep(RETRY_FLASH_AFTER).await;
+            give_up(&shared, error).await;
         }
         opened = open(&shared, &*disk).await;
     }
@@ -98,8 +96,18 @@ async fn serve_once(
     match exit {
         Exit::Unseated => retire(shared, disk, Some(store)).await,
         Exit::StartOver => Ok(()),
-        Exit::Failed(error) => Err(error.into()),
+        Exit::Failed(error) => {
+            give_up(shared, error.into()).await;
+            Ok(store.salvage(disk).await?)
+        }
     }
+}
+
+/// Stops vouching for the log, and gives the trouble time to pass.
+async fn give_up(shared: &Shared, error: StoreError) {
+    tracing::error!(node = %shared.config.node, "{error}");
+    *shared.local.lock() = Local::default();
+    sleep(RETRY_FLASH_AFTER).await;
 }
 
 async fn start_empty(shared: &Shared, disk: &dyn Disk) -> Result<Opened, StoreError> {

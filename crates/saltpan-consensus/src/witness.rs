@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use saltpan_proto::{PoolId, codec};
-use saltpan_runtime::Disk;
+use saltpan_runtime::{Disk, File};
 use tokio::time::{sleep, timeout};
 
 use crate::Position;
@@ -50,8 +50,17 @@ pub(crate) async fn keep(shared: Arc<Shared>, disk: Arc<dyn Disk>, mut generatio
     let mut saved = summary(&Knowledge::default());
     // Made now, while there is room for them. Without it, saving is only less sure.
     let _ = make_files(&*disk).await;
+    let mut newest_file: Option<Arc<dyn File>> = None;
     loop {
         let _ = timeout(SAVE_COMMITS_EVERY, shared.news.notified()).await;
+        if let Some(file) = &newest_file
+            && let Ok(Some(tampering)) = file.tampering().await
+        {
+            tracing::warn!("the record of the newest commit was {tampering}; writing it anew");
+            (saved, newest_file) = (summary(&Knowledge::default()), None);
+            *shared.saved.lock() = saved.0;
+            continue;
+        }
         let (latest, payload) = {
             let knowledge = shared.knowledge.lock();
             if summary(&knowledge) == saved {
@@ -60,8 +69,8 @@ pub(crate) async fn keep(shared: Arc<Shared>, disk: Arc<dyn Disk>, mut generatio
             (summary(&knowledge), codec::encode(&*knowledge))
         };
         match save(&*disk, shared.config.pool, generation + 1, payload).await {
-            Ok(()) => {
-                (saved, generation) = (latest, generation + 1);
+            Ok(file) => {
+                (saved, generation, newest_file) = (latest, generation + 1, Some(file));
                 *shared.saved.lock() = latest.0;
                 shared.saved_changed.notify_waiters();
             }
@@ -85,17 +94,21 @@ pub(crate) async fn vouch_for(shared: &Shared, committed: Position) -> Reply {
     }
 }
 
-/// Writes an encoded [`Knowledge`] as the record of this number.
+/// Writes an encoded [`Knowledge`] as the record of this number, and returns its file.
 pub(crate) async fn save(
     disk: &dyn Disk,
     pool: PoolId,
     generation: u64,
     payload: Bytes,
-) -> io::Result<()> {
+) -> io::Result<Arc<dyn File>> {
     let file = disk.open(FILES[usize::from(generation % 2 == 1)]).await?;
-    file.write_at(0, vec![Frame { kind: Kind::Witness, generation, payload }.encode(0, pool)])
-        .await?;
-    file.sync().await
+    if file.size().await? == 0 {
+        // It has just been made, so its name is not durable yet.
+        disk.sync().await?;
+    }
+    let frame = Frame { kind: Kind::Witness, generation, payload }.encode(0, pool);
+    file.write_and_sync(vec![(0, vec![frame])]).await?;
+    Ok(file)
 }
 
 async fn make_files(disk: &dyn Disk) -> io::Result<()> {

@@ -35,4 +35,17 @@ impl Directory {
         extent.holders[position] = Some(Holder { node, placed_by: key.placed_by });
         Some(extent)
     }
+
+    /// Whether an unlisted shard must be kept: its extent is lost, or the shard has no replacement
+    /// yet, and one more loss could make it a last copy.
+    pub(crate) fn may_need(&self, key: ShardKey) -> bool {
+        let Some(record) = self.extents.get(key.name.extent) else { return false };
+        let (extent, standing) = (&record.extent, self.extents.standing());
+        let is_its_place = |position| extent.layout.shard_name(extent.id, position) == key.name;
+        let mut places = extent.holders.iter().enumerate().filter(|&(at, _)| is_its_place(at));
+        let left = standing.spares_left(extent);
+        left < 0
+            || (left < standing.wanted_spares(record.scratch)
+                && places.any(|(_, holder)| holder.is_none_or(|it| !standing.serves(it.node))))
+    }
 }

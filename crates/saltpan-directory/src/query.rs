@@ -70,7 +70,7 @@ impl Directory {
             Verdict::Listed
         } else if self.with_found(node, key).is_some() {
             Verdict::Wanted
-        } else if self.extents.unreadable(key.name.extent).is_some() {
+        } else if self.may_need(key) {
             Verdict::Undecided
         } else if life_ended || self.outcomes.is_closed(txn) {
             Verdict::Garbage

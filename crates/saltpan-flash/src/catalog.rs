@@ -1,17 +1,22 @@
 //! Which shard is in which slot, and when a slot may be used again. No I/O.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use saltpan_proto::{PAGE_BYTES, PoolId, ShardKey, ShardName};
-use saltpan_runtime::Counter;
+use saltpan_runtime::{Counter, Metrics};
 
 use crate::checksum::SumCache;
+use crate::quarantine::{Backoff, Quarantine};
 use crate::record::{EMPTY, PackedKey, Record};
 use crate::slab::{Class, Slab, SlabId, SlotId};
 
-/// More would be reported at the node's next join anyway, as missing from its inventory.
-const MAX_UNREPORTED_DAMAGE: usize = 1 << 16;
+/// Bounds the lists of changes. The node's next audit finds any that were left out.
+const MAX_UNREPORTED: usize = 1 << 20;
+/// A shard that gives I/O errors counts as a copy for this long, so that a hiccup on three nodes at
+/// once does not make the directory call its bytes lost, which would kill their readers.
+const IO_ERROR_GRACE: Duration = Duration::from_secs(3);
 
 /// A slot and the pages that go with it.
 #[derive(Clone)]
@@ -23,8 +28,12 @@ pub struct Room {
 pub struct Catalog {
     pool: PoolId,
     pub slabs: BTreeMap<SlabId, Slab>,
-    /// Slabs that could not be opened. They are left alone.
-    pub unusable: BTreeSet<SlabId>,
+    /// Slabs whose tables have yet to be read. Nothing is written to them.
+    pub unread: BTreeMap<SlabId, Backoff>,
+    /// Second copies of listed shards, which have yet to be compared with the first.
+    pub twins: BTreeMap<SlotId, Backoff>,
+    /// Only listed shards are in it.
+    pub quarantine: Quarantine,
     pub sums: SumCache,
     index: BTreeMap<PackedKey, SlotId>,
     /// Reads in flight, plus one for an erasure that is not yet durable.
@@ -32,22 +41,27 @@ pub struct Catalog {
     /// Pages that are free once their slot's holds are gone.
     retired: BTreeMap<SlotId, Range<u32>>,
     damaged: Vec<ShardKey>,
+    recovered: Vec<ShardKey>,
     used_bytes: u64,
     used_counter: Counter,
 }
 
 impl Catalog {
-    pub fn new(pool: PoolId, used_counter: Counter) -> Self {
+    pub fn new(pool: PoolId, metrics: &Metrics) -> Self {
+        let used_counter = metrics.counter("flash_used_bytes");
         used_counter.set(0);
         Self {
             pool,
             slabs: BTreeMap::new(),
-            unusable: BTreeSet::new(),
+            unread: BTreeMap::new(),
+            twins: BTreeMap::new(),
+            quarantine: Quarantine::new(metrics.counter("quarantined_shards")),
             sums: SumCache::default(),
             index: BTreeMap::new(),
             holds: BTreeMap::new(),
             retired: BTreeMap::new(),
             damaged: Vec::new(),
+            recovered: Vec::new(),
             used_bytes: 0,
             used_counter,
         }
@@ -57,13 +71,13 @@ impl Catalog {
         self.slabs.get_mut(&id).expect("a slab stays while it has a slot in use or a flush to do")
     }
 
-    /// The slabs of one class, lowest first. Filling the lowest lets the highest empty out.
+    /// The writable slabs of one class, lowest first. Filling the lowest lets the highest empty out.
     pub fn slabs_of(
         &mut self,
         class: Class,
     ) -> impl DoubleEndedIterator<Item = (SlabId, &mut Slab)> {
         let all = SlabId { class, number: 0 }..=SlabId { class, number: u16::MAX };
-        self.slabs.range_mut(all).map(|(&id, slab)| (id, slab))
+        self.slabs.range_mut(all).filter(|(_, slab)| !slab.is_lost).map(|(&id, slab)| (id, slab))
     }
 
     pub fn warm_pages(&mut self, class: Class) -> u64 {
@@ -72,6 +86,11 @@ impl Catalog {
 
     pub fn used_bytes(&self) -> u64 {
         self.used_bytes
+    }
+
+    /// What is left of `capacity_bytes`. A quarantined shard must not keep out its own replacement.
+    pub fn free_bytes(&self, capacity_bytes: u64) -> u64 {
+        (capacity_bytes.saturating_add(self.quarantine.bytes())).saturating_sub(self.used_bytes)
     }
 
     /// Counts `pages` as used, from before a put looks for room until its shard is retired.
@@ -105,9 +124,22 @@ impl Catalog {
         self.index.get(&key.into()).copied()
     }
 
-    pub fn find_any(&self, name: ShardName) -> Option<SlotId> {
+    /// Whether the shard is listed, and counts as a copy.
+    pub fn is_sound(&self, key: ShardKey) -> bool {
+        self.find(key).is_some_and(|id| !self.quarantine.contains(id))
+    }
+
+    /// A placement of `name` that is not among `tried`. Suspects come last.
+    pub fn find_any(&self, name: ShardName, tried: &[SlotId]) -> Option<SlotId> {
         let (lowest, highest) = PackedKey::bounds(name);
-        self.index.range(lowest..=highest).next().map(|(_, &id)| id)
+        let placements = self.index.range(lowest..=highest).map(|(_, &id)| id);
+        placements.filter(|id| !tried.contains(id)).min_by_key(|&id| self.quarantine.is_suspect(id))
+    }
+
+    /// The record in slot `id`, if that is where its shard is listed.
+    fn listed(&self, id: SlotId) -> Option<Record> {
+        Record::decode(self.slabs[&id.slab].table.get(id.slot), self.pool)
+            .filter(|record| self.find(record.key) == Some(id))
     }
 
     pub fn record(&self, id: SlotId) -> Record {
@@ -118,11 +150,16 @@ impl Catalog {
     /// Lists the shard in slot `id`, and returns the slot of the copy that it displaces.
     #[must_use]
     pub fn list(&mut self, key: ShardKey, id: SlotId) -> Option<SlotId> {
-        self.index.insert(key.into(), id)
+        let displaced = self.index.insert(key.into(), id)?;
+        if self.quarantine.remove(displaced) {
+            self.report_recovery(key);
+        }
+        Some(displaced)
     }
 
     pub fn unlist(&mut self, key: ShardKey) {
         if let Some(id) = self.index.remove(&key.into()) {
+            self.quarantine.remove(id);
             self.retire_shard(id);
         }
     }
@@ -131,36 +168,82 @@ impl Catalog {
         self.retire(Room { id, pages: self.record(id).pages() });
     }
 
-    /// Drops a shard that failed its check in slot `id`, unless it has been put anew meanwhile.
-    pub fn condemn(&mut self, key: ShardKey, id: SlotId) {
-        if self.find(key) == Some(id) {
-            self.unlist(key);
-            self.report_damage(key);
+    /// Notes that the shard in slot `id` could not be read.
+    pub fn note_io_error(&mut self, id: SlotId, now: Duration) {
+        if self.listed(id).is_some() && self.quarantine.suspect(id, now) >= IO_ERROR_GRACE {
+            self.note_damage(id, now);
         }
     }
 
+    /// Quarantines the shard in slot `id`, unless it has been deleted or put anew meanwhile.
+    pub fn note_damage(&mut self, id: SlotId, now: Duration) {
+        if let Some(record) = self.listed(id)
+            && self.quarantine.insert(id, record.pages().len() as u64 * PAGE_BYTES, now)
+        {
+            self.report_damage(record.key);
+        }
+    }
+
+    /// Notes that all of the shard in slot `id` has just passed its checksums.
+    pub fn note_whole(&mut self, id: SlotId) {
+        if !self.slab(id.slab).is_lost && self.quarantine.remove(id) {
+            self.report_recovery(self.record(id).key);
+        }
+    }
+
+    /// Has the slab's table written again, and all of its shards read.
+    pub fn suspect_slab(&mut self, slab: SlabId, now: Duration) {
+        self.slab(slab).table.mark_all_dirty();
+        for id in self.listed_in(slab) {
+            self.quarantine.suspect(id, now);
+        }
+    }
+
+    /// Stops writing to a slab whose file is lost, and quarantines all of its shards.
+    pub fn lose_slab(&mut self, slab: SlabId, now: Duration) {
+        self.slab(slab).is_lost = true;
+        self.listed_in(slab).into_iter().for_each(|id| self.note_damage(id, now));
+        for slot in std::mem::take(&mut self.slab(slab).batch.erased) {
+            self.release(SlotId { slab, slot });
+        }
+    }
+
+    fn listed_in(&self, slab: SlabId) -> Vec<SlotId> {
+        let ids = self.slabs[&slab].table.in_use().map(|slot| SlotId { slab, slot });
+        ids.filter(|&id| self.listed(id).is_some()).collect()
+    }
+
     pub fn report_damage(&mut self, key: ShardKey) {
-        tracing::warn!(extent = %key.name.extent, index = key.name.index, "dropped a damaged shard");
-        if self.damaged.len() < MAX_UNREPORTED_DAMAGE {
+        if self.damaged.len() < MAX_UNREPORTED {
             self.damaged.push(key);
+        }
+    }
+
+    pub fn report_recovery(&mut self, key: ShardKey) {
+        if self.recovered.len() < MAX_UNREPORTED {
+            self.recovered.push(key);
         }
     }
 
     pub fn take_damaged(&mut self) -> Vec<ShardKey> {
         // One that has been put back since is no longer news.
         let mut damaged = std::mem::take(&mut self.damaged);
-        damaged.retain(|&key| self.find(key).is_none());
+        damaged.retain(|&key| !self.is_sound(key));
         damaged
+    }
+
+    pub fn take_recovered(&mut self) -> Vec<ShardKey> {
+        std::mem::take(&mut self.recovered)
     }
 
     /// Erases a slot, which is held until a flush has made that durable.
     pub fn retire(&mut self, Room { id, pages }: Room) {
-        let slab = self.slab(id.slab);
-        slab.table.set(id.slot, EMPTY);
-        slab.batch.erased.push(id.slot);
         self.refund(pages.end - pages.start);
         self.retired.insert(id, pages);
         self.hold(id);
+        let slab = self.slab(id.slab);
+        slab.table.set(id.slot, EMPTY);
+        if slab.is_lost { self.release(id) } else { slab.batch.erased.push(id.slot) }
     }
 
     pub fn hold(&mut self, id: SlotId) {

@@ -8,7 +8,7 @@ pub enum StoreError {
     /// The shard is not here. Ask another holder.
     #[error("the shard is not on this node")]
     Absent,
-    /// The shard failed its checksum, and has been dropped. Ask another holder.
+    /// The shard failed its checksum, and is in quarantine. Ask another holder.
     #[error("the shard on this node is damaged")]
     Damaged,
     /// There is no room. Reads and deletes still work.

@@ -114,7 +114,9 @@ fn merge_neighbours(mut writes: Vec<(u64, Vec<Bytes>)>) -> Vec<(u64, Vec<Bytes>)
 fn finish(shared: &Shared, id: SlabId, flush: &Flush, result: &Result<()>) {
     let mut catalog = shared.catalog.lock();
     let slab = catalog.slab(id);
-    if let Err(error) = result {
+    if let Err(error) = result
+        && !slab.is_lost
+    {
         tracing::warn!(slab = %id, %error, "a flush failed");
         // The kernel reports a failure once and then forgets it, so write the whole table again.
         slab.failed_flushes += 1;

@@ -8,11 +8,13 @@
 //! slab:   | header, slot, slot, ... (1 MiB) | shard | checksums | free | shard | checksums | ...
 //! ```
 //!
-//! Three rules make that safe:
+//! Five rules make that safe:
 //!
 //! 1. Pages are reused only once the erasure of their slot is durable and their last reader is done.
 //! 2. A slot may reach the flash before its shard, so nothing is believed without its checksum.
 //! 3. A failed sync fails every put to that slab that was under way.
+//! 4. A write to a slab that was deleted, replaced or truncated fails, and its shards stop counting.
+//! 5. Only its caller deletes a shard. One that cannot be read is quarantined and tried again.
 
 mod catalog;
 mod checksum;
@@ -20,6 +22,8 @@ mod direct;
 mod error;
 mod flusher;
 mod free_list;
+mod monitor;
+mod quarantine;
 mod reader;
 mod reclaimer;
 mod record;

@@ -1,12 +1,11 @@
 //! Reads, each checked before anything is returned.
 
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join;
-use rustix::io::Errno;
 use saltpan_proto::{PAGE_BYTES, PoolId, ShardKey, ShardName};
 use saltpan_runtime::File;
 
@@ -21,24 +20,21 @@ use crate::table::Table;
 /// Checksums that lie this near are fetched by reading on, instead of with an I/O of their own.
 const MAX_SKIPPED_BYTES: usize = 64 << 10;
 const VERIFY_STEP_BYTES: usize = 1 << 20;
+/// The pauses before a failed read is tried again. They are short, as other holders can serve it.
+pub const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(10)];
 
 pub async fn read(shared: &Shared, name: ShardName, bytes: Range<u64>) -> Result<Bytes> {
-    let mut failure = StoreError::Absent;
-    while let Some(mut held) = Held::find(shared, |catalog| catalog.find_any(name)) {
+    let (mut failure, mut tried) = (StoreError::Absent, Vec::new());
+    while let Some(mut held) = Held::find(shared, |catalog| catalog.find_any(name, &tried)) {
         let len = held.shard.record.len;
         if bytes.start > bytes.end || bytes.end > len.into() {
             return Err(StoreError::Io(format!("bytes {bytes:?} lie outside a shard of {len}")));
         }
-        let had_sums = held.shard.sums.is_some();
-        match held.shard.read(bytes.start as usize..bytes.end as usize).await {
-            Err(StoreError::Damaged) => failure = held.condemn(),
-            result => {
-                if let Some(sums) = held.shard.sums.take().filter(|_| !had_sums) {
-                    shared.catalog.lock().sums.insert(held.id, sums);
-                }
-                return result;
-            }
+        match held.read(bytes.start as usize..bytes.end as usize).await {
+            Ok(bytes) => return Ok(bytes),
+            Err(error) => failure = error,
         }
+        tried.push(held.id);
     }
     Err(failure)
 }
@@ -52,21 +48,19 @@ pub async fn verify(shared: &Shared, key: ShardKey) -> Result<u64> {
     if page.get(at..at + SLOT_BYTES) != Some(&record.encode(*pool)) {
         shared.catalog.lock().slab(held.id.slab).table.mark_dirty(held.id.slot);
     }
-    match held.shard.verify().await {
-        Err(StoreError::Damaged) => Err(held.condemn()),
-        result => result.map(|()| held.shard.record.len.into()),
-    }
+    held.verify().await.map(|()| held.shard.record.len.into())
 }
 
-/// A shard whose pages stay its own, even if it is deleted, until this is dropped.
-struct Held<'a> {
+/// A shard whose pages stay its own, even if it is deleted, until this is dropped. What its reads
+/// find is noted in the catalog.
+pub struct Held<'a> {
     shared: &'a Shared,
-    id: SlotId,
+    pub id: SlotId,
     shard: Stored,
 }
 
 impl<'a> Held<'a> {
-    fn find(shared: &'a Shared, find: impl FnOnce(&Catalog) -> Option<SlotId>) -> Option<Self> {
+    pub fn find(shared: &'a Shared, find: impl FnOnce(&Catalog) -> Option<SlotId>) -> Option<Self> {
         let mut catalog = shared.catalog.lock();
         let id = find(&catalog)?;
         catalog.hold(id);
@@ -75,9 +69,38 @@ impl<'a> Held<'a> {
         Some(Self { shared, id, shard })
     }
 
-    fn condemn(&self) -> StoreError {
-        self.shared.catalog.lock().condemn(self.shard.record.key, self.id);
-        StoreError::Damaged
+    pub fn key(&self) -> ShardKey {
+        self.shard.record.key
+    }
+
+    pub async fn read_whole(&mut self) -> Result<Bytes> {
+        self.read(0..self.shard.record.len as usize).await
+    }
+
+    pub async fn verify(&mut self) -> Result<()> {
+        self.shard.verify().await.inspect_err(|error| self.note_failure(error))?;
+        self.shared.catalog.lock().note_whole(self.id);
+        Ok(())
+    }
+
+    async fn read(&mut self, bytes: Range<usize>) -> Result<Bytes> {
+        let cached = self.shard.sums.as_ref().map(|sums| sums.as_ptr().addr());
+        let read = self.shard.read(bytes).await.inspect_err(|error| self.note_failure(error))?;
+        if let Some(sums) = self.shard.sums.clone().filter(|it| Some(it.as_ptr().addr()) != cached)
+        {
+            self.shared.catalog.lock().sums.insert(self.id, sums);
+        }
+        Ok(read)
+    }
+
+    fn note_failure(&self, error: &StoreError) {
+        let (mut catalog, now) = (self.shared.catalog.lock(), self.shared.host.now());
+        if *error == StoreError::Damaged {
+            catalog.note_damage(self.id, now);
+        } else {
+            self.shared.host.metrics().counter("flash_read_errors").add(1);
+            catalog.note_io_error(self.id, now);
+        }
     }
 }
 
@@ -108,6 +131,18 @@ impl Stored {
     }
 
     async fn read(&mut self, bytes: Range<usize>) -> Result<Bytes> {
+        for pause in RETRY_PAUSES {
+            if let Ok(read) = self.read_once(bytes.clone()).await {
+                return Ok(read);
+            }
+            // It may be the checksums that were read wrongly.
+            self.sums = None;
+            tokio::time::sleep(pause).await;
+        }
+        self.read_once(bytes).await
+    }
+
+    async fn read_once(&mut self, bytes: Range<usize>) -> Result<Bytes> {
         if bytes.is_empty() {
             return Ok(Bytes::new());
         }
@@ -140,18 +175,8 @@ impl Stored {
     }
 
     async fn fetch(&self, bytes: Range<usize>) -> Result<Bytes> {
-        match self.file.read_at(self.record.offset() + bytes.start as u64, bytes.len()).await {
-            Ok(read) if read.len() == bytes.len() => Ok(read),
-            Err(error) if !is_bad_medium(&error) => Err(error.into()),
-            _ => Err(StoreError::Damaged),
-        }
+        let read =
+            self.file.read_at(self.record.offset() + bytes.start as u64, bytes.len()).await?;
+        if read.len() == bytes.len() { Ok(read) } else { Err(StoreError::Damaged) }
     }
-}
-
-/// Whether the flash has lost the bytes, as opposed to the kernel being short of something.
-fn is_bad_medium(error: &io::Error) -> bool {
-    matches!(
-        Errno::from_io_error(error),
-        Some(Errno::IO | Errno::BADMSG | Errno::NODATA | Errno::UCLEAN)
-    )
 }

@@ -1,105 +1,185 @@
 //! Start-up: reading the slabs' tables, and nothing else unless two slots contradict each other.
+//!
+//! A slot that is not read leaves its pages looking free, and they would be overwritten. So a slab
+//! whose table cannot be read is left alone, and tried again while the store runs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use saltpan_proto::{PAGE_BYTES, PoolId};
-use saltpan_runtime::{Counter, Disk, File};
+use saltpan_runtime::File;
 
 use crate::catalog::Catalog;
 use crate::error::{Result, StoreError};
-use crate::reader::{self, Stored};
-use crate::record::{self, EMPTY, Record, SLOT_BYTES};
-use crate::shared::{Durability, Shared};
+use crate::quarantine::Backoff;
+use crate::reader::{Held, RETRY_PAUSES, Stored};
+use crate::record::{self, EMPTY, Record, SLOT_BYTES, Slot};
+use crate::shared::Shared;
 use crate::slab::{Slab, SlabId, SlotId, bytes_of};
 use crate::table::TABLE_BYTES;
 use crate::writer;
 
 const SLABS_AT_ONCE: usize = 4;
+/// After this long, a few bad pages of a table count as lost, so that the others' shards return.
+const BAD_PAGES_LOST_AFTER: Duration = Duration::from_secs(600);
+const MAX_LOST_PAGES: usize = 8;
 
 /// What one slab's file holds.
 struct Found {
-    file: Arc<dyn File>,
-    size: u64,
-    table: Vec<u8>,
+    header: Slot,
+    slab: Slab,
+    records: Vec<(u16, Record)>,
+    damaged: Vec<Record>,
 }
 
-/// Returns the catalog, and the slots to give to [`drop_twin`].
-pub async fn recover(
-    disk: &dyn Disk,
-    pool: PoolId,
-    used_counter: Counter,
-) -> Result<(Catalog, Vec<SlotId>)> {
-    let (mut catalog, mut twins) = (Catalog::new(pool, used_counter), Vec::new());
-    let ids: Vec<_> = disk.list().await?.iter().filter_map(|name| SlabId::parse(name)).collect();
+/// Fills the catalog. Another pool's files, or a newer format's, are an error.
+pub async fn recover(shared: &Arc<Shared>) -> Result<()> {
+    let names = shared.disk.list().await?;
+    let ids: Vec<_> = names.iter().filter_map(|name| SlabId::parse(name)).collect();
     let mut slabs = stream::iter(ids)
-        .map(|id| async move { (id, load(disk, id).await) })
+        .map(|id| async move { (id, load(shared, id, 0).await) })
         .buffered(SLABS_AT_ONCE);
     while let Some((id, found)) = slabs.next().await {
+        let (mut catalog, now) = (shared.catalog.lock(), shared.host.now());
         match found {
-            Ok(found) => twins.extend(adopt(&mut catalog, pool, id, found).await?),
+            Ok(found) => adopt(&mut catalog, shared.config.pool, id, found, now)?,
             Err(error) => {
-                tracing::warn!(slab = %id, %error, "cannot open a slab; carrying on without its shards");
-                catalog.unusable.insert(id);
+                tracing::warn!(slab = %id, %error, "cannot read a file of shards; will keep trying");
+                catalog.unread.insert(id, Backoff::new(now));
             }
         }
     }
-    Ok((catalog, twins))
+    drop_twins(shared, |_| true).await;
+    Ok(())
 }
 
-async fn load(disk: &dyn Disk, id: SlabId) -> Result<Found> {
-    let file = disk.open(&id.to_string()).await?;
-    let size = file.size().await?;
-    let mut table = vec![0; TABLE_BYTES.min(size) as usize];
-    if !fill(&*file, 0, &mut table).await {
-        for (page, part) in (0..).zip(table.chunks_mut(PAGE_BYTES as usize)) {
-            fill(&*file, page * PAGE_BYTES, part).await;
+/// Tries again what start-up, or an earlier call, had to leave.
+pub async fn retry(shared: &Arc<Shared>) {
+    let now = shared.host.now();
+    let due: Vec<_> = (shared.catalog.lock().unread.iter_mut())
+        .filter_map(|(&id, backoff)| backoff.take_turn(now).then_some((id, now - backoff.since)))
+        .collect();
+    for (id, age) in due {
+        let lost_pages = if age >= BAD_PAGES_LOST_AFTER { MAX_LOST_PAGES } else { 0 };
+        if let Err(error) = recover_late(shared, id, lost_pages).await {
+            tracing::debug!(slab = %id, %error, "still cannot read a file of shards");
         }
     }
-    Ok(Found { file, size, table })
+    drop_twins(shared, |backoff| backoff.take_turn(now)).await;
 }
 
-/// Says whether the bytes could be read.
-async fn fill(file: &dyn File, offset: u64, out: &mut [u8]) -> bool {
-    let read = file.read_at(offset, out.len()).await;
-    read.map(|read| out[..read.len()].copy_from_slice(&read)).is_ok()
+async fn recover_late(shared: &Shared, id: SlabId, max_lost_pages: usize) -> Result<()> {
+    if shared.disk.list().await?.contains(&id.to_string()) {
+        let found = load(shared, id, max_lost_pages).await?;
+        let keys: Vec<_> = found.records.iter().map(|(_, record)| record.key).collect();
+        let mut catalog = shared.catalog.lock();
+        adopt(&mut catalog, shared.config.pool, id, found, shared.host.now())?;
+        keys.into_iter().for_each(|key| catalog.report_recovery(key));
+    }
+    shared.catalog.lock().unread.remove(&id);
+    Ok(())
 }
 
-async fn adopt(
-    catalog: &mut Catalog,
-    pool: PoolId,
-    id: SlabId,
-    found: Found,
-) -> Result<Vec<SlotId>> {
-    let (slots, _) = found.table.as_chunks::<SLOT_BYTES>();
-    record::check_header(slots.first().unwrap_or(&EMPTY), pool, &id.to_string())?;
-    let mut slab = Slab::new(found.file.clone(), pool);
-    let mut records = Vec::new();
+async fn load(shared: &Shared, id: SlabId, max_lost_pages: usize) -> Result<Found> {
+    let (file, pool) = (shared.disk.open(&id.to_string()).await?, shared.config.pool);
+    let size = file.size().await?;
+    let table = read_table(&*file, size, pool, max_lost_pages).await?;
+    let (slots, _) = table.as_chunks::<SLOT_BYTES>();
+    let mut slab = Slab::new(file.clone(), pool);
+    let (mut records, mut damaged) = (Vec::new(), Vec::new());
     for (slot, contents) in (0u16..).zip(slots).skip(1).filter(|(_, contents)| **contents != EMPTY)
     {
         match Record::decode(contents, pool) {
-            Some(record) if lies_within(&record, id, found.size) => records.push((slot, record)),
+            Some(record) if lies_within(&record, id, size) => records.push((slot, record)),
             unusable => {
                 slab.table.mark_dirty(slot);
-                unusable.inspect(|record| catalog.report_damage(record.key));
+                damaged.extend(unusable);
             }
         }
     }
-    for (slot, record) in remove_overlaps(&mut records, &found.file, pool).await {
+    for (slot, record) in remove_overlaps(&mut records, &file, pool).await? {
         slab.table.mark_dirty(slot);
-        catalog.report_damage(record.key);
+        damaged.push(record);
     }
-    note_free_pages(&mut slab, id, found.size, &records);
+    note_free_pages(&mut slab, id, size, &records);
     records.sort_by_key(|(slot, _)| *slot);
     records.iter().for_each(|(slot, record)| slab.table.restore(*slot, record.encode(pool)));
     // What was just read may date from a failed sync, and so not be what the flash holds.
     slab.table.mark_all_dirty();
-    catalog.slabs.insert(id, slab);
-    let mut twins = Vec::new();
-    for (slot, record) in records {
-        twins.extend(list(catalog, pool, SlotId { slab: id, slot }, record).await);
+    Ok(Found { header: *slots.first().unwrap_or(&EMPTY), slab, records, damaged })
+}
+
+/// Reads the table at once, and then each page in doubt by itself.
+async fn read_table(
+    file: &dyn File,
+    size: u64,
+    pool: PoolId,
+    mut max_lost_pages: usize,
+) -> Result<Vec<u8>> {
+    let mut table = vec![0; TABLE_BYTES.min(size) as usize];
+    let whole = file.read_at(0, table.len()).await.unwrap_or_default();
+    for (number, page) in table.chunks_mut(PAGE_BYTES as usize).enumerate() {
+        let offset = number * PAGE_BYTES as usize;
+        let first = whole.get(offset..offset + page.len()).map(|read| whole.slice_ref(read));
+        match read_page(file, offset as u64, page.len(), pool, first).await {
+            Ok(read) => page[..read.len()].copy_from_slice(&read),
+            Err(error) => max_lost_pages = max_lost_pages.checked_sub(1).ok_or(error)?,
+        }
     }
-    Ok(twins)
+    Ok(table)
+}
+
+/// A page with a bad slot is believed only once it has read the same several times in a row.
+async fn read_page(
+    file: &dyn File,
+    offset: u64,
+    len: usize,
+    pool: PoolId,
+    first: Option<Bytes>,
+) -> Result<Bytes> {
+    let is_sound = |page: &Bytes| {
+        let mut slots = page.as_chunks::<SLOT_BYTES>().0.iter().skip(usize::from(offset == 0));
+        slots.all(|slot| *slot == EMPTY || Record::decode(slot, pool).is_some())
+    };
+    let mut reads = Vec::from_iter(first);
+    for pause in RETRY_PAUSES.into_iter().chain(RETRY_PAUSES) {
+        if let Some(page) = reads.pop_if(|page| is_sound(page)) {
+            return Ok(page);
+        }
+        match file.read_at(offset, len).await {
+            Ok(page) => reads.push(page),
+            Err(_) => tokio::time::sleep(pause).await,
+        }
+    }
+    match &reads[..] {
+        [.., page] if is_sound(page) => Ok(page.clone()),
+        [.., a, b, page] if a == page && b == page => Ok(page.clone()),
+        _ => Err(StoreError::Io(format!("the page at {offset} cannot be read"))),
+    }
+}
+
+fn adopt(
+    catalog: &mut Catalog,
+    pool: PoolId,
+    id: SlabId,
+    found: Found,
+    now: Duration,
+) -> Result<()> {
+    record::check_header(&found.header, pool, &id.to_string())?;
+    catalog.slabs.insert(id, found.slab);
+    found.damaged.iter().for_each(|record| catalog.report_damage(record.key));
+    for (slot, record) in found.records {
+        let id = SlotId { slab: id, slot };
+        catalog.charge(record.pages().len() as u32);
+        if catalog.find(record.key).is_some() {
+            catalog.twins.insert(id, Backoff::new(now));
+        } else {
+            let _none = catalog.list(record.key, id);
+        }
+    }
+    Ok(())
 }
 
 fn lies_within(record: &Record, id: SlabId, file_size: u64) -> bool {
@@ -116,19 +196,19 @@ async fn remove_overlaps(
     records: &mut Vec<(u16, Record)>,
     file: &Arc<dyn File>,
     pool: PoolId,
-) -> Vec<(u16, Record)> {
+) -> Result<Vec<(u16, Record)>> {
     records.sort_by_key(|(_, record)| record.first_page);
     let mut losers = Vec::new();
     for (slot, record) in std::mem::take(records) {
         let overlaps = records.last().is_some_and(|(_, last)| last.pages().end > record.first_page);
-        if overlaps && !is_whole(file, pool, record).await {
+        if overlaps && !is_whole(file, pool, record).await? {
             losers.push((slot, record));
             continue;
         }
         losers.extend(records.pop_if(|_| overlaps));
         records.push((slot, record));
     }
-    losers
+    Ok(losers)
 }
 
 /// `records` are sorted by page.
@@ -144,30 +224,48 @@ fn note_free_pages(slab: &mut Slab, id: SlabId, file_size: u64, records: &[(u16,
     slab.cold.give(file_end..pages.end);
 }
 
-/// A crash while a key was being put again leaves two copies, of which either may be bad. This
-/// lists a whole one if there is one, and returns the other.
-async fn list(catalog: &mut Catalog, pool: PoolId, id: SlotId, record: Record) -> Option<SlotId> {
-    catalog.charge(record.pages().len() as u32);
-    let file = catalog.slab(id.slab).file.clone();
-    if catalog.find(record.key).is_some() && !is_whole(&file, pool, record).await {
-        return Some(id);
+async fn drop_twins(shared: &Arc<Shared>, is_due: impl Fn(&mut Backoff) -> bool) {
+    let due: Vec<_> = shared.catalog.lock().twins.extract_if(.., |_, it| is_due(it)).collect();
+    for (mut twin, backoff) in due {
+        let result = supersede(shared, &mut twin).await;
+        let mut catalog = shared.catalog.lock();
+        match result {
+            Ok(()) => catalog.retire_shard(twin),
+            Err(error) => {
+                tracing::debug!(%error, "keeping two copies of a shard for now");
+                catalog.twins.insert(twin, backoff);
+            }
+        }
     }
-    catalog.list(record.key, id)
 }
 
-/// Erases a second copy, but only after putting the shard anew: the listed copy may be the one
-/// whose sync failed, which reads well until the power goes.
-pub async fn drop_twin(shared: &Arc<Shared>, twin: SlotId) -> Result<()> {
-    let Record { key, len, .. } = shared.catalog.lock().record(twin);
-    match reader::read(shared, key.name, 0..len.into()).await {
-        Ok(shard) => writer::put(shared, key, shard, Durability::Synced).await?,
-        Err(StoreError::Absent | StoreError::Damaged) => {}
-        Err(error) => return Err(error),
-    }
-    shared.catalog.lock().retire_shard(twin);
-    Ok(())
+/// A crash while a key was being put again leaves two copies, of which either may be bad. This lists
+/// a whole one if there is one, and leaves the other in `twin`. It then puts the shard anew: the
+/// listed copy may be the one whose sync failed, which reads well until the power goes.
+async fn supersede(shared: &Arc<Shared>, twin: &mut SlotId) -> Result<()> {
+    let mut second = Held::find(shared, |_| Some(*twin)).expect("the slot is given");
+    let key = second.key();
+    let Some(mut first) = Held::find(shared, |catalog| catalog.find(key)) else { return Ok(()) };
+    let shard = match first.read_whole().await {
+        Ok(shard) => shard,
+        Err(error) => match (error, second.read_whole().await) {
+            (_, Ok(shard)) => {
+                let mut catalog = shared.catalog.lock();
+                if catalog.find(key) == Some(first.id) && !catalog.slab(twin.slab).is_lost {
+                    *twin = catalog.list(key, *twin).unwrap_or(*twin);
+                }
+                shard
+            }
+            (StoreError::Damaged, Err(StoreError::Damaged)) => return Ok(()),
+            (_, Err(error)) => return Err(error),
+        },
+    };
+    writer::rewrite(shared, key, shard).await
 }
 
-async fn is_whole(file: &Arc<dyn File>, pool: PoolId, record: Record) -> bool {
-    Stored { file: file.clone(), record, pool, sums: None }.verify().await.is_ok()
+async fn is_whole(file: &Arc<dyn File>, pool: PoolId, record: Record) -> Result<bool> {
+    match (Stored { file: file.clone(), record, pool, sums: None }).verify().await {
+        Err(StoreError::Damaged) => Ok(false),
+        result => result.map(|()| true),
+    }
 }

@@ -95,6 +95,8 @@ pub struct Slab {
     /// Whether the file's name is known to be durable.
     pub is_linked: bool,
     pub failed_flushes: u64,
+    /// Its file was deleted, replaced or truncated. It is only read, and closed once it is empty.
+    pub is_lost: bool,
 }
 
 impl Slab {
@@ -110,6 +112,7 @@ impl Slab {
             is_flushing: false,
             is_linked: false,
             failed_flushes: 0,
+            is_lost: false,
         }
     }
 }

@@ -9,9 +9,10 @@ use saltpan_proto::{ShardKey, ShardName};
 use saltpan_runtime::{Disk, Host};
 use tokio::sync::oneshot;
 
+use crate::catalog::Catalog;
 use crate::error::{Result, StoreError};
 use crate::shared::{Durability, Shared, StoreConfig};
-use crate::{reader, reclaimer, recover, writer};
+use crate::{monitor, reader, reclaimer, recover, writer};
 
 /// The largest shard.
 pub const MAX_SHARD_BYTES: usize = 64 << 20;
@@ -24,16 +25,12 @@ impl ShardStore {
     /// Opens the store in `disk`'s `*.slab` files, leaving any others alone. Damage costs the shards
     /// that it touches; only another pool's or a newer format's files are an error.
     pub async fn open(host: Host, disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Self> {
-        let used = host.metrics().counter("flash_used_bytes");
-        let (catalog, twins) = recover::recover(&*disk, config.pool, used).await?;
-        let catalog = Mutex::new(catalog);
+        let catalog = Mutex::new(Catalog::new(config.pool, host.metrics()));
         let shared = Arc::new(Shared { host, disk, config, catalog, classes: Default::default() });
-        for twin in twins {
-            if let Err(error) = recover::drop_twin(&shared, twin).await {
-                tracing::warn!(%error, "keeping two copies of a shard until the next start");
-            }
-        }
+        recover::recover(&shared).await?;
         shared.host.spawn(reclaimer::run(Arc::downgrade(&shared)));
+        shared.host.spawn(monitor::watch_files(Arc::downgrade(&shared)));
+        shared.host.spawn(monitor::retry_failures(Arc::downgrade(&shared)));
         Ok(Self(shared))
     }
 
@@ -51,7 +48,7 @@ impl ShardStore {
         result.await.unwrap_or_else(|_| Err(StoreError::stopping()))
     }
 
-    /// Reads and checks some bytes of any placement of `name`. A damaged one is dropped.
+    /// Reads and checks some bytes of any placement of `name`, even one in quarantine.
     pub async fn read(&self, name: ShardName, bytes: Range<u64>) -> Result<Bytes> {
         reader::read(&self.0, name, bytes).await
     }
@@ -61,17 +58,18 @@ impl ShardStore {
         self.0.catalog.lock().unlist(key);
     }
 
-    /// Checks all of a shard against the flash, and returns its length. A damaged one is dropped.
+    /// Checks all of a shard against the flash, and returns its length. One that fails is
+    /// quarantined: kept and tried again, but no longer counted as a copy.
     pub async fn verify(&self, key: ShardKey) -> Result<u64> {
         reader::verify(&self.0, key).await
     }
 
-    /// Whether this placement is here.
+    /// Whether this placement is here, and not in quarantine.
     pub fn contains(&self, key: &ShardKey) -> bool {
-        self.0.catalog.lock().find(*key).is_some()
+        self.0.catalog.lock().is_sound(*key)
     }
 
-    /// Every placement that is here, in order.
+    /// Every placement that is here, in order, with those in quarantine.
     pub fn keys(&self) -> Vec<ShardKey> {
         self.0.catalog.lock().keys()
     }
@@ -86,13 +84,24 @@ impl ShardStore {
         self.0.catalog.lock().used_bytes()
     }
 
+    /// How much more the capacity allows. Shards in quarantine leave room for their replacements.
+    pub fn free_bytes(&self) -> u64 {
+        self.0.catalog.lock().free_bytes(self.0.config.capacity_bytes)
+    }
+
     /// See [`StoreConfig::capacity_bytes`].
     pub fn capacity_bytes(&self) -> u64 {
         self.0.config.capacity_bytes
     }
 
-    /// The shards that were found damaged, and dropped, since the last call.
+    /// The shards that have stopped counting as copies since the last call.
     pub fn take_damaged(&self) -> Vec<ShardKey> {
         self.0.catalog.lock().take_damaged()
+    }
+
+    /// The shards that have left quarantine, or were found in a file that could not be read
+    /// before, since the last call.
+    pub fn take_recovered(&self) -> Vec<ShardKey> {
+        self.0.catalog.lock().take_recovered()
     }
 }

@@ -52,6 +52,11 @@ impl Table {
         self.vacant.insert(slot);
     }
 
+    /// The slots that are not vacant.
+    pub fn in_use(&self) -> impl Iterator<Item = u16> {
+        (1..self.slots.len() as u16).filter(|slot| !self.vacant.contains(slot))
+    }
+
     pub fn get(&self, slot: u16) -> &Slot {
         &self.slots[usize::from(slot)]
     }

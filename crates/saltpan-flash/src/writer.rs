@@ -11,6 +11,7 @@ use crate::catalog::{Catalog, Room};
 use crate::checksum::{SUM_BYTES, Summer};
 use crate::error::{Result, StoreError};
 use crate::flusher;
+use crate::quarantine::Backoff;
 use crate::record::Record;
 use crate::shared::{Durability, Shared};
 use crate::slab::{Class, PAGES_PER_MIB, Slab, SlabId, SlotId, bytes_of};
@@ -27,36 +28,58 @@ pub async fn put(
     shard: Bytes,
     durability: Durability,
 ) -> Result<()> {
-    let (class, pages) = (Class::of(shard.len()), Record::pages_for(shard.len()));
     // A listed copy may have been torn by a crash, so it is replaced rather than trusted, and what
     // replaces it must be no less durable.
-    let is_listed = admit(shared, key, pages)?;
+    let is_listed = admit(shared, key, shard.len())?;
     let durability = if is_listed { Durability::Synced } else { durability };
-    let room = find_room(shared, class, pages)
-        .await
-        .inspect_err(|_| shared.catalog.lock().refund(pages))?;
-    let written = write(shared, &room, key, shard, durability).await;
-    let mut catalog = shared.catalog.lock();
-    let lost_a_race = durability == Durability::Unsynced && catalog.find(key).is_some();
-    if written.is_err() || lost_a_race {
-        catalog.retire(room);
-    } else if let Some(displaced) = catalog.list(key, room.id) {
-        catalog.retire_shard(displaced);
-    }
-    written
+    store(shared, key, shard, durability, |is_listed| {
+        durability == Durability::Synced || !is_listed
+    })
+    .await
 }
 
-/// Charges for `pages`, and says whether `key` is listed already.
-fn admit(shared: &Shared, key: ShardKey, pages: u32) -> Result<bool> {
-    let mut catalog = shared.catalog.lock();
+/// Writes a listed shard to a new place. If it is deleted meanwhile, it stays deleted.
+pub async fn rewrite(shared: &Arc<Shared>, key: ShardKey, shard: Bytes) -> Result<()> {
+    admit(shared, key, shard.len())?;
+    store(shared, key, shard, Durability::Synced, |is_listed| is_listed).await
+}
+
+/// Charges for a shard of `len` bytes, and says whether `key` is listed already.
+fn admit(shared: &Shared, key: ShardKey, len: usize) -> Result<bool> {
+    let (mut catalog, pages) = (shared.catalog.lock(), Record::pages_for(len));
     let is_listed = catalog.find(key).is_some();
-    let fits = catalog.used_bytes() + u64::from(pages) * PAGE_BYTES <= shared.config.capacity_bytes
+    let fits = u64::from(pages) * PAGE_BYTES <= catalog.free_bytes(shared.config.capacity_bytes)
         && catalog.shard_count() < MAX_SHARDS;
     if !fits && !is_listed {
         return Err(StoreError::Full);
     }
     catalog.charge(pages);
     Ok(is_listed)
+}
+
+/// Writes an admitted shard, and lists it if it `is_wanted`, given whether its key is listed by then.
+async fn store(
+    shared: &Arc<Shared>,
+    key: ShardKey,
+    shard: Bytes,
+    durability: Durability,
+    is_wanted: impl FnOnce(bool) -> bool,
+) -> Result<()> {
+    let (class, pages) = (Class::of(shard.len()), Record::pages_for(shard.len()));
+    let room = find_room(shared, class, pages)
+        .await
+        .inspect_err(|_| shared.catalog.lock().refund(pages))?;
+    let mut written = write(shared, &room, key, shard, durability).await;
+    let mut catalog = shared.catalog.lock();
+    if catalog.slab(room.id.slab).is_lost {
+        written = Err(StoreError::Io(format!("{} is lost", room.id.slab)));
+    }
+    if written.is_err() || !is_wanted(catalog.find(key).is_some()) {
+        catalog.retire(room);
+    } else if let Some(displaced) = catalog.list(key, room.id) {
+        catalog.retire_shard(displaced);
+    }
+    written
 }
 
 async fn write(
@@ -183,10 +206,15 @@ async fn add_slab(shared: &Shared, class: Class) -> Result<()> {
     let id = {
         let catalog = shared.catalog.lock();
         let mut ids = (0..=u16::MAX).map(|number| SlabId { class, number });
-        ids.find(|id| !catalog.slabs.contains_key(id) && !catalog.unusable.contains(id))
+        ids.find(|id| !catalog.slabs.contains_key(id) && !catalog.unread.contains_key(id))
     };
     let id = id.ok_or(StoreError::Full)?;
     let file = shared.disk.open(&id.to_string()).await?;
+    if file.size().await? > 0 {
+        // Someone has put it there since start-up, and it may hold shards.
+        shared.catalog.lock().unread.insert(id, Backoff::new(shared.host.now()));
+        return Ok(());
+    }
     // With all of the table set aside, a full file system cannot stop a delete.
     file.allocate(0..TABLE_BYTES).await?;
     let mut slab = Slab::new(file, shared.config.pool);

@@ -70,7 +70,9 @@ impl Sources {
         figures.insert("flash_used_bytes".into(), self.store.used_bytes());
         figures.insert("flash_capacity_bytes".into(), self.store.capacity_bytes());
         // Prometheus sees no increase in a series that first appears with its first event.
-        figures.entry("damaged_shards".into()).or_default();
+        for name in ["damaged_shards", "flash_files_lost", "flash_read_errors"] {
+            figures.entry(name.into()).or_default();
+        }
         let mut page = Page::default();
         for (name, value) in figures {
             page.node_figure(&name, value);
@@ -166,6 +168,7 @@ fn is_level(name: &str) -> bool {
             "connections",
             "ready",
             "nodes_known_up",
+            "quarantined_shards",
         ]
         .contains(&name)
 }

@@ -24,10 +24,33 @@ pub trait Disk: Send + Sync + 'static {
     async fn free_bytes(&self) -> io::Result<u64>;
 }
 
+/// What another program has done to an open file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Tampering {
+    /// Its name now stands for another file, or for none. It can still be read.
+    #[error("deleted, renamed or replaced")]
+    Unlinked,
+    /// It is shorter than it was.
+    #[error("truncated")]
+    Truncated,
+    /// It was written to, or merely touched.
+    #[error("modified by another program")]
+    Modified,
+}
+
+impl Tampering {
+    /// Whether the next start would certainly not find all that was written to the file.
+    pub fn is_loss(self) -> bool {
+        self != Self::Modified
+    }
+}
+
 /// A file. Every offset is a multiple of the page size.
 ///
 /// Until a [`File::sync`] that began after it, a write may be lost in a power cut, whole or page by
 /// page. Dropping a call's future does not stop the call.
+///
+/// Once the file is [lost](Tampering::is_loss), every write and sync fails.
 #[async_trait]
 pub trait File: Send + Sync + 'static {
     /// Reads `len` bytes, or fewer at the end of the file.
@@ -44,6 +67,8 @@ pub trait File: Send + Sync + 'static {
         }
         self.sync().await
     }
+    /// What others have done to the file. A loss is for good; a modification is told once.
+    async fn tampering(&self) -> io::Result<Option<Tampering>>;
     /// The file's length.
     async fn size(&self) -> io::Result<u64>;
     /// Sets flash aside for these bytes, growing the file with zeros if need be.

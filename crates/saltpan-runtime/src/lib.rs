@@ -14,7 +14,7 @@ mod metrics;
 mod network;
 
 pub use buffer::Buffer;
-pub use disk::{Disk, File};
+pub use disk::{Disk, File, Tampering};
 pub use host::{Host, Platform};
 pub use metrics::{Counter, Metrics};
 pub use network::{Handler, Lane, Message, Network, Service, Unreachable};

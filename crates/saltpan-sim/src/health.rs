@@ -7,6 +7,7 @@ use saltpan_proto::status::{DirectoryStatus, PoolStatus};
 use saltpan_runtime::fake::{Chance, FakeHost};
 use tokio::time::{Instant, sleep};
 
+use crate::arrays::Array;
 use crate::cluster::{Cluster, operator};
 use crate::{Promise, Violation};
 
@@ -56,6 +57,16 @@ pub async fn await_protection(cluster: &Cluster, chance: &Chance) -> Result<Dura
         }
     };
     Ok(eventually(Promise::Protected, look).await?.saturating_sub(LOOK_EVERY * (GOOD_LOOKS - 1)))
+}
+
+/// Waits until no byte is lost, other than of the scratch array.
+pub async fn await_nothing_lost(cluster: &Cluster, chance: &Chance) -> Result<(), Violation> {
+    let look = async || {
+        let lost = status(cluster, chance).await?.0.lost;
+        let saved = lost.iter().find(|(array, _)| *array != Array::Scratch.name());
+        saved.map_or(Ok(()), |lost| Err(format!("{lost:?} is lost")))
+    };
+    eventually(Promise::Saved, look).await.map(drop)
 }
 
 /// Flipped bits are a loss that status cannot show until the node's own scrub has come by them.

@@ -7,6 +7,8 @@ use saltpan_runtime::fake::Chance;
 
 /// As many as the largest pool that a seed draws.
 const MOST_COMPETING: usize = 9;
+/// Seeds below this keep the faults that they had when some of them found bugs.
+pub const FIRST_FILE_FAULT_SEED: u64 = 1_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -27,6 +29,8 @@ pub struct Scenario {
     pub has_rarities: bool,
     /// Whether nodes are started twice, from copies of their disks.
     pub has_clones: bool,
+    /// Whether its faults are mostly files lost under running nodes, and reads that fail for a while.
+    pub has_file_faults: bool,
     pub episodes: usize,
     /// Whether it ends by destroying more than the pool can survive.
     pub ends_in_ruin: bool,
@@ -54,6 +58,7 @@ impl Scenario {
             bloats_log: seed % 5 == 2,
             has_rarities: seed % 10 == 1,
             has_clones: seed.is_multiple_of(10),
+            has_file_faults: seed >= FIRST_FILE_FAULT_SEED && seed.is_multiple_of(2),
             episodes: 2 + chance.index(3),
             ends_in_ruin: chance.percent(10),
         }

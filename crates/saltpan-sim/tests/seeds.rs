@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::sync::OnceLock;
 
 use saltpan_proto::planted::Bug;
-use saltpan_sim::{Promise, Summary, run, run_all, run_with};
+use saltpan_sim::{FIRST_FILE_FAULT_SEED, Promise, Summary, run, run_all, run_with};
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
 const ONCE_FAILED: &[u64] = &[
@@ -46,6 +46,16 @@ fn every_promise_holds_under_every_fault() {
         "reads: RangeLost",
         "victims: the leader",
     ] {
+        assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
+    }
+}
+
+#[test]
+fn every_promise_holds_when_files_vanish_and_reads_fail() {
+    let summary = run_all((FIRST_FILE_FAULT_SEED..).step_by(2).take(60), threads(), run);
+    assert_all_pass(&summary);
+    let counts = summary.counts();
+    for path in ["nodes: flash_files_lost", "nodes: flash_read_errors", "faults: SlowDisk"] {
         assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
     }
 }

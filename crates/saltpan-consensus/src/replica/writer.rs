@@ -1,13 +1,14 @@
 //! Group commit: one write and one sync at a time, each taking all that came during the last.
 //! The replica goes on meanwhile, so the leader sends entries while it syncs them.
 
-use std::future::{pending, poll_fn};
+use std::future::poll_fn;
 use std::io;
 use std::task::Poll;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use raft::prelude::Entry;
+use saltpan_runtime::Tampering;
 
 use super::log::{MemoryLog, size_in_memory};
 use super::peers::Parcel;
@@ -50,6 +51,9 @@ enum Spare {
 
 pub(super) struct Writer {
     store: Store,
+    tampering: BoxFuture<'static, Tampering>,
+    /// Another program has written to the files, so the log must be written anew from memory.
+    is_tainted: bool,
     write: Option<Write>,
     spare: Spare,
     /// The image that goes to the spare file next.
@@ -68,6 +72,8 @@ pub(super) struct Writer {
 impl Writer {
     pub fn new(store: Store, durable: Durable) -> Self {
         Self {
+            tampering: store.watch(),
+            is_tainted: false,
             store,
             write: None,
             spare: Spare::Idle,
@@ -107,10 +113,10 @@ impl Writer {
         self.backlog_bytes >= MAX_BACKLOG_BYTES
     }
 
-    /// Whether the log has grown enough that it should start again from a newer image.
+    /// Whether the log should start again from a newer image.
     pub fn wants_image(&self) -> bool {
         let is_free = self.next_image.is_none() && matches!(self.spare, Spare::Idle);
-        is_free && self.image_retry_ticks == 0 && self.store.wants_image()
+        is_free && self.image_retry_ticks == 0 && (self.is_tainted || self.store.wants_image())
     }
 
     /// Takes this replica's own image. Writes go on while it is stored.
@@ -143,7 +149,10 @@ impl Writer {
                 self.next_image = next_image;
                 filling
             }
-            (_, Some(image)) => Spare::Filling(image.position.index, self.store.prepare(image)),
+            (_, Some(image)) => {
+                self.is_tainted = false;
+                Spare::Filling(image.position.index, self.store.prepare(image))
+            }
             (Spare::Filled(index, cursor), None) => {
                 self.store.switch(cursor);
                 (self.first_unwritten, self.must_write) = (Some(index + 1), true);
@@ -165,10 +174,10 @@ impl Writer {
 
     /// Waits for a write or an image to end, and returns what waited for it. Safe to cancel.
     pub async fn progress(&mut self) -> io::Result<Waiting> {
-        if self.write.is_none() && !matches!(self.spare, Spare::Filling(..)) {
-            return pending().await;
-        }
         poll_fn(|context| {
+            if let Poll::Ready(tampering) = self.tampering.poll_unpin(context) {
+                return Poll::Ready(self.handle_tampering(tampering));
+            }
             if let Spare::Filling(index, future) = &mut self.spare
                 && let Poll::Ready(result) = future.poll_unpin(context)
             {
@@ -196,6 +205,16 @@ impl Writer {
             let _ = future.await;
         }
         self.store
+    }
+
+    fn handle_tampering(&mut self, tampering: Tampering) -> io::Result<Waiting> {
+        self.tampering = self.store.watch();
+        if tampering.is_loss() {
+            return Err(io::Error::other(format!("a file of its log was {tampering}")));
+        }
+        tracing::warn!("a file of the directory's log was {tampering}; writing the log anew");
+        self.is_tainted = true;
+        Ok(Waiting::default())
     }
 
     fn filled(&mut self, index: u64, result: io::Result<Cursor>) -> io::Result<()> {

@@ -12,11 +12,12 @@ mod tests;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use saltpan_proto::{Error, PoolId, codec};
-use saltpan_runtime::{Buffer, Disk, File};
+use saltpan_runtime::{Buffer, Disk, File, Tampering};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use contents::{Batch, Contents, Image, Marks, position_of, seats_in};
@@ -31,6 +32,9 @@ const FILES: [&str; 2] = ["directory-log-0", "directory-log-1"];
 const MIN_LOG_BYTES: u64 = 4 << 20;
 const ZEROS_BYTES: usize = 256 << 10;
 const PART_BYTES: usize = (1 << 20) - HEADER_BYTES;
+const WATCH_EVERY: Duration = Duration::from_millis(500);
+const READ_STEP_BYTES: usize = 2 << 20;
+const MAX_READS: usize = 6;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum StoreError {
@@ -108,6 +112,38 @@ impl Store {
         Ok(())
     }
 
+    /// Ends once another program has done something to one of the files.
+    pub fn watch(&self) -> BoxFuture<'static, Tampering> {
+        let files = self.files.clone();
+        Box::pin(async move {
+            loop {
+                tokio::time::sleep(WATCH_EVERY).await;
+                for file in &files {
+                    if let Ok(Some(tampering)) = file.tampering().await {
+                        return tampering;
+                    }
+                }
+            }
+        })
+    }
+
+    /// Puts back the files that have lost their names, since what is open can still be read. The
+    /// newer generation goes first, so that the older cannot be left to pass for it.
+    pub async fn salvage(self, disk: &dyn Disk) -> io::Result<()> {
+        for file in [self.cursor.file, 1 - self.cursor.file] {
+            if self.files[file].tampering().await? != Some(Tampering::Unlinked) {
+                continue;
+            }
+            let bytes = read_whole(&*self.files[file]).await?;
+            if is_present(disk, FILES[file]).await? {
+                disk.remove(FILES[file]).await?;
+            }
+            disk.open(FILES[file]).await?.write_and_sync(vec![(0, vec![bytes])]).await?;
+            disk.sync().await?;
+        }
+        Ok(())
+    }
+
     /// One write and one sync. It must end before the next `append` or `prepare` is called, and
     /// after an error the store must not be used.
     pub fn append(&mut self, batch: &Batch) -> BoxFuture<'static, io::Result<()>> {
@@ -177,12 +213,35 @@ async fn write_zeros(file: &dyn File, offset: u64) -> io::Result<()> {
 
 /// A whole file; no bytes if there is none.
 pub(crate) async fn read_if_present(disk: &dyn Disk, name: &str) -> io::Result<Bytes> {
-    if !disk.list().await?.iter().any(|present| present == name) {
+    if !is_present(disk, name).await? {
         return Ok(Bytes::new());
     }
-    let file = disk.open(name).await?;
-    match file.size().await? {
-        0 => Ok(Bytes::new()),
-        size_bytes => file.read_at(0, size_bytes as usize).await,
+    read_whole(&*disk.open(name).await?).await
+}
+
+async fn is_present(disk: &dyn Disk, name: &str) -> io::Result<bool> {
+    Ok(disk.list().await?.iter().any(|present| present == name))
+}
+
+/// A frame that is misread would pass for a torn write, and the log would be cut there for good.
+/// So each part of the file is read until it comes out the same twice.
+async fn read_whole(file: &dyn File) -> io::Result<Bytes> {
+    let mut whole = Buffer::new(file.size().await? as usize);
+    for (number, part) in whole.chunks_mut(READ_STEP_BYTES).enumerate() {
+        let read = read_twice(file, (number * READ_STEP_BYTES) as u64, part.len()).await?;
+        part.copy_from_slice(&read);
     }
+    Ok(whole.freeze())
+}
+
+async fn read_twice(file: &dyn File, offset: u64, len: usize) -> io::Result<Bytes> {
+    let (mut last, mut failure) = (None, io::Error::other("a file reads differently each time"));
+    for _ in 0..MAX_READS {
+        match file.read_at(offset, len).await {
+            Ok(read) if read.len() == len && last.as_ref() == Some(&read) => return Ok(read),
+            Ok(read) => last = Some(read),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
 }

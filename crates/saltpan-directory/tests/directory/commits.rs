@@ -104,7 +104,7 @@ fn a_shard_that_could_bring_lost_bytes_back_is_kept_and_taken_back() {
 
     pool.must(missing(shards[0]));
     pool.must(found(shards[0]));
-    assert_eq!(pool.verdict(shards[0]), Verdict::Garbage, "repair sees to a readable extent");
+    assert_eq!(pool.verdict(shards[0]), Verdict::Undecided, "it is kept until repair replaces it");
 
     // The others have yet to say what they hold, and turn out to hold nothing.
     for node in [1, 2] {

@@ -71,7 +71,7 @@ pub(crate) fn check_room(
         Payer::User(_) => USERS_FLASH_PERCENT,
     };
     let room_bytes = node.store.capacity_bytes() / 100 * percent;
-    let total_bytes = node.store.used_bytes().saturating_add(bytes);
+    let total_bytes = (node.store.capacity_bytes() - node.store.free_bytes()).saturating_add(bytes);
     let Payer::User(uid) = payer else {
         return if total_bytes <= room_bytes { Ok(()) } else { Err(Failure::Full) };
     };

@@ -63,13 +63,14 @@ pub(super) async fn judge_for_ever(node: Arc<Node>) {
         if !damaged.is_empty() {
             warn!(
                 shards = damaged.len(),
-                "found damaged shards; they will be repaired from others"
+                "quarantined damaged shards; they will be repaired from others"
             );
             node.count("damaged_shards", damaged.len() as u64);
             node.unjudged.ask_at(damaged, now);
             // A pass that is under way is not made to start again by its own finds.
             node.damage_found.notify_waiters();
         }
+        node.unjudged.ask_at(node.store.take_recovered(), now);
         for keys in node.unjudged.take_due(now).chunks(BATCH) {
             let undecided = judge(&node, keys).await.unwrap_or_else(|_| keys.to_vec());
             node.unjudged.ask_at(undecided, node.host.now() + ASKED_AGAIN_AFTER);
@@ -82,10 +83,11 @@ async fn judge(node: &Node, keys: &[ShardKey]) -> Result<Vec<ShardKey>> {
     let verdicts = Verdicts::ask(node, keys, Freshness::AtLeast(node.pins.newest_known())).await?;
     delete(node, &verdicts.of(Verdict::Garbage));
     verdicts.of(Verdict::Listed).into_iter().for_each(|key| node.flash_shares.release(key));
-    report_missing(node, verdicts.of(Verdict::Listed)).await?;
+    // Those missing may be in quarantine, which only a later verdict ends.
+    let missing = report_missing(node, verdicts.of(Verdict::Listed)).await?;
     // Those found are judged once more, in case an earlier order to delete them crossed the report.
     let found = report_found(node, verdicts.of(Verdict::Wanted)).await?;
-    Ok([verdicts.of(Verdict::Undecided), found].concat())
+    Ok([verdicts.of(Verdict::Undecided), missing, found].concat())
 }
 
 struct Verdicts(Vec<(ShardKey, Verdict)>);
@@ -116,12 +118,13 @@ async fn report_found(node: &Node, mut wanted: Vec<ShardKey>) -> Result<Vec<Shar
     Ok(wanted)
 }
 
-async fn report_missing(node: &Node, mut listed: Vec<ShardKey>) -> Result<()> {
+/// Reports those of the `listed` shards that are not here, and returns them.
+async fn report_missing(node: &Node, mut listed: Vec<ShardKey>) -> Result<Vec<ShardKey>> {
     listed.retain(|key| !node.store.contains(key));
     if !listed.is_empty() {
-        node.submit(Command::Missing { node: node.config.node, shards: listed }).await?;
+        node.submit(Command::Missing { node: node.config.node, shards: listed.clone() }).await?;
     }
-    Ok(())
+    Ok(listed)
 }
 
 /// Compares everything on this flash with the directory's list: reports what is missing and what

@@ -13,7 +13,7 @@ pub(super) async fn scrub_for_ever(node: Arc<Node>) {
         let _ = timeout(node.config.scrub_rest, node.damage_found.notified()).await;
         let mut owed = Duration::ZERO;
         for key in node.store.keys() {
-            // The store drops a shard that fails, and hands its key to the collector.
+            // The store quarantines a shard that fails, and hands its key to the collector.
             let bytes = node.store.verify(key).await.unwrap_or(0);
             node.count("scrubbed_bytes", bytes);
             owed +=

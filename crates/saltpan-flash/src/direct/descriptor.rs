@@ -12,6 +12,7 @@ use rustix::io::{Errno, retry_on_intr};
 use saltpan_runtime::Buffer;
 
 use super::Device;
+use super::guard::Guard;
 
 const PAGE_BYTES: usize = saltpan_proto::PAGE_BYTES as usize;
 /// A bulk transfer reaches the device in pieces of about this size.
@@ -21,17 +22,18 @@ const MAX_SLICES: usize = 512;
 
 pub(super) struct Descriptor {
     pub fd: OwnedFd,
+    pub guard: Guard,
     is_direct: bool,
     pub device: Arc<Device>,
 }
 
 impl Descriptor {
-    pub fn new(fd: OwnedFd, is_direct: bool, device: Arc<Device>) -> Self {
+    pub fn new(fd: OwnedFd, guard: Guard, is_direct: bool, device: Arc<Device>) -> Self {
         if !is_direct {
             // Pages that the kernel read ahead would not be dropped.
             let _ = rustix::fs::fadvise(&fd, 0, None, Advice::Random);
         }
-        Self { fd, is_direct, device }
+        Self { fd, guard, is_direct, device }
     }
 
     pub fn read(&self, offset: u64, len: usize) -> rustix::io::Result<Bytes> {
@@ -142,6 +144,7 @@ mod tests {
     use saltpan_runtime::Metrics;
 
     use super::*;
+    use crate::direct::guard::Link;
 
     #[test]
     fn without_direct_io_the_bytes_are_the_same_and_none_stay_cached() {
@@ -149,8 +152,9 @@ mod tests {
         let binary = std::env::current_exe().unwrap();
         let directory = tempfile::tempdir_in(binary.parent().unwrap()).unwrap();
         let device = Device::open(directory.path(), &Metrics::default()).unwrap();
-        let file =
-            Descriptor::new(tempfile::tempfile_in(&directory).unwrap().into(), false, device);
+        let fd = tempfile::tempfile_in(&directory).unwrap().into();
+        let guard = Guard::new(Link::new(directory.path().into(), &fd).unwrap());
+        let file = Descriptor::new(fd, guard, false, device);
         let bytes: Bytes = (0..5_000_000u32).map(|at| (at % 251) as u8).collect();
         file.write(0, vec![bytes.clone()]).unwrap();
         assert!(file.read(0, bytes.len()).unwrap() == bytes);

@@ -1,6 +1,7 @@
 //! A real directory, read and written past the kernel's page cache.
 
 mod descriptor;
+mod guard;
 
 use std::fs;
 use std::io;
@@ -13,10 +14,12 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use rustix::fs::{AtFlags, Dir, FallocateFlags, Mode, OFlags};
-use saltpan_runtime::{Counter, Disk, File, Metrics};
+use rustix::io::Errno;
+use saltpan_runtime::{Counter, Disk, File, Metrics, Tampering};
 use tokio::sync::Semaphore;
 
 use self::descriptor::Descriptor;
+use self::guard::{Guard, Link};
 
 /// Larger transfers queue here and not in the device, where small ones would be stuck behind them.
 const MAX_SMALL_BYTES: usize = 256 << 10;
@@ -30,6 +33,7 @@ pub struct DirectDisk(Arc<Device>);
 
 struct Device {
     directory: OwnedFd,
+    link: Link,
     bulk_reads: Arc<Semaphore>,
     bulk_writes: Arc<Semaphore>,
     other_calls: Arc<Semaphore>,
@@ -56,8 +60,10 @@ impl DirectDisk {
 impl Device {
     fn open(path: &Path, metrics: &Metrics) -> io::Result<Arc<Self>> {
         create_durably(path)?;
+        let directory = rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
         Ok(Arc::new(Self {
-            directory: rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?,
+            link: Link::new(std::path::absolute(path)?, &directory)?,
+            directory,
             bulk_reads: Arc::new(Semaphore::new(BULK_READS_AT_ONCE)),
             bulk_writes: Arc::new(Semaphore::new(BULK_WRITES_AT_ONCE)),
             other_calls: Arc::new(Semaphore::new(OTHER_CALLS_AT_ONCE)),
@@ -96,9 +102,12 @@ impl Disk for DirectDisk {
         let (name, device) = (name.to_owned(), self.0.clone());
         let flags = OFlags::RDWR | OFlags::CREATE | OFlags::CLOEXEC | OFlags::NOFOLLOW;
         let open = move |directory: &OwnedFd| {
-            let fd = rustix::fs::openat(directory, name, flags, Mode::RUSR | Mode::WUSR)?;
+            // The next start would not look in a directory that has been moved.
+            device.link.stat()?.ok_or(Errno::STALE)?;
+            let fd = rustix::fs::openat(directory, &name, flags, Mode::RUSR | Mode::WUSR)?;
+            let guard = Guard::new(Link::new(device.link.path().join(name), &fd)?);
             let is_direct = rustix::fs::fcntl_setfl(&fd, OFlags::DIRECT).is_ok();
-            Ok(Descriptor::new(fd, is_direct, device))
+            Ok(Descriptor::new(fd, guard, is_direct, device))
         };
         Ok(Arc::new(DirectFile(Arc::new(self.call(open).await?))))
     }
@@ -154,6 +163,14 @@ impl DirectFile {
         let descriptor = self.0.clone();
         in_turn(queue, move || call(&descriptor)).await
     }
+
+    async fn change(
+        &self,
+        queue: &Arc<Semaphore>,
+        change: impl FnOnce(&Descriptor) -> rustix::io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        self.call(queue, |file| file.guard.change(|| change(file))).await
+    }
 }
 
 #[async_trait]
@@ -167,19 +184,23 @@ impl File for DirectFile {
     async fn write_at(&self, offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
         let (device, len) = (&self.0.device, parts.iter().map(Bytes::len).sum::<usize>());
         let queue = if len > MAX_SMALL_BYTES { &device.bulk_writes } else { &device.other_calls };
-        self.call(queue, move |file| file.write(offset, parts)).await
+        self.change(queue, move |file| file.write(offset, parts)).await
     }
 
     async fn sync(&self) -> io::Result<()> {
-        self.call(&self.0.device.other_calls, |file| rustix::fs::fdatasync(&file.fd)).await
+        self.change(&self.0.device.other_calls, |file| rustix::fs::fdatasync(&file.fd)).await
     }
 
     async fn write_and_sync(&self, writes: Vec<(u64, Vec<Bytes>)>) -> io::Result<()> {
-        self.call(&self.0.device.other_calls, move |file| {
+        self.change(&self.0.device.other_calls, move |file| {
             writes.into_iter().try_for_each(|(offset, parts)| file.write(offset, parts))?;
             rustix::fs::fdatasync(&file.fd)
         })
         .await
+    }
+
+    async fn tampering(&self) -> io::Result<Option<Tampering>> {
+        self.call(&self.0.device.other_calls, |file| file.guard.tampering()).await
     }
 
     async fn size(&self) -> io::Result<u64> {
@@ -187,11 +208,11 @@ impl File for DirectFile {
     }
 
     async fn allocate(&self, bytes: Range<u64>) -> io::Result<()> {
-        self.call(&self.0.device.other_calls, |file| file.allocate(bytes)).await
+        self.change(&self.0.device.other_calls, |file| file.allocate(bytes)).await
     }
 
     async fn punch(&self, bytes: Range<u64>) -> io::Result<()> {
         let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        self.call(&self.0.device.other_calls, move |file| file.fallocate(hole, &bytes)).await
+        self.change(&self.0.device.other_calls, move |file| file.fallocate(hole, &bytes)).await
     }
 }

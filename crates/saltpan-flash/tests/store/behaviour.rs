@@ -7,13 +7,8 @@ use tokio::time::sleep;
 
 use super::*;
 
-const MIB: usize = 1 << 20;
 const SIZES: [usize; 9] =
     [1, 4096, 4097, 16 << 10, (16 << 10) + 1, 64 << 10, (64 << 10) + 1, MIB + 5, 9 * MIB];
-
-fn on_rig(test: impl AsyncFnOnce(Rig)) {
-    World::run(1, async |world| test(Rig::new(world, CONFIG).await).await);
-}
 
 #[test]
 fn any_range_of_any_size_reads_back_before_and_after_a_power_cut() {
@@ -63,14 +58,19 @@ fn hazard_5_a_late_delete_spares_a_newer_placement() {
 }
 
 #[test]
-fn a_damaged_shard_is_never_served_but_dropped_and_reported() {
+fn a_damaged_shard_is_never_served_but_quarantined_and_reported() {
     on_rig(async |rig| {
         put(&rig.store, 1, MIB).await.unwrap();
         rig.disk.flip_bit_at("bulk-00000.slab", (MIB + MIB / 2) as u64);
         assert!(rig.store.read(key(1).name, 0..4096).await.is_ok());
         assert_eq!(check(&rig.store, 1, MIB).await, Err(StoreError::Damaged));
         assert_eq!(rig.store.take_damaged(), [key(1)]);
-        assert_eq!((rig.store.take_damaged(), rig.store.used_bytes()), (vec![], 0));
+        assert!(!rig.store.contains(&key(1)));
+        assert_eq!(rig.store.free_bytes(), CONFIG.capacity_bytes);
+        sleep(Duration::from_secs(600)).await;
+        assert_eq!((rig.store.take_damaged(), rig.store.keys()), (vec![], vec![key(1)]));
+        rig.store.delete(key(1));
+        assert_eq!(rig.store.used_bytes(), 0);
     });
 }
 

@@ -3,6 +3,7 @@
 
 mod behaviour;
 mod crashes;
+mod faults;
 mod real;
 
 use bytes::Bytes;
@@ -36,6 +37,12 @@ async fn check(store: &ShardStore, number: u64, len: usize) -> Result<(), StoreE
     let read = store.read(key(number).name, 0..len as u64).await?;
     assert!(read == contents(number, len), "shard {number} has wrong bytes");
     Ok(())
+}
+
+const MIB: usize = 1 << 20;
+
+fn on_rig(test: impl AsyncFnOnce(Rig)) {
+    World::run(1, async |world| test(Rig::new(world, CONFIG).await).await);
 }
 
 /// A store on a simulated disk.

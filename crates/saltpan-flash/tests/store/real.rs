@@ -3,7 +3,7 @@
 use std::os::unix::fs::MetadataExt;
 
 use saltpan_flash::{DirectDisk, MAX_SHARD_BYTES};
-use saltpan_runtime::{Buffer, Host, Metrics};
+use saltpan_runtime::{Buffer, Host, Metrics, Tampering};
 
 use super::*;
 
@@ -51,5 +51,33 @@ async fn shards_of_every_size_outlive_the_store() {
     let store = open().await;
     for (number, len) in (0..).zip(sizes) {
         assert_eq!(check(&store, number, len).await, Ok(()));
+    }
+}
+
+#[tokio::test]
+async fn a_file_tells_what_others_did_to_it_and_takes_no_write_once_it_is_lost() {
+    use Tampering::{Modified, Truncated, Unlinked};
+    let cases = [
+        ("true", None),
+        ("chmod 640 d/a && ln d/a b && cp d/a c", None),
+        ("rm d/a", Some(Unlinked)),
+        ("mv d/a b", Some(Unlinked)),
+        ("cp d/a b && mv b d/a", Some(Unlinked)),
+        ("mv d e && cp -a e d", Some(Unlinked)),
+        ("truncate -s 4096 d/a", Some(Truncated)),
+        ("touch -d yesterday d/a", Some(Modified)),
+    ];
+    for (script, expected) in cases {
+        let directory = scratch();
+        let disk = DirectDisk::open(&directory.path().join("d"), Metrics::default()).unwrap();
+        let file = disk.open("a").await.unwrap();
+        file.write_at(0, vec![contents(1, 8192)]).await.unwrap();
+        let mut shell = std::process::Command::new("sh");
+        assert!(shell.args(["-c", script]).current_dir(&directory).status().unwrap().success());
+        let is_lost = expected.is_some_and(Tampering::is_loss);
+        assert_eq!(file.write_at(8192, vec![contents(2, 1)]).await.is_err(), is_lost, "{script}");
+        assert_eq!(file.sync().await.is_err(), is_lost, "{script}");
+        assert_eq!(file.tampering().await.unwrap(), expected, "{script}");
+        assert_eq!(file.tampering().await.unwrap(), expected.filter(|_| is_lost), "{script}");
     }
 }

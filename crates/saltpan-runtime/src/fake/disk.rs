@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,9 +12,9 @@ use rustix::io::Errno;
 use saltpan_proto::PAGE_BYTES;
 use tokio::sync::oneshot;
 
-use super::medium::{Change, Contents, InodeId, Medium, Relink};
+use super::medium::{Change, Contents, Inode, InodeId, Medium, Relink};
 use super::{Chance, DiskImage, FakeHost, World};
-use crate::{Disk, File};
+use crate::{Buffer, Disk, File, Tampering};
 
 /// One node's flash, which outlives its hosts. Clones share it.
 #[derive(Clone)]
@@ -29,6 +30,8 @@ struct State {
     capacity_bytes: u64,
     full: bool,
     failing_syncs: bool,
+    failing_reads_percent: u64,
+    garbled_reads_percent: u64,
 }
 
 impl FakeDisk {
@@ -40,6 +43,8 @@ impl FakeDisk {
             capacity_bytes: 1 << 40,
             full: false,
             failing_syncs: false,
+            failing_reads_percent: 0,
+            garbled_reads_percent: 0,
         };
         Self { world: world.clone(), chance: world.chance(), state: Arc::new(Mutex::new(state)) }
     }
@@ -109,6 +114,34 @@ impl FakeDisk {
         self.damage(name, |contents| contents.truncate(size));
     }
 
+    /// Deletes a file behind its user's back.
+    pub fn delete(&self, name: &str) {
+        self.state.lock().medium.replace(name, None);
+    }
+
+    /// Moves a file's older self, or an empty file, over it behind its user's back.
+    pub fn replace(&self, name: &str, older: &DiskImage) {
+        let contents = older.0.get(name).cloned().unwrap_or_default();
+        self.state.lock().medium.replace(name, Some(contents));
+    }
+
+    /// Copies a file's older self into it behind its user's back, as `cp` would.
+    pub fn overwrite(&self, name: &str, older: &DiskImage) {
+        self.damage(name, |contents| *contents = older.0.get(name).cloned().unwrap_or_default());
+        let medium = &mut self.state.lock().medium;
+        if let Some(&inode) = medium.names.get(name) {
+            medium.inode(inode).overwrites += 1;
+        }
+    }
+
+    /// Sets how many reads give EIO, and how many of the others give a wrong bit. The flash itself
+    /// is unharmed.
+    pub fn set_bad_reads(&self, failing_percent: u64, garbled_percent: u64) {
+        let mut state = self.state.lock();
+        state.failing_reads_percent = failing_percent;
+        state.garbled_reads_percent = garbled_percent;
+    }
+
     /// Sets how long each call takes.
     pub fn set_latency_ms(&self, latency_ms: Range<u64>) {
         self.state.lock().latency_ms = latency_ms;
@@ -138,8 +171,11 @@ impl FakeDisk {
     fn damage(&self, name: &str, damage: impl Fn(&mut Contents)) {
         let medium = &mut self.state.lock().medium;
         if let Some(&inode) = medium.names.get(name) {
-            damage(&mut medium.inode(inode).visible);
-            damage(&mut medium.inode(inode).durable);
+            let inode = medium.inode(inode);
+            let size = inode.visible.size;
+            damage(&mut inode.visible);
+            damage(&mut inode.durable);
+            inode.truncations += u64::from(inode.visible.size < size);
         }
     }
 }
@@ -147,6 +183,23 @@ impl FakeDisk {
 impl State {
     fn free_bytes(&self) -> u64 {
         if self.full { 0 } else { self.capacity_bytes.saturating_sub(self.medium.used_bytes()) }
+    }
+
+    fn read(&mut self, inode: InodeId, at: u64, len: usize, chance: &Chance) -> io::Result<Bytes> {
+        let happens = |percent| percent > 0 && chance.percent(percent);
+        if happens(self.failing_reads_percent) {
+            return Err(Errno::IO.into());
+        }
+        let read = self.medium.inode(inode).visible.read(at, len);
+        if read.is_empty() || !happens(self.garbled_reads_percent) {
+            return Ok(read);
+        }
+        let mut garbled = Buffer::new(read.len());
+        garbled.copy_from_slice(&read);
+        // Headers sit at the start, and would otherwise seldom be hit.
+        let reach = if chance.percent(50) { read.len().min(512) } else { read.len() };
+        garbled[chance.index(reach)] ^= 1 << chance.index(8);
+        Ok(garbled.freeze())
     }
 
     fn check_room(&mut self, inode: InodeId, bytes: &Range<u64>) -> io::Result<()> {
@@ -212,8 +265,13 @@ impl Mount {
 impl Disk for Mount {
     async fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let name = name.to_owned();
-        let inode = self.perform(move |state| Ok(state.medium.open(name))).await?;
-        Ok(Arc::new(FakeFile { mount: self.clone(), inode }))
+        let mount = self.clone();
+        let open = move |state: &mut State| {
+            let inode = state.medium.open(name.clone());
+            let &mut Inode { truncations, overwrites, .. } = state.medium.inode(inode);
+            Ok(FakeFile { mount, name, inode, truncations, overwrites: overwrites.into() })
+        };
+        Ok(Arc::new(self.perform(open).await?))
     }
 
     async fn list(&self) -> io::Result<Vec<String>> {
@@ -239,7 +297,29 @@ impl Disk for Mount {
 
 struct FakeFile {
     mount: Mount,
+    name: String,
     inode: InodeId,
+    /// The inode's counts, as this handle knows them.
+    truncations: u64,
+    overwrites: AtomicU64,
+}
+
+impl FakeFile {
+    fn loss(&self) -> Option<Tampering> {
+        let medium = &mut self.mount.disk.state.lock().medium;
+        if medium.names.get(&self.name) != Some(&self.inode) {
+            return Some(Tampering::Unlinked);
+        }
+        (medium.inode(self.inode).truncations != self.truncations).then_some(Tampering::Truncated)
+    }
+
+    /// Runs a write or a sync, which fails if the file is lost before or after it.
+    async fn change(&self, change: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+        let check = || self.loss().map_or(Ok(()), |_| Err(io::Error::from(Errno::STALE)));
+        check()?;
+        change.await?;
+        check()
+    }
 }
 
 fn assert_aligned(offset: u64) {
@@ -250,10 +330,8 @@ fn assert_aligned(offset: u64) {
 impl File for FakeFile {
     async fn read_at(&self, offset: u64, len: usize) -> io::Result<Bytes> {
         assert_aligned(offset);
-        let inode = self.inode;
-        self.mount
-            .perform(move |state| Ok(state.medium.inode(inode).visible.read(offset, len)))
-            .await
+        let (inode, chance) = (self.inode, self.mount.disk.chance.clone());
+        self.mount.perform(move |state| state.read(inode, offset, len, &chance)).await
     }
 
     async fn write_at(&self, offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
@@ -273,11 +351,18 @@ impl File for FakeFile {
             }
             Ok(())
         };
-        self.mount.perform(write).await
+        self.change(self.mount.perform(write)).await
     }
 
     async fn sync(&self) -> io::Result<()> {
-        self.mount.settle(Some(self.inode)).await
+        self.change(self.mount.settle(Some(self.inode))).await
+    }
+
+    /// It takes no time, as the kernel has an open file's inode in memory.
+    async fn tampering(&self) -> io::Result<Option<Tampering>> {
+        let overwrites = self.mount.disk.state.lock().medium.inode(self.inode).overwrites;
+        let is_modified = self.overwrites.swap(overwrites, Ordering::Relaxed) != overwrites;
+        Ok(self.loss().or(is_modified.then_some(Tampering::Modified)))
     }
 
     async fn size(&self) -> io::Result<u64> {
@@ -293,7 +378,7 @@ impl File for FakeFile {
             state.medium.change(inode, Change::Allocate(bytes));
             Ok(())
         };
-        self.mount.perform(allocate).await
+        self.change(self.mount.perform(allocate)).await
     }
 
     async fn punch(&self, bytes: Range<u64>) -> io::Result<()> {
@@ -303,6 +388,6 @@ impl File for FakeFile {
             state.medium.change(inode, Change::Punch(bytes));
             Ok(())
         };
-        self.mount.perform(punch).await
+        self.change(self.mount.perform(punch)).await
     }
 }

@@ -86,11 +86,14 @@ pub(super) struct Inode {
     pub durable: Contents,
     /// Changes that only `visible` has, each with its tick.
     unsynced: Vec<(u64, Change)>,
+    /// How often another program has cut it short, and written to it.
+    pub truncations: u64,
+    pub overwrites: u64,
 }
 
 impl Inode {
     fn holding(contents: Contents) -> Self {
-        Self { visible: contents.clone(), durable: contents, unsynced: Vec::new() }
+        Self { visible: contents.clone(), durable: contents, ..Self::default() }
     }
 
     /// Settles the changes up to `tick`: each reaches the flash with this chance, or never does.
@@ -144,6 +147,18 @@ impl Medium {
         self.tick += 1;
         relink.apply(&mut self.names);
         self.unsynced_names.push((self.tick, relink));
+    }
+
+    /// Gives a name to a new file, or to none, durably. Those who have the old one open keep it.
+    pub fn replace(&mut self, name: &str, contents: Option<Contents>) {
+        self.tick += 1;
+        let add = contents.map(|contents| {
+            self.inodes.insert(self.tick, Inode::holding(contents));
+            (name.to_owned(), self.tick)
+        });
+        let relink = Relink { remove: Some(name.to_owned()), add };
+        relink.apply(&mut self.durable_names);
+        self.relink(relink);
     }
 
     /// As [`Inode::settle`], for the list of files.

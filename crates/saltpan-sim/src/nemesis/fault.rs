@@ -13,6 +13,7 @@ use crate::history::Excuse;
 use crate::{Promise, Violation, health};
 
 const LOCKS_FREED_WITHIN: Duration = Duration::from_secs(10);
+const LOST_FILES_REPORTED_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -33,6 +34,10 @@ pub enum Fault {
     FailSyncs,
     SlowDisk,
     JumpClock,
+    /// Some or all of its files are deleted, replaced, truncated or overwritten while it runs.
+    LoseFiles,
+    /// Its reads fail or are garbled for a while, and it may restart meanwhile.
+    BadReads,
 }
 
 /// What happens to a stopped node's disk.
@@ -94,6 +99,9 @@ impl Fault {
         Self::SlowDisk,
         Self::JumpClock,
     ];
+
+    pub const OF_FILES: [Self; 5] =
+        [Self::LoseFiles, Self::LoseFiles, Self::BadReads, Self::BadReads, Self::SlowDisk];
 }
 
 pub fn draw_bad_conditions(chance: &Chance) -> Conditions {
@@ -154,6 +162,8 @@ impl Strike<'_> {
                 // Calls that are under way keep their latency.
                 sleep(Duration::from_millis(slow.end)).await;
             }
+            Fault::LoseFiles => self.lose_files().await,
+            Fault::BadReads => self.spoil_reads().await,
             Fault::JumpClock => {
                 host.jump_clock(chance.millis(0..[10_000, 3_600_000][chance.index(2)]))
             }
@@ -180,6 +190,35 @@ impl Strike<'_> {
         let shards = cluster.running().iter().map(|node| node.store.keys().len()).max();
         let pass_ms = shards.unwrap_or(0) as u64 * 2 * cluster.scenario.disk_latency_ms.end;
         sleep(SCRUB_REST + Duration::from_millis(2 * pass_ms)).await;
+    }
+
+    async fn lose_files(&self) {
+        let Self { cluster, chance, node, .. } = *self;
+        let (disk, how) = (&cluster.disks[node], chance.index(4));
+        let older = chance.pick(self.backups).expect("every episode starts with a backup");
+        let share_percent = [30, 100, 100][chance.index(3)];
+        for (file, size) in disk.files().iter().filter(|_| chance.percent(share_percent)) {
+            match how {
+                0 => disk.delete(file),
+                1 => disk.replace(file, older),
+                2 => disk.truncate(file, chance.within(0..*size)),
+                _ => disk.overwrite(file, older),
+            }
+        }
+        // From then on, status is taken at its word.
+        sleep(LOST_FILES_REPORTED_WITHIN).await;
+    }
+
+    async fn spoil_reads(&self) {
+        let Self { cluster, chance, node, .. } = *self;
+        let (failing, garbled) = [(100, 0), (50, 0), (0, 100), (30, 30)][chance.index(4)];
+        cluster.disks[node].set_bad_reads(failing, garbled);
+        if chance.percent(40) {
+            cluster.kill(node);
+            cluster.start(node);
+        }
+        sleep(self.length).await;
+        cluster.disks[node].set_bad_reads(0, 0);
     }
 
     async fn during(&self, set: impl Fn(bool)) {

@@ -64,6 +64,7 @@ impl Nemesis {
             8..=10 if scenario.has_clones && scenario.tolerated_losses() > 0 => {
                 self.black_out_and_clone().await?;
             }
+            16..=18 if scenario.has_file_faults => self.spoil_most_reads().await?,
             3 => self.split().await,
             4 => self.storm().await,
             _ if scenario.tolerated_losses() == 0 => self.black_out().await,
@@ -96,19 +97,27 @@ impl Nemesis {
                 self.announce("Clone", format_args!("node {node}"));
                 return clone::strike(&self.cluster, &self.chance, node).await;
             }
-            let fault = Fault::ALL[self.chance.index(Fault::ALL.len())];
-            self.announce(&format!("{fault:?}"), format_args!("node {node}, for {length:?}"));
-            Strike {
-                cluster: &self.cluster,
-                chance: &self.chance,
-                node,
-                backups: &self.backups[node],
-                length,
-            }
-            .inflict(fault)
-            .await
+            let is_of_files = self.cluster.scenario.has_file_faults && self.chance.percent(60);
+            let faults: &[_] = if is_of_files { &Fault::OF_FILES } else { &Fault::ALL };
+            self.strike(node, faults[self.chance.index(faults.len())], length).await
         };
         try_join_all((0..self.cluster.scenario.tolerated_losses()).map(strike)).await.map(drop)
+    }
+
+    async fn strike(&self, node: usize, fault: Fault, length: Duration) -> Result<(), Violation> {
+        self.announce(&format!("{fault:?}"), format_args!("node {node}, for {length:?}"));
+        let (cluster, chance, backups) = (&self.cluster, &self.chance, &self.backups[node]);
+        Strike { cluster, chance, node, backups, length }.inflict(fault).await
+    }
+
+    /// More than the pool promises to serve through. But no flash is harmed, so no byte may be lost.
+    async fn spoil_most_reads(&self) -> Result<(), Violation> {
+        self.cluster.excuse(Excuse::Outage);
+        let nodes = self.cluster.numbers().filter(|_| self.chance.percent(75));
+        let strikes = nodes.map(|node| self.strike(node, Fault::BadReads, self.draw_length()));
+        try_join_all(strikes).await?;
+        // Status counts no lost byte as under-protected.
+        health::await_nothing_lost(&self.cluster, &self.chance).await
     }
 
     /// The two stay dead while the pool repairs itself, and while it is struck again.

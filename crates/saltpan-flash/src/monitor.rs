@@ -1,0 +1,94 @@
+//! Two background tasks. One finds slabs that were deleted or changed behind the store's back. The
+//! other tries again whatever could not be read, and copies shards out of lost slabs.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use saltpan_runtime::{File, Tampering};
+
+use crate::error::Result;
+use crate::quarantine::Backoff;
+use crate::reader::Held;
+use crate::shared::Shared;
+use crate::slab::{SlabId, SlotId};
+use crate::{recover, writer};
+
+const TICK: Duration = Duration::from_millis(500);
+const SLABS_AT_ONCE: usize = 4;
+
+pub async fn watch_files(shared: Weak<Shared>) {
+    loop {
+        tokio::time::sleep(TICK).await;
+        let Some(shared) = shared.upgrade() else { return };
+        let files: Vec<_> = (shared.catalog.lock().slabs.iter())
+            .filter(|(_, slab)| !slab.is_lost)
+            .map(|(&id, slab)| (id, slab.file.clone()))
+            .collect();
+        let watch = |(id, file)| watch_file(&shared, id, file);
+        stream::iter(files).for_each_concurrent(SLABS_AT_ONCE, watch).await;
+    }
+}
+
+async fn watch_file(shared: &Shared, id: SlabId, file: Arc<dyn File>) {
+    let Ok(Some(tampering)) = file.tampering().await else { return };
+    let mut catalog = shared.catalog.lock();
+    // The store itself may have removed it meanwhile.
+    if !catalog.slabs.get(&id).is_some_and(|slab| Arc::ptr_eq(&slab.file, &file)) {
+        return;
+    }
+    if tampering == Tampering::Modified {
+        tracing::warn!(slab = %id, "a file of shards was {tampering}; checking all of them");
+        catalog.suspect_slab(id, shared.host.now());
+    } else {
+        tracing::error!(slab = %id, "a file of shards was {tampering}; they will be replaced");
+        shared.host.metrics().counter("flash_files_lost").add(1);
+        catalog.lose_slab(id, shared.host.now());
+    }
+}
+
+pub async fn retry_failures(shared: Weak<Shared>) {
+    loop {
+        tokio::time::sleep(TICK).await;
+        let Some(shared) = shared.upgrade() else { return };
+        recover::retry(&shared).await;
+        let suspects = shared.catalog.lock().quarantine.take_due(shared.host.now());
+        for of_one_slab in suspects.chunk_by(|a, b| a.slab == b.slab) {
+            for &id in of_one_slab {
+                if let Err(error) = recheck(&shared, id).await {
+                    tracing::debug!(slab = %id.slab, %error, "a shard still fails");
+                }
+            }
+            // A deleted file takes up flash for as long as it is open.
+            close_lost_slabs(&shared).await;
+        }
+        close_lost_slabs(&shared).await;
+    }
+}
+
+async fn recheck(shared: &Arc<Shared>, id: SlotId) -> Result<()> {
+    let Some(mut held) = Held::find(shared, |it| it.quarantine.is_suspect(id).then_some(id)) else {
+        return Ok(());
+    };
+    if shared.catalog.lock().slab(id.slab).is_lost {
+        let shard = held.read_whole().await?;
+        writer::rewrite(shared, held.key(), shard).await
+    } else {
+        held.verify().await
+    }
+}
+
+async fn close_lost_slabs(shared: &Shared) {
+    let emptied: Vec<_> = (shared.catalog.lock().slabs.iter())
+        .filter(|(_, slab)| slab.is_lost && slab.table.is_unused() && !slab.is_flushing)
+        .map(|(&id, _)| id)
+        .collect();
+    for id in emptied {
+        let _resizing = shared.class(id.class).resizing.lock().await;
+        // Whatever has that name now is read as at start-up, so that its flash is not leaked.
+        shared.catalog.lock().unread.insert(id, Backoff::new(shared.host.now()));
+        let slab = shared.catalog.lock().slabs.remove(&id);
+        // Closing a deleted file frees its blocks, which can take long.
+        shared.host.compute(move || drop(slab)).await;
+    }
+}

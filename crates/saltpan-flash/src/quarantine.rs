@@ -1,0 +1,91 @@
+//! Shards that have failed a read, or whose file is lost. None is deleted for that: the failure may
+//! pass, and the other holders may be failing too. No I/O.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use saltpan_runtime::Counter;
+
+use crate::slab::SlotId;
+
+const MIN_RETRY_PAUSE: Duration = Duration::from_millis(400);
+const MAX_RETRY_PAUSE: Duration = Duration::from_secs(30);
+
+/// When to try again something that keeps failing: less often as the failure ages.
+#[derive(Clone, Copy)]
+pub struct Backoff {
+    pub since: Duration,
+    due: Duration,
+}
+
+impl Backoff {
+    pub fn new(now: Duration) -> Self {
+        Self { since: now, due: now + MIN_RETRY_PAUSE }
+    }
+
+    /// Whether it is time to try again. If so, the try after that is scheduled.
+    pub fn take_turn(&mut self, now: Duration) -> bool {
+        let is_due = now >= self.due;
+        if is_due {
+            self.due = now + ((now - self.since) / 4).clamp(MIN_RETRY_PAUSE, MAX_RETRY_PAUSE);
+        }
+        is_due
+    }
+}
+
+/// A *suspect* shard waits to be read again. A *quarantined* one has also stopped counting as a copy.
+pub struct Quarantine {
+    suspects: BTreeMap<SlotId, Backoff>,
+    /// Each with its bytes. All are suspects too.
+    quarantined: BTreeMap<SlotId, u64>,
+    bytes: u64,
+    count: Counter,
+}
+
+impl Quarantine {
+    pub fn new(count: Counter) -> Self {
+        count.set(0);
+        Self { suspects: BTreeMap::new(), quarantined: BTreeMap::new(), bytes: 0, count }
+    }
+
+    /// Returns how long the shard has been a suspect.
+    pub fn suspect(&mut self, id: SlotId, now: Duration) -> Duration {
+        now.saturating_sub(self.suspects.entry(id).or_insert(Backoff::new(now)).since)
+    }
+
+    /// Returns whether that is news.
+    pub fn insert(&mut self, id: SlotId, bytes: u64, now: Duration) -> bool {
+        self.suspect(id, now);
+        let is_new = self.quarantined.insert(id, bytes).is_none();
+        self.bytes += if is_new { bytes } else { 0 };
+        self.count.set(self.quarantined.len() as u64);
+        is_new
+    }
+
+    /// Clears a shard of suspicion, and returns whether it was quarantined.
+    pub fn remove(&mut self, id: SlotId) -> bool {
+        self.suspects.remove(&id);
+        let bytes = self.quarantined.remove(&id);
+        self.bytes -= bytes.unwrap_or(0);
+        self.count.set(self.quarantined.len() as u64);
+        bytes.is_some()
+    }
+
+    pub fn is_suspect(&self, id: SlotId) -> bool {
+        self.suspects.contains_key(&id)
+    }
+
+    pub fn contains(&self, id: SlotId) -> bool {
+        self.quarantined.contains_key(&id)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// The suspects that should be read again now.
+    pub fn take_due(&mut self, now: Duration) -> Vec<SlotId> {
+        let suspects = self.suspects.iter_mut();
+        suspects.filter_map(|(&id, backoff)| backoff.take_turn(now).then_some(id)).collect()
+    }
+}

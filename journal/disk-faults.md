@@ -1,0 +1,52 @@
+# Files that vanish, and read errors that pass
+
+Trials of 0.1 lost data in two ways that no fault test had tried. Shard files that were deleted under a running node
+went on taking acknowledged writes. And one read that met an EIO on three nodes destroyed intact data, because a failed
+read dropped the shard. `tests/test_disk_faults.py` reproduces both against 0.1.
+
+## Noticing that a file is gone
+
+| Option | Why, or why not |
+|---|---|
+| A periodic look at the folder, as 0.1 had for the folder itself | It leaves a window in which writes are acknowledged. |
+| `st_nlink` of the open file | It misses a rename, and a deletion when a backup has a hard link. |
+| inotify | It is asynchronous, so the window stays; and a user has 128 instances, fewer than a machine has stand-ins. |
+| **`stat` of the full path, before and after every write and sync** | Chosen. Two system calls beside a transfer to flash. |
+
+The look *after* a sync is what makes an acknowledgement true. The look *before* a write catches truncation, which a write
+past the end would otherwise hide. The check is in the disk layer (`flash/direct/guard.rs`), so shards, the Raft log with its
+hard state and snapshots, and the commit watermark all have it. Each owner also looks twice a second, for an idle node.
+
+A copy made *into* the file, as by `cp`, keeps its inode and may keep its size. It shows as a modification time that moves
+while none of our own writes is under way. That is only a hint, since `touch` does the same, and people touch whole file
+systems to dodge a purge. So it loses nothing by itself: the slab's shards are all checked, and the log is written anew from
+memory. A foreign write that falls wholly within one of our own is missed, and is left to the scrub, like rot.
+
+Stopping the node would have been the simplest answer, and the worst: its descriptors are then the only way to the data.
+Instead, a lost slab's shards are reported missing, and are also copied from the open file into new slabs, and a voter puts its
+log back. Deleting every file on every running node therefore loses nothing.
+
+## Quarantine
+
+A read is tried three times. A shard that still fails is read again in the background, less often as the failure ages. It stops
+counting as a copy at once if its checksum is wrong, and after 3 s of I/O errors. Without that grace, a hiccup on three nodes would
+make the directory call the bytes lost, and a reader with an open view would be killed for it.
+
+The store now deletes only what the directory tells it to. That was not enough, and the search for the class found four more:
+
+- **The directory called an unlisted shard garbage as soon as its extent could be read.** With three shards back from
+  quarantine, the first made the extent readable and the other two were deleted, leaving no spare. A shard is now kept while its
+  position has no holder in service.
+- **Start-up took an unreadable table for an empty one**, and gave the shards' pages back to the file system 3 s later. Such a slab
+  is now left alone and tried again. Only after ten minutes are up to eight bad pages given up, so that the rest can return.
+- **A frame of the Raft log that was misread once passed for a torn write**, and the log was rewritten without it. Every part is
+  now read until it comes out the same twice.
+- Checksums that were misread were cached, and condemned good blocks later.
+
+Quarantine is not written down. After a restart a bad shard is merely unlisted, and the directory's verdict deals with it.
+
+## A fault test that did nothing
+
+The history checker's `full-disk` and `failing-disk` faults replaced `pwrite64` and `fdatasync` in the C library. The node makes
+those calls directly, so neither fault had ever reached a shard or the log. `tests/history/spoiler.c` now traps the system calls
+with seccomp, and the regression tests fail unless the errors arrive.
