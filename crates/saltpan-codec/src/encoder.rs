@@ -15,6 +15,8 @@ const ORDERS: [(u8, u8); 5] = [(1, 0), (2, 0), (0, 1), (1, 1), (2, 2)];
 const MAX_ROW_BYTES: u64 = FRAME_BYTES as u64 / 2;
 /// A search costs as much as encoding several frames.
 const MAX_SEARCHES: u32 = 8;
+/// After frames that do not shrink, up to this many are turned down untried.
+const MAX_SKIPPED_FRAMES: u32 = 127;
 
 /// Encodes frames that are expected to be alike: those of one extent, or one block.
 pub struct Encoder {
@@ -30,6 +32,10 @@ pub struct Learnt {
     recipe: Option<Recipe>,
     /// The longest that a frame came to just after a search.
     expected_bytes: usize,
+    /// How many of the frames that were tried last did not shrink.
+    failures: u32,
+    /// How many more frames to turn down untried.
+    skips_left: u32,
 }
 
 struct Work {
@@ -54,14 +60,24 @@ impl Encoder {
         Self { grain, learnt, searches: 0, work }
     }
 
+    /// Makes it like a new encoder, but keeps its work space.
+    pub fn restart(&mut self, grain: Grain, learnt: Learnt) {
+        (self.grain, self.learnt, self.searches) = (grain, learnt, 0);
+    }
+
     /// What suits the data so far.
     pub fn learnt(&self) -> Learnt {
         self.learnt
     }
 
     /// A frame of at most [`FRAME_BYTES`], unless it would take over [`LARGEST_ENCODED_BYTES`].
+    /// In a run of such frames, fewer and fewer are tried.
     pub fn encode(&mut self, frame: &[u8]) -> Option<&[u8]> {
-        let Learnt { recipe, expected_bytes } = self.learnt;
+        if self.learnt.skips_left > 0 {
+            self.learnt.skips_left -= 1;
+            return None;
+        }
+        let Learnt { recipe, expected_bytes, failures, .. } = self.learnt;
         let mut len = recipe.map_or(usize::MAX, |recipe| self.work.encode(recipe, frame));
         // The data has changed its nature: from land to sea, say.
         if len > expected_bytes + expected_bytes / 8 && self.searches < MAX_SEARCHES {
@@ -69,9 +85,18 @@ impl Encoder {
             let recipe = self.work.search(frame, self.grain);
             len = self.work.encode(recipe, frame);
             let expected_bytes = expected_bytes.max(len.min(FRAME_BYTES));
-            self.learnt = Learnt { recipe: Some(recipe), expected_bytes };
+            (self.learnt.recipe, self.learnt.expected_bytes) = (Some(recipe), expected_bytes);
         }
-        (len <= LARGEST_ENCODED_BYTES).then(|| &self.work.encoded[..len])
+        if len > LARGEST_ENCODED_BYTES {
+            self.learnt.failures = failures.saturating_add(1);
+            self.learnt.skips_left = MAX_SKIPPED_FRAMES.min((1 << (failures / 2).min(16)) - 1);
+            return None;
+        }
+        if failures > 0 {
+            // The recipe was chosen on noise, so the next frame searches again.
+            (self.learnt.failures, self.learnt.expected_bytes) = (0, 0);
+        }
+        Some(&self.work.encoded[..len])
     }
 }
 

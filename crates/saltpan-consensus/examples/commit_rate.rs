@@ -51,7 +51,7 @@ impl Node {
             len: EXTENT_BYTES,
             layout: Layout::copies(3),
             holders: lives.iter().map(|&(node, _)| Some(Holder { node, placed_by: txn })).collect(),
-            slot_bytes: None,
+            compressed_len: None,
             generation: 0,
         };
         let piece = |number: u64| Piece {

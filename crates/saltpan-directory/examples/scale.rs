@@ -116,7 +116,7 @@ impl Bench {
             len: EXTENT_BYTES,
             layout: LAYOUT,
             holders,
-            slot_bytes: None,
+            compressed_len: None,
             generation: 0,
         }];
         let pieces = vec![Piece { bytes, source: Source::Extent { id, offset: 0 } }];

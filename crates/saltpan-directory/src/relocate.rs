@@ -25,7 +25,7 @@ impl Directory {
         let present: BTreeSet<_> = record.extent.shards().collect();
         let (placed, kept): (Vec<_>, Vec<_>) =
             extent.shards().partition(|(_, key)| key.placed_by == txn);
-        if (extent.len, extent.slot_bytes) != (record.extent.len, record.extent.slot_bytes)
+        if (extent.len, extent.compressed_len) != (record.extent.len, record.extent.compressed_len)
             || kept.iter().any(|shard| !present.contains(shard))
         {
             return Err(malformed(

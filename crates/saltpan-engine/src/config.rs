@@ -59,13 +59,18 @@ impl Config {
         }
     }
 
-    /// The size of a full extent that is cut into `data` shards. With one or two, the shards are
+    /// The stored size of a full extent that is cut into `data` shards. With one or two, the shards are
     /// made longer, or the map would need many more entries.
     pub(crate) fn extent_bytes(&self, data: u8) -> u64 {
         let shards = u64::from(if data <= 2 { 4 } else { data });
         // Nodes may be lost before it is sent, and then it must fit in one shard, as a copy.
         let most_shard_bytes = MAX_SHARD_BYTES as u64 / shards / BLOCK_BYTES * BLOCK_BYTES;
         shards * self.shard_bytes.min(most_shard_bytes)
+    }
+
+    /// The size from which an extent is compressed.
+    pub(crate) fn compress_from_bytes(&self) -> u64 {
+        if self.compress { self.least_coded_bytes } else { u64::MAX }
     }
 
     /// Room for extents that are being filled or sent.

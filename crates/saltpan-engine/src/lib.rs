@@ -20,5 +20,5 @@ mod upkeep;
 
 pub use config::Config;
 pub use engine::{Engine, Ticket};
-pub use shards::{Compressed, Urgency};
+pub use shards::{Encoded, Urgency};
 pub use transaction::{BeginRequest, Outline, Plan, Transaction, WrittenBlock};

@@ -16,7 +16,7 @@ use crate::config::Config;
 use crate::membership::{Ids, Lease, Pins, Roster};
 use crate::outbox::Outbox;
 use crate::refusals::Refusals;
-use crate::shards::{FlashShares, Inbox};
+use crate::shards::{FlashShares, Inbox, IndexCache};
 use crate::transaction::{BeginQueue, MapCache};
 use crate::upkeep::Unjudged;
 
@@ -39,6 +39,7 @@ pub(crate) struct Node {
     pub pins: Pins,
     pub begins: BeginQueue,
     pub maps: Mutex<MapCache>,
+    pub frame_indexes: IndexCache,
     /// Shards that others are sending here.
     pub inbox: Inbox,
     /// Shards that have arrived, and that the directory has not yet listed or condemned.
@@ -77,6 +78,7 @@ impl Node {
             pins: Pins::default(),
             begins: BeginQueue::default(),
             maps: Mutex::new(MapCache::new(config.memory_bytes)),
+            frame_indexes: IndexCache::new(config.memory_bytes),
             inbox: Inbox::new(config.transfer_bytes()),
             unjudged: Unjudged::default(),
             flash_shares: FlashShares::default(),

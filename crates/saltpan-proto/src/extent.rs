@@ -1,5 +1,6 @@
 //! Extents: where the bytes are. An extent never changes; only the list of its holders does.
 
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -81,9 +82,9 @@ pub struct Extent {
     pub id: ExtentId,
     /// Its size in bytes.
     pub len: u64,
-    /// If it is compressed, the room that each frame of [`FRAME_BYTES`] takes. It is the
-    /// compressed bytes that are cut into shards.
-    pub slot_bytes: Option<u32>,
+    /// If it is compressed, its stored size: frames of [`FRAME_BYTES`] end to end, and then their
+    /// index. It is the stored bytes that are cut into shards.
+    pub compressed_len: Option<NonZeroU32>,
     /// How it is cut.
     pub layout: Layout,
     /// One for each shard; `None` where the holder reported that it no longer has it.
@@ -100,20 +101,12 @@ impl Extent {
 
     /// Its size after compression.
     pub fn stored_len(&self) -> u64 {
-        self.stored(0..self.len).end
+        self.compressed_len.map_or(self.len, |len| len.get().into())
     }
 
-    /// The stored bytes that it takes to read `bytes`.
-    pub fn stored(&self, bytes: Range<u64>) -> Range<u64> {
-        let Some(slot_bytes) = self.slot_bytes.map(u64::from) else { return bytes };
-        bytes.start / FRAME_BYTES * slot_bytes..bytes.end.div_ceil(FRAME_BYTES) * slot_bytes
-    }
-
-    /// The bytes that cannot be read without `stored`.
-    fn needing(&self, stored: Range<u64>) -> Range<u64> {
-        let Some(slot_bytes) = self.slot_bytes.map(u64::from) else { return stored };
-        let end = stored.end.div_ceil(slot_bytes) * FRAME_BYTES;
-        stored.start / slot_bytes * FRAME_BYTES..end.min(self.len)
+    /// The size of the frame index of a compressed extent of `len` bytes.
+    pub fn index_bytes(len: u64) -> u64 {
+        len.div_ceil(FRAME_BYTES) * size_of::<u32>() as u64
     }
 
     /// Each holder's node and what it keeps.
@@ -138,6 +131,10 @@ impl Extent {
         if self.holders.iter().filter(|holder| present(holder)).count() >= data {
             return Vec::new();
         }
+        if self.compressed_len.is_some() {
+            // Only its index says which frames lie in which shard, and that may be among the lost.
+            return std::iter::once(0..self.len).collect();
+        }
         let shard_bytes = self.shard_bytes();
         let mut lost: Vec<Range<u64>> = Vec::new();
         for (index, _) in (0u64..).zip(&self.holders[..data]).filter(|(_, holder)| !present(holder))
@@ -146,11 +143,7 @@ impl Extent {
             if stored.is_empty() {
                 break;
             }
-            match (self.needing(stored), lost.last_mut()) {
-                // A frame may lie in two shards.
-                (bytes, Some(last)) if bytes.start < last.end => last.end = bytes.end,
-                (bytes, _) => lost.push(bytes),
-            }
+            lost.push(stored);
         }
         lost
     }

@@ -127,7 +127,7 @@ async fn find_missing_copy(cluster: &Cluster) -> Result<(), String> {
     join_all(extents.iter().map(is_protected)).await.into_iter().collect::<Result<(), _>>()?;
     for extent in extents {
         let cut = if extent.layout.data > 1 { "coded" } else { "copied" };
-        let form = if extent.slot_bytes.is_some() { "compressed" } else { "plain" };
+        let form = if extent.compressed_len.is_some() { "compressed" } else { "plain" };
         cluster.history().count(format!("extents at the end: {cut}, {form}"), 1);
     }
     Ok(())

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use saltpan_proto::{ArrayId, Error, Extent, FRAME_BYTES, Result, Version};
+use saltpan_proto::{ArrayId, Error, Extent, Result, Version};
 use serde::{Deserialize, Serialize};
 
 /// Fewer dead bytes than this are not worth rewriting an extent for.
@@ -46,10 +46,10 @@ pub(crate) fn malformed(problem: &str) -> Error {
 
 /// Turns down a descriptor that no extent may have.
 pub(crate) fn check_shape(extent: &Extent) -> Result<()> {
-    let Extent { len, slot_bytes, layout, holders, .. } = extent;
+    let Extent { len, compressed_len, layout, holders, .. } = extent;
     let mut nodes = BTreeSet::new();
     if !(1..=u64::from(u32::MAX)).contains(len)
-        || slot_bytes.is_some_and(|slot| !(1..=FRAME_BYTES).contains(&slot.into()))
+        || compressed_len.is_some_and(|stored| u64::from(stored.get()) <= Extent::index_bytes(*len))
         || layout.data == 0
         || layout.width() != holders.len()
         || holders.len() > usize::from(u8::MAX)

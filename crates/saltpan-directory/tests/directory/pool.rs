@@ -145,7 +145,7 @@ impl Pool {
             len,
             layout: Layout { data, spare: nodes.len() as u8 - data },
             holders: nodes.iter().map(holder).collect(),
-            slot_bytes: None,
+            compressed_len: None,
             generation: 0,
         }
     }

@@ -1,73 +1,69 @@
-//! Blocks in their compressed form, which both extents and the cache are made of. Pure.
+//! Compresses the bytes of one range, on several threads at once if need be. Pure.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use saltpan_codec::{Decoder, Encoder, FRAME_BYTES, Grain, LARGEST_ENCODED_BYTES, Learnt};
+use saltpan_codec::{Encoder, FRAME_BYTES, Grain, Learnt};
 use saltpan_runtime::Buffer;
 
-/// Compresses the blocks of one range, several at once if need be.
+use super::encoded::Encoded;
+
+thread_local! {
+    /// Its work space is a few frames long, and too dear to make anew for each block.
+    static ENCODER: RefCell<Encoder> = RefCell::new(Encoder::new(Grain::default(), Learnt::default()));
+}
+
+/// Clones share what has been learnt of the data.
+#[derive(Clone)]
 pub(crate) struct Compressor {
     grain: Grain,
-    learnt: Mutex<Learnt>,
+    learnt: Arc<Mutex<Learnt>>,
 }
 
 impl Compressor {
     pub fn new(grain: Grain) -> Self {
-        Self { grain, learnt: Mutex::default() }
+        Self { grain, learnt: Arc::default() }
     }
 
-    /// One for the same kind of data, that has learnt nothing yet.
-    pub fn afresh(&self) -> Self {
-        Self::new(self.grain)
-    }
-
-    /// Gives up at the first frame that does not shrink, so noise costs almost nothing.
-    pub fn compress(&self, plain: &[u8]) -> Option<Compressed> {
-        let mut encoder = Encoder::new(self.grain, *self.learnt.lock());
-        let mut frames = Buffer::new(plain.len().div_ceil(FRAME_BYTES) * LARGEST_ENCODED_BYTES);
-        let mut end = 0;
-        let ends = plain.chunks(FRAME_BYTES).map(|frame| {
-            let encoded = encoder.encode(frame)?;
-            frames[end..][..encoded.len()].copy_from_slice(encoded);
-            end += encoded.len();
-            Some(end)
+    /// `None` if no frame shrinks. Noise is only sampled, so it costs almost nothing.
+    pub fn compress(&self, plain: &[u8]) -> Option<Encoded> {
+        let (mut stored, mut end) = (None, 0);
+        let mut push = |bytes: &[u8]| {
+            let stored = stored.get_or_insert_with(|| Buffer::new(plain.len()));
+            stored[end..][..bytes.len()].copy_from_slice(bytes);
+            end += bytes.len();
+            end - bytes.len()..end
+        };
+        let frames = || plain.chunks(FRAME_BYTES);
+        let shrunk: Vec<_> = self.with_encoder(|encoder| {
+            frames().map(|frame| shrink(encoder, frame).map(&mut push)).collect()
         });
-        let ends = ends.collect::<Option<_>>();
-        *self.learnt.lock() = encoder.learnt();
-        frames.truncate(end);
-        Some(Compressed { frames: frames.freeze(), ends: ends?, len: plain.len() })
+        shrunk.iter().find(|place| place.is_some())?;
+        let place = |(shrunk, frame): (Option<_>, _)| shrunk.unwrap_or_else(|| push(frame));
+        let places: Vec<_> = shrunk.into_iter().zip(frames()).map(place).collect();
+
+        let mut stored = stored?;
+        stored.truncate(end);
+        let (stored, mut encoded): (Bytes, _) = (stored.freeze(), Encoded::default());
+        for (place, frame) in places.into_iter().zip(frames()) {
+            encoded.push_frame(0..frame.len(), frame.len(), stored.slice(place));
+        }
+        Some(encoded)
+    }
+
+    pub(super) fn with_encoder<T>(&self, work: impl FnOnce(&mut Encoder) -> T) -> T {
+        ENCODER.with_borrow_mut(|encoder| {
+            encoder.restart(self.grain, *self.learnt.lock());
+            let result = work(encoder);
+            *self.learnt.lock() = encoder.learnt();
+            result
+        })
     }
 }
 
-/// Up to a block of bytes, compressed.
-#[derive(Clone)]
-pub struct Compressed {
-    frames: Bytes,
-    ends: Arc<[usize]>,
-    len: usize,
-}
-
-impl Compressed {
-    /// Its frames, end to end.
-    pub fn frames(&self) -> &[u8] {
-        &self.frames
-    }
-
-    /// Undoes it, given its `frames`. `out` is as long as what was compressed.
-    pub fn expand(mut frames: &[u8], out: &mut [u8]) -> Option<()> {
-        let mut decoder = Decoder::default();
-        out.chunks_mut(FRAME_BYTES).try_for_each(|frame| decoder.decode(&mut frames, frame))
-    }
-
-    /// How many bytes it stands for.
-    pub(crate) fn len(&self) -> usize {
-        self.len
-    }
-
-    pub(super) fn each_frame(&self) -> impl Iterator<Item = &[u8]> {
-        let starts = std::iter::once(&0).chain(self.ends.iter());
-        starts.zip(self.ends.iter()).map(|(&start, &end)| &self.frames[start..end])
-    }
+/// A frame that is shorter than its plain bytes, which is how a reader tells that it is compressed.
+pub(super) fn shrink<'a>(encoder: &'a mut Encoder, frame: &[u8]) -> Option<&'a [u8]> {
+    encoder.encode(frame).filter(|encoded| encoded.len() < frame.len())
 }

@@ -9,8 +9,10 @@ use saltpan_proto::BLOCK_BYTES;
 use saltpan_runtime::Buffer;
 use tokio::time::{Instant, sleep};
 
+use super::frame_index::FrameIndex;
+use super::peer::Failure;
 use super::reader::Reader;
-use super::{FetchError, Fetched, Location, Urgency};
+use super::{Encoded, Location, Urgency};
 use crate::node::{Node, RETRY_PAUSE};
 
 /// A read that fails kills a program with an open view. So while the holders may yet answer, it
@@ -20,43 +22,78 @@ pub(crate) const KEEP_TRYING_FOR: Duration = Duration::from_secs(60);
 const COLLECTED: &str =
     "its version is gone, because this node was out of touch with the pool for too long";
 
-/// The `bytes` of an extent.
+#[derive(Debug)]
+pub(crate) enum FetchError {
+    /// The directory agrees that these offsets of the extent are on no live node.
+    Lost(Range<u64>),
+    Unavailable(String),
+}
+
+impl FetchError {
+    /// The checksums passed, so only a fault in memory or in the code leads here.
+    pub fn undecodable() -> Self {
+        Self::Unavailable("its compressed bytes do not decode; please report this".into())
+    }
+}
+
+/// The `bytes` of an extent, as they are stored.
 pub(crate) async fn fetch(
     node: &Arc<Node>,
     location: &Arc<Location>,
     bytes: Range<u64>,
     urgency: Urgency,
-) -> Result<Fetched, FetchError> {
-    let parts = fetch_stored(node, location, bytes.clone(), urgency).await?;
-    let extent = location.extent();
-    Ok(Fetched::new(parts, extent.slot_bytes, extent.len, bytes))
-}
-
-/// The stored bytes behind the `bytes` of an extent, in parts.
-async fn fetch_stored(
-    node: &Arc<Node>,
-    location: &Arc<Location>,
-    bytes: Range<u64>,
-    urgency: Urgency,
-) -> Result<Vec<Bytes>, FetchError> {
-    let give_up = Instant::now() + KEEP_TRYING_FOR;
-    let mut refreshed = false;
+) -> Result<Encoded, FetchError> {
+    let mut retry = Retry::new(bytes.clone());
     loop {
         let extent = location.extent();
         let reader = Reader { node, location, extent: &extent, urgency };
-        if let Ok(parts) = reader.read(bytes.clone()).await {
-            return Ok(parts);
+        match read_frames(&reader, &bytes).await {
+            Ok(encoded) => return Ok(encoded),
+            Err(_) => retry.after_failure(&reader).await?,
         }
-        if refreshed {
+    }
+}
+
+async fn read_frames(reader: &Reader<'_>, bytes: &Range<u64>) -> Result<Encoded, Failure> {
+    let extent = reader.extent;
+    if extent.compressed_len.is_none() {
+        let mut encoded = Encoded::default();
+        reader.read(bytes.clone()).await?.into_iter().for_each(|part| encoded.push_verbatim(part));
+        return Ok(encoded);
+    }
+    let read_index = async {
+        reader.node.count("frame_indexes_fetched", 1);
+        let stored = reader.read(FrameIndex::place_in(extent)).await?.concat();
+        FrameIndex::parse(extent, &stored).ok_or(Failure::Absent)
+    };
+    let index = reader.node.frame_indexes.get(extent.id, read_index).await?;
+    Ok(index.frames(bytes, reader.read(index.stored(bytes)).await?))
+}
+
+/// Decides whether a read that failed is worth another attempt.
+struct Retry {
+    /// The offsets in the extent that are wanted.
+    bytes: Range<u64>,
+    give_up: Instant,
+    refreshed: bool,
+}
+
+impl Retry {
+    fn new(bytes: Range<u64>) -> Self {
+        Self { bytes, give_up: Instant::now() + KEEP_TRYING_FOR, refreshed: false }
+    }
+
+    /// Asks where the extent is now. Fails if the bytes cannot come, or have taken too long.
+    async fn after_failure(&mut self, reader: &Reader<'_>) -> Result<(), FetchError> {
+        if std::mem::replace(&mut self.refreshed, true) {
             sleep(RETRY_PAUSE).await;
         }
-        refreshed = true;
-        let why = match location.refresh(node).await {
-            Ok(listed) if location.extent() == extent => {
-                if let Some(lost) = reader.first_lost(&bytes) {
+        let why = match reader.location.refresh(reader.node).await {
+            Ok(listed) if *reader.location.extent() == *reader.extent => {
+                if let Some(lost) = reader.first_lost(&self.bytes) {
                     return Err(FetchError::Lost(lost));
                 }
-                if !listed && reader.finds_deleted(&bytes).await {
+                if !listed && reader.finds_deleted(&self.bytes).await {
                     return Err(FetchError::Unavailable(COLLECTED.into()));
                 }
                 "the nodes that hold it do not answer".into()
@@ -64,9 +101,7 @@ async fn fetch_stored(
             Ok(_) => "it keeps moving".into(),
             Err(error) => error.to_string(),
         };
-        if Instant::now() >= give_up {
-            return Err(FetchError::Unavailable(why));
-        }
+        if Instant::now() < self.give_up { Ok(()) } else { Err(FetchError::Unavailable(why)) }
     }
 }
 
@@ -82,9 +117,18 @@ pub(crate) async fn fetch_whole(
         return Ok(whole.freeze());
     }
     let mut rest = &mut whole[..];
-    for start in (0..extent.len).step_by(2 * BLOCK_BYTES as usize) {
-        let bytes = start..extent.len.min(start + 2 * BLOCK_BYTES);
-        for part in fetch_stored(node, location, bytes, Urgency::Ahead).await? {
+    for start in (0..extent.stored_len()).step_by(2 * BLOCK_BYTES as usize) {
+        let stored = start..extent.stored_len().min(start + 2 * BLOCK_BYTES);
+        let mut retry = Retry::new(0..extent.len);
+        let parts = loop {
+            let extent = location.extent();
+            let reader = Reader { extent: &extent, ..reader };
+            match reader.read(stored.clone()).await {
+                Ok(parts) => break parts,
+                Err(_) => retry.after_failure(&reader).await?,
+            }
+        };
+        for part in parts {
             rest.split_off_mut(..part.len()).expect("it was made to fit").copy_from_slice(&part);
         }
     }

@@ -2,29 +2,35 @@
 
 mod coding;
 mod compressor;
+mod encoded;
 mod fetch;
-mod fetched;
+mod filling;
 mod flash_shares;
+mod frame_index;
 mod holder;
 mod inbox;
+mod index_cache;
 mod location;
 pub(crate) mod peer;
 mod placed;
 mod placement;
 mod protect;
 mod reader;
+#[cfg(test)]
+mod samples;
 mod stored;
 
-pub use compressor::Compressed;
 pub(crate) use compressor::Compressor;
-pub(crate) use fetch::{KEEP_TRYING_FOR, fetch, fetch_whole};
-pub(crate) use fetched::{FetchError, Fetched};
+pub use encoded::Encoded;
+pub(crate) use fetch::{FetchError, KEEP_TRYING_FOR, fetch, fetch_whole};
+pub(crate) use filling::{Filling, Limits};
 pub(crate) use flash_shares::{FlashShares, ShardUse, check_room};
 pub(crate) use holder::PeerHandler;
 pub(crate) use inbox::Inbox;
+pub(crate) use index_cache::IndexCache;
 pub(crate) use location::Location;
 pub use peer::Urgency;
 pub(crate) use placed::{Placed, has_lapsed, lives_of};
 pub(crate) use placement::{Load, Protection, Rings};
-pub(crate) use protect::{Protector, planned_extent_bytes, prepare};
+pub(crate) use protect::{Protector, finish, planned_extent_bytes};
 pub(crate) use stored::Stored;

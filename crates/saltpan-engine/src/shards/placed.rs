@@ -22,7 +22,7 @@ impl Placed {
         Self::listed(Extent {
             id,
             len: stored.len,
-            slot_bytes: stored.slot_bytes,
+            compressed_len: stored.compressed_len(),
             layout: Layout::copies(1),
             holders: vec![None],
             generation: 0,

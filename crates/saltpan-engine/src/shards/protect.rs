@@ -8,12 +8,12 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use saltpan_proto::share::{Limit, Payer};
-use saltpan_proto::{Error, Holder, NodeId, Result, ShardKey, TxnId};
+use saltpan_proto::{Error, ExtentId, Holder, NodeId, Result, ShardKey, TxnId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::peer::{self, Failure, SMALL_BYTES};
 use super::placement::Candidates;
-use super::{Compressor, Placed, Protection, Stored, coding};
+use super::{Filling, Placed, Protection, Stored, coding};
 use crate::node::{Node, PATIENCE, RETRY_PAUSE};
 
 /// Collection may be about to make room.
@@ -26,7 +26,7 @@ const WAIT_WHILE_STRANDED: Duration = Duration::from_millis(1500);
 /// large one may be waiting for credit, which is no fault, and is dear to send again.
 const MAX_LAG: Duration = Duration::from_millis(500);
 
-/// The size at which a new extent would be full, given the nodes that could take it now.
+/// The stored size at which a new extent would be full, given the nodes that could take it now.
 pub(crate) fn planned_extent_bytes(node: &Node, protection: Protection) -> u64 {
     let membership = node.roster.membership();
     let candidates = Candidates {
@@ -42,10 +42,10 @@ pub(crate) fn planned_extent_bytes(node: &Node, protection: Protection) -> u64 {
 }
 
 /// A new extent's bytes as they should be stored.
-pub(crate) async fn prepare(node: &Node, mut stored: Stored, compressor: &Compressor) -> Stored {
-    let worth_trying = node.config.compress && stored.len >= node.config.least_coded_bytes;
-    if worth_trying && stored.slot_bytes.is_none() {
-        stored = Stored::compress(stored.bytes, compressor).await;
+pub(crate) fn finish(node: &Node, id: ExtentId, filling: Filling) -> Stored {
+    let stored = filling.finish();
+    if let Some(index) = &stored.index {
+        node.frame_indexes.insert(id, index.clone());
     }
     node.count("extents_plain_bytes", stored.len);
     node.count("extents_stored_bytes", stored.bytes.len() as u64);

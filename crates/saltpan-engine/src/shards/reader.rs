@@ -36,9 +36,9 @@ pub(super) struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    /// The stored bytes behind some `bytes` of the extent, in parts.
-    pub async fn read(&self, bytes: Range<u64>) -> Result<Vec<Bytes>, Failure> {
-        let parts = parts_of(self.extent, self.extent.stored(bytes));
+    /// Some of the extent's `stored` bytes, in parts.
+    pub async fn read(&self, stored: Range<u64>) -> Result<Vec<Bytes>, Failure> {
+        let parts = parts_of(self.extent, stored);
         let reads: Vec<_> = parts.map(|(position, part)| self.read_part(position, part)).collect();
         try_join_all(reads).await
     }
@@ -155,7 +155,7 @@ impl Reader<'_> {
     /// Whether every live holder answers, and too few of them still have their shards to give these
     /// `bytes` of the extent. A read that failed does not show that: they may just have come back.
     pub async fn finds_deleted(&self, bytes: &Range<u64>) -> bool {
-        let start = self.extent.stored(bytes.clone()).start % self.extent.shard_bytes();
+        let start = bytes.start % self.extent.shard_bytes();
         let probes = (0..self.extent.holders.len()).filter_map(|position| {
             let holder =
                 self.holder(position).filter(|&holder| self.node.roster.has_lease(holder))?;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rangemap::RangeMap;
@@ -11,7 +11,7 @@ use saltpan_proto::{BLOCK_BYTES, Error, Opened, PAGE_BYTES, Piece, Result, Sourc
 
 use super::fresh::Fresh;
 use super::outgoing::Outgoing;
-use crate::shards::{Compressed, Compressor, Protection};
+use crate::shards::{Compressor, Encoded, Protection};
 
 /// Zeros over another fill value cost an entry of the map for each 2 GiB, so they have a bound.
 const MAX_MAPPED_ZEROS_BYTES: u64 = 1 << 47;
@@ -37,9 +37,6 @@ pub(super) struct Draft {
     written: Mutex<RangeMap<u64, Written>>,
     /// The extent that takes the next bytes. Locked for a whole write, so writes keep their order.
     filling: tokio::sync::Mutex<Option<Arc<Fresh>>>,
-    /// Whether that extent takes only plain bytes, which it compresses when it is sealed. A hint for
-    /// writes that wait for the lock.
-    is_filling_plain: AtomicBool,
 }
 
 impl Draft {
@@ -52,7 +49,6 @@ impl Draft {
             taken_bytes: AtomicU64::new(0),
             written: Mutex::default(),
             filling: tokio::sync::Mutex::default(),
-            is_filling_plain: false.into(),
         }
     }
 
@@ -67,7 +63,7 @@ impl Draft {
         &self,
         outgoing: &Arc<Outgoing>,
         runs: &[(u64, &[u8])],
-    ) -> Result<Option<(Written, Compressed)>> {
+    ) -> Result<Option<(Written, Encoded)>> {
         let node = &outgoing.node;
         let is_block = |bytes: &[u8]| bytes.len() as u64 == BLOCK_BYTES && !is_worth_a_hole(bytes);
         let (offset, bytes) = match runs {
@@ -78,19 +74,26 @@ impl Draft {
             }
         };
         // Blocks queue in their order, and are compressed side by side meanwhile if there is room.
-        let may_be_kept = !self.is_filling_plain.load(Ordering::Relaxed);
-        let room = may_be_kept.then(|| node.compressing.try_reserve(BLOCK_BYTES)).flatten();
+        let room = node.compressing.try_reserve(BLOCK_BYTES);
         let early = async { room.is_some().then(|| self.compressor.compress(bytes)) };
         let (mut filling, early) = futures::join!(self.filling.lock(), early);
         outgoing.check_open()?;
         if !filling.as_ref().is_some_and(|extent| extent.is_filling()) {
             self.open_next(&mut filling, outgoing, bytes).await?;
         }
-        if let Some(extent) = filling.as_ref().filter(|extent| extent.takes_block())
-            && let Some(block) = early.unwrap_or_else(|| self.compressor.compress(bytes))
-            && let Some(taken) = extent.append_block(&block)
-        {
-            return Ok(Some((self.note_taken(offset, extent.clone(), taken), block)));
+        if let Some(block) = early.unwrap_or_else(|| self.compressor.compress(bytes)) {
+            let append = |extent: &Arc<Fresh>| Some((extent.clone(), extent.append_block(&block)?));
+            let mut taken = filling.as_ref().and_then(append);
+            if taken.is_none()
+                && let Some(full) = filling.take_if(|extent| !extent.is_empty())
+            {
+                full.seal();
+                self.open_next(&mut filling, outgoing, bytes).await?;
+                taken = filling.as_ref().and_then(append);
+            }
+            if let Some((extent, taken)) = taken {
+                return Ok(Some((self.note_taken(offset, extent, taken), block)));
+            }
         }
         self.write_runs(&mut filling, outgoing, runs).await.map(|()| None)
     }
@@ -120,8 +123,6 @@ impl Draft {
                 (offset, bytes) = (offset + len, &bytes[len as usize..]);
             }
         }
-        let is_plain = |extent: &Arc<Fresh>| extent.is_filling() && !extent.takes_block();
-        self.is_filling_plain.store(filling.as_ref().is_some_and(is_plain), Ordering::Relaxed);
         Ok(())
     }
 
@@ -132,8 +133,7 @@ impl Draft {
         next: &[u8],
     ) -> Result<()> {
         *filling = None;
-        self.is_filling_plain.store(false, Ordering::Relaxed);
-        let (compressor, rest) = (self.compressor.afresh(), self.likely_rest(next));
+        let (compressor, rest) = (self.compressor.clone(), self.likely_rest(next));
         *filling = Some(Fresh::open(outgoing, self.protection, compressor, rest).await);
         outgoing.check_open()
     }

@@ -14,13 +14,12 @@ use saltpan_proto::share::{Limit, Payer};
 use saltpan_proto::{Error, ExtentId, Holder, Life, NodeId, Result, ShardKey};
 use tokio::time::sleep;
 
-use super::filling::Filling;
 use super::outgoing::Outgoing;
 use crate::budget::Reservation;
 use crate::shards::peer::Failure;
 use crate::shards::{
-    Compressed, Compressor, FetchError, Fetched, Location, Placed, Protection, Protector, ShardUse,
-    Stored, Urgency, check_room, fetch, fetch_whole, peer, planned_extent_bytes, prepare,
+    Compressor, Encoded, FetchError, Filling, Limits, Location, Placed, Protection, Protector,
+    ShardUse, Stored, Urgency, check_room, fetch, fetch_whole, finish, peer, planned_extent_bytes,
 };
 
 /// An extent that has not grown for this long gives its room up to writers who wait.
@@ -29,7 +28,6 @@ const IDLE_AFTER: Duration = Duration::from_millis(100);
 pub(super) struct Fresh {
     id: ExtentId,
     protection: Protection,
-    compressor: Compressor,
     outgoing: Arc<Outgoing>,
     stage: Mutex<Stage>,
     /// The commit and the background top-up take turns.
@@ -61,11 +59,13 @@ impl Fresh {
             Some(room) => room,
             None => node.outbox.reserve(outgoing.payer, bytes).await,
         };
-        let stage = Mutex::new(Stage::Filling(Filling::new(capacity), room));
+        let compress_from_bytes = node.config.compress_from_bytes();
+        let limits =
+            Limits { stored_bytes: capacity, plain_bytes: most_bytes, compress_from_bytes };
+        let stage = Mutex::new(Stage::Filling(Filling::new(limits, compressor), room));
         let fresh = Arc::new(Self {
             id: node.new_extent_id(),
             protection,
-            compressor,
             outgoing: outgoing.clone(),
             stage,
             mending: <_>::default(),
@@ -88,8 +88,8 @@ impl Fresh {
         Some(taken).filter(|taken| !taken.is_empty())
     }
 
-    /// Takes a whole block if it can keep it compressed, and says where that went.
-    pub fn append_block(self: &Arc<Self>, block: &Compressed) -> Option<Range<u64>> {
+    /// Takes a whole block that is compressed already, if it fits, and says where that went.
+    pub fn append_block(self: &Arc<Self>, block: &Encoded) -> Option<Range<u64>> {
         self.fill(|filling| filling.append_block(block))
     }
 
@@ -97,8 +97,9 @@ impl Fresh {
         matches!(*self.stage.lock(), Stage::Filling(..))
     }
 
-    pub fn takes_block(&self) -> bool {
-        matches!(&*self.stage.lock(), Stage::Filling(filling, _) if filling.takes_block())
+    /// Whether nothing has been written to it yet.
+    pub fn is_empty(&self) -> bool {
+        matches!(&*self.stage.lock(), Stage::Filling(filling, _) if filling.len() == 0)
     }
 
     fn fill<T>(self: &Arc<Self>, append: impl FnOnce(&mut Filling) -> Option<T>) -> Option<T> {
@@ -117,7 +118,9 @@ impl Fresh {
         let mut stage = self.stage.lock();
         let (stored, room) =
             match std::mem::replace(&mut *stage, Stage::Sealed(Stored::verbatim(Bytes::new()))) {
-                Stage::Filling(filling, room) if filling.len() > 0 => (filling.finish(), room),
+                Stage::Filling(filling, room) if filling.len() > 0 => {
+                    (finish(&self.outgoing.node, self.id, filling), room)
+                }
                 Stage::Filling(..) => return,
                 later => return *stage = later,
             };
@@ -127,8 +130,6 @@ impl Fresh {
         drop(stage);
         let this = self.clone();
         self.outgoing.node.host.spawn(async move {
-            let stored = prepare(&this.outgoing.node, stored, &this.compressor).await;
-            *this.stage.lock() = Stage::Sealed(stored.clone());
             let placed = this.place(Placed::nowhere(this.id, &stored), stored.bytes).await;
             *this.stage.lock() = match placed {
                 Ok(placed) => Stage::Placed(placed.clone(), Location::new(placed.extent)),
@@ -189,7 +190,7 @@ impl Fresh {
         let node = &self.outgoing.node;
         placed.reconfirm(node, doubt).await;
         if !placed.is_full() {
-            let room_bytes = self.protection.bytes_in_flight(placed.extent.len);
+            let room_bytes = self.protection.bytes_in_flight(placed.extent.stored_len());
             let _room = node.outbox.reserve(self.outgoing.payer, room_bytes).await;
             let bytes = fetch_whole(node, &location).await.map_err(|_| {
                 Error::Refused(
@@ -205,7 +206,7 @@ impl Fresh {
     }
 
     /// Reads some of it back, from wherever it is by now.
-    pub async fn read(&self, bytes: Range<u64>, urgency: Urgency) -> Result<Fetched, FetchError> {
+    pub async fn read(&self, bytes: Range<u64>, urgency: Urgency) -> Result<Encoded, FetchError> {
         let location = match &*self.stage.lock() {
             Stage::Filling(filling, _) => return Ok(filling.read(bytes)),
             Stage::Sealed(stored) => return Ok(stored.read(bytes)),

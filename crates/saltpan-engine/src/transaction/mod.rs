@@ -4,7 +4,6 @@ mod begin;
 mod begin_queue;
 mod commit;
 mod draft;
-mod filling;
 mod fresh;
 mod locate;
 mod map;
@@ -32,7 +31,7 @@ use self::outgoing::Outgoing;
 pub use self::plan::{Outline, Plan};
 use crate::membership::{Job, Pinned};
 use crate::node::Node;
-use crate::shards::{Compressed, Urgency};
+use crate::shards::{Encoded, Urgency};
 
 /// An open or ended transaction. It stays readable until it is dropped; dropping an open one
 /// aborts it.
@@ -55,7 +54,7 @@ pub struct WrittenBlock {
     /// The [key](Plan::key) of these very bytes, whatever is written there later.
     pub key: u128,
     /// The bytes.
-    pub compressed: Compressed,
+    pub compressed: Encoded,
 }
 
 /// What a transaction keeps for one of its ranges.
@@ -141,7 +140,7 @@ impl Transaction {
     }
 
     /// Compresses up to a block of a range's bytes. `None` if they do not shrink.
-    pub fn compress(&self, range: usize, bytes: &[u8]) -> Option<Compressed> {
+    pub fn compress(&self, range: usize, bytes: &[u8]) -> Option<Encoded> {
         self.ranges.get(range)?.draft.compressor.compress(bytes)
     }
 

@@ -135,7 +135,7 @@ impl Plan {
         let Origin::Committed(location) = &part.origin else { return None };
         let extent = location.extent();
         let offset = self.extent_offset(part, part.packed.start);
-        let position = extent.stored(offset..offset).start / extent.shard_bytes();
+        let position = offset * extent.stored_len() / extent.len / extent.shard_bytes();
         extent.holders[position as usize].map(|holder| holder.node)
     }
 

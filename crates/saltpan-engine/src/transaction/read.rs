@@ -10,7 +10,7 @@ use saltpan_proto::{BLOCK_BYTES, Error, Result};
 
 use super::plan::{Origin, Part, Plan};
 use crate::node::Node;
-use crate::shards::{FetchError, Fetched, Urgency, fetch};
+use crate::shards::{Encoded, FetchError, Urgency, fetch};
 
 /// Runs that lie closer than this are cheaper to fetch together, gap and all.
 const BRIDGED_GAP_BYTES: u64 = 32 << 10;
@@ -97,13 +97,13 @@ async fn fetch_window<'a>(
     node: &Arc<Node>,
     window: &'a Window<'a>,
     urgency: Urgency,
-) -> (&'a Window<'a>, Result<Fetched, FetchError>) {
+) -> (&'a Window<'a>, Result<Encoded, FetchError>) {
     let fetched = match &window.part.origin {
         Origin::Committed(location) => fetch(node, location, window.bytes.clone(), urgency).await,
         Origin::Own(fresh) => fresh.read(window.bytes.clone(), urgency).await,
     };
     if Bug::ZerosForLost.is_planted() && matches!(fetched, Err(FetchError::Lost(_))) {
-        return (window, Ok(Fetched::verbatim(vec![0; window.bytes.clone().count()].into())));
+        return (window, Ok(Encoded::verbatim(vec![0; window.bytes.clone().count()].into())));
     }
     (window, fetched)
 }
@@ -112,13 +112,13 @@ async fn fetch_window<'a>(
 fn scatter(
     plan: &Plan,
     window: &Window,
-    fetched: Fetched,
+    fetched: Encoded,
     mut out: &mut [u8],
 ) -> Result<(), FetchError> {
     if !window.part.strided {
-        return fetched.copy_to(out);
+        return fetched.decode(0, out).ok_or_else(FetchError::undecodable);
     }
-    let fetched = fetched.into_bytes()?;
+    let fetched = fetched.into_bytes().ok_or_else(FetchError::undecodable)?;
     for run in plan.range.selection.runs_of(window.packed.clone()) {
         let start =
             (run.start.wrapping_add_signed(window.part.shift) - window.bytes.start) as usize;

@@ -16,8 +16,8 @@ use saltpan_runtime::Buffer;
 use crate::membership::Job;
 use crate::node::Node;
 use crate::shards::{
-    Compressor, Fetched, Location, Placed, Protection, Protector, Stored, Urgency, fetch, lives_of,
-    prepare,
+    Compressor, FetchError, Filling, Limits, Location, Placed, Protection, Protector, Urgency,
+    fetch, finish, lives_of,
 };
 
 const FETCHED_AT_ONCE: usize = 16;
@@ -45,8 +45,16 @@ pub(super) async fn compact(
     let payer = Payer::Operator;
     let _room = node.outbox.reserve(payer, protection.bytes_in_flight(len)).await;
     let (job, id) = (Job::start_chore(node).await?, node.new_extent_id());
-    let plain = Stored::verbatim(pack(node, &runs, len).await?.freeze());
-    let stored = prepare(node, plain, &Compressor::new(Grain::default())).await;
+    let compress_from_bytes = node.config.compress_from_bytes();
+    let limits = Limits { stored_bytes: len, plain_bytes: len, compress_from_bytes };
+    let mut filling = Filling::new(limits, Compressor::new(Grain::default()));
+    for block in pack(node, &runs, len).await?.chunks(BLOCK_BYTES as usize) {
+        if filling.append(block).count() < block.len() {
+            return Err(Error::Unavailable("the window does not fit one extent".into()));
+        }
+        tokio::task::yield_now().await;
+    }
+    let stored = finish(node, id, filling);
     let protector =
         Protector { node, job: job.id(), payer, protection, near: node.config.node, shun: &[] };
     let placed = [protector.protect(Placed::nowhere(id, &stored), &stored.bytes).await?];
@@ -149,7 +157,8 @@ async fn pack(node: &Arc<Node>, runs: &[Run], len: u64) -> Result<Buffer> {
     let mut packed = Buffer::new(len as usize);
     packed.fill(0);
     while let Some((fetched, batch)) = fetches.next().await {
-        let fetched = fetched.and_then(Fetched::into_bytes);
+        let fetched =
+            fetched.and_then(|span| span.into_bytes().ok_or_else(FetchError::undecodable));
         let span = fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
         for &(from, len, to) in &batch.runs {
             packed[to..][..len as usize].copy_from_slice(&span[from as usize..][..len as usize]);

@@ -19,7 +19,7 @@ pub(super) async fn reprotect(
 ) -> Result<()> {
     let (protection, len) = (Protection::of(scratch), extent.len);
     let payer = Payer::Repair;
-    let _room = node.outbox.reserve(payer, protection.bytes_in_flight(len)).await;
+    let _room = node.outbox.reserve(payer, protection.bytes_in_flight(extent.stored_len())).await;
     let job = Job::start_chore(node).await?;
     let bytes = fetch_whole(node, &Location::new(extent.clone())).await;
     let bytes = bytes.map_err(|error| Error::Unavailable(format!("{error:?}")))?;

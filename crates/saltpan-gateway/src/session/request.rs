@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use saltpan_engine::{Compressed, Plan, Urgency, WrittenBlock};
+use saltpan_engine::{Encoded, Plan, Urgency, WrittenBlock};
 use saltpan_memory::{Claim, Direction, Key, Owner, Place, Purpose};
 use saltpan_proto::Result;
 use saltpan_runtime::Buffer;
@@ -174,7 +174,7 @@ impl Request {
         }
     }
 
-    async fn compressed(&self, written: Option<WrittenBlock>) -> Option<Compressed> {
+    async fn compressed(&self, written: Option<WrittenBlock>) -> Option<Encoded> {
         let (compressor, len) = (&self.range().compressor, self.plan.len() as usize);
         // A later store may have replaced it.
         if let Some(written) = written.filter(|written| written.key == self.plan.key()) {

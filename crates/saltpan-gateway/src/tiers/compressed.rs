@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use saltpan_engine::{Compressed, Transaction};
+use saltpan_engine::{Encoded, Transaction};
 use saltpan_memory::{Claim, Key, Owner, Purpose};
 use saltpan_runtime::{Buffer, Counter, Metrics};
 
@@ -28,13 +28,13 @@ impl Compressor {
         *self.shrinks.lock()
     }
 
-    pub fn compress(&self, txn: &Transaction, plain: &[u8]) -> Option<Compressed> {
+    pub fn compress(&self, txn: &Transaction, plain: &[u8]) -> Option<Encoded> {
         self.judge(txn.compress(self.range, plain), plain.len())
     }
 
     /// A block of `len` bytes is worth keeping compressed if that saves a quarter.
-    pub fn judge(&self, block: Option<Compressed>, len: usize) -> Option<Compressed> {
-        let block = block.filter(|block| block.frames().len() <= len / 4 * 3);
+    pub fn judge(&self, block: Option<Encoded>, len: usize) -> Option<Encoded> {
+        let block = block.filter(|block| block.flat_len() <= len / 4 * 3);
         *self.shrinks.lock() = Some(block.is_some());
         block
     }
@@ -62,7 +62,7 @@ impl CompressedCopies {
         let lease = self.find(content, purpose)?;
         let mut packed = Buffer::new(lease.bytes.end as usize);
         lease.frame()?.read(0, &mut packed).ok()?;
-        Compressed::expand(&packed, out)?;
+        Encoded::from_flat(packed.freeze())?.decode(0, out)?;
         self.expanded_bytes.add(out.len() as u64);
         Some(lease)
     }
@@ -73,15 +73,16 @@ impl CompressedCopies {
     }
 
     /// Keeps a copy, if there is room for it.
-    pub async fn keep(&self, content: u128, block: &Compressed, purpose: Purpose) -> Option<()> {
-        let packed = block.frames();
+    pub async fn keep(&self, content: u128, block: &Encoded, purpose: Purpose) -> Option<()> {
+        let mut packed = Buffer::new(block.flat_len());
+        block.write_flat(&mut packed);
         let (key, len) = (key(content), packed.len() as u64);
         let wanted =
             Wanted { arena: &self.arena, key, len, shape: Shape::Sparse, place: None, purpose };
         // Another's copy of the same bytes may have come first, and be of another length.
         let lease =
             self.blocks.reserve(&wanted, Claim::Copy).filter(|copy| copy.bytes.end == len)?;
-        lease.fill_with(packed).await.ok()
+        lease.fill_with(&packed).await.ok()
     }
 }
 

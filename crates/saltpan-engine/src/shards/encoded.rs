@@ -1,0 +1,196 @@
+//! Bytes in the form in which they are stored, sent and cached: frames that each decode alone. Pure.
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes};
+use saltpan_codec::{Decoder, FRAME_BYTES};
+use saltpan_runtime::Buffer;
+
+/// In the flat form, each run is described by four 32-bit numbers.
+const RUN_HEADER_BYTES: usize = 16;
+const COUNT_BYTES: usize = 4;
+
+/// Some bytes, still encoded. Clones share the memory.
+#[derive(Clone, Default)]
+pub struct Encoded {
+    len: usize,
+    runs: Vec<Run>,
+}
+
+/// `len` bytes, `skip` bytes into a frame of `frame_len`.
+#[derive(Clone)]
+struct Run {
+    skip: u32,
+    len: u32,
+    frame_len: u32,
+    /// Empty for zeros, as long as the frame if it is verbatim, and otherwise compressed.
+    stored: Bytes,
+}
+
+impl Encoded {
+    /// Bytes that are not compressed.
+    pub fn verbatim(bytes: Bytes) -> Self {
+        let mut encoded = Self::default();
+        encoded.push_verbatim(bytes);
+        encoded
+    }
+
+    /// How many bytes it stands for.
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Whether it stands for no bytes.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// How many bytes it takes.
+    pub fn stored_len(&self) -> usize {
+        self.runs.iter().map(|run| run.stored.len()).sum()
+    }
+
+    /// Fills `out` with its bytes from `start` on, and decodes only the frames that hold those.
+    /// `None` if it has too few, or is damaged.
+    pub fn decode(&self, start: usize, mut out: &mut [u8]) -> Option<()> {
+        let (mut decoder, mut skip) = (Decoder::default(), start);
+        for run in &self.runs {
+            let Some(rest) = (run.len as usize).checked_sub(skip).filter(|&rest| rest > 0) else {
+                skip -= run.len as usize;
+                continue;
+            };
+            if out.is_empty() {
+                break;
+            }
+            let part = out.split_off_mut(..rest.min(out.len()))?;
+            run.decode(&mut decoder, std::mem::take(&mut skip), part)?;
+        }
+        out.is_empty().then_some(())
+    }
+
+    /// All its bytes, with no copy if they are verbatim and in one piece.
+    pub(crate) fn into_bytes(self) -> Option<Bytes> {
+        if let [run] = &self.runs[..]
+            && run.is_verbatim()
+        {
+            return Some(run.stored.slice(run.skip as usize..(run.skip + run.len) as usize));
+        }
+        let mut plain = Buffer::new(self.len);
+        self.decode(0, &mut plain)?;
+        Some(plain.freeze())
+    }
+
+    pub(crate) fn push_verbatim(&mut self, bytes: Bytes) {
+        self.push_frame(0..bytes.len(), bytes.len(), bytes);
+    }
+
+    /// Appends the `wanted` part of a frame of `frame_len` bytes.
+    pub(crate) fn push_frame(&mut self, wanted: Range<usize>, frame_len: usize, stored: Bytes) {
+        self.len += wanted.len();
+        let (skip, len) = (wanted.start as u32, wanted.len() as u32);
+        self.runs.push(Run { skip, len, frame_len: frame_len as u32, stored });
+    }
+
+    /// What is stored for each frame.
+    pub(crate) fn frames(&self) -> impl Iterator<Item = &[u8]> {
+        self.runs.iter().map(|run| &run.stored[..])
+    }
+
+    /// The size of its flat form: one string of bytes that describes itself.
+    pub fn flat_len(&self) -> usize {
+        COUNT_BYTES + self.runs.len() * RUN_HEADER_BYTES + self.stored_len()
+    }
+
+    /// Fills `out`, which is [`Self::flat_len`] long.
+    pub fn write_flat(&self, mut out: &mut [u8]) {
+        out.put_u32_le(self.runs.len() as u32);
+        for Run { skip, len, frame_len, stored } in &self.runs {
+            for number in [*skip, *len, *frame_len, stored.len() as u32] {
+                out.put_u32_le(number);
+            }
+        }
+        self.frames().for_each(|stored| out.put_slice(stored));
+    }
+
+    /// Reads the flat form in place. `None` if that is not what it is.
+    pub fn from_flat(mut flat: Bytes) -> Option<Self> {
+        let header_bytes = flat.try_get_u32_le().ok()? as usize * RUN_HEADER_BYTES;
+        let mut headers = (header_bytes <= flat.len()).then(|| flat.split_to(header_bytes))?;
+        let mut encoded = Self::default();
+        while headers.has_remaining() {
+            let [skip, len, frame_len, stored_len] =
+                [(); 4].map(|()| headers.get_u32_le() as usize);
+            let is_compressed = (1..frame_len).contains(&stored_len);
+            if skip + len > frame_len
+                || stored_len > frame_len.min(flat.len())
+                || (is_compressed && frame_len > FRAME_BYTES)
+            {
+                return None;
+            }
+            encoded.push_frame(skip..skip + len, frame_len, flat.split_to(stored_len));
+        }
+        Some(encoded)
+    }
+}
+
+impl Run {
+    fn is_verbatim(&self) -> bool {
+        self.stored.len() == self.frame_len as usize
+    }
+
+    fn decode(&self, decoder: &mut Decoder, start: usize, out: &mut [u8]) -> Option<()> {
+        let start = self.skip as usize + start;
+        if self.stored.is_empty() {
+            out.fill(0);
+        } else if self.is_verbatim() {
+            out.copy_from_slice(&self.stored[start..][..out.len()]);
+        } else if out.len() == self.frame_len as usize {
+            decoder.decode(&mut &self.stored[..], out)?;
+        } else {
+            let mut frame = Buffer::new(self.frame_len as usize);
+            decoder.decode(&mut &self.stored[..], &mut frame)?;
+            out.copy_from_slice(&frame[start..][..out.len()]);
+        }
+        Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::shards::samples::{compressor, field};
+
+    fn flat(encoded: &Encoded) -> Vec<u8> {
+        let mut flat = vec![0; encoded.flat_len()];
+        encoded.write_flat(&mut flat);
+        flat
+    }
+
+    proptest! {
+        #[test]
+        fn any_part_of_the_flat_form_reads_back(
+            len in FRAME_BYTES..4 * FRAME_BYTES,
+            (from, to) in any::<(usize, usize)>(),
+        ) {
+            let plain = field(len, 9);
+            let encoded = compressor().compress(&plain).unwrap();
+            let encoded = Encoded::from_flat(flat(&encoded).into()).unwrap();
+            let from = from % len;
+            let mut out = vec![0; to % (len - from + 1)];
+            prop_assert!(encoded.decode(from, &mut out).is_some());
+            prop_assert!(out == plain[from..][..out.len()]);
+            prop_assert!(encoded.decode(from, &mut vec![0; len - from + 1]).is_none());
+        }
+
+        #[test]
+        fn a_damaged_flat_form_never_panics(flips in any::<[(u8, u8); 2]>()) {
+            let mut flat = flat(&compressor().compress(&field(2 * FRAME_BYTES, 9)).unwrap());
+            flips.iter().for_each(|&(at, bits)| flat[usize::from(at) % 40] ^= bits);
+            if let Some(encoded) = Encoded::from_flat(flat.into()) {
+                encoded.decode(0, &mut vec![0; 2 * FRAME_BYTES]);
+            }
+        }
+    }
+}
