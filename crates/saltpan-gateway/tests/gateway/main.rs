@@ -3,6 +3,7 @@
 
 mod budget;
 mod caching;
+mod model;
 mod pool;
 mod program;
 mod sessions;
