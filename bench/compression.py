@@ -2,7 +2,7 @@
 
 Usage: python -m bench.compression. Needs Debian's ferret-datasets, cargo and a C compiler.
 
-As in an extent, each of the first 96 frames of 64 KiB counts as much as the worst. The last
+Each codec compresses the first 96 frames of 64 KiB one by one, as in an extent. The last
 column is the pool's own codec, with its rates of encoding and decoding on one core.
 """
 
@@ -91,8 +91,8 @@ def main() -> None:
         for name, field in [*real_fields(), *campaign_fields(Path(work))]:
             count = min(field.size // FRAME_WORDS, FRAMES_PER_EXTENT)
             frames = field.ravel()[: count * FRAME_WORDS].reshape(count, FRAME_WORDS)
-            slots = [max(codec(f, field.shape[-1]) for f in frames) for codec in CODECS.values()]
-            ratios = (f"{max(4 * FRAME_WORDS / slot, 1):12.2f}" for slot in slots)
+            sizes = [sum(codec(f, field.shape[-1]) for f in frames) for codec in CODECS.values()]
+            ratios = (f"{max(frames.nbytes / size, 1):12.2f}" for size in sizes)
             print(f"{name:32}", *ratios, "", own_codec(field, Path(work)))
 
 

@@ -26,6 +26,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [disk-faults](disk-faults.md) | What happens when files vanish, or reads fail for a while? |
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
 | [compression](compression.md) | How are numeric fields made smaller, cheaply and without loss? |
+| [frame-index](frame-index.md) | How is a frame found, without padding and without the directory? |
 | [placement](placement.md) | Where do shards go, so that storms spread and few triple losses matter? |
 | [storm](storm.md) | What happens when 1,000 writers end at once? |
 | [hot-reads](hot-reads.md) | How do all nodes read one fresh range? |

@@ -290,3 +290,13 @@ def test_parallel_imports_leave_each_others_staging_alone(stand_ins, pool):
     with ThreadPoolExecutor(12) as threads:
         list(threads.map(lambda n: write_dataset(dataset, f"d{n}", pool=pool), range(36)))
     assert len(pool.list()) == 36
+
+
+def test_an_uneven_real_field_is_stored_at_the_size_of_its_frames(pool, stand_ins):
+    with netCDF4.Dataset(LEVITUS) as file:
+        file.set_auto_mask(False)
+        field = np.asarray(file["TEMP"][:], "f4")
+    before = stand_ins.total("extents_stored_bytes")
+    pool.create("temp", field.shape, "f4")[:] = field
+    assert field.nbytes / (stand_ins.total("extents_stored_bytes") - before) >= 2.2
+    assert stand_ins.connect(1).open("temp")[:].tobytes() == field.tobytes()
