@@ -1,5 +1,6 @@
 //! Random writes and reads of every shape, on nodes whose caches are far too small, against a plain
 //! copy of the array. Whichever cache or tier answers, the bytes must be those of the reader's version.
+#![allow(clippy::unwrap_used, reason = "helpers of tests")]
 
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
