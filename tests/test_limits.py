@@ -117,3 +117,46 @@ def test_repair_has_room_when_writers_have_none(start_pool):
     stand_ins.kill(1, wipe=True)
     stand_ins.up()
     assert (pool.open("saved")[:] == noise(0, 8 * MIB)).all()
+
+
+FILL_DIRECTORY = {
+    "attributes": 'pool.create(f"hog/{turn}", 1, "u1", attrs={"text": "x" * 1_000_000})',
+    "snapshots": 'pool.create_snapshot(f"hog-{turn}", "large")',
+    "scattered writes": "combs[turn, :, 0] = 1",
+}
+
+
+@pytest.mark.parametrize("what", FILL_DIRECTORY)
+def test_a_user_who_fills_the_directory_stops_nobody_else(start_pool, second_user, what):
+    stand_ins = start_pool(3)
+    code = f"""
+        pool.create("large", 1, "u1", attrs={{"text": "x" * 1_000_000}})
+        combs = pool.create("combs", (1000, 5000, 2), "u1")
+        try:
+            for turn in range(1000):
+                {FILL_DIRECTORY[what]}
+        except saltpan.NoSpace as error:
+            print(error)
+    """
+    with neighbour_commits(stand_ins):
+        assert "directory" in stand_ins.run(1, code, uid=second_user)
+        assert_named(stand_ins, "directory's memory")
+        stand_ins.run(1, 'pool.create("more", (5000, 2), "u1")[:, 0] = 1', uid=NEIGHBOUR)
+    for name in stand_ins.connect().list_snapshots():
+        stand_ins.command("snapshot", "rm", name)
+    stand_ins.command("rm", *stand_ins.connect().list())
+    assert_healthy_again(stand_ins)
+
+
+def test_listings_of_more_than_a_frame_work(start_pool):
+    stand_ins = start_pool(3, memory="1GiB")
+    pool, names = stand_ins.connect(), [f"set/{number:02}" for number in range(17)]
+    for name in names:
+        pool.create(name, 1, "u1", attrs={"text": name * 170_000})
+        pool.create_snapshot(name, name)
+    assert pool.list() == pool.list_snapshots() == names
+    assert len(stand_ins.command("ls").stdout.splitlines()) == 18
+    assert len(stand_ins.command("snapshot", "ls").stdout.splitlines()) == 18
+    for snapshot in (pool.snapshot("set"), pool.create_snapshot("all", "set")):
+        assert [snapshot[name].attrs["text"] for name in names] == [n * 170_000 for n in names]
+    assert stand_ins.status()["health"] == "healthy"

@@ -122,7 +122,8 @@ class Pool:
 
     def list(self, prefix: str = "") -> builtins.list[str]:
         """The sorted names of the array `prefix` and of the arrays under it; by default, of all."""
-        return [info.name for info in self._arrays(prefix)]
+        names = self._connection().names(prefix.rstrip("/"))
+        return [name for name in names if _is_listed(name, prefix)]
 
     def delete(self, name: str) -> None:
         """Delete an array. Open views and snapshots of it stay readable."""
@@ -200,14 +201,12 @@ class Pool:
 
     def open_snapshot(self, name: str) -> Snapshot:
         """The snapshot of this name."""
-        for info in self._connection().snapshots():
-            if info.name == name:
-                return Snapshot(self, name, Pin(info.version), info.arrays)
-        raise NotFound(f"there is no snapshot {name!r}; see pool.list_snapshots()")
+        version, arrays = self._connection().open_snapshot(_checked_name(name))
+        return Snapshot(self, name, Pin(version), arrays)
 
     def list_snapshots(self) -> builtins.list[str]:
         """The names of all snapshots."""
-        return [info.name for info in self._connection().snapshots()]
+        return self._connection().snapshot_names()
 
     def delete_snapshot(self, name: str) -> None:
         """Let a snapshot's version go."""
@@ -244,7 +243,11 @@ class Pool:
 
     def _arrays(self, prefix: str) -> builtins.list[_native.ArrayInfo]:
         listed = self._connection().list(prefix.rstrip("/"))
-        return [info for info in listed if prefix or not info.name.startswith(STAGING_PREFIX + "/")]
+        return [info for info in listed if _is_listed(info.name, prefix)]
+
+
+def _is_listed(name: str, prefix: str) -> bool:
+    return bool(prefix) or not name.startswith(STAGING_PREFIX + "/")
 
 
 def _attach(id: str, dir: str | None) -> Pool:

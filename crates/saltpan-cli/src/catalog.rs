@@ -166,7 +166,7 @@ fn list_snapshots(pool: &Pool) -> Result<()> {
             snapshot.name,
             user_name(snapshot.owner),
             snapshot.version.to_string(),
-            snapshot.arrays.len().to_string(),
+            snapshot.arrays.to_string(),
         ]
     });
     print(&["NAME", "OWNER", ">VERSION", ">ARRAYS"], rows.collect())
@@ -174,14 +174,16 @@ fn list_snapshots(pool: &Pool) -> Result<()> {
 
 fn list_quotas(pool: &Pool) -> Result<()> {
     let users = pool.status()?.directory.map_err(|why| anyhow!(why))?.users;
-    let rows = users.into_iter().map(|(uid, (stored, quota))| {
+    let rows = users.into_iter().map(|(uid, user)| {
         vec![
             user_name(uid),
-            Size(stored).to_string(),
-            quota.map_or("none".into(), |bytes| Size(bytes).to_string()),
+            Size(user.stored_bytes).to_string(),
+            user.quota_bytes.map_or("none".into(), |bytes| Size(bytes).to_string()),
+            Size(user.old_version_bytes).to_string(),
+            Size(user.directory_bytes).to_string(),
         ]
     });
-    print(&["USER", ">STORED", ">QUOTA"], rows.collect())
+    print(&["USER", ">STORED", ">QUOTA", ">OLD VERSIONS", ">DIRECTORY"], rows.collect())
 }
 
 fn print(headings: &[&str], rows: Vec<Vec<String>>) -> Result<()> {

@@ -24,6 +24,7 @@ mod descriptor;
 mod fork;
 mod interrupt;
 mod link;
+mod listing;
 mod locate;
 mod mapping;
 mod memory;
@@ -45,8 +46,8 @@ pub use saltpan_proto::local::Hints;
 pub use saltpan_proto::status::{self, Counters, PoolStatus};
 pub use saltpan_proto::{
     Access, ArrayId, ArrayInfo, ArraySpec, Axis, BLOCK_BYTES, CatalogChange, Committed, Declared,
-    Error, Index, Intent, NodeId, Opened, Outcome, PoolId, Result, Selection, SnapshotInfo, TxnId,
-    Version,
+    Error, Index, Intent, NodeId, Opened, Outcome, PoolId, Result, Selection, SnapshotSummary,
+    TxnId, Version,
 };
 pub use transaction::Transaction;
 pub use trap::fault_mechanism;

@@ -13,8 +13,7 @@ use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
 use crate::{
     ArrayId, ArrayInfo, ArraySpec, CatalogChange, Counters, Declared, Error, Hints, Index, NodeId,
-    Outcome, PoolId, PoolStatus, Result, SnapshotInfo, Transaction, TxnId, Version, View, locate,
-    lock, wire,
+    Outcome, PoolId, PoolStatus, Result, Transaction, TxnId, Version, View, locate, lock, wire,
 };
 
 /// A running node answers well within this, if only to say that it has no quorum.
@@ -127,11 +126,6 @@ impl Pool {
         ask!(self, Call::Array { name: name.into() }, Reply::Array(array) => array)
     }
 
-    /// The arrays under a prefix; all of them for `""`.
-    pub fn list(&self, prefix: &str) -> Result<Vec<ArrayInfo>> {
-        ask!(self, Call::Arrays { prefix: prefix.into() }, Reply::Arrays(arrays) => arrays)
-    }
-
     /// Changes the catalog. If the answer is lost, the error is [`Error::OutcomeUnknown`].
     pub fn change(&self, change: CatalogChange) -> Result<()> {
         self.change_with_id(change).map(drop)
@@ -147,11 +141,6 @@ impl Pool {
         };
         let (_, answer) = link.ask(Call::Catalog { ticket, change });
         link.verdict(&answer, patience).ok_or(Error::OutcomeUnknown(ticket))?.map(|_| ticket)
-    }
-
-    /// The named snapshots.
-    pub fn snapshots(&self) -> Result<Vec<SnapshotInfo>> {
-        ask!(self, Call::Snapshots, Reply::Snapshots(snapshots) => snapshots)
     }
 
     /// The final word on a transaction. One that is still undecided is refused by asking, so only
@@ -236,7 +225,7 @@ impl Pool {
         )
     }
 
-    fn call(&self, call: Call) -> Result<Reply> {
+    pub(crate) fn call(&self, call: Call) -> Result<Reply> {
         self.session()?.link.call(call, Patience::interruptible(Some(ANSWER_LIMIT)))
     }
 

@@ -134,7 +134,7 @@ impl Bench {
     }
 
     fn collect(&mut self, pin: Version) {
-        let pins = vec![Pin { array: FIELD, version: pin }];
+        let pins = vec![Pin { array: FIELD, version: pin, uid: 1 }];
         self.apply(Command::Upkeep(Upkeep::Collect { horizon: self.directory.version(), pins }));
     }
 

@@ -26,6 +26,7 @@ impl Directory {
             }
             let (array, epoch) = self.at(declared.array, version)?;
             array.check_access(&query.user, &declared.intent)?;
+            self.check_may_pin(&query.user, array, epoch)?;
             let opened = open(array, epoch, &declared.intent)?;
             let reads = declared.intent.reads() && !opened.selection.is_empty();
             if reads {

@@ -1,24 +1,30 @@
 //! Names, permissions, named snapshots and quotas.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use saltpan_proto::{
     Access, ArrayId, ArraySpec, CatalogChange, Error, Piece, Result, SnapshotInfo, Source, User,
-    check_name,
+    Version, check_name,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::Directory;
 use crate::arrays::{Array, Edit};
-use crate::footprint::{weight_of_array, weight_of_snapshot, weight_of_text};
+use crate::footprint::{
+    weight_of_array, weight_of_snapshot, weight_of_snapshot_of, weight_of_text,
+};
+use crate::usage::{Account, Cost};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Catalog {
     pub names: BTreeMap<String, ArrayId>,
     pub snapshots: BTreeMap<String, SnapshotInfo>,
-    /// What the named arrays and the snapshots add to the directory's footprint.
-    #[serde(skip)]
-    pub footprint_bytes: u64,
+    /// What the snapshots add to the directory's footprint.
+    pub snapshot_bytes: u64,
+    pub last_rename: Version,
+    /// The users who have created arrays as operators. Only `status` needs to know.
+    pub operators: BTreeSet<u32>,
 }
 
 impl Directory {
@@ -31,11 +37,18 @@ impl Directory {
 
     /// The array `prefix` and those under it, by name.
     pub(crate) fn under(&self, prefix: &str) -> impl Iterator<Item = &Array> {
+        self.under_after(prefix, "")
+    }
+
+    /// Those of them whose names come after `after`.
+    pub(crate) fn under_after(&self, prefix: &str, after: &str) -> impl Iterator<Item = &Array> {
         let prefix = prefix.trim_end_matches('/');
         let folder = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
-        let inside = self.catalog.names.range(folder.clone()..);
+        let rest = (Bound::Excluded(after.max(&folder)), Bound::Unbounded);
+        let inside = self.catalog.names.range::<str, _>(rest);
         let inside = inside.take_while(move |(name, _)| name.starts_with(&folder));
-        let ids = self.catalog.names.get(prefix).into_iter().chain(inside.map(|(_, id)| id));
+        let itself = self.catalog.names.get(prefix).filter(|_| prefix > after);
+        let ids = itself.into_iter().chain(inside.map(|(_, id)| id));
         ids.filter_map(|&id| self.arrays.get(id))
     }
 
@@ -98,7 +111,10 @@ impl Directory {
         if self.arrays.get(id).is_some() {
             return Err(Error::Unavailable(format!("array id {id} is in use; try again")));
         }
-        self.reweigh_catalog(0, weight_of_array(&spec, &spec.attrs))?;
+        self.check_catalog_room(user, user.uid, 0, weight_of_array(&spec, &spec.attrs))?;
+        if user.operator {
+            self.catalog.operators.insert(user.uid);
+        }
         let group = user.gids.first().copied().unwrap_or(user.uid);
         self.catalog.names.insert(spec.name.clone(), id);
         self.arrays.insert(Array::new(
@@ -113,7 +129,6 @@ impl Directory {
     fn delete(&mut self, user: &User, name: &str) -> Result<()> {
         let array = self.owned(user, name)?;
         let (id, version) = (array.id, self.version);
-        self.reweigh_catalog(weight_of_array(&array.spec, &array.attrs), 0)?;
         self.catalog.names.remove(name);
         let mut edit = Edit { array: id, version, extents: &mut self.extents };
         self.arrays.update(id, |array| {
@@ -140,10 +155,13 @@ impl Directory {
         if sources.len() != names.len() {
             return Err(Error::BadValue("an array is renamed twice; name each once".into()));
         }
-        self.reweigh_catalog(
+        self.check_catalog_room(
+            user,
+            user.uid,
             sources.iter().map(|from| weight_of_text(from)).sum(),
             targets.keys().map(|to| weight_of_text(to)).sum(),
         )?;
+        self.catalog.last_rename = self.version;
         for from in sources {
             self.catalog.names.remove(from);
         }
@@ -169,7 +187,8 @@ impl Directory {
         let spec = ArraySpec { attrs, ..array.spec.clone() };
         spec.check()?;
         let id = array.id;
-        self.reweigh_catalog(weight_of_text(&array.attrs), weight_of_text(&spec.attrs))?;
+        let (old_bytes, new_bytes) = (weight_of_text(&array.attrs), weight_of_text(&spec.attrs));
+        self.check_catalog_room(user, array.access.owner, old_bytes, new_bytes)?;
         self.arrays.update(id, |array| array.attrs = spec.attrs);
         Ok(())
     }
@@ -181,8 +200,11 @@ impl Directory {
                 "snapshot {name:?} already exists; delete it or choose another name"
             )));
         }
-        let readable = self.under(prefix).filter(|array| array.access.may_read(user));
-        let arrays: Vec<_> = readable.map(Array::info).collect();
+        let readable = || self.under(prefix).filter(|array| array.access.may_read(user));
+        let weight = weight_of_snapshot_of(&name, readable().map(|it| (&it.spec, &*it.attrs)));
+        self.check_catalog_room(user, user.uid, 0, weight)?;
+        self.check_flash(user, user.uid, 0)?;
+        let arrays: Vec<_> = readable().map(Array::info).collect();
         if arrays.is_empty() {
             return Err(Error::NotFound(format!(
                 "there is no readable array under {prefix:.80}; `saltpan ls` lists the arrays"
@@ -190,9 +212,9 @@ impl Directory {
         }
         let version = self.version;
         let snapshot = SnapshotInfo { name: name.clone(), owner: user.uid, version, arrays };
-        self.reweigh_catalog(0, weight_of_snapshot(&snapshot))?;
+        self.recharge_snapshot(user.uid, 0, weight);
         for info in &snapshot.arrays {
-            self.arrays.update(info.id, |array| _ = array.snapshots.insert(version));
+            self.arrays.update(info.id, |array| _ = array.snapshots.insert(version, user.uid));
         }
         self.catalog.snapshots.insert(name, snapshot);
         Ok(())
@@ -212,9 +234,16 @@ impl Directory {
         for info in &snapshot.arrays {
             self.arrays.update(info.id, |array| _ = array.snapshots.remove(&snapshot.version));
         }
-        self.reweigh_catalog(weight_of_snapshot(snapshot), 0)?;
+        self.recharge_snapshot(snapshot.owner, weight_of_snapshot(snapshot), 0);
         self.catalog.snapshots.remove(name);
         Ok(())
+    }
+
+    /// Charges a snapshot's owner for its new weight, in place of its old one.
+    fn recharge_snapshot(&mut self, owner: u32, old_bytes: u64, new_bytes: u64) {
+        let cost = |memory_bytes| Cost { memory_bytes, data_bytes: 0 };
+        self.arrays.usage.recharge((owner, Account::Snapshots), cost(old_bytes), cost(new_bytes));
+        self.catalog.snapshot_bytes = self.catalog.snapshot_bytes + new_bytes - old_bytes;
     }
 }
 

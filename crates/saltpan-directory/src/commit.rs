@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use saltpan_proto::directory::{ArrayWrite, Commit};
 use saltpan_proto::planted::Bug;
-use saltpan_proto::{ArrayId, Error, Piece, Result, Selection, Source, TxnId};
+use saltpan_proto::{ArrayId, Error, Piece, Result, Selection, TxnId};
 
 use crate::Directory;
 use crate::arrays::{Array, Edit, joined};
@@ -24,11 +24,11 @@ impl Directory {
         for (&array, writes) in &by_array {
             self.check_writes(&commit, array, writes, &mut new)?;
         }
-        self.check_quotas(&by_array)?;
+        self.check_flash_room(&commit)?;
         if let Some(stale) = self.unprotected(&commit.extents, &new, &commit.lives) {
             return Ok(Attempt::Stale(stale));
         }
-        if !self.has_room_to_commit(&commit.writes, &commit.extents) {
+        if !self.has_room_to_commit(&commit) {
             return Ok(Attempt::Crowded);
         }
 
@@ -95,28 +95,6 @@ impl Directory {
         Ok(())
     }
 
-    /// A commit that does not add to an owner's written bytes passes even when they are over quota.
-    fn check_quotas(&self, by_array: &BTreeMap<ArrayId, Vec<&ArrayWrite>>) -> Result<()> {
-        let mut growth: BTreeMap<u32, i128> = BTreeMap::new();
-        for (&id, writes) in by_array {
-            let array = self.arrays.existing(id)?;
-            if self.membership().quotas.contains_key(&array.access.owner) {
-                let added: i128 = writes.iter().map(|write| growth_bytes(array, write)).sum();
-                *growth.entry(array.access.owner).or_default() += added;
-            }
-        }
-        for (uid, added) in growth {
-            let used = self.arrays.written_bytes().get(&uid).copied().unwrap_or(0);
-            let quota = self.membership().quotas[&uid];
-            if added > 0 && i128::from(used) + added > i128::from(quota) {
-                return Err(Error::NoSpace(format!(
-                    "user {uid} has written {used} bytes of a quota of {quota}, and this adds {added}; delete arrays, or ask an operator for more"
-                )));
-            }
-        }
-        Ok(())
-    }
-
     /// Maps one write that has been checked. Returns its first row if it is an append.
     fn write(&mut self, write: &ArrayWrite) -> Option<u64> {
         let (version, mut first_row) = (self.version, None);
@@ -139,19 +117,4 @@ impl Directory {
         });
         first_row
     }
-}
-
-/// How much a write adds to the array's written bytes.
-fn growth_bytes(array: &Array, write: &ArrayWrite) -> i128 {
-    let mut growth = 0;
-    for piece in &write.pieces {
-        if piece.source != Source::Hole {
-            growth += i128::from(length(&piece.bytes));
-        }
-        if write.appended_rows.is_none() {
-            let replaced = array.map.live.within(piece.bytes.clone());
-            growth -= replaced.map(|segment| i128::from(segment.len)).sum::<i128>();
-        }
-    }
-    growth
 }

@@ -2,7 +2,7 @@
 
 use saltpan_proto::directory::{Applied, Command, Member, Membership, NodeState, Upkeep};
 use saltpan_proto::{Error, Life, NodeId, Result, ShardKey, Version};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::arrays::Arrays;
 use crate::catalog::Catalog;
@@ -12,7 +12,7 @@ use crate::nodes::Nodes;
 use crate::outcomes::Outcomes;
 
 /// Everything that the pool agrees on. Its serde form is the snapshot.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directory {
     pub(crate) version: Version,
     pub(crate) nodes: Nodes,
@@ -21,17 +21,6 @@ pub struct Directory {
     pub(crate) extents: Extents,
     pub(crate) locks: Locks,
     pub(crate) outcomes: Outcomes,
-}
-
-impl<'de> Deserialize<'de> for Directory {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        // The codec writes a struct as it does a tuple of its fields.
-        let (version, nodes, catalog, arrays, extents, locks, outcomes) =
-            Deserialize::deserialize(deserializer)?;
-        let mut directory = Self { version, nodes, catalog, arrays, extents, locks, outcomes };
-        directory.catalog.footprint_bytes = directory.weigh_catalog();
-        Ok(directory)
-    }
 }
 
 /// A directory as it once was. It encodes as that directory did, and is good for nothing else.

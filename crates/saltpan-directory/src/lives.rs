@@ -91,6 +91,7 @@ impl Directory {
         tenure.changed = self.version;
         self.nodes.membership.changed = self.version;
         self.nodes.room_bytes = self.nodes.least_room_bytes();
+        self.nodes.flash_bytes = self.nodes.total_flash_bytes();
         self.extents.set_standing(self.nodes.standing());
     }
 }

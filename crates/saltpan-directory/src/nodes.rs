@@ -30,6 +30,8 @@ pub(crate) struct Nodes {
     pub tenures: BTreeMap<NodeId, Tenure>,
     /// The least that any member would give the directory, since any may have to vote.
     pub room_bytes: u64,
+    /// The flash of all members together.
+    pub flash_bytes: u64,
 }
 
 impl Nodes {
@@ -78,6 +80,12 @@ impl Nodes {
         let members = self.tenures.iter();
         let staying = members.filter(|&(&node, _)| self.state(node) != Some(NodeState::Drained));
         staying.map(|(_, tenure)| tenure.directory_bytes).min().unwrap_or(0)
+    }
+
+    pub fn total_flash_bytes(&self) -> u64 {
+        let members = self.membership.members.values();
+        let staying = members.filter(|member| member.state != NodeState::Drained);
+        staying.fold(0, |sum, member| sum.saturating_add(member.capacity_bytes))
     }
 
     pub fn standing(&self) -> Standing {

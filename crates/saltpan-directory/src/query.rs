@@ -6,7 +6,6 @@ use saltpan_proto::directory::{Answer, Query, Verdict};
 use saltpan_proto::{ArrayId, Extent, ExtentId, Index, NodeId, Result, ShardKey, User, Version};
 
 use crate::Directory;
-use crate::arrays::Array;
 
 const HOLDINGS_PAGE: usize = 4096;
 
@@ -15,12 +14,8 @@ impl Directory {
     pub fn query(&self, query: &Query) -> Result<Answer> {
         Ok(match query {
             Query::Array { name } => Answer::Array(self.named(name)?.info()),
-            Query::Arrays { prefix } => {
-                Answer::Arrays(self.under(prefix).map(Array::info).collect())
-            }
-            Query::Snapshots => {
-                Answer::Snapshots(self.catalog.snapshots.values().cloned().collect())
-            }
+            Query::Arrays(listing) => Answer::Arrays(self.list_arrays(listing)?),
+            Query::Snapshots { after } => Answer::Snapshots(self.list_snapshots(after.as_deref())),
             Query::Begin(begins) => {
                 Answer::Begin(begins.iter().map(|begin| self.begin(begin)).collect())
             }

@@ -1,6 +1,5 @@
 //! The directory's account of the pool, from totals that are kept as it changes.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use saltpan_proto::directory::Pin;
@@ -14,13 +13,7 @@ pub(crate) const MAX_LISTED: usize = 1000;
 
 impl Directory {
     pub(crate) fn status(&self) -> DirectoryStatus {
-        let written = self.arrays.written_bytes();
-        let with_data = written.iter().filter(|&(_, &bytes)| bytes > 0);
-        let mut users: BTreeMap<_, _> =
-            with_data.map(|(&uid, &bytes)| (uid, (bytes, None))).collect();
-        for (&uid, &quota) in &self.membership().quotas {
-            users.entry(uid).or_default().1 = Some(quota);
-        }
+        let users = self.user_statuses();
         let (lost_bytes, lost) = self.lost();
         let members = self.membership().members.keys();
         DirectoryStatus {
@@ -28,7 +21,7 @@ impl Directory {
             arrays: self.catalog.names.len() as u64,
             map_entries: self.arrays.map_entries(),
             extents: self.extents.count(),
-            stored_bytes: written.values().sum(),
+            stored_bytes: users.values().map(|user| user.stored_bytes).sum(),
             under_protected_bytes: self.extents.health().under_protected_bytes,
             lost_bytes,
             lost,
@@ -76,7 +69,7 @@ impl Directory {
     fn kept_by_snapshots(&self) -> impl Iterator<Item = OldVersion> {
         self.catalog.snapshots.values().flat_map(move |snapshot| {
             snapshot.arrays.iter().filter_map(move |info| {
-                let pin = Pin { array: info.id, version: snapshot.version };
+                let pin = Pin { array: info.id, version: snapshot.version, uid: snapshot.owner };
                 self.old_version(pin, || format!("snapshot {:?}", snapshot.name))
             })
         })

@@ -9,8 +9,8 @@ use saltpan_proto::directory::{Answer, Applied, Command, NodeState, Query};
 use saltpan_proto::share::Limit;
 use saltpan_proto::status::PoolStatus;
 use saltpan_proto::{
-    ArrayId, ArrayInfo, CatalogChange, Error, Index, NodeId, Outcome, Result, SnapshotInfo, TxnId,
-    User, Version,
+    ArrayId, ArrayInfo, ArrayListing, CatalogChange, Error, Index, NodeId, Outcome, Page, Result,
+    SnapshotSummary, TxnId, User, Version,
 };
 use saltpan_runtime::{Counter, Host, Network, Service};
 use tokio::time::{Instant, timeout};
@@ -156,17 +156,17 @@ impl Engine {
         }
     }
 
-    /// The array `prefix` and the arrays under it, now.
-    pub async fn arrays(&self, prefix: &str) -> Result<Vec<ArrayInfo>> {
-        match self.0.ask(Query::Arrays { prefix: prefix.into() }).await? {
+    /// A page of arrays, now.
+    pub async fn arrays(&self, listing: ArrayListing) -> Result<Page<ArrayInfo>> {
+        match self.0.ask(Query::Arrays(listing)).await? {
             Answer::Arrays(arrays) => Ok(arrays),
             other => Err(unexpected(other)),
         }
     }
 
-    /// Every named snapshot.
-    pub async fn snapshots(&self) -> Result<Vec<SnapshotInfo>> {
-        match self.0.ask(Query::Snapshots).await? {
+    /// A page of the named snapshots, from after this name.
+    pub async fn snapshots(&self, after: Option<String>) -> Result<Page<SnapshotSummary>> {
+        match self.0.ask(Query::Snapshots { after }).await? {
             Answer::Snapshots(snapshots) => Ok(snapshots),
             other => Err(unexpected(other)),
         }

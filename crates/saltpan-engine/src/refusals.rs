@@ -15,6 +15,7 @@ const SHOWN_FOR: Duration = Duration::from_secs(10);
 pub(crate) struct Refusals(Mutex<BTreeMap<(u32, Limit), Refusal>>);
 
 struct Refusal {
+    /// When the user was last seen to be at the limit.
     at: Duration,
     held_then: u64,
     held: Counter,
@@ -31,7 +32,10 @@ impl Refusals {
     pub fn at_limit(&self, now: Duration) -> Vec<(u32, Limit)> {
         let mut refusals = self.0.lock();
         refusals.retain(|_, refusal| {
-            now < refusal.at + SHOWN_FOR || refusal.held.get() > refusal.held_then / 4 * 3
+            if refusal.held.get() > refusal.held_then / 4 * 3 {
+                refusal.at = now;
+            }
+            now < refusal.at + SHOWN_FOR
         });
         refusals.keys().copied().collect()
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use saltpan_proto::local::{Call, Handle, Hints, RangeRef, ToNode};
 use saltpan_proto::{
-    ArrayId, ArraySpec, Axis, CatalogChange, Declared, Index, Intent, TxnId, Version,
+    ArrayId, ArrayListing, ArraySpec, Axis, CatalogChange, Declared, Index, Intent, TxnId, Version,
 };
 
 pub type Ranges = Vec<(ArrayId, Intent)>;
@@ -72,11 +72,11 @@ pub fn wait(array: ArrayId, index: Index, since: u64, timeout_ms: Option<u64>) -
 }
 
 pub fn arrays(prefix: &str) -> Call {
-    Call::Arrays { prefix: prefix.into() }
+    Call::Arrays(ArrayListing { prefix: prefix.into(), with_attrs: true, ..Default::default() })
 }
 
 pub fn snapshots() -> Call {
-    Call::Snapshots
+    Call::Snapshots { after: None }
 }
 
 pub fn want(least: u64, flowing: u64, most: u64) -> ToNode {

@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::status::{Counters, PoolStatus};
 use crate::{
-    ArrayId, ArrayInfo, BLOCK_BYTES, CatalogChange, Committed, Declared, Index, NodeId, Opened,
-    Outcome, PoolId, Result, Selection, SnapshotInfo, TxnId, Version,
+    ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared, Index,
+    NodeId, Opened, Outcome, Page, PoolId, Result, Selection, SnapshotSummary, TxnId, Version,
 };
 
 /// The version of this protocol.
@@ -127,9 +127,9 @@ pub enum Call {
     /// Answers `Array`.
     Array { name: String },
     /// Answers `Arrays`.
-    Arrays { prefix: String },
-    /// Answers `Snapshots`.
-    Snapshots,
+    Arrays(ArrayListing),
+    /// Answers `Snapshots`, from after this name.
+    Snapshots { after: Option<String> },
     /// Answers `Begun`. `thread` names the calling thread, for finding deadlocks.
     Begin {
         txn: Handle,
@@ -200,8 +200,8 @@ pub enum Reply {
     },
     Done,
     Array(ArrayInfo),
-    Arrays(Vec<ArrayInfo>),
-    Snapshots(Vec<SnapshotInfo>),
+    Arrays(Page<ArrayInfo>),
+    Snapshots(Page<SnapshotSummary>),
     Begun {
         id: TxnId,
         version: Version,

@@ -78,8 +78,23 @@ pub struct DirectoryStatus {
     pub locks: Vec<LockStatus>,
     /// Who keeps old versions, and at what cost.
     pub old_versions: Vec<OldVersion>,
-    /// Each user's written bytes, and quota if there is one.
-    pub users: BTreeMap<u32, (u64, Option<u64>)>,
+    /// What each user is charged for. This list is never cut short.
+    pub users: BTreeMap<u32, UserStatus>,
+}
+
+/// What one user makes the pool hold.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UserStatus {
+    /// The written bytes of the newest versions of its arrays.
+    pub stored_bytes: u64,
+    /// The overwritten or deleted bytes, of anyone's arrays, that its snapshots and readers keep.
+    pub old_version_bytes: u64,
+    /// Its quota, if it has one.
+    pub quota_bytes: Option<u64>,
+    /// Its part of each voter's memory.
+    pub directory_bytes: u64,
+    /// The limits that it has reached, or nearly.
+    pub at_limit: Vec<Limit>,
 }
 
 /// One range that is locked or waited for.

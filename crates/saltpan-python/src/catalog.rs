@@ -1,4 +1,4 @@
-//! Descriptions of arrays and snapshots, as plain records.
+//! Descriptions of arrays, as plain records.
 
 use pyo3::prelude::*;
 
@@ -34,21 +34,5 @@ impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
             group: access.group,
             mode: access.mode,
         }
-    }
-}
-
-/// A named snapshot.
-#[pyclass(frozen, get_all, module = "saltpan._native")]
-pub struct SnapshotInfo {
-    name: String,
-    owner: u32,
-    version: u64,
-    arrays: Vec<ArrayInfo>,
-}
-
-impl From<saltpan_proto::SnapshotInfo> for SnapshotInfo {
-    fn from(info: saltpan_proto::SnapshotInfo) -> Self {
-        let arrays = info.arrays.into_iter().map(Into::into).collect();
-        Self { name: info.name, owner: info.owner, version: info.version.0, arrays }
     }
 }

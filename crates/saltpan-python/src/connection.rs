@@ -9,7 +9,7 @@ use saltpan_proto::status::Counters;
 use saltpan_proto::{ArrayId, CatalogChange, NodeId, Outcome, Version};
 
 use crate::call::{self, waiting};
-use crate::catalog::{ArrayInfo, SnapshotInfo};
+use crate::catalog::ArrayInfo;
 use crate::transaction::{AxisArg, RangeArg, Transaction, index};
 
 /// A connection to a node. It does not survive a fork.
@@ -60,12 +60,21 @@ impl Connection {
         waiting(py, || self.pool.open(name)).map(Into::into)
     }
 
-    fn list(&self, py: Python<'_>, prefix: &str) -> PyResult<Vec<ArrayInfo>> {
-        Ok(waiting(py, || self.pool.list(prefix))?.into_iter().map(Into::into).collect())
+    fn names(&self, py: Python<'_>, prefix: &str) -> PyResult<Vec<String>> {
+        Ok(waiting(py, || self.pool.list(prefix))?.into_iter().map(|it| it.spec.name).collect())
     }
 
-    fn snapshots(&self, py: Python<'_>) -> PyResult<Vec<SnapshotInfo>> {
-        Ok(waiting(py, || self.pool.snapshots())?.into_iter().map(Into::into).collect())
+    fn list(&self, py: Python<'_>, prefix: &str) -> PyResult<Vec<ArrayInfo>> {
+        Ok(waiting(py, || self.pool.list_with_attrs(prefix))?.into_iter().map(Into::into).collect())
+    }
+
+    fn snapshot_names(&self, py: Python<'_>) -> PyResult<Vec<String>> {
+        Ok(waiting(py, || self.pool.snapshots())?.into_iter().map(|it| it.name).collect())
+    }
+
+    fn open_snapshot(&self, py: Python<'_>, name: &str) -> PyResult<(u64, Vec<ArrayInfo>)> {
+        let (version, arrays) = waiting(py, || self.pool.open_snapshot(name))?;
+        Ok((version.0, arrays.into_iter().map(Into::into).collect()))
     }
 
     fn outcome(&self, py: Python<'_>, id: &str) -> PyResult<&'static str> {

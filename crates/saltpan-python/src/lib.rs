@@ -20,7 +20,6 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("VERSION", env!("CARGO_PKG_VERSION"))?;
     module.add_class::<allocator::Spilling>()?;
     module.add_class::<catalog::ArrayInfo>()?;
-    module.add_class::<catalog::SnapshotInfo>()?;
     module.add_class::<connection::Connection>()?;
     module.add_class::<scope::Scope>()?;
     module.add_class::<transaction::Transaction>()?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use saltpan_engine::{BeginRequest, Transaction, Urgency};
 use saltpan_proto::directory::LockOwner;
-use saltpan_proto::{CatalogChange, Declared, Error, Result, Version};
+use saltpan_proto::{ArrayListing, CatalogChange, Declared, Error, Result, Version};
 use saltpan_runtime::fake::Chance;
 use tokio::time::{sleep, timeout};
 
@@ -94,12 +94,12 @@ impl Program {
     }
 
     async fn read_snapshot(&self, name: &str, array: Array) -> Result<()> {
-        let snapshots = self.node.engine.snapshots().await?;
-        if let Some(snapshot) = snapshots.iter().find(|snapshot| snapshot.name == name)
-            && snapshot.arrays.iter().any(|kept| kept.spec.name == array.name())
-        {
+        let snapshot = Some(name.into());
+        let listing = ArrayListing { snapshot, with_attrs: true, ..ArrayListing::default() };
+        let page = self.node.engine.arrays(listing).await?;
+        if page.items.iter().any(|kept| kept.spec.name == array.name()) {
             let whole = Tile::of_rows(array, Purpose::Read, Slice::ALL);
-            let (record, txn) = self.begin(vec![whole], Some(snapshot.version)).await?;
+            let (record, txn) = self.begin(vec![whole], Some(page.stamp)).await?;
             self.act(&record, &txn, Action::ReadAll(0)).await?;
         }
         Ok(())

@@ -37,6 +37,9 @@ impl Report {
                 reached.entry(key).or_default().push(node.id.to_string());
             }
         }
+        for (&uid, user) in self.directory.iter().flat_map(|directory| &directory.users) {
+            reached.extend(user.at_limit.iter().map(|&limit| ((uid, limit), Vec::new())));
+        }
         let line = |((uid, limit), nodes): ((u32, Limit), Vec<String>)| {
             let place = match nodes.len() {
                 0 => String::new(),

@@ -1,5 +1,6 @@
 //! A pool of simulated nodes, and the faults that can be done to it.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use saltpan_consensus::{Config, Control, Freshness};
 use saltpan_proto::directory::{Answer, Query};
-use saltpan_proto::{NodeId, PoolId, VOTERS};
+use saltpan_proto::{ArrayListing, NodeId, PoolId, VOTERS};
 use saltpan_runtime::fake::{Chance, FakeDisk, FakeHost, FakeNetwork, World};
 use tokio::time::sleep;
 use tracing_subscriber::EnvFilter;
@@ -223,14 +224,21 @@ impl Pool {
 
     pub async fn check_ledger(&self) {
         let acknowledged = self.ledger.lock().acknowledged.len();
-        let list = async |agent: Agent| {
-            let query = Query::Arrays { prefix: String::new() };
-            agent.control.ask(query, Freshness::Newest, seconds(5)).await
-        };
-        let Answer::Arrays(arrays) = self.on(self.running()[0], list).await.unwrap() else {
-            panic!("the wrong kind of answer")
-        };
-        let names = arrays.into_iter().map(|array| array.spec.name).collect();
+        let (mut names, mut after) = (BTreeSet::new(), None);
+        loop {
+            let query = Query::Arrays(ArrayListing { after, ..ArrayListing::default() });
+            let list = async move |agent: Agent| {
+                agent.control.ask(query, Freshness::Newest, seconds(5)).await
+            };
+            let Answer::Arrays(page) = self.on(self.running()[0], list).await.unwrap() else {
+                panic!("the wrong kind of answer")
+            };
+            after = page.items.last().map(|array| array.spec.name.clone());
+            names.extend(page.items.into_iter().map(|array| array.spec.name));
+            if page.is_last {
+                break;
+            }
+        }
         self.ledger.lock().check_listing(acknowledged, &names);
     }
 

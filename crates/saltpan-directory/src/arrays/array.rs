@@ -7,8 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use super::map::VersionedMap;
 use crate::extents::Extents;
+use crate::footprint::weight_of_array;
+use crate::usage::{Account, Cost, Payer};
 
 const FOR_EVER: Version = Version(u64::MAX);
+
+/// The starts of epochs that have ended, each with a user who keeps it.
+pub(super) type Keepers = BTreeSet<(Version, Payer)>;
 
 /// The versions from one change of an array until the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,8 +33,10 @@ pub(crate) struct Array {
     pub map: VersionedMap,
     pub last_write: Version,
     pub last_append: Version,
-    /// The versions at which named snapshots hold it.
-    pub snapshots: BTreeSet<Version>,
+    /// The versions at which named snapshots hold it, each with the snapshot's owner.
+    pub snapshots: BTreeMap<Version, u32>,
+    /// Who kept which of its old epochs at the last collection.
+    keepers: Keepers,
     /// A segment outlasts every epoch that sees it, so a version is whole if its epoch is here.
     epochs: BTreeMap<Version, Epoch>,
 }
@@ -45,7 +52,8 @@ impl Array {
             map: VersionedMap::default(),
             last_write: Version(0),
             last_append: Version(0),
-            snapshots: BTreeSet::new(),
+            snapshots: BTreeMap::new(),
+            keepers: Keepers::new(),
             epochs: BTreeMap::from([(version, epoch)]),
         }
     }
@@ -125,8 +133,57 @@ impl Array {
 
     /// The starts of the epochs that `pins` and named snapshots hold.
     pub fn held_epochs(&self, pins: impl Iterator<Item = Version>) -> BTreeSet<Version> {
-        let held = pins.chain(self.snapshots.iter().copied());
+        let held = pins.chain(self.snapshots.keys().copied());
         held.filter_map(|version| self.epoch(version)).map(|epoch| epoch.from).collect()
+    }
+
+    /// Who keeps old epochs, given the versions that each user has pinned.
+    pub(super) fn find_keepers(&self, pins: impl Iterator<Item = (Version, u32)>) -> Keepers {
+        let pins = pins.map(|(version, uid)| (version, (uid, Account::Pins)));
+        let snapshots = self.snapshots.iter().map(|(&at, &uid)| (at, (uid, Account::Snapshots)));
+        let keep = |(version, payer)| {
+            self.epoch(version).filter(|it| it.until != FOR_EVER).map(|it| (it.from, payer))
+        };
+        pins.chain(snapshots).filter_map(keep).collect()
+    }
+
+    pub(super) fn keepers(&self) -> &Keepers {
+        &self.keepers
+    }
+
+    pub fn is_pinned_by(&self, uid: u32, epoch: Epoch) -> bool {
+        self.keepers.contains(&(epoch.from, (uid, Account::Pins)))
+    }
+
+    /// The memory that it takes besides its map entries and extents.
+    pub(super) fn description_bytes(&self) -> u64 {
+        weight_of_array(&self.spec, &self.attrs) + self.map.holes_memory_bytes()
+    }
+
+    /// What its owner pays for.
+    pub(super) fn owners_cost(&self) -> Cost {
+        let is_kept_for_others = self.is_deleted() && !self.keepers.is_empty();
+        let description_bytes = if is_kept_for_others { 0 } else { self.description_bytes() };
+        let memory_bytes = description_bytes + self.map.unparked_memory_bytes();
+        Cost { memory_bytes, data_bytes: self.map.live.bytes() }
+    }
+
+    /// What its old versions cost those who keep them. Bytes that many versions share are charged
+    /// to the keepers of the oldest and the newest of those: the ones in between add nothing.
+    pub(super) fn keepers_costs(&self) -> BTreeMap<Payer, Cost> {
+        let description_bytes = if self.is_deleted() { self.description_bytes() } else { 0 };
+        let base = Cost { memory_bytes: description_bytes, data_bytes: 0 };
+        let mut costs: BTreeMap<_, _> = self.keepers.iter().map(|&(_, it)| (it, base)).collect();
+        let keepers_of = |from: Version| {
+            let all = (from, (0, Account::Arrays))..=(from, (u32::MAX, Account::Pins));
+            self.keepers.range(all).map(|&(_, payer)| payer)
+        };
+        for (ends, cost) in self.map.retired.parked() {
+            for payer in ends.into_iter().flat_map(keepers_of).collect::<BTreeSet<_>>() {
+                costs.entry(payer).and_modify(|sum| *sum = *sum + cost);
+            }
+        }
+        costs
     }
 
     fn unneeded_epochs(
@@ -143,7 +200,14 @@ impl Array {
             || self.unneeded_epochs(horizon, held).next().is_some()
     }
 
-    pub fn collect(&mut self, horizon: Version, held: &BTreeSet<Version>, extents: &mut Extents) {
+    pub(super) fn collect(
+        &mut self,
+        horizon: Version,
+        held: &BTreeSet<Version>,
+        keepers: Keepers,
+        extents: &mut Extents,
+    ) {
+        self.keepers = keepers;
         for from in self.unneeded_epochs(horizon, held).collect::<Vec<_>>() {
             self.epochs.remove(&from);
         }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::live::{LiveMap, Segment};
 use super::retired::Retired;
 use crate::extents::Extents;
+use crate::footprint::{CHARGED_EXTENT_BYTES, ENTRY_BYTES, HOLE_BYTES};
 use crate::spans::length;
 
 /// The most pieces in a page.
@@ -24,6 +25,8 @@ pub(crate) struct VersionedMap {
     zeroed: RangeMap<u64, Version>,
     /// The last version that retired a segment. From it on, `live` alone has the answer.
     last_death: Version,
+    /// How many extents `live` names. An extent that several arrays share counts for one of them.
+    live_extents: u64,
 }
 
 /// Who changes a map, and when.
@@ -48,17 +51,34 @@ pub(crate) fn joined(mut pieces: Vec<Piece>) -> Vec<Piece> {
 }
 
 impl VersionedMap {
+    /// The memory of the newest version, and of the older ones that the horizon has yet to pass.
+    pub fn unparked_memory_bytes(&self) -> u64 {
+        let entries = (self.live.entries() + self.retired.recent_entries()) as u64;
+        entries * ENTRY_BYTES + self.live_extents * CHARGED_EXTENT_BYTES
+    }
+
+    /// The memory of the record of where holes were written.
+    pub fn holes_memory_bytes(&self) -> u64 {
+        self.zeroed.len() as u64 * HOLE_BYTES
+    }
+
     /// Maps a piece whose bytes a program wrote at `written`. It must not overlap another piece of
     /// the same version, and its extent must exist.
     pub fn put(&mut self, edit: &mut Edit, piece: &Piece, written: Version) {
         for segment in self.live.cut(&piece.bytes) {
             edit.extents.retire(segment.extent, segment.len.into(), edit.version);
+            if edit.extents.get(segment.extent).is_some_and(|record| record.live_bytes == 0) {
+                self.live_extents = self.live_extents.saturating_sub(1);
+            }
             self.retired.insert(segment, edit.version);
             self.last_death = edit.version;
         }
         match piece.source {
             Source::Hole => self.note_zeroed(piece.bytes.clone(), edit.version),
             Source::Extent { id, offset } => {
+                if edit.extents.get(id).is_some_and(|record| record.live_bytes == 0) {
+                    self.live_extents += 1;
+                }
                 edit.extents.refer(id, edit.array, &piece.bytes);
                 self.live.insert(Segment {
                     start: piece.bytes.start,

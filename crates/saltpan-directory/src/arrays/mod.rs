@@ -11,20 +11,24 @@ use saltpan_proto::directory::Pin;
 use saltpan_proto::{ArrayId, Error, Result, Version};
 use serde::{Deserialize, Serialize};
 
+use self::array::Keepers;
 pub(crate) use self::array::{Array, Epoch};
 pub(crate) use self::live::{Segment, WINDOW_BYTES};
 pub(crate) use self::map::{Edit, joined};
 use crate::extents::Extents;
 use crate::sets::set_member;
+use crate::usage::{Account, Cost, Payer, Usage};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Arrays {
     by_id: BTreeMap<ArrayId, Array>,
     with_old_versions: BTreeSet<ArrayId>,
     fragmented: BTreeSet<ArrayId>,
-    /// The written bytes of the newest versions, by owner.
-    written_bytes: BTreeMap<u32, u64>,
+    pub usage: Usage,
+    /// What the keepers of each array's old versions were charged at the last collection.
+    charged: BTreeMap<ArrayId, BTreeMap<Payer, Cost>>,
     map_entries: u64,
+    description_bytes: u64,
     /// The horizon of the last collection.
     horizon: Version,
 }
@@ -49,6 +53,8 @@ impl Arrays {
     }
 
     pub fn insert(&mut self, array: Array) {
+        self.usage.recharge(owner_of(&array), Cost::default(), array.owners_cost());
+        self.description_bytes += array.description_bytes();
         self.by_id.insert(array.id, array);
     }
 
@@ -58,19 +64,23 @@ impl Arrays {
         let entries =
             |array: &Array| (array.map.live.entries() + array.map.retired.entries()) as u64;
         self.map_entries -= entries(array);
-        *self.written_bytes.entry(array.access.owner).or_default() -= array.map.live.bytes();
+        self.description_bytes -= array.description_bytes();
+        self.usage.recharge(owner_of(array), array.owners_cost(), Cost::default());
         change(array);
         self.map_entries += entries(array);
-        *self.written_bytes.entry(array.access.owner).or_default() += array.map.live.bytes();
         set_member(&mut self.with_old_versions, id, array.has_old_versions());
         set_member(&mut self.fragmented, id, array.map.live.fragmented_from(0).next().is_some());
         if array.has_no_versions() {
             self.by_id.remove(&id);
+        } else {
+            self.description_bytes += array.description_bytes();
+            self.usage.recharge(owner_of(array), Cost::default(), array.owners_cost());
         }
     }
 
-    pub fn written_bytes(&self) -> &BTreeMap<u32, u64> {
-        &self.written_bytes
+    /// The memory that all arrays take besides their map entries and extents.
+    pub fn description_bytes(&self) -> u64 {
+        self.description_bytes
     }
 
     pub fn map_entries(&self) -> u64 {
@@ -96,7 +106,10 @@ impl Arrays {
 
     pub fn would_collect(&self, horizon: Version, pins: &BTreeSet<Pin>) -> bool {
         horizon >= self.horizon
-            && self.old().any(|array| array.would_collect(horizon, &held_epochs(array, pins)))
+            && self.old().any(|array| {
+                array.would_collect(horizon, &held_epochs(array, pins))
+                    || *array.keepers() != keepers(array, pins)
+            })
     }
 
     pub fn collect(&mut self, horizon: Version, pins: &BTreeSet<Pin>, extents: &mut Extents) {
@@ -106,12 +119,38 @@ impl Arrays {
         }
         self.horizon = horizon;
         for id in self.with_old_versions.clone() {
-            self.update(id, |array| array.collect(horizon, &held_epochs(array, pins), extents));
+            self.update(id, |array| {
+                array.collect(horizon, &held_epochs(array, pins), keepers(array, pins), extents);
+            });
+            self.charge_keepers(id);
+        }
+    }
+
+    fn charge_keepers(&mut self, id: ArrayId) {
+        for (payer, cost) in self.charged.remove(&id).unwrap_or_default() {
+            self.usage.recharge(payer, cost, Cost::default());
+        }
+        let costs = self.get(id).map(Array::keepers_costs).unwrap_or_default();
+        costs.iter().for_each(|(&payer, &cost)| self.usage.recharge(payer, Cost::default(), cost));
+        if !costs.is_empty() {
+            self.charged.insert(id, costs);
         }
     }
 }
 
+fn owner_of(array: &Array) -> Payer {
+    (array.access.owner, Account::Arrays)
+}
+
+fn pins_of<'a>(array: &Array, pins: &'a BTreeSet<Pin>) -> impl Iterator<Item = &'a Pin> + use<'a> {
+    let at = |version, uid| Pin { array: array.id, version: Version(version), uid };
+    pins.range(at(0, 0)..=at(u64::MAX, u32::MAX))
+}
+
 fn held_epochs(array: &Array, pins: &BTreeSet<Pin>) -> BTreeSet<Version> {
-    let at = |version| Pin { array: array.id, version: Version(version) };
-    array.held_epochs(pins.range(at(0)..=at(u64::MAX)).map(|pin| pin.version))
+    array.held_epochs(pins_of(array, pins).map(|pin| pin.version))
+}
+
+fn keepers(array: &Array, pins: &BTreeSet<Pin>) -> Keepers {
+    array.find_keepers(pins_of(array, pins).map(|pin| (pin.version, pin.uid)))
 }

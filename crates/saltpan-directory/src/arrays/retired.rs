@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use super::live::Segment;
 use crate::extents::Extents;
+use crate::footprint::{CHARGED_EXTENT_BYTES, ENTRY_BYTES};
 use crate::leaves::{Keyed, Leaves};
 use crate::spans::{earliest_start, size_class};
+use crate::usage::Cost;
 
 /// Size class (see [`crate::spans`]), start and birth. Segments with one start never live at the
 /// same time, so one descent finds the only one that a version can see.
@@ -47,6 +49,7 @@ impl Keyed for Dead {
 struct Parked {
     keys: Vec<Key>,
     flash_bytes: u64,
+    cost: Cost,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +65,15 @@ pub(crate) struct Retired {
 impl Retired {
     pub fn entries(&self) -> usize {
         self.segments.len()
+    }
+
+    pub fn recent_entries(&self) -> usize {
+        self.recent.len()
+    }
+
+    /// What only pins keep, in groups, each with the first and the last pin that sees it.
+    pub fn parked(&self) -> impl Iterator<Item = ([Version; 2], Cost)> {
+        self.parked.iter().map(|(&(first, last), parked)| ([first, last], parked.cost))
     }
 
     pub fn insert(&mut self, segment: Segment, died: Version) {
@@ -131,6 +143,12 @@ impl Retired {
                 let last = seeing.next_back().map_or(first, |&last| last);
                 let parked = self.parked.entry((first, last)).or_default();
                 parked.keys.push(key);
+                let data_bytes = u64::from(segment.len);
+                let record = extents.get(segment.extent);
+                let part_of_extent =
+                    record.map_or(0, |it| CHARGED_EXTENT_BYTES * data_bytes / it.extent.len);
+                parked.cost =
+                    parked.cost + Cost { memory_bytes: ENTRY_BYTES + part_of_extent, data_bytes };
                 parked.flash_bytes += extents.flash_bytes(segment.extent, segment.len.into());
             } else {
                 extents.release(segment.extent, segment.len.into());

@@ -24,6 +24,7 @@ pub(crate) struct Holdings {
     extents: BTreeMap<Copyset, BTreeSet<ExtentId>>,
     nodes: BTreeMap<NodeId, Held>,
     shards: u64,
+    all_bytes: u64,
 }
 
 fn copyset_of(extent: &Extent) -> Vec<NodeId> {
@@ -40,6 +41,7 @@ impl Holdings {
         for node in nodes {
             let held = self.nodes.entry(node).or_default();
             held.bytes += extent.shard_bytes();
+            self.all_bytes += extent.shard_bytes();
             held.copysets.extend(new.clone());
         }
     }
@@ -56,6 +58,7 @@ impl Holdings {
         for node in &nodes {
             let Some(held) = self.nodes.get_mut(node) else { continue };
             held.bytes -= extent.shard_bytes();
+            self.all_bytes -= extent.shard_bytes();
             if was_last && held.copysets.remove(&nodes[..]) && held.copysets.is_empty() {
                 self.nodes.remove(node);
             }
@@ -64,6 +67,10 @@ impl Holdings {
 
     pub fn shards(&self) -> u64 {
         self.shards
+    }
+
+    pub fn all_bytes(&self) -> u64 {
+        self.all_bytes
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {

@@ -107,6 +107,11 @@ impl Extents {
         self.holdings.bytes(node)
     }
 
+    /// The shard bytes on all nodes together.
+    pub fn all_held_bytes(&self) -> u64 {
+        self.holdings.all_bytes()
+    }
+
     /// The extents of which `node` holds a shard, in order.
     pub fn held_by(&self, node: NodeId, from: Bound<ExtentId>) -> impl Iterator<Item = &Record> {
         self.holdings.of(node, from).filter_map(|id| self.get(id))

@@ -45,7 +45,7 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
         Command::Upkeep(Upkeep::Expire { node, life: pool.life(node.0) }),
         Command::Upkeep(Upkeep::Collect {
             horizon: Version(30),
-            pins: vec![Pin { array, version }],
+            pins: vec![Pin { array, version, uid: 1 }],
         }),
         Command::Upkeep(Upkeep::Overtake { txn: waiter }),
         Command::Upkeep(Upkeep::Tick { elapsed_s: 100 }),

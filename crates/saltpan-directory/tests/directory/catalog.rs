@@ -6,14 +6,17 @@ use saltpan_proto::*;
 use crate::pool::*;
 
 fn names(pool: &Pool, prefix: &str) -> Vec<String> {
-    match pool.directory.query(&Query::Arrays { prefix: prefix.into() }) {
-        Ok(Answer::Arrays(arrays)) => arrays.into_iter().map(|info| info.spec.name).collect(),
+    match pool
+        .directory
+        .query(&Query::Arrays(ArrayListing { prefix: prefix.into(), ..Default::default() }))
+    {
+        Ok(Answer::Arrays(arrays)) => arrays.items.into_iter().map(|info| info.spec.name).collect(),
         other => panic!("{other:?}"),
     }
 }
 
 /// Has a node join that would give the directory only this much memory.
-fn limit_room(pool: &mut Pool, room_bytes: u64) {
+pub fn limit_room(pool: &mut Pool, room_bytes: u64) {
     let mut join = pool.join_command(3);
     let Command::Join { directory_bytes, .. } = &mut join else { unreachable!() };
     *directory_bytes = room_bytes;
@@ -56,7 +59,8 @@ fn only_an_owner_manages_an_array_and_only_an_operator_gives_it_away() {
     }
     pool.catalog(0, give).unwrap();
     assert!(matches!(pool.begin(array, Index::default(), None), Err(Error::PermissionDenied(_))));
-    assert_eq!(pool.status().users, [(2, (10, None))].into());
+    let stored = pool.status().users.into_iter().map(|(uid, user)| (uid, user.stored_bytes));
+    assert_eq!(stored.collect::<Vec<_>>(), [(2, 10)]);
 }
 
 #[test]

@@ -56,7 +56,7 @@ fn hazard_3_a_new_leader_collects_only_once_every_node_with_a_lease_has_reported
     let mut pool = Pool::new(4);
     let array = pool.create(spec("a", &[100]));
     let read = pool.write(array, 0..100);
-    let pin = Pin { array, version: pool.version() };
+    let pin = Pin { array, version: pool.version(), uid: 1 };
     let unread = pool.write(array, 0..100);
     pool.write(array, 0..100);
     let mut leader = Leader::new(pool);
@@ -93,7 +93,7 @@ fn hazard_4_a_drain_waits_for_writers_and_moves_pinned_versions_too() {
     let scratch = pool.create(ArraySpec { scratch: true, ..spec("tmp", &[100]) });
     pool.write_on(scratch, 0..100, 1, &[3]);
     pool.write_on(array, 0..100, 1, &[1, 2, 3]);
-    let pin = Pin { array, version: pool.version() };
+    let pin = Pin { array, version: pool.version(), uid: 1 };
     pool.write(array, 0..100);
     pool.drain(3).unwrap();
     assert!(matches!(pool.drain(2), Err(Error::BadValue(_))), "two nodes would be left");

@@ -9,3 +9,4 @@ mod leases;
 mod locks;
 mod model;
 mod pool;
+mod shares;

@@ -112,7 +112,8 @@ impl Model {
     /// Afterwards exactly the extents that a needed version maps are left, and the rest were freed.
     fn collect(&mut self, horizon: Version) {
         self.horizon = horizon;
-        let pins = self.pins.iter().map(|&version| Pin { array: self.array, version }).collect();
+        let pins =
+            self.pins.iter().map(|&version| Pin { array: self.array, version, uid: 1 }).collect();
         self.pool.must(Command::Upkeep(Upkeep::Collect { horizon, pins }));
         let needed = (horizon.0..=self.pool.version().0).map(Version).chain(self.pins.clone());
         let needed: BTreeSet<_> =
@@ -224,7 +225,7 @@ fn pages_of_an_old_version_join_up() {
     for run in 0..3000 {
         pool.write(array, 10_000 + run * 5..10_003 + run * 5);
     }
-    pool.collect(&[Pin { array, version: old }]);
+    pool.collect(&[Pin { array, version: old, uid: 1 }]);
     let mut pieces = pool.map(array, old, 0..40_000).unwrap();
     // A page may end inside a piece.
     pieces.dedup_by(|next, last| {
@@ -240,7 +241,7 @@ fn hazard_3_a_long_reader_holds_its_own_version_and_a_late_pin_gets_an_error() {
     let mut pool = Pool::new(3);
     let array = pool.create(spec("a", &[100]));
     let versions: Vec<_> = (0..30).map(|_| (pool.write(array, 0..100), pool.version()).1).collect();
-    let pin = |sweep: usize| Pin { array, version: versions[sweep] };
+    let pin = |sweep: usize| Pin { array, version: versions[sweep], uid: 1 };
     let delayed = Upkeep::Collect { horizon: versions[1], pins: vec![] };
     pool.collect(&[pin(3)]);
     pool.must(Command::Upkeep(delayed));

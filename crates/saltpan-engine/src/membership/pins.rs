@@ -126,7 +126,7 @@ mod tests {
         pins.observe(Version(9));
         assert_eq!(pins.report(), (Version(5), vec![]));
 
-        let pin = Pin { array: ArrayId(1), version: Version(7) };
+        let pin = Pin { array: ArrayId(1), version: Version(7), uid: 0 };
         let pinned = pins.pin([pin], 42);
         drop(floor);
         assert_eq!(pins.report(), (Version(9), vec![(pin, 42)]));

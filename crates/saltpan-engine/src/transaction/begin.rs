@@ -56,9 +56,10 @@ pub(crate) async fn begin(
     leave_queue_at: Option<Instant>,
 ) -> Result<Transaction> {
     check_allowed(node, &request).await?;
+    let uid = request.user.uid;
     let pins_at = |version, needs_it: fn(&Intent) -> bool| {
         let ranges = request.ranges.iter().filter(|range| needs_it(&range.intent));
-        let arrays = ranges.map(move |range| Pin { array: range.array, version });
+        let arrays = ranges.map(move |range| Pin { array: range.array, version, uid });
         node.pins.pin(arrays, request.owner.pid)
     };
     let Footing { job, at, floor: _floor, begun } =

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use saltpan_proto::directory::{Applied, ArrayWrite, Command, Commit, Pin};
 use saltpan_proto::planted::Bug;
+use saltpan_proto::share::Limit;
 use saltpan_proto::{Committed, Error, Intent, Outcome, Result, Source};
+use saltpan_runtime::Counter;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Transaction;
@@ -45,8 +47,11 @@ pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Commit
     };
     job.mark_committed();
     let written = txn.ranges.iter().filter(|range| range.intent.writes());
-    let pins =
-        written.map(|range| Pin { array: range.opened.array.id, version: committed.version });
+    let pins = written.map(|range| Pin {
+        array: range.opened.array.id,
+        version: committed.version,
+        uid: txn.user.uid,
+    });
     txn.pins.lock().push(txn.node.pins.pin(pins, txn.pid));
     txn.node.pins.observe(committed.version);
     txn.node.count("commits", 1);
@@ -116,9 +121,11 @@ async fn protect_and_publish(
 async fn wait_for_room(txn: &Transaction, stop_at: Instant) -> Result<()> {
     txn.node.count("commits_held_back", 1);
     if Instant::now() + 2 * CROWDED_PAUSE >= stop_at {
+        let (node, unknown) = (&txn.node, Counter::default());
+        node.refusals.note(txn.user.uid, Limit::DirectoryMemory, &unknown, node.host.now());
         return Err(Error::NoSpace(
-            "the arrays are in more pieces than the directory has memory for; write longer runs, \
-             delete arrays or snapshots, or give every node more memory"
+            "this owner's arrays are in more pieces than the directory has memory for; write \
+             longer runs, delete arrays or snapshots, or give every node more memory"
                 .into(),
         ));
     }

@@ -33,7 +33,7 @@ pub(super) async fn compact(
 ) -> Result<()> {
     let floor = node.pins.floor();
     let read_at = floor.version;
-    let _pinned = node.pins.pin([Pin { array, version: read_at }], node.config.pid);
+    let _pinned = node.pins.pin([Pin { array, version: read_at, uid: 0 }], node.config.pid);
     drop(floor);
 
     let runs = written_runs(node, array, read_at, window).await?;

@@ -87,8 +87,8 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
             engine.redeem(session.tickets.take(ticket)?, change).await.map(|()| Reply::Done)
         }
         Call::Array { name } => engine.array(&name).await.map(Reply::Array),
-        Call::Arrays { prefix } => engine.arrays(&prefix).await.map(Reply::Arrays),
-        Call::Snapshots => engine.snapshots().await.map(Reply::Snapshots),
+        Call::Arrays(listing) => engine.arrays(listing).await.map(Reply::Arrays),
+        Call::Snapshots { after } => engine.snapshots(after).await.map(Reply::Snapshots),
         Call::Outcome { id } => engine.outcome(user, id).await.map(Reply::Outcome),
         Call::Account => Ok(Reply::Account(session.account.read())),
         Call::Status => Ok(Reply::Status(engine.status().await)),

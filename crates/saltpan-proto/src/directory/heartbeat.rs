@@ -14,6 +14,8 @@ pub struct Pin {
     pub array: ArrayId,
     /// The version.
     pub version: Version,
+    /// The user who reads it, and who pays for it once it is an old version.
+    pub uid: u32,
 }
 
 /// Renews a node's lease.

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::Membership;
 use crate::status::DirectoryStatus;
 use crate::{
-    ArrayId, ArrayInfo, Declared, Extent, ExtentId, Index, NodeId, Opened, Piece, Result, ShardKey,
-    SnapshotInfo, TxnId, User, Version,
+    ArrayId, ArrayInfo, ArrayListing, Declared, Extent, ExtentId, Index, NodeId, Opened, Page,
+    Piece, Result, ShardKey, SnapshotSummary, TxnId, User, Version,
 };
 
 /// A question. Each is answered by the [`Answer`] of the same name.
@@ -17,10 +17,10 @@ use crate::{
 pub enum Query {
     /// One array, by name.
     Array { name: String },
-    /// The array `prefix` and the arrays under it, by name; all of them for an empty prefix.
-    Arrays { prefix: String },
-    /// Every named snapshot.
-    Snapshots,
+    /// A page of arrays.
+    Arrays(ArrayListing),
+    /// A page of the named snapshots, from after this name.
+    Snapshots { after: Option<String> },
     /// All the begins that are waiting on one node.
     Begin(Vec<BeginQuery>),
     /// The version at which a transaction got its locks. *Pending* while it is queued.
@@ -49,8 +49,8 @@ pub enum Answer {
     /// Not yet: ask again, or let the voter hold the question until the answer changes.
     Pending,
     Array(ArrayInfo),
-    Arrays(Vec<ArrayInfo>),
-    Snapshots(Vec<SnapshotInfo>),
+    Arrays(Page<ArrayInfo>),
+    Snapshots(Page<SnapshotSummary>),
     Begin(Vec<Result<Begun>>),
     Granted(Version),
     Map(MapPage),

@@ -1,0 +1,217 @@
+//! Whether a user may make the pool hold more. `usage` has what each holds, and
+//! [`saltpan_proto::share`] the rule by which they share.
+//!
+//! Operators are bound by the pool's room and by their quota, but have no share to keep to.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use saltpan_proto::directory::{ArrayWrite, Commit};
+use saltpan_proto::share::{FLASH_FACTOR, Limit, USERS_FLASH_PERCENT, is_within_share};
+use saltpan_proto::status::UserStatus;
+use saltpan_proto::{Error, Extent, Piece, Result, Size, Source, User};
+
+use crate::Directory;
+use crate::arrays::{Array, Epoch};
+use crate::footprint::weight_of;
+use crate::spans::length;
+use crate::usage::Account;
+
+/// A user may have this many times the directory's memory that is still free.
+const MEMORY_FACTOR: u64 = 3;
+/// However full the pool is, a user's readers may keep this much of old versions.
+const LEAST_PINNED_DATA_BYTES: u64 = 64 << 20;
+const LEAST_PINNED_MEMORY_BYTES: u64 = 1 << 20;
+
+/// How far something may fill the directory, in sixteenths of its room. Compaction may fill it all.
+#[derive(Clone, Copy)]
+enum Level {
+    Ordinary = 14,
+    /// For an operator's changes to the catalog, and for commits that leave it no larger in the end.
+    Reserve = 15,
+}
+
+impl Directory {
+    /// The last check of a change to the catalog that `uid` pays for. One that adds nothing always
+    /// passes. So does any while the catalog is small: the map may be full only for the moment, as
+    /// just after a delete, and a catalog change does not wait as a commit does.
+    pub(crate) fn check_catalog_room(
+        &self,
+        user: &User,
+        uid: u32,
+        old_bytes: u64,
+        new_bytes: u64,
+    ) -> Result<()> {
+        let added_bytes = new_bytes.saturating_sub(old_bytes);
+        let level = if user.operator { Level::Reserve } else { Level::Ordinary };
+        if added_bytes == 0
+            || self.catalog_bytes() + added_bytes <= self.nodes.room_bytes / 32
+            || self.has_memory(uid, user.operator, added_bytes, level)
+        {
+            return Ok(());
+        }
+        Err(Error::NoSpace(Limit::DirectoryMemory.reached_by(uid)))
+    }
+
+    /// A commit that replaces at least as many entries as it adds may use the reserve.
+    pub(crate) fn has_room_to_commit(&self, commit: &Commit) -> bool {
+        let Commit { user, writes, extents, .. } = commit;
+        let pieces = || writes.iter().flat_map(|write| &write.pieces);
+        let added_bytes = weight_of(pieces(), extents);
+        let arrays = || writes.iter().filter_map(|write| self.arrays.get(write.array));
+        let fits = |level| {
+            arrays().all(|it| self.has_memory(it.access.owner, user.operator, added_bytes, level))
+        };
+        let replaced = || writes.iter().map(|write| self.entries_replaced(write)).sum::<usize>();
+        fits(Level::Ordinary) || (fits(Level::Reserve) && replaced() >= pieces().count())
+    }
+
+    pub(crate) fn has_room_to_remap(&self, pieces: &[Piece], extents: &[Extent]) -> bool {
+        self.footprint_bytes() + weight_of(pieces.iter(), extents) <= self.nodes.room_bytes
+    }
+
+    /// A commit that does not add to an owner's stored bytes passes even when they are over a limit.
+    pub(crate) fn check_flash_room(&self, commit: &Commit) -> Result<()> {
+        let is_limited =
+            |uid| self.quota(uid).is_some() || (!commit.user.operator && !self.has_flash(uid, 0));
+        let mut growth: BTreeMap<u32, i128> = BTreeMap::new();
+        for write in &commit.writes {
+            let array = self.arrays.existing(write.array)?;
+            if is_limited(array.access.owner) {
+                *growth.entry(array.access.owner).or_default() += growth_bytes(array, write);
+            }
+        }
+        let mut growing = growth.into_iter().filter(|&(_, added)| added > 0);
+        growing.try_for_each(|(uid, added)| self.check_flash(&commit.user, uid, added as u64))
+    }
+
+    /// Whether `uid` may store `added_bytes` more. A snapshot adds none at first. What it comes to
+    /// keep later is never refused, since that would stop the writer, who may be someone else.
+    pub(crate) fn check_flash(&self, user: &User, uid: u32, added_bytes: u64) -> Result<()> {
+        let used_bytes = self.quota_used_bytes(uid);
+        match self.quota(uid) {
+            Some(quota) if used_bytes.saturating_add(added_bytes) > quota => {
+                Err(Error::NoSpace(format!(
+                    "{}: it is {}, of which {} is used, and this adds {}",
+                    Limit::Quota.reached_by(uid),
+                    Size(quota),
+                    Size(used_bytes),
+                    Size(added_bytes)
+                )))
+            }
+            _ if user.operator || self.has_flash(uid, 0) => Ok(()),
+            _ => Err(Error::NoSpace(Limit::Flash.reached_by(uid))),
+        }
+    }
+
+    /// A user whose readers keep too much of old versions may go on reading those, but no others.
+    pub(crate) fn check_may_pin(&self, user: &User, array: &Array, epoch: Epoch) -> Result<()> {
+        if user.operator || self.may_pin_more(user.uid) || array.is_pinned_by(user.uid, epoch) {
+            return Ok(());
+        }
+        Err(Error::NoSpace(Limit::OldVersions.reached_by(user.uid)))
+    }
+
+    pub(crate) fn user_statuses(&self) -> BTreeMap<u32, UserStatus> {
+        let usage = &self.arrays.usage;
+        let uids: BTreeSet<_> =
+            usage.users().chain(self.membership().quotas.keys().copied()).collect();
+        let status = |uid| {
+            let (total, stored_bytes) =
+                (usage.total_of(uid), usage.of(uid, Account::Arrays).data_bytes);
+            UserStatus {
+                stored_bytes,
+                old_version_bytes: total.data_bytes - stored_bytes,
+                quota_bytes: self.quota(uid),
+                directory_bytes: total.memory_bytes,
+                at_limit: self.limits_reached(uid),
+            }
+        };
+        uids.into_iter().map(|uid| (uid, status(uid))).collect()
+    }
+
+    /// The limits that leave a user little or nothing. The last call that is turned down asks for
+    /// more than is left, so a user hardly ever reaches one exactly.
+    fn limits_reached(&self, uid: u32) -> Vec<Limit> {
+        let (total, used_bytes) = (self.arrays.usage.total_of(uid), self.quota_used_bytes(uid));
+        let is_operator = self.catalog.operators.contains(&uid);
+        let has_memory = self.has_memory(uid, is_operator, total.memory_bytes / 8, Level::Ordinary);
+        let reached = [
+            (Limit::Quota, self.quota(uid).is_some_and(|it| used_bytes > it - it.div_ceil(64))),
+            (Limit::Flash, !is_operator && total.data_bytes > 0 && !self.has_flash(uid, 32)),
+            (Limit::OldVersions, !is_operator && !self.may_pin_more(uid)),
+            (Limit::DirectoryMemory, total.memory_bytes > 0 && !has_memory),
+        ];
+        reached.into_iter().filter_map(|(limit, is_reached)| is_reached.then_some(limit)).collect()
+    }
+
+    fn has_memory(&self, uid: u32, is_operator: bool, added_bytes: u64, level: Level) -> bool {
+        let held_bytes = if is_operator {
+            0
+        } else {
+            self.arrays.usage.total_of(uid).memory_bytes + added_bytes
+        };
+        let total_bytes = self.footprint_bytes() + added_bytes;
+        is_within_share(held_bytes, total_bytes, self.room_bytes(level), MEMORY_FACTOR)
+    }
+
+    fn room_bytes(&self, level: Level) -> u64 {
+        self.nodes.room_bytes / 16 * level as u64
+    }
+
+    /// Whether a user is within their share of flash, and would be with `per_mille` more. Coding
+    /// and compression are taken to be the same for all users.
+    fn has_flash(&self, uid: u32, per_mille: u64) -> bool {
+        let (usage, total_bytes) = (&self.arrays.usage, self.extents.all_held_bytes());
+        let held = u128::from(total_bytes) * u128::from(usage.total_of(uid).data_bytes)
+            / u128::from(usage.data_bytes().max(1));
+        let added_bytes = held as u64 / 1000 * per_mille;
+        let (held_bytes, total_bytes) = (held as u64 + added_bytes, total_bytes + added_bytes);
+        held_bytes == 0
+            || is_within_share(held_bytes, total_bytes, self.flash_bytes(), FLASH_FACTOR)
+    }
+
+    fn flash_bytes(&self) -> u64 {
+        self.nodes.flash_bytes / 100 * USERS_FLASH_PERCENT
+    }
+
+    fn may_pin_more(&self, uid: u32) -> bool {
+        let pinned = self.arrays.usage.of(uid, Account::Pins);
+        let free_memory = self.room_bytes(Level::Ordinary).saturating_sub(self.footprint_bytes());
+        let free_flash = self.flash_bytes().saturating_sub(self.extents.all_held_bytes());
+        let most_data_bytes = free_flash.min(self.quota(uid).unwrap_or(u64::MAX));
+        pinned.memory_bytes <= free_memory.max(LEAST_PINNED_MEMORY_BYTES)
+            && pinned.data_bytes <= most_data_bytes.max(LEAST_PINNED_DATA_BYTES)
+    }
+
+    fn quota(&self, uid: u32) -> Option<u64> {
+        self.membership().quotas.get(&uid).copied()
+    }
+
+    /// Pins come and go as programs run, so they have a limit of their own.
+    fn quota_used_bytes(&self, uid: u32) -> u64 {
+        let usage = &self.arrays.usage;
+        usage.of(uid, Account::Arrays).data_bytes + usage.of(uid, Account::Snapshots).data_bytes
+    }
+
+    /// How many entries lie wholly under the pieces of a write.
+    fn entries_replaced(&self, write: &ArrayWrite) -> usize {
+        let array = self.arrays.get(write.array).filter(|_| write.appended_rows.is_none());
+        let covered = |piece: &Piece| array.map_or(0, |array| array.map.live.covered(&piece.bytes));
+        write.pieces.iter().map(covered).sum()
+    }
+}
+
+/// How much a write adds to the array's written bytes.
+fn growth_bytes(array: &Array, write: &ArrayWrite) -> i128 {
+    let mut growth = 0;
+    for piece in &write.pieces {
+        if piece.source != Source::Hole {
+            growth += i128::from(length(&piece.bytes));
+        }
+        if write.appended_rows.is_none() {
+            let replaced = array.map.live.within(piece.bytes.clone());
+            growth -= replaced.map(|segment| i128::from(segment.len)).sum::<i128>();
+        }
+    }
+    growth
+}

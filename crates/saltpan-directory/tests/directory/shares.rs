@@ -1,0 +1,131 @@
+//! Who is charged for what, and that one user cannot use up what the others need.
+
+use saltpan_proto::directory::*;
+use saltpan_proto::share::Limit;
+use saltpan_proto::*;
+
+use crate::catalog::limit_room;
+use crate::pool::*;
+
+const MIB: u64 = 1 << 20;
+
+fn create(name: &str, attrs_bytes: u64) -> CatalogChange {
+    let spec = ArraySpec { attrs: "x".repeat(attrs_bytes as usize), ..spec(name, &[1]) };
+    CatalogChange::Create { spec, mode: 0o644 }
+}
+
+fn snapshot(name: &str, prefix: &str) -> CatalogChange {
+    CatalogChange::CreateSnapshot { name: name.into(), prefix: prefix.into() }
+}
+
+fn begin_as(pool: &Pool, uid: u32, array: ArrayId, at: Option<Version>) -> Result<Begun> {
+    let ranges = vec![(Declared { array, intent: Intent::Read(Index::default()) }, None)];
+    match pool.directory.query(&Query::Begin(vec![BeginQuery { user: user(uid), ranges, at }])) {
+        Ok(Answer::Begin(mut answers)) => answers.remove(0),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// An array of user 1's that anyone may read.
+fn public(pool: &mut Pool, bytes: u64) -> ArrayId {
+    let array = pool.create(spec("public", &[bytes]));
+    let (name, mode) = ("public".into(), Some(0o644));
+    pool.catalog(1, CatalogChange::SetAccess { name, owner: None, group: None, mode })
+        .expect("it is the owner");
+    pool.write(array, 0..bytes);
+    array
+}
+
+#[test]
+fn users_who_fill_the_catalog_leave_room_for_the_next_and_for_the_operator() {
+    let mut pool = Pool::new(3);
+    limit_room(&mut pool, 64 * MIB);
+    for uid in [7, 8] {
+        let mut made = (0..).map(|at| pool.catalog(uid, create(&format!("{uid}/{at}"), 100_000)));
+        assert!(made.next().unwrap().is_ok());
+        let refusal = made.find_map(Result::err).unwrap();
+        assert!(refusal.to_string().contains(&format!("user {uid} has reached")), "{refusal}");
+        assert_eq!(pool.status().users[&uid].at_limit, [Limit::DirectoryMemory]);
+    }
+    pool.restore();
+    let array = pool.create(spec("mine", &[1000]));
+    (0..500).for_each(|byte| _ = pool.write(array, 2 * byte..2 * byte + 1));
+    assert_eq!(pool.status().users[&1].at_limit, []);
+    pool.catalog(0, create("operator", MIB)).unwrap();
+}
+
+#[test]
+fn an_old_version_is_charged_to_whoever_keeps_it_and_not_to_its_owner() {
+    let mut pool = Pool::new(3);
+    let array = public(&mut pool, 1000);
+    pool.catalog(0, CatalogChange::SetQuota { uid: 7, bytes: Some(1500) }).unwrap();
+    pool.collect(&[]);
+    let owner = pool.status().users[&1].clone();
+    for round in 1..=2 {
+        pool.catalog(7, snapshot(&round.to_string(), "public")).unwrap();
+        pool.write(array, 0..1000);
+        pool.collect(&[]);
+        assert_eq!(pool.status().users[&7].old_version_bytes, round * 1000);
+        assert_eq!(pool.status().users[&1], owner);
+    }
+    pool.restore();
+    assert!(matches!(pool.catalog(7, snapshot("3", "public")), Err(Error::NoSpace(_))));
+    assert_eq!(pool.status().users[&7].at_limit, [Limit::Quota]);
+
+    pool.catalog(1, CatalogChange::Delete { name: "public".into() }).unwrap();
+    pool.collect(&[]);
+    assert!(!pool.status().users.contains_key(&1));
+    for name in ["1", "2"] {
+        pool.catalog(7, CatalogChange::DeleteSnapshot { name: name.into() }).unwrap();
+    }
+    pool.collect(&[]);
+    assert_eq!((pool.status().users[&7].directory_bytes, pool.directory.footprint_bytes()), (0, 0));
+}
+
+#[test]
+fn a_reader_that_keeps_too_much_may_read_only_what_it_keeps() {
+    let mut pool = Pool::new(3);
+    let array = public(&mut pool, 100 * MIB);
+    pool.catalog(0, CatalogChange::SetQuota { uid: 7, bytes: Some(MIB) }).unwrap();
+    let pin = Pin { array, version: pool.version(), uid: 7 };
+    pool.write(array, 0..100 * MIB);
+    pool.collect(&[pin]);
+    assert_eq!(pool.status().users[&7].at_limit, [Limit::OldVersions]);
+    assert!(matches!(begin_as(&pool, 7, array, None), Err(Error::NoSpace(_))));
+    begin_as(&pool, 7, array, Some(pin.version)).unwrap();
+    begin_as(&pool, 8, array, None).unwrap();
+
+    // Another reader of that version takes the charge over.
+    pool.collect(&[Pin { uid: 8, ..pin }]);
+    begin_as(&pool, 7, array, None).unwrap();
+    assert_eq!(pool.status().users[&8].old_version_bytes, 100 * MIB);
+}
+
+#[test]
+fn listings_come_in_bounded_pages_that_miss_nothing() {
+    let mut pool = Pool::new(3);
+    let mut names: Vec<_> = (0..3000).map(|at| format!("a/{at}")).chain(["a".into()]).collect();
+    for (at, name) in names.iter().enumerate() {
+        pool.catalog(1, create(name, if at % 1000 == 0 { MIB } else { 0 })).unwrap();
+    }
+    ["a-b", "b"].into_iter().for_each(|other| _ = pool.catalog(1, create(other, 0)).unwrap());
+    pool.catalog(1, snapshot("kept", "a")).unwrap();
+    names.sort();
+    for (prefix, snapshot) in [("a", None), ("", Some("kept".to_owned()))] {
+        let mut listed = Vec::<String>::new();
+        loop {
+            let (prefix, snapshot, after) =
+                (prefix.into(), snapshot.clone(), listed.last().cloned());
+            let listing = ArrayListing { prefix, snapshot, with_attrs: true, after };
+            let Ok(Answer::Arrays(page)) = pool.directory.query(&Query::Arrays(listing)) else {
+                panic!("no page")
+            };
+            assert!(codec::encode(&page).len() < 3 << 19);
+            listed.extend(page.items.into_iter().map(|array| array.spec.name));
+            if page.is_last {
+                break;
+            }
+        }
+        assert_eq!(listed, names);
+    }
+}
