@@ -105,10 +105,10 @@ def test_compaction_keeps_zeros_and_unwritten_elements_apart(start_pool):
 
 @pytest.mark.parametrize("file", ["half.nc", "half.zarr"])
 def test_a_half_done_load_has_the_mean_of_what_was_loaded(pool, tmp_path, file):
-    sst = pool.create("ocean/sst", (2, 50), "f4", dims=["t", "x"], attrs={"_FillValue": -999.0})
+    sst = pool.create("ocean/sst", (2, 50), "f4", dims=["t", "x"], attrs={"_FillValue": 1e20})
     sst[0] = 27
     export_dataset(pool, "ocean", tmp_path / file)
     import_dataset(pool, tmp_path / file, "again")
-    assert pool.open("again/sst").fill_value == -999
+    assert pool.open("again/sst").fill_value == np.float32(1e20)
     for name in ("ocean", "again"):
         assert xr.open_dataset(name, engine="saltpan", pool=pool).sst.mean() == 27

@@ -13,7 +13,7 @@ from numpy.testing import assert_array_equal
 
 import saltpan
 from saltpan.transfer import export_dataset, import_dataset
-from saltpan.xarray import write_dataset
+from saltpan.xarray import write_dataset, write_datatree
 
 
 def sample():
@@ -94,7 +94,7 @@ def test_a_region_is_encoded_like_the_rest(pool):
 
     off_the_day = part.assign_coords(time=part.time + np.timedelta64(1, "h"))
     for bad, region in [(part, slice(0, 5)), (off_the_day, slice(1, 3))]:
-        with pytest.raises(ValueError, match=r"shape|whole"):
+        with pytest.raises(ValueError, match=r"shape|coordinate"):
             write_dataset(bad, "ocean", region={"time": region}, pool=pool)
     with pytest.raises(saltpan.AlreadyExists):
         write_dataset(part, "ocean", pool=pool)
@@ -188,7 +188,7 @@ def test_a_region_turns_down_model_dates_that_the_stored_units_cannot_hold(pool)
 
     write_dataset(xr.Dataset({"when": ("n", days("2000-01-01"))}), "ocean", pool=pool)
     write_times(pool, days("2001-01-01"))
-    with pytest.raises(ValueError, match="not whole days"):
+    with pytest.raises(ValueError, match="cannot hold"):
         write_times(pool, days("2002-01-01T12"))
     assert_array_equal(open_ocean(pool).when, days("2001-01-01"))
 
@@ -199,14 +199,14 @@ def test_a_region_of_an_array_of_numpy_times_gets_those_times(pool, kind, chunke
     when = pool.create("ocean/when", 3, f"{kind}[s]", dims=["n"])
     times = np.array([300_000, "NaT", 300_024], "m8[h]").view(f"{kind}[h]").astype(f"{kind}[ns]")
     write_times(pool, times, chunked)
-    with pytest.raises(ValueError, match="do not fit"):
+    with pytest.raises(ValueError, match="cannot hold"):
         write_times(pool, times + np.timedelta64(1, "ms"), chunked)
     assert_array_equal(when[:], times)
 
 
 def test_a_region_turns_down_a_missing_time_that_it_has_no_value_for(pool):
     pool.create("ocean/when", 1, "i4", dims=["n"], attrs={"units": "days since 2000-01-01"})
-    with pytest.raises(ValueError, match="missing times"):
+    with pytest.raises(ValueError, match="cannot hold"):
         write_times(pool, np.array(["NaT"], "M8[ns]"))
 
 
@@ -230,7 +230,7 @@ def test_a_region_of_time_bounds_has_the_units_of_its_times(pool):
     pool.create("ocean/time", 1, "i4", dims=["n"], attrs=times)
     when = pool.create("ocean/when", 1, "i4", dims=["n"])
     write_times(pool, np.array(["2000-01-03"], "M8[ns]"))
-    with pytest.raises(ValueError, match="not whole days"):
+    with pytest.raises(ValueError, match="cannot hold"):
         write_times(pool, np.array(["2000-01-03T12"], "M8[ns]"))
     assert when[0] == 2
 
@@ -290,3 +290,63 @@ def test_a_region_with_other_coordinates_or_another_fill_value_is_turned_down(po
     with pytest.raises(ValueError, match="_FillValue"):
         write_dataset(raw, "ocean", region=region, pool=pool)
     xr.testing.assert_identical(open_ocean(pool).load(), expected)
+
+
+def test_values_that_a_stale_packing_cannot_hold_are_turned_down(pool):
+    write_dataset(sample(), "ocean", pool=pool)
+    scaled = open_ocean(pool).load()
+    scaled["count"].values *= 10_000
+    with pytest.raises(ValueError, match="cannot hold"):
+        write_dataset(scaled, "ocean", mode="w", pool=pool)
+    xr.testing.assert_identical(open_ocean(pool).load(), sample())
+
+
+@pytest.mark.parametrize("dim", ["time", "y"])
+def test_an_append_shows_whole_and_leaves_open_datasets_alone(pool, dim):
+    first, rest = sample().isel({dim: slice(2)}), sample().isel({dim: slice(2, None)})
+    write_dataset(first, "ocean", pool=pool)
+    old = open_ocean(pool)
+    for bad in (
+        rest.drop_vars("count"),
+        rest.assign_coords(x=rest.x + 1),
+        rest.assign(count=rest["count"] + 1e9),
+    ):
+        with pytest.raises(ValueError, match=r"also needs|coordinate 'x'|cannot hold"):
+            write_dataset(bad, "ocean", append_dim=dim, pool=pool)
+    write_dataset(rest.assign_attrs(more=np.float32(1)), "ocean", append_dim=dim, pool=pool)
+    xr.testing.assert_identical(old.load(), first)
+    xr.testing.assert_identical(open_ocean(pool).load(), sample().assign_attrs(more=1))
+    assert open_ocean(pool).more.dtype == np.float32
+    assert pool.list(saltpan.pool.STAGING_PREFIX) == []
+
+
+def test_a_template_is_missing_until_its_regions_are_written(pool):
+    expected = sample().drop_vars("name")
+    rest = write_dataset(expected.chunk(time=1), "ocean", compute=False, pool=pool)
+    assert open_ocean(pool).to_dataarray().isnull().all()
+    write_dataset(expected.isel(time=slice(2, 4)), "ocean", region="auto", pool=pool)
+    assert open_ocean(pool)["count"].notnull().all("y").values.nonzero()[0].tolist() == [2, 3]
+    with pytest.raises(ValueError, match="coordinate 'time'"):
+        write_dataset(expected.isel(time=[3]), "ocean", region={"time": slice(1)}, pool=pool)
+    rest.compute()
+    xr.testing.assert_identical(open_ocean(pool).load(), expected)
+
+
+@pytest.mark.parametrize("chunks", [None, 2])
+def test_trees_and_groups_read_back(pool, chunks):
+    tree = xr.DataTree.from_dict(
+        {
+            "/": xr.Dataset(coords={"x": [1, 2]}, attrs={"title": "root"}),
+            "/a/b": xr.Dataset({"v": ("x", [3.0, 4.0])}, attrs={"level": 2}),
+            "/empty": xr.Dataset(attrs={"note": "nothing"}),
+        }
+    )
+    write_datatree(tree, "ocean", pool=pool)
+    old = xr.open_datatree("ocean", engine="saltpan", pool=pool, chunks=chunks)
+    xr.testing.assert_identical(old.compute(), tree)
+    assert list(open_ocean(pool, group="/").variables) == ["x"]
+    write_dataset(open_ocean(pool, group="a/b") + 1, "ocean", group="a/b", mode="r+", pool=pool)
+    new = xr.open_datatree("ocean", engine="saltpan", pool=pool, chunks=chunks)
+    assert (new["a/b"].v - old["a/b"].v).values.tolist() == [1, 1]
+    with pytest.raises(saltpan.NotFound):
+        open_ocean(pool, group="absent")

@@ -4,16 +4,22 @@ Each variable is the array `NAME/variable`, holding the raw values that a file w
 attributes hold the rest, so that there is no extra object to list, rename or delete.
 """
 
+from __future__ import annotations
+
+import contextlib
 import math
 from collections.abc import Container, Iterable, Mapping
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from typing import Any
 
 import numpy as np
 
+from saltpan import _encoding
 from saltpan.array import DIMENSIONS_KEY, Array
 
 _LAYOUT_KEY = "_SALTPAN"
+_MARKER = ".group"
+"""An empty array of this name carries the attributes of a group that was written with no other."""
 
 
 @dataclass
@@ -39,6 +45,8 @@ class Variable:
     """Gives raw values for a tuple of slices."""
     storage: dict[str, Any] = field(default_factory=dict)
     """How its file kept it (`chunks`, compression), for an export to do likewise."""
+    fill_value: Any = None
+    """What a new array reads as until it is written, if not its attribute `_FillValue`."""
 
     @property
     def group(self) -> str:
@@ -62,15 +70,38 @@ class Dataset:
 
     variables: list[Variable]
     groups: dict[str, Group]
+    markers: list[Variable] = field(default_factory=list)
 
-    def stored_attrs(self, position: int) -> dict[str, Any]:
+    def subtree(self, path: str) -> Dataset:
+        """What lies in and under a group, by paths from there."""
+        start = f"{path}/"
+        inside = [each for each in self.variables if each.path.startswith(start)]
+        groups = {at: each for at, each in self.groups.items() if f"{at}/".startswith(start)}
+        return Dataset(
+            [replace(each, path=each.path[len(start) :]) for each in inside],
+            {at[len(start) :]: each for at, each in groups.items()},
+        )
+
+    def localise_dims(self) -> None:
+        """The inverse of `flat_dims`: the dimension `group/dim` becomes that group's own."""
+        for variable in self.variables:
+            dims = []
+            for dim, length in zip(variable.dims or (), variable.shape, strict=False):
+                group, _, name = dim.rpartition("/")
+                is_own = bool(group) and variable.path.startswith(f"{group}/")
+                if is_own:
+                    self.groups.setdefault(group, Group()).dims[name] = length
+                dims.append(name if is_own else dim)
+            variable.dims = variable.dims and tuple(dims)
+
+    def stored_attrs(self, position: int, first_position: int = 0) -> dict[str, Any]:
         """The attributes for the array that is to hold a variable."""
         variable = self.variables[position]
         # The first variable also speaks for groups that have none of their own.
         paths = self.groups if position == 0 else self.groups.keys() & {variable.group}
         layout = {
             "format": 1,
-            "position": position,
+            "position": first_position + position,
             "group": variable.group,
             "groups": {path: asdict(self.groups[path]) for path in paths},
             "storage": variable.storage,
@@ -122,19 +153,50 @@ def _join(group: str, name: str) -> str:
 
 def from_arrays(name: str, arrays: Iterable[Array]) -> Dataset:
     """The dataset made of these arrays, which are called `name` or lie under it."""
-    groups = {"": Group()}
+    groups, own_groups = {"": Group()}, dict[str, Group]()
     placed = []
     for array in arrays:
         attrs = array.attrs.copy()
         attrs.pop(DIMENSIONS_KEY, None)
+        if "_FillValue" in attrs and array.dtype.kind in "iuf":
+            # As in a netCDF file. The double 1e20 equals no float32, and would mask nothing.
+            with contextlib.suppress(TypeError, ValueError):
+                element = _encoding.encode_element(attrs["_FillValue"], array.dtype)
+                attrs["_FillValue"] = np.frombuffer(element, array.dtype)[0]
         layout: Mapping[str, Any] = attrs.pop(_LAYOUT_KEY, {})
         path = array.name[len(name) :].lstrip("/") or array.name.rpartition("/")[2]
         storage = layout.get("storage", {})
         variable = Variable(path, array.dims, array.shape, array.dtype, attrs, array, storage)
         placed.append((layout.get("position", float("inf")), variable))
-        groups |= _rebased_groups(layout, variable.group)
-    placed.sort(key=lambda pair: pair[0])
-    return Dataset([variable for _, variable in placed], groups)
+        carried = _rebased_groups(layout, variable.group)
+        groups |= carried
+        own_groups |= {at: carried[at] for at in carried.keys() & {variable.group}}
+    variables = [variable for _, variable in sorted(placed, key=lambda pair: pair[0])]
+    return Dataset(
+        [each for each in variables if each.name != _MARKER],
+        groups | own_groups,
+        [each for each in variables if each.name == _MARKER],
+    )
+
+
+def marker(group: str) -> Variable:
+    """What stands for a group that has no variables."""
+    return Variable(_join(group, _MARKER), None, (0,), np.dtype("u1"), {}, None)
+
+
+def same_group(one: Group, other: Group) -> bool:
+    """Whether storing one in place of the other would change nothing."""
+    return _encoding.encode_attrs(asdict(one)) == _encoding.encode_attrs(asdict(other))
+
+
+def set_group(array: Array, group: Group) -> None:
+    """Change what an array says of the group that it is in."""
+
+    def edit(attrs: dict[str, Any]) -> None:
+        layout = attrs.setdefault(_LAYOUT_KEY, {"format": 1, "group": "", "groups": {}})
+        layout["groups"][layout["group"]] = asdict(group)
+
+    array._edit_attrs(edit)
 
 
 def _rebased_groups(layout: Mapping[str, Any], own_path: str) -> dict[str, Group]:

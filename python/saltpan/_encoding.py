@@ -49,14 +49,14 @@ def decode_dtype(text: str, item_bytes: int) -> np.dtype[Any]:
 def encode_fill(fill_value: Any, attrs: Mapping[str, Any], dtype: np.dtype[Any]) -> bytes:
     """The bytes of an unwritten element, less the zeros at their end."""
     if fill_value is not None:
-        return _element(fill_value, dtype).rstrip(b"\0")
+        return encode_element(fill_value, dtype).rstrip(b"\0")
     try:
-        return _element(attrs["_FillValue"], dtype).rstrip(b"\0")
+        return encode_element(attrs["_FillValue"], dtype).rstrip(b"\0")
     except (KeyError, TypeError, ValueError):
         return b""  # Files have all sorts in that attribute, and must still be imported.
 
 
-def _element(value: Any, dtype: np.dtype[Any]) -> bytes:
+def encode_element(value: Any, dtype: np.dtype[Any]) -> bytes:
     """One element. A float may be rounded to a narrower float; nothing else may change."""
     element = np.zeros(1, dtype)  # Zeros, for the padding between fields.
     try:

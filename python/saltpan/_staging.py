@@ -7,39 +7,96 @@ the arrays under it were abandoned, and deletes them while holding it.
 
 import contextlib
 import secrets
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from typing import Any, Literal
 
 from saltpan._dataset import Dataset
+from saltpan._indexing import slabs
 from saltpan.array import Array
-from saltpan.errors import AlreadyExists, Deadlock, Error, NotFound, PermissionDenied, Unavailable
+from saltpan.errors import (
+    AlreadyExists,
+    Deadlock,
+    Error,
+    NotFound,
+    PermissionDenied,
+    Refused,
+    Unavailable,
+)
 from saltpan.pool import STAGING_PREFIX, Pool
+from saltpan.transaction import Transaction
+
+_COPIED_BYTES = 4 << 20
 
 
 @contextlib.contextmanager
-def staged(pool: Pool, name: str, dataset: Dataset) -> Iterator[list[Array]]:
-    """Give an empty array for each variable. If the block succeeds, publish them under `name`."""
+def staged(
+    pool: Pool,
+    name: str,
+    dataset: Dataset,
+    taken: Literal["refuse", "replace", "keep"] = "refuse",
+    first_position: int = 0,
+) -> Iterator[list[Array]]:
+    """Give an empty array for each variable. If the block succeeds, publish them under `name`.
+
+    `taken` says what becomes of the arrays that are under that name already.
+    """
     name = name.rstrip("/")
     if not name:
         raise ValueError('a dataset needs a name, such as "ocean"')
     if not dataset.variables:
         raise ValueError("the dataset has no variables")
-    if taken := pool.list(name):
+    if taken == "refuse" and (found := pool.list(name)):
         raise AlreadyExists(
-            f"{taken[0]!r} exists; pick another name, or run `saltpan rm -r {name}`"
+            f"{found[0]!r} exists; pick another name, or run `saltpan rm -r {name}`"
         )
-    remove_abandoned(pool)
     with _claimed(pool) as claim:
         arrays = [
             pool.create(
-                f"{claim}/{variable.path}",
+                f"{claim}/new/{variable.path}",
                 variable.shape,
                 variable.dtype,
-                attrs=dataset.stored_attrs(position),
+                fill_value=variable.fill_value,
+                attrs=dataset.stored_attrs(position, first_position),
             )
             for position, variable in enumerate(dataset.variables)
         ]
         yield arrays
-        pool.rename({array.name: name + array.name[len(claim) :] for array in arrays})
+        names = [f"{name}/{variable.path}" for variable in dataset.variables]
+        _publish(pool, claim, arrays, names, pool.list(name) if taken == "replace" else [])
+
+
+@contextlib.contextmanager
+def lengthened(pool: Pool, growth: Sequence[tuple[Array, int, int]]) -> Iterator[list[Array]]:
+    """For each (array, axis, more), give a copy that is so much longer along that axis.
+
+    If the block succeeds, the copies take the arrays' places. Those are locked until they have been
+    deleted, so that no write to them is lost.
+    """
+    olds = [old for old, _, _ in growth]
+    lock = pool.transaction(*(old.update() for old in olds))
+    with _locked(lock), _claimed(pool) as claim:
+        copies = []
+        for number, ((old, axis, more), shape) in enumerate(zip(growth, lock.shapes, strict=True)):
+            longer = [length + more * (each == axis) for each, length in enumerate(shape)]
+            like = {"scratch": old.scratch, "fill_value": old.fill_value, "attrs": old.attrs.copy()}
+            copy = pool.create(f"{claim}/new/{number}", longer, old.dtype, mode=old.mode, **like)
+            copy.chown(old.owner, old.group)
+            for slab in slabs(shape, old.dtype.itemsize, _COPIED_BYTES):
+                copy[(*slab, *map(slice, shape[len(slab) :]))] = old[slab]
+            copies.append(copy)
+        yield copies
+        if any(old.shape != shape for old, shape in zip(olds, lock.shapes, strict=True)):
+            raise Refused("rows were appended to the dataset meanwhile; append again")
+        names = [old.name for old in olds]
+        _publish(pool, claim, copies, names, names)
+
+
+def _publish(
+    pool: Pool, claim: str, arrays: Sequence[Array], names: Sequence[str], replaced: Sequence[str]
+) -> None:
+    """One change names the arrays, and moves those that they replace to where they are deleted."""
+    away = {name: f"{claim}/old/{number}" for number, name in enumerate(replaced)}
+    pool.rename(away | {array.name: name for array, name in zip(arrays, names, strict=True)})
 
 
 def remove_abandoned(pool: Pool) -> None:
@@ -47,7 +104,7 @@ def remove_abandoned(pool: Pool) -> None:
     for claim in {"/".join(name.split("/")[:2]) for name in pool.list(STAGING_PREFIX)}:
         with (
             contextlib.suppress(Deadlock, NotFound, PermissionDenied, Unavailable),
-            _locked(pool.open(claim), timeout=0),
+            _locked(pool.open(claim).update(timeout=0)),
         ):
             _remove(pool, claim)
 
@@ -55,12 +112,13 @@ def remove_abandoned(pool: Pool) -> None:
 @contextlib.contextmanager
 def _claimed(pool: Pool) -> Iterator[str]:
     """Give a new hidden name to build under, and delete what is left under it afterwards."""
+    remove_abandoned(pool)
     with contextlib.ExitStack() as stack:
         while True:
             claim = pool.create(f"{STAGING_PREFIX}/{secrets.token_hex(8)}", 1, "u1", mode=0o600)
             # Until it is locked it looks abandoned, and another import may delete it.
             with contextlib.suppress(NotFound):
-                stack.enter_context(_locked(claim, timeout=None))
+                stack.enter_context(_locked(claim.update()))
                 if claim.name in pool:
                     break
         try:
@@ -71,9 +129,8 @@ def _claimed(pool: Pool) -> Iterator[str]:
 
 
 @contextlib.contextmanager
-def _locked(claim: Array, timeout: float | None) -> Iterator[None]:
+def _locked(transaction: Transaction[Any]) -> Iterator[None]:
     """Ends with an abort, since a commit could fail after the dataset has been published."""
-    transaction = claim.update(timeout=timeout)
     try:
         transaction._begin()
         yield

@@ -1,0 +1,86 @@
+"""The xarray backend, `engine="saltpan"`, and the way back into the pool.
+
+ds = xarray.open_dataset("ocean", engine="saltpan", chunks={"time": 1})
+saltpan.xarray.write_dataset(ds - ds.mean("time"), "anomaly")
+"""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Hashable, Iterable, Mapping
+from typing import Any
+
+import xarray as xr
+
+from saltpan.pool import Pool
+from saltpan.xarray._backend import SaltpanBackendEntrypoint, group_name, to_pool
+from saltpan.xarray._store import Mode, Region, SaltpanStore
+from saltpan.xarray._writer import Writer
+
+__all__ = ["SaltpanBackendEntrypoint", "SaltpanStore", "write_dataset", "write_datatree"]
+
+
+def write_dataset(
+    dataset: xr.Dataset,
+    name: str,
+    *,
+    mode: Mode | None = None,
+    group: str | None = None,
+    encoding: Mapping[Hashable, Mapping[str, Any]] | None = None,
+    append_dim: Hashable | None = None,
+    region: Region | None = None,
+    unlimited_dims: Iterable[Hashable] | None = None,
+    compute: bool = True,
+    pool: Pool | str | os.PathLike[str] | None = None,
+) -> Any:
+    """Write a dataset into the pool, each variable as the array `name/variable`.
+
+    The arguments mean what they do in `Dataset.to_zarr`. Unlike there, regions and chunks need no
+    alignment, any number of writers may work at once, and `ValueError` is raised for values that
+    would not read back as they were given, or whose coordinates are not the stored ones.
+
+    New variables appear together once they are complete, or not at all. Of existing variables, all
+    that are in memory are written in one transaction, and each chunk of a Dask array in its own.
+
+    Args:
+        dataset: What to write.
+        name: Where to write it, such as "ocean".
+        mode: "w-" needs a free name, and "w" replaces what is there. "a" adds variables and
+            overwrites those that exist, "a-" with `append_dim` leaves alone those that lack that
+            dimension, and "r+" only overwrites values. The default is "a" with `append_dim`, "r+"
+            with `region`, and otherwise "w-".
+        group: A path under `name` to write at.
+        encoding: How to encode new variables, by their names.
+        append_dim: The dimension to add to. A variable of which it is not the first is rewritten.
+        region: The part to overwrite, such as `{"time": slice(10, 20)}`. "auto", for the whole
+            mapping or in place of a slice, finds it by the coordinates.
+        unlimited_dims: The dimensions that an export to netCDF is to make unlimited.
+        compute: If false, Dask arrays are left unwritten, and read as their fill value.
+        pool: A `Pool`, or a stand-in pool's directory.
+
+    Returns:
+        If `compute` is false, a `dask.delayed` that writes the Dask arrays.
+    """
+    store = SaltpanStore(to_pool(pool), group_name(name, group), mode, append_dim, region)
+    writer = Writer(store.pool, store.name, store.mode)
+    store.add(dataset, encoding, writer, unlimited_dims)
+    return writer.commit(compute=compute)
+
+
+def write_datatree(
+    tree: xr.DataTree,
+    name: str,
+    *,
+    mode: Mode | None = None,
+    encoding: Mapping[str, Mapping[Hashable, Mapping[str, Any]]] | None = None,
+    compute: bool = True,
+    pool: Pool | str | os.PathLike[str] | None = None,
+) -> Any:
+    """Write every group of a tree at once, like `write_dataset`. `encoding` is by group."""
+    if unknown := set(encoding or ()) - set(tree.groups):
+        raise ValueError(f"unexpected encoding group name(s) provided: {unknown}")
+    writer = Writer(to_pool(pool), group_name(name, None), mode or "w-")
+    for path, node in tree.subtree_with_keys:
+        store = SaltpanStore(writer.pool, group_name(name, path), mode)
+        store.add(node.to_dataset(inherit=node is tree), (encoding or {}).get(node.path), writer)
+    return writer.commit(compute=compute)

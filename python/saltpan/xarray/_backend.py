@@ -1,0 +1,216 @@
+"""Opening arrays as xarray's datasets and trees."""
+
+from __future__ import annotations
+
+import asyncio
+import os
+import sys
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import numpy as np
+import xarray as xr
+from xarray import conventions
+from xarray.backends import AbstractDataStore, BackendArray, BackendEntrypoint
+from xarray.backends.store import StoreBackendEntrypoint
+from xarray.core import indexing
+
+from saltpan import _dataset, _indexing
+from saltpan.array import Array
+from saltpan.errors import NotFound
+from saltpan.pool import Pool, connect
+from saltpan.snapshot import Snapshot
+
+CHUNK_BYTES = 8 << 20
+"""For `chunks={}`. Any chunks are right, because the pool has none of its own."""
+
+_DECODERS = (
+    "mask_and_scale",
+    "decode_times",
+    "decode_timedelta",
+    "concat_characters",
+    "use_cftime",
+    "decode_coords",
+)
+
+
+class _LazyArray(BackendArray):
+    def __init__(self, array: Array) -> None:
+        self.shape, self.dtype = array.shape, array.dtype
+        self._array = array
+
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
+        return indexing.explicit_indexing_adapter(
+            key, self.shape, indexing.IndexingSupport.OUTER_1VECTOR, self._read
+        )
+
+    async def async_getitem(self, key: indexing.ExplicitIndexer) -> Any:
+        return await asyncio.to_thread(self.__getitem__, key)
+
+    def _read(self, key: tuple[Any, ...]) -> Any:
+        """Reads only the positions that a list names, not all from its first to its last."""
+        listed = [axis for axis, part in enumerate(key) if isinstance(part, np.ndarray)]
+        if not listed:
+            return self._array[(*key, ...)]
+        (axis,) = listed
+        runs = np.split(key[axis], np.flatnonzero(np.diff(key[axis]) != 1) + 1)
+        spans = [slice(run[0], run[-1] + 1) if run.size else slice(0) for run in runs]
+        pieces = [self._array[(*key[:axis], span, *key[axis + 1 :])] for span in spans]
+        return np.concatenate(pieces, sum(isinstance(part, slice) for part in key[:axis]))
+
+
+class _Group(AbstractDataStore):
+    """Undecoded variables, in the form that xarray's decoding takes."""
+
+    def __init__(self, variables: Mapping[str, xr.Variable], group: _dataset.Group) -> None:
+        self._variables, self._group = variables, group
+
+    def get_variables(self) -> Mapping[str, xr.Variable]:
+        return self._variables
+
+    def get_attrs(self) -> dict[str, Any]:
+        return self._group.attrs
+
+    def get_encoding(self) -> dict[str, Any]:
+        return {"unlimited_dims": set(self._group.unlimited)}
+
+
+class SaltpanBackendEntrypoint(BackendEntrypoint):
+    """Opens the arrays under a name, lazily and at one version.
+
+    That version is kept until the dataset, and all that was lazily derived from it, is dropped.
+    Extra arguments to `xarray.open_dataset`, `open_datatree` and `open_groups`: `pool=`, a `Pool`
+    or a stand-in pool's directory; `snapshot=`, a `Snapshot` or the name of one; and `group=`.
+
+    Without `group=`, a dataset has every array under the name, and the variables and dimensions of
+    a group have names such as `forecast/temp`. With it, a dataset has only that group's variables.
+    """
+
+    description = "Open the arrays under a name in a saltpan pool"
+    open_dataset_parameters = ("filename_or_obj", "drop_variables", *_DECODERS)
+    supports_groups = True
+
+    def open_dataset(
+        self,
+        filename_or_obj: Any,
+        *,
+        drop_variables: str | Iterable[str] | None = None,
+        group: str | None = None,
+        pool: Pool | str | os.PathLike[str] | None = None,
+        snapshot: Snapshot | str | None = None,
+        **decoders: Any,
+    ) -> xr.Dataset:
+        """Called by `xarray.open_dataset`."""
+        dataset, snapshot = _open(filename_or_obj, group, pool, snapshot)
+        variables = flat_variables(dataset) if group is None else _own_variables(dataset, "")
+        _adapt_to_dask(variables.values(), snapshot)
+        return _decode(variables, dataset.groups[""], drop_variables=drop_variables, **decoders)
+
+    def open_groups_as_dict(
+        self,
+        filename_or_obj: Any,
+        *,
+        drop_variables: str | Iterable[str] | None = None,
+        group: str | None = None,
+        pool: Pool | str | os.PathLike[str] | None = None,
+        snapshot: Snapshot | str | None = None,
+        **decoders: Any,
+    ) -> dict[str, xr.Dataset]:
+        """Called by `xarray.open_groups`."""
+        dataset, snapshot = _open(filename_or_obj, group, pool, snapshot)
+        opened = {}
+        for path in dict.fromkeys([*dataset.groups, *(each.group for each in dataset.variables)]):
+            variables = _own_variables(dataset, path)
+            _adapt_to_dask(variables.values(), snapshot)
+            own = dataset.groups.get(path, _dataset.Group())
+            opened[f"/{path}"] = _decode(variables, own, drop_variables=drop_variables, **decoders)
+        return opened
+
+    def open_datatree(self, filename_or_obj: Any, **options: Any) -> xr.DataTree:
+        """Called by `xarray.open_datatree`."""
+        return xr.DataTree.from_dict(self.open_groups_as_dict(filename_or_obj, **options))
+
+
+def to_pool(pool: Pool | str | os.PathLike[str] | None) -> Pool:
+    """The pool that an argument `pool=` stands for."""
+    return pool if isinstance(pool, Pool) else connect(pool)
+
+
+def group_name(name: str | os.PathLike[str], group: str | None) -> str:
+    """The name under which a group's arrays lie."""
+    if not isinstance(group, str | None):
+        raise ValueError("group must be a string or None")
+    parts = [part for part in (group or "").split("/") if part not in ("", ".")]
+    return "/".join([os.fspath(name).rstrip("/"), *parts])
+
+
+def flat_variables(dataset: _dataset.Dataset) -> dict[str, xr.Variable]:
+    """The undecoded variables of all groups, in one namespace."""
+    dims, variables = dataset.flat_dims(), {}
+    for variable in dataset.variables:
+        raw = variables[variable.path] = _raw_variable(variable, dims[variable.path])
+        for key in ("coordinates", *conventions.CF_RELATED_DATA):
+            if variable.group and isinstance(raw.attrs.get(key), str):
+                words = raw.attrs[key].split()
+                raw.attrs[key] = " ".join(_dataset.resolve(w, variable.group, dims) for w in words)
+    return variables
+
+
+def _own_variables(dataset: _dataset.Dataset, group: str) -> dict[str, xr.Variable]:
+    dims = dataset.named_dims()
+    own = (each for each in dataset.variables if each.group == group)
+    return {each.name: _raw_variable(each, dims[each.path]) for each in own}
+
+
+def _raw_variable(variable: _dataset.Variable, dims: tuple[str, ...]) -> xr.Variable:
+    first = next(_indexing.slabs(variable.shape, variable.dtype.itemsize, CHUNK_BYTES), ())
+    chunks = [part.stop for part in first] + list(variable.shape[len(first) :])
+    encoding = {"preferred_chunks": {d: n for d, n in zip(dims, chunks, strict=True) if n}}
+    data = indexing.LazilyIndexedArray(_LazyArray(variable.data))
+    raw = xr.Variable(dims, data, variable.attrs, encoding)
+    if variable.dtype.kind == "b":
+        raw.attrs.pop("_FillValue", None)  # Zarr format 2 has False, which is not a missing value.
+    return raw
+
+
+def _open(
+    name: Any,
+    group: str | None,
+    pool: Pool | str | os.PathLike[str] | None,
+    snapshot: Snapshot | str | None,
+) -> tuple[_dataset.Dataset, Snapshot]:
+    name = group_name(name, None)
+    if not isinstance(snapshot, Snapshot):
+        pool = to_pool(pool)
+        snapshot = pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot)
+    dataset = _dataset.from_arrays(name, snapshot.under(name))
+    if path := group_name("", group).lstrip("/"):
+        dataset = dataset.subtree(path)
+        if not (dataset.variables or dataset.groups):
+            raise NotFound(f"{name!r} has no group {group!r}; see `saltpan ls {name}`")
+        dataset.groups.setdefault("", _dataset.Group())
+    return dataset, snapshot
+
+
+def _decode(
+    variables: Mapping[str, xr.Variable], group: _dataset.Group, **options: Any
+) -> xr.Dataset:
+    return StoreBackendEntrypoint().open_dataset(_Group(variables, group), **options)
+
+
+def _adapt_to_dask(variables: Iterable[xr.Variable], snapshot: Snapshot) -> None:
+    """Two things in which xarray gives a backend no say, so they are done through its frame."""
+    caller: Any = sys._getframe()
+    while caller.f_globals is globals():
+        caller = caller.f_back
+    if caller.f_globals.get("__name__") != "xarray.backends.api":
+        return
+    # Tasks are named after the arguments of `open_dataset` and a file's modification time. Without
+    # the version among those, Dask takes two versions for one, and `new - old` is silently zero.
+    caller.f_locals["kwargs"]["saltpan_version"] = snapshot.pool.id, snapshot.version
+    # It warns of chunks that cut across the preferred ones, which does no harm here.
+    asked = caller.f_locals.get("chunks")
+    for variable in variables:
+        for dim in variable.dims:
+            if isinstance(asked, int) or (isinstance(asked, dict) and dim in asked):
+                variable.encoding["preferred_chunks"].pop(dim, None)

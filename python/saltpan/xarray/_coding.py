@@ -1,0 +1,223 @@
+"""Turning values into what a stored variable holds. No I/O.
+
+xarray's coders do all the converting. They do not complain of a value that overflows its packing,
+a time that is not a whole number of the stored units, or a string that is cut short. So whatever
+they give is decoded again, as a reader would, and must equal what was given.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import xarray as xr
+from numpy.typing import NDArray
+from xarray import conventions
+from xarray.coders import CFDatetimeCoder
+from xarray.core.common import contains_cftime_datetimes
+
+_PACKING = ("scale_factor", "add_offset")
+_MISSING = ("_FillValue", "missing_value")
+_TIMES = ("units", "calendar")
+_CODING = (*_PACKING, *_MISSING, *_TIMES, "_Unsigned", "_Encoding", "dtype")
+_CODING_ERRORS = (ArithmeticError, KeyError, TypeError, ValueError)
+
+
+@dataclass(frozen=True)
+class Codec:
+    """The encoding that lies between some given values and a stored variable."""
+
+    path: str
+    dtype: np.dtype[Any]
+    attrs: dict[str, Any]
+    """The stored variable's attributes that have yet to be applied."""
+    characters: int | None = None
+    """The length of the last axis, if the stored variable spells strings out along it."""
+    may_round: bool = False
+    """Whether fractions may be stored as plain integers, because an encoding asks for that."""
+
+    @classmethod
+    def between(
+        cls, given: xr.Variable, stored: xr.Variable, path: str, *, may_round: bool = False
+    ) -> Codec:
+        """`given` may be undecoded in part, as from `mask_and_scale=False`."""
+        attrs = {key: stored.attrs[key] for key in _CODING if key in stored.attrs}
+        is_time = given.dtype.kind in "mM" or contains_cftime_datetimes(given)
+        counts_time = any(" since " in str(each.attrs.get("units")) for each in (given, stored))
+        for key in _CODING:
+            if key in _TIMES and (is_time or not counts_time):
+                continue
+            if key in given.attrs and not _same(given.attrs[key], attrs.pop(key, ())):
+                raise ValueError(f"{path!r} is encoded with another {key}; decode it first")
+        if not is_time:
+            attrs = {key: value for key, value in attrs.items() if key not in _TIMES}
+        is_spelled = stored.dtype == "S1" and stored.ndim == given.ndim + 1
+        return cls(path, stored.dtype, attrs, stored.shape[-1] if is_spelled else None, may_round)
+
+    def encode(self, values: NDArray[Any]) -> NDArray[Any]:
+        """The raw values. Raises `ValueError` if they would not read back as `values`."""
+        if values.dtype == self.dtype and self._is_verbatim():
+            return values
+        if values.size == 0:
+            return np.empty(values.shape + self._character_axis(), self.dtype)
+        flat = values.reshape(-1)
+        try:
+            with np.errstate(all="ignore"):
+                raw = self._convert(flat)
+                wrong = flat[~self._agree(flat, raw)]
+        except _CODING_ERRORS as error:
+            raise self._misfit(f"its values ({error})") from error
+        if wrong.size:
+            raise self._misfit(f"the value {wrong[0]!r}")
+        return raw.reshape(values.shape + self._character_axis())
+
+    def matches(self, values: NDArray[Any], raw: NDArray[Any]) -> bool:
+        """Whether `raw` reads as `values`."""
+        if raw.shape != values.shape + self._character_axis():
+            return False
+        try:
+            flat = values.reshape(-1), raw.reshape(values.size, *self._character_axis())
+            return values.size == 0 or bool(self._agree(*flat).all())
+        except _CODING_ERRORS:
+            return False
+
+    def _is_verbatim(self) -> bool:
+        return self.characters is None and all(
+            key in _MISSING and np.all(pd.isnull(value)) for key, value in self.attrs.items()
+        )
+
+    def _character_axis(self) -> tuple[int, ...]:
+        return () if self.characters is None else (self.characters,)
+
+    def _misfit(self, what: str) -> ValueError:
+        how = "".join(f", {key}={value!s}" for key, value in self.attrs.items())
+        return ValueError(
+            f"{self.path!r} is stored as {self.dtype}{how}, which cannot hold {what}; "
+            "change the values, or write the variable anew with another encoding"
+        )
+
+    def _convert(self, values: NDArray[Any]) -> NDArray[Any]:
+        if self.dtype.kind in "SU":
+            return self._convert_strings(values)
+        if self.dtype.kind not in "iuf":
+            return values.astype(self.dtype)
+        encoding = {key: value for key, value in self.attrs.items() if key != "dtype"}
+        # xarray reads several missing values, but writes only if there is one.
+        marks = [np.ravel(encoding.pop(key))[0] for key in _MISSING if key in encoding]
+        encoding |= {"dtype": self.dtype, "_FillValue": marks[0] if marks else None}
+        if values.dtype.kind in "iu" and self._is_packed():
+            values = values.astype(float)
+        elif values.dtype.kind == "f" and (self._is_packed() or self.dtype.itemsize > 4):
+            values = values.astype(float, copy=False)  # Or float32 would round along the way.
+        variable = xr.Variable("element", values, encoding=encoding)
+        encoded = conventions.encode_cf_variable(variable, name=self.path)
+        return np.asarray(encoded.values).astype(self.dtype, copy=False)
+
+    def _convert_strings(self, values: NDArray[Any]) -> NDArray[Any]:
+        values = _without_gaps(values, self.attrs.get("_FillValue", ""))
+        if self.dtype.kind == "S" and values.dtype.kind == "U":
+            values = np.strings.encode(values, self.attrs.get("_Encoding", "ascii"))
+        if self.characters is None:
+            return values.astype(self.dtype)
+        return values.astype(f"S{self.characters}").view("S1").reshape(-1, self.characters)
+
+    def _agree(self, values: NDArray[Any], raw: NDArray[Any]) -> NDArray[np.bool_]:
+        if self.dtype.kind in "SU":
+            return self._agree_as_strings(values, raw)
+        read = self._decode(raw, values.dtype)
+        missing, lost = pd.isnull(values), pd.isnull(read)
+        agree: NDArray[np.bool_] = missing & lost
+        both = ~(missing | lost)
+        agree[both] = self._are_close(values[both], read[both], raw[both])
+        if values.dtype.kind in "iuf" and not (self._is_packed() or "_Unsigned" in self.attrs):
+            # Whoever writes the fill value itself means a missing value.
+            agree |= lost & (values.astype(raw.dtype) == raw) & np.isclose(values, raw)
+        return agree
+
+    def _agree_as_strings(self, values: NDArray[Any], raw: NDArray[Any]) -> NDArray[np.bool_]:
+        values = _without_gaps(values, self.attrs.get("_FillValue", ""))
+        if self.characters is not None:
+            raw = np.ascontiguousarray(raw).view(f"S{self.characters}").reshape(-1)
+        if (raw.dtype.kind, values.dtype.kind) == ("S", "U"):
+            raw = np.strings.decode(raw, self.attrs.get("_Encoding", "ascii"))
+        return np.asarray(raw.astype(values.dtype.kind) == values)
+
+    def _decode(self, raw: NDArray[Any], wanted: np.dtype[Any]) -> NDArray[Any]:
+        unit: Any = np.datetime_data(wanted)[0] if wanted.kind == "M" else "ns"
+        times = CFDatetimeCoder(wanted.kind != "M", unit if unit in ("ms", "us", "ns") else "s")
+        variable = xr.Variable("element", raw, self.attrs)
+        decoded = conventions.decode_cf_variable(
+            self.path, variable, decode_times=times, decode_timedelta=wanted.kind == "m"
+        )
+        if wanted.kind in "iu" and raw.dtype.kind in "iu" and not self._is_packed():
+            exact = "_Unsigned" not in self.attrs and not decoded.isnull().any()
+            return raw if exact else np.asarray(decoded.values)  # Floats would round 64 bits.
+        return np.asarray(decoded.values)
+
+    def _are_close(self, values: NDArray[Any], read: NDArray[Any], raw: NDArray[Any]) -> Any:
+        """Equal, but for the rounding that the stored type implies."""
+        equal = values == read
+        if equal.all():
+            return equal
+        step = abs(np.ravel(self.attrs.get("scale_factor", 1.0))[0])
+        if self.dtype.kind in "fc":
+            slack = step * np.spacing(np.abs(raw)).astype(float)
+        elif self._is_packed() or (self.may_round and values.dtype.kind == "f"):
+            slack = step * 0.501
+        else:
+            return equal
+        error = np.abs(values - read)
+        if error.dtype.kind in "mO":
+            unit = pd.Timedelta(f"1 {self.attrs['units'].split()[0]}") / pd.Timedelta(1, "ns")
+            error_ns = error.astype("m8[ns]").astype(float)
+            return error_ns <= 2 * slack * unit + 1000  # Model dates are in microseconds.
+        if self._is_packed():  # Unpacking rounds as well.
+            offset = np.abs(self.attrs.get("add_offset", 0))
+            slack = slack + 2 * np.finfo(read.dtype).eps * (np.abs(read) + offset)
+        return equal | (error <= slack) & np.isfinite(read)
+
+    def _is_packed(self) -> bool:
+        return any(key in self.attrs for key in _PACKING)
+
+
+def fill_value(dtype: np.dtype[Any], attrs: Mapping[Any, Any]) -> Any:
+    """A raw value that xarray reads as missing, where the attribute `_FillValue` gives none."""
+    if "_FillValue" in attrs or dtype.kind not in "iuf":
+        return None
+    if "missing_value" in attrs:
+        return np.ravel(attrs["missing_value"])[0]
+    is_time = " since " in str(attrs.get("units")) or "timedelta" in str(attrs.get("dtype"))
+    return np.iinfo(np.int64).min if is_time and dtype == np.int64 else None
+
+
+def fixed_width(variable: xr.Variable, path: str) -> xr.Variable:
+    """Strings of any length as strings of the longest one's, which is all that an array holds."""
+    values = variable.values.astype(object)
+    kinds = {isinstance(value, str | bytes) for value in values[~pd.isnull(values)]}
+    if len(kinds) > 1:
+        raise ValueError(f"{path!r} mixes strings with other values; give it one type")
+    fill = variable.encoding.get("_FillValue") or variable.attrs.get("_FillValue") or ""
+    fixed = _without_gaps(values, fill) if True in kinds else np.array(values.tolist())
+    fixed = np.full(values.shape, fill) if values.size == 0 else fixed
+    encoding = {key: value for key, value in variable.encoding.items() if key != "dtype"}
+    return xr.Variable(variable.dims, fixed, variable.attrs, encoding)
+
+
+def _without_gaps(strings: NDArray[Any], fill: str | bytes) -> NDArray[Any]:
+    """A missing string becomes `fill`, which is empty by default, as in xarray's files."""
+    if strings.dtype.kind in "SU":
+        return strings
+    strings = strings.astype(object)
+    missing = pd.isnull(strings)
+    present = strings[~missing]
+    if not all(isinstance(value, str | bytes) for value in present):
+        raise TypeError("they are not all strings")
+    strings[missing] = fill or (present[0][:0] if present.size else "")
+    return np.array(strings.tolist())
+
+
+def _same(one: Any, other: Any) -> bool:
+    return xr.DataArray(np.ravel(one)).equals(xr.DataArray(np.ravel(other)))

@@ -1,0 +1,336 @@
+"""One group of a dataset as a place to write: what a write means for each of its variables."""
+
+from __future__ import annotations
+
+import contextlib
+import warnings
+from collections.abc import Hashable, Iterable, Mapping
+from typing import Any, Literal, get_args
+
+import numpy as np
+import xarray as xr
+from xarray import conventions
+from xarray.backends.common import NONE_VAR_NAME, WritableCFDataStore
+from xarray.coding import strings
+from xarray.core.common import contains_cftime_datetimes
+
+from saltpan import _dataset
+from saltpan.errors import NotFound
+from saltpan.pool import Pool
+from saltpan.xarray import _coding
+from saltpan.xarray._backend import flat_variables
+from saltpan.xarray._coding import Codec
+from saltpan.xarray._writer import Source, Writer
+
+Mode = Literal["w", "w-", "a", "a-", "r+"]
+Region = Mapping[Hashable, slice | Literal["auto"]] | Literal["auto"]
+
+_FILE_ENCODING = {
+    *("chunks", "chunksizes", "shards", "contiguous", "preferred_chunks", "original_shape"),
+    *("zlib", "complevel", "compression", "compressor", "compressors", "filters", "serializer"),
+    *("shuffle", "fletcher32", "szip", "zstd", "bzip2", "blosc", "source", "coordinates"),
+    *("_FillValue", "dtype", "fill_value", "char_dim_name", "_Encoding"),
+}
+"""What may be left of an encoding once it has been applied. The pool has its own compression."""
+
+
+class SaltpanStore(WritableCFDataStore):
+    """The arrays under a name, for `Dataset.dump_to_store`. See `write_dataset` for the rest."""
+
+    def __init__(
+        self,
+        pool: Pool,
+        name: str,
+        mode: Mode | None = None,
+        append_dim: Hashable | None = None,
+        region: Region | None = None,
+    ) -> None:
+        mode = mode or ("a" if append_dim is not None else "w-" if region is None else "r+")
+        if mode not in get_args(Mode):
+            raise ValueError(f"mode must be one of {get_args(Mode)}, not {mode!r}")
+        if append_dim is not None and mode not in ("a", "a-"):
+            raise ValueError("cannot set append_dim unless mode is 'a', 'a-' or None")
+        if region is not None and (mode in ("w", "w-") or append_dim is not None):
+            raise ValueError("cannot set region together with append_dim, or mode 'w' or 'w-'")
+        self.pool, self.name, self.mode = pool, name, mode
+        self._append_dim, self._asked_region = append_dim, region
+        self._region: dict[Hashable, slice] = {}
+        self._stored: dict[Any, xr.Variable] = {}
+        self._layout = _dataset.Dataset([], {"": _dataset.Group()})
+        if mode not in ("w", "w-"):
+            with contextlib.suppress(*[NotFound] * (mode != "r+" and append_dim is None)):
+                self._read_layout()
+
+    def get_variables(self) -> dict[Any, xr.Variable]:
+        """The stored variables, undecoded."""
+        return self._stored
+
+    def get_attrs(self) -> dict[str, Any]:
+        """The group's own attributes."""
+        return self._layout.groups[""].attrs
+
+    def add(
+        self,
+        dataset: xr.Dataset,
+        encoding: Mapping[Hashable, Any] | None,
+        writer: Writer,
+        unlimited_dims: Iterable[Hashable] | None = None,
+    ) -> None:
+        """Check a dataset against what is stored, and tell `writer` what to write."""
+        if clash := sorted(self._stored.keys() & (encoding or {}).keys()):
+            raise ValueError(f"variable {clash[0]!r} already exists, but encoding was provided")
+        self._region = self._find_region(dataset)
+        dataset = dataset.drop_vars(self._check_context(dataset))
+        unlimited = _unlimited(dataset, unlimited_dims)
+        dataset.dump_to_store(self, writer=writer, encoding=encoding, unlimited_dims=unlimited)
+
+    def store(
+        self,
+        variables: Mapping[Any, xr.Variable],
+        attributes: Mapping[str, Any],
+        check_encoding_set: Any = frozenset(),
+        writer: Any = None,
+        unlimited_dims: Any = None,
+    ) -> None:
+        """Called by xarray. With a writer other than the pool's own, it writes at once."""
+        plan = writer if isinstance(writer, Writer) else Writer(self.pool, self.name, self.mode)
+        variables = {_array_name(name): each for name, each in variables.items()}
+        new = {name: each for name, each in variables.items() if name not in self._stored}
+        if new and (self.mode == "r+" or self._region):
+            raise ValueError(
+                f"the dataset contains non-pre-existing variables {list(new)}; "
+                "write them whole with mode='a' first"
+            )
+        self._check_sizes(new, variables)
+        self._create(new, check_encoding_set, plan)
+        for name in variables.keys() - new.keys():
+            self._change(name, variables[name], plan)
+        if self.mode != "r+":
+            plan.set_group(self.name, self._merged_group(attributes, unlimited_dims), self._layout)
+        if plan is not writer:
+            plan.commit(compute=True)
+            self._read_layout()
+
+    def _read_layout(self) -> None:
+        self._layout = _dataset.from_arrays(self.name, self.pool.snapshot(self.name).values())
+        self._stored = flat_variables(self._layout)
+        conventions._update_bounds_attributes(self._stored)
+
+    def _merged_group(self, attrs: Mapping[str, Any], unlimited: Any) -> _dataset.Group:
+        old = self._layout.groups[""]
+        merged = {**old.attrs, **attrs}
+        if "coordinates" in old.attrs and "coordinates" in attrs:
+            names = f"{old.attrs['coordinates']} {attrs['coordinates']}".split()
+            merged["coordinates"] = " ".join(sorted(set(names)))
+        return _dataset.Group(merged, old.dims, sorted({*old.unlimited, *(unlimited or ())}))
+
+    def _find_region(self, dataset: xr.Dataset) -> dict[Hashable, slice]:
+        asked = self._asked_region or {}
+        parts: dict[Hashable, Any] = dict.fromkeys(dataset.dims, "auto") if asked == "auto" else {}
+        parts |= {} if isinstance(asked, str) else asked
+        if not isinstance(asked, Mapping) and asked != "auto":
+            raise TypeError(f"region must be a dict or 'auto', not {asked!r}")
+        if unknown := parts.keys() - set(dataset.dims):
+            raise ValueError(f"the region names dimensions that the dataset lacks: {list(unknown)}")
+        for dim, part in parts.items():
+            if part == "auto":
+                parts[dim] = self._locate(dataset, dim)
+            elif not isinstance(part, slice) or part.step not in (None, 1):
+                raise ValueError("a region is made of slices with no step, such as slice(0, 5)")
+        return parts
+
+    def _locate(self, dataset: xr.Dataset, dim: Hashable) -> slice:
+        if dim not in dataset.indexes:
+            return slice(None)  # Its length must then be the stored one. Anything else is a guess.
+        if dim not in self._stored:
+            raise KeyError(f"coordinate {dim!r} is not stored, so give its region as a slice")
+        wanted = dataset.indexes[dim]
+        is_encoded = wanted.dtype.kind in "iuf"
+        stored = conventions.decode_cf_variable(dim, self._stored[dim], decode_times=not is_encoded)
+        found = stored.to_index_variable().to_index().get_indexer(wanted)
+        if (found < 0).any():
+            raise KeyError(f"not all values of coordinate {dim!r} are among the stored ones")
+        if (np.diff(found) != 1).any():
+            raise ValueError(f"the values of coordinate {dim!r} are not a run of the stored ones")
+        return slice(int(found[0]), int(found[-1]) + 1) if found.size else slice(0)
+
+    def _check_context(self, dataset: xr.Dataset) -> list[Hashable]:
+        """Names the variables that only say where the others belong. They must be as stored."""
+        context = []
+        for name, variable in dataset.variables.items():
+            is_outside = bool(self._region) and self._region.keys().isdisjoint(variable.dims)
+            if name not in self._stored:
+                context += [name] * (is_outside and name in dataset.coords)
+            elif is_outside or (name in dataset.indexes and self._must_keep(dataset, name)):
+                context.append(name)
+                if not self._holds(name, variable):
+                    kind = "coordinate" if name in dataset.coords else "variable"
+                    raise ValueError(
+                        f"{kind} {name!r} differs from the stored one, in its values or its shape, "
+                        "and this write would not change it; reindex the dataset, or drop it"
+                    )
+        return context
+
+    def _must_keep(self, dataset: xr.Dataset, dim: Hashable) -> bool:
+        """Whether other labels along `dim` would put old or new values in the wrong places."""
+        if self._region:
+            return not self._is_unwritten(dim)
+        if self._append_dim is not None:
+            return dim != self._append_dim
+        given = {name for name, each in dataset.variables.items() if dim in each.dims}
+        stored = {name for name, each in self._stored.items() if dim in each.dims}
+        return given != {dim} and not stored <= given
+
+    def _is_unwritten(self, dim: Hashable) -> bool:
+        """Whether the region's writers are to fill in this coordinate too."""
+        labels, fill = self._stored[dim].values, self.pool.open(f"{self.name}/{dim}").fill_value
+        is_fill = (labels == fill) | (labels != labels)
+        # A lone zero at the start of rising labels is one of them.
+        is_label = labels.size > 1 and labels[0] == 0 and (labels[1:] > labels[:-1]).all()
+        return dim in self._region and bool(is_fill[self._region[dim]].all()) and not is_label
+
+    def _holds(self, name: Any, variable: xr.Variable) -> bool:
+        source, index = self._fit(name, variable)
+        return source.codec.matches(source.variable.values, self._stored[name][index].values)
+
+    def _fit(self, name: str, variable: xr.Variable) -> tuple[Source, tuple[slice, ...]]:
+        """A variable in the order of the stored one's axes, and its place there."""
+        stored = self._stored[name]
+        codec = Codec.between(variable, stored, name)
+        dims = stored.dims if codec.characters is None else stored.dims[:-1]
+        if variable.dims != dims:
+            if sorted(map(str, variable.dims)) != sorted(map(str, dims)):
+                raise ValueError(
+                    f"variable {name!r} already exists with different dimension names, {dims}"
+                )
+            variable = variable.transpose(*dims)
+        spans = [
+            range(length)[self._region.get(dim, slice(None))]
+            for dim, length in zip(dims, stored.shape, strict=False)
+        ]
+        for dim, span, length in zip(dims, spans, variable.shape, strict=True):
+            if dim != self._append_dim and len(span) != length:
+                raise ValueError(
+                    f"variable {name!r} has shape {variable.shape}, but its place has different "
+                    f"dimension sizes, {tuple(map(len, spans))}; see `region` and `append_dim`"
+                )
+        return Source(variable, codec), tuple(slice(s.start, s.start + len(s)) for s in spans)
+
+    def _check_sizes(
+        self, new: Mapping[str, xr.Variable], given: Mapping[str, xr.Variable]
+    ) -> None:
+        sizes = {dim: n for each in self._stored.values() for dim, n in each.sizes.items()}
+        if (along := self._append_dim) is not None:
+            grown = {n: each.sizes[along] for n, each in self._stored.items() if along in each.dims}
+            if not grown:
+                raise ValueError(
+                    f"append_dim={along!r} does not match any existing dataset dimensions"
+                )
+            if absent := sorted(grown.keys() - given.keys()):
+                raise ValueError(f"to append along {along!r}, the dataset also needs {absent}")
+            if extra := [name for name, each in new.items() if along in each.dims]:
+                raise ValueError(f"{extra} cannot be appended to; write them whole with mode='a'")
+        for name, variable in new.items():
+            for dim, length in variable.sizes.items():
+                if sizes.get(dim, length) != length:
+                    raise ValueError(
+                        f"Unable to update size for existing dimension {dim!r}: it is "
+                        f"{sizes[dim]}, and {length} in {name!r}"
+                    )
+
+    def _create(self, variables: Mapping[str, xr.Variable], asked: Any, plan: Writer) -> None:
+        given = {name: _without_objects(each, name) for name, each in variables.items()}
+        for name, each in given.items():
+            if each.dtype.kind in "SU" and variables[name].encoding.get("dtype") == "S1":
+                given[name] = _spelled_out(each.copy(deep=False), name)
+        # Only times need their values to choose an encoding. The others may be too large to copy.
+        samples = {name: each if _is_time(each) else _corner(each) for name, each in given.items()}
+        try:
+            encoded, _ = self.encode(samples, {})  # type: ignore[no-untyped-call]
+        except (KeyError, OverflowError) as error:
+            raise ValueError(f"xarray cannot encode the dataset: {error!r}") from error
+        bounded = {name: each.copy(deep=False) for name, each in encoded.items()}
+        conventions._update_bounds_attributes(bounded)
+        for name, variable in given.items():
+            raw = encoded[name]
+            if name in asked and (unknown := raw.encoding.keys() - _FILE_ENCODING):
+                raise ValueError(f"unexpected encoding parameters for {name!r}: {sorted(unknown)}")
+            if raw.attrs.get("dtype") == "bool":
+                for each in (raw, bounded[name]):
+                    each.attrs.pop("_FillValue", None)  # xarray would read what it masks as True.
+            codec = Codec.between(variable, bounded[name], name, may_round=True)
+            dims = tuple(map(str, variable.dims))
+            fill = raw.encoding.get("fill_value") if name in asked else None
+            fill = _coding.fill_value(raw.dtype, bounded[name].attrs) if fill is None else fill
+            described = _dataset.Variable(
+                name, dims, variable.shape, raw.dtype, raw.attrs, Source(variable, codec), {}, fill
+            )
+            plan.create(self.name, described, first_position=len(self._stored))
+
+    def _change(self, name: str, variable: xr.Variable, plan: Writer) -> None:
+        source, index = self._fit(name, variable)
+        array = self.pool.open(f"{self.name}/{name}")
+        if array._id != next(v for v in self._layout.variables if v.path == name).data._id:
+            raise NotFound(f"array {array.name!r} was replaced by another; write again")
+        if self._append_dim in variable.dims:
+            plan.append(array, source, source.variable.dims.index(self._append_dim))
+        elif self.mode != "a-" or self._append_dim is None:
+            plan.overwrite(array, source, index)
+
+
+def _array_name(name: object) -> str:
+    if not isinstance(name, str | None):
+        raise TypeError(f"a variable's name must be a string or None, not {name!r}")
+    if name == "":
+        raise ValueError("a variable cannot be called '': the string must be length 1 or greater")
+    return NONE_VAR_NAME if name is None else name
+
+
+def _unlimited(dataset: xr.Dataset, asked: Any) -> set[Hashable]:
+    """The dimensions that an export to netCDF is to make unlimited."""
+    dims = dataset.encoding.get("unlimited_dims") or () if asked is None else asked
+    dims = {dims} if isinstance(dims, str) else set(dims)
+    if unknown := dims - set(dataset.dims):
+        source = "dataset.encoding" if asked is None else "unlimited_dims-kwarg"
+        problem = f"Unlimited dimension(s) {unknown} declared in {source!r} are not the dataset's"
+        if asked is not None:
+            raise ValueError(problem)
+        warnings.warn(problem, stacklevel=4)
+    return dims - unknown
+
+
+def _spelled_out(variable: xr.Variable, name: str) -> xr.Variable:
+    """Strings as characters along one more axis, as in a classic netCDF file."""
+    if (fill := variable.encoding.pop("_FillValue", None)) is not None:
+        variable.attrs["_FillValue"] = fill
+    coders: Any = strings
+    for coder in (coders.EncodedStringCoder(False), coders.CharacterArrayCoder()):
+        variable = coder.encode(variable, name)
+    return variable
+
+
+def _is_time(variable: xr.Variable) -> bool:
+    return variable.dtype.kind in "mM" or contains_cftime_datetimes(variable)
+
+
+def _corner(variable: xr.Variable) -> xr.Variable:
+    """A variable of the same type, attributes and encoding, with no values to speak of."""
+    dtype = variable.dtype
+    values = np.zeros((0,) * variable.ndim, dtype) if isinstance(dtype, np.dtype) else None
+    if values is None:
+        return variable
+    return xr.Variable(variable.dims, values, variable.attrs, variable.encoding)
+
+
+def _without_objects(variable: xr.Variable, name: str) -> xr.Variable:
+    conventions.ensure_not_multiindex(variable, name=name)
+    if variable.dtype.kind not in "OT" or _is_time(variable):
+        return variable
+    if variable.chunks is not None:
+        warnings.warn(
+            f"variable {name} has data in the form of a dask array with dtype=object, so it is "
+            "loaded into memory to find its width; use astype() to avoid that",
+            xr.SerializationWarning,
+            stacklevel=2,
+        )
+    return _coding.fixed_width(variable, name)
