@@ -156,6 +156,46 @@ def test_up_puts_a_drained_node_back_in_service_running_or_not(start_pool):
     check(stand_ins, 4, "a", data)
 
 
+def test_up_puts_a_drained_node_back_whenever_it_was_killed(start_pool):
+    stand_ins = start_pool(5)
+    # Its lease ends within about a second, and `up` may come before that, after it, or across it.
+    for pause_s in [0, 0.4, 0.7, 1.5] * 2:
+        stand_ins.command("drain", 4)
+        stand_ins.kill(4)
+        time.sleep(pause_s)
+        stand_ins.up("--node", 4)
+        assert stand_ins.counters("state")[4] == "up"
+
+
+def test_an_operator_lists_locks_and_breaks_one(stand_ins, pool, second_user):
+    array = pool.create("ocean/temp", 100, "u1", mode=0o666)
+    code = """
+        try:
+            with (txn := pool.open("ocean/temp").write(np.s_[10:20])) as y:
+                y[:] = 1
+                print(txn.id, os.getpid())
+                input()
+        except saltpan.Refused as error:
+            print(error)
+    """
+    holder = stand_ins.start(1, code, uid=second_user)
+    id, pid = holder.hear().split()
+    with ThreadPoolExecutor() as threads:
+        waiter = threads.submit(array.__setitem__, np.s_[:], 2)
+        wait_until(lambda: "waits" in stand_ins.command("locks").stdout, "the waiter")
+        rows = [line.split() for line in stand_ins.command("locks", "ocean").stdout.splitlines()]
+        assert rows[1] == [id, "holds", "ocean/temp", "10..20", "1", "nobody", pid]
+        assert stand_ins.command("locks", "other").stdout == ""
+        stand_ins.command("unlock", id)
+        waiter.result()
+    holder.tell()
+    assert "saltpan unlock" in holder.finish()
+    assert (array[:] == 2).all()
+    again = stand_ins.command("unlock", id, check=False)
+    assert again.returncode == 1
+    assert "holds no lock" in again.stderr
+
+
 def test_draining_a_dead_node_retires_it(start_pool):
     stand_ins = start_pool(6)
     fill(stand_ins, "a", range(3))

@@ -288,6 +288,39 @@ def test_a_second_user_cannot_refuse_a_transaction_by_guessing_its_id(stand_ins,
     assert program.finish().split() == ["committed", "refused"]
 
 
+def test_a_silent_node_is_no_licence_to_refuse_another_users_transaction(start_pool, second_user):
+    stand_ins = start_pool(5)
+    array = stand_ins.connect(4).create("a", 1, "i4", mode=0o666)
+    code = """
+        print("ready")
+        try:
+            print(pool.outcome(input()))
+        except saltpan.Error as error:
+            print(type(error).__name__)
+    """
+    program = stand_ins.start(1, code, uid=second_user)
+    transaction = array.update()
+    with transaction as y:
+        y[0] = 1
+        program.hear()
+        # Longer than the node is given to say whose the id is, and shorter than its lease.
+        stand_ins.signal(signal.SIGSTOP, 4)
+        program.tell(transaction.id)
+        time.sleep(1.3)
+        stand_ins.signal(signal.SIGCONT, 4)
+        assert program.hear() == "PermissionDenied"
+    assert array[0] == 1
+
+
+def test_a_user_gets_the_outcome_once_a_silent_nodes_lease_has_ended(start_pool, second_user):
+    stand_ins = start_pool(5)
+    stand_ins.connect().create("a", 1, "i4", mode=0o666)
+    code = "t = pool.open('a').update(); t.__enter__(); print(t.id); input()"
+    id = stand_ins.start(4, code, uid=second_user).hear()
+    stand_ins.signal(signal.SIGSTOP, 4)
+    assert stand_ins.run(1, "print(pool.outcome(sys.argv[1]))", id, uid=second_user) == "refused"
+
+
 def test_catalog_changes_cut_short_by_their_nodes_death_have_outcomes(start_pool):
     stand_ins = start_pool(5)
     pool, other = stand_ins.connect(4), stand_ins.connect(0)
