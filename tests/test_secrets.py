@@ -67,7 +67,9 @@ def test_a_version_that_something_pins_is_as_private_as_it_was(pool, as_user):
         version = pool.snapshot("a").version
         array[:] = PUBLIC
         pool.chmod("a", 0o644)
-        old = f"saltpan.array.Array(pool, pool._connection().open('a'), saltpan.array.Pin({version}))"
+        old = (
+            f"saltpan.array.Array(pool, pool._connection().open('a'), saltpan.array.Pin({version}))"
+        )
         assert other(f"{old}[:].max()") == "PermissionDenied"
         assert kept[0] == SECRET
 

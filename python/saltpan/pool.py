@@ -148,6 +148,14 @@ class Pool:
             raise ValueError(f"no such user or group: {error}") from None
         self._change("SetAccess", name=_checked_name(name), owner=uid, group=gid)
 
+    def purge(self, name: str) -> None:
+        """Remove an array from other users' snapshots, and close its old versions to them.
+
+        This is for its owner, after overwriting or deleting bytes that should not have been shared.
+        The name may be that of a deleted array. Views that are already open stay readable.
+        """
+        self._change("Purge", name=_checked_name(name))
+
     def transaction(
         self, *ranges: Transaction[Any], timeout: float | None = None
     ) -> Transaction[tuple[NDArray[Any], ...]]:

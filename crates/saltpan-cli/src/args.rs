@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 
 use clap::{Parser, Subcommand};
-use saltpan_proto::NodeId;
+use saltpan_proto::{NodeId, TxnId};
 
 use crate::catalog::CatalogCommand;
 use crate::founding::RebuildArgs;
@@ -47,6 +47,16 @@ pub enum Command {
     },
     /// Watch nodes, tiers, traffic, repair and locks, live
     Top,
+    /// List who holds or waits for which range
+    Locks {
+        /// Only those of this array and of the arrays under it
+        prefix: Option<String>,
+    },
+    /// Break a transaction's locks by refusing it. For operators, and for its own user
+    Unlock {
+        /// Its id, from `saltpan locks`
+        id: TxnId,
+    },
     /// Check this machine and its peers, and say how to mend what is wrong
     Doctor {
         /// A real node's configuration [default: /etc/saltpan/node.toml, if it exists]

@@ -47,6 +47,12 @@ pub enum CatalogCommand {
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
     },
+    /// Remove arrays from other users' snapshots, and close their old versions to those users
+    Purge {
+        /// The arrays, which may have been deleted
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+    },
     /// Show what each user stores, or limit one user
     Quota {
         /// The user to limit, by name or number
@@ -115,6 +121,9 @@ pub fn run(target: &Target, command: CatalogCommand) -> Result<()> {
             resolve(&pool, &names, false)?
                 .map(|name| CatalogChange::SetAccess { name, owner, group, mode: None })
                 .collect()
+        }
+        CatalogCommand::Purge { names } => {
+            names.into_iter().map(|name| CatalogChange::Purge { name }).collect()
         }
         CatalogCommand::Snapshot(SnapshotCommand::Ls) => return list_snapshots(&pool),
         CatalogCommand::Snapshot(SnapshotCommand::Create { name, prefix }) => {

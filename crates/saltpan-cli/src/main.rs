@@ -8,6 +8,7 @@ mod drain;
 mod exit;
 mod founding;
 mod locate;
+mod locks;
 mod python;
 mod standin;
 mod status;
@@ -43,6 +44,8 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::RebuildDirectory(args) => founding::rebuild(&target, &args),
         Command::Status { json } => status::print(&target, json),
         Command::Top => top::run(&target),
+        Command::Locks { prefix } => locks::list(&target, &prefix.unwrap_or_default()),
+        Command::Unlock { id } => locks::unlock(&target, id),
         Command::Doctor { config } => doctor::run(&target, config.as_deref()),
         Command::Drain { node, cancel: false } => drain::drain(&target, node),
         Command::Drain { node, cancel: true } => drain::cancel(&target, node),

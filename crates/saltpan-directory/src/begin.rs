@@ -26,6 +26,9 @@ impl Directory {
             }
             let (array, epoch) = self.at(declared.array, version)?;
             array.check_access(&query.user, &declared.intent)?;
+            if declared.intent.reads() {
+                array.check_may_read_past(&query.user, version, epoch)?;
+            }
             self.check_may_pin(&query.user, array, epoch)?;
             let opened = open(array, epoch, &declared.intent)?;
             let reads = declared.intent.reads() && !opened.selection.is_empty();

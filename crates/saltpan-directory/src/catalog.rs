@@ -78,6 +78,7 @@ impl Directory {
             }
             CatalogChange::CreateSnapshot { name, prefix } => self.snapshot(user, name, &prefix),
             CatalogChange::DeleteSnapshot { name } => self.delete_snapshot(user, &name),
+            CatalogChange::Purge { name } => self.purge(user, &name),
             CatalogChange::SetQuota { .. } if !user.operator => {
                 Err(Error::PermissionDenied("only an operator may set a quota".into()))
             }
@@ -240,7 +241,7 @@ impl Directory {
     }
 
     /// Charges a snapshot's owner for its new weight, in place of its old one.
-    fn recharge_snapshot(&mut self, owner: u32, old_bytes: u64, new_bytes: u64) {
+    pub(crate) fn recharge_snapshot(&mut self, owner: u32, old_bytes: u64, new_bytes: u64) {
         let cost = |memory_bytes| Cost { memory_bytes, data_bytes: 0 };
         self.arrays.usage.recharge((owner, Account::Snapshots), cost(old_bytes), cost(new_bytes));
         self.catalog.snapshot_bytes = self.catalog.snapshot_bytes + new_bytes - old_bytes;

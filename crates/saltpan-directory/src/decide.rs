@@ -1,6 +1,6 @@
 //! The rule that each transaction is decided once, however often its commands are sent.
 
-use saltpan_proto::directory::{Applied, Commit};
+use saltpan_proto::directory::{Answer, Applied, Commit};
 use saltpan_proto::{
     ArrayId, CatalogChange, Committed, Error, NodeId, Outcome, Result, TxnId, User,
 };
@@ -96,11 +96,22 @@ impl Directory {
         outcome
     }
 
+    /// What became of a transaction, if it has been decided.
+    pub(crate) fn outcome(&self, txn: TxnId) -> Result<Answer> {
+        match self.outcomes.fate(txn) {
+            Fate::Undecided => Ok(Answer::Pending),
+            Fate::Committed => Ok(Answer::Outcome(Outcome::Committed)),
+            Fate::Refused => Ok(Answer::Outcome(Outcome::Refused)),
+            Fate::Unknown => Err(unknown(txn)),
+        }
+    }
+
     /// Says what became of a transaction, refusing it first if it is undecided.
     pub(crate) fn settle(&mut self, txn: TxnId) -> Result<Applied> {
         match self.outcomes.fate(txn) {
             Fate::Undecided => {
-                let why = "it was aborted, or its outcome was asked for first; run it again";
+                let why = "it was aborted, its outcome was asked for first, or `saltpan unlock` \
+                           broke its locks; run it again";
                 self.refuse(txn, Error::Refused(why.into()));
                 Ok(Applied::Outcome(Outcome::Refused))
             }

@@ -27,6 +27,7 @@ mod lost;
 mod new_extents;
 mod nodes;
 mod outcomes;
+mod purge;
 mod query;
 mod relocate;
 mod sets;

@@ -20,6 +20,7 @@ impl Directory {
                 Answer::Begin(begins.iter().map(|begin| self.begin(begin)).collect())
             }
             Query::Granted { txn } => self.granted(*txn)?,
+            Query::Outcome { txn } => self.outcome(*txn)?,
             Query::Map { array, version, bytes } => Answer::Map(self.map(*array, *version, bytes)?),
             Query::Extents(ids) => Answer::Extents(self.descriptors(ids.iter().copied())),
             Query::Changed { user, array, index, since } => {

@@ -13,10 +13,10 @@ use saltpan_proto::{
     SnapshotSummary, TxnId, User, Version,
 };
 use saltpan_runtime::{Counter, Host, Network, Service};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::membership::{Issued, Job, keep_lease};
-use crate::node::{Node, PATIENCE, unexpected};
+use crate::node::{Node, PATIENCE, RETRY_PAUSE, unexpected};
 use crate::shards::{PeerHandler, peer};
 use crate::{BeginRequest, Config, Transaction, status, transaction, upkeep};
 
@@ -187,20 +187,37 @@ impl Engine {
         }
     }
 
-    /// Ids can be guessed, and only a transaction's own node knows whose it is. If that node is
-    /// silent, the question is most likely the honest one, and must get its final answer.
+    /// Ids can be guessed, and only a transaction's own node knows whose it is. Silence proves
+    /// nothing, since the asker may be its cause. A node that stays silent loses its lease, which
+    /// decides the transaction, and then anyone may ask.
     async fn check_may_refuse(&self, user: &User, txn: TxnId) -> Result<()> {
-        const WITHIN: Duration = Duration::from_secs(1);
-        match timeout(WITHIN, peer::whose(&self.0, txn)).await.ok().flatten() {
-            Some(Issued::NotYet) => {
-                Err(Error::NotFound(format!("no transaction {txn} has begun; check the id")))
+        const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+        /// A dead or frozen node's transactions are decided within this.
+        const WITHIN: Duration = Duration::from_secs(10);
+        let give_up = Instant::now() + WITHIN;
+        loop {
+            match timeout(ANSWER_WITHIN, peer::whose(&self.0, txn)).await.ok().flatten() {
+                Some(Issued::NotYet) => {
+                    let problem = format!("no transaction {txn} has begun; check the id");
+                    return Err(Error::NotFound(problem));
+                }
+                Some(Issued::To(uid)) if uid != Some(user.uid) => {
+                    return Err(Error::PermissionDenied(format!(
+                        "transaction {txn} is someone else's, and asking would refuse it; ask once it has ended"
+                    )));
+                }
+                Some(Issued::To(_) | Issued::Ended) => return Ok(()),
+                Some(Issued::InAnotherLife) | None => {}
             }
-            Some(Issued::To(uid)) if uid != Some(user.uid) => {
-                Err(Error::PermissionDenied(format!(
-                    "transaction {txn} is someone else's, and asking would refuse it; ask once it has ended"
-                )))
+            if let Answer::Outcome(_) = self.0.ask(Query::Outcome { txn }).await? {
+                return Ok(());
+            } else if Instant::now() >= give_up {
+                return Err(Error::Unavailable(format!(
+                    "node {} does not say whose transaction {txn} is; ask again, or on that node",
+                    txn.node
+                )));
             }
-            _ => Ok(()),
+            sleep(RETRY_PAUSE).await;
         }
     }
 

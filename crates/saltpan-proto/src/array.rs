@@ -219,6 +219,9 @@ pub enum CatalogChange {
     CreateSnapshot { name: String, prefix: String },
     /// Lets a snapshot's version go.
     DeleteSnapshot { name: String },
+    /// Removes an array, or deleted ones of that name, from other users' snapshots, and closes its
+    /// old versions to them. For its owner.
+    Purge { name: String },
     /// Limits the written bytes of the arrays that a user owns. For operators.
     SetQuota { uid: u32, bytes: Option<u64> },
 }

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use saltpan_proto::NodeId;
 use saltpan_proto::directory::NodeState;
+use saltpan_proto::{Error, NodeId};
 
 use super::launch::Started;
 use super::layout::StandIns;
@@ -41,7 +41,11 @@ pub fn wait(pool: &StandIns, started: &mut [Started], only: Option<NodeId>) -> R
             return Ok(());
         };
         if let Some(id) = only.filter(|&id| is_out_of_service(&report, id)) {
-            target::connect(Some(pool))?.undrain(id)?;
+            // Its lease may have ended since the report. It then joins again by itself.
+            match target::connect(Some(pool))?.undrain(id) {
+                Ok(()) | Err(Error::Unavailable(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
         }
         if lack != last_lack {
             (last_lack, changed) = (lack, Instant::now());
@@ -72,7 +76,8 @@ pub fn wait(pool: &StandIns, started: &mut [Started], only: Option<NodeId>) -> R
 
 fn is_out_of_service(report: &Report, id: NodeId) -> bool {
     let drained = |state| matches!(state, NodeState::Draining | NodeState::Drained);
-    report.directory.is_some() && report.node(id).is_some_and(|node| drained(node.state))
+    let node = report.node(id).filter(|node| node.has_joined());
+    report.directory.is_some() && node.is_some_and(|node| drained(node.state))
 }
 
 /// What is still to happen, in words.

@@ -21,6 +21,8 @@ pub(crate) struct Epoch {
     pub from: Version,
     pub until: Version,
     pub rows: u64,
+    /// The array's permissions when the epoch ended. None while it is the newest.
+    pub last_access: Option<Access>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +35,8 @@ pub(crate) struct Array {
     pub map: VersionedMap,
     pub last_write: Version,
     pub last_append: Version,
+    /// Only its owner may read the versions before this one.
+    pub purged_at: Version,
     /// The versions at which named snapshots hold it, each with the snapshot's owner.
     pub snapshots: BTreeMap<Version, u32>,
     /// Who kept which of its old epochs at the last collection.
@@ -43,7 +47,7 @@ pub(crate) struct Array {
 
 impl Array {
     pub fn new(id: ArrayId, mut spec: ArraySpec, access: Access, version: Version) -> Self {
-        let epoch = Epoch { from: version, until: FOR_EVER, rows: spec.rows() };
+        let epoch = Epoch { from: version, until: FOR_EVER, rows: spec.rows(), last_access: None };
         Self {
             id,
             attrs: std::mem::take(&mut spec.attrs),
@@ -52,6 +56,7 @@ impl Array {
             map: VersionedMap::default(),
             last_write: Version(0),
             last_append: Version(0),
+            purged_at: Version(0),
             snapshots: BTreeMap::new(),
             keepers: Keepers::new(),
             epochs: BTreeMap::from([(version, epoch)]),
@@ -79,6 +84,23 @@ impl Array {
 
     pub fn check_may_read(&self, user: &User) -> Result<()> {
         if self.access.may_read(user) { Ok(()) } else { Err(self.denied(user, "read")) }
+    }
+
+    /// Opening an array to others shows them its newest bytes, and none that it had replaced by then.
+    /// This is in addition to [`Self::check_may_read`].
+    pub fn check_may_read_past(&self, user: &User, version: Version, epoch: Epoch) -> Result<()> {
+        let may_read = |access: Access| access.may_read(user) || access.may_manage(user);
+        let why = if version < self.purged_at && !self.access.may_manage(user) {
+            "its owner has purged the old versions"
+        } else if !epoch.last_access.is_none_or(may_read) {
+            "that version was replaced while it was closed to this user"
+        } else {
+            return Ok(());
+        };
+        Err(Error::PermissionDenied(format!(
+            "user {} may not read array {:?} at version {version}: {why}; read the newest version",
+            user.uid, self.spec.name
+        )))
     }
 
     pub fn check_may_write(&self, user: &User) -> Result<()> {
@@ -112,14 +134,16 @@ impl Array {
     /// Ends the newest epoch.
     pub fn close_epoch(&mut self, version: Version) {
         if let Some(mut newest) = self.epochs.last_entry() {
-            newest.get_mut().until = version;
+            let epoch = newest.get_mut();
+            (epoch.until, epoch.last_access) = (version, Some(self.access));
         }
     }
 
     /// Starts an epoch, or amends the one that this version has started.
     pub fn open_epoch(&mut self, version: Version) {
         self.close_epoch(version);
-        let epoch = Epoch { from: version, until: FOR_EVER, rows: self.spec.rows() };
+        let epoch =
+            Epoch { from: version, until: FOR_EVER, rows: self.spec.rows(), last_access: None };
         self.epochs.insert(version, epoch);
     }
 

@@ -95,7 +95,8 @@ impl Arrays {
         })
     }
 
-    fn old(&self) -> impl Iterator<Item = &Array> {
+    /// Those that keep a version other than the newest, as every deleted array does.
+    pub fn old(&self) -> impl Iterator<Item = &Array> {
         self.with_old_versions.iter().filter_map(|&id| self.get(id))
     }
 

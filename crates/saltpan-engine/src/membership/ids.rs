@@ -12,8 +12,10 @@ pub(crate) enum Issued {
     NotYet,
     /// To a job that is running, for this user or for the pool itself.
     To(Option<u32>),
-    /// The job has ended, or was of another life.
-    Earlier,
+    /// To a job that has ended.
+    Ended,
+    /// This process is not in that life, or not yet, so it cannot tell.
+    InAnotherLife,
 }
 
 #[derive(Default)]
@@ -51,14 +53,14 @@ impl Ids {
         self.0.lock().running.remove(&id);
     }
 
-    /// What is known of `id`, now that the node is in `life`.
-    pub fn issued(&self, id: TxnId, life: Option<Life>) -> Issued {
+    /// What is known of `id`, now that this is `node` in `life`.
+    pub fn issued(&self, id: TxnId, node: NodeId, life: Option<Life>) -> Issued {
         let state = self.0.lock();
         match state.running.get(&id) {
-            _ if life != Some(id.life) => Issued::Earlier,
+            _ if (node, life) != (id.node, Some(id.life)) => Issued::InAnotherLife,
             Some(&uid) => Issued::To(uid),
             None if (id.life, id.sequence) > state.last => Issued::NotYet,
-            None => Issued::Earlier,
+            None => Issued::Ended,
         }
     }
 }

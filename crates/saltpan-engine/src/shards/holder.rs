@@ -48,7 +48,9 @@ async fn answer(node: &Node, request: Request, body: Bytes) -> Result<Message, F
             return Ok(Message::default());
         }
         Request::Report => Reply::Report(status::own_report(node)),
-        Request::Whose { txn } => Reply::Issued(node.ids.issued(txn, node.lease.life())),
+        Request::Whose { txn } => {
+            Reply::Issued(node.ids.issued(txn, node.config.node, node.lease.life()))
+        }
     };
     Ok(Message::new(&reply))
 }

@@ -266,9 +266,11 @@ async fn resolve(
             .collect()
     };
     let query = BeginQuery { user: request.user.clone(), ranges, at };
-    let mut begun = match at {
+    // A voter that lags may not have heard of a `chmod` that has returned. So only a transaction
+    // whose lock request was checked, as it was logged, may ask one.
+    let mut begun = match at.filter(|_| request.at.is_none()) {
         None => node.begins.ask(query).await?,
-        Some(version) => ask_at(node, query, version).await?,
+        Some(granted) => ask_at(node, query, granted).await?,
     };
     let mut cache = node.maps.lock();
     let first_pages = std::mem::take(&mut begun.first_pages);

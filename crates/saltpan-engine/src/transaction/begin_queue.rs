@@ -24,7 +24,7 @@ pub(crate) struct BeginQueue {
 }
 
 impl BeginQueue {
-    /// Resolves ranges at the newest version.
+    /// Resolves ranges with the newest permissions, and at the newest version unless they name one.
     pub(super) async fn ask(&self, query: BeginQuery) -> Result<Begun> {
         let (reply, answer) = oneshot::channel();
         self.waiting.lock().push((query, reply));

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::Membership;
 use crate::status::DirectoryStatus;
 use crate::{
-    ArrayId, ArrayInfo, ArrayListing, Declared, Extent, ExtentId, Index, NodeId, Opened, Page,
-    Piece, Result, ShardKey, SnapshotSummary, TxnId, User, Version,
+    ArrayId, ArrayInfo, ArrayListing, Declared, Extent, ExtentId, Index, NodeId, Opened, Outcome,
+    Page, Piece, Result, ShardKey, SnapshotSummary, TxnId, User, Version,
 };
 
 /// A question. Each is answered by the [`Answer`] of the same name.
@@ -25,6 +25,8 @@ pub enum Query {
     Begin(Vec<BeginQuery>),
     /// The version at which a transaction got its locks. *Pending* while it is queued.
     Granted { txn: TxnId },
+    /// What became of a transaction. *Pending* while it is undecided: asking changes nothing.
+    Outcome { txn: TxnId },
     /// The map of `bytes` at `version`, or as much of it as fits in a page. `Unavailable` if that
     /// version has been collected.
     Map { array: ArrayId, version: Version, bytes: Range<u64> },
@@ -53,6 +55,7 @@ pub enum Answer {
     Snapshots(Page<SnapshotSummary>),
     Begin(Vec<Result<Begun>>),
     Granted(Version),
+    Outcome(Outcome),
     Map(MapPage),
     Extents(Vec<Extent>),
     Changed(Version),

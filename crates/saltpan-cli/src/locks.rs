@@ -1,0 +1,54 @@
+//! `saltpan locks` and `saltpan unlock`.
+
+use std::io::{self, Write};
+
+use anyhow::{Result, anyhow, ensure};
+use saltpan_client::Pool;
+use saltpan_proto::status::LockStatus;
+use saltpan_proto::{Outcome, TxnId};
+
+use crate::accounts::user_name;
+use crate::table;
+use crate::target::Target;
+
+pub fn list(target: &Target, prefix: &str) -> Result<()> {
+    let folder = format!("{}/", prefix.trim_end_matches('/'));
+    let mut locks = fetch(&target.connect()?)?;
+    locks.retain(|lock| prefix.is_empty() || format!("{}/", lock.array).starts_with(&folder));
+    if locks.is_empty() {
+        return Ok(());
+    }
+    let rows = locks.into_iter().map(|lock| {
+        vec![
+            lock.txn.to_string(),
+            if lock.held { "holds" } else { "waits" }.into(),
+            lock.array,
+            format!("{:?}", lock.bytes),
+            lock.txn.node.to_string(),
+            user_name(lock.uid),
+            lock.pid.to_string(),
+        ]
+    });
+    let mut out = io::BufWriter::new(io::stdout());
+    table::write(&mut out, &["ID", "STATE", "ARRAY", "BYTES", ">NODE", "USER", ">PID"], rows)?;
+    Ok(out.flush()?)
+}
+
+/// Asking for an open transaction's outcome refuses it, which frees its locks and fences its commit.
+pub fn unlock(target: &Target, id: TxnId) -> Result<()> {
+    let pool = target.connect()?;
+    // A mistyped id must not refuse some other transaction, or one that has yet to begin.
+    let is_listed = fetch(&pool)?.iter().any(|lock| lock.txn == id);
+    ensure!(is_listed, "transaction {id} holds no lock, and waits for none; see `saltpan locks`");
+    match pool.outcome(id)? {
+        Outcome::Refused => println!("transaction {id} is refused, and its locks are free"),
+        Outcome::Committed => {
+            println!("transaction {id} committed meanwhile, and its locks are free")
+        }
+    }
+    Ok(())
+}
+
+fn fetch(pool: &Pool) -> Result<Vec<LockStatus>> {
+    Ok(pool.status()?.directory.map_err(|why| anyhow!(why))?.locks)
+}

@@ -1,0 +1,55 @@
+//! Taking an array's past away from everyone but its owner.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use saltpan_proto::{ArrayId, Error, Result, User, Version, check_name};
+
+use crate::Directory;
+use crate::arrays::Array;
+use crate::footprint::weight_of_snapshot;
+
+impl Directory {
+    /// Removes the array `name` from other users' snapshots, and closes to them every version before
+    /// this one. Deleted arrays that had the name are purged too: they are the usual reason.
+    pub(crate) fn purge(&mut self, user: &User, name: &str) -> Result<()> {
+        check_name(name)?;
+        let deleted = self.arrays.old().filter(|array| array.spec.name == name);
+        let found: Vec<&Array> = self.named(name).into_iter().chain(deleted).collect();
+        let Some(any) = found.first() else { return self.named(name).map(drop) };
+        let managed = found.iter().filter(|array| array.access.may_manage(user));
+        let ids: BTreeSet<ArrayId> = managed.map(|array| array.id).collect();
+        if ids.is_empty() {
+            return Err(Error::PermissionDenied(format!(
+                "array {name:?} belongs to user {}; ask them or an operator",
+                any.access.owner
+            )));
+        }
+        let version = self.version;
+        ids.iter().for_each(|&id| self.arrays.update(id, |array| array.purged_at = version));
+        self.remove_from_others_snapshots(&ids);
+        Ok(())
+    }
+
+    fn remove_from_others_snapshots(&mut self, ids: &BTreeSet<ArrayId>) {
+        let mut removed: BTreeMap<Version, BTreeSet<ArrayId>> = BTreeMap::new();
+        for &id in ids {
+            self.arrays.update(id, |array| {
+                let owner = array.access.owner;
+                for (version, _) in array.snapshots.extract_if(.., |_, uid| *uid != owner) {
+                    removed.entry(version).or_default().insert(id);
+                }
+            });
+        }
+        let mut charges = Vec::new();
+        for snapshot in self.catalog.snapshots.values_mut() {
+            if let Some(ids) = removed.get(&snapshot.version) {
+                let old_bytes = weight_of_snapshot(snapshot);
+                snapshot.arrays.retain(|array| !ids.contains(&array.id));
+                charges.push((snapshot.owner, old_bytes, weight_of_snapshot(snapshot)));
+            }
+        }
+        for (owner, old_bytes, new_bytes) in charges {
+            self.recharge_snapshot(owner, old_bytes, new_bytes);
+        }
+    }
+}
