@@ -155,3 +155,32 @@ def test_writes_that_fail_on_every_node_for_a_while_destroy_nothing(cluster, kno
     restart_without(cluster, 1, 2)
     check(cluster, 3, "before")
     check(cluster, 3, "after")
+
+
+@pytest.mark.parametrize("role", ["leader", "follower"])
+def test_a_slow_disk_is_named_and_avoided_until_it_recovers(cluster, role):
+    fill(cluster, "before")
+    nodes = cluster.status(0)["nodes"]
+    slow = next(node["id"] for node in nodes if node["leader"] == (role == "leader"))
+    cluster.turn(slow, "delay_ms", 1500)
+    fill(cluster, "meanwhile")
+    wait_until(lambda: counter(cluster, slow, "flash_slow"), "the disk to be named", 20)
+    assert counter(cluster, slow, "flash_latency_ms") >= 700
+    assert f"1 node ({slow}) with a slow disk" in cluster.launch(0, "status").communicate()[0]
+
+    wait_until(lambda: not counter(cluster, slow, "leader"), "the leader to give way")
+    started = time.monotonic()
+    fill(cluster, "after")
+    for node in cluster.nodes:
+        check(cluster, node, "before")
+    # Most of these 72 calls would use that disk if they could, and wait 1.5 s or more.
+    assert time.monotonic() - started < 15
+
+    cluster.turn(slow, "delay_ms", 0)
+    wait_until(lambda: not counter(cluster, slow, "flash_slow"), "the disk to be cleared", 20)
+    received = counter(cluster, slow, "shards_received_bytes")
+    fill(cluster, "recovered")
+    assert counter(cluster, slow, "shards_received_bytes") > received
+    restart_without(cluster, *[node for node in cluster.nodes if node != slow][-2:])
+    check(cluster, slow, "meanwhile")
+    check(cluster, slow, "after")

@@ -56,7 +56,14 @@ groups:
         expr: increase(saltpan_damaged_shards_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} found shards that fail their checksums. Its flash may be dying."
+          summary: "{{ $labels.instance }} found shards that are damaged, unreadable or deleted. Its flash may be dying."
+
+      - alert: SaltpanSlowDisk
+        expr: saltpan_flash_slow == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is far slower than the others'. The pool is avoiding it."
 
       - alert: SaltpanStrangers
         expr: increase(saltpan_rejected_connections_total[10m]) > 100

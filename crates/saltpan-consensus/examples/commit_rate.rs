@@ -115,6 +115,7 @@ async fn hold_lease(control: Control, node: NodeId, life: Life) {
             pins: Vec::new(),
             open_writers: 0,
             membership: control.last_membership().changed,
+            flash_latency: Duration::ZERO,
             chores_wanted: 0,
             chores_done: Vec::new(),
         };

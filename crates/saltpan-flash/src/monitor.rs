@@ -1,11 +1,12 @@
-//! Two background tasks. One finds slabs that were deleted or changed behind the store's back. The
-//! other tries again whatever could not be read, and copies shards out of lost slabs.
+//! Background tasks that find slabs which were deleted or changed behind the store's back, try again
+//! whatever could not be read, copy shards out of lost slabs, and see when a slow disk recovers.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use saltpan_runtime::{File, Tampering};
+use saltpan_proto::directory::SLOW_FLASH_LATENCY;
+use saltpan_runtime::{Buffer, File, Tampering};
 
 use crate::error::Result;
 use crate::quarantine::Backoff;
@@ -16,6 +17,9 @@ use crate::{recover, writer};
 
 const TICK: Duration = Duration::from_millis(500);
 const SLABS_AT_ONCE: usize = 4;
+const PROBE_FILE: &str = "probe";
+/// Large enough to show a disk whose bandwidth is what has gone.
+const PROBE_BYTES: usize = 1 << 20;
 
 pub async fn watch_files(shared: Weak<Shared>) {
     loop {
@@ -91,4 +95,26 @@ async fn close_lost_slabs(shared: &Shared) {
         // Closing a deleted file frees its blocks, which can take long.
         shared.host.compute(move || drop(slab)).await;
     }
+}
+
+/// The pool sends a slow disk no work, so the store must give it some to see it recover.
+pub async fn probe_while_slow(shared: Weak<Shared>) {
+    loop {
+        tokio::time::sleep(TICK).await;
+        let Some(shared) = shared.upgrade() else { return };
+        if shared.queue.latency() >= SLOW_FLASH_LATENCY {
+            probe(&shared).await;
+        }
+    }
+}
+
+/// Only the time that the calls take matters, and not whether they succeed.
+async fn probe(shared: &Shared) {
+    let Ok(file) = shared.open(PROBE_FILE).await else { return };
+    let mut zeros = Buffer::new(PROBE_BYTES);
+    zeros.fill(0);
+    let _ = file.write_at(0, vec![zeros.freeze()]).await;
+    let _ = file.sync().await;
+    let _ = file.read_at(0, PROBE_BYTES).await;
+    let _ = shared.disk.remove(PROBE_FILE).await;
 }

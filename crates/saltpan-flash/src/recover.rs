@@ -83,7 +83,7 @@ async fn recover_late(shared: &Shared, id: SlabId, max_lost_pages: usize) -> Res
 }
 
 async fn load(shared: &Shared, id: SlabId, max_lost_pages: usize) -> Result<Found> {
-    let (file, pool) = (shared.disk.open(&id.to_string()).await?, shared.config.pool);
+    let (file, pool) = (shared.open(&id.to_string()).await?, shared.config.pool);
     let size = file.size().await?;
     let table = read_table(&*file, size, pool, max_lost_pages).await?;
     let (slots, _) = table.as_chunks::<SLOT_BYTES>();

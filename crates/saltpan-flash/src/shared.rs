@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use saltpan_proto::PoolId;
-use saltpan_runtime::{Disk, Host};
+use saltpan_runtime::{Disk, File, Host};
 
 use crate::catalog::Catalog;
+use crate::queue::Queue;
 use crate::slab::Class;
 
 /// What a store must be told.
@@ -31,6 +32,7 @@ pub enum Durability {
 pub(crate) struct Shared {
     pub host: Host,
     pub disk: Arc<dyn Disk>,
+    pub queue: Arc<Queue>,
     pub config: StoreConfig,
     pub catalog: Mutex<Catalog>,
     pub classes: [ClassState; 2],
@@ -44,6 +46,10 @@ pub(crate) struct ClassState {
 }
 
 impl Shared {
+    pub async fn open(&self, name: &str) -> std::io::Result<Arc<dyn File>> {
+        Ok(self.queue.attach(self.disk.open(name).await?))
+    }
+
     pub fn class(&self, class: Class) -> &ClassState {
         &self.classes[class as usize]
     }

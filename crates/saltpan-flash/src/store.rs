@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -11,6 +12,7 @@ use tokio::sync::oneshot;
 
 use crate::catalog::Catalog;
 use crate::error::{Result, StoreError};
+use crate::queue::Queue;
 use crate::shared::{Durability, Shared, StoreConfig};
 use crate::{monitor, reader, reclaimer, recover, writer};
 
@@ -26,11 +28,13 @@ impl ShardStore {
     /// that it touches; only another pool's or a newer format's files are an error.
     pub async fn open(host: Host, disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Self> {
         let catalog = Mutex::new(Catalog::new(config.pool, host.metrics()));
-        let shared = Arc::new(Shared { host, disk, config, catalog, classes: Default::default() });
+        let (queue, classes) = (Queue::new(), Default::default());
+        let shared = Arc::new(Shared { host, disk, queue, config, catalog, classes });
         recover::recover(&shared).await?;
         shared.host.spawn(reclaimer::run(Arc::downgrade(&shared)));
         shared.host.spawn(monitor::watch_files(Arc::downgrade(&shared)));
         shared.host.spawn(monitor::retry_failures(Arc::downgrade(&shared)));
+        shared.host.spawn(monitor::probe_while_slow(Arc::downgrade(&shared)));
         Ok(Self(shared))
     }
 
@@ -87,6 +91,11 @@ impl ShardStore {
     /// How much more the capacity allows. Shards in quarantine leave room for their replacements.
     pub fn free_bytes(&self) -> u64 {
         self.0.catalog.lock().free_bytes(self.0.config.capacity_bytes)
+    }
+
+    /// How long the disk takes for a call, if it is slow at all. Time in the queue does not count.
+    pub fn latency(&self) -> Duration {
+        self.0.queue.latency()
     }
 
     /// See [`StoreConfig::capacity_bytes`].

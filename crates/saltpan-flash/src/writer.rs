@@ -209,7 +209,7 @@ async fn add_slab(shared: &Shared, class: Class) -> Result<()> {
         ids.find(|id| !catalog.slabs.contains_key(id) && !catalog.unread.contains_key(id))
     };
     let id = id.ok_or(StoreError::Full)?;
-    let file = shared.disk.open(&id.to_string()).await?;
+    let file = shared.open(&id.to_string()).await?;
     if file.size().await? > 0 {
         // Someone has put it there since start-up, and it may hold shards.
         shared.catalog.lock().unread.insert(id, Backoff::new(shared.host.now()));

@@ -106,6 +106,10 @@ impl Page {
             let help = format!("This node's {} time, since it started", stem.replace('_', " "));
             let series = [(String::new(), Duration::from_micros(value).as_secs_f64())];
             self.family(&format!("{stem}_seconds_total"), "counter", &help, series);
+        } else if let Some(stem) = name.strip_suffix("_latency_ms") {
+            let help = format!("How long this node's {stem} takes for a call, now");
+            let series = [(String::new(), Duration::from_millis(value).as_secs_f64())];
+            self.family(&format!("{stem}_latency_seconds"), "gauge", &help, series);
         } else if is_level(name) {
             self.gauge(name, &format!("This node's {words}, now"), value);
         } else {
@@ -169,6 +173,7 @@ fn is_level(name: &str) -> bool {
             "ready",
             "nodes_known_up",
             "quarantined_shards",
+            "flash_slow",
         ]
         .contains(&name)
 }

@@ -107,6 +107,14 @@ impl Report {
             |node| node.state.serves() && !node.answering,
             "not answering: frozen, cut off or overloaded",
         );
+        complain(
+            |node| node.counter("flash_slow") > 0,
+            "with a slow disk, which reads and writes go round: if it lasts, `saltpan drain` and replace it",
+        );
+        complain(
+            |node| node.counter("quarantined_shards") > 0,
+            "with shards that are damaged, unreadable or deleted: repair replaces them; look at the disk",
+        );
     }
 }
 

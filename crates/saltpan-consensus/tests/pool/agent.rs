@@ -73,6 +73,7 @@ impl Agent {
                 pins: Vec::new(),
                 open_writers: 0,
                 membership: self.control.last_membership().changed,
+                flash_latency: Duration::ZERO,
                 chores_wanted: 0,
                 chores_done: Vec::new(),
             };

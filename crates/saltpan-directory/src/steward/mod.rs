@@ -8,6 +8,7 @@ mod leases;
 mod overtaking;
 mod rebalancing;
 mod repair;
+mod slow_disks;
 
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use saltpan_proto::{NodeId, Version};
 use self::chores::Chores;
 use self::leases::Leases;
 use self::overtaking::Overtaking;
+use self::slow_disks::SlowDisks;
 use crate::status::MAX_LISTED;
 use crate::{Directory, Effects};
 
@@ -42,6 +44,7 @@ pub struct Steward {
     leases: Leases,
     overtaking: Overtaking,
     chores: Chores,
+    slow_disks: SlowDisks,
 }
 
 impl Steward {
@@ -58,6 +61,7 @@ impl Steward {
             leases,
             overtaking: Overtaking::default(),
             chores: Chores::new(directory),
+            slow_disks: SlowDisks::default(),
         }
     }
 
@@ -92,9 +96,11 @@ impl Steward {
             membership: (membership.changed > heartbeat.membership)
                 .then(|| directory.nodes.changes_since(known)),
             garbage: Vec::new(),
+            slow_disks: Vec::new(),
             chores: Vec::new(),
         };
         if leased {
+            reply.slow_disks = self.slow_disks.handle_report(clock, node, heartbeat.flash_latency);
             self.chores.handle_done(clock, directory, node, &heartbeat.chores_done);
             // Nobody is waiting for the answer to a heartbeat that has been overtaken.
             if self.leases.renew(clock, heartbeat) {

@@ -60,6 +60,7 @@ impl Leader {
             pins: pins.map(|&(_, pin)| (pin, 42)).collect(),
             open_writers: self.open_writers,
             membership: self.pool.directory.membership().changed,
+            flash_latency: Duration::ZERO,
             chores_wanted: 2,
             chores_done: self.done.remove(&node).unwrap_or_default(),
         }

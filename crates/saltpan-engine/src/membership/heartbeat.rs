@@ -19,6 +19,8 @@ const HURRIED: Duration = Duration::from_millis(30);
 const COLLECTING: Duration = Duration::from_millis(10);
 /// A beat that takes longer is overtaken by the next, well inside the lease.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+/// A disk is avoided at its first stall, but one stall is nothing to tell an operator about.
+const NAMED_SLOW_AFTER: Duration = Duration::from_secs(4);
 
 pub(crate) async fn keep_lease(node: Arc<Node>) {
     loop {
@@ -97,6 +99,7 @@ async fn beat_until_expired(node: &Arc<Node>, life: Life) {
             pins,
             open_writers: node.lease.open_writers.load(Ordering::Relaxed),
             membership: node.roster.membership().changed,
+            flash_latency: node.store.latency(),
             chores_wanted: chores.wanted(),
             chores_done: chores_done.clone(),
         };
@@ -111,6 +114,8 @@ async fn beat_until_expired(node: &Arc<Node>, life: Life) {
         if let Some(membership) = reply.membership {
             node.roster.update(membership);
         }
+        node.roster.slow_disks.update(reply.slow_disks, node.host.now());
+        publish_flash_health(node);
         upkeep::delete_in_background(node, reply.garbage);
         chores.forget(&chores_done);
         chores.start(reply.chores);
@@ -123,6 +128,17 @@ async fn beat_until_expired(node: &Arc<Node>, life: Life) {
             let _ = timeout(INTERVAL.saturating_sub(shortest), node.lease.news.notified()).await;
         }
     }
+}
+
+fn publish_flash_health(node: &Node) {
+    let slow_for = node.roster.slow_disks.slow_for(node.config.node, node.host.now());
+    let (metrics, latency) = (node.host.metrics(), node.store.latency());
+    let (was_slow, is_slow) = (metrics.counter("flash_slow"), slow_for >= Some(NAMED_SLOW_AFTER));
+    if is_slow && was_slow.get() == 0 {
+        warn!(?latency, "this node's disk is far slower than the others'; the pool is avoiding it");
+    }
+    was_slow.set(is_slow.into());
+    metrics.counter("flash_latency_ms").set(latency.as_millis() as u64);
 }
 
 /// Even when every node hurries, the leader hears no more than 2,500 beats a second.

@@ -6,6 +6,7 @@ mod job;
 mod lease;
 mod pins;
 mod roster;
+mod slow_disks;
 
 pub(crate) use heartbeat::{keep_lease, refresh_membership};
 pub(crate) use ids::{Ids, Issued};

@@ -10,6 +10,7 @@ use saltpan_proto::directory::{Membership, NodeState};
 use saltpan_proto::{NodeId, Version};
 use tokio::sync::watch;
 
+use super::slow_disks::SlowDisks;
 use crate::shards::{Load, Rings};
 
 /// How long a peer that failed a call is passed over. A dead one loses its lease meanwhile.
@@ -22,6 +23,7 @@ pub(crate) struct Roster {
     /// With the version of the membership that they were laid out for.
     rings: Mutex<(Version, Arc<Rings>)>,
     placements: AtomicU64,
+    pub slow_disks: SlowDisks,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -38,6 +40,7 @@ impl Roster {
             peers: Mutex::default(),
             rings: Mutex::default(),
             placements: AtomicU64::new(0),
+            slow_disks: SlowDisks::default(),
         }
     }
 
@@ -103,8 +106,10 @@ impl Roster {
         self.peers.lock().entry(node).or_default().suspect_until = now + SUSPECT_FOR;
     }
 
+    /// Whether the node has just failed a call, or has a slow disk.
     pub fn is_suspect(&self, node: NodeId, now: Duration) -> bool {
-        self.peers.lock().get(&node).is_some_and(|peer| now < peer.suspect_until)
+        self.slow_disks.contains(node)
+            || self.peers.lock().get(&node).is_some_and(|peer| now < peer.suspect_until)
     }
 
     /// Notes that the network gave up on a peer. One that is merely slow is only a suspect.
@@ -118,7 +123,8 @@ impl Roster {
 
     pub fn suspects(&self, now: Duration) -> BTreeSet<NodeId> {
         let peers = self.peers.lock();
-        peers.iter().filter(|(_, peer)| now < peer.suspect_until).map(|(&id, _)| id).collect()
+        let failed = peers.iter().filter(|(_, peer)| now < peer.suspect_until).map(|(&id, _)| id);
+        failed.chain(self.slow_disks.all()).collect()
     }
 
     pub fn load(&self, node: NodeId) -> Load {

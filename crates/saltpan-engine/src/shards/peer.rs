@@ -148,8 +148,9 @@ pub(super) async fn read(
 ) -> Result<Bytes, Failure> {
     if holder == node.config.node {
         // Not through the holder's side, whose budget must never wait on this node's own readers.
-        let read = timeout(DISK_WITHIN, node.store.read(name, bytes)).await;
-        return read.map_err(|_| Failure::Unresponsive)?.map_err(Failure::from);
+        let read = timeout(DISK_WITHIN, node.store.read(name, bytes));
+        let read = node.roster.slow_disks.unless_found(holder, read).await;
+        return Ok(read.and_then(Result::ok).ok_or(Failure::Unresponsive)??);
     }
     let len = bytes.end - bytes.start;
     let lane =
@@ -200,8 +201,9 @@ async fn call(
     request: Message,
 ) -> Result<(Reply, Bytes), Failure> {
     let address = address_of(node, peer).ok_or(Failure::Unresponsive)?;
-    let answer =
-        timeout(DISK_WITHIN, node.network.call(&address, lane, Service::Engine, request)).await;
+    let answer = timeout(DISK_WITHIN, node.network.call(&address, lane, Service::Engine, request));
+    let answer = node.roster.slow_disks.unless_found(peer, answer).await;
+    let answer = answer.ok_or(Failure::Unresponsive)?;
     if matches!(answer, Ok(Err(_))) {
         node.roster.note_unreachable(peer, node.host.now());
     }

@@ -22,7 +22,7 @@ const STRIPE_BYTES: u64 = BLOCK_BYTES / 2;
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Doubt {
     None,
-    /// It has just failed a call.
+    /// It has just failed a call, or its disk is slow.
     Suspect,
     OutOfService,
 }
@@ -182,7 +182,7 @@ impl Reader<'_> {
     fn doubt(&self, position: usize) -> Doubt {
         let (roster, now) = (&self.node.roster, self.node.host.now());
         match self.holder(position) {
-            Some(_) if self.is_local(position) => Doubt::None,
+            Some(own) if self.is_local(position) && !roster.slow_disks.contains(own) => Doubt::None,
             Some(holder) if roster.serves(holder) => {
                 if roster.is_suspect(holder, now) {
                     Doubt::Suspect

@@ -21,11 +21,8 @@ use tokio::sync::Semaphore;
 use self::descriptor::Descriptor;
 use self::guard::{Guard, Link};
 
-/// Larger transfers queue here and not in the device, where small ones would be stuck behind them.
-const MAX_SMALL_BYTES: usize = 256 << 10;
-const BULK_READS_AT_ONCE: usize = 4;
-const BULK_WRITES_AT_ONCE: usize = 2;
-const OTHER_CALLS_AT_ONCE: usize = 32;
+/// Each takes a thread. The store's queue keeps large transfers to far fewer.
+const CALLS_AT_ONCE: usize = 64;
 
 /// A directory on a real file system. Calls must come from a tokio runtime, whose blocking threads
 /// carry them out.
@@ -34,9 +31,7 @@ pub struct DirectDisk(Arc<Device>);
 struct Device {
     directory: OwnedFd,
     link: Link,
-    bulk_reads: Arc<Semaphore>,
-    bulk_writes: Arc<Semaphore>,
-    other_calls: Arc<Semaphore>,
+    calls: Arc<Semaphore>,
     read_bytes: Counter,
     written_bytes: Counter,
 }
@@ -53,7 +48,7 @@ impl DirectDisk {
         call: impl FnOnce(&OwnedFd) -> rustix::io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let device = self.0.clone();
-        in_turn(&self.0.other_calls, move || call(&device.directory)).await
+        in_turn(&self.0.calls, move || call(&device.directory)).await
     }
 }
 
@@ -64,9 +59,7 @@ impl Device {
         Ok(Arc::new(Self {
             link: Link::new(std::path::absolute(path)?, &directory)?,
             directory,
-            bulk_reads: Arc::new(Semaphore::new(BULK_READS_AT_ONCE)),
-            bulk_writes: Arc::new(Semaphore::new(BULK_WRITES_AT_ONCE)),
-            other_calls: Arc::new(Semaphore::new(OTHER_CALLS_AT_ONCE)),
+            calls: Arc::new(Semaphore::new(CALLS_AT_ONCE)),
             read_bytes: metrics.counter("flash_read_bytes"),
             written_bytes: metrics.counter("flash_written_bytes"),
         }))
@@ -157,42 +150,36 @@ struct DirectFile(Arc<Descriptor>);
 impl DirectFile {
     async fn call<T: Send + 'static>(
         &self,
-        queue: &Arc<Semaphore>,
         call: impl FnOnce(&Descriptor) -> rustix::io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let descriptor = self.0.clone();
-        in_turn(queue, move || call(&descriptor)).await
+        in_turn(&self.0.device.calls, move || call(&descriptor)).await
     }
 
     async fn change(
         &self,
-        queue: &Arc<Semaphore>,
         change: impl FnOnce(&Descriptor) -> rustix::io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
-        self.call(queue, |file| file.guard.change(|| change(file))).await
+        self.call(|file| file.guard.change(|| change(file))).await
     }
 }
 
 #[async_trait]
 impl File for DirectFile {
     async fn read_at(&self, offset: u64, len: usize) -> io::Result<Bytes> {
-        let device = &self.0.device;
-        let queue = if len > MAX_SMALL_BYTES { &device.bulk_reads } else { &device.other_calls };
-        self.call(queue, move |file| file.read(offset, len)).await
+        self.call(move |file| file.read(offset, len)).await
     }
 
     async fn write_at(&self, offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
-        let (device, len) = (&self.0.device, parts.iter().map(Bytes::len).sum::<usize>());
-        let queue = if len > MAX_SMALL_BYTES { &device.bulk_writes } else { &device.other_calls };
-        self.change(queue, move |file| file.write(offset, parts)).await
+        self.change(move |file| file.write(offset, parts)).await
     }
 
     async fn sync(&self) -> io::Result<()> {
-        self.change(&self.0.device.other_calls, |file| rustix::fs::fdatasync(&file.fd)).await
+        self.change(|file| rustix::fs::fdatasync(&file.fd)).await
     }
 
     async fn write_and_sync(&self, writes: Vec<(u64, Vec<Bytes>)>) -> io::Result<()> {
-        self.change(&self.0.device.other_calls, move |file| {
+        self.change(move |file| {
             writes.into_iter().try_for_each(|(offset, parts)| file.write(offset, parts))?;
             rustix::fs::fdatasync(&file.fd)
         })
@@ -200,19 +187,19 @@ impl File for DirectFile {
     }
 
     async fn tampering(&self) -> io::Result<Option<Tampering>> {
-        self.call(&self.0.device.other_calls, |file| file.guard.tampering()).await
+        self.call(|file| file.guard.tampering()).await
     }
 
     async fn size(&self) -> io::Result<u64> {
-        self.call(&self.0.device.other_calls, Descriptor::size).await
+        self.call(Descriptor::size).await
     }
 
     async fn allocate(&self, bytes: Range<u64>) -> io::Result<()> {
-        self.change(&self.0.device.other_calls, |file| file.allocate(bytes)).await
+        self.change(|file| file.allocate(bytes)).await
     }
 
     async fn punch(&self, bytes: Range<u64>) -> io::Result<()> {
         let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        self.change(&self.0.device.other_calls, move |file| file.fallocate(hole, &bytes)).await
+        self.change(move |file| file.fallocate(hole, &bytes)).await
     }
 }

@@ -117,3 +117,18 @@ fn a_table_that_cannot_be_read_at_start_up_is_left_alone_until_it_can() {
         });
     }
 }
+
+#[test]
+fn a_slow_disk_shows_in_the_latency_and_its_recovery_is_seen_with_no_traffic() {
+    on_rig(async |rig| {
+        put_all(&rig.store, 0).await;
+        rig.disk.set_latency_ms(1500..1501);
+        check_all(&rig.store, 0).await;
+        sleep(Duration::from_secs(60)).await;
+        assert!(rig.store.latency() >= Duration::from_millis(1500));
+        rig.disk.set_latency_ms(0..3);
+        sleep(Duration::from_secs(3)).await;
+        assert!(rig.store.latency() < Duration::from_millis(5));
+        assert!(rig.disk.files().iter().all(|(name, _)| name.ends_with(".slab")));
+    });
+}

@@ -1,11 +1,15 @@
 //! The regular exchange between each node and the leader. None of it is logged.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
 use crate::{ArrayId, Extent, Life, NodeId, ShardKey, Version};
+
+/// A disk that serves its calls sooner than this is never called slow.
+pub const SLOW_FLASH_LATENCY: Duration = Duration::from_millis(100);
 
 /// A version of an array that something is reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -35,6 +39,8 @@ pub struct Heartbeat {
     pub open_writers: u32,
     /// The [`Membership::changed`] that it knows.
     pub membership: Version,
+    /// How long its disk takes for a call.
+    pub flash_latency: Duration,
     /// How many more chores it would take now.
     pub chores_wanted: u32,
     /// The numbers of the chores that it has finished or given up since its last answered heartbeat.
@@ -55,6 +61,8 @@ pub struct HeartbeatReply {
     pub membership: Option<Membership>,
     /// Shards that the node may delete. Best effort: nodes also ask.
     pub garbage: Vec<ShardKey>,
+    /// The nodes whose disks are far slower than the others', and should be avoided.
+    pub slow_disks: Vec<NodeId>,
     /// Background work, each with a number.
     pub chores: Vec<(u64, Chore)>,
 }

@@ -9,6 +9,6 @@ mod membership;
 mod query;
 
 pub use command::{Applied, ArrayWrite, Command, Commit, LockOwner, LockRequest, Upkeep};
-pub use heartbeat::{Chore, Heartbeat, HeartbeatReply, Pin};
+pub use heartbeat::{Chore, Heartbeat, HeartbeatReply, Pin, SLOW_FLASH_LATENCY};
 pub use membership::{Member, Membership, NodeState};
 pub use query::{Answer, BeginQuery, Begun, MapPage, Query, Verdict};
