@@ -148,9 +148,9 @@ mod tests {
 
     #[test]
     fn without_direct_io_the_bytes_are_the_same_and_none_stay_cached() {
-        // Beside the test's binary, since /tmp may be memory, which is all cache.
-        let binary = std::env::current_exe().unwrap();
-        let directory = tempfile::tempdir_in(binary.parent().unwrap()).unwrap();
+        // Not in /tmp, which may be memory, and so all cache.
+        let parent = std::env::var("SALTPAN_TEST_DIR").unwrap_or("/var/tmp".into());
+        let directory = tempfile::tempdir_in(parent).unwrap();
         let device = Device::open(directory.path(), &Metrics::default()).unwrap();
         let fd = tempfile::tempfile_in(&directory).unwrap().into();
         let guard = Guard::new(Link::new(directory.path().into(), &fd).unwrap());
