@@ -9,8 +9,10 @@ use saltpan_proto::directory::{
 };
 use saltpan_proto::{Error, Life, Result, Version};
 use saltpan_runtime::{Disk, Host, Lane, Message, Network, Service};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout};
 
+use crate::caller::{Caller, Shares};
 use crate::client::{NoAnswer, Readers, call_leader, scout};
 use crate::shared::Shared;
 use crate::store::StoreError;
@@ -22,12 +24,18 @@ const MAX_COMMAND_BYTES: usize = 16 << 20;
 const MAX_HOLD: Duration = Duration::from_secs(1);
 /// How long a voter other than the leader gets to answer, on top of any hold.
 const READER_TIMEOUT: Duration = Duration::from_millis(300);
+/// The memory of the calls that one user may have under way from this node. The others wait here.
+const SHARE_KIB: u32 = 4096;
+/// What a command's answer counts as, and a question's.
+const COMMAND_ANSWER_KIB: u32 = 2;
+const QUERY_ANSWER_KIB: u32 = 32;
 
 /// One node's handle on the directory. Dropping a call's future is safe, but does not undo a command.
 #[derive(Clone)]
 pub struct Control {
     shared: Arc<Shared>,
     readers: Arc<Mutex<Readers>>,
+    under_way: Arc<Shares>,
 }
 
 impl Control {
@@ -53,7 +61,7 @@ impl Control {
         host.spawn(witness::keep(shared.clone(), disk, generation));
         host.spawn(scout::run(shared.clone()));
         host.spawn(rivals::watch_until_joined(shared.clone()));
-        Ok(Self { shared, readers: Arc::default() })
+        Ok(Self { shared, readers: Arc::default(), under_way: Arc::new(Shares::new(SHARE_KIB)) })
     }
 
     /// Logs a command, and returns what applying it gave. It follows the leader wherever that moves,
@@ -63,13 +71,17 @@ impl Control {
         command: Command,
         within: Duration,
     ) -> Result<Result<Applied>, NoAnswer> {
-        let request = self.shared.request(Call::Submit { command, instance: self.instance() });
+        let (caller, started) = (Caller::of_this_task(), Instant::now());
+        let request =
+            self.shared.request(Call::Submit { caller, command, instance: self.instance() });
         if request.head.len() > MAX_COMMAND_BYTES {
             let size_mib = request.head.len() >> 20;
             return Ok(Err(Error::BadValue(format!(
                 "this change makes a record of {size_mib} MiB, which is too large; split it"
             ))));
         }
+        let _share = self.wait_for_share(caller, &request, COMMAND_ANSWER_KIB, within).await?;
+        let within = within.saturating_sub(started.elapsed());
         match call_leader(&self.shared, request, Duration::ZERO, within).await? {
             Reply::Applied(applied) => Ok(applied),
             _ => Err(NoAnswer { maybe_logged: true, why: mismatch().to_string() }),
@@ -146,7 +158,12 @@ impl Control {
             _ => None,
         };
         let hold_ms = hold.as_millis() as u32;
-        let request = self.shared.request(Call::Ask { query, freshness, hold_ms });
+        let caller = Caller::of_this_task();
+        let request = self.shared.request(Call::Ask { caller, query, freshness, hold_ms });
+        // Watchers are idle for most of their time, and the engine bounds their number.
+        let caller = if hold.is_zero() { caller } else { Caller::Pool };
+        let share = self.wait_for_share(caller, &request, QUERY_ANSWER_KIB, within).await;
+        let _share = share.map_err(|silence| Error::Unavailable(silence.why))?;
         if let Some(reader) = reader {
             let call = self.shared.call(&reader, Lane::Control, request.clone());
             let patience = hold + READER_TIMEOUT.min(within / 2);
@@ -159,6 +176,23 @@ impl Control {
             Reply::Answered(answer) => self.learn_from(answer),
             _ => Err(mismatch()),
         }
+    }
+
+    async fn wait_for_share(
+        &self,
+        caller: Caller,
+        request: &Message,
+        answer_kib: u32,
+        within: Duration,
+    ) -> Result<Option<OwnedSemaphorePermit>, NoAnswer> {
+        let Caller::User(uid) = caller else { return Ok(None) };
+        let share = self.under_way.take(caller, request.head.len(), answer_kib);
+        timeout(within, share).await.map_err(|_| NoAnswer {
+            maybe_logged: false,
+            why: format!(
+                "user {uid} has too many calls waiting for the directory; make fewer at once, or see `saltpan status`"
+            ),
+        })
     }
 
     async fn ask_leader(

@@ -9,6 +9,7 @@
 //! leader has admitted it, or a `census` of the other nodes has shown how far its log may be behind.
 //! Nor does it trust that it is the only process with its id: see `identity` and `rivals`.
 
+mod caller;
 mod census;
 mod client;
 mod config;
@@ -29,6 +30,7 @@ mod supervisor;
 mod wire;
 mod witness;
 
+pub use caller::on_behalf_of;
 pub use client::NoAnswer;
 pub use config::Config;
 pub use control::Control;

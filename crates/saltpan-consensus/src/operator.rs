@@ -122,8 +122,8 @@ pub async fn rebuild(disk: Arc<dyn Disk>, config: &Config) -> Result<Rebuilt> {
 fn replay_all(contents: &Contents) -> Result<Directory> {
     let mut directory: Directory = codec::decode(&contents.image.directory)?;
     for entry in contents.entries.iter().filter(|e| e.entry_type == EntryType::EntryNormal) {
-        if let Ok(Record::Command(command)) = codec::decode(&entry.data) {
-            let _ = directory.apply(Version(entry.index), command);
+        if let Ok(Record::Command(command, allowance)) = codec::decode(&entry.data) {
+            let _ = directory.apply_within(Version(entry.index), command, allowance);
         }
     }
     Ok(directory)

@@ -31,10 +31,21 @@ impl Handler for Shared {
                 self.response(seats_since, reply)
             });
         }
+        let share = match call {
+            Call::Submit { caller, .. } | Call::Ask { caller, .. } => {
+                Some(self.served.try_take(caller, request.head.len()))
+            }
+            _ => None,
+        };
+        if let Some(None) = share {
+            let declined = self.response(seats_since, Reply::Declined { maybe_logged: false });
+            return std::future::ready(declined).boxed();
+        }
         let (responder, reply) = oneshot::channel();
         // Before the future starts, so that Raft's messages keep their order.
         self.dispatch(call, responder);
         Box::pin(async move {
+            let _share = share;
             // A replica that stops, or stops leading, drops what it was working on.
             let reply = reply.await.unwrap_or(Reply::Declined { maybe_logged: true });
             self.response(seats_since, reply)

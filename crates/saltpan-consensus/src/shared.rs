@@ -9,12 +9,16 @@ use saltpan_proto::directory::{Member, Membership};
 use saltpan_runtime::{Host, Lane, Message, Network, Service, Unreachable};
 use tokio::sync::Notify;
 
+use crate::caller::Shares;
 use crate::identity::{Claim, Sender, Sightings};
 use crate::knowledge::Knowledge;
 use crate::replica::Inbox;
 use crate::seats::Seats;
 use crate::wire::{Activity, Call, Holding, Leader, Reply, Report, Request, Response};
 use crate::{Config, Position};
+
+/// The memory of the calls that one caller may have under way at a voter. More are declined.
+const SERVED_KIB: u32 = 32 << 10;
 
 /// A node's part in keeping the directory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -61,6 +65,7 @@ pub(crate) struct Shared {
     pub leader_changed: Notify,
     pub detour: Mutex<Option<Detour>>,
     pub local: Mutex<Local>,
+    pub served: Shares,
     /// Wakes the supervisor: this node may have been given a seat.
     pub summons: Notify,
     /// Wakes the witness: the seats or the membership have changed, or a commit is on few voters.
@@ -88,6 +93,7 @@ impl Shared {
             leader_changed: Notify::new(),
             detour: Mutex::default(),
             local: Mutex::default(),
+            served: Shares::new(SERVED_KIB),
             summons: Notify::new(),
             news: Notify::new(),
             saved: Mutex::default(),

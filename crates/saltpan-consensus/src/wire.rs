@@ -10,6 +10,7 @@ use saltpan_proto::{NodeId, Result, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
+use crate::caller::Caller;
 use crate::identity::{Rank, Sender};
 use crate::reach::Reach;
 use crate::seats::Seats;
@@ -44,11 +45,13 @@ pub(crate) enum Call {
     },
     /// `instance` is that of the process that sends it.
     Submit {
+        caller: Caller,
         command: Command,
         instance: u64,
     },
     /// `hold_ms` is how long the answer may be held back while it is *Pending*.
     Ask {
+        caller: Caller,
         query: Query,
         freshness: Freshness,
         hold_ms: u32,
@@ -175,7 +178,8 @@ pub(crate) enum Activity {
 /// An ordinary entry of the log.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Record {
-    Command(Command),
+    /// With the steps that applying it may take.
+    Command(Command, u64),
     /// Changes nothing. Its commit proves that the leader led after the node asked to be admitted.
     Admit(NodeId),
 }

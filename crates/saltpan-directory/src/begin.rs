@@ -9,10 +9,45 @@ use saltpan_proto::{
 };
 
 use crate::Directory;
-use crate::arrays::{Array, Epoch};
+use crate::arrays::{Array, Epoch, PAGE_PIECES};
+use crate::budget::{ANSWERING, Budget, RANGE_STEPS};
+
+/// The most first pages in one answer. Nodes fetch the others when they need them.
+const MAX_FIRST_PAGES: usize = 256;
+
+/// The pages that an answer already has. They are a convenience, so there are few of them.
+#[derive(Default)]
+struct FirstPages {
+    given: Vec<(ArrayId, Version, Range<u64>)>,
+    pieces: usize,
+}
+
+impl FirstPages {
+    /// Whether there is room for a page that starts at `offset`, and none has that byte yet.
+    fn wants(&self, array: ArrayId, epoch: Version, offset: u64) -> bool {
+        let has_it = |(id, from, covers): &(_, _, Range<u64>)| {
+            (*id, *from) == (array, epoch) && covers.contains(&offset)
+        };
+        self.pieces < PAGE_PIECES
+            && self.given.len() < MAX_FIRST_PAGES
+            && !self.given.iter().any(has_it)
+    }
+}
 
 impl Directory {
-    pub(crate) fn begin(&self, query: &BeginQuery) -> Result<Begun> {
+    /// The begins share one budget. Those that the others have left too little are told to try again.
+    pub(crate) fn begin_all(&self, queries: &[BeginQuery]) -> Vec<Result<Begun>> {
+        let (budget, mut pages) = (Budget::full(ANSWERING), FirstPages::default());
+        let answer = |(place, query)| match self.begin(query, &mut pages, &budget) {
+            Err(_) if place > 0 && budget.is_spent() => Err(Error::Unavailable(
+                "too many ranges are being opened at once; try again".into(),
+            )),
+            answer => answer,
+        };
+        queries.iter().enumerate().map(answer).collect()
+    }
+
+    fn begin(&self, query: &BeginQuery, pages: &mut FirstPages, budget: &Budget) -> Result<Begun> {
         let version = query.at.unwrap_or(self.version);
         let mut begun = Begun {
             version,
@@ -25,6 +60,7 @@ impl Directory {
                 self.arrays.existing(declared.array)?;
             }
             let (array, epoch) = self.at(declared.array, version)?;
+            budget.spend(RANGE_STEPS + array.steps_to_open(&query.user))?;
             array.check_access(&query.user, &declared.intent)?;
             if declared.intent.reads() {
                 array.check_may_read_past(&query.user, version, epoch)?;
@@ -33,10 +69,17 @@ impl Directory {
             let opened = open(array, epoch, &declared.intent)?;
             let reads = declared.intent.reads() && !opened.selection.is_empty();
             if reads {
-                self.check_readable(array, version, &opened.selection)?;
+                self.check_readable(array, version, &opened.selection, budget)?;
             }
-            let needs_map = reads && *cached != Some(epoch.from);
-            let page = needs_map.then(|| self.page(array, version, opened.selection.span()));
+            let span = opened.selection.span();
+            let needs_map = reads
+                && *cached != Some(epoch.from)
+                && pages.wants(array.id, epoch.from, span.start);
+            let page = needs_map.then(|| self.page(array, version, span.clone()));
+            if let Some(MapPage { covers, pieces, .. }) = &page {
+                pages.given.push((array.id, epoch.from, covers.clone()));
+                pages.pieces += if covers.end < span.end { PAGE_PIECES } else { pieces.len() };
+            }
             begun.first_pages.push(page);
             begun.map_versions.push(epoch.from);
             begun.ranges.push(opened);

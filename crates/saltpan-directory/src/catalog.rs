@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use saltpan_proto::{
-    Access, ArrayId, ArraySpec, CatalogChange, Error, Piece, Result, SnapshotInfo, Source, User,
-    Version, check_name,
+    Access, ArrayId, ArraySpec, CatalogChange, Error, Result, SnapshotInfo, User, Version,
+    check_name,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::Directory;
-use crate::arrays::{Array, Edit};
+use crate::arrays::Array;
 use crate::footprint::{
     weight_of_array, weight_of_snapshot, weight_of_snapshot_of, weight_of_text,
 };
@@ -131,14 +131,13 @@ impl Directory {
         let array = self.owned(user, name)?;
         let (id, version) = (array.id, self.version);
         self.catalog.names.remove(name);
-        let mut edit = Edit { array: id, version, extents: &mut self.extents };
         self.arrays.update(id, |array| {
-            array.map.put(&mut edit, &Piece { bytes: 0..u64::MAX, source: Source::Hole }, version);
+            array.map.clear(version);
             array.close_epoch(version);
             // Its readers are not given them, and a snapshot has its own copy.
             array.attrs = String::new();
         });
-        self.refresh_waiters(&[id]);
+        self.locks.mark_stale(id);
         Ok(())
     }
 

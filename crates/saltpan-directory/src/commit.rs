@@ -9,20 +9,21 @@ use saltpan_proto::{ArrayId, Error, Piece, Result, Selection, TxnId};
 
 use crate::Directory;
 use crate::arrays::{Array, Edit, joined};
+use crate::budget::{Budget, EXTENT_STEPS, PIECE_STEPS};
 use crate::decide::Attempt;
 use crate::extents::malformed;
 use crate::new_extents::NewExtents;
-use crate::spans::length;
 
 impl Directory {
-    pub(crate) fn commit(&mut self, commit: Commit) -> Result<Attempt> {
+    pub(crate) fn commit(&mut self, commit: Commit, budget: &Budget) -> Result<Attempt> {
+        budget.spend(commit.extents.len() as u64 * EXTENT_STEPS)?;
         let mut new = self.check_new_extents(commit.txn, &commit.extents)?;
         let mut by_array: BTreeMap<ArrayId, Vec<&ArrayWrite>> = BTreeMap::new();
         for write in &commit.writes {
             by_array.entry(write.array).or_default().push(write);
         }
         for (&array, writes) in &by_array {
-            self.check_writes(&commit, array, writes, &mut new)?;
+            self.check_writes(&commit, array, writes, &mut new, budget)?;
         }
         self.check_flash_room(&commit)?;
         if let Some(stale) = self.unprotected(&commit.extents, &new, &commit.lives) {
@@ -36,7 +37,7 @@ impl Directory {
         let appended_at = commit.writes.iter().filter_map(|write| self.write(write)).collect();
         ids.into_iter().for_each(|id| self.extents.publish(id, None));
         let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some());
-        self.refresh_waiters(&appends.map(|write| write.array).collect::<Vec<_>>());
+        appends.for_each(|write| self.locks.mark_stale(write.array));
         Ok(Attempt::Published(appended_at))
     }
 
@@ -46,11 +47,14 @@ impl Directory {
         array: ArrayId,
         writes: &[&ArrayWrite],
         new: &mut NewExtents,
+        budget: &Budget,
     ) -> Result<()> {
         let array = self.arrays.existing(array).map_err(|gone| Error::Refused(gone.to_string()))?;
         array.check_may_write(&commit.user)?;
         let (mut appended_rows, mut in_place) = (0u64, Vec::new());
         for write in writes {
+            budget.spend(PIECE_STEPS + array.steps_to_open(&commit.user))?;
+            array.map.charge_for(&write.pieces, write.appended_rows.is_none(), budget)?;
             let limit = if let Some(rows) = write.appended_rows {
                 appended_rows = appended_rows.saturating_add(rows);
                 array.check_append(appended_rows)?;
@@ -62,7 +66,7 @@ impl Directory {
             new.check_pieces(&write.pieces, limit, array.spec.scratch)?;
         }
         if !Bug::NoFencing.is_planted() {
-            self.check_fence(commit.txn, array, &in_place)?;
+            self.check_fence(commit.txn, array, &in_place, budget)?;
         }
         in_place.sort_by_key(|bytes| bytes.start);
         if in_place.windows(2).any(|pair| pair[0].end > pair[1].start) {
@@ -72,25 +76,31 @@ impl Directory {
     }
 
     /// Checks that the transaction holds a lock on every byte of `runs`.
-    fn check_fence(&self, txn: TxnId, array: &Array, runs: &[&Range<u64>]) -> Result<()> {
-        let held = self.locks.get(txn).filter(|request| request.granted.is_some());
-        let claims = held.iter().flat_map(|request| &request.claims);
-        let locked: Vec<_> =
-            claims.filter(|claim| claim.array == array.id).map(|claim| &claim.selection).collect();
+    fn check_fence(
+        &self,
+        txn: TxnId,
+        array: &Array,
+        runs: &[&Range<u64>],
+        budget: &Budget,
+    ) -> Result<()> {
         // A run is nearly always in the same range as the run before it.
         let mut likely: Option<&Selection> = None;
         for &run in runs {
-            let covered = |selection: &Selection| length(&selection.packed_within(run.clone()));
-            if likely.is_some_and(|selection| covered(selection) == length(run)) {
-                continue;
+            let mut rest = run.clone();
+            while !rest.is_empty() {
+                let held = || self.locks.held_at(txn, (array.id, &array.spec), rest.start, budget);
+                likely = likely.filter(|it| it.touches(rest.start..rest.start + 1)).or_else(held);
+                budget.spend(1)?;
+                let locked =
+                    likely.and_then(|it| it.runs_of(it.packed_within(rest.clone())).next());
+                let Some(locked) = locked else {
+                    return Err(Error::Refused(format!(
+                        "it does not hold the lock on bytes {run:?} of array {:?}; run it again",
+                        array.spec.name
+                    )));
+                };
+                rest.start = locked.end;
             }
-            if locked.iter().map(|selection| covered(selection)).sum::<u64>() != length(run) {
-                return Err(Error::Refused(format!(
-                    "it does not hold the lock on bytes {run:?} of array {:?}; run it again",
-                    array.spec.name
-                )));
-            }
-            likely = locked.iter().copied().find(|selection| covered(selection) > 0);
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ use saltpan_proto::{
 };
 
 use crate::Directory;
+use crate::budget::Budget;
 use crate::outcomes::Fate;
 
 /// How an attempt to publish ended, short of a refusal.
@@ -16,13 +17,19 @@ pub(crate) enum Attempt {
     Stale(Vec<NodeId>),
     /// Nothing changed, and it may be tried again when the directory has shrunk.
     Crowded,
+    /// Nothing changed, and it may be tried again with a larger allowance.
+    OverBudget,
 }
 
 impl Directory {
-    pub(crate) fn decide_commit(&mut self, commit: Commit) -> Result<Applied> {
+    pub(crate) fn decide_commit(&mut self, commit: Commit, budget: &Budget) -> Result<Applied> {
         let txn = commit.txn;
         let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some()).count();
-        match self.decide(txn, |directory| directory.commit(commit))? {
+        let attempt = |directory: &mut Self| match directory.commit(commit, budget) {
+            Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
+            attempt => attempt,
+        };
+        match self.decide(txn, attempt)? {
             // A repeat so late that the places of its appends have been forgotten.
             Applied::Committed(repeat) if repeat.appended_at.len() < appends => {
                 Err(Error::OutcomeUnknown(txn))
@@ -59,13 +66,14 @@ impl Directory {
                 let answer = match attempt(self) {
                     Ok(Attempt::Stale(nodes)) => return Ok(Applied::StaleHolders(nodes)),
                     Ok(Attempt::Crowded) => return Ok(Applied::Crowded),
+                    Ok(Attempt::OverBudget) => return Ok(Applied::OverBudget),
                     Ok(Attempt::Published(appended_at)) => {
                         Ok(Committed { version: self.version, appended_at })
                     }
                     Err(error) => Err(error),
                 };
                 self.outcomes.decide(txn, answer.clone());
-                self.locks.release([txn], self.version);
+                self.locks.release([txn]);
                 answer
             }
             Fate::Committed => self
@@ -86,7 +94,7 @@ impl Directory {
     /// Refuses an undecided transaction, for a reason that later questions about it will be given.
     pub(crate) fn refuse(&mut self, txn: TxnId, why: Error) {
         self.outcomes.decide(txn, Err(why));
-        self.locks.release([txn], self.version);
+        self.locks.release([txn]);
     }
 
     /// Settles a transaction, and makes garbage of the shards that it did not publish.

@@ -1,11 +1,13 @@
 //! The state machine: its parts, and which module carries out each command.
 
 use saltpan_proto::directory::{Applied, Command, Member, Membership, NodeState, Upkeep};
-use saltpan_proto::{Error, Life, NodeId, Result, ShardKey, Version};
+use saltpan_proto::{ArrayId, Error, Life, NodeId, Result, ShardKey, TxnId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::arrays::Arrays;
+use crate::budget::{Budget, LOCKING, PUBLISHING};
 use crate::catalog::Catalog;
+use crate::decide::Attempt;
 use crate::extents::Extents;
 use crate::locks::Locks;
 use crate::nodes::Nodes;
@@ -33,6 +35,17 @@ pub struct Frozen(Directory);
 pub struct Effects {
     /// Shards that no extent lists any more, each with its holder.
     pub garbage: Vec<(NodeId, ShardKey)>,
+    /// Where an answer that was *Pending* may now be another.
+    pub changed: Vec<Topic>,
+}
+
+/// What a question that is *Pending* waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Topic {
+    /// A transaction's request for locks is granted, or ends.
+    Locks(TxnId),
+    /// An array changes.
+    Array(ArrayId),
 }
 
 impl Directory {
@@ -54,7 +67,7 @@ impl Directory {
             catalog: self.catalog.clone(),
             arrays: self.arrays.clone(),
             extents: self.extents.frozen(),
-            locks: self.locks.clone(),
+            locks: self.locks.frozen(),
             outcomes: self.outcomes.clone(),
         })
     }
@@ -64,19 +77,35 @@ impl Directory {
         self.version = self.version.max(version);
     }
 
-    /// Applies the log entry `version`, which must be later than all before it. No command can
-    /// panic. One that fails changes nothing, except that its transaction is refused.
+    /// [`Self::apply_within`] the largest allowance.
     pub fn apply(&mut self, version: Version, command: Command) -> (Result<Applied>, Effects) {
+        self.apply_within(version, command, u64::MAX)
+    }
+
+    /// Applies the log entry `version`, which must be later than all before it, in about `allowance`
+    /// steps at most. No command can panic. One that fails changes nothing, except that its
+    /// transaction is refused.
+    pub fn apply_within(
+        &mut self,
+        version: Version,
+        command: Command,
+        allowance: u64,
+    ) -> (Result<Applied>, Effects) {
         if version <= self.version {
             let problem = format!("log entry {version} does not follow entry {}", self.version);
             return (Err(Error::BadValue(problem)), Effects::default());
         }
         self.version = version;
-        let applied = self.dispatch(command);
-        (applied, Effects { garbage: self.extents.take_freed() })
+        let publishes = matches!(command, Command::Commit(_) | Command::Remap { .. });
+        let budget = Budget::new(allowance, if publishes { PUBLISHING } else { LOCKING });
+        let applied = self.dispatch(command, &budget);
+        self.review_newly_due(&Budget::new(budget.left(), LOCKING));
+        let locks = self.locks.take_settled().into_iter().map(Topic::Locks);
+        let changed = locks.chain(self.arrays.take_changed().into_iter().map(Topic::Array));
+        (applied, Effects { garbage: self.extents.take_freed(), changed: changed.collect() })
     }
 
-    fn dispatch(&mut self, command: Command) -> Result<Applied> {
+    fn dispatch(&mut self, command: Command, budget: &Budget) -> Result<Applied> {
         let done = |()| Applied::Done;
         match command {
             Command::Join {
@@ -106,34 +135,38 @@ impl Directory {
             Command::Catalog { txn, user, change, fresh_id } => {
                 self.decide_catalog_change(txn, &user, change, fresh_id)
             }
-            Command::Lock(request) => self.lock(request),
-            Command::Commit(commit) => self.decide_commit(commit),
+            Command::Lock(request) => self.lock(request, budget),
+            Command::Commit(commit) => self.decide_commit(commit, budget),
             Command::Refuse { txn } => self.settle(txn),
             Command::Close { txn } => self.close(txn),
             Command::Relocate { txn, extent, lives } => {
                 self.decide(txn, |directory| directory.relocate(txn, extent, &lives))
             }
-            Command::Remap { txn, array, read_at, pieces, extents, lives } => self
-                .decide(txn, |directory| {
-                    directory.remap(txn, array, read_at, &pieces, extents, &lives)
-                }),
-            Command::Upkeep(upkeep) => {
-                self.upkeep(upkeep);
-                Ok(Applied::Done)
+            Command::Remap { txn, array, read_at, pieces, extents, lives } => {
+                self.decide(txn, |directory| {
+                    match directory.charge_for_remap(array, &pieces, extents.len(), budget) {
+                        Ok(()) => directory.remap(txn, array, read_at, &pieces, extents, &lives),
+                        Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
+                        Err(error) => Err(error),
+                    }
+                })
             }
+            Command::Upkeep(upkeep) => Ok(self.upkeep(upkeep, budget)),
         }
     }
 
-    fn upkeep(&mut self, upkeep: Upkeep) {
+    fn upkeep(&mut self, upkeep: Upkeep, budget: &Budget) -> Applied {
         match upkeep {
             Upkeep::Expire { node, life } => self.expire(node, life),
             Upkeep::Collect { horizon, pins } => {
                 let horizon = horizon.min(Version(self.version.0 - 1));
                 self.arrays.collect(horizon, &pins.into_iter().collect(), &mut self.extents);
             }
-            Upkeep::Overtake { txn } => self.locks.overtake(txn, self.version),
+            Upkeep::Overtake { txn } => return self.overtake(txn, budget),
             Upkeep::Drained { node, life } => self.drained(node, life),
             Upkeep::Tick { elapsed_s } => self.outcomes.tick(elapsed_s),
+            Upkeep::ReviewWaiters { uid } => return self.review_waiters(uid, budget),
         }
+        Applied::Done
     }
 }

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::de::{SeqAccess, Visitor};
@@ -108,6 +109,22 @@ impl<T: Keyed> Leaves<T> {
         Some(item)
     }
 
+    /// Takes out the items whose keys are in `keys`. Whole leaves are moved, not copied.
+    pub fn split_off(&mut self, keys: RangeInclusive<T::Key>) -> Self {
+        let is_inside = |item: Option<&T>| item.is_some_and(|item| keys.contains(&item.key()));
+        let whole = self
+            .leaves
+            .extract_if(keys.clone(), |_, leaf| is_inside(leaf.first()) && is_inside(leaf.last()));
+        let leaves: BTreeMap<_, _> = whole.collect();
+        let mut taken = Self { len: leaves.values().map(|leaf| leaf.len()).sum(), leaves };
+        self.len -= taken.len;
+        let rest = self.from(*keys.start()).map(T::key).take_while(|key| key <= keys.end());
+        for key in rest.collect::<Vec<_>>() {
+            self.remove(key).into_iter().for_each(|item| taken.insert(item));
+        }
+        taken
+    }
+
     /// Gives a short leaf's items to the leaf before it.
     fn dissolve(&mut self, filed: T::Key) {
         let is_first = self.leaves.range(..filed).next().is_none();
@@ -197,6 +214,13 @@ mod tests {
             let (mut leaves, mut model) = (Leaves::default(), BTreeMap::new());
             for (first, count, value) in steps {
                 let (copy, before) = (leaves.clone(), model.clone());
+                if value.is_none() && count % 2 == 0 {
+                    let taken = leaves.split_off(first..=first + 2 * count);
+                    let expected: Vec<_> =
+                        model.extract_if(first..=first + 2 * count, |_, _| true).collect();
+                    prop_assert_eq!(taken.len(), expected.len());
+                    prop_assert!(taken.from(first).copied().eq(expected));
+                }
                 for key in first..first + count {
                     match value {
                         Some(value) => (leaves.insert((key, value)), model.insert(key, value)).0,

@@ -10,6 +10,7 @@
 
 mod arrays;
 mod begin;
+mod budget;
 mod catalog;
 mod commit;
 mod decide;
@@ -29,6 +30,7 @@ mod nodes;
 mod outcomes;
 mod purge;
 mod query;
+mod regions;
 mod relocate;
 mod sets;
 mod shares;
@@ -37,5 +39,6 @@ mod status;
 mod steward;
 mod usage;
 
-pub use directory::{Directory, Effects, Frozen};
+pub use budget::{first_allowance, next_allowance};
+pub use directory::{Directory, Effects, Frozen, Topic};
 pub use steward::Steward;

@@ -76,7 +76,7 @@ impl Directory {
         if !Bug::NoFencing.is_planted() {
             self.outcomes.end_life(node, life);
         }
-        self.locks.release_node(node, self.version);
+        self.locks.release_node(node);
     }
 
     /// The one way to change a member, so that the room and the health of the extents follow.

@@ -1,20 +1,26 @@
-//! Turns lock requests into claims, and keeps the claims of waiters true as arrays change.
+//! Turns lock requests into claims, and reviews the waiters whose turn may have come.
 
 use saltpan_proto::directory::{Answer, Applied, BeginQuery, LockRequest, NodeState};
-use saltpan_proto::{ArrayId, Error, Intent, Result, TxnId};
+use saltpan_proto::{Error, Intent, Result, TxnId, check_ranges};
 
 use crate::Directory;
-use crate::locks::{Claim, Request};
+use crate::budget::{Budget, RANGE_STEPS};
+use crate::locks::{Claim, Request, Ticket, first_overlap};
 use crate::outcomes::Fate;
 
-/// The most ranges that one transaction may lock.
-const MAX_LOCKED_RANGES: usize = 4096;
 /// Every voter works out [`Applied::Begun`], so it is given only where that is cheap.
 const MAX_BEGUN_RANGES: usize = 4;
+/// One user's locks may take a third of the directory's memory, within these bounds.
+const LOCK_BYTES_PER_USER: (u64, u64) = (20 << 20, 128 << 20);
+/// A user who has no more than this is never turned down because of what others hold.
+const RESERVED_LOCK_BYTES: u64 = 256 << 10;
+
+/// A request, and the one that it must wait for.
+type Placement = (Request, Option<Ticket>);
 
 impl Directory {
     /// A request that is turned down is refused, so a delayed copy of it cannot take the locks.
-    pub(crate) fn lock(&mut self, asked: LockRequest) -> Result<Applied> {
+    pub(crate) fn lock(&mut self, asked: LockRequest, budget: &Budget) -> Result<Applied> {
         let txn = asked.txn;
         if self.outcomes.fate(txn) != Fate::Undecided {
             return Err(self.why_no_locks(txn));
@@ -27,49 +33,68 @@ impl Directory {
             at: Some(self.version),
         });
         if self.locks.get(txn).is_none() {
-            let request = self.admit(asked).inspect_err(|error| self.refuse(txn, error.clone()))?;
-            self.locks.request(request, self.version);
+            match self.admit(asked, budget) {
+                Ok((request, blocker)) => self.locks.place(request, blocker, self.version),
+                Err(_) if budget.wants_more() => return Ok(Applied::OverBudget),
+                Err(error) => {
+                    self.refuse(txn, error.clone());
+                    return Err(error);
+                }
+            }
         }
         let granted = self.locks.get(txn).and_then(|request| request.granted);
         let Some(granted) = granted else { return Ok(Applied::Queued) };
-        let begun =
-            next_question.filter(|_| granted == self.version).map(|query| self.begin(&query));
-        Ok(begun.and_then(Result::ok).map_or(Applied::Granted(granted), Applied::Begun))
+        let question = next_question.filter(|_| granted == self.version);
+        let begun = question.and_then(|query| self.begin_all(&[query]).pop()?.ok());
+        Ok(begun.map_or(Applied::Granted(granted), Applied::Begun))
     }
 
-    fn admit(&self, asked: LockRequest) -> Result<Request> {
+    fn admit(&self, asked: LockRequest, budget: &Budget) -> Result<Placement> {
         let node = asked.txn.node;
         if matches!(self.nodes.state(node), Some(NodeState::Draining | NodeState::Drained)) {
             return Err(Error::Unavailable(format!(
                 "node {node} is being drained and takes no new writes; use another node"
             )));
         }
-        let claims = self.claims(&asked)?;
-        let request = Request { ticket: self.version, asked, claims, granted: None };
-        self.check_deadlock(&request)?;
-        Ok(request)
+        let claims = self.claims(&asked, budget)?;
+        let request = Request::new(self.version, asked, claims);
+        self.check_room_for(&request)?;
+        self.check_deadlock(&request, budget)?;
+        let blocker = self.locks.find_blocker(&request, budget)?;
+        Ok((request, blocker))
     }
 
-    fn check_deadlock(&self, request: &Request) -> Result<()> {
+    fn check_room_for(&self, request: &Request) -> Result<()> {
+        let (uid, bytes) = (request.asked.user.uid, request.weight_bytes());
+        let (own, all) = self.locks.weight_bytes(uid);
+        let most = (self.nodes.room_bytes / 3).clamp(LOCK_BYTES_PER_USER.0, LOCK_BYTES_PER_USER.1);
+        if own + bytes > most || (own + bytes > RESERVED_LOCK_BYTES && all + bytes > most * 3 / 2) {
+            return Err(Error::NoSpace(format!(
+                "user {uid} holds or waits for too many locks; end some transactions, or declare fewer and larger ranges"
+            )));
+        }
+        Ok(())
+    }
+
+    fn check_deadlock(&self, request: &Request, budget: &Budget) -> Result<()> {
         match request.claims.first() {
-            Some(claim) if self.locks.would_deadlock(request) => Err(Error::Deadlock(format!(
-                "this thread would wait for ever for array {:?}, because of a transaction that it has open; declare all the ranges in one transaction",
-                self.arrays.name(claim.array)
-            ))),
+            Some(claim) if self.locks.would_deadlock(request, budget)? => {
+                Err(Error::Deadlock(format!(
+                    "this thread would wait for ever for array {:?}, because of a transaction that it has open; declare all the ranges in one transaction",
+                    self.arrays.name(claim.array)
+                )))
+            }
             _ => Ok(()),
         }
     }
 
     /// Checks every range at the newest version, and resolves those that take a lock.
-    fn claims(&self, asked: &LockRequest) -> Result<Vec<Claim>> {
-        if asked.ranges.iter().filter(|range| range.intent.locks()).count() > MAX_LOCKED_RANGES {
-            return Err(Error::BadValue(format!(
-                "a transaction may write at most {MAX_LOCKED_RANGES} ranges; join some of them"
-            )));
-        }
+    fn claims(&self, asked: &LockRequest, budget: &Budget) -> Result<Vec<Claim>> {
+        check_ranges(asked.ranges.iter())?;
         let mut claims: Vec<Claim> = Vec::new();
         for range in &asked.ranges {
             let array = self.arrays.existing(range.array)?;
+            budget.spend(RANGE_STEPS + array.steps_to_open(&asked.user))?;
             array.check_access(&asked.user, &range.intent)?;
             match &range.intent {
                 Intent::Append(rows) => array.check_append(*rows)?,
@@ -77,49 +102,98 @@ impl Directory {
                     drop(index.resolve(&array.spec.shape, array.spec.item_bytes)?)
                 }
                 Intent::Write(index) | Intent::Update(index) => {
-                    let Some(claim) = Claim::resolve(array.id, &array.spec, index)? else {
-                        continue;
-                    };
-                    if claims.iter().any(|other| other.overlaps(&claim)) {
-                        return Err(Error::BadValue(format!(
-                            "two write ranges of array {:?} overlap in one transaction; declare one range that covers both",
-                            array.spec.name
-                        )));
-                    }
-                    claims.push(claim);
+                    claims.extend(Claim::resolve(array.id, &array.spec, index)?);
                 }
             }
         }
-        Ok(claims)
+        if let Some(claim) = first_overlap(&claims, budget) {
+            return Err(Error::BadValue(format!(
+                "two write ranges of array {:?} overlap in one transaction; declare one range that covers both",
+                self.arrays.name(claim.array)
+            )));
+        }
+        claims.shrink_to_fit();
+        budget.check().map(|()| claims)
     }
 
-    /// Resolves anew the requests that wait for arrays that have grown or gone. So whenever one is
-    /// granted, its claims are what its indexes mean at that version.
-    pub(crate) fn refresh_waiters(&mut self, arrays: &[ArrayId]) {
-        let mut waiters: Vec<_> =
-            arrays.iter().flat_map(|&array| self.locks.waiters_on(array)).collect();
-        waiters.sort_unstable_by_key(|request| request.ticket);
-        waiters.dedup_by_key(|request| request.ticket);
-        let (mut changes, mut failures) = (Vec::new(), Vec::new());
-        for request in waiters {
-            let txn = request.asked.txn;
-            match self.claims(&request.asked) {
-                Ok(claims) if claims == request.claims => {}
-                Ok(claims) => changes.push((txn, claims)),
-                Err(error) => failures.push((txn, error)),
-            }
+    /// The users who have waiters that only [`Upkeep::ReviewWaiters`] will look at.
+    ///
+    /// [`Upkeep::ReviewWaiters`]: saltpan_proto::directory::Upkeep::ReviewWaiters
+    pub fn users_awaiting_review(&self) -> impl Iterator<Item = u32> {
+        self.locks.users_due()
+    }
+
+    /// The user whose transaction holds or waits for locks.
+    pub fn lock_user(&self, txn: TxnId) -> Option<u32> {
+        self.locks.get(txn).map(|request| request.asked.user.uid)
+    }
+
+    /// Reviews the waiters that this command has made due, while its budget lasts.
+    pub(crate) fn review_newly_due(&mut self, budget: &Budget) {
+        while let Some(ticket) = self.locks.pop_newly_due()
+            && self.review(ticket, budget).is_ok()
+        {}
+    }
+
+    /// Reviews a user's waiters while the budget lasts. One that needs more than a whole budget is
+    /// refused, so that there is always progress.
+    pub(crate) fn review_waiters(&mut self, uid: u32, budget: &Budget) -> Applied {
+        let Some(first) = self.locks.first_due(uid) else { return Applied::Done };
+        match (self.review(first, budget), self.locks.by_ticket(first)) {
+            (Err(_), _) if budget.wants_more() => return Applied::OverBudget,
+            (Err(error), Some(request)) => self.refuse(request.asked.txn, error),
+            _ => {}
         }
-        let changed: Vec<_> = changes.iter().map(|&(txn, _)| txn).collect();
-        // Those that fail give up their claims in the same step, or a stale claim could be granted.
-        changes.extend(failures.iter().map(|&(txn, _)| (txn, Vec::new())));
-        self.locks.replace_claims(changes, self.version);
-        failures.into_iter().for_each(|(txn, error)| self.refuse(txn, error));
-        for txn in changed {
-            let waiting = self.locks.get(txn).filter(|request| request.granted.is_none());
-            if let Some(Err(error)) = waiting.map(|request| self.check_deadlock(request)) {
-                self.refuse(txn, error);
-            }
+        while let Some(ticket) = self.locks.first_due(uid)
+            && self.review(ticket, budget).is_ok()
+        {}
+        Applied::Done
+    }
+
+    /// Grants a waiter that is due, refuses it, or finds its next blocker. Fails, having changed
+    /// nothing, only if the budget runs out.
+    fn review(&mut self, ticket: Ticket, budget: &Budget) -> Result<()> {
+        let Some(waiter) = self.locks.by_ticket(ticket).filter(|waiter| waiter.is_due()) else {
+            return Ok(());
+        };
+        match self.reconsider(waiter, budget) {
+            Ok((request, blocker)) => self.locks.place(request, blocker, self.version),
+            Err(error) if budget.is_spent() => return Err(error),
+            Err(error) => self.refuse(waiter.asked.txn, error),
         }
+        Ok(())
+    }
+
+    /// A stale waiter is resolved anew. So whenever one is granted, its claims are what its indexes
+    /// mean at that version.
+    fn reconsider(&self, waiter: &Request, budget: &Budget) -> Result<Placement> {
+        budget.spend(RANGE_STEPS * (1 + waiter.asked.ranges.len() as u64))?;
+        let mut request = waiter.clone();
+        if waiter.is_stale {
+            request.claims = self.claims(&waiter.asked, budget)?;
+        }
+        if request.claims != waiter.claims {
+            self.check_deadlock(&request, budget)?;
+        } else if waiter.blocker.is_some() {
+            return Ok((request, waiter.blocker));
+        }
+        let blocker = self.locks.find_blocker(&request, budget)?;
+        Ok((request, blocker))
+    }
+
+    /// Grants a waiting request out of turn, unless a holder blocks it.
+    pub(crate) fn overtake(&mut self, txn: TxnId, budget: &Budget) -> Applied {
+        let waiter = self.locks.get(txn).filter(|it| it.granted.is_none() && !it.is_stale);
+        let unblocked = waiter.filter(|waiter| {
+            budget.try_spend(RANGE_STEPS * waiter.claims.len() as u64)
+                && self.locks.holders_blocking(waiter, budget).next().is_none()
+        });
+        match unblocked.cloned() {
+            _ if budget.wants_more() => return Applied::OverBudget,
+            Some(request) if !budget.is_spent() => self.locks.place(request, None, self.version),
+            _ => {}
+        }
+        Applied::Done
     }
 
     pub(crate) fn granted(&self, txn: TxnId) -> Result<Answer> {

@@ -8,6 +8,7 @@ use saltpan_proto::{Error, NodeId, Piece, Result, Selection, Source, Version};
 
 use crate::Directory;
 use crate::arrays::Array;
+use crate::budget::Budget;
 use crate::spans::{intersection, length};
 
 impl Directory {
@@ -17,10 +18,11 @@ impl Directory {
         array: &Array,
         version: Version,
         selection: &Selection,
+        budget: &Budget,
     ) -> Result<()> {
         let first_lost = |counts: fn(NodeState) -> bool| {
             let reachable = move |node| self.nodes.state(node).is_some_and(counts);
-            let lost = self.unreadable(array, version, selection.span(), reachable);
+            let lost = self.unreadable(array, version, selection.span(), reachable, budget);
             let mut selected = lost.map(|bytes| selection.packed_within(bytes));
             let mut packed = selected.find(|packed| !packed.is_empty())?;
             for next in selected {
@@ -32,11 +34,12 @@ impl Directory {
             selection.runs_of(packed).next()
         };
         if first_lost(NodeState::serves).is_none() {
-            return Ok(());
+            return budget.check();
         }
         let name = array.spec.name.clone();
         Err(match first_lost(|state| state.serves() || state == NodeState::Joining) {
             Some(bytes) => Error::RangeLost { array: name, bytes },
+            None if budget.is_spent() => return budget.check(),
             None => Error::Unavailable(format!(
                 "the nodes that hold part of array {name:?} are still joining; try again"
             )),
@@ -44,18 +47,22 @@ impl Directory {
     }
 
     /// The runs within `bytes` that the `reachable` nodes cannot give, ascending. Every node that
-    /// serves must be `reachable`. Looks only where an unreadable extent is used.
+    /// serves must be `reachable`. Looks only where an unreadable extent is used, and ends early if
+    /// the budget runs out.
     pub(crate) fn unreadable<'a>(
         &'a self,
         array: &'a Array,
         version: Version,
         bytes: Range<u64>,
         reachable: impl Fn(NodeId) -> bool + 'a,
+        budget: &'a Budget,
     ) -> impl Iterator<Item = Range<u64>> + 'a {
         let index = self.extents.health().unreadable.get(&array.id).into_iter();
-        let near = index.flat_map(|index| index.touching(bytes.clone()));
+        let near = index.flat_map(|index| index.visit(bytes.clone()));
+        let near = near.take_while(|_| budget.try_spend(4)).flatten();
         let suspect: RangeSet<_> = near.map(|(span, _)| intersection(&span, &bytes)).collect();
-        let pieces = suspect.into_iter().flat_map(move |span| array.map.pieces(version, span));
+        let pieces =
+            suspect.into_iter().flat_map(move |span| array.map.pieces(version, span, budget));
         pieces.flat_map(move |piece| self.unreadable_in(&piece, &reachable))
     }
 

@@ -6,6 +6,7 @@ use saltpan_proto::directory::{Answer, Query, Verdict};
 use saltpan_proto::{ArrayId, Extent, ExtentId, Index, NodeId, Result, ShardKey, User, Version};
 
 use crate::Directory;
+use crate::budget::{ANSWERING, Budget};
 
 const HOLDINGS_PAGE: usize = 4096;
 
@@ -16,9 +17,7 @@ impl Directory {
             Query::Array { name } => Answer::Array(self.named(name)?.info()),
             Query::Arrays(listing) => Answer::Arrays(self.list_arrays(listing)?),
             Query::Snapshots { after } => Answer::Snapshots(self.list_snapshots(after.as_deref())),
-            Query::Begin(begins) => {
-                Answer::Begin(begins.iter().map(|begin| self.begin(begin)).collect())
-            }
+            Query::Begin(begins) => Answer::Begin(self.begin_all(begins)),
             Query::Granted { txn } => self.granted(*txn)?,
             Query::Outcome { txn } => self.outcome(*txn)?,
             Query::Map { array, version, bytes } => Answer::Map(self.map(*array, *version, bytes)?),
@@ -44,8 +43,9 @@ impl Directory {
         let array = self.arrays.existing(id)?;
         array.check_may_read(user)?;
         let (selection, _) = index.resolve(&array.spec.shape, array.spec.item_bytes)?;
+        let budget = Budget::full(ANSWERING);
         let changed = array.last_append > since
-            || (array.last_write > since && array.map.written_since(&selection, since));
+            || (array.last_write > since && array.map.written_since(&selection, since, &budget));
         Ok(if changed { Answer::Changed(self.version) } else { Answer::Pending })
     }
 

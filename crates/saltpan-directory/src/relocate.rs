@@ -6,6 +6,7 @@ use saltpan_proto::{ArrayId, Error, Extent, Life, NodeId, Piece, Result, Source,
 
 use crate::Directory;
 use crate::arrays::{Edit, joined};
+use crate::budget::{Budget, EXTENT_STEPS};
 use crate::decide::Attempt;
 use crate::extents::{check_shape, malformed};
 
@@ -45,6 +46,17 @@ impl Directory {
         }
         stale.extend(kept.iter().map(|&(node, _)| node).filter(|&node| !standing.serves(node)));
         Ok(Attempt::Stale(stale))
+    }
+
+    pub(crate) fn charge_for_remap(
+        &self,
+        id: ArrayId,
+        pieces: &[Piece],
+        extents: usize,
+        budget: &Budget,
+    ) -> Result<()> {
+        budget.spend(extents as u64 * EXTENT_STEPS)?;
+        self.arrays.get(id).map_or(Ok(()), |array| array.map.charge_for_remap(pieces, budget))
     }
 
     pub(crate) fn remap(

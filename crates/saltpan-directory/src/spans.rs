@@ -6,8 +6,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
 /// The class of a span that is not empty: its length is below `2 << class`.
 pub(crate) fn size_class(span: &Range<u64>) -> u8 {
     (span.end - span.start).ilog2() as u8
@@ -31,7 +29,7 @@ pub(crate) fn length(bytes: &Range<u64>) -> u64 {
 }
 
 /// Spans that are not empty, each with a key. `K::default()` must be the least key.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct SpanIndex<K: Ord> {
     ends: BTreeMap<(u8, u64, K), u64>,
 }
@@ -49,18 +47,22 @@ impl<K: Copy + Default + Ord> SpanIndex<K> {
         self.ends.is_empty()
     }
 
-    /// The spans that share a byte with `bytes`, in no useful order.
-    pub fn touching(&self, bytes: Range<u64>) -> impl Iterator<Item = (Range<u64>, K)> + '_ {
+    /// The spans that share a byte with `bytes`, in no useful order. Each `None` stands for a step
+    /// of the search that found nothing, so that a caller can bound its work.
+    pub fn visit(&self, bytes: Range<u64>) -> impl Iterator<Item = Option<(Range<u64>, K)>> + '_ {
         let Range { start, end } = bytes;
         let class_from =
             |class| self.ends.range((class, 0, K::default())..).next().map(|(key, _)| key.0);
-        let first = class_from(0).filter(|_| start < end);
-        std::iter::successors(first, move |class| class_from(class + 1))
-            .flat_map(move |class| {
-                let from = (class, earliest_start(class, start), K::default());
-                self.ends.range(from..(class, end, K::default()))
-            })
-            .filter(move |&(_, &span_end)| span_end > start)
-            .map(|(&(_, span_start, key), &span_end)| (span_start..span_end, key))
+        let classes = (0..64).scan(0, move |next, _| {
+            class_from(*next).filter(|_| start < end).inspect(|class| *next = class + 1)
+        });
+        classes.flat_map(move |class| {
+            let from = (class, earliest_start(class, start), K::default());
+            let near = self.ends.range(from..(class, end, K::default()));
+            let found = near.map(move |(&(_, span_start, key), &span_end)| {
+                (span_end > start).then_some((span_start..span_end, key))
+            });
+            found.chain([None, None])
+        })
     }
 }

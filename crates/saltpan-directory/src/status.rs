@@ -6,6 +6,7 @@ use saltpan_proto::directory::Pin;
 use saltpan_proto::status::{DirectoryStatus, LockStatus, OldVersion};
 
 use crate::Directory;
+use crate::budget::{ANSWERING, Budget};
 use crate::spans::length;
 
 /// Where the lists are cut short.
@@ -34,10 +35,12 @@ impl Directory {
 
     fn lost(&self) -> (u64, Vec<(String, Range<u64>)>) {
         let (mut lost_bytes, mut lost) = (0, Vec::<(String, Range<u64>)>::new());
+        // If the budget runs out, the loss is at least what has been counted.
+        let budget = Budget::full(ANSWERING);
         let damaged = self.extents.health().unreadable.keys();
         for array in damaged.filter_map(|&id| self.arrays.existing(id).ok()) {
             let serves = |node| self.extents.standing().serves(node);
-            for bytes in self.unreadable(array, self.version, 0..u64::MAX, serves) {
+            for bytes in self.unreadable(array, self.version, 0..u64::MAX, serves, &budget) {
                 lost_bytes += length(&bytes);
                 let has_room = lost.len() < MAX_LISTED;
                 match lost.last_mut() {

@@ -9,8 +9,8 @@ use saltpan_proto::directory::{Answer, Applied, Command, NodeState, Query};
 use saltpan_proto::share::Limit;
 use saltpan_proto::status::PoolStatus;
 use saltpan_proto::{
-    ArrayId, ArrayInfo, ArrayListing, CatalogChange, Error, Index, NodeId, Outcome, Page, Result,
-    SnapshotSummary, TxnId, User, Version,
+    ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Error, Index, Intent, NodeId,
+    Outcome, Page, Result, SnapshotSummary, TxnId, User, Version, check_ranges,
 };
 use saltpan_runtime::{Counter, Host, Network, Service};
 use tokio::time::{Instant, sleep, timeout};
@@ -49,7 +49,6 @@ impl Engine {
         let node = Arc::new(Node::new(host, network, control, store, config));
         node.network.serve(Service::Engine, Arc::new(PeerHandler(node.clone())));
         node.host.spawn(keep_lease(node.clone()));
-        node.host.spawn(transaction::ask_in_batches(node.clone()));
         upkeep::start(&node);
         Self(node)
     }
@@ -232,6 +231,8 @@ impl Engine {
     ) -> Result<Version> {
         /// A waiter rides out a restart of the directory, not its end.
         const WITHIN: Duration = Duration::from_secs(30);
+        check_ranges([&Declared { array, intent: Intent::Read(index.clone()) }].into_iter())?;
+        let _place = self.0.waiting.enter(user.uid)?;
         let query = Query::Changed { user: user.clone(), array, index, since };
         loop {
             // A voter that lags may not have heard of the array yet.

@@ -17,8 +17,10 @@ mod shards;
 mod status;
 mod transaction;
 mod upkeep;
+mod waiting;
 
 pub use config::Config;
 pub use engine::{Engine, Ticket};
+pub use saltpan_consensus::on_behalf_of;
 pub use shards::{Encoded, Urgency};
 pub use transaction::{BeginRequest, Outline, Plan, Transaction, WrittenBlock};

@@ -19,6 +19,7 @@ use crate::refusals::Refusals;
 use crate::shards::{FlashShares, Inbox, IndexCache};
 use crate::transaction::{BeginQueue, MapCache};
 use crate::upkeep::Unjudged;
+use crate::waiting::Waiting;
 
 /// How long a call waits for the directory. It outlasts a failover, and leaves time to answer
 /// within the promised ten seconds.
@@ -38,6 +39,7 @@ pub(crate) struct Node {
     pub roster: Roster,
     pub pins: Pins,
     pub begins: BeginQueue,
+    pub waiting: Waiting,
     pub maps: Mutex<MapCache>,
     pub frame_indexes: IndexCache,
     /// Shards that others are sending here.
@@ -77,6 +79,7 @@ impl Node {
             roster: Roster::new(control.last_membership()),
             pins: Pins::default(),
             begins: BeginQueue::default(),
+            waiting: Waiting::default(),
             maps: Mutex::new(MapCache::new(config.memory_bytes)),
             frame_indexes: IndexCache::new(config.memory_bytes),
             inbox: Inbox::new(config.transfer_bytes()),

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{ArrayId, Error, Result, Version};
 
 const MAX_NAME_BYTES: usize = 512;
-const MAX_AXES: usize = 32;
+pub(crate) const MAX_AXES: usize = 32;
 const MAX_ATTRS_BYTES: usize = 1 << 20;
 const MAX_DTYPE_BYTES: usize = 4096;
 const MAX_FILL_BYTES: u64 = 4096;
@@ -224,4 +224,14 @@ pub enum CatalogChange {
     Purge { name: String },
     /// Limits the written bytes of the arrays that a user owns. For operators.
     SetQuota { uid: u32, bytes: Option<u64> },
+}
+
+impl CatalogChange {
+    /// Whether its cost depends on how many arrays it names or finds.
+    pub fn touches_many_arrays(&self) -> bool {
+        matches!(
+            self,
+            Self::Rename { .. } | Self::CreateSnapshot { .. } | Self::DeleteSnapshot { .. }
+        )
+    }
 }

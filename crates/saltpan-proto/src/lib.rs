@@ -26,7 +26,7 @@ pub use index::{Axis, Index};
 pub use listing::{ArrayListing, Page, SnapshotSummary};
 pub use selection::Selection;
 pub use size::Size;
-pub use transaction::{Committed, Declared, Intent, Opened, Outcome};
+pub use transaction::{Committed, Declared, Intent, MAX_RANGES, Opened, Outcome, check_ranges};
 
 /// The unit of direct I/O and of memory mapping.
 pub const PAGE_BYTES: u64 = 4096;
@@ -48,3 +48,9 @@ pub const MAX_DRAIN_FILL_PERCENT: u128 = 90;
 
 /// The most separate runs that one write range may have.
 pub const MAX_WRITE_RUNS: u64 = 65_536;
+
+/// The most pieces in one commit's record.
+pub const MAX_COMMIT_PIECES: usize = 256 << 10;
+
+/// What a writer is told whose record would be too slow to apply.
+pub const TOO_MANY_PIECES: &str = "the transaction writes or replaces too many separate pieces for one commit; write longer runs, or use several transactions";

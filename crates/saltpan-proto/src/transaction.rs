@@ -2,7 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ArrayId, ArrayInfo, Index, Selection, Version};
+use crate::array::MAX_AXES;
+use crate::{ArrayId, ArrayInfo, Error, Index, Result, Selection, Version};
+
+/// The most ranges that one transaction may declare.
+pub const MAX_RANGES: usize = 16_384;
+/// The most axes that the indexes of its ranges may name in all.
+const MAX_DECLARED_AXES: usize = 8 * MAX_RANGES;
 
 /// What a transaction will do with a range.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +39,14 @@ impl Intent {
     pub fn writes(&self) -> bool {
         !matches!(self, Self::Read(_))
     }
+
+    /// How many axes its index names.
+    pub fn axes(&self) -> usize {
+        match self {
+            Self::Read(index) | Self::Write(index) | Self::Update(index) => index.0.len(),
+            Self::Append(_) => 0,
+        }
+    }
 }
 
 /// One range of a transaction, as the program declares it.
@@ -42,6 +56,23 @@ pub struct Declared {
     pub array: ArrayId,
     /// Which part, and what for.
     pub intent: Intent,
+}
+
+/// Turns down a declaration that is too large for any transaction, before it goes any further.
+pub fn check_ranges<'a>(ranges: impl ExactSizeIterator<Item = &'a Declared>) -> Result<()> {
+    let (count, mut axes) = (ranges.len(), 0);
+    for range in ranges {
+        if range.intent.axes() > MAX_AXES {
+            return Err(Error::BadIndex(format!("too many indices: the most is {MAX_AXES}")));
+        }
+        axes += range.intent.axes();
+    }
+    if count > MAX_RANGES || axes > MAX_DECLARED_AXES {
+        return Err(Error::BadValue(format!(
+            "a transaction may declare at most {MAX_RANGES} ranges, with {MAX_DECLARED_AXES} indices in all; join some of them, or use several transactions"
+        )));
+    }
+    Ok(())
 }
 
 /// One range of a transaction, resolved at the transaction's version.

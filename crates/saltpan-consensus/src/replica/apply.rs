@@ -4,10 +4,12 @@
 //! nothing waits for it.
 
 use std::io;
+use std::time::Duration;
 
 use protobuf::Message as _;
 use raft::prelude::{ConfChangeV2, Entry};
 use raft::{INVALID_ID, StateRole};
+use saltpan_proto::directory::Applied;
 use saltpan_proto::{Version, codec};
 
 use super::alert::is_relied_on;
@@ -19,6 +21,9 @@ use crate::wire::Record;
 
 /// A long backlog is worked off over several turns, so that heartbeats get through.
 const MAX_APPLIED_BYTES_PER_TURN: usize = 256 << 10;
+const APPLYING_PER_TURN: Duration = Duration::from_millis(10);
+/// An entry that takes longer is slow to replay for its size.
+const SLOW_ENTRY: Duration = Duration::from_millis(1);
 
 impl Replica {
     pub(super) fn handle_committed(&mut self, entries: Vec<Entry>) {
@@ -45,8 +50,9 @@ impl Replica {
         if !self.can_apply() {
             return Ok(());
         }
-        let mut applied_bytes = 0;
+        let (mut applied_bytes, stop_at) = (0, self.shared.host.now() + APPLYING_PER_TURN);
         while applied_bytes < MAX_APPLIED_BYTES_PER_TURN
+            && self.shared.host.now() < stop_at
             && let Some(entry) = self.unapplied.pop_front()
         {
             applied_bytes += entry.data.len();
@@ -54,7 +60,7 @@ impl Replica {
             if let Some(seats) = seats_in(&entry) {
                 self.apply_seats(&entry, seats)?;
             } else if !entry.data.is_empty() {
-                self.apply_record(codec::decode(&entry.data).map_err(io::Error::other)?);
+                self.apply_record(&entry.data)?;
             }
             self.directory.advance(Version(entry.index));
         }
@@ -69,6 +75,7 @@ impl Replica {
         self.report_applied();
         self.review_leadership();
         self.review_questions();
+        self.queue_reviews();
     }
 
     pub(super) fn report_applied(&mut self) {
@@ -77,18 +84,33 @@ impl Replica {
         self.raft.advance_apply_to(index);
     }
 
-    fn apply_record(&mut self, record: Record) {
-        let command = match record {
-            Record::Command(command) => command,
-            Record::Admit(node) => return self.answer_admission(self.applied, node),
+    fn apply_record(&mut self, record: &[u8]) -> io::Result<()> {
+        let started = self.shared.host.now();
+        let decode = || codec::decode(record).map_err(io::Error::other);
+        let (command, allowance) = match decode()? {
+            Record::Command(command, allowance) => (command, allowance),
+            Record::Admit(node) => {
+                self.answer_admission(self.applied, node);
+                return Ok(());
+            }
         };
-        let version = Version(self.applied.index);
-        let hold = is_relied_on(&command);
-        let (applied, effects) = self.directory.apply(version, command);
+        let (version, hold) = (Version(self.applied.index), is_relied_on(&command));
+        let (applied, effects) = self.directory.apply_within(version, command, allowance);
+        let now = self.shared.host.now();
         if let Some(steward) = steward_of(&mut self.leadership) {
-            steward.handle_applied(self.shared.host.now(), &self.directory, &effects);
+            steward.handle_applied(now, &self.directory, &effects);
         }
-        self.answer_command(version.0, applied, hold);
+        effects.changed.into_iter().for_each(|topic| self.queries.handle_changed(topic));
+        if now - started > SLOW_ENTRY {
+            self.writer.note_slow_entry(now - started);
+        }
+        let Some(waiter) = self.take_waiter(version.0, now - started) else { return Ok(()) };
+        if applied != Ok(Applied::OverBudget) {
+            self.answer_command(version.0, waiter, applied, hold);
+        } else if let Record::Command(command, _) = decode()? {
+            self.queue_again(waiter, command);
+        }
+        Ok(())
     }
 
     fn apply_seats(&mut self, entry: &Entry, seats: Seats) -> io::Result<()> {

@@ -6,11 +6,13 @@
 mod alert;
 mod apply;
 mod election;
+mod fair_queue;
 mod fitness;
 mod inbox;
 mod leader;
 mod log;
 mod peers;
+mod proposals;
 mod queries;
 mod ready;
 mod reseat;
@@ -187,7 +189,7 @@ impl Replica {
         let mut ticker = interval(TICK);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let has_backlog = self.can_apply();
+            let has_backlog = self.can_apply() || self.queries.is_ready(self.shared.host.now());
             tokio::select! {
                 biased;
                 waiting = self.writer.progress() => {
@@ -196,7 +198,6 @@ impl Replica {
                 _ = ticker.tick() => self.tick()?,
                 Some(event) = queues.events.recv() => self.handle(event)?,
                 Some(call) = queues.calls.recv() => self.handle(call)?,
-                Some(call) = queues.pages.recv() => self.handle(call)?,
                 () = tokio::task::yield_now(), if has_backlog => {}
             }
             for event in queues.take_turn() {
@@ -233,10 +234,12 @@ impl Replica {
             Call::Chunk { image, offset, bytes } => {
                 let _ = responder.send(self.handle_chunk(image, offset, &bytes));
             }
-            Call::Submit { command, instance } => self.handle_submit(command, instance, responder),
+            Call::Submit { caller, command, instance } => {
+                self.handle_submit(caller, command, instance, responder)
+            }
             Call::Admit { sender, committed } => self.handle_admit(&sender, committed, responder),
-            Call::Ask { query, freshness, hold_ms } => {
-                self.handle_ask(query, freshness, hold_ms, responder);
+            Call::Ask { caller, query, freshness, hold_ms } => {
+                self.handle_ask(caller, (query, freshness), hold_ms, responder);
             }
             Call::Heartbeat(heartbeat) => self.handle_heartbeat(heartbeat, responder),
             Call::Poll { .. } | Call::Relay { .. } | Call::Witness => decline(responder),

@@ -1,21 +1,28 @@
-//! Answers questions, each once the replica has applied as much as its asker needs.
+//! Answers questions, each once the replica has applied as much as its asker needs, and in turns
+//! that are fair among callers. The service has already bounded how many each caller has here.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use saltpan_directory::Topic;
 use saltpan_proto::Result;
 use saltpan_proto::directory::{Answer, Query};
 
 use super::election::TICK;
+use super::fair_queue::FairQueue;
 use super::{Replica, Responder, decline};
+use crate::caller::Caller;
 use crate::wire::{Activity, Freshness, Reply};
 
-const MAX_HELD: usize = 16_384;
 /// How long a question waits for this replica to reach the version that it needs.
 const CATCH_UP_TICKS: u64 = 20;
-/// Up to this many watchers are looked at after every batch of entries; more, once a tick.
-const MAX_EAGER_WATCHERS: usize = 64;
+/// A commit takes several turns, so each turn answers only for this long,
+const ANSWERING_PER_TURN: Duration = Duration::from_millis(1);
+/// and counts each answer as taking at least this long.
+const SHORTEST_ANSWER: Duration = Duration::from_micros(2);
 
 pub(super) struct Question {
+    caller: Caller,
     query: Query,
     responder: Responder,
     asked_at_tick: u64,
@@ -23,74 +30,107 @@ pub(super) struct Question {
     hold_ticks: u64,
 }
 
+impl Question {
+    /// Pages of maps and watchers come in floods, which must not hold up the same caller's begins.
+    fn flow(&self) -> (Caller, bool) {
+        (self.caller, matches!(self.query, Query::Map { .. } | Query::Changed { .. }))
+    }
+
+    fn topic(&self) -> Option<Topic> {
+        match self.query {
+            Query::Granted { txn } => Some(Topic::Locks(txn)),
+            Query::Changed { array, .. } => Some(Topic::Array(array)),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Queries {
     /// By the index that they wait for, then in order of arrival.
     early: BTreeMap<(u64, u64), Question>,
     arrivals: u64,
-    watchers: Vec<Question>,
-    /// The index at which every watcher was last looked at.
-    reviewed_at: u64,
+    ready: FairQueue<(Caller, bool), Question>,
+    /// Those that were *Pending*. They cost nothing until their topic changes or their time is up.
+    watchers: BTreeMap<Topic, Vec<Question>>,
+}
+
+impl Queries {
+    pub fn is_ready(&self, now: Duration) -> bool {
+        self.ready.is_ready(now)
+    }
+
+    pub fn handle_changed(&mut self, topic: Topic) {
+        for watcher in self.watchers.remove(&topic).unwrap_or_default() {
+            self.ready.push(watcher.flow(), watcher);
+        }
+    }
+
+    /// Has the watchers that are `due` answered again.
+    pub fn wake(&mut self, is_due: impl Fn(&Question) -> bool) {
+        self.watchers.retain(|_, watchers| {
+            for watcher in watchers.extract_if(.., |watcher| is_due(watcher)) {
+                self.ready.push(watcher.flow(), watcher);
+            }
+            !watchers.is_empty()
+        });
+    }
 }
 
 impl Replica {
     pub(super) fn handle_ask(
         &mut self,
-        query: Query,
-        freshness: Freshness,
+        caller: Caller,
+        (query, freshness): (Query, Freshness),
         hold_ms: u32,
         responder: Responder,
     ) {
         let hold_ticks = u64::from(hold_ms) / TICK.as_millis() as u64;
-        let question = Question { query, responder, asked_at_tick: self.ticks, hold_ticks };
+        let question = Question { caller, query, responder, asked_at_tick: self.ticks, hold_ticks };
         match (freshness, &mut self.leadership) {
             (Freshness::AtLeast(version), _) => self.answer_at(version.0, question),
-            (Freshness::Newest, Some(leadership)) if leadership.unconfirmed.len() < MAX_HELD => {
-                leadership.unconfirmed.push(question);
-            }
-            (Freshness::Newest, _) => decline(question.responder),
+            (Freshness::Newest, Some(leadership)) => leadership.unconfirmed.push(question),
+            (Freshness::Newest, None) => decline(question.responder),
         }
     }
 
     pub(super) fn answer_at(&mut self, index: u64, question: Question) {
         if index <= self.applied.index && self.applied.index > 0 {
-            self.answer(question);
-        } else if self.queries.early.len() < MAX_HELD {
+            self.queries.ready.push(question.flow(), question);
+        } else {
             self.queries.arrivals += 1;
             self.queries.early.insert((index.max(1), self.queries.arrivals), question);
-        } else {
-            decline(question.responder);
         }
     }
 
-    /// Looks at the questions that newly applied entries may have settled.
+    /// Queues the questions whose version this replica has now reached.
     pub(super) fn review_questions(&mut self) {
         while let Some(first) = self.queries.early.first_entry()
             && first.key().0 <= self.applied.index
         {
             let question = first.remove();
-            self.answer(question);
+            self.queries.ready.push(question.flow(), question);
         }
-        let are_few = self.queries.watchers.len() <= MAX_EAGER_WATCHERS;
-        if are_few {
-            self.queries.reviewed_at = self.applied.index;
-        }
-        // A grant is on a commit's path, and is cheap to look up.
-        self.review_watchers(|watcher| are_few || matches!(watcher.query, Query::Granted { .. }));
     }
 
     pub(super) fn tick_questions(&mut self) {
-        let ticks = self.ticks;
+        let (ticks, is_cut_off) = (self.ticks, self.activity() == Activity::Leaderless);
         self.queries.early.retain(|_, question| ticks - question.asked_at_tick < CATCH_UP_TICKS);
-        let reviewed_at = std::mem::replace(&mut self.queries.reviewed_at, self.applied.index);
-        let all = reviewed_at < self.applied.index || self.activity() == Activity::Leaderless;
-        self.review_watchers(|watcher| all || ticks - watcher.asked_at_tick >= watcher.hold_ticks);
+        self.queries.wake(|it| is_cut_off || ticks - it.asked_at_tick >= it.hold_ticks);
+        self.queries.ready.prune(self.shared.host.now());
     }
 
-    fn review_watchers(&mut self, is_due: impl Fn(&Question) -> bool) {
-        let due: Vec<_> = self.queries.watchers.extract_if(.., |watcher| is_due(watcher)).collect();
-        for watcher in due {
-            self.answer(watcher);
+    pub(super) fn answer_some(&mut self) {
+        let (mut now, mut spent) = (self.shared.host.now(), Duration::ZERO);
+        while spent < ANSWERING_PER_TURN
+            && let Some((flow, question)) = self.queries.ready.pop(now, |_, _| true)
+        {
+            self.answer(question);
+            let started = std::mem::replace(&mut now, self.shared.host.now());
+            let took = (now - started).max(SHORTEST_ANSWER);
+            self.queries.ready.charge(flow, took.as_micros() as u64);
+            self.queries.ready.handle_ran(now, flow, took);
+            spent += took;
         }
     }
 
@@ -102,8 +142,8 @@ impl Replica {
                 return decline(question.responder);
             }
             let is_held = self.ticks - question.asked_at_tick < question.hold_ticks;
-            if is_held && self.queries.watchers.len() < MAX_HELD {
-                return self.queries.watchers.push(question);
+            if let Some(topic) = question.topic().filter(|_| is_held) {
+                return self.queries.watchers.entry(topic).or_default().push(question);
             }
         }
         let _ = question.responder.send(Reply::Answered(answer));

@@ -22,12 +22,15 @@ impl Replica {
     pub(super) fn advance(&mut self) -> io::Result<()> {
         self.review_leadership();
         self.note_reach();
-        self.propose_staged();
+        self.propose();
         self.handle_readies();
         self.apply_some()?;
-        // Applying may have made Raft send, and the first entry of a term lets questions be confirmed.
+        // Applying makes room for more proposals, and may have made Raft send. The first entry of a
+        // term lets questions be confirmed.
+        self.propose();
         self.handle_readies();
         self.release_answers();
+        self.answer_some();
         self.start_image();
         self.start_writing();
         self.trim_log();

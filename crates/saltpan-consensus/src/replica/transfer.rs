@@ -140,6 +140,7 @@ impl Replica {
             self.shared.knowledge.lock().learn_commit(self.applied);
             self.shared.learn_seats(&self.seats);
             self.note_applied();
+            self.queries.wake(|_| true);
         }
         self.review_leadership();
         // Freeing a large directory takes long enough to miss heartbeats.

@@ -12,9 +12,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::leader::steward_of;
 use super::{Event, Replica, Responder, decline};
-use crate::Position;
+use crate::caller::Caller;
 use crate::shared::Shared;
-use crate::wire::{Record, Reply};
+use crate::wire::Reply;
 
 /// A probe that is lost after this long met silence, not a broken connection, so its node is taken
 /// to be frozen. Its lease is not waited out: every new leader restarts the leases, which could
@@ -43,6 +43,7 @@ impl Replica {
         };
         let now = self.shared.host.now();
         let (upkeep, silent) = (steward.poll(now, &self.directory), steward.silent_nodes(now));
+        self.leadership.iter_mut().for_each(|leadership| leadership.proposals.prune(now));
         for upkeep in upkeep {
             // A drained node may be switched off, so its seat goes first. The steward asks again.
             if !matches!(upkeep, Upkeep::Drained { node, .. } if self.seats.contains(node)) {
@@ -52,8 +53,15 @@ impl Replica {
         silent.into_iter().for_each(|node| self.probe(node));
     }
 
+    /// What is done for a user's waiters takes that user's turn. The rest goes ahead of all callers.
     fn stage_upkeep(&mut self, upkeep: Upkeep) {
-        self.stage(&Record::Command(Command::Upkeep(upkeep)), Position::default(), None);
+        match upkeep {
+            Upkeep::Overtake { txn } => {
+                let caller = self.directory.lock_user(txn).map_or(Caller::Pool, Caller::User);
+                self.queue(caller, Command::Upkeep(upkeep), None);
+            }
+            _ => self.stage_command(Command::Upkeep(upkeep)),
+        }
     }
 
     fn probe(&mut self, node: NodeId) {

@@ -4,6 +4,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::task::Poll;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -18,6 +19,8 @@ use crate::store::{Batch, Cursor, Image, Marks, Store};
 const IMAGE_RETRY_TICKS: u32 = 20;
 /// Twice what a leader keeps in flight. It sends more at each heartbeat, even to flash that hangs.
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
+/// A short log of costly entries is slow to replay too, so it is also a reason for an image.
+const MAX_REPLAY_TIME: Duration = Duration::from_secs(3);
 
 /// What is waiting for a write.
 #[derive(Default)]
@@ -65,6 +68,8 @@ pub(super) struct Writer {
     backlog_bytes: usize,
     must_write: bool,
     image_retry_ticks: u32,
+    /// How long the slow entries since the last image took to apply.
+    replay_time: Duration,
     pub waiting: Waiting,
     pub durable: Durable,
 }
@@ -83,6 +88,7 @@ impl Writer {
             backlog_bytes: 0,
             must_write: false,
             image_retry_ticks: 0,
+            replay_time: Duration::ZERO,
             waiting: Waiting::default(),
             durable,
         }
@@ -116,12 +122,19 @@ impl Writer {
     /// Whether the log should start again from a newer image.
     pub fn wants_image(&self) -> bool {
         let is_free = self.next_image.is_none() && matches!(self.spare, Spare::Idle);
-        is_free && self.image_retry_ticks == 0 && (self.is_tainted || self.store.wants_image())
+        is_free
+            && self.image_retry_ticks == 0
+            && (self.is_tainted || self.store.wants_image() || self.replay_time > MAX_REPLAY_TIME)
+    }
+
+    /// Notes that an entry took this long to apply, as it will again at each restart.
+    pub fn note_slow_entry(&mut self, took: Duration) {
+        self.replay_time += took;
     }
 
     /// Takes this replica's own image. Writes go on while it is stored.
     pub fn move_to(&mut self, image: Image) {
-        self.next_image = Some(image);
+        (self.next_image, self.replay_time) = (Some(image), Duration::ZERO);
     }
 
     /// Takes the leader's image.

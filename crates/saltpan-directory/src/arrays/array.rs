@@ -6,6 +6,7 @@ use saltpan_proto::{Access, ArrayId, ArrayInfo, ArraySpec, Error, Intent, Result
 use serde::{Deserialize, Serialize};
 
 use super::map::VersionedMap;
+use crate::budget::Budget;
 use crate::extents::Extents;
 use crate::footprint::weight_of_array;
 use crate::usage::{Account, Cost, Payer};
@@ -70,6 +71,14 @@ impl Array {
 
     pub fn is_deleted(&self) -> bool {
         self.epochs.last_key_value().is_none_or(|(_, epoch)| epoch.until != FOR_EVER)
+    }
+
+    /// What it costs to check a user's access and to copy the array's description. A step stands
+    /// for four bytes of an answer, so that its budget bounds its size too.
+    pub fn steps_to_open(&self, user: &User) -> u64 {
+        let ArraySpec { name, dtype, shape, fill, .. } = &self.spec;
+        let text_bytes = name.len() + dtype.len() + fill.leading_bytes().len();
+        (text_bytes / 4 + 4 * shape.len() + user.gids.len() / 64) as u64
     }
 
     pub fn check_access(&self, user: &User, intent: &Intent) -> Result<()> {
@@ -149,10 +158,11 @@ impl Array {
 
     pub fn has_old_versions(&self) -> bool {
         self.epochs.first_key_value().is_some_and(|(_, epoch)| epoch.until != FOR_EVER)
+            || self.map.retired.entries() > 0
     }
 
     pub fn has_no_versions(&self) -> bool {
-        self.epochs.is_empty()
+        self.epochs.is_empty() && self.map.retired.entries() == 0
     }
 
     /// The starts of the epochs that `pins` and named snapshots hold.
@@ -219,22 +229,36 @@ impl Array {
         passed.map(|epoch| epoch.from).filter(|from| !held.contains(from))
     }
 
-    pub fn would_collect(&self, horizon: Version, held: &BTreeSet<Version>) -> bool {
+    /// Looking at an array costs this, whether or not anything is freed.
+    fn steps_to_collect(&self, held: &BTreeSet<Version>) -> u64 {
+        16 + 16 * (held.len() + self.snapshots.len()) as u64
+    }
+
+    pub fn would_collect(
+        &self,
+        horizon: Version,
+        held: &BTreeSet<Version>,
+        budget: &Budget,
+    ) -> bool {
+        budget.try_spend(self.steps_to_collect(held));
         self.map.retired.next_death().is_some_and(|died| died <= horizon)
             || self.unneeded_epochs(horizon, held).next().is_some()
     }
 
+    /// The epochs go first and all at once, so the segments may take as long as they like.
     pub(super) fn collect(
         &mut self,
         horizon: Version,
         held: &BTreeSet<Version>,
         keepers: Keepers,
         extents: &mut Extents,
+        budget: &Budget,
     ) {
         self.keepers = keepers;
         for from in self.unneeded_epochs(horizon, held).collect::<Vec<_>>() {
             self.epochs.remove(&from);
         }
-        self.map.retired.collect(horizon, held, extents);
+        self.map.collect(horizon, held, extents, budget);
+        budget.try_spend(self.steps_to_collect(held));
     }
 }

@@ -11,6 +11,8 @@ use crate::spans::{hull, intersection, length};
 
 /// Compaction works on one aligned window at a time.
 pub(crate) const WINDOW_BYTES: u64 = 4 << 20;
+/// One compaction takes on no more than this many segments, so that its record is quick to apply.
+pub(crate) const MAX_COMPACTED_SEGMENTS: usize = 128 << 10;
 /// A written run shorter than this is a fragment.
 const FRAGMENT_BYTES: u64 = 64 << 10;
 /// A window with this many fragments is worth compacting.
@@ -65,6 +67,14 @@ impl Segment {
     }
 }
 
+/// Those of some disjoint segments that lie within `bytes`, ascending and clipped.
+pub(super) fn within(
+    segments: &Leaves<Segment>,
+    bytes: Range<u64>,
+) -> impl Iterator<Item = Segment> + '_ {
+    segments.from(bytes.start.saturating_add(1)).map_while(move |segment| segment.clip(&bytes))
+}
+
 /// A window in which fragments start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Window {
@@ -95,8 +105,7 @@ impl LiveMap {
 
     /// The segments within `bytes`, ascending and clipped.
     pub fn within(&self, bytes: Range<u64>) -> impl Iterator<Item = Segment> + '_ {
-        let after = self.segments.from(bytes.start.saturating_add(1));
-        after.map_while(move |segment| segment.clip(&bytes))
+        within(&self.segments, bytes)
     }
 
     /// How many segments lie wholly within `bytes`.
@@ -138,6 +147,20 @@ impl LiveMap {
         taken
     }
 
+    /// Takes out the segments that lie wholly within `bytes`, far quicker than [`Self::cut`] would.
+    pub fn cut_in_bulk(&mut self, bytes: &Range<u64>) -> Leaves<Segment> {
+        let first = self.segments.from(bytes.start + 1).find(|it| it.start >= bytes.start);
+        let first = first.map(Segment::key).filter(|&first| first <= bytes.end);
+        let taken = first.map(|first| self.segments.split_off(first..=bytes.end));
+        let taken = taken.unwrap_or_default();
+        taken.iter().for_each(|segment| self.uncount(segment));
+        taken
+    }
+
+    pub fn into_segments(self) -> Leaves<Segment> {
+        self.segments
+    }
+
     fn uncount(&mut self, segment: &Segment) {
         self.bytes -= u64::from(segment.len);
         let number = segment.start / WINDOW_BYTES;
@@ -169,13 +192,16 @@ impl LiveMap {
         self.windows.get(&number).copied().filter(|window| window.fragments >= FRAGMENTED)
     }
 
-    /// From the first fragment of a window to its last. Large neighbours need no rewriting.
+    /// From the first fragment of a window to its last, or as far as one remap may go. Large
+    /// neighbours need no rewriting.
     pub fn fragments_span(&self, number: u64) -> Option<Range<u64>> {
         let window = number * WINDOW_BYTES..(number + 1) * WINDOW_BYTES;
         self.segments
             .from(window.start + 1)
             .take_while(|segment| segment.start < window.end)
-            .filter(|segment| segment.start >= window.start && segment.is_fragment())
+            .skip_while(|segment| segment.start < window.start || !segment.is_fragment())
+            .take(MAX_COMPACTED_SEGMENTS)
+            .filter(|segment| segment.is_fragment())
             .map(Segment::bytes)
             .reduce(|span, bytes| hull(&span, &bytes))
     }

@@ -1,19 +1,23 @@
 //! An array's map from bytes to extents, at every version that is kept.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rangemap::RangeMap;
-use saltpan_proto::{ArrayId, Piece, Selection, Source, Version};
+use saltpan_proto::{ArrayId, Piece, Result, Selection, Source, Version};
 use serde::{Deserialize, Serialize};
 
 use super::live::{LiveMap, Segment};
 use super::retired::Retired;
+use crate::budget::{Budget, PIECE_STEPS, RETIRE_STEPS};
 use crate::extents::Extents;
 use crate::footprint::{CHARGED_EXTENT_BYTES, ENTRY_BYTES, HOLE_BYTES};
 use crate::spans::length;
 
 /// The most pieces in a page.
-const PAGE_PIECES: usize = 1024;
+pub(crate) const PAGE_PIECES: usize = 1024;
+/// A piece that covers this many segments retires them in bulk.
+const BULK_SEGMENTS: usize = 256;
 /// Beyond this many, the records of zeroed runs are merged in pairs.
 const MAX_ZEROED_RUNS: usize = 4096;
 
@@ -62,12 +66,55 @@ impl VersionedMap {
         self.zeroed.len() as u64 * HOLE_BYTES
     }
 
+    /// Takes from the budget what it would cost to [put](Self::put) these pieces.
+    pub fn charge_for(&self, pieces: &[Piece], in_place: bool, budget: &Budget) -> Result<()> {
+        budget.spend(pieces.len() as u64 * PIECE_STEPS)?;
+        for piece in pieces.iter().filter(|_| in_place) {
+            let replaced = self.count_within(&piece.bytes, budget);
+            budget.spend(replaced.min(BULK_SEGMENTS) as u64 * RETIRE_STEPS)?;
+        }
+        Ok(())
+    }
+
+    /// Likewise for [`Self::remap`], which may put a piece for each segment that it finds.
+    pub fn charge_for_remap(&self, pieces: &[Piece], budget: &Budget) -> Result<()> {
+        pieces.iter().try_for_each(|piece| {
+            let replaced = self.count_within(&piece.bytes, budget) as u64;
+            budget.spend(PIECE_STEPS + replaced * (PIECE_STEPS + RETIRE_STEPS))
+        })
+    }
+
+    fn count_within(&self, bytes: &Range<u64>, budget: &Budget) -> usize {
+        self.live.within(bytes.clone()).take_while(|_| budget.try_spend(1)).count()
+    }
+
+    /// See [`Retired::collect`].
+    pub fn collect(
+        &mut self,
+        horizon: Version,
+        pins: &BTreeSet<Version>,
+        extents: &mut Extents,
+        budget: &Budget,
+    ) {
+        let no_longer_live = self.retired.collect(horizon, pins, extents, budget);
+        self.live_extents = self.live_extents.saturating_sub(no_longer_live);
+    }
+
+    /// Retires everything, at no cost for now.
+    pub fn clear(&mut self, version: Version) {
+        self.retired.insert_in_bulk(std::mem::take(&mut self.live).into_segments(), version);
+        (self.zeroed, self.last_death) = (RangeMap::new(), version);
+    }
+
     /// Maps a piece whose bytes a program wrote at `written`. It must not overlap another piece of
     /// the same version, and its extent must exist.
     pub fn put(&mut self, edit: &mut Edit, piece: &Piece, written: Version) {
+        if self.live.within(piece.bytes.clone()).nth(BULK_SEGMENTS).is_some() {
+            self.retired.insert_in_bulk(self.live.cut_in_bulk(&piece.bytes), edit.version);
+            self.last_death = edit.version;
+        }
         for segment in self.live.cut(&piece.bytes) {
-            edit.extents.retire(segment.extent, segment.len.into(), edit.version);
-            if edit.extents.get(segment.extent).is_some_and(|record| record.live_bytes == 0) {
+            if edit.extents.retire(segment.extent, segment.len.into(), edit.version) {
                 self.live_extents = self.live_extents.saturating_sub(1);
             }
             self.retired.insert(segment, edit.version);
@@ -126,13 +173,15 @@ impl VersionedMap {
     }
 
     /// Whether a selected byte was written after `since`. Once neighbours have been merged, a write
-    /// to one of them counts for all, so this may say yes wrongly, but never no.
-    pub fn written_since(&self, selection: &Selection, since: Version) -> bool {
+    /// to one of them counts for all, and so does any write if the budget runs out. So this may say
+    /// yes wrongly, but never no.
+    pub fn written_since(&self, selection: &Selection, since: Version, budget: &Budget) -> bool {
         let span = selection.span();
         let mut zeroed = self.zeroed.overlapping(span.clone());
-        let mut live = self.live.within(span);
+        let mut live = self.live.within(span).take_while(|_| budget.try_spend(1));
         zeroed.any(|(bytes, &written)| written > since && selection.touches(bytes.clone()))
             || live.any(|segment| segment.written > since && selection.touches(segment.bytes()))
+            || budget.is_spent()
     }
 
     /// The start of `bytes`, which is not empty, at a version that is kept: how far the answer
@@ -154,11 +203,18 @@ impl VersionedMap {
         (bytes, joined(pieces))
     }
 
-    /// Every piece of `bytes` at a version that is kept.
-    pub fn pieces(&self, version: Version, mut bytes: Range<u64>) -> impl Iterator<Item = Piece> {
+    /// Every piece of `bytes` at a version that is kept. Ends early if the budget runs out.
+    pub fn pieces(
+        &self,
+        version: Version,
+        mut bytes: Range<u64>,
+        budget: &Budget,
+    ) -> impl Iterator<Item = Piece> {
         let pages = std::iter::from_fn(move || {
-            (!bytes.is_empty()).then(|| {
+            (!bytes.is_empty() && !budget.is_spent()).then(|| {
                 let (covers, pieces) = self.page(version, bytes.clone());
+                let was_full = covers.end < bytes.end;
+                budget.try_spend(8 * if was_full { PAGE_PIECES } else { pieces.len() + 1 } as u64);
                 bytes.start = covers.end;
                 pieces
             })

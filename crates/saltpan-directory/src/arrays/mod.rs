@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use self::array::Keepers;
 pub(crate) use self::array::{Array, Epoch};
-pub(crate) use self::live::{Segment, WINDOW_BYTES};
-pub(crate) use self::map::{Edit, joined};
+pub(crate) use self::live::{MAX_COMPACTED_SEGMENTS, Segment, WINDOW_BYTES};
+pub(crate) use self::map::{Edit, PAGE_PIECES, joined};
+use crate::budget::{Budget, COLLECTION_STEPS, PUBLISHING};
 use crate::extents::Extents;
 use crate::sets::set_member;
 use crate::usage::{Account, Cost, Payer, Usage};
@@ -23,6 +24,8 @@ use crate::usage::{Account, Cost, Payer, Usage};
 pub(crate) struct Arrays {
     by_id: BTreeMap<ArrayId, Array>,
     with_old_versions: BTreeSet<ArrayId>,
+    /// Those with overwritten data that no collection has looked at.
+    with_garbage: BTreeSet<ArrayId>,
     fragmented: BTreeSet<ArrayId>,
     pub usage: Usage,
     /// What the keepers of each array's old versions were charged at the last collection.
@@ -31,6 +34,11 @@ pub(crate) struct Arrays {
     description_bytes: u64,
     /// The horizon of the last collection.
     horizon: Version,
+    /// Where the next collection starts, so that every array gets its turn.
+    next_to_collect: ArrayId,
+    /// Those that the command being applied has written or deleted.
+    #[serde(skip)]
+    changed: Vec<ArrayId>,
 }
 
 impl Arrays {
@@ -66,9 +74,14 @@ impl Arrays {
         self.map_entries -= entries(array);
         self.description_bytes -= array.description_bytes();
         self.usage.recharge(owner_of(array), array.owners_cost(), Cost::default());
+        let before = (array.last_write, array.is_deleted());
         change(array);
+        if before != (array.last_write, array.is_deleted()) {
+            self.changed.push(id);
+        }
         self.map_entries += entries(array);
         set_member(&mut self.with_old_versions, id, array.has_old_versions());
+        set_member(&mut self.with_garbage, id, array.map.retired.next_death().is_some());
         set_member(&mut self.fragmented, id, array.map.live.fragmented_from(0).next().is_some());
         if array.has_no_versions() {
             self.by_id.remove(&id);
@@ -76,6 +89,10 @@ impl Arrays {
             self.description_bytes += array.description_bytes();
             self.usage.recharge(owner_of(array), Cost::default(), array.owners_cost());
         }
+    }
+
+    pub fn take_changed(&mut self) -> Vec<ArrayId> {
+        std::mem::take(&mut self.changed)
     }
 
     /// The memory that all arrays take besides their map entries and extents.
@@ -102,26 +119,46 @@ impl Arrays {
 
     /// Whether there is overwritten data that only a later horizon can free.
     pub fn awaits_horizon(&self) -> bool {
-        self.old().any(|array| array.map.retired.next_death().is_some())
+        !self.with_garbage.is_empty()
     }
 
+    pub fn count_with_old_versions(&self) -> usize {
+        self.with_old_versions.len()
+    }
+
+    /// Says yes if it would take too long to find out.
     pub fn would_collect(&self, horizon: Version, pins: &BTreeSet<Pin>) -> bool {
+        let budget = Budget::new(COLLECTION_STEPS, PUBLISHING);
         horizon >= self.horizon
             && self.old().any(|array| {
-                array.would_collect(horizon, &held_epochs(array, pins))
+                array.would_collect(horizon, &held_epochs(array, pins), &budget)
+                    || budget.is_spent()
                     || *array.keepers() != keepers(array, pins)
             })
     }
 
+    /// Whether a pin's array has changed since. If not, the pin keeps nothing from being freed.
+    pub fn has_changed_since(&self, pin: Pin, now: Version) -> bool {
+        let epoch = self.get(pin.array).and_then(|array| array.epoch(pin.version));
+        epoch.is_some_and(|epoch| epoch.until <= now)
+    }
+
+    /// Frees what nobody can read, for a bounded number of steps.
     pub fn collect(&mut self, horizon: Version, pins: &BTreeSet<Pin>, extents: &mut Extents) {
         // A delayed collection does not list the pins between its horizon and the last one.
         if horizon < self.horizon {
             return;
         }
         self.horizon = horizon;
-        for id in self.with_old_versions.clone() {
+        let budget = Budget::new(COLLECTION_STEPS, PUBLISHING);
+        for _ in 0..self.with_old_versions.len() {
+            let mut in_turn =
+                self.with_old_versions.range(self.next_to_collect..).chain(&self.with_old_versions);
+            let Some(&id) = in_turn.next().filter(|_| !budget.is_spent()) else { return };
+            self.next_to_collect = ArrayId(id.0.wrapping_add(1));
             self.update(id, |array| {
-                array.collect(horizon, &held_epochs(array, pins), keepers(array, pins), extents);
+                let (held, keepers) = (held_epochs(array, pins), keepers(array, pins));
+                array.collect(horizon, &held, keepers, extents, &budget);
             });
             self.charge_keepers(id);
         }

@@ -6,7 +6,8 @@ use std::ops::Range;
 use saltpan_proto::{ExtentId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::live::Segment;
+use super::live::{Segment, within};
+use crate::budget::{Budget, EXTENT_STEPS, RETIRE_STEPS};
 use crate::extents::Extents;
 use crate::footprint::{CHARGED_EXTENT_BYTES, ENTRY_BYTES};
 use crate::leaves::{Keyed, Leaves};
@@ -30,6 +31,11 @@ struct Dead {
 }
 
 impl Dead {
+    fn new(segment: Segment, died: Version) -> Self {
+        let Segment { start, extent, offset, len, born, .. } = segment;
+        Self { start, extent, offset, len, born, died }
+    }
+
     fn segment(&self) -> Segment {
         let Self { start, extent, offset, len, born, .. } = *self;
         Segment { start, extent, offset, len, born, written: born }
@@ -52,8 +58,19 @@ struct Parked {
     cost: Cost,
 }
 
+/// Many segments that died together, just as the live map had them. Their extents still count them
+/// as live, until a collection gets to them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Bulk {
+    died: Version,
+    segments: Leaves<Segment>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Retired {
+    /// In order of death.
+    bulks: VecDeque<Bulk>,
+    entries_in_bulks: usize,
     segments: Leaves<Dead>,
     /// Those that the horizon has not passed, in order of death.
     recent: VecDeque<(Version, Key)>,
@@ -64,11 +81,19 @@ pub(crate) struct Retired {
 
 impl Retired {
     pub fn entries(&self) -> usize {
-        self.segments.len()
+        self.segments.len() + self.entries_in_bulks
+    }
+
+    /// Takes no longer for many segments than for few.
+    pub fn insert_in_bulk(&mut self, segments: Leaves<Segment>, died: Version) {
+        if segments.len() > 0 {
+            self.entries_in_bulks += segments.len();
+            self.bulks.push_back(Bulk { died, segments });
+        }
     }
 
     pub fn recent_entries(&self) -> usize {
-        self.recent.len()
+        self.recent.len() + self.entries_in_bulks
     }
 
     /// What only pins keep, in groups, each with the first and the last pin that sees it.
@@ -77,15 +102,15 @@ impl Retired {
     }
 
     pub fn insert(&mut self, segment: Segment, died: Version) {
-        let Segment { start, extent, offset, len, born, .. } = segment;
-        let dead = Dead { start, extent, offset, len, born, died };
+        let dead = Dead::new(segment, died);
         self.recent.push_back((died, dead.key()));
         self.segments.insert(dead);
     }
 
     /// The earliest death that no collection has dealt with.
     pub fn next_death(&self) -> Option<Version> {
-        self.recent.front().map(|&(died, _)| died)
+        let recent = self.recent.front().map(|&(died, _)| died);
+        recent.into_iter().chain(self.bulks.front().map(|bulk| bulk.died)).min()
     }
 
     /// Adds the segments that `version` sees in `bytes` to `found`, unsorted. Moves the end of
@@ -97,6 +122,11 @@ impl Retired {
         limit: usize,
         found: &mut Vec<Segment>,
     ) {
+        for bulk in self.bulks.iter().rev().take_while(|bulk| version < bulk.died) {
+            let mut segments = within(&bulk.segments, bytes.clone());
+            found.extend(segments.by_ref().take(limit).filter(|segment| segment.born <= version));
+            bytes.end = segments.next().map_or(bytes.end, |beyond| beyond.start);
+        }
         let (mut from, mut visited) = ((0, 0), 0);
         while let Some((class, start, _)) =
             self.segments.from((from.0, from.1, Version(0))).next().map(Dead::key)
@@ -124,19 +154,26 @@ impl Retired {
         }
     }
 
-    /// Frees each segment that died by `horizon` and that none of `pins` sees.
-    pub fn collect(&mut self, horizon: Version, pins: &BTreeSet<Version>, extents: &mut Extents) {
-        let passed = self.recent.partition_point(|&(died, _)| died <= horizon);
-        let mut keys: Vec<_> = self.recent.drain(..passed).map(|(_, key)| key).collect();
-        self.recent.shrink_to(2 * self.recent.len());
+    /// Frees the segments that died by `horizon` and that none of `pins` sees, while the budget
+    /// lasts. Says how many extents it has found to have no live bytes left.
+    pub fn collect(
+        &mut self,
+        horizon: Version,
+        pins: &BTreeSet<Version>,
+        extents: &mut Extents,
+        budget: &Budget,
+    ) -> u64 {
+        let mut no_longer_live = 0;
         self.parked.retain(|(first, last), parked| {
             let still_pinned = pins.contains(first) && pins.contains(last);
             if !still_pinned {
-                keys.append(&mut parked.keys);
+                parked.keys.iter().for_each(|&key| self.recent.push_front((Version(0), key)));
             }
             still_pinned
         });
-        for key in keys {
+        while !budget.is_spent()
+            && let Some(key) = self.next_passed(horizon, extents, &mut no_longer_live)
+        {
             let Some(segment) = self.segments.get(key) else { continue };
             let mut seeing = pins.range(segment.born..segment.died);
             if let Some(&first) = seeing.next() {
@@ -151,10 +188,41 @@ impl Retired {
                     parked.cost + Cost { memory_bytes: ENTRY_BYTES + part_of_extent, data_bytes };
                 parked.flash_bytes += extents.flash_bytes(segment.extent, segment.len.into());
             } else {
+                let count = extents.count();
                 extents.release(segment.extent, segment.len.into());
+                budget.try_spend((count - extents.count()) * EXTENT_STEPS);
                 self.segments.remove(key);
             }
+            budget.try_spend(RETIRE_STEPS);
         }
+        budget.try_spend(4 * self.parked.len() as u64);
+        if self.recent.capacity() > 4 * self.recent.len() {
+            self.recent.shrink_to(2 * self.recent.len());
+        }
+        no_longer_live
+    }
+
+    /// A segment that died by `horizon`, and that no collection has looked at.
+    fn next_passed(
+        &mut self,
+        horizon: Version,
+        extents: &mut Extents,
+        no_longer_live: &mut u64,
+    ) -> Option<Key> {
+        if self.recent.front().is_some_and(|&(died, _)| died <= horizon) {
+            return self.recent.pop_front().map(|(_, key)| key);
+        }
+        let bulk = self.bulks.front_mut().filter(|bulk| bulk.died <= horizon)?;
+        let first = bulk.segments.iter().next().map(Segment::key)?;
+        let dead = Dead::new(bulk.segments.remove(first)?, bulk.died);
+        self.entries_in_bulks -= 1;
+        if bulk.segments.len() == 0 {
+            self.bulks.pop_front();
+        }
+        *no_longer_live += u64::from(extents.retire(dead.extent, dead.len.into(), horizon));
+        let key = dead.key();
+        self.segments.insert(dead);
+        Some(key)
     }
 
     /// The flash that only pinned versions use, `pin` among them.

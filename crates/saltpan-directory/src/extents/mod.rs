@@ -178,12 +178,14 @@ impl Extents {
         }
     }
 
-    /// Notes that only older versions map `bytes` of an extent.
-    pub fn retire(&mut self, id: ExtentId, bytes: u64, version: Version) {
-        let Some(record) = self.get_mut(id) else { return };
+    /// Notes that only older versions map `bytes` of an extent. True if those were its last.
+    pub fn retire(&mut self, id: ExtentId, bytes: u64, version: Version) -> bool {
+        let Some(record) = self.get_mut(id) else { return false };
         record.live_bytes -= bytes;
         record.touched = version;
+        let was_last = record.live_bytes == 0;
         self.wasteful.remove(&id);
+        was_last
     }
 
     /// Notes that no version maps those retired bytes any more.

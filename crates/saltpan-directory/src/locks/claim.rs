@@ -1,7 +1,15 @@
 //! One locked range, and whether two of them share a byte.
 
+use std::ops::Range;
+
 use saltpan_proto::{ArrayId, ArraySpec, Axis, Error, Index, MAX_WRITE_RUNS, Result, Selection};
 use serde::{Deserialize, Serialize};
+
+use crate::budget::Budget;
+use crate::regions;
+
+/// Euclid's algorithm takes up to 87 divisions.
+const STRIDED_AXIS_STEPS: u64 = 16;
 
 /// The positions that an index takes along one axis. There is at least one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,22 +20,34 @@ struct Positions {
 }
 
 impl Positions {
+    fn span(&self) -> Range<u64> {
+        self.first..self.last + 1
+    }
+
+    /// By the Chinese remainder theorem, two progressions meet nowhere, or once in every least
+    /// common multiple of their steps.
     fn meets(self, other: Self) -> bool {
         let (from, to) = (self.first.max(other.first), self.last.min(other.last));
-        if from > to || !self.first.abs_diff(other.first).is_multiple_of(gcd(self.step, other.step))
-        {
+        let (divisor, inverse) = extended_gcd(self.step as i64, other.step as i64);
+        let distance = other.first as i64 - self.first as i64;
+        if from > to || distance % divisor != 0 {
             return false;
         }
-        let (sparse, dense) = if self.step >= other.step { (self, other) } else { (other, self) };
-        let start = sparse.first + (from - sparse.first).next_multiple_of(sparse.step);
-        std::iter::successors(Some(start), |position| Some(position + sparse.step))
-            .take_while(|&position| position <= to)
-            .any(|position| (position - dense.first).is_multiple_of(dense.step))
+        let (step, cycle) = (i128::from(self.step), i128::from(other.step as i64 / divisor));
+        let steps_to_meet = i128::from(distance / divisor) * i128::from(inverse) % cycle;
+        let meeting = i128::from(self.first) + steps_to_meet * step;
+        (meeting - i128::from(from)).rem_euclid(step * cycle) <= i128::from(to - from)
     }
 }
 
-fn gcd(a: u64, b: u64) -> u64 {
-    if b == 0 { a } else { gcd(b, a % b) }
+/// The greatest common divisor of `a` and `b`, and an `x` for which `a * x` is that, modulo `b`.
+fn extended_gcd(a: i64, b: i64) -> (i64, i64) {
+    let (mut last, mut next) = ((a, 1), (b, 0));
+    while next.0 != 0 {
+        let quotient = last.0 / next.0;
+        (last, next) = (next, (last.0 - quotient * next.0, last.1 - quotient * next.1));
+    }
+    last
 }
 
 /// Bytes of an array that a transaction holds or waits for. Never empty.
@@ -54,15 +74,74 @@ impl Claim {
                 selection.run_count()
             )));
         }
-        let axes = spec.shape.iter().enumerate().map(|(axis, &length)| {
+        let mut axes = Vec::with_capacity(spec.shape.len());
+        for (axis, &length) in spec.shape.iter().enumerate() {
             let wanted = index.0.get(axis).copied().unwrap_or(Axis::ALL);
             let (first, count, step) = wanted.resolve(axis, length)?;
-            Ok(Positions { first, last: first + (count - 1) * step, step })
-        });
-        Ok(Some(Self { array, selection, axes: axes.collect::<Result<_>>()? }))
+            axes.push(Positions { first, last: first + (count - 1) * step, step });
+        }
+        Ok(Some(Self { array, selection, axes }))
     }
 
-    pub fn overlaps(&self, other: &Self) -> bool {
-        self.array == other.array && self.axes.iter().zip(&other.axes).all(|(a, b)| a.meets(*b))
+    /// The spans under which it is indexed.
+    pub(super) fn keys(&self) -> impl Iterator<Item = Range<u64>> {
+        regions::keys(self.selection.span(), self.axes.iter().map(Positions::span))
+    }
+
+    /// Meaningless once the budget has run out.
+    pub(super) fn overlaps(&self, other: &Self, budget: &Budget) -> bool {
+        let axes = || self.axes.iter().zip(&other.axes);
+        budget.try_spend(1 + self.axes.len() as u64 / 8)
+            && axes().all(|(a, b)| a.first <= b.last && b.first <= a.last)
+            && axes()
+                .filter(|(a, b)| a.step > 1 || b.step > 1)
+                .all(|(a, b)| budget.try_spend(STRIDED_AXIS_STEPS) && a.meets(*b))
+    }
+
+    /// About its share of a voter's memory, with its entries in the index.
+    pub(super) fn weight_bytes(&self) -> u64 {
+        128 + 40 * self.axes.len() as u64 + 64 * self.keys().count() as u64
+    }
+}
+
+/// The spans by which to search for the claim that holds the byte at `offset`.
+pub(super) fn keys_of_byte(spec: &ArraySpec, offset: u64) -> impl Iterator<Item = Range<u64>> {
+    let (mut axes, mut rest) = (vec![0..0; spec.shape.len()], offset / spec.item_bytes);
+    for (axis, &length) in axes.iter_mut().zip(&spec.shape).rev() {
+        let position = rest % length.max(1);
+        (*axis, rest) = (position..position + 1, rest / length.max(1));
+    }
+    regions::keys(offset..offset + 1, axes.into_iter())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn positions(scale: u64) -> impl Strategy<Value = Positions> {
+        (0..40 * scale, 0..12u64, 1..15 * scale).prop_map(|(first, more, step)| Positions {
+            first,
+            last: first + more * step,
+            step,
+        })
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        #[test]
+        fn progressions_meet_if_they_share_a_position(
+            a in prop_oneof![positions(1), positions(1 << 52)],
+            mut b in prop_oneof![positions(1), positions(1 << 52)],
+            forced in any::<bool>(),
+        ) {
+            if forced && a.last >= b.last {
+                (b.first, b.last) = (b.first + (a.last - b.last), a.last);
+            }
+            let all = |it: Positions| (it.first..=it.last).step_by(it.step as usize);
+            prop_assert_eq!(a.meets(b), all(a).any(|at| all(b).any(|other| at == other)));
+        }
     }
 }

@@ -1,228 +1,275 @@
 //! Range locks: first come first served, and all of a transaction's at once.
+//!
+//! A waiter remembers one request that is in its way, its *blocker*, and is not looked at again until
+//! that one ends. It is then *due* for review. So ending a request costs no search, and reviews can
+//! be spread over as many log entries as they need.
 
 mod claim;
+mod conflicts;
+mod index;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use saltpan_proto::directory::LockRequest;
 use saltpan_proto::{ArrayId, Life, NodeId, TxnId, Version};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 pub(crate) use self::claim::Claim;
-use crate::spans::SpanIndex;
+use self::index::ClaimIndex;
+pub(crate) use self::index::first_overlap;
+use crate::sets::set_member;
 
 /// A request's place in the queue: the version that logged it.
 pub(crate) type Ticket = Version;
 /// A thread of a node. A node's requests all go when its life ends.
 type Owner = (NodeId, u64);
-/// Claims by array and span, each named by its request and its place there.
-type Claims = BTreeMap<ArrayId, SpanIndex<(Ticket, usize)>>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Request {
     pub ticket: Ticket,
+    /// Its ranges are dropped at the grant.
     pub asked: LockRequest,
-    /// While it waits, these follow the arrays' lengths.
     pub claims: Vec<Claim>,
     pub granted: Option<Version>,
+    /// While it waits, a request that shares a byte with it and goes first.
+    pub blocker: Option<Ticket>,
+    /// It waits, and one of its arrays has grown or gone since its claims were resolved.
+    pub is_stale: bool,
 }
 
 impl Request {
+    pub fn new(ticket: Ticket, asked: LockRequest, claims: Vec<Claim>) -> Self {
+        Self { ticket, asked, claims, granted: None, blocker: None, is_stale: false }
+    }
+
     fn owner(&self) -> Owner {
         (self.asked.txn.node, self.asked.owner.thread)
     }
+
+    pub fn is_due(&self) -> bool {
+        self.granted.is_none() && (self.blocker.is_none() || self.is_stale)
+    }
+
+    /// About its share of a voter's memory.
+    pub fn weight_bytes(&self) -> u64 {
+        let ranges = self.asked.ranges.iter().map(|range| 96 + 48 * range.intent.axes() as u64);
+        let claims = self.claims.iter().map(Claim::weight_bytes);
+        640 + 4 * self.asked.user.gids.len() as u64 + ranges.chain(claims).sum::<u64>()
+    }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// A snapshot holds the requests; the rest is built anew from them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(transparent)]
 pub(crate) struct Locks {
-    requests: BTreeMap<Ticket, Request>,
+    requests: BTreeMap<Ticket, Arc<Request>>,
+    #[serde(skip)]
+    held: ClaimIndex,
+    #[serde(skip)]
+    wanted: ClaimIndex,
+    #[serde(skip)]
+    lookup: Lookup,
+    /// The waiters that the command being applied has made due.
+    #[serde(skip)]
+    newly_due: BTreeSet<Ticket>,
+    /// The waiters that the command being applied has granted or ended.
+    #[serde(skip)]
+    settled: Vec<TxnId>,
+}
+
+/// The ways to find requests other than by their bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Lookup {
     tickets: BTreeMap<TxnId, Ticket>,
-    by_owner: BTreeSet<(Owner, Ticket)>,
-    held: Claims,
-    wanted: Claims,
-    /// The waiting requests, under each array that they would lock a range of.
-    waiting: BTreeSet<(ArrayId, Ticket)>,
+    /// With whether each is held.
+    by_owner: BTreeSet<((Owner, bool), Ticket)>,
+    by_blocker: BTreeSet<(Ticket, Ticket)>,
+    /// The waiters that are not stale, under each array that they would lock a range of.
+    by_array: BTreeSet<(ArrayId, Ticket)>,
+    waiting_by_user: BTreeSet<(u32, Ticket)>,
+    due_by_user: BTreeSet<(u32, Ticket)>,
+    bytes_by_user: BTreeMap<u32, u64>,
+}
+
+impl Lookup {
+    fn count(&mut self, request: &Request, add: bool) {
+        let Request { ticket, ref asked, granted, blocker, is_stale, .. } = *request;
+        let (uid, waits) = (asked.user.uid, granted.is_none());
+        let bytes = self.bytes_by_user.entry(uid).or_default();
+        if add {
+            *bytes += request.weight_bytes();
+            self.tickets.insert(asked.txn, ticket);
+        } else {
+            *bytes -= request.weight_bytes();
+            self.tickets.remove(&asked.txn);
+        }
+        if *bytes == 0 {
+            self.bytes_by_user.remove(&uid);
+        }
+        set_member(&mut self.by_owner, ((request.owner(), !waits), ticket), add);
+        set_member(&mut self.waiting_by_user, (uid, ticket), add && waits);
+        set_member(&mut self.due_by_user, (uid, ticket), add && request.is_due());
+        if let Some(blocker) = blocker {
+            set_member(&mut self.by_blocker, (blocker, ticket), add);
+        }
+        for range in asked.ranges.iter().filter(|range| range.intent.locks() && !is_stale) {
+            set_member(&mut self.by_array, (range.array, ticket), add);
+        }
+    }
+}
+
+fn all_under<K: Copy>(key: K) -> RangeInclusive<(K, Ticket)> {
+    (key, Version(0))..=(key, Version(u64::MAX))
+}
+
+fn tickets_under<K: Copy + Ord>(set: &BTreeSet<(K, Ticket)>, key: K) -> Vec<Ticket> {
+    set.range(all_under(key)).map(|&(_, ticket)| ticket).collect()
+}
+
+fn users_in(set: &BTreeSet<(u32, Ticket)>) -> impl Iterator<Item = u32> {
+    let first_from = |uid| set.range((uid, Version(0))..).next().map(|&(uid, _)| uid);
+    std::iter::successors(first_from(0), move |uid| first_from(uid.checked_add(1)?))
+}
+
+impl<'de> Deserialize<'de> for Locks {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut locks = Self::default();
+        let requests = BTreeMap::<Ticket, Request>::deserialize(deserializer)?;
+        requests.into_values().for_each(|request| locks.insert(request));
+        Ok(locks)
+    }
 }
 
 impl Locks {
+    /// A copy that shares the requests and has no indexes: good only for a snapshot.
+    pub fn frozen(&self) -> Self {
+        Self { requests: self.requests.clone(), ..Self::default() }
+    }
+
     pub fn get(&self, txn: TxnId) -> Option<&Request> {
-        self.requests.get(self.tickets.get(&txn)?)
+        self.by_ticket(*self.lookup.tickets.get(&txn)?)
+    }
+
+    pub fn by_ticket(&self, ticket: Ticket) -> Option<&Request> {
+        self.requests.get(&ticket).map(|request| &**request)
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Request> {
-        self.requests.values()
-    }
-
-    /// The waiting requests, oldest first.
-    pub fn waiters(&self) -> impl Iterator<Item = &Request> {
-        let tickets: BTreeSet<_> = self.waiting.iter().map(|&(_, ticket)| ticket).collect();
-        tickets.into_iter().filter_map(|ticket| self.requests.get(&ticket))
-    }
-
-    pub fn waiters_on(&self, array: ArrayId) -> impl Iterator<Item = &Request> {
-        let waiting = self.waiting.range((array, Version(0))..=(array, Version(u64::MAX)));
-        waiting.filter_map(|(_, ticket)| self.requests.get(ticket))
+        self.requests.values().map(|request| &**request)
     }
 
     pub fn of_node(&self, node: NodeId) -> impl Iterator<Item = TxnId> {
-        let from = self.tickets.range(TxnId { node, life: Life(0), sequence: 0 }..);
+        let from = self.lookup.tickets.range(TxnId { node, life: Life(0), sequence: 0 }..);
         from.map(|(&txn, _)| txn).take_while(move |txn| txn.node == node)
     }
 
-    fn of_owner(&self, owner: Owner) -> impl DoubleEndedIterator<Item = &Request> {
-        let tickets = self.by_owner.range((owner, Version(0))..=(owner, Version(u64::MAX)));
-        tickets.filter_map(|(_, ticket)| self.requests.get(ticket))
+    /// A thread's latest request among those that are `held`, or those that are not.
+    fn latest_of(&self, owner: Owner, held: bool) -> Option<Ticket> {
+        self.lookup.by_owner.range(all_under((owner, held))).next_back().map(|&(_, ticket)| ticket)
     }
 
-    /// The other requests in `claims` that share a byte with `request`, perhaps more than once.
-    fn conflicts<'a>(
-        &'a self,
-        claims: &'a Claims,
-        request: &'a Request,
-    ) -> impl Iterator<Item = &'a Request> {
-        request.claims.iter().flat_map(move |claim| {
-            let index = claims.get(&claim.array).into_iter();
-            let near = index.flat_map(|index| index.touching(claim.selection.span()));
-            near.filter_map(move |(_, (ticket, place))| {
-                let other = self.requests.get(&ticket).filter(|_| ticket != request.ticket)?;
-                other.claims.get(place)?.overlaps(claim).then_some(other)
-            })
-        })
+    pub fn users_waiting(&self) -> impl Iterator<Item = u32> {
+        users_in(&self.lookup.waiting_by_user)
     }
 
-    pub fn holders_blocking<'a>(&'a self, of: &'a Request) -> impl Iterator<Item = &'a Request> {
-        self.conflicts(&self.held, of)
+    /// A user's waiting requests, oldest first.
+    pub fn waiters_from(&self, uid: u32, first: Ticket) -> impl Iterator<Item = &Request> {
+        let tickets = self.lookup.waiting_by_user.range((uid, first)..=(uid, Version(u64::MAX)));
+        tickets.filter_map(|&(_, ticket)| self.by_ticket(ticket))
     }
 
-    pub fn waiters_ahead<'a>(&'a self, of: &'a Request) -> impl Iterator<Item = &'a Request> {
-        self.conflicts(&self.wanted, of).filter(|other| other.ticket < of.ticket)
+    pub fn users_due(&self) -> impl Iterator<Item = u32> {
+        users_in(&self.lookup.due_by_user)
     }
 
-    fn holds_any(&self, owner: Owner) -> bool {
-        self.of_owner(owner).any(|request| request.granted.is_some())
+    pub fn first_due(&self, uid: u32) -> Option<Ticket> {
+        self.lookup.due_by_user.range(all_under(uid)).next().map(|&(_, ticket)| ticket)
     }
 
-    /// Whether `waiter` cannot go on until `owner` ends a transaction. Waiting in the queue counts
-    /// only if `through_queue`.
-    fn depends_on(&self, waiter: &Request, owner: Owner, through_queue: bool) -> bool {
-        let (mut seen, mut stack) = (BTreeSet::from([waiter.ticket]), vec![waiter]);
-        while let Some(waiter) = stack.pop() {
-            let mut next = Vec::new();
-            for holder in self.holders_blocking(waiter) {
-                if holder.owner() == owner {
-                    return true;
-                }
-                // A thread waits for one request at a time: an earlier one is being given up.
-                let latest = self.of_owner(holder.owner()).next_back();
-                next.extend(latest.filter(|latest| latest.granted.is_none()));
-            }
-            if through_queue {
-                next.extend(self.waiters_ahead(waiter));
-            }
-            next.retain(|other| seen.insert(other.ticket));
-            stack.append(&mut next);
+    /// The memory that one user's requests take, and that all take.
+    pub fn weight_bytes(&self, uid: u32) -> (u64, u64) {
+        let bytes = &self.lookup.bytes_by_user;
+        (bytes.get(&uid).copied().unwrap_or(0), bytes.values().sum())
+    }
+
+    pub fn pop_newly_due(&mut self) -> Option<Ticket> {
+        self.newly_due.pop_first()
+    }
+
+    /// Ends a command. Says which waiters it has granted or ended.
+    pub fn take_settled(&mut self) -> Vec<TxnId> {
+        self.newly_due.clear();
+        std::mem::take(&mut self.settled)
+    }
+
+    /// Queues a request behind `blocker`, or grants it if there is none. It takes the place of any
+    /// with the same ticket.
+    pub fn place(&mut self, mut request: Request, blocker: Option<Ticket>, version: Version) {
+        if self.remove(request.ticket).is_some_and(|old| old.claims != request.claims) {
+            self.wake_those_behind(request.ticket);
         }
-        false
-    }
-
-    /// Whether waiting would close a cycle of threads that each hold what another wants.
-    pub fn would_deadlock(&self, request: &Request) -> bool {
-        self.holds_any(request.owner()) && self.depends_on(request, request.owner(), false)
-    }
-
-    /// A request goes in its turn, but need not queue behind those who wait for its own thread.
-    fn may_go(&self, request: &Request) -> bool {
-        let owner = request.owner();
-        self.holders_blocking(request).next().is_none()
-            && self
-                .waiters_ahead(request)
-                .all(|ahead| self.holds_any(owner) && self.depends_on(ahead, owner, true))
-    }
-
-    /// Queues a request, and grants it if it may go.
-    pub fn request(&mut self, request: Request, version: Version) {
-        let ticket = request.ticket;
+        (request.blocker, request.is_stale) = (blocker, false);
+        if blocker.is_none() {
+            (request.granted, request.asked.ranges) = (Some(version), Vec::new());
+            self.settled.push(request.asked.txn);
+        }
         self.insert(request);
-        self.grant_in_turn(BTreeSet::from([ticket]), version);
     }
 
-    /// Gives waiting requests new claims, all at once, keeping their places.
-    pub fn replace_claims(&mut self, changes: Vec<(TxnId, Vec<Claim>)>, version: Version) {
-        let mut affected = BTreeSet::new();
-        for (txn, claims) in changes {
-            if let Some(request) = self.remove(txn) {
-                affected.extend(self.conflicts(&self.wanted, &request).map(|other| other.ticket));
-                affected.insert(request.ticket);
-                self.insert(Request { claims, ..request });
+    /// The claims of those who wait for this array may no longer be what their indexes mean.
+    pub fn mark_stale(&mut self, array: ArrayId) {
+        for ticket in tickets_under(&self.lookup.by_array, array) {
+            self.make_due(ticket, |request| request.is_stale = true);
+        }
+    }
+
+    /// Ends these requests, held or waiting.
+    pub fn release(&mut self, txns: impl IntoIterator<Item = TxnId>) {
+        for txn in txns {
+            let Some(&ticket) = self.lookup.tickets.get(&txn) else { continue };
+            if self.remove(ticket).is_some_and(|request| request.granted.is_none()) {
+                self.settled.push(txn);
             }
-        }
-        self.grant_in_turn(affected, version);
-    }
-
-    /// Grants a waiting request out of turn, unless a holder blocks it.
-    pub fn overtake(&mut self, txn: TxnId, version: Version) {
-        let waiting = self.get(txn).filter(|request| request.granted.is_none());
-        if waiting.is_some_and(|request| self.holders_blocking(request).next().is_none()) {
-            self.grant(txn, version);
+            self.wake_those_behind(ticket);
         }
     }
 
-    /// Ends these requests, held or waiting, and grants those that they stood in the way of.
-    pub fn release(&mut self, txns: impl IntoIterator<Item = TxnId>, version: Version) {
-        let ended: Vec<_> = txns.into_iter().filter_map(|txn| self.remove(txn)).collect();
-        let behind = ended.iter().flat_map(|request| self.conflicts(&self.wanted, request));
-        self.grant_in_turn(behind.map(|request| request.ticket).collect(), version);
+    pub fn release_node(&mut self, node: NodeId) {
+        self.release(self.of_node(node).collect::<Vec<_>>());
     }
 
-    pub fn release_node(&mut self, node: NodeId, version: Version) {
-        self.release(self.of_node(node).collect::<Vec<_>>(), version);
-    }
-
-    fn grant_in_turn(&mut self, tickets: BTreeSet<Ticket>, version: Version) {
-        for ticket in tickets {
-            if let Some(request) = self.requests.get(&ticket).filter(|request| self.may_go(request))
-            {
-                self.grant(request.asked.txn, version);
-            }
+    fn wake_those_behind(&mut self, blocker: Ticket) {
+        for ticket in tickets_under(&self.lookup.by_blocker, blocker) {
+            self.make_due(ticket, |request| request.blocker = None);
         }
     }
 
-    fn grant(&mut self, txn: TxnId, version: Version) {
-        if let Some(request) = self.remove(txn) {
-            self.insert(Request { granted: Some(version), ..request });
-        }
+    fn make_due(&mut self, ticket: Ticket, change: impl FnOnce(&mut Request)) {
+        let Some(request) = self.requests.get_mut(&ticket).map(Arc::make_mut) else { return };
+        self.lookup.count(request, false);
+        change(request);
+        self.lookup.count(request, true);
+        self.newly_due.insert(ticket);
     }
 
     fn insert(&mut self, request: Request) {
-        let ticket = request.ticket;
-        let claims = if request.granted.is_some() { &mut self.held } else { &mut self.wanted };
-        for (place, claim) in request.claims.iter().enumerate() {
-            claims.entry(claim.array).or_default().insert(&claim.selection.span(), (ticket, place));
+        let index = if request.granted.is_some() { &mut self.held } else { &mut self.wanted };
+        for (place, claim) in (0..).zip(&request.claims) {
+            index.insert(claim, (request.ticket, place));
         }
-        if request.granted.is_none() {
-            let locking = request.asked.ranges.iter().filter(|range| range.intent.locks());
-            self.waiting.extend(locking.map(|range| (range.array, ticket)));
-        }
-        self.tickets.insert(request.asked.txn, ticket);
-        self.by_owner.insert((request.owner(), ticket));
-        self.requests.insert(ticket, request);
+        self.lookup.count(&request, true);
+        self.requests.insert(request.ticket, Arc::new(request));
     }
 
-    fn remove(&mut self, txn: TxnId) -> Option<Request> {
-        let ticket = self.tickets.remove(&txn)?;
+    fn remove(&mut self, ticket: Ticket) -> Option<Arc<Request>> {
         let request = self.requests.remove(&ticket)?;
-        self.by_owner.remove(&(request.owner(), ticket));
-        for range in &request.asked.ranges {
-            self.waiting.remove(&(range.array, ticket));
+        let index = if request.granted.is_some() { &mut self.held } else { &mut self.wanted };
+        for (place, claim) in (0..).zip(&request.claims) {
+            index.remove(claim, (ticket, place));
         }
-        let claims = if request.granted.is_some() { &mut self.held } else { &mut self.wanted };
-        for (place, claim) in request.claims.iter().enumerate() {
-            let index = claims.entry(claim.array).or_default();
-            index.remove(&claim.selection.span(), (ticket, place));
-            if index.is_empty() {
-                claims.remove(&claim.array);
-            }
-        }
+        self.lookup.count(&request, false);
         Some(request)
     }
 }

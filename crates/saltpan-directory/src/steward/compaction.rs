@@ -9,7 +9,7 @@ use saltpan_proto::{ArrayId, ExtentId, Version};
 
 use super::jobs::Job;
 use crate::Directory;
-use crate::arrays::{Segment, WINDOW_BYTES};
+use crate::arrays::{MAX_COMPACTED_SEGMENTS, Segment, WINDOW_BYTES};
 use crate::extents::Record;
 use crate::spans::length;
 
@@ -89,7 +89,7 @@ fn first_run(
 ) -> Option<Range<u64>> {
     let serves = |node| directory.extents.standing().serves(node);
     let mut run: Option<Range<u64>> = None;
-    for segment in segments {
+    for segment in segments.skip_while(|it| it.extent != extent).take(MAX_COMPACTED_SEGMENTS) {
         let (bytes, is_ours) = (segment.bytes(), segment.extent == extent);
         let readable = first_gap(bytes.clone(), &directory.unreadable_in(&segment.piece(), serves));
         let start = match &run {

@@ -107,14 +107,16 @@ impl Leases {
         reports.flat_map(|report| report.pins.iter().map(|&(pin, pid)| (report.node, pin, pid)))
     }
 
-    /// The horizon, and the pins before it. Nothing until every node with a lease has reported.
+    /// The horizon, and the pins that matter before it. Nothing until every node with a lease has reported.
     pub fn needed_versions(&self, directory: &Directory) -> Option<(Version, BTreeSet<Pin>)> {
         // A node that joins later reads nothing older than the present version.
         let mut horizon = directory.version();
         for lease in self.leases.values() {
             horizon = horizon.min(lease.report.as_ref()?.horizon);
         }
-        let pins = self.pins().map(|(_, pin, _)| pin).filter(|pin| pin.version < horizon);
+        let pins = self.pins().map(|(_, pin, _)| pin).filter(|&pin| {
+            pin.version < horizon && directory.arrays.has_changed_since(pin, directory.version())
+        });
         Some((horizon, pins.filter(|_| !Bug::EarlyCollection.is_planted()).collect()))
     }
 

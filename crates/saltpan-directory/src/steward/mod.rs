@@ -29,6 +29,8 @@ const MAX_STEP: Duration = Duration::from_millis(500);
 const COLLECT_EVERY: Duration = Duration::from_millis(40);
 /// Finding that nothing can be collected takes a pass over every node's report.
 const LOOK_FOR_GARBAGE_EVERY: Duration = Duration::from_millis(5);
+const PAUSE_PER_LOOK: Duration = Duration::from_micros(10);
+const MAX_PAUSE: Duration = Duration::from_secs(2);
 const TICK_EVERY: Duration = Duration::from_secs(60);
 
 /// Made anew for each leadership. Every `now` is from one clock with any origin.
@@ -157,10 +159,13 @@ impl Steward {
         if clock < self.next_collect {
             return None;
         }
-        self.next_collect = clock + LOOK_FOR_GARBAGE_EVERY;
+        // However many versions and pins there are, looking takes a small share of the time.
+        let looked_at = self.leases.pins().count() + directory.arrays.count_with_old_versions();
+        let pause = (PAUSE_PER_LOOK * looked_at.min(u32::MAX as usize) as u32).min(MAX_PAUSE);
+        self.next_collect = clock + pause.max(LOOK_FOR_GARBAGE_EVERY);
         let (horizon, pins) = self.leases.needed_versions(directory)?;
         directory.arrays.would_collect(horizon, &pins).then(|| {
-            self.next_collect = clock + COLLECT_EVERY;
+            self.next_collect = clock + pause.max(COLLECT_EVERY);
             Upkeep::Collect { horizon, pins: pins.into_iter().collect() }
         })
     }

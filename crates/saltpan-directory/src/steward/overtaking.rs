@@ -5,16 +5,21 @@
 //! start still holds, so all the ranks of a stuck job pass in one round, after the same delay. Each
 //! further round doubles the delay, until it outlasts the holders and the waiter gets its turn.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use saltpan_proto::TxnId;
 use saltpan_proto::directory::Upkeep;
 
-use crate::locks::{Locks, Request};
+use crate::budget::{Budget, LOCKING};
+use crate::locks::{Locks, Request, Ticket};
 
 const FIRST_DELAY: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// One look at a user's waiters stops after this many steps, and the next goes on from there.
+const STEPS_PER_LOOK: u64 = 128 << 10;
+/// Proposing an overtake counts as this many, which bounds how many one look proposes.
+const OVERTAKE_STEPS: u64 = 256;
 
 #[derive(Debug)]
 struct Passed {
@@ -23,10 +28,18 @@ struct Passed {
     blocker: Option<TxnId>,
 }
 
+/// Each user's waiters are looked at apart, so that one user's many do not delay another's.
+#[derive(Clone, Copy, Debug, Default)]
+struct Cursor {
+    next_look: Duration,
+    next_waiter: Ticket,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Overtaking {
     next_look: Duration,
-    /// Since when no holder has blocked each request.
+    cursors: BTreeMap<u32, Cursor>,
+    /// Since when no holder has been seen to block each request.
     unblocked: BTreeMap<TxnId, Duration>,
     passed: BTreeMap<TxnId, Passed>,
 }
@@ -37,20 +50,66 @@ impl Overtaking {
             return Vec::new();
         }
         self.next_look = now + LOOK_EVERY;
-        self.passed.retain(|&txn, _| locks.get(txn).is_some_and(|known| known.granted.is_none()));
-        let before = std::mem::take(&mut self.unblocked);
-        let mut upkeep = Vec::new();
-        for request in locks.waiters().filter(|waiter| blocker(locks, waiter).is_none()) {
-            let txn = request.asked.txn;
-            let since = before.get(&txn).copied().unwrap_or(now);
-            if now >= since + FIRST_DELAY && now >= since + self.delay(locks, request) {
-                locks.waiters_ahead(request).for_each(|ahead| self.pass(locks, ahead));
-                upkeep.push(Upkeep::Overtake { txn });
-            } else {
-                self.unblocked.insert(txn, since);
+        let waits = |&txn: &TxnId| locks.get(txn).is_some_and(|known| known.granted.is_none());
+        self.passed.retain(|txn, _| waits(txn));
+        self.unblocked.retain(|txn, _| waits(txn));
+        let (before, mut upkeep) = (std::mem::take(&mut self.cursors), Vec::new());
+        for uid in locks.users_waiting() {
+            let mut cursor = before.get(&uid).copied().unwrap_or_default();
+            if now >= cursor.next_look {
+                cursor = self.look(now, locks, uid, cursor.next_waiter, &mut upkeep);
             }
+            self.cursors.insert(uid, cursor);
         }
         upkeep
+    }
+
+    /// A look that goes far past its steps, for one costly waiter, is made up for by a pause.
+    fn look(
+        &mut self,
+        now: Duration,
+        locks: &Locks,
+        uid: u32,
+        first: Ticket,
+        upkeep: &mut Vec<Upkeep>,
+    ) -> Cursor {
+        let (mut waiters, mut steps) = (locks.waiters_from(uid, first), 0);
+        while steps < STEPS_PER_LOOK
+            && let Some(waiter) = waiters.next()
+        {
+            let budget = Budget::full(LOCKING);
+            let before = budget.left();
+            if self.is_due(now, locks, waiter, &budget) {
+                upkeep.push(Upkeep::Overtake { txn: waiter.asked.txn });
+                steps += OVERTAKE_STEPS;
+            }
+            steps += 8 + before - budget.left();
+        }
+        Cursor {
+            next_look: now + LOOK_EVERY * (steps / (2 * STEPS_PER_LOOK)) as u32,
+            next_waiter: waiters.next().map(|waiter| waiter.ticket).unwrap_or_default(),
+        }
+    }
+
+    /// Whether a request is to pass those ahead of it now. If so, they count as passed.
+    fn is_due(&mut self, now: Duration, locks: &Locks, request: &Request, budget: &Budget) -> bool {
+        let txn = request.asked.txn;
+        let since = self.unblocked.remove(&txn).unwrap_or(now);
+        if blocker(locks, request, budget).is_some() || budget.is_spent() {
+            return false;
+        }
+        if now >= since + FIRST_DELAY {
+            let ahead: BTreeSet<_> =
+                locks.waiters_ahead(request, budget).map(|ahead| ahead.ticket).collect();
+            let ahead = ahead.iter().filter_map(|&ticket| locks.by_ticket(ticket));
+            let rounds = ahead.clone().map(|ahead| self.rounds(locks, ahead)).max();
+            if now >= since + FIRST_DELAY * 2u32.saturating_pow(rounds.unwrap_or(0)) {
+                ahead.for_each(|ahead| self.pass(locks, ahead, budget));
+                return true;
+            }
+        }
+        self.unblocked.insert(txn, since);
+        false
     }
 
     /// How many rounds of being passed a waiter has seen the end of.
@@ -61,20 +120,15 @@ impl Overtaking {
         })
     }
 
-    fn delay(&self, locks: &Locks, request: &Request) -> Duration {
-        let rounds = locks.waiters_ahead(request).map(|ahead| self.rounds(locks, ahead)).max();
-        FIRST_DELAY * 2u32.saturating_pow(rounds.unwrap_or(0))
-    }
-
-    fn pass(&mut self, locks: &Locks, waiter: &Request) {
+    fn pass(&mut self, locks: &Locks, waiter: &Request, budget: &Budget) {
         let (txn, rounds) = (waiter.asked.txn, self.rounds(locks, waiter));
         let present = self.passed.get(&txn);
         if !present.is_some_and(|passed| passed.rounds == rounds && passed.blocker.is_some()) {
-            self.passed.insert(txn, Passed { rounds, blocker: blocker(locks, waiter) });
+            self.passed.insert(txn, Passed { rounds, blocker: blocker(locks, waiter, budget) });
         }
     }
 }
 
-fn blocker(locks: &Locks, waiter: &Request) -> Option<TxnId> {
-    locks.holders_blocking(waiter).next().map(|holder| holder.asked.txn)
+fn blocker(locks: &Locks, waiter: &Request, budget: &Budget) -> Option<TxnId> {
+    locks.holders_blocking(waiter, budget).next().map(|holder| holder.asked.txn)
 }

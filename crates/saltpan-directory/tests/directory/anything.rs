@@ -48,6 +48,7 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
             pins: vec![Pin { array, version, uid: 1 }],
         }),
         Command::Upkeep(Upkeep::Overtake { txn: waiter }),
+        Command::Upkeep(Upkeep::ReviewWaiters { uid: 1 }),
         Command::Upkeep(Upkeep::Tick { elapsed_s: 100 }),
     ];
     for change in [

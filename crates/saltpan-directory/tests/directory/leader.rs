@@ -75,7 +75,7 @@ impl Leader {
             self.log.push(upkeep.clone());
             self.pool.must(Command::Upkeep(upkeep));
         }
-        let effects = Effects { garbage: std::mem::take(&mut self.pool.garbage) };
+        let effects = Effects { garbage: std::mem::take(&mut self.pool.garbage), changed: vec![] };
         self.steward.handle_applied(self.now, &self.pool.directory, &effects);
     }
 

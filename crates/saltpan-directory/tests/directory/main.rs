@@ -4,6 +4,7 @@ mod anything;
 mod catalog;
 mod chores;
 mod commits;
+mod costs;
 mod leader;
 mod leases;
 mod locks;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use saltpan_directory::Directory;
+use saltpan_directory::{Directory, first_allowance, next_allowance};
 use saltpan_proto::directory::*;
 use saltpan_proto::status::DirectoryStatus;
 use saltpan_proto::*;
@@ -41,6 +41,8 @@ pub struct Pool {
     pub directory: Directory,
     /// Every shard that the directory has freed.
     pub garbage: Vec<(NodeId, ShardKey)>,
+    /// The allowances of the entries that the last command took, those of its reviews included.
+    pub allowances: Vec<u64>,
     counter: u64,
 }
 
@@ -55,10 +57,31 @@ impl Pool {
         self.directory.version()
     }
 
+    /// Does what a leader would: logs the command until its allowance is enough, and then has the
+    /// waiters reviewed that are still due.
     pub fn apply(&mut self, command: Command) -> Result<Applied> {
-        let (applied, effects) = self.directory.apply(Version(self.version().0 + 1), command);
-        self.garbage.extend(effects.garbage);
+        self.allowances.clear();
+        let applied = self.log(command);
+        while let Some(uid) = { self.directory.users_awaiting_review().next() } {
+            self.log(Command::Upkeep(Upkeep::ReviewWaiters { uid })).expect("it cannot fail");
+        }
         applied
+    }
+
+    pub fn log(&mut self, command: Command) -> Result<Applied> {
+        let mut allowance = first_allowance(&command);
+        loop {
+            self.allowances.push(allowance);
+            let version = Version(self.version().0 + 1);
+            let (applied, effects) =
+                self.directory.apply_within(version, command.clone(), allowance);
+            self.garbage.extend(effects.garbage);
+            if applied != Ok(Applied::OverBudget) {
+                return applied;
+            }
+            assert!(next_allowance(allowance) > allowance, "it would be logged for ever");
+            allowance = next_allowance(allowance);
+        }
     }
 
     pub fn must(&mut self, command: Command) -> Applied {

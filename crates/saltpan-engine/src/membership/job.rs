@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use saltpan_consensus::Freshness;
+use saltpan_consensus::{Freshness, on_behalf_of};
 use saltpan_proto::directory::{Applied, Command, LockOwner, Query};
 use saltpan_proto::{Error, Life, Result, TxnId, User};
 use tokio::time::{sleep, timeout};
@@ -16,6 +16,8 @@ use crate::node::{Node, PATIENCE, RETRY_PAUSE, unexpected};
 pub(crate) struct Job {
     node: Arc<Node>,
     id: TxnId,
+    /// Absent for a chore.
+    uid: Option<u32>,
     /// Set if it may hold locks.
     owner: Option<LockOwner>,
     /// Whether a drain of this node waits for it.
@@ -59,6 +61,7 @@ impl Job {
         Ok(Self {
             node: node.clone(),
             id: node.ids.next(node.config.node, life, uid),
+            uid,
             owner: None,
             holds_up_drain: false,
             ended: false.into(),
@@ -136,7 +139,7 @@ impl Job {
         let (node, life) = (self.node.clone(), self.id.life);
         let owner = self.owner.filter(|_| !self.ended.load(Ordering::Relaxed));
         node.lease.releasing.send_modify(|owners| owners.extend(owner));
-        self.node.host.spawn(async move {
+        let send = async move {
             while node.lease.life() == Some(life)
                 && node.control.submit(command.clone(), PATIENCE).await.is_err()
             {
@@ -146,7 +149,11 @@ impl Job {
                 let at = owners.iter().position(|&releasing| Some(releasing) == owner);
                 at.map(|at| owners.swap_remove(at));
             });
-        });
+        };
+        match self.uid {
+            Some(uid) => self.node.host.spawn(on_behalf_of(uid, send)),
+            None => self.node.host.spawn(send),
+        }
     }
 }
 

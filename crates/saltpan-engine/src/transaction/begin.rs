@@ -8,11 +8,11 @@ use saltpan_proto::directory::{
 use saltpan_proto::share::Payer;
 use saltpan_proto::{
     Access, ArrayId, ArrayInfo, ArraySpec, Declared, Error, Index, Intent, Opened, Result,
-    Selection, TxnId, User, Version,
+    Selection, TxnId, User, Version, check_ranges,
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::begin_queue::ask_at;
+use super::begin_queue::{ask_at, ask_in_batch};
 use super::outgoing::Outgoing;
 use super::{ArrayMap, Draft, OpenRange, Transaction};
 use crate::membership::{Floor, Job, refresh_membership};
@@ -159,6 +159,7 @@ fn read_only_id(node: &Node) -> TxnId {
 }
 
 async fn check_allowed(node: &Node, request: &BeginRequest) -> Result<()> {
+    check_ranges(request.ranges.iter())?;
     let writes = request.any(Intent::writes);
     if writes && request.at.is_some() {
         return Err(Error::BadValue("an old version can only be read".into()));
@@ -190,6 +191,7 @@ async fn find_footing(
     const TIMED_OUT: &str =
         "timed out waiting for locks that another transaction holds; `saltpan top` shows which";
     if request.any(Intent::locks) {
+        let _place = node.waiting.enter(request.user.uid)?;
         let locked = retry(|| lock(node, request, leave_queue_at)).await?;
         return locked.ok_or_else(|| Error::Unavailable(TIMED_OUT.into()));
     }
@@ -253,7 +255,7 @@ async fn lock(
 
 /// Asks the directory about the ranges, and finds the cached maps of those that will be read.
 async fn resolve(
-    node: &Node,
+    node: &Arc<Node>,
     request: &BeginRequest,
     at: Option<Version>,
 ) -> Result<(Begun, Vec<Option<Arc<ArrayMap>>>)> {
@@ -269,7 +271,7 @@ async fn resolve(
     // A voter that lags may not have heard of a `chmod` that has returned. So only a transaction
     // whose lock request was checked, as it was logged, may ask one.
     let mut begun = match at.filter(|_| request.at.is_none()) {
-        None => node.begins.ask(query).await?,
+        None => ask_in_batch(node, query).await?,
         Some(granted) => ask_at(node, query, granted).await?,
     };
     let mut cache = node.maps.lock();

@@ -1,36 +1,63 @@
-//! One question to the directory for all the begins that are waiting on this node.
+//! One question to the directory for all of a user's begins that are waiting on this node.
 //!
 //! A begin never joins a question that is already under way: its version must be confirmed by a
-//! quorum after the begin was called.
+//! quorum after the begin was called. Users do not share questions, so none waits for another's.
 
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use saltpan_consensus::Freshness;
+use saltpan_consensus::{Freshness, on_behalf_of};
 use saltpan_proto::directory::{Answer, BeginQuery, Begun, Query};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{Error, Result, Version};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 
 use crate::node::{Node, PATIENCE, unexpected};
 
-const MAX_BATCH: usize = 256;
+/// A begin with more ranges than this goes alone.
+const MAX_BATCH_RANGES: usize = 1024;
 
-/// Bounded by the calls that the node's programs may have in flight.
+type Waiter = (BeginQuery, oneshot::Sender<Result<Begun>>);
+
+/// Bounded by the calls that the node's programs may have in flight. A user has an entry for exactly
+/// as long as a task is asking for them.
 #[derive(Default)]
-pub(crate) struct BeginQueue {
-    waiting: Mutex<Vec<(BeginQuery, oneshot::Sender<Result<Begun>>)>>,
-    arrived: Notify,
-}
+pub(crate) struct BeginQueue(Mutex<BTreeMap<u32, VecDeque<Waiter>>>);
 
 impl BeginQueue {
-    /// Resolves ranges with the newest permissions, and at the newest version unless they name one.
-    pub(super) async fn ask(&self, query: BeginQuery) -> Result<Begun> {
-        let (reply, answer) = oneshot::channel();
-        self.waiting.lock().push((query, reply));
-        self.arrived.notify_one();
-        answer.await.unwrap_or_else(|_| Err(unexpected("too few answers")))
+    /// `None` once the user has no begins left, and then the task must end.
+    fn next_batch(&self, uid: u32) -> Option<Vec<Waiter>> {
+        let mut users = self.0.lock();
+        let (waiting, mut batch, mut ranges) = (users.get_mut(&uid)?, Vec::new(), 0);
+        while let Some((next, _)) = waiting.front()
+            && (batch.is_empty() || ranges + next.ranges.len() <= MAX_BATCH_RANGES)
+            && let Some(waiter) = waiting.pop_front()
+        {
+            if !waiter.1.is_closed() {
+                ranges += waiter.0.ranges.len().max(1);
+                batch.push(waiter);
+            }
+        }
+        if batch.is_empty() {
+            users.remove(&uid);
+        }
+        Some(batch).filter(|batch| !batch.is_empty())
     }
+}
+
+/// Resolves ranges with the newest permissions, and at the newest version unless they name one.
+pub(super) async fn ask_in_batch(node: &Arc<Node>, query: BeginQuery) -> Result<Begun> {
+    let (uid, (reply, answer)) = (query.user.uid, oneshot::channel());
+    match node.begins.0.lock().entry(uid) {
+        Entry::Occupied(mut waiting) => waiting.get_mut().push_back((query, reply)),
+        Entry::Vacant(idle) => {
+            idle.insert([(query, reply)].into());
+            node.host.spawn(on_behalf_of(uid, send_batches(node.clone(), uid)));
+        }
+    }
+    answer.await.unwrap_or_else(|_| Err(unexpected("too few answers")))
 }
 
 /// Resolves ranges at a version that is known, which any voter that has reached it can do.
@@ -44,19 +71,9 @@ pub(super) async fn ask_at(node: &Node, query: BeginQuery, version: Version) -> 
     }
 }
 
-pub(crate) async fn ask_in_batches(node: Arc<Node>) {
-    loop {
-        let (queries, replies): (Vec<_>, Vec<_>) = {
-            let mut waiting = node.begins.waiting.lock();
-            let count = waiting.len().min(MAX_BATCH);
-            waiting.drain(..count).filter(|(_, reply)| !reply.is_closed()).unzip()
-        };
-        if queries.is_empty() {
-            if node.begins.waiting.lock().is_empty() {
-                node.begins.arrived.notified().await;
-            }
-            continue;
-        }
+async fn send_batches(node: Arc<Node>, uid: u32) {
+    while let Some(batch) = node.begins.next_batch(uid) {
+        let (queries, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         node.count("begin_batches", 1);
         let freshness = if Bug::StaleBegin.is_planted() {
             Freshness::AtLeast(node.pins.newest_known())
@@ -73,7 +90,8 @@ pub(crate) async fn ask_in_batches(node: Arc<Node>) {
             Err(error) => {
                 // Those that came meanwhile have watched the same silence, and decide for
                 // themselves whether to try again.
-                let later = std::mem::take(&mut *node.begins.waiting.lock());
+                let later =
+                    node.begins.0.lock().get_mut(&uid).map(std::mem::take).unwrap_or_default();
                 fail_all(
                     replies.into_iter().chain(later.into_iter().map(|(_, reply)| reply)),
                     &error,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use saltpan_proto::directory::{Applied, ArrayWrite, Command, Commit, Pin};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::share::Limit;
-use saltpan_proto::{Committed, Error, Intent, Outcome, Result, Source};
+use saltpan_proto::{Committed, Error, Intent, MAX_COMMIT_PIECES, Outcome, Result, Source};
 use saltpan_runtime::Counter;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -167,8 +167,11 @@ async fn give_up(
 }
 
 fn record(txn: &Transaction) -> Result<Commit> {
+    let mut pieces_left = MAX_COMMIT_PIECES;
     let writes: Vec<_> = (txn.ranges.iter().filter(|range| range.intent.writes()))
         .map(|range| {
+            let pieces = range.draft.pieces(&range.opened, pieces_left)?;
+            pieces_left = pieces_left.saturating_sub(pieces.len());
             Ok(ArrayWrite {
                 array: range.opened.array.id,
                 appended_rows: if let Intent::Append(rows) = range.intent {
@@ -176,7 +179,7 @@ fn record(txn: &Transaction) -> Result<Commit> {
                 } else {
                     None
                 },
-                pieces: range.draft.pieces(&range.opened)?,
+                pieces,
             })
         })
         .collect::<Result<_>>()?;

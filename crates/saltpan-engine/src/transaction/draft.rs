@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 use saltpan_codec::Grain;
-use saltpan_proto::{BLOCK_BYTES, Error, Opened, PAGE_BYTES, Piece, Result, Source};
+use saltpan_proto::{
+    BLOCK_BYTES, Error, Opened, PAGE_BYTES, Piece, Result, Source, TOO_MANY_PIECES,
+};
 
 use super::fresh::Fresh;
 use super::outgoing::Outgoing;
@@ -189,13 +191,17 @@ impl Draft {
         runs
     }
 
-    /// Everything written, by array offset.
-    pub fn pieces(&self, Opened { array, selection, .. }: &Opened) -> Result<Vec<Piece>> {
+    /// Everything written, by array offset. Fails rather than make more than `most` pieces.
+    pub fn pieces(&self, opened: &Opened, most: usize) -> Result<Vec<Piece>> {
+        let Opened { array, selection, .. } = opened;
         let mut zeros_left = MAX_MAPPED_ZEROS_BYTES;
         let mut pieces = Vec::new();
         for (packed, written) in self.written.lock().iter() {
             let mut next = packed.start;
             for bytes in selection.runs_of(packed.clone()) {
+                if pieces.len() >= most {
+                    return Err(Error::BadValue(TOO_MANY_PIECES.into()));
+                }
                 let source = match written {
                     Written::Zeros if array.spec.fill.is_zeros() => Source::Hole,
                     Written::Zeros => {

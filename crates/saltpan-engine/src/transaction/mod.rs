@@ -24,7 +24,7 @@ use saltpan_proto::{
 
 pub use self::begin::BeginRequest;
 pub(crate) use self::begin::{begin, begin_spill};
-pub(crate) use self::begin_queue::{BeginQueue, ask_in_batches};
+pub(crate) use self::begin_queue::BeginQueue;
 use self::draft::Draft;
 pub(crate) use self::map::{ArrayMap, MapCache};
 use self::outgoing::Outgoing;

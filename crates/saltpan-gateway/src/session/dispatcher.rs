@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 
+use saltpan_engine::on_behalf_of;
 use saltpan_memory::Want;
 use saltpan_proto::local::{Call, MAX_FRAME_BYTES, ToNode, ToProgram};
 use saltpan_proto::{BLOCK_BYTES, Error};
@@ -98,7 +99,7 @@ impl Dispatcher<'_> {
             return;
         };
         let cancel = calls::waits(&call).then(|| self.cancellable.entry(id).or_default().clone());
-        let work = calls::start(self.session, call, cancel);
+        let work = on_behalf_of(self.session.user.uid, calls::start(self.session, call, cancel));
         let answers = self.answers.clone();
         self.calls.spawn(async move {
             let reply = work.await;

@@ -84,6 +84,8 @@ pub enum Upkeep {
     Drained { node: NodeId, life: Life },
     /// At least this long has passed since the last tick. Ages the record of outcomes.
     Tick { elapsed_s: u32 },
+    /// Looks at those of a user's waiters for which earlier entries had no steps left.
+    ReviewWaiters { uid: u32 },
 }
 
 /// The thread that waits for or holds a lock. A cycle of owners is a deadlock.
@@ -145,4 +147,7 @@ pub enum Applied {
     /// Granted by this very record, to a small transaction that reads nothing. This is what it would
     /// have asked next.
     Begun(super::Begun),
+    /// Nothing changed, because the entry's allowance of work ran out. The leader logs the command
+    /// again with more, so no caller sees this.
+    OverBudget,
 }

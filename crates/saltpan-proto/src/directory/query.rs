@@ -83,7 +83,8 @@ pub struct Begun {
     pub ranges: Vec<Opened>,
     /// When the array's map last changed, at or before `version`. Equal versions mean equal maps.
     pub map_versions: Vec<Version>,
-    /// The start of the map, for a range that will be read and that the node has not cached.
+    /// The start of the map, for the first few ranges that will be read and that the node has not
+    /// cached.
     pub first_pages: Vec<Option<MapPage>>,
 }
 

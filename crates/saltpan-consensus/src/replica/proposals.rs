@@ -1,0 +1,87 @@
+//! Decides which commands the leader logs next. Pure.
+//!
+//! Once an entry is logged, everything later waits for it to be applied. So it is here that callers
+//! are kept from crowding each other out: each may have only so much work in the log and unapplied,
+//! reckoned by the entries' allowances.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::fair_queue::FairQueue;
+use crate::caller::Caller;
+
+/// About a thousand small commands. A larger entry goes alone, and one such at a time for all.
+const WINDOW_STEPS: u64 = 2 << 20;
+
+/// What a logged entry has taken of its caller's window.
+#[derive(Clone, Copy)]
+pub(super) struct Charge {
+    pub caller: Caller,
+    pub allowance: u64,
+}
+
+pub(super) struct Proposals<T> {
+    queue: FairQueue<Caller, (u64, T)>,
+    unapplied_steps: BTreeMap<Caller, u64>,
+    is_large_unapplied: bool,
+}
+
+impl<T> Default for Proposals<T> {
+    fn default() -> Self {
+        let (queue, unapplied_steps) = Default::default();
+        Self { queue, unapplied_steps, is_large_unapplied: false }
+    }
+}
+
+impl<T> Proposals<T> {
+    pub fn push(&mut self, Charge { caller, allowance }: Charge, proposal: T) {
+        self.queue.push(caller, (allowance, proposal));
+    }
+
+    /// A proposal to log now. [`Self::handle_applied`] must follow, whatever becomes of it.
+    pub fn poll(&mut self, now: Duration) -> Option<(Charge, T)> {
+        let fits = |caller, &(allowance, _): &(u64, T)| match self.unapplied_steps.get(&caller) {
+            Some(steps) => steps + allowance <= WINDOW_STEPS,
+            None => allowance <= WINDOW_STEPS || !self.is_large_unapplied,
+        };
+        let (caller, (allowance, proposal)) = self.queue.pop(now, fits)?;
+        self.queue.charge(caller, allowance);
+        *self.unapplied_steps.entry(caller).or_default() += allowance;
+        self.is_large_unapplied |= allowance > WINDOW_STEPS;
+        Some((Charge { caller, allowance }, proposal))
+    }
+
+    pub fn handle_applied(&mut self, now: Duration, charge: Charge, took: Duration) {
+        let steps = self.unapplied_steps.remove(&charge.caller).unwrap_or(0) - charge.allowance;
+        self.unapplied_steps.extend((steps > 0).then_some((charge.caller, steps)));
+        self.is_large_unapplied &= charge.allowance <= WINDOW_STEPS;
+        self.queue.handle_ran(now, charge.caller, took);
+    }
+
+    pub fn prune(&mut self, now: Duration) {
+        self.queue.prune(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_caller_has_a_bounded_amount_of_work_in_the_log() {
+        let (mut proposals, now) = (Proposals::default(), Duration::ZERO);
+        let mut push = |uid, allowance, count| {
+            let charge = Charge { caller: Caller::User(uid), allowance };
+            (0..count).for_each(|_| proposals.push(charge, uid));
+        };
+        push(1, WINDOW_STEPS / 4, 100);
+        push(2, WINDOW_STEPS * 4, 100);
+        push(3, WINDOW_STEPS * 4, 100);
+        push(4, 1, 1);
+        let logged: Vec<_> = std::iter::from_fn(|| proposals.poll(now)).collect();
+        assert!(logged.iter().map(|&(_, uid)| uid).eq([1, 2, 4, 1, 1, 1]));
+
+        proposals.handle_applied(now, logged[1].0, Duration::ZERO);
+        assert!(std::iter::from_fn(|| proposals.poll(now)).map(|(_, uid)| uid).eq([3]));
+    }
+}

@@ -1,0 +1,69 @@
+//! Times the costliest entries and queries that the budgets allow, on one thread.
+//!
+//!     cargo run --release -p saltpan-directory --example costliest
+
+#[path = "../tests/directory/pool.rs"]
+#[allow(dead_code, reason = "the tests use the rest")]
+mod pool;
+
+use std::time::Instant;
+
+use pool::*;
+use saltpan_proto::directory::*;
+use saltpan_proto::*;
+
+fn time(what: &str, pool: &mut Pool, command: Command) {
+    let (version, started) = (Version(pool.version().0 + 1), Instant::now());
+    let applied = pool.directory.apply(version, command).0;
+    println!("{what:<52} {:>9.1?}  {:.40}", started.elapsed(), format!("{applied:?}"));
+}
+
+fn lock(pool: &mut Pool, array: ArrayId, indexes: impl Iterator<Item = Vec<Axis>>) -> Command {
+    let ranges = indexes.map(|axes| Declared { array, intent: Intent::Write(Index(axes)) });
+    let txn = pool.txn(0);
+    let owner = LockOwner { pid: 1, thread: txn.sequence };
+    Command::Lock(LockRequest { txn, user: user(1), owner, ranges: ranges.collect() })
+}
+
+/// A commit of single bytes, two apart.
+fn scatter(pool: &mut Pool, array: ArrayId, count: u64) -> Command {
+    let txn = pool.lock(0, &[update(array, 0..2 * count)]);
+    let extent = pool.extent(txn, count, 1, &[0, 1, 2]);
+    let mut commit = pool.record(txn, array, 0, &extent);
+    commit.writes[0].pieces = (0..count).map(|at| piece(2 * at..2 * at + 1, &extent, at)).collect();
+    Command::Commit(commit)
+}
+
+fn main() {
+    let pool = &mut Pool::new(3);
+    let grid = pool.create(spec("grid", &[4096, 1 << 20]));
+    for rank in 0..8 {
+        let columns = (0..4096).map(|n| vec![Axis::ALL, Axis::At(8 * n + rank)]);
+        let command = lock(pool, grid, columns);
+        time(&format!("lock 4,096 columns, rank {rank}"), pool, command);
+    }
+    let same_again = lock(pool, grid, (0..16_384).map(|n| vec![Axis::ALL, Axis::At(n)]));
+    time("queue for 16,384 of those columns", pool, same_again);
+    let line = pool.create(spec("line", &[1 << 59]));
+    let combs = (0..4096).map(|n: i64| {
+        let step = (1 << 40) + n.pow(3) * 8192;
+        vec![Axis::Slice { start: Some(n), stop: Some(1000 * step), step: step as u64 }]
+    });
+    let command = lock(pool, line, combs);
+    time("lock 4,096 crafted strides", pool, command);
+    for what in ["commit the most pieces", "overwrite each of them"] {
+        let command = scatter(pool, line, MAX_COMMIT_PIECES as u64);
+        time(what, pool, command);
+    }
+    let (txn, change) = (pool.txn(0), CatalogChange::Delete { name: "line".into() });
+    time("delete them", pool, Command::Catalog { txn, user: user(1), change, fresh_id: line });
+    let collect = Upkeep::Collect { horizon: pool.version(), pins: Vec::new() };
+    time("collect some", pool, Command::Upkeep(collect));
+
+    let read = |n| Declared { array: grid, intent: Intent::Read(Index(vec![Axis::At(n % 4096)])) };
+    let ranges = (0..MAX_RANGES as i64).map(|n| (read(n), None)).collect();
+    let query = Query::Begin(vec![BeginQuery { user: user(1), ranges, at: None }]);
+    let started = Instant::now();
+    let answer = codec::encode(&pool.directory.query(&query));
+    println!("{:<52} {:>9.1?}  {} bytes", "open 16,384 ranges", started.elapsed(), answer.len());
+}

@@ -1,0 +1,118 @@
+//! The bound on the work of one log entry or one query.
+//!
+//! Work is counted in *steps*, never in time, so that every voter stops at the same point. A step is
+//! about one visit to an entry of an index. Each log entry carries its allowance. One that runs out
+//! changes nothing, and the leader logs it again with more, up to the limit for its kind.
+
+use std::cell::Cell;
+
+use saltpan_proto::directory::{Command, Upkeep};
+use saltpan_proto::{Error, Result, TOO_MANY_PIECES};
+
+/// The most steps that one kind of work may take, and what to tell a caller who needs more.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Limit {
+    steps: u64,
+    refusal: &'static str,
+}
+
+pub(crate) const LOCKING: Limit = Limit {
+    steps: 3 << 20,
+    refusal: "these ranges cross too many others to be checked in good time; declare fewer and larger ranges, or use several transactions",
+};
+pub(crate) const PUBLISHING: Limit = Limit { steps: 12 << 20, refusal: TOO_MANY_PIECES };
+pub(crate) const ANSWERING: Limit = Limit {
+    steps: 2 << 20,
+    refusal: "these ranges are too many to be opened in good time; declare fewer and larger ranges, or use several transactions",
+};
+
+/// Enough for a small transaction, and for passing its locks on.
+const BASE_STEPS: u64 = 2048;
+/// To check a declared range and index its claim.
+pub(crate) const RANGE_STEPS: u64 = 48;
+/// To check a piece and map it.
+pub(crate) const PIECE_STEPS: u64 = 20;
+/// To retire an entry of a map, or to free a retired one.
+pub(crate) const RETIRE_STEPS: u64 = 20;
+/// To check an extent and index it.
+pub(crate) const EXTENT_STEPS: u64 = 64;
+/// A collection stops here, and the next one goes on.
+pub(crate) const COLLECTION_STEPS: u64 = 256 << 10;
+
+/// The allowance with which a command is first logged: enough for most commands of its size.
+pub fn first_allowance(command: &Command) -> u64 {
+    let record = |pieces: usize, extents: usize| {
+        pieces as u64 * (PIECE_STEPS + 2 * RETIRE_STEPS) + extents as u64 * EXTENT_STEPS
+    };
+    let steps = match command {
+        Command::Lock(request) => request.ranges.len() as u64 * 3 * RANGE_STEPS,
+        Command::Commit(commit) => {
+            let pieces = commit.writes.iter().map(|write| write.pieces.len() + 1).sum();
+            record(pieces, commit.extents.len())
+        }
+        Command::Remap { pieces, extents, .. } => record(pieces.len() + 1024, extents.len()),
+        // These take no budget. They touch as many arrays as their user's quota allows.
+        Command::Catalog { change, .. } if change.touches_many_arrays() => LOCKING.steps,
+        Command::Upkeep(Upkeep::ReviewWaiters { .. }) => 32 * BASE_STEPS,
+        _ => 0,
+    };
+    (BASE_STEPS + steps).min(PUBLISHING.steps)
+}
+
+/// The allowance for a command that has run out of `last`.
+pub fn next_allowance(last: u64) -> u64 {
+    last.saturating_mul(8).min(PUBLISHING.steps)
+}
+
+/// The steps that are left for a piece of work.
+#[derive(Debug)]
+pub(crate) struct Budget {
+    left: Cell<u64>,
+    is_spent: Cell<bool>,
+    is_at_limit: bool,
+    limit: Limit,
+}
+
+impl Budget {
+    pub fn new(allowance: u64, limit: Limit) -> Self {
+        Self {
+            left: allowance.min(limit.steps).into(),
+            is_spent: false.into(),
+            is_at_limit: allowance >= limit.steps,
+            limit,
+        }
+    }
+
+    pub fn full(limit: Limit) -> Self {
+        Self::new(u64::MAX, limit)
+    }
+
+    /// Fails from the first time that there are too few steps left.
+    pub fn spend(&self, steps: u64) -> Result<()> {
+        if self.try_spend(steps) { Ok(()) } else { Err(Error::BadValue(self.limit.refusal.into())) }
+    }
+
+    /// [`Self::spend`], for an iterator that ends early. Its caller must then [check](Self::check).
+    pub fn try_spend(&self, steps: u64) -> bool {
+        self.is_spent.set(self.is_spent.get() || steps > self.left.get());
+        self.left.set(self.left.get().saturating_sub(steps));
+        !self.is_spent.get()
+    }
+
+    pub fn check(&self) -> Result<()> {
+        self.spend(0)
+    }
+
+    pub fn left(&self) -> u64 {
+        self.left.get()
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.is_spent.get()
+    }
+
+    /// Whether the work ran out of steps, and could be given more.
+    pub fn wants_more(&self) -> bool {
+        self.is_spent() && !self.is_at_limit
+    }
+}

@@ -1,0 +1,134 @@
+//! Who stands in whose way. Nothing here changes anything, and every search has a budget.
+//!
+//! The iterators end early when the budget runs out, so whoever relies on their end checks it.
+
+use std::collections::BTreeSet;
+
+use saltpan_proto::{ArrayId, ArraySpec, Result, Selection, TxnId};
+
+use super::claim::keys_of_byte;
+use super::index::ClaimIndex;
+use super::{Locks, Owner, Request, Ticket};
+use crate::budget::{Budget, LOCKING};
+
+/// A thread that holds locks looks this hard for a right to pass the waiters ahead of it. If it
+/// finds none it queues, and overtakes them a second later.
+const PASSING_STEPS: u64 = 64 << 10;
+
+impl Locks {
+    /// The requests in `index`, among those `wanted`, that share a byte with `request`. Some come
+    /// more than once.
+    fn conflicts<'a>(
+        &'a self,
+        index: &'a ClaimIndex,
+        request: &'a Request,
+        wanted: impl Fn(Ticket) -> bool + Copy + 'a,
+        budget: &'a Budget,
+    ) -> impl Iterator<Item = &'a Request> {
+        let claims = request.claims.iter().take_while(|_| !budget.is_spent());
+        claims.flat_map(move |claim| {
+            let near = index.candidates(claim.array, claim.keys(), budget);
+            near.filter(move |&(ticket, _)| wanted(ticket)).filter_map(move |(ticket, place)| {
+                let other = self.requests.get(&ticket)?;
+                other.claims.get(place as usize)?.overlaps(claim, budget).then_some(&**other)
+            })
+        })
+    }
+
+    pub fn holders_blocking<'a>(
+        &'a self,
+        of: &'a Request,
+        budget: &'a Budget,
+    ) -> impl Iterator<Item = &'a Request> {
+        self.conflicts(&self.held, of, |_| true, budget)
+    }
+
+    pub fn waiters_ahead<'a>(
+        &'a self,
+        of: &'a Request,
+        budget: &'a Budget,
+    ) -> impl Iterator<Item = &'a Request> {
+        self.conflicts(&self.wanted, of, |ticket| ticket < of.ticket, budget)
+    }
+
+    /// A request that `request` must wait for, or `None` if it may go. It goes in its turn, but need
+    /// not queue behind those who wait for its own thread.
+    pub fn find_blocker(&self, request: &Request, budget: &Budget) -> Result<Option<Ticket>> {
+        let holder = || self.holders_blocking(request, budget).next().map(|holder| holder.ticket);
+        let blocker = if self.latest_of(request.owner(), true).is_some() {
+            holder().or_else(|| self.first_not_to_pass(request, budget))
+        } else {
+            // Behind the last in the queue, so that passing a lock on wakes one waiter and not all.
+            self.waiters_ahead(request, budget).map(|ahead| ahead.ticket).max().or_else(holder)
+        };
+        if blocker.is_some() { Ok(blocker) } else { budget.check().map(|()| None) }
+    }
+
+    fn first_not_to_pass(&self, request: &Request, budget: &Budget) -> Option<Ticket> {
+        let mut ahead = self.waiters_ahead(request, budget).peekable();
+        ahead.peek().filter(|_| budget.try_spend(PASSING_STEPS))?;
+        let (search, mut passed) = (Budget::new(PASSING_STEPS, LOCKING), BTreeSet::new());
+        let stays_ahead = |ahead: &&Request| {
+            passed.insert(ahead.ticket) && !self.depends_on(ahead, request.owner(), true, &search)
+        };
+        ahead.find(stays_ahead).map(|ahead| ahead.ticket)
+    }
+
+    /// Whether waiting would close a cycle of threads that each hold what another wants.
+    pub fn would_deadlock(&self, request: &Request, budget: &Budget) -> Result<bool> {
+        let owner = request.owner();
+        let found =
+            self.latest_of(owner, true).is_some() && self.depends_on(request, owner, false, budget);
+        budget.check().map(|()| found)
+    }
+
+    /// Whether `waiter` is found to be unable to go on until `owner` ends a transaction. Waiting in
+    /// the queue counts only if `through_queue`.
+    fn depends_on(
+        &self,
+        waiter: &Request,
+        owner: Owner,
+        through_queue: bool,
+        budget: &Budget,
+    ) -> bool {
+        let (mut seen, mut stack) = (BTreeSet::from([waiter.ticket]), vec![waiter]);
+        while let Some(waiter) = stack.pop() {
+            for holder in self.holders_blocking(waiter, budget) {
+                if holder.owner() == owner {
+                    return true;
+                }
+                // A thread waits for one request at a time: an earlier one is being given up.
+                let latest = |held| self.latest_of(holder.owner(), held);
+                let awaited = latest(false).filter(|&ticket| Some(ticket) > latest(true));
+                let unseen = awaited.filter(|&ticket| seen.insert(ticket));
+                stack.extend(unseen.and_then(|ticket| self.requests.get(&ticket)).map(|it| &**it));
+                budget.try_spend(4);
+            }
+            if through_queue {
+                stack
+                    .extend(self.waiters_ahead(waiter, budget).filter(|it| seen.insert(it.ticket)));
+            }
+        }
+        false
+    }
+
+    /// The range of which `txn` holds the lock, and that has the byte at `offset`.
+    pub fn held_at(
+        &self,
+        txn: TxnId,
+        (array, spec): (ArrayId, &ArraySpec),
+        offset: u64,
+        budget: &Budget,
+    ) -> Option<&Selection> {
+        let request = self.get(txn).filter(|request| request.granted.is_some())?;
+        let has_it = |place: u32| {
+            let claim = request.claims.get(place as usize).filter(|claim| claim.array == array)?;
+            Some(&claim.selection).filter(|selection| selection.touches(offset..offset + 1))
+        };
+        // Most transactions have few ranges, however many others hold locks nearby.
+        (0..4).find_map(has_it).or_else(|| {
+            let near = self.held.candidates(array, keys_of_byte(spec, offset), budget);
+            near.filter(|&(ticket, _)| ticket == request.ticket).find_map(|(_, at)| has_it(at))
+        })
+    }
+}

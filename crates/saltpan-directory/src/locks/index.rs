@@ -1,0 +1,54 @@
+//! Claims by array and region.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use saltpan_proto::ArrayId;
+
+use super::{Claim, Ticket};
+use crate::budget::Budget;
+use crate::regions::RegionIndex;
+
+/// Each claim is named by its request and its place there.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct ClaimIndex(BTreeMap<ArrayId, RegionIndex<(Ticket, u32)>>);
+
+impl ClaimIndex {
+    pub fn insert(&mut self, claim: &Claim, name: (Ticket, u32)) {
+        self.0.entry(claim.array).or_default().insert(claim.keys(), name);
+    }
+
+    pub fn remove(&mut self, claim: &Claim, name: (Ticket, u32)) {
+        let Some(index) = self.0.get_mut(&claim.array) else { return };
+        index.remove(claim.keys(), name);
+        if index.is_empty() {
+            self.0.remove(&claim.array);
+        }
+    }
+
+    /// See [`RegionIndex::candidates`].
+    pub fn candidates<'a>(
+        &'a self,
+        array: ArrayId,
+        spans: impl Iterator<Item = Range<u64>>,
+        budget: &'a Budget,
+    ) -> impl Iterator<Item = (Ticket, u32)> {
+        let index = self.0.get(&array).filter(|_| budget.try_spend(2));
+        index.map(|index| index.candidates(spans, budget)).into_iter().flatten()
+    }
+}
+
+/// A claim that shares a byte with an earlier one of `claims`. Meaningless once the budget has run
+/// out.
+pub(crate) fn first_overlap<'a>(claims: &'a [Claim], budget: &Budget) -> Option<&'a Claim> {
+    let mut earlier = ClaimIndex::default();
+    for (place, claim) in (0..).zip(claims).filter(|_| claims.len() > 1) {
+        let mut near = earlier.candidates(claim.array, claim.keys(), budget);
+        if near.any(|(_, other)| claims[other as usize].overlaps(claim, budget)) {
+            return Some(claim);
+        }
+        drop(near);
+        earlier.insert(claim, (Ticket::default(), place));
+    }
+    None
+}

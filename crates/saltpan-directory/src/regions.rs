@@ -1,0 +1,62 @@
+//! Finds which of many regions of an array may share a byte with another.
+//!
+//! Byte spans tell slabs apart, but not columns or tiles, whose spans all overlap. So a region is
+//! filed under its byte span and under its extent along each of the last few axes. A search walks
+//! those indexes side by side, and is complete as soon as one of them is: it costs a few times what
+//! the most selective axis would.
+
+use std::ops::Range;
+
+use crate::budget::Budget;
+use crate::spans::SpanIndex;
+
+/// The byte span stands for axis 0.
+const MAX_INDEXED_AXES: usize = 3;
+/// A search walks only the byte spans for this long, which is all that slabs need.
+const HEAD_START: usize = 6;
+
+/// The spans under which a region is filed. All regions of one array have equally many.
+pub(crate) fn keys(
+    bytes: Range<u64>,
+    axes: impl DoubleEndedIterator<Item = Range<u64>> + ExactSizeIterator,
+) -> impl Iterator<Item = Range<u64>> {
+    std::iter::once(bytes).chain(axes.skip(1).rev().take(MAX_INDEXED_AXES))
+}
+
+/// Regions that are not empty, each with a key. `K::default()` must be the least key.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct RegionIndex<K: Ord>(Vec<SpanIndex<K>>);
+
+impl<K: Copy + Default + Ord> RegionIndex<K> {
+    pub fn insert(&mut self, spans: impl Iterator<Item = Range<u64>>, key: K) {
+        for (place, span) in spans.enumerate() {
+            if place == self.0.len() {
+                self.0.push(SpanIndex::default());
+            }
+            self.0[place].insert(&span, key);
+        }
+    }
+
+    pub fn remove(&mut self, spans: impl Iterator<Item = Range<u64>>, key: K) {
+        self.0.iter_mut().zip(spans).for_each(|(index, span)| index.remove(&span, key));
+        self.0.retain(|index| !index.is_empty());
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Every region that meets `spans`, some more than once, and some that do not. Ends early if
+    /// the budget runs out.
+    pub fn candidates<'a, S: Iterator<Item = Range<u64>>>(
+        &'a self,
+        spans: S,
+        budget: &'a Budget,
+    ) -> impl Iterator<Item = K> + use<'a, K, S> {
+        let mut walks: Vec<_> =
+            self.0.iter().zip(spans).map(|(index, span)| index.visit(span)).collect();
+        let turns = std::iter::repeat_n(0, HEAD_START).chain((0..walks.len()).cycle());
+        let visits = turns.map_while(move |turn| walks.get_mut(turn)?.next());
+        visits.take_while(|_| budget.try_spend(1)).flatten().map(|(_, key)| key)
+    }
+}
