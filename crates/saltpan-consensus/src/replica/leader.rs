@@ -41,6 +41,10 @@ pub(super) struct Leadership {
     pub unconfirmed: Vec<Question>,
     /// The questions of the round that is under way.
     confirming: Vec<Question>,
+    /// Likewise the leases that are to end. A leader that has lost its quorum hears from nobody, and
+    /// what it logged then could be committed when all are back, making sound bytes look lost.
+    pub unconfirmed_expiries: Vec<Upkeep>,
+    confirming_expiries: Vec<Upkeep>,
     rounds: u64,
     /// The silent nodes that are being probed.
     pub probing: BTreeSet<NodeId>,
@@ -237,10 +241,13 @@ impl Replica {
         if let Some(leadership) = &mut self.leadership
             && leadership.steward.is_some()
             && !leadership.fitness.is_confirming()
-            && (!leadership.unconfirmed.is_empty() || leadership.fitness.wants_round(self.ticks))
+            && (!leadership.unconfirmed.is_empty()
+                || !leadership.unconfirmed_expiries.is_empty()
+                || leadership.fitness.wants_round(self.ticks))
         {
             leadership.fitness.handle_round_began(self.ticks);
             std::mem::swap(&mut leadership.confirming, &mut leadership.unconfirmed);
+            leadership.confirming_expiries = std::mem::take(&mut leadership.unconfirmed_expiries);
             leadership.rounds += 1;
             self.raft.read_index(leadership.round_name());
         }
@@ -250,9 +257,11 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else { return };
         if state.request_ctx == leadership.round_name() {
             leadership.fitness.handle_round_ended(self.ticks);
+            let expiries = std::mem::take(&mut leadership.confirming_expiries);
             for question in std::mem::take(&mut leadership.confirming) {
                 self.answer_at(state.index, question);
             }
+            expiries.into_iter().for_each(|expiry| self.stage_command(Command::Upkeep(expiry)));
         }
     }
 }

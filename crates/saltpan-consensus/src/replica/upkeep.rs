@@ -60,6 +60,11 @@ impl Replica {
                 let caller = self.directory.lock_user(txn).map_or(Caller::Pool, Caller::User);
                 self.queue(caller, Command::Upkeep(upkeep), None);
             }
+            Upkeep::Expire { .. } => {
+                if let Some(leadership) = &mut self.leadership {
+                    leadership.unconfirmed_expiries.push(upkeep);
+                }
+            }
             _ => self.stage_command(Command::Upkeep(upkeep)),
         }
     }
