@@ -23,4 +23,4 @@ pub use config::Config;
 pub use engine::{Engine, Ticket};
 pub use saltpan_consensus::on_behalf_of;
 pub use shards::{Encoded, Urgency};
-pub use transaction::{BeginRequest, Outline, Plan, Transaction, WrittenBlock};
+pub use transaction::{BeginRequest, Fetched, Outline, Plan, Transaction, WrittenBlock};

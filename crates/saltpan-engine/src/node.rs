@@ -16,7 +16,7 @@ use crate::config::Config;
 use crate::membership::{Ids, Lease, Pins, Roster};
 use crate::outbox::Outbox;
 use crate::refusals::Refusals;
-use crate::shards::{FlashShares, Inbox, IndexCache};
+use crate::shards::{FlashShares, Inbox, IndexCache, Referrals};
 use crate::transaction::{BeginQueue, MapCache};
 use crate::upkeep::Unjudged;
 use crate::waiting::Waiting;
@@ -41,6 +41,7 @@ pub(crate) struct Node {
     pub begins: BeginQueue,
     pub waiting: Waiting,
     pub maps: Mutex<MapCache>,
+    pub referrals: Mutex<Referrals>,
     pub frame_indexes: IndexCache,
     /// Shards that others are sending here.
     pub inbox: Inbox,
@@ -57,6 +58,8 @@ pub(crate) struct Node {
     pub small_outbox: Budget,
     /// Bytes on their way here.
     pub fetching: Budget,
+    /// Likewise for batches of small reads, whose readers may already hold some of `fetching`.
+    pub batching: Budget,
     /// Blocks that are compressed before they have room in the outbox.
     pub compressing: Budget,
     /// Bytes read from this flash for others.
@@ -81,6 +84,7 @@ impl Node {
             begins: BeginQueue::default(),
             waiting: Waiting::default(),
             maps: Mutex::new(MapCache::new(config.memory_bytes)),
+            referrals: Mutex::new(Referrals::new(config.memory_bytes)),
             frame_indexes: IndexCache::new(config.memory_bytes),
             inbox: Inbox::new(config.transfer_bytes()),
             unjudged: Unjudged::default(),
@@ -91,6 +95,7 @@ impl Node {
             small_outbox: Budget::new(config.outbox_bytes() / 32),
             compressing: Budget::new(2 * config.transfer_bytes()),
             fetching: Budget::new(2 * config.transfer_bytes()),
+            batching: Budget::new(config.transfer_bytes()),
             serving: Budget::new(config.transfer_bytes()),
             lookups: host.metrics().counter("lookups"),
             config,

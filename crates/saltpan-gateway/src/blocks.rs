@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::ops::{Deref, Range};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +20,8 @@ use crate::shared_memory::{Arena, Frame, Shape};
 pub(crate) struct Block {
     /// Which bytes of the slot.
     pub bytes: Range<u64>,
+    /// Whether it is worth keeping compressed, once that is known.
+    pub shrinks: OnceLock<bool>,
     /// For a whole block of an array: how to tell that a smaller read is part of it.
     outline: Option<Outline>,
     /// The frame until it is filled. Whoever holds this lock is the one fetch that all share.
@@ -44,13 +46,10 @@ impl Block {
         empty.is_some().then_some(Filling { block: self, empty })
     }
 
-    /// Fills it with bytes that are at hand, unless somebody else does.
-    pub async fn fill_with(&self, bytes: &[u8]) -> io::Result<()> {
-        if let Some(mut filling) = self.claim_fill().await {
-            filling.frame().write(self.bytes.start, bytes)?;
-            filling.finish();
-        }
-        Ok(())
+    /// For a caller who has the bytes at hand: the right to fill it, unless somebody else does.
+    pub fn try_claim_fill(&self) -> Option<Filling<'_>> {
+        let empty = self.empty.try_lock().ok()?;
+        empty.is_some().then_some(Filling { block: self, empty })
     }
 
     /// Counts it as a prefetch, and as a wasted one if it is evicted before `mark_used`.
@@ -100,7 +99,7 @@ pub(crate) struct Lease {
 impl Lease {
     /// Whether its bytes can be handed to the network or a disk as they lie.
     pub fn is_shareable(&self) -> bool {
-        self.frame().is_some_and(|frame| frame.shape() == Shape::Whole)
+        self.frame().is_some_and(|frame| frame.shape() != Shape::Sparse)
     }
 
     /// The bytes of a shareable block, with no copy.
@@ -164,14 +163,17 @@ impl Blocks {
         Self { host, memory_bytes, cache: Mutex::new(Cache::new(0)), arenas: Mutex::default() }
     }
 
-    /// A user's arena. With no user, the node's own: it holds compressed blocks and those kept for
-    /// peers, and no program is ever given it.
+    /// A user's arena. With no user, the node's own: it holds copies, its own and those kept
+    /// for peers, and no program is ever given it.
     pub fn arena(&self, uid: Option<u32>) -> io::Result<Arc<Arena>> {
         let mut arenas = self.arenas.lock();
         if let Some(arena) = arenas.get(&uid).and_then(Weak::upgrade) {
             return Ok(arena);
         }
-        let arena = Arc::new(Arena::new(self.memory_bytes)?);
+        let arena = Arc::new(match uid {
+            Some(_) => Arena::for_user(self.memory_bytes)?,
+            None => Arena::for_copies(self.memory_bytes)?,
+        });
         arenas.retain(|_, arena| arena.strong_count() > 0);
         arenas.insert(uid, Arc::downgrade(&arena));
         Ok(arena)
@@ -228,16 +230,20 @@ impl Blocks {
         if let Some(lease) = self.hold(&mut cache, now, key, purpose) {
             return Some(lease);
         }
-        let mut evicted = Vec::new();
+        // Freeing pages and clearing new ones costs more than filling them, so a frame is reused.
+        let misfit = |old: &Frame| old.misfit_bytes(arena, shape, bytes.end);
+        let lookalike = cache.evict_lookalike(now, charge_bytes, |old| misfit(old.frame()?));
+        let mut evicted = Vec::from_iter(lookalike);
         let admitted = cache.make_room(now, charge_bytes, (purpose, claim), &mut evicted);
         let mut frames: Vec<_> = evicted.into_iter().filter_map(Block::evicted).collect();
-        let warm = frames.iter().position(|old| shape == Shape::Whole && old.is_reusable_in(arena));
+        let warm = (0..frames.len()).filter_map(|at| Some((misfit(&frames[at])?, at))).min();
         let frame = admitted.then(|| match warm {
-            Some(at) => Some(frames.swap_remove(at)),
+            Some((_, at)) => Some(frames.swap_remove(at)),
             None => arena.frame(shape),
         });
         let block = frame.flatten().map(|frame| Block {
             bytes,
+            shrinks: OnceLock::new(),
             outline: place.and_then(|(_, plan)| plan.outline()),
             empty: Some(frame).into(),
             full: OnceCell::new(),

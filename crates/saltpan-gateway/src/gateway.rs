@@ -37,7 +37,7 @@ impl Gateway {
         let blocks = Arc::new(Blocks::new(host.clone(), config.memory_bytes));
         let programs = Arc::new(Programs::default());
         let keeper = Keeper::start(&config, host.clone(), blocks.clone(), programs.clone())?;
-        let tiers = Tiers::start(&engine, &blocks, cache_disk, &config).await;
+        let tiers = Tiers::start(&engine, &blocks, cache_disk, &config).await?;
         let account = Arc::new(Account::of_node(host.metrics()));
         let (strangers, inheritable) = Default::default();
         Ok((

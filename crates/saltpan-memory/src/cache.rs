@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use saltpan_proto::BLOCK_BYTES;
@@ -13,8 +14,11 @@ use crate::track::Worth;
 
 /// Small and random reads may keep this fraction of the cache from sweeps.
 const LOOSE_SHARE: u64 = 32;
-/// See [`Cache::has_room_for_copy`].
-const FLOAT_BLOCKS: u64 = 8;
+/// See [`Cache::has_room_for_copy`]. Larger nodes have larger windows.
+const FLOAT_SHARE: u64 = 64;
+const FLOAT_BLOCKS: RangeInclusive<u64> = 8..=256;
+/// How many blocks [`Cache::evict_lookalike`] looks at.
+const MAX_LOOKALIKES: usize = 64;
 
 struct Entry<T> {
     key: Key,
@@ -145,8 +149,28 @@ impl<T> Cache<T> {
     /// Windows swell and shrink, and without those they would push the copies out again.
     pub fn has_room_for_copy(&self, now: Duration) -> bool {
         let free_blocks = self.capacity_bytes.saturating_sub(self.bytes) / BLOCK_BYTES;
-        let wanted = FLOAT_BLOCKS.saturating_sub(free_blocks) as usize;
+        let share = self.capacity_bytes / FLOAT_SHARE / BLOCK_BYTES;
+        let float_blocks = share.clamp(*FLOAT_BLOCKS.start(), *FLOAT_BLOCKS.end());
+        let wanted = float_blocks.saturating_sub(free_blocks) as usize;
         self.shelves.cheap(now).take(wanted).count() == wanted
+    }
+
+    /// If a new block of `bytes` needs room, and the next to go is not just like it: evicts the most
+    /// similar of the blocks that have no foreseen use, so that its memory can be reused.
+    pub fn evict_lookalike(
+        &mut self,
+        now: Duration,
+        bytes: u64,
+        misfit: impl Fn(&T) -> Option<u64>,
+    ) -> Option<T> {
+        let misfit = |id| misfit(&self.entries.get(&id)?.value);
+        if self.bytes + bytes <= self.capacity_bytes || misfit(self.victim(now)?.1) == Some(0) {
+            return None;
+        }
+        let candidates = self.shelves.spent_samples(now).take(MAX_LOOKALIKES);
+        let (_, id) =
+            candidates.filter_map(|id| Some((misfit(id)?, id))).min_by_key(|&(by, _)| by)?;
+        Some(self.evict(Worth::Dead, id))
     }
 
     /// Evicts what a new block of `bytes` is entitled to displace, into `evicted`. Returns whether
@@ -238,11 +262,11 @@ impl<T> Cache<T> {
         self.shelves.working_set_bytes(now) > self.capacity_bytes - self.capacity_bytes / 8
     }
 
-    /// How many more blocks it could keep for peers.
-    pub fn spare_blocks(&self, now: Duration) -> u64 {
+    /// How much more it could keep for peers.
+    pub fn spare_bytes(&mut self, now: Duration) -> u64 {
         let wanted =
             self.shelves.working_set_bytes(now).saturating_add(self.shelves.guest_bytes(now));
-        (self.capacity_bytes - self.loose_share_bytes()).saturating_sub(wanted) / BLOCK_BYTES
+        (self.capacity_bytes - self.loose_share_bytes()).saturating_sub(wanted)
     }
 
     fn loose_share_bytes(&self) -> u64 {

@@ -4,14 +4,12 @@
 //! - [`allowances`] shares the slots that programs may hold among them.
 //! - [`Cache`] indexes blocks, and evicts the one whose next use is furthest away. It predicts
 //!   that from each range's [`Course`]: what was declared, and what the program was seen to do.
-//! - [`Referrals`] sends the readers of a hot block to one another.
 
 mod allowance;
 mod block;
 mod budget;
 mod cache;
 mod course;
-mod referrals;
 mod shelves;
 mod track;
 
@@ -20,4 +18,3 @@ pub use block::{Claim, EntryId, Key, Owner, Place, Purpose};
 pub use budget::{Budget, Usage};
 pub use cache::Cache;
 pub use course::{Course, Direction, TrackId};
-pub use referrals::Referrals;

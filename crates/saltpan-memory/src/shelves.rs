@@ -35,7 +35,11 @@ pub(crate) enum Shelf {
 #[derive(Default)]
 pub(crate) struct Shelves {
     dead: BTreeSet<EntryId>,
-    guests: BTreeSet<(Duration, EntryId)>,
+    /// With their sizes.
+    guests: BTreeMap<(Duration, EntryId), u64>,
+    /// The size of those that are wanted until `guests_counted_at` or later.
+    guest_bytes: u64,
+    guests_counted_at: Duration,
     loose: BTreeSet<(Duration, EntryId)>,
     loose_bytes: u64,
     tracks: BTreeMap<TrackId, Track>,
@@ -46,7 +50,10 @@ impl Shelves {
     pub fn put(&mut self, id: EntryId, shelf: Shelf, bytes: u64) {
         match shelf {
             Shelf::Dead => self.dead.insert(id),
-            Shelf::Guest { until } => self.guests.insert((until, id)),
+            Shelf::Guest { until } => {
+                self.guest_bytes += if until >= self.guests_counted_at { bytes } else { 0 };
+                self.guests.insert((until, id), bytes).is_none()
+            }
             Shelf::Loose { used_at } => {
                 self.loose_bytes += bytes;
                 self.loose.insert((used_at, id))
@@ -62,7 +69,10 @@ impl Shelves {
     pub fn take(&mut self, id: EntryId, shelf: Shelf, bytes: u64) {
         match shelf {
             Shelf::Dead => self.dead.remove(&id),
-            Shelf::Guest { until } => self.guests.remove(&(until, id)),
+            Shelf::Guest { until } => {
+                self.guest_bytes -= if until >= self.guests_counted_at { bytes } else { 0 };
+                self.guests.remove(&(until, id)).is_some()
+            }
             Shelf::Loose { used_at } => {
                 self.loose_bytes -= bytes;
                 self.loose.remove(&(used_at, id))
@@ -77,15 +87,21 @@ impl Shelves {
     /// The least valuable block. Loose blocks are safe from sweeps up to `loose_share_bytes`.
     pub fn victim(&self, now: Duration, loose_share_bytes: u64) -> Option<(Worth, EntryId)> {
         let dead = self.dead.first().map(|&id| (Worth::Dead, id));
-        let guest = || self.guests.first().map(|&(until, id)| (Worth::Guest(until), id));
+        let guest = || self.guests.keys().next().map(|&(until, id)| (Worth::Guest(until), id));
         dead.or_else(guest).or_else(|| self.own_victim(now, loose_share_bytes))
     }
 
     /// The idle blocks that nobody expects to use, or that have a copy.
     pub fn cheap(&self, now: Duration) -> impl Iterator<Item = EntryId> {
-        let guests = self.guests.iter().map(|&(_, id)| id);
+        let guests = self.guests.keys().map(|&(_, id)| id);
         let on_tracks = self.tracks.values().flat_map(move |track| track.cheap(now));
         self.dead.iter().copied().chain(guests).chain(on_tracks)
+    }
+
+    /// A few of the idle blocks that nobody expects to use, from each place where they wait.
+    pub fn spent_samples(&self, now: Duration) -> impl Iterator<Item = EntryId> {
+        let on_tracks = self.tracks.values().flat_map(move |track| track.spent(now));
+        both_ends(self.dead.iter().copied()).chain(on_tracks.flat_map(both_ends))
     }
 
     /// The block that a new guest would displace: never one that somebody expects to use.
@@ -109,8 +125,13 @@ impl Shelves {
     }
 
     /// The memory of the guests that are still wanted.
-    pub fn guest_bytes(&self, now: Duration) -> u64 {
-        self.guests.range((now, EntryId::FIRST)..).count() as u64 * BLOCK_BYTES
+    pub fn guest_bytes(&mut self, now: Duration) -> u64 {
+        if now > self.guests_counted_at {
+            let lapsed = (self.guests_counted_at, EntryId::FIRST)..(now, EntryId::FIRST);
+            self.guest_bytes -= self.guests.range(lapsed).map(|(_, bytes)| bytes).sum::<u64>();
+            self.guests_counted_at = now;
+        }
+        self.guest_bytes
     }
 
     /// The memory that would hold everything that is expected to be used again.
@@ -160,4 +181,12 @@ impl Shelves {
     pub fn dissolve(&mut self, track: TrackId) {
         self.dead.extend(self.tracks.remove(&track).into_iter().flat_map(Track::into_idle));
     }
+}
+
+/// The oldest few, and then the newest few.
+fn both_ends(
+    ids: impl DoubleEndedIterator<Item = EntryId> + Clone,
+) -> impl Iterator<Item = EntryId> {
+    const FEW: usize = 6;
+    ids.clone().take(FEW).chain(ids.rev().take(FEW))
 }

@@ -76,6 +76,17 @@ impl Track {
         kinds.into_iter().flat_map(|(copied, ticks)| self.passed(copied, ticks)).map(|&(_, id)| id)
     }
 
+    /// Its idle blocks that are not expected to be used, in a few sequences by age.
+    pub fn spent(
+        &self,
+        now: Duration,
+    ) -> impl Iterator<Item = impl DoubleEndedIterator<Item = EntryId> + Clone> {
+        let expected = self.course.expected(now);
+        [0..expected.start, expected.end..u64::MAX].into_iter().flat_map(|ticks| {
+            [true, false].map(|copied| self.passed(copied, ticks.clone()).map(|&(_, id)| id))
+        })
+    }
+
     /// Its least valuable idle block.
     pub fn victim(&self, now: Duration) -> Option<(Worth, EntryId)> {
         let expected = self.course.expected(now);

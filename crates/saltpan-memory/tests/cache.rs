@@ -106,7 +106,7 @@ fn hazard_10_a_block_that_is_owed_is_admitted_when_every_other_is_held() {
 fn guests_go_first_and_displace_nothing_that_is_wanted() {
     let mut bench = Bench::new(32);
     assert_eq!((100..140).filter(|&guest| bench.touch(guest, BLOCK_BYTES, GUEST)).count(), 32);
-    assert_eq!(bench.cache.spare_blocks(bench.now), 0);
+    assert_eq!(bench.cache.spare_bytes(bench.now) / BLOCK_BYTES, 0);
 
     let track = bench.open(0, 20, 30);
     bench.sweep(track, 0..20);

@@ -4,8 +4,11 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use saltpan_codec::{Decoder, FRAME_BYTES};
+use saltpan_proto::Error;
 use saltpan_runtime::Buffer;
 
+/// The checksums passed, so only a fault in memory or in the code leads to this.
+pub(super) const UNDECODABLE: &str = "compressed bytes do not decode; please report this";
 /// In the flat form, each run is described by four 32-bit numbers.
 const RUN_HEADER_BYTES: usize = 16;
 const COUNT_BYTES: usize = 4;
@@ -68,8 +71,13 @@ impl Encoded {
         out.is_empty().then_some(())
     }
 
+    /// [`Self::decode`], for a caller who has a program to answer.
+    pub fn decode_part(&self, start: usize, out: &mut [u8]) -> saltpan_proto::Result<()> {
+        self.decode(start, out).ok_or_else(|| Error::Unavailable(UNDECODABLE.into()))
+    }
+
     /// All its bytes, with no copy if they are verbatim and in one piece.
-    pub(crate) fn into_bytes(self) -> Option<Bytes> {
+    pub fn into_bytes(self) -> Option<Bytes> {
         if let [run] = &self.runs[..]
             && run.is_verbatim()
         {
@@ -82,6 +90,17 @@ impl Encoded {
 
     pub(crate) fn push_verbatim(&mut self, bytes: Bytes) {
         self.push_frame(0..bytes.len(), bytes.len(), bytes);
+    }
+
+    pub(crate) fn push_zeros(&mut self, len: usize) {
+        if len > 0 {
+            self.push_frame(0..len, len, Bytes::new());
+        }
+    }
+
+    pub(crate) fn append(&mut self, mut later: Self) {
+        self.len += later.len;
+        self.runs.append(&mut later.runs);
     }
 
     /// Appends the `wanted` part of a frame of `frame_len` bytes.

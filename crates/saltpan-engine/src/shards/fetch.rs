@@ -9,10 +9,11 @@ use saltpan_proto::BLOCK_BYTES;
 use saltpan_runtime::Buffer;
 use tokio::time::{Instant, sleep};
 
+use super::encoded::UNDECODABLE;
 use super::frame_index::FrameIndex;
 use super::peer::Failure;
 use super::reader::Reader;
-use super::{Encoded, Location, Urgency};
+use super::{Encoded, Location, Route, Urgency};
 use crate::node::{Node, RETRY_PAUSE};
 
 /// A read that fails kills a program with an open view. So while the holders may yet answer, it
@@ -30,9 +31,8 @@ pub(crate) enum FetchError {
 }
 
 impl FetchError {
-    /// The checksums passed, so only a fault in memory or in the code leads here.
     pub fn undecodable() -> Self {
-        Self::Unavailable("its compressed bytes do not decode; please report this".into())
+        Self::Unavailable(UNDECODABLE.into())
     }
 }
 
@@ -41,12 +41,12 @@ pub(crate) async fn fetch(
     node: &Arc<Node>,
     location: &Arc<Location>,
     bytes: Range<u64>,
-    urgency: Urgency,
+    route: &Route<'_>,
 ) -> Result<Encoded, FetchError> {
     let mut retry = Retry::new(bytes.clone());
     loop {
         let extent = location.extent();
-        let reader = Reader { node, location, extent: &extent, urgency };
+        let reader = Reader { node, location, extent: &extent, route };
         match read_frames(&reader, &bytes).await {
             Ok(encoded) => return Ok(encoded),
             Err(_) => retry.after_failure(&reader).await?,
@@ -63,6 +63,7 @@ async fn read_frames(reader: &Reader<'_>, bytes: &Range<u64>) -> Result<Encoded,
     }
     let read_index = async {
         reader.node.count("frame_indexes_fetched", 1);
+        let reader = Reader { route: &reader.route.for_index(), ..*reader };
         let stored = reader.read(FrameIndex::place_in(extent)).await?.concat();
         FrameIndex::parse(extent, &stored).ok_or(Failure::Absent)
     };
@@ -112,7 +113,7 @@ pub(crate) async fn fetch_whole(
 ) -> Result<Bytes, FetchError> {
     let extent = location.extent();
     let mut whole = Buffer::new(extent.stored_len() as usize);
-    let reader = Reader { node, location, extent: &extent, urgency: Urgency::Ahead };
+    let reader = Reader { node, location, extent: &extent, route: &Route::direct(Urgency::Ahead) };
     if extent.layout.data > 1 && reader.read_stripes(&mut whole).await.is_ok() {
         return Ok(whole.freeze());
     }

@@ -1,18 +1,18 @@
 //! Answering other engines: keeping their shards, and serving them back.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use futures::future::BoxFuture;
 use saltpan_flash::Durability;
 use saltpan_proto::planted::Bug;
 use saltpan_proto::share::Payer;
-use saltpan_proto::{ShardKey, ShardName};
-use saltpan_runtime::{Handler, Message};
+use saltpan_proto::{NodeId, ShardKey};
+use saltpan_runtime::{Buffer, Handler, Message};
 
 use super::inbox::Offered;
-use super::peer::{Failure, Reply, Request, SMALL_BYTES};
+use super::peer::{self, Failure, Reply, Request, SMALL_BYTES, ShardPart};
+use super::referrals::Sharing;
 use super::{Load, ShardUse, check_room};
 use crate::budget::Reservation;
 use crate::node::Node;
@@ -40,9 +40,10 @@ async fn answer(node: &Node, request: Request, body: Bytes) -> Result<Message, F
             put(node, key, body, synced, payer).await?
         }
         Request::Confirm { key } => acknowledge(node, key)?,
-        Request::Read { name, bytes } => {
-            return Ok(Message::with_body(&Reply::Bytes, read(node, name, bytes).await?));
-        }
+        Request::Read { parts, sharing } => match refer(node, &parts, sharing) {
+            Some(source) => Reply::Referred(source),
+            None => return read(node, parts).await,
+        },
         Request::Discard { key } => {
             node.delete_shard(key);
             return Ok(Message::default());
@@ -102,18 +103,33 @@ fn acknowledge(node: &Node, key: ShardKey) -> Result<Reply, Failure> {
     Ok(Reply::Stored { life, load })
 }
 
+/// An earlier reader of the same block, if this node has sent it often enough.
+fn refer(node: &Node, parts: &[ShardPart], sharing: Option<Sharing>) -> Option<NodeId> {
+    let (sharing, (name, bytes)) = sharing.zip(parts.first())?;
+    node.referrals.lock().handle_reader(node.host.now(), sharing, (*name, bytes.start))
+}
+
 /// Served even while the node is joining: a shard that passes its checksum is right, whatever the
 /// age of the disk that it is on.
-async fn read(node: &Node, name: ShardName, bytes: Range<u64>) -> Result<Bytes, Failure> {
-    let len = bytes
-        .end
-        .checked_sub(bytes.start)
-        .filter(|&len| len <= LARGEST_SHARD_BYTES)
-        .ok_or(Failure::Absent)?;
+async fn read(node: &Node, parts: Vec<ShardPart>) -> Result<Message, Failure> {
+    let add =
+        |sum: u64, (_, bytes): &ShardPart| sum.checked_add(bytes.end.checked_sub(bytes.start)?);
+    let len = parts.iter().try_fold(0, add).filter(|&len| len <= LARGEST_SHARD_BYTES);
+    let len = len.ok_or(Failure::Absent)?;
     let room = if len > SMALL_BYTES { Some(node.serving.reserve(len).await) } else { None };
-    let bytes = node.store.read(name, bytes).await?;
-    node.count("shards_served_bytes", len);
-    Ok(Bytes::from_owner(Served { bytes, _room: room }))
+    let reads = peer::read_own(node, parts).await;
+    let bytes = match &reads[..] {
+        [Ok(only)] => only.clone(),
+        _ => {
+            let mut joined = Buffer::new(reads.iter().flatten().map(Bytes::len).sum());
+            let mut rest = &mut joined[..];
+            reads.iter().flatten().for_each(|part| rest.put_slice(part));
+            joined.freeze()
+        }
+    };
+    node.count("shards_served_bytes", bytes.len() as u64);
+    let reply = Reply::Parts(reads.into_iter().map(|read| read.map(drop)).collect());
+    Ok(Message::with_body(&reply, Bytes::from_owner(Served { bytes, _room: room })))
 }
 
 /// Counts against the serving budget until the network has sent it.

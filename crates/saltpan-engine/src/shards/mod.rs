@@ -1,5 +1,6 @@
 //! Extents as shards on nodes: choosing holders, sending, holding, and fetching back.
 
+mod batch;
 mod coding;
 mod compressor;
 mod encoded;
@@ -16,10 +17,12 @@ mod placed;
 mod placement;
 mod protect;
 mod reader;
+mod referrals;
 #[cfg(test)]
 mod samples;
 mod stored;
 
+pub(crate) use batch::{Batch, Route};
 pub(crate) use compressor::Compressor;
 pub use encoded::Encoded;
 pub(crate) use fetch::{FetchError, KEEP_TRYING_FOR, fetch, fetch_whole};
@@ -33,4 +36,5 @@ pub use peer::Urgency;
 pub(crate) use placed::{Placed, has_lapsed, lives_of};
 pub(crate) use placement::{Load, Protection, Rings};
 pub(crate) use protect::{Protector, finish, planned_extent_bytes};
+pub(crate) use referrals::Referrals;
 pub(crate) use stored::Stored;

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use saltpan_flash::StoreError;
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::NodeReport;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::Load;
+use super::referrals::Sharing;
 use crate::membership::Issued;
 use crate::node::Node;
 
@@ -30,6 +32,15 @@ pub enum Urgency {
     Ahead,
 }
 
+/// Some bytes of a shard.
+pub(super) type ShardPart = (ShardName, Range<u64>);
+
+pub(super) enum ReadReply {
+    /// One for each part.
+    Parts(Vec<Result<Bytes, Failure>>),
+    Referred(NodeId),
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
     /// Asks for credit to send a shard. Answered by `Credit`, `Busy` or `Failed`.
@@ -38,8 +49,8 @@ pub(super) enum Request {
     Put { key: ShardKey, synced: bool, credit: Option<u64>, payer: Payer },
     /// Asks again for the acknowledgement of a shard. Answered as `Put` is.
     Confirm { key: ShardKey },
-    /// Answered by `Bytes` or `Failed`.
-    Read { name: ShardName, bytes: Range<u64> },
+    /// Answered by `Parts` or `Failed`; with `sharing`, perhaps by `Referred`.
+    Read { parts: Vec<ShardPart>, sharing: Option<Sharing> },
     /// From the transaction that placed it, and that will never publish it.
     Discard { key: ShardKey },
     /// Answered by `Report`.
@@ -58,8 +69,10 @@ pub(super) enum Reply {
         life: Life,
         load: Load,
     },
-    /// They are in the body.
-    Bytes,
+    /// How each read went. The bytes of those that went well are in the body, end to end.
+    Parts(Vec<Result<(), Failure>>),
+    /// Enough readers have been served that block here. Get it from this one.
+    Referred(NodeId),
     Report(NodeReport),
     Failed(Failure),
     Issued(Issued),
@@ -146,19 +159,52 @@ pub(super) async fn read(
     bytes: Range<u64>,
     urgency: Urgency,
 ) -> Result<Bytes, Failure> {
+    match read_many(node, holder, vec![(name, bytes)], urgency, None).await {
+        ReadReply::Parts(mut reads) => reads.pop().unwrap_or(Err(Failure::Unresponsive)),
+        ReadReply::Referred(_) => Err(Failure::Unresponsive),
+    }
+}
+
+/// Several parts of one holder's shards, in one request.
+pub(super) async fn read_many(
+    node: &Node,
+    holder: NodeId,
+    parts: Vec<ShardPart>,
+    urgency: Urgency,
+    sharing: Option<Sharing>,
+) -> ReadReply {
+    let lens: Vec<_> = parts.iter().map(|(_, bytes)| (bytes.end - bytes.start) as usize).collect();
+    let failed = |failure| ReadReply::Parts(vec![Err(failure); lens.len()]);
     if holder == node.config.node {
         // Not through the holder's side, whose budget must never wait on this node's own readers.
-        let read = timeout(DISK_WITHIN, node.store.read(name, bytes));
-        let read = node.roster.slow_disks.unless_found(holder, read).await;
-        return Ok(read.and_then(Result::ok).ok_or(Failure::Unresponsive)??);
+        let reads = timeout(DISK_WITHIN, read_own(node, parts));
+        let reads = node.roster.slow_disks.unless_found(holder, reads).await.and_then(Result::ok);
+        return reads.map_or_else(|| failed(Failure::Unresponsive), ReadReply::Parts);
     }
-    let len = bytes.end - bytes.start;
-    let lane =
-        if len <= SMALL_BYTES && urgency == Urgency::Demand { Lane::Urgent } else { Lane::Read };
-    match call(node, holder, lane, Message::new(&Request::Read { name, bytes })).await? {
-        (Reply::Bytes, body) if body.len() as u64 == len => Ok(body),
-        _ => Err(Failure::Unresponsive),
+    let is_small = lens.iter().sum::<usize>() as u64 <= SMALL_BYTES;
+    let lane = if is_small && urgency == Urgency::Demand { Lane::Urgent } else { Lane::Read };
+    node.count("read_requests_sent", 1);
+    match call(node, holder, lane, Message::new(&Request::Read { parts, sharing })).await {
+        Ok((Reply::Parts(results), mut body)) if results.len() == lens.len() => {
+            if results.contains(&Err(Failure::Unresponsive)) {
+                node.roster.suspect(holder, node.host.now());
+            }
+            let mut take =
+                |len| (len <= body.len()).then(|| body.split_to(len)).ok_or(Failure::Unresponsive);
+            let reads =
+                results.into_iter().zip(&lens).map(|(result, &len)| take(result.map(|()| len)?));
+            ReadReply::Parts(reads.collect())
+        }
+        Ok((Reply::Referred(source), _)) if sharing.is_some() => ReadReply::Referred(source),
+        Ok(_) => failed(Failure::Unresponsive),
+        Err(failure) => failed(failure),
     }
+}
+
+/// Parts of the shards on this node's own flash.
+pub(super) async fn read_own(node: &Node, parts: Vec<ShardPart>) -> Vec<Result<Bytes, Failure>> {
+    let reads = parts.into_iter().map(|(name, bytes)| node.store.read(name, bytes));
+    join_all(reads).await.into_iter().map(|read| read.map_err(Failure::from)).collect()
 }
 
 /// Frees a shard early. If this is lost, the directory condemns the shard later.

@@ -10,8 +10,8 @@ use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use saltpan_proto::{BLOCK_BYTES, Extent, NodeId};
 
-use super::peer::{self, Failure, SMALL_BYTES};
-use super::{Location, Urgency, coding};
+use super::peer::{Failure, SMALL_BYTES};
+use super::{Location, Route, coding};
 use crate::budget::Reservation;
 use crate::node::Node;
 
@@ -32,7 +32,7 @@ pub(super) struct Reader<'a> {
     pub node: &'a Arc<Node>,
     pub location: &'a Arc<Location>,
     pub extent: &'a Extent,
-    pub urgency: Urgency,
+    pub route: &'a Route<'a>,
 }
 
 impl Reader<'_> {
@@ -143,7 +143,7 @@ impl Reader<'_> {
     async fn read_shard(&self, position: usize, part: Range<u64>) -> Result<Bytes, Failure> {
         let holder = self.holder(position).ok_or(Failure::Absent)?;
         let name = self.extent.layout.shard_name(self.extent.id, position);
-        peer::read(self.node, holder, name, part, self.urgency).await
+        self.route.read(self.node, holder, name, part).await
     }
 
     /// The first run of these `bytes` of the extent that is on no live node. One that is joining

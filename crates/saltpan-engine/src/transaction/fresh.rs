@@ -19,7 +19,7 @@ use crate::budget::Reservation;
 use crate::shards::peer::Failure;
 use crate::shards::{
     Compressor, Encoded, FetchError, Filling, Limits, Location, Placed, Protection, Protector,
-    ShardUse, Stored, Urgency, check_room, fetch, fetch_whole, finish, peer, planned_extent_bytes,
+    Route, ShardUse, Stored, check_room, fetch, fetch_whole, finish, peer, planned_extent_bytes,
 };
 
 /// An extent that has not grown for this long gives its room up to writers who wait.
@@ -206,14 +206,14 @@ impl Fresh {
     }
 
     /// Reads some of it back, from wherever it is by now.
-    pub async fn read(&self, bytes: Range<u64>, urgency: Urgency) -> Result<Encoded, FetchError> {
+    pub async fn read(&self, bytes: Range<u64>, route: &Route<'_>) -> Result<Encoded, FetchError> {
         let location = match &*self.stage.lock() {
             Stage::Filling(filling, _) => return Ok(filling.read(bytes)),
             Stage::Sealed(stored) => return Ok(stored.read(bytes)),
             Stage::Placed(_, location) => location.clone(),
             Stage::Failed(error) => return Err(FetchError::Unavailable(error.to_string())),
         };
-        fetch(&self.outgoing.node, &location, bytes, urgency).await
+        fetch(&self.outgoing.node, &location, bytes, route).await
     }
 }
 

@@ -17,6 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use saltpan_proto::{
     BLOCK_BYTES, Committed, Error, Intent, NodeId, Opened, Result, TxnId, User, Version,
@@ -31,7 +32,10 @@ use self::outgoing::Outgoing;
 pub use self::plan::{Outline, Plan};
 use crate::membership::{Job, Pinned};
 use crate::node::Node;
-use crate::shards::{Encoded, Urgency};
+use crate::shards::{Batch, Encoded, Urgency};
+
+/// How many plans [`Transaction::fetch_many`] has under way.
+const MOST_FETCHED_PLANS: usize = 256;
 
 /// An open or ended transaction. It stays readable until it is dropped; dropping an open one
 /// aborts it.
@@ -55,6 +59,14 @@ pub struct WrittenBlock {
     pub key: u128,
     /// The bytes.
     pub compressed: Encoded,
+}
+
+/// A plan's bytes, from their holders.
+pub struct Fetched {
+    /// Still compressed, if that is how they are stored.
+    pub encoded: Encoded,
+    /// Whether any came from another node.
+    pub is_remote: bool,
 }
 
 /// What a transaction keeps for one of its ranges.
@@ -87,7 +99,7 @@ impl Transaction {
     /// transaction's own writes included. Ask for no more than a few blocks at a time.
     pub async fn plan(&self, range: usize, packed: Range<u64>) -> Result<Plan> {
         let range = self.range(range, &packed)?;
-        let mut plan = Plan::new(self.node.config.node, range.opened.clone(), packed.clone());
+        let mut plan = Plan::new(range.opened.clone(), packed.clone());
         for (bytes, written) in range.draft.look_up(packed) {
             match (written, &range.map) {
                 (Some(written), _) => plan.push_written(bytes, written),
@@ -108,7 +120,51 @@ impl Transaction {
 
     /// Fills `out`, which is as long as the plan, with its bytes.
     pub async fn read(&self, plan: &Plan, out: &mut [u8], urgency: Urgency) -> Result<()> {
-        self.wait_for(plan, read::read(&self.node, plan, out, urgency)).await
+        self.fetch(plan, urgency).await?.encoded.decode_part(0, out)
+    }
+
+    /// A plan's bytes.
+    pub async fn fetch(&self, plan: &Plan, urgency: Urgency) -> Result<Fetched> {
+        let batch = Batch::new(urgency);
+        batch.run(&self.node, self.fetch_in(&batch, plan)).await
+    }
+
+    /// Likewise for a `block` that this node will cache, under a name that is the same on every
+    /// node. If a crowd is reading it, the answer may instead be a node that has it or is about to.
+    pub async fn fetch_shared(
+        &self,
+        plan: &Plan,
+        urgency: Urgency,
+        block: u128,
+    ) -> Result<Result<Fetched>, NodeId> {
+        let batch = Batch::new(urgency);
+        batch.run_shared(&self.node, Some(block), self.fetch_in(&batch, plan)).await
+    }
+
+    /// Fetches many small plans for a program that waits, with one request to each holder, and hands
+    /// each to `take` with its position, as it comes.
+    pub async fn fetch_many(
+        &self,
+        plans: &[Plan],
+        mut take: impl FnMut(usize, Fetched) -> Result<()>,
+    ) -> Result<()> {
+        let batch = &Batch::new(Urgency::Demand);
+        let fetch = |at: usize| async move { (at, self.fetch_in(batch, &plans[at]).await) };
+        let mut fetches =
+            stream::iter(0..plans.len()).map(fetch).buffer_unordered(MOST_FETCHED_PLANS);
+        let all = async {
+            while let Some((at, fetched)) = fetches.next().await {
+                take(at, fetched?)?;
+            }
+            Ok(())
+        };
+        batch.run(&self.node, all).await
+    }
+
+    async fn fetch_in(&self, batch: &Batch, plan: &Plan) -> Result<Fetched> {
+        let route = batch.route();
+        let encoded = self.wait_for(plan, read::read(&self.node, plan, &route)).await?;
+        Ok(Fetched { encoded, is_remote: route.is_remote() })
     }
 
     /// Waits for some `fetch` of a plan's bytes. If their holders are out of this node's reach, the
@@ -133,7 +189,7 @@ impl Transaction {
         let block = range.draft.write(&self.outgoing, runs).await?;
         Ok(block.map(|(written, compressed)| {
             let packed = runs[0].0..runs[0].0 + BLOCK_BYTES;
-            let mut plan = Plan::new(self.node.config.node, range.opened.clone(), packed.clone());
+            let mut plan = Plan::new(range.opened.clone(), packed.clone());
             plan.push_written(packed, written);
             WrittenBlock { key: plan.key(), compressed }
         }))

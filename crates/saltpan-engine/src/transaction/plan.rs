@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rangemap::RangeSet;
-use saltpan_proto::{ExtentId, NodeId, Opened, Result, Version};
+use saltpan_proto::{ExtentId, FRAME_BYTES, Opened, Result, Version};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::ArrayMap;
@@ -23,7 +23,6 @@ const MAX_OUTLINED_PARTS: usize = 64;
 /// What some packed offsets of a range stood for when they were planned.
 #[derive(Clone)]
 pub struct Plan {
-    node: NodeId,
     pub(super) range: Arc<Opened>,
     pub(super) packed: Range<u64>,
     /// Ascending.
@@ -78,8 +77,8 @@ impl Origin {
 }
 
 impl Plan {
-    pub(super) fn new(node: NodeId, range: Arc<Opened>, packed: Range<u64>) -> Self {
-        Self { node, range, packed, parts: Vec::new(), unwritten: RangeSet::new() }
+    pub(super) fn new(range: Arc<Opened>, packed: Range<u64>) -> Self {
+        Self { range, packed, parts: Vec::new(), unwritten: RangeSet::new() }
     }
 
     /// Equal keys mean equal bytes, on any node and for ever. A block that a transaction wrote has
@@ -129,31 +128,27 @@ impl Plan {
         self.parts.is_empty() && self.unwritten.is_empty()
     }
 
-    /// A node that holds the first of its bytes, if those are committed. All readers get the same.
-    pub fn first_holder(&self) -> Option<NodeId> {
-        let part = self.parts.first()?;
-        let Origin::Committed(location) = &part.origin else { return None };
-        let extent = location.extent();
-        let offset = self.extent_offset(part, part.packed.start);
-        let position = offset * extent.stored_len() / extent.len / extent.shard_bytes();
-        extent.holders[position as usize].map(|holder| holder.node)
+    /// If its first byte lies in a compressed extent, the packed offsets of that byte's whole frame:
+    /// what a read of it has to fetch and decode in any case.
+    pub fn first_frame(&self) -> Option<Range<u64>> {
+        let part = self.parts.first().filter(|part| part.packed.start == self.packed.start)?;
+        let compressed_len = match &part.origin {
+            _ if part.strided => None,
+            Origin::Committed(location) => location.extent().compressed_len,
+            Origin::Own(fresh) => fresh.placed()?.extent.compressed_len,
+        };
+        let into_frame = self.extent_offset(part, self.packed.start) % FRAME_BYTES;
+        let end = self.range.selection.len().min(self.packed.start + FRAME_BYTES - into_frame);
+        compressed_len.map(|_| self.packed.start.saturating_sub(into_frame)..end)
     }
 
-    /// Whether all of them can be read without the network.
-    pub fn is_local(&self) -> bool {
-        self.parts.iter().all(|part| {
-            let bytes = self.extent_offset(part, part.packed.start)
-                ..self.extent_offset(part, part.packed.end - 1) + 1;
-            let extent = match &part.origin {
-                Origin::Committed(location) => location.extent(),
-                Origin::Own(fresh) => match fresh.placed() {
-                    Some(placed) => Arc::new(placed.extent),
-                    None => return true,
-                },
-            };
-            let elsewhere = extent.unreadable(|holder| holder == self.node);
-            !elsewhere.iter().any(|remote| remote.start < bytes.end && bytes.start < remote.end)
-        })
+    /// Whether all its bytes lie side by side in one extent.
+    pub fn is_one_run(&self) -> bool {
+        matches!(&self.parts[..], [part] if !part.strided && part.packed == self.packed)
+    }
+
+    pub(super) fn has_unwritten(&self) -> bool {
+        !self.unwritten.is_empty()
     }
 
     /// None for bytes that are strided, hold a fill value, or are in so many parts that a cache

@@ -1,19 +1,23 @@
-//! Carrying out a plan: fetch its parts side by side, and put their bytes in place.
+//! Carrying out a plan: fetch its parts side by side, and put them in order.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{BLOCK_BYTES, Error, Result};
+use saltpan_runtime::Buffer;
 
 use super::plan::{Origin, Part, Plan};
 use crate::node::Node;
-use crate::shards::{Encoded, FetchError, Urgency, fetch};
+use crate::shards::{Encoded, FetchError, Route, fetch};
 
 /// Runs that lie closer than this are cheaper to fetch together, gap and all.
 const BRIDGED_GAP_BYTES: u64 = 32 << 10;
+/// A plan of more parts is decoded as they come, since each may bring a frame for a few bytes.
+const MOST_UNDECODED_PARTS: usize = 8;
 const MOST_FETCHES: usize = 32;
 const MOST_FETCHED_BYTES: u64 = 4 * BLOCK_BYTES;
 
@@ -24,19 +28,33 @@ struct Window<'a> {
     bytes: Range<u64>,
 }
 
-pub(super) async fn read(
-    node: &Arc<Node>,
-    plan: &Plan,
-    out: &mut [u8],
-    urgency: Urgency,
-) -> Result<()> {
-    if out.len() as u64 != plan.len() {
-        return Err(Error::BadValue(format!(
-            "{} bytes do not fit a buffer of {}",
-            plan.len(),
-            out.len()
-        )));
+/// A plan's bytes: as they are stored if its parts are few and contiguous, and otherwise verbatim.
+pub(super) async fn read(node: &Arc<Node>, plan: &Plan, route: &Route<'_>) -> Result<Encoded> {
+    if plan.parts.len() > MOST_UNDECODED_PARTS
+        || plan.parts.iter().any(|part| part.strided)
+        || plan.has_unwritten()
+    {
+        let mut plain = Buffer::new(plan.len() as usize);
+        assemble(node, plan, &mut plain, route).await?;
+        return Ok(Encoded::verbatim(plain.freeze()));
     }
+    let mut windows = Vec::new();
+    plan.parts.iter().for_each(|part| push_windows(plan, part, &mut windows));
+    let fetches = windows.iter().map(async |window| {
+        let (_, fetched) = fetch_window(node, window, route).await;
+        fetched.map_err(|error| explain(plan, window, error))
+    });
+    let mut encoded = Encoded::default();
+    for (window, fetched) in windows.iter().zip(try_join_all(Vec::from_iter(fetches)).await?) {
+        encoded.push_zeros((window.packed.start - plan.packed.start) as usize - encoded.len());
+        encoded.append(fetched);
+    }
+    encoded.push_zeros(plan.len() as usize - encoded.len());
+    Ok(encoded)
+}
+
+/// Decodes each part into its place in `out`, with a bounded number under way.
+async fn assemble(node: &Arc<Node>, plan: &Plan, out: &mut [u8], route: &Route<'_>) -> Result<()> {
     let mut windows = Vec::new();
     let mut filled = 0;
     for part in &plan.parts {
@@ -55,7 +73,7 @@ pub(super) async fn read(
             && let Some(window) = untried.next()
         {
             fetching_bytes += window.bytes.end - window.bytes.start;
-            fetches.push(fetch_window(node, window, urgency));
+            fetches.push(fetch_window(node, window, route));
         }
         let Some((window, fetched)) = fetches.next().await else { return Ok(()) };
         fetching_bytes -= window.bytes.end - window.bytes.start;
@@ -96,11 +114,11 @@ fn push_windows<'a>(plan: &Plan, part: &'a Part, windows: &mut Vec<Window<'a>>) 
 async fn fetch_window<'a>(
     node: &Arc<Node>,
     window: &'a Window<'a>,
-    urgency: Urgency,
+    route: &Route<'_>,
 ) -> (&'a Window<'a>, Result<Encoded, FetchError>) {
     let fetched = match &window.part.origin {
-        Origin::Committed(location) => fetch(node, location, window.bytes.clone(), urgency).await,
-        Origin::Own(fresh) => fresh.read(window.bytes.clone(), urgency).await,
+        Origin::Committed(location) => fetch(node, location, window.bytes.clone(), route).await,
+        Origin::Own(fresh) => fresh.read(window.bytes.clone(), route).await,
     };
     if Bug::ZerosForLost.is_planted() && matches!(fetched, Err(FetchError::Lost(_))) {
         return (window, Ok(Encoded::verbatim(vec![0; window.bytes.clone().count()].into())));

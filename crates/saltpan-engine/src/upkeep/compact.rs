@@ -16,8 +16,8 @@ use saltpan_runtime::Buffer;
 use crate::membership::Job;
 use crate::node::Node;
 use crate::shards::{
-    Compressor, FetchError, Filling, Limits, Location, Placed, Protection, Protector, Urgency,
-    fetch, finish, lives_of,
+    Compressor, FetchError, Filling, Limits, Location, Placed, Protection, Protector, Route,
+    Urgency, fetch, finish, lives_of,
 };
 
 const FETCHED_AT_ONCE: usize = 16;
@@ -151,7 +151,8 @@ async fn pack(node: &Arc<Node>, runs: &[Run], len: u64) -> Result<Buffer> {
     let batches = batches(runs);
     // Made only as they are started: a fetch takes kilobytes, and a window may need 100,000.
     let fetches = stream::iter(batches).map(|batch| async move {
-        (fetch(node, &batch.location, batch.span.clone(), Urgency::Ahead).await, batch)
+        let route = Route::direct(Urgency::Ahead);
+        (fetch(node, &batch.location, batch.span.clone(), &route).await, batch)
     });
     let mut fetches = fetches.buffered(FETCHED_AT_ONCE);
     let mut packed = Buffer::new(len as usize);

@@ -12,6 +12,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use saltpan_memory::Budget;
+use saltpan_proto::BLOCK_BYTES;
 use saltpan_runtime::{Buffer, Counter, Host};
 
 pub(crate) use self::cgroup::contains_process;
@@ -20,8 +21,9 @@ use crate::blocks::Blocks;
 use crate::config::GatewayConfig;
 use crate::programs::Programs;
 
-/// Blocks freed between two measurements.
-const SHRINK_STEP_BLOCKS: usize = 8;
+/// Blocks freed between two measurements: this many, or this fraction of the cache.
+const SHRINK_STEP_BLOCKS: u64 = 8;
+const SHRINK_STEP_SHARE: u64 = 512;
 const TRIM_BUFFERS_EVERY: Duration = Duration::from_millis(250);
 
 /// Stops the thread when dropped.
@@ -90,7 +92,8 @@ impl Watch {
         self.budget.handle_usage(now, usage);
         self.programs.set_room(self.budget.slot_bytes().max(self.floor_bytes));
         let capacity_bytes = self.budget.cache_bytes().max(self.floor_bytes);
-        let more_to_free = self.blocks.resize(capacity_bytes, SHRINK_STEP_BLOCKS);
+        let step = SHRINK_STEP_BLOCKS.max(usage.cache_bytes / SHRINK_STEP_SHARE / BLOCK_BYTES);
+        let more_to_free = self.blocks.resize(capacity_bytes, step as usize);
         if self.budget.is_tight() && self.gauge.is_enforced() {
             Buffer::release_idle();
         } else if now >= self.buffers_trimmed_at + TRIM_BUFFERS_EVERY {

@@ -73,8 +73,8 @@ fn open(
 ) -> Result<Reply> {
     let begun =
         Reply::Begun { id: txn.id(), version: txn.version(), ranges: txn.ranges().to_vec() };
-    let ranges = (txn.ranges().iter().zip(uses).enumerate())
-        .map(|(number, (opened, &usage))| OpenRange::new(session.user.uid, number, opened, usage))
+    let ranges = (txn.ranges().iter().zip(uses))
+        .map(|(opened, &usage)| OpenRange::new(session.user.uid, opened, usage))
         .collect();
     let txn = reservation.fill(txn, ranges, session.gateway.blocks.clone())?;
     session.gateway.inheritable.add(session.user.uid, &txn);

@@ -12,6 +12,7 @@ mod loans;
 mod range;
 mod reading;
 mod request;
+mod small_reads;
 mod state;
 mod tickets;
 mod transaction;

@@ -11,7 +11,6 @@ use saltpan_proto::{BLOCK_BYTES, Error, Opened, Result};
 
 use super::turns::Turns;
 use crate::blocks::Blocks;
-use crate::tiers::Compressor;
 
 /// A range of fewer blocks is a small read, not a sweep.
 const MIN_SWEPT_BLOCKS: u64 = 3;
@@ -29,7 +28,6 @@ pub(super) struct OpenRange {
     pub grid: BlockGrid,
     pub writable: bool,
     pub turns: Arc<Turns>,
-    pub compressor: Compressor,
     hints: Hints,
     /// The same whenever this user declares these bytes this way, so that sweeps are recognised
     /// across transactions.
@@ -42,8 +40,7 @@ pub(super) struct OpenRange {
 }
 
 impl OpenRange {
-    /// The transaction's range of this `number`.
-    pub fn new(uid: u32, number: usize, opened: &Opened, usage: RangeUse) -> Self {
+    pub fn new(uid: u32, opened: &Opened, usage: RangeUse) -> Self {
         let RangeUse { hints, writable, placed } = usage;
         let Opened { array, selection, .. } = opened;
         let mut hasher = DefaultHasher::new();
@@ -54,7 +51,6 @@ impl OpenRange {
             grid: BlockGrid::of(selection),
             writable,
             turns: Arc::default(),
-            compressor: Compressor::new(number),
             hints,
             identity: hasher.finish(),
             first_place: on_grid.then_some(Place { uid, array: array.id, block }),

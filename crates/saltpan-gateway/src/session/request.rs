@@ -4,26 +4,29 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use saltpan_engine::{Encoded, Plan, Urgency, WrittenBlock};
+use saltpan_engine::{Plan, Urgency, WrittenBlock};
 use saltpan_memory::{Claim, Direction, Key, Owner, Place, Purpose};
 use saltpan_proto::Result;
-use saltpan_runtime::Buffer;
 
 use super::range::OpenRange;
+use super::small_reads;
 use super::state::Session;
 use super::transaction::OpenTxn;
 use crate::account::Figure;
 use crate::blocks::{Lease, Wanted};
 use crate::shared_memory::{Shape, Slot};
-use crate::tiers::memory_failure;
+use crate::tiers::{Found, memory_failure};
 
 /// Some bytes of one block of a range, and which immutable bytes they turned out to be.
 pub(super) struct Request {
     txn: Arc<OpenTxn>,
     range: usize,
     block: u64,
+    packed: Range<u64>,
     in_slot: Range<u64>,
     plan: Plan,
+    /// The plan's key.
+    content: u128,
     purpose: Purpose,
 }
 
@@ -41,13 +44,14 @@ impl Request {
 
     pub async fn plan(txn: Arc<OpenTxn>, range: usize, packed: Range<u64>) -> Result<Self> {
         let (block, in_slot) = txn.ranges[range].locate(&packed)?;
-        let plan = txn.engine.plan(range, packed).await?;
-        Ok(Self { txn, range, block, in_slot, plan, purpose: Purpose::Loose })
+        let plan = txn.engine.plan(range, packed.clone()).await?;
+        let content = plan.key();
+        Ok(Self { txn, range, block, packed, in_slot, plan, content, purpose: Purpose::Loose })
     }
 
     pub fn visit(&mut self, session: &Session, direction: Direction) {
         let (range, blocks) = (self.range(), &session.gateway.blocks);
-        self.purpose = range.visit(blocks, direction, self.block, self.plan.key());
+        self.purpose = range.visit(blocks, direction, self.block, self.content);
     }
 
     pub fn is_zeros(&self) -> bool {
@@ -67,9 +71,11 @@ impl Request {
             out.fill(0);
             return Ok(());
         }
-        if self.is_large() {
-            self.visit(session, Direction::Reading);
+        if !self.is_large() {
+            let runs = [self.packed.clone()];
+            return small_reads::read(session, (&self.txn, self.range), &runs, out).await;
         }
+        self.visit(session, Direction::Reading);
         let lease = match self.range().writable {
             true => self.find(session),
             false => self.reserve(session, Claim::Demand),
@@ -83,16 +89,13 @@ impl Request {
 
     async fn read_uncached(&self, session: &Session, out: &mut [u8]) -> Result<()> {
         let tiers = &session.gateway.tiers;
-        let tier = match tiers.read_compressed(&self.plan, self.purpose, out) {
-            Some(copy) => {
-                if self.range().writable {
-                    session.gateway.blocks.policy(|cache, _| cache.mark_dead(copy.id));
-                }
-                Figure::MemoryHitBytes
-            }
-            None => tiers.read(&self.txn.engine, &self.plan, out, Urgency::Demand).await?,
-        };
-        session.account.add(tier, self.plan.len());
+        let wanted = (&self.txn.engine, &self.plan);
+        let found = tiers.read(wanted, (self.purpose, Urgency::Demand), None).await?;
+        found.encoded.decode_part(0, out)?;
+        session.account.add(found.figure, self.plan.len());
+        if self.range().writable {
+            tiers.supersede(&self.plan, self.purpose);
+        }
         Ok(())
     }
 
@@ -107,7 +110,7 @@ impl Request {
 
     fn key(&self, session: &Session) -> Key {
         let lead = self.in_slot.start as u32;
-        Key { owner: Owner::User(session.user.uid), content: self.plan.key(), lead }
+        Key { owner: Owner::User(session.user.uid), content: self.content, lead }
     }
 
     /// The block's place in the array, and whether the request is for all of it.
@@ -140,62 +143,52 @@ impl Request {
         })
     }
 
-    /// Fills a reserved block unless another does, and returns the tier that was read if so.
+    /// Fills a reserved block unless another does, and gives what was read if so.
     async fn fetch(
         &self,
         session: &Session,
         lease: &Lease,
         urgency: Urgency,
-    ) -> Result<Option<Figure>> {
+    ) -> Result<Option<Found>> {
+        if lease.frame().is_some() {
+            return Ok(None);
+        }
         let (tiers, txn) = (&session.gateway.tiers, &self.txn.engine);
-        tiers.fill(txn, &self.plan, lease, urgency, self.purpose).await
+        let Some(mut filling) = txn.wait_for(&self.plan, lease.claim_fill()).await else {
+            return Ok(None);
+        };
+        let cached_as = self.is_large().then_some(lease.key);
+        let found = tiers.read((txn, &self.plan), (self.purpose, urgency), cached_as).await?;
+        let decode = |out: &mut [u8]| found.encoded.decode_part(0, out);
+        filling.frame().fill(lease.bytes.clone(), decode).map_err(memory_failure)??;
+        filling.finish();
+        Ok(Some(found))
     }
 
     /// Caches a block that was just written: compressed if memory is short, and only in room that
     /// has no better use.
     pub async fn keep(&self, session: &Session, written: Option<WrittenBlock>) {
-        let (tiers, compressor) = (&session.gateway.tiers, &self.range().compressor);
-        if let Some(copies) = &tiers.compressed
-            && self.is_large()
-            && (written.is_some() || compressor.shrinks() != Some(false))
-            && tiers.is_crowded()
+        // A later store may have replaced it.
+        if let Some(written) = written.filter(|written| written.key == self.content)
+            && session.gateway.tiers.keep_written(self.content, &written.compressed, self.purpose)
         {
-            if (copies.has_room() || compressor.shrinks().is_none())
-                && let Some(block) = self.compressed(written).await
-            {
-                copies.keep(self.plan.key(), &block, self.purpose).await;
-            }
-            if compressor.shrinks() == Some(true) {
-                return;
-            }
+            return;
         }
         if let Some(lease) = self.reserve(session, Claim::Spare) {
             let _ = self.fetch(session, &lease, Urgency::Demand).await;
         }
     }
 
-    async fn compressed(&self, written: Option<WrittenBlock>) -> Option<Encoded> {
-        let (compressor, len) = (&self.range().compressor, self.plan.len() as usize);
-        // A later store may have replaced it.
-        if let Some(written) = written.filter(|written| written.key == self.plan.key()) {
-            return compressor.judge(Some(written.compressed), len);
-        }
-        let mut plain = Buffer::new(len);
-        self.txn.engine.read(&self.plan, &mut plain, Urgency::Demand).await.ok()?;
-        compressor.compress(&self.txn.engine, &plain)
-    }
-
     /// Makes sure that a block holds its bytes, for a program's use. Returns whether it was fetched.
     pub async fn fill(&self, session: &Session, lease: &Lease, urgency: Urgency) -> Result<bool> {
-        let tier = self.fetch(session, lease, urgency).await?;
-        session.account.add(tier.unwrap_or(Figure::MemoryHitBytes), self.plan.len());
-        let range = self.range();
-        if !range.writable {
-            let tiers = &session.gateway.tiers;
-            tiers
-                .keep_nearer(lease, &self.plan, (&self.txn.engine, &range.compressor), self.purpose)
-                .await;
+        let found = self.fetch(session, lease, urgency).await?;
+        let figure = found.as_ref().map(|found| found.figure);
+        session.account.add(figure.unwrap_or(Figure::MemoryHitBytes), self.plan.len());
+        // A block that was found around these bytes is left to those who read all of it.
+        if !self.range().writable && lease.is_shareable() && lease.key.content == self.content {
+            let compress = |plain: &[u8]| self.txn.engine.compress(self.range, plain);
+            session.gateway.tiers.keep_nearer(lease, self.purpose, found, &compress).await;
         }
-        Ok(tier.is_some())
+        Ok(figure.is_some())
     }
 }

@@ -1,4 +1,5 @@
-//! One user's part of the cache: a file in memory, cut into slots, that only the node can write.
+//! Part of the cache: a file in memory, cut into slots, that only the node can write. Each user has
+//! one, which their programs map. One more holds the node's copies, which no program may see.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -19,6 +20,10 @@ use super::mapping::Mapping;
 const ARENA_SLOTS: u32 = (ARENA_BYTES / BLOCK_BYTES) as u32;
 /// Up to this many bytes take only the pages that they touch.
 const MAX_SPARSE_BYTES: u64 = BLOCK_BYTES / 4;
+/// Small copies lie this far apart, so that they share page tables.
+const SMALL_COPY_BYTES: u64 = BLOCK_BYTES / 8;
+/// Bounds the address space that each size of copy takes.
+const MAX_COPY_REGION_BYTES: u64 = 8 << 40;
 
 /// How a slot's memory is kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,19 +32,41 @@ pub(crate) enum Shape {
     Whole,
     /// Only some pages, reached by system calls, because mapping them would cost more in page tables.
     Sparse,
+    /// As many pages as a copy needs, mapped in the node, and passed on as those of `Whole` are.
+    SmallCopy,
+    LargeCopy,
 }
 
 impl Shape {
+    /// For a user's arena.
     pub fn for_len(len: u64) -> Self {
         if len <= MAX_SPARSE_BYTES { Self::Sparse } else { Self::Whole }
+    }
+
+    /// For the node's arena.
+    pub fn for_copy(len: u64) -> Self {
+        if len <= SMALL_COPY_BYTES { Self::SmallCopy } else { Self::LargeCopy }
+    }
+
+    fn slot_bytes(self) -> u64 {
+        if self == Self::SmallCopy { SMALL_COPY_BYTES } else { BLOCK_BYTES }
+    }
+
+    /// How much of a slot has memory behind it, if its contents end at `end`.
+    fn mapped_bytes(self, end: u64) -> u64 {
+        match self {
+            Self::Whole => BLOCK_BYTES,
+            Self::Sparse => 0,
+            Self::SmallCopy | Self::LargeCopy => end.next_multiple_of(PAGE_BYTES),
+        }
     }
 }
 
 pub(crate) struct Arena {
     file: File,
     mapping: Mapping,
-    /// By [`Shape`].
-    slots: Mutex<[Slots; 2]>,
+    /// By [`Shape`]. A slot lies at its number times its size.
+    slots: Mutex<[Slots; 4]>,
 }
 
 /// Hands out the lowest free numbers, so that page tables stay few.
@@ -49,12 +76,24 @@ struct Slots {
 }
 
 impl Arena {
-    /// An empty arena for a cache of at most `memory_bytes`.
-    pub fn new(memory_bytes: u64) -> io::Result<Self> {
+    /// An empty arena for a user's blocks, in a cache of at most `memory_bytes`.
+    pub fn for_user(memory_bytes: u64) -> io::Result<Self> {
         let whole = (2 * memory_bytes / BLOCK_BYTES + 1024).min(u64::from(ARENA_SLOTS) * 3 / 4);
-        let file = super::create_sealed("saltpan-cache")?;
-        let mapping = Mapping::new(&file, 0..whole * BLOCK_BYTES)?;
-        let slots = [0..whole as u32, whole as u32..ARENA_SLOTS];
+        let slots = [0..whole as u32, whole as u32..ARENA_SLOTS, 0..0, 0..0];
+        Self::new(ARENA_BYTES, whole * BLOCK_BYTES, slots)
+    }
+
+    /// Likewise for the node's copies, with enough slots of either size to fill the cache.
+    pub fn for_copies(memory_bytes: u64) -> io::Result<Self> {
+        let most_small_bytes = memory_bytes / (2 * PAGE_BYTES) * SMALL_COPY_BYTES;
+        let region = most_small_bytes.min(MAX_COPY_REGION_BYTES).next_multiple_of(BLOCK_BYTES);
+        let (small, large) = ((region / SMALL_COPY_BYTES) as u32, (region / BLOCK_BYTES) as u32);
+        Self::new(2 * region, 2 * region, [0..0, 0..0, 0..small, large..2 * large])
+    }
+
+    fn new(len: u64, mapped_bytes: u64, slots: [Range<u32>; 4]) -> io::Result<Self> {
+        let file = super::create_sealed("saltpan-cache", len)?;
+        let mapping = Mapping::new(&file, 0..mapped_bytes)?;
         let slots = Mutex::new(slots.map(|fresh| Slots { fresh, freed: BinaryHeap::new() }));
         Ok(Self { file, mapping, slots })
     }
@@ -63,6 +102,7 @@ impl Arena {
     pub fn charge_bytes(memory_bytes: u64, shape: Shape, bytes: &Range<u64>) -> u64 {
         match shape {
             Shape::Whole => BLOCK_BYTES,
+            Shape::SmallCopy | Shape::LargeCopy => shape.mapped_bytes(bytes.end) + PAGE_BYTES,
             Shape::Sparse => {
                 // One more page for its entries in our index and the kernel's; and never so little
                 // that the slots could run out before the budget does.
@@ -85,7 +125,7 @@ impl Arena {
     pub fn frame(self: &Arc<Self>, shape: Shape) -> Option<Frame> {
         let slots = &mut self.slots.lock()[shape as usize];
         let slot = slots.freed.pop().map(|Reverse(slot)| slot).or_else(|| slots.fresh.next())?;
-        Some(Frame { arena: self.clone(), slot, shape, warm: false })
+        Some(Frame { arena: self.clone(), slot, shape, mapped_bytes: 0 })
     }
 }
 
@@ -94,7 +134,8 @@ pub(crate) struct Frame {
     arena: Arc<Arena>,
     slot: u32,
     shape: Shape,
-    warm: bool,
+    /// How much of it, from its start, has memory that is mapped in the node.
+    mapped_bytes: u64,
 }
 
 impl Frame {
@@ -106,59 +147,75 @@ impl Frame {
         self.shape
     }
 
-    /// Whether it can take a new block of this arena's user without its memory being freed first.
-    pub fn is_reusable_in(&self, arena: &Arc<Arena>) -> bool {
-        self.shape == Shape::Whole && Arc::ptr_eq(&self.arena, arena)
+    /// If it can be reused for new contents that end at `end`: how many bytes of memory would have
+    /// to be added to it or freed.
+    pub fn misfit_bytes(&self, arena: &Arc<Arena>, shape: Shape, end: u64) -> Option<u64> {
+        let fits = self.shape == shape && shape != Shape::Sparse && Arc::ptr_eq(&self.arena, arena);
+        fits.then(|| self.mapped_bytes.abs_diff(shape.mapped_bytes(end)))
     }
 
-    /// Part of a whole frame.
+    /// Part of a frame that is not sparse.
     pub fn bytes(&self, bytes: Range<u64>) -> &[u8] {
         // SAFETY: programs cannot write the arena, and only this frame writes its slot, which takes
         // `&mut self`. The file is sealed against shrinking.
         unsafe { &*self.arena.mapping.bytes(self.in_arena(bytes)) }
     }
 
-    /// Part of a whole frame, to fill.
+    /// The place for the new contents of a frame that is not sparse.
     pub fn bytes_mut(&mut self, bytes: Range<u64>) -> &mut [u8] {
-        if !std::mem::replace(&mut self.warm, true) {
-            self.arena.mapping.populate(self.in_arena(0..BLOCK_BYTES));
+        let wanted = self.shape.mapped_bytes(bytes.end);
+        match std::mem::replace(&mut self.mapped_bytes, wanted) {
+            had if had < wanted => self.arena.mapping.populate(self.in_arena(had..wanted)),
+            had if had > wanted => self.free(wanted..had),
+            _ => {}
         }
         // SAFETY: as in `bytes`; and a slot has one frame, so this is its only reference in the node.
         unsafe { &mut *self.arena.mapping.bytes(self.in_arena(bytes)) }
     }
 
-    pub fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let place = offset..offset + bytes.len() as u64;
-        match self.shape {
-            Shape::Whole => self.bytes_mut(place).copy_from_slice(bytes),
-            Shape::Sparse => self.arena.file.write_all_at(bytes, self.in_arena(place).start)?,
+    /// Has `write` make its new contents: in place, unless it is sparse.
+    pub fn fill<T>(
+        &mut self,
+        bytes: Range<u64>,
+        write: impl FnOnce(&mut [u8]) -> T,
+    ) -> io::Result<T> {
+        if self.shape != Shape::Sparse {
+            return Ok(write(self.bytes_mut(bytes)));
         }
-        Ok(())
+        // What `write` leaves alone must not be another user's old bytes.
+        let mut contents = vec![0; (bytes.end - bytes.start) as usize];
+        let result = write(&mut contents);
+        self.arena.file.write_all_at(&contents, self.in_arena(bytes).start)?;
+        Ok(result)
     }
 
     pub fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
         let place = offset..offset + out.len() as u64;
         match self.shape {
-            Shape::Whole => out.copy_from_slice(self.bytes(place)),
             Shape::Sparse => self.arena.file.read_exact_at(out, self.in_arena(place).start)?,
+            _ => out.copy_from_slice(self.bytes(place)),
         }
         Ok(())
     }
 
+    fn free(&self, bytes: Range<u64>) {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let Range { start, end } = self.in_arena(bytes);
+        if let Err(error) = rustix::fs::fallocate(&self.arena.file, flags, start, end - start) {
+            tracing::warn!(%error, "cannot free a slot of the cache");
+        }
+    }
+
     fn in_arena(&self, bytes: Range<u64>) -> Range<u64> {
-        assert!(bytes.end <= BLOCK_BYTES, "outside the slot");
-        let start = u64::from(self.slot) * BLOCK_BYTES;
+        assert!(bytes.end <= self.shape.slot_bytes(), "outside the slot");
+        let start = u64::from(self.slot) * self.shape.slot_bytes();
         start + bytes.start..start + bytes.end
     }
 }
 
 impl Drop for Frame {
     fn drop(&mut self) {
-        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        let start = self.in_arena(0..0).start;
-        if let Err(error) = rustix::fs::fallocate(&self.arena.file, flags, start, BLOCK_BYTES) {
-            tracing::warn!(%error, "cannot free a slot of the cache");
-        }
+        self.free(0..self.shape.slot_bytes());
         self.arena.slots.lock()[self.shape as usize].freed.push(Reverse(self.slot));
     }
 }

@@ -9,17 +9,16 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 
 use rustix::fs::{MemfdFlags, Mode, SealFlags};
-use saltpan_proto::local::ARENA_BYTES;
 
 pub(crate) use arena::{Arena, Frame, Shape};
 pub(crate) use workspace::{Slot, Workspace};
 
 /// A sparse file in memory. Nobody can change its size, so no access of ours ever faults past its
 /// end; and no other user can open it anew, so a read-only descriptor stays read-only.
-fn create_sealed(name: &str) -> io::Result<File> {
+fn create_sealed(name: &str, len: u64) -> io::Result<File> {
     let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
     let file = File::from(rustix::fs::memfd_create(name, flags)?);
-    file.set_len(ARENA_BYTES)?;
+    file.set_len(len)?;
     rustix::fs::fchmod(&file, Mode::RUSR)?;
     rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
     Ok(file)

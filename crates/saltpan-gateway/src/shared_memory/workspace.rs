@@ -26,7 +26,10 @@ pub(crate) struct Workspace {
 
 impl Workspace {
     pub fn new() -> io::Result<Self> {
-        Ok(Self { file: super::create_sealed("saltpan-workspace")?, chunks: Mutex::default() })
+        Ok(Self {
+            file: super::create_sealed("saltpan-workspace", ARENA_BYTES)?,
+            chunks: Mutex::default(),
+        })
     }
 
     pub fn descriptor(&self) -> BorrowedFd<'_> {

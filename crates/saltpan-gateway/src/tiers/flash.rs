@@ -9,21 +9,22 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use saltpan_memory::Purpose;
 use saltpan_proto::BLOCK_BYTES;
 use saltpan_runtime::{Counter, Disk, File, Host};
 use tokio::sync::Semaphore;
 
-use super::copy::{Fingerprint, Reuse};
-use crate::blocks::Lease;
+use super::tier::{Fingerprint, Offer, Tier, copies_in_flight};
+use crate::account::Figure;
+use crate::config::GatewayConfig;
 
 const FILE_NAME: &str = "copies";
 const MIN_SWEEPS_LEFT: u32 = 3;
 /// How many times slower than a local read a remote one must be.
 const MIN_SLOWDOWN: u32 = 2;
-/// A sweep never waits for these: a block that finds none free is left for the next sweep.
-const MAX_WRITES_IN_FLIGHT: usize = 8;
 /// While copying does not pay, one block is copied and read back this often, to notice a change.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Copies outstay their sweep by this long, for a job's next transaction.
@@ -37,6 +38,7 @@ pub(super) struct FlashCopies {
     disk: Arc<dyn Disk>,
     file: Arc<dyn File>,
     capacity_slots: u64,
+    /// A sweep never waits for these: a block that finds none free is left for the next sweep.
     writes: Arc<Semaphore>,
     state: Mutex<State>,
     used: Counter,
@@ -66,8 +68,9 @@ impl FlashCopies {
     pub async fn open(
         host: Host,
         disk: Arc<dyn Disk>,
-        capacity_bytes: u64,
+        config: &GatewayConfig,
     ) -> io::Result<Option<Arc<Self>>> {
+        let capacity_bytes = config.flash_cache_bytes;
         if disk.list().await?.iter().any(|name| name == FILE_NAME) {
             disk.remove(FILE_NAME).await?;
         }
@@ -77,7 +80,7 @@ impl FlashCopies {
         let copies = Arc::new(Self {
             file: disk.open(FILE_NAME).await?,
             capacity_slots: capacity_bytes / BLOCK_BYTES,
-            writes: Arc::new(Semaphore::new(MAX_WRITES_IN_FLIGHT)),
+            writes: Arc::new(Semaphore::new(copies_in_flight(config.memory_bytes))),
             state: Mutex::default(),
             used: host.metrics().counter("flash_cache_bytes"),
             host,
@@ -85,61 +88,6 @@ impl FlashCopies {
         });
         copies.host.spawn(Self::tidy_while_open(Arc::downgrade(&copies)));
         Ok(Some(copies))
-    }
-
-    pub fn note_remote_read(&self, took: Duration) {
-        average_in(&mut self.state.lock().remote_read, took);
-    }
-
-    /// The bytes, if there is a good copy. It is kept for `stay` more.
-    pub async fn get(&self, content: u128, stay: Duration) -> Option<Bytes> {
-        let started = self.host.now();
-        let (slot, fingerprint) = {
-            let mut state = self.state.lock();
-            let copy = state.copies.get_mut(&content)?;
-            let fingerprint = copy.fingerprint?;
-            copy.wanted_until = started + stay + LINGER;
-            (copy.slot, fingerprint)
-        };
-        let bytes = self.file.read_at(slot * BLOCK_BYTES, fingerprint.len).await.ok();
-        let bytes = bytes.filter(|bytes| Fingerprint::of(bytes) == fingerprint);
-        let mut state = self.state.lock();
-        if bytes.is_some() {
-            average_in(&mut state.local_read, self.host.now().saturating_sub(started));
-        } else if let Some(copy) = state.copies.get_mut(&content) {
-            (copy.fingerprint, copy.wanted_until) = (None, Duration::ZERO);
-        }
-        bytes
-    }
-
-    /// Starts a copy if it will pay. Returns whether there is one, or is about to be.
-    pub fn offer(self: &Arc<Self>, lease: &Lease, reuse: Reuse) -> bool {
-        let (content, now) = (lease.key.content, self.host.now());
-        let mut state = self.state.lock();
-        if let Some(copy) = state.copies.get_mut(&content).filter(|copy| copy.fingerprint.is_some())
-        {
-            copy.wanted_until = now + reuse.stay + LINGER;
-            return true;
-        }
-        let probe = state.probed_at.is_none_or(|at| now > at + PROBE_INTERVAL);
-        if reuse.sweeps_left < MIN_SWEEPS_LEFT || state.disk_is_short || !(probe || state.pays()) {
-            return false;
-        }
-        let Ok(permit) = self.writes.clone().try_acquire_owned() else { return false };
-        let Some(slot) = state.take_slot(self.capacity_slots) else { return false };
-        if probe {
-            state.probed_at = Some(now);
-        }
-        drop(state);
-        let (this, bytes) = (self.clone(), lease.clone().into_bytes());
-        self.host.spawn(async move {
-            this.write(content, slot, bytes, reuse.stay).await;
-            if probe {
-                this.get(content, reuse.stay).await;
-            }
-            drop(permit);
-        });
-        true
     }
 
     async fn write(&self, content: u128, slot: u64, bytes: Bytes, stay: Duration) {
@@ -182,6 +130,65 @@ impl FlashCopies {
             self.free(slot).await;
         }
         self.used.set(self.state.lock().copies.len() as u64 * BLOCK_BYTES);
+    }
+}
+
+#[async_trait]
+impl Tier for FlashCopies {
+    fn figure(&self) -> Figure {
+        Figure::FlashCacheHitBytes
+    }
+
+    async fn get(&self, content: u128, _: Purpose, stay: Duration) -> Option<Bytes> {
+        let started = self.host.now();
+        let (slot, fingerprint) = {
+            let mut state = self.state.lock();
+            let copy = state.copies.get_mut(&content)?;
+            let fingerprint = copy.fingerprint?;
+            copy.wanted_until = started + stay + LINGER;
+            (copy.slot, fingerprint)
+        };
+        let bytes = self.file.read_at(slot * BLOCK_BYTES, fingerprint.len).await.ok();
+        let bytes = bytes.filter(|bytes| Fingerprint::of(bytes) == fingerprint);
+        let mut state = self.state.lock();
+        if bytes.is_some() {
+            average_in(&mut state.local_read, self.host.now().saturating_sub(started));
+        } else if let Some(copy) = state.copies.get_mut(&content) {
+            (copy.fingerprint, copy.wanted_until) = (None, Duration::ZERO);
+        }
+        bytes
+    }
+
+    async fn offer(self: Arc<Self>, offer: &Offer<'_>, has_nearer_copy: bool) -> bool {
+        let (content, reuse, now) = (offer.content(), offer.reuse, self.host.now());
+        let mut state = self.state.lock();
+        if let Some(copy) = state.copies.get_mut(&content).filter(|copy| copy.fingerprint.is_some())
+        {
+            copy.wanted_until = now + reuse.stay + LINGER;
+            return true;
+        }
+        // What this node's flash holds already, or a nearer tier, gains nothing from a copy here.
+        let Some(took) = offer.remote_read.filter(|_| !has_nearer_copy) else { return false };
+        average_in(&mut state.remote_read, took);
+        let probe = state.probed_at.is_none_or(|at| now > at + PROBE_INTERVAL);
+        if reuse.sweeps_left < MIN_SWEEPS_LEFT || state.disk_is_short || !(probe || state.pays()) {
+            return false;
+        }
+        let Ok(permit) = self.writes.clone().try_acquire_owned() else { return false };
+        let Some(slot) = state.take_slot(self.capacity_slots) else { return false };
+        if probe {
+            state.probed_at = Some(now);
+        }
+        drop(state);
+        let (this, bytes) = (self.clone(), offer.to_copy());
+        self.host.spawn(async move {
+            this.write(content, slot, bytes, reuse.stay).await;
+            if probe {
+                this.get(content, Purpose::Loose, reuse.stay).await;
+            }
+            drop(permit);
+        });
+        true
     }
 }
 

@@ -7,11 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
-use saltpan_memory::{Claim, Key, Owner, Purpose, Referrals};
+use saltpan_memory::{Claim, Key, Owner, Purpose};
 use saltpan_proto::BLOCK_BYTES;
-use saltpan_runtime::{Handler, Host, Message};
+use saltpan_runtime::{Handler, Message};
 
+use super::memory;
 use super::messages::{Answer, Ask, Request};
 use crate::blocks::{Blocks, Lease, Wanted};
 use crate::shared_memory::{Arena, Shape};
@@ -20,14 +20,12 @@ pub(super) struct Lender {
     /// The network outlives the gateway, and should not keep its cache alive.
     blocks: Weak<Blocks>,
     arena: Arc<Arena>,
-    host: Host,
-    referrals: Mutex<Referrals>,
 }
 
 impl Lender {
-    pub fn new(host: Host, blocks: &Arc<Blocks>) -> io::Result<Self> {
+    pub fn new(blocks: &Arc<Blocks>) -> io::Result<Self> {
         let arena = blocks.arena(None)?;
-        Ok(Self { blocks: Arc::downgrade(blocks), arena, host, referrals: Mutex::default() })
+        Ok(Self { blocks: Arc::downgrade(blocks), arena })
     }
 
     async fn answer(&self, request: Message) -> Option<Message> {
@@ -37,17 +35,12 @@ impl Lender {
         let (held, body) = match ask {
             Ask::Spare => (false, None),
             Ask::Put { content, stay } => {
-                (self.put(&blocks, key(content), stay, &request.body).await.is_some(), None)
+                (self.put(&blocks, key(content), stay, &request.body).is_some(), None)
             }
             Ask::Get { content, stay } => {
                 let lease = blocks.find(key(content), Purpose::Guest(stay));
                 let body = lease.filter(Lease::is_shareable).map(Lease::into_bytes);
                 (body.is_some(), body)
-            }
-            Ask::Who { uid, content, lead, reader } => {
-                let key = Key { owner: Owner::User(uid), content, lead };
-                let source = self.referrals.lock().handle_reader(self.host.now(), key, reader);
-                return Some(Message::new(&source));
             }
             Ask::Relay { uid, content, lead } => {
                 let body =
@@ -55,19 +48,13 @@ impl Lender {
                 (body.is_some(), body)
             }
         };
-        let spare_blocks = blocks.policy(|cache, now| cache.spare_blocks(now));
-        Some(Message::with_body(&Answer { held, spare_blocks }, body.unwrap_or_default()))
+        let spare_bytes = blocks.policy(|cache, now| cache.spare_bytes(now));
+        Some(Message::with_body(&Answer { held, spare_bytes }, body.unwrap_or_default()))
     }
 
-    async fn put(
-        &self,
-        blocks: &Arc<Blocks>,
-        key: Key,
-        stay: Duration,
-        body: &Bytes,
-    ) -> Option<()> {
+    fn put(&self, blocks: &Arc<Blocks>, key: Key, stay: Duration, body: &Bytes) -> Option<()> {
         let len = body.len() as u64;
-        if len > BLOCK_BYTES || Shape::for_len(len) != Shape::Whole {
+        if !(1..=BLOCK_BYTES).contains(&len) {
             return None;
         }
         // Memory that is still free may be spoken for by a sweep that has only just begun.
@@ -75,17 +62,32 @@ impl Lender {
             return None;
         }
         let purpose = Purpose::Guest(stay);
-        let wanted =
-            Wanted { arena: &self.arena, key, len, shape: Shape::Whole, place: None, purpose };
-        blocks.reserve(&wanted, Claim::Spare)?.fill_with(body).await.ok()
+        let wanted = Wanted {
+            arena: &self.arena,
+            key,
+            len,
+            shape: Shape::for_copy(len),
+            place: None,
+            purpose,
+        };
+        // Another node may have sent the same block in its other form.
+        let copy = blocks.reserve(&wanted, Claim::Spare).filter(|copy| copy.bytes.end == len)?;
+        if let Some(mut filling) = copy.try_claim_fill() {
+            filling.frame().bytes_mut(0..len).copy_from_slice(body);
+            filling.finish();
+        }
+        Some(())
     }
 }
 
-/// A cached block's bytes, after any fetch of it that is under way.
+/// A copy of a cached block, after any fetch of it that is under way.
 async fn once_filled(blocks: &Arc<Blocks>, key: Key) -> Option<Bytes> {
-    let lease = blocks.find(key, Purpose::Loose)?;
-    drop(lease.claim_fill().await);
-    lease.is_shareable().then(|| lease.into_bytes())
+    let whole = blocks.find(key, Purpose::Loose);
+    if let Some(whole) = &whole {
+        drop(whole.claim_fill().await);
+    }
+    let compressed = blocks.find(memory::key(key.content), Purpose::Loose);
+    [compressed, whole].into_iter().flatten().find(Lease::is_shareable).map(Lease::into_bytes)
 }
 
 impl Handler for Lender {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use saltpan_proto::NodeId;
 use serde::{Deserialize, Serialize};
 
 /// The first variant is the format's version. A lender that cannot decode one answers nothing.
@@ -19,10 +18,7 @@ pub(super) enum Ask {
     Put { content: u128, stay: Duration },
     /// Send it back as the body, and hold on to it for `stay` more.
     Get { content: u128, stay: Duration },
-    /// `reader` is about to fetch this block of a user's. Answered by the node that it should ask
-    /// instead, if any.
-    Who { uid: u32, content: u128, lead: u32, reader: NodeId },
-    /// Send this block of a user's back as the body, once it is here.
+    /// Send this block of a user's back as the body, once it is here; compressed, if there is a copy.
     Relay { uid: u32, content: u128, lead: u32 },
 }
 
@@ -30,6 +26,6 @@ pub(super) enum Ask {
 pub(super) struct Answer {
     /// Whether the block is here.
     pub held: bool,
-    /// How many more would be kept.
-    pub spare_blocks: u64,
+    /// How much more would be kept.
+    pub spare_bytes: u64,
 }

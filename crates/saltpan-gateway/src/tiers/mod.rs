@@ -1,44 +1,62 @@
-//! The tiers between this node's memory and the durable copies.
+//! The tiers between this node's cache and the durable copies.
 //!
 //! A range that will be swept again and does not fit in memory gets disposable copies of its
-//! blocks: compressed in this node's memory, in the memory of idle peers, or failing both on local
-//! flash. Copies are named by content, and those that leave this process are checksummed by it. So
-//! one that is missing, damaged or on a dead peer costs a read from the next tier and nothing else.
+//! blocks, compressed as they arrived: in this node's memory, in the memory of idle peers, or failing
+//! both on local flash. Copies are named by content, and those that leave this process are checksummed
+//! by it. So one that is missing, damaged or on a dead peer costs a read from the next tier and nothing
+//! else.
 
-mod compressed;
-mod copy;
 mod flash;
 mod lender;
+mod memory;
 mod messages;
 mod peers;
 mod relay;
+mod tier;
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use saltpan_engine::{Engine, Plan, Transaction, Urgency};
-use saltpan_memory::{Key, Purpose};
+use saltpan_engine::{Encoded, Engine, Fetched, Plan, Transaction, Urgency};
+use saltpan_memory::{Claim, Key, Purpose};
 use saltpan_proto::{Error, Result};
-use saltpan_runtime::{Buffer, Disk, Host, Service};
+use saltpan_runtime::{Counter, Disk, Service};
 
-pub(crate) use self::compressed::{CompressedCopies, Compressor};
-use self::copy::Reuse;
 use self::flash::FlashCopies;
 use self::lender::Lender;
+use self::memory::MemoryCopies;
 use self::peers::PeerCopies;
+use self::tier::{Offer, Reuse, Tier, is_compact, open_copy};
 use crate::account::Figure;
 use crate::blocks::{Blocks, Lease};
 use crate::config::GatewayConfig;
-use crate::shared_memory::Shape;
 
 pub(crate) struct Tiers {
     engine: Engine,
-    host: Host,
     blocks: Arc<Blocks>,
-    pub compressed: Option<CompressedCopies>,
-    peers: Arc<PeerCopies>,
-    flash: Option<Arc<FlashCopies>>,
+    /// The nearest first.
+    tiers: Vec<Arc<dyn Tier>>,
+    /// The first of them, which also serves small reads and takes written blocks.
+    memory: Arc<MemoryCopies>,
+    compress: bool,
+    expanded_bytes: Counter,
+}
+
+/// Bytes that one of the tiers, or their holders, gave.
+pub(crate) struct Found {
+    pub encoded: Encoded,
+    /// Where from.
+    pub figure: Figure,
+    /// How long they took, if they came from other nodes' flash.
+    remote_read: Option<Duration>,
+}
+
+impl Found {
+    pub fn at_holders(Fetched { encoded, is_remote }: Fetched, took: Duration) -> Self {
+        let figure = if is_remote { Figure::PeerFlashHitBytes } else { Figure::LocalFlashHitBytes };
+        Self { encoded, figure, remote_read: is_remote.then_some(took) }
+    }
 }
 
 impl Tiers {
@@ -48,150 +66,118 @@ impl Tiers {
         blocks: &Arc<Blocks>,
         cache_disk: Arc<dyn Disk>,
         config: &GatewayConfig,
-    ) -> Self {
-        let host = engine.host().clone();
-        match Lender::new(host.clone(), blocks) {
-            Ok(lender) => engine.network().serve(Service::Cache, Arc::new(lender)),
-            Err(error) => tracing::warn!(%error, "cannot lend memory to peers"),
-        }
-        let flash = FlashCopies::open(host.clone(), cache_disk, config.flash_cache_bytes).await;
-        let flash = flash.unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot keep disposable copies on flash");
-            None
-        });
+    ) -> io::Result<Self> {
+        let host = engine.host();
+        engine.network().serve(Service::Cache, Arc::new(Lender::new(blocks)?));
+        let memory = Arc::new(MemoryCopies::new(blocks)?);
         let peers = Arc::new(PeerCopies::new(engine.clone(), config.memory_bytes));
-        let compressed = config.compress.then(|| CompressedCopies::new(blocks, host.metrics()));
-        let compressed = compressed.transpose().unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot keep compressed copies in memory");
-            None
-        });
-        Self { engine: engine.clone(), host, blocks: blocks.clone(), compressed, peers, flash }
+        let mut tiers: Vec<Arc<dyn Tier>> = vec![memory.clone(), peers];
+        match FlashCopies::open(host.clone(), cache_disk, config).await {
+            Ok(flash) => tiers.extend(flash.map(|flash| flash as Arc<dyn Tier>)),
+            Err(error) => tracing::warn!(%error, "cannot keep disposable copies on flash"),
+        }
+        let expanded_bytes = host.metrics().counter("cache_expanded_bytes");
+        let (engine, blocks, compress) = (engine.clone(), blocks.clone(), config.compress);
+        Ok(Self { engine, blocks, tiers, memory, compress, expanded_bytes })
     }
 
-    /// Fills a reserved block, unless somebody else does. Returns the tier that was read, if any.
-    pub async fn fill(
-        &self,
-        txn: &Transaction,
-        plan: &Plan,
-        lease: &Lease,
-        urgency: Urgency,
-        purpose: Purpose,
-    ) -> Result<Option<Figure>> {
-        let Some(mut filling) = txn.wait_for(plan, lease.claim_fill()).await else {
-            return Ok(None);
-        };
-        let frame = filling.frame();
-        let tier = match frame.shape() {
-            Shape::Whole => {
-                let out = frame.bytes_mut(lease.bytes.clone());
-                self.read_block(txn, plan, out, urgency, (lease.key, purpose)).await?
-            }
-            Shape::Sparse => {
-                let mut buffer = Buffer::new(plan.len() as usize);
-                let tier = self.read(txn, plan, &mut buffer, urgency).await?;
-                frame.write(lease.bytes.start, &buffer).map_err(memory_failure)?;
-                tier
-            }
-        };
-        filling.finish();
-        Ok(Some(tier))
-    }
-
-    /// Reads from the nearest tier that has the bytes, and says which that was.
+    /// A plan's bytes from the nearest tier that has them, or else from their holders. They are
+    /// `cached_as` some key if other nodes can get them from here afterwards.
     pub async fn read(
         &self,
-        txn: &Transaction,
-        plan: &Plan,
-        out: &mut [u8],
-        urgency: Urgency,
-    ) -> Result<Figure> {
-        match self.read_copy(plan, out, Duration::ZERO).await {
-            Some(tier) => Ok(tier),
-            None => read_holders(txn, plan, out, urgency).await,
+        (txn, plan): (&Transaction, &Plan),
+        (purpose, urgency): (Purpose, Urgency),
+        cached_as: Option<Key>,
+    ) -> Result<Found> {
+        let stay = self.reuse(purpose).map_or(Duration::ZERO, |reuse| reuse.stay);
+        let content = plan.key();
+        for tier in &self.tiers {
+            let copy = tier.get(content, purpose, stay).await;
+            if let Some(encoded) = copy.and_then(|copy| self.open(copy, plan)) {
+                return Ok(Found { encoded, figure: tier.figure(), remote_read: None });
+            }
         }
-    }
-
-    /// Likewise for a whole block that goes into the cache, where other readers may find it.
-    async fn read_block(
-        &self,
-        txn: &Transaction,
-        plan: &Plan,
-        out: &mut [u8],
-        urgency: Urgency,
-        (key, purpose): (Key, Purpose),
-    ) -> Result<Figure> {
-        if self.read_compressed(plan, purpose, out).is_some() {
-            return Ok(Figure::MemoryHitBytes);
-        }
-        let reuse = self.reuse(purpose);
-        let stay = reuse.map_or(Duration::ZERO, |reuse| reuse.stay);
-        if let Some(tier) = self.read_copy(plan, out, stay).await {
-            return Ok(tier);
-        }
-        let started = self.host.now();
-        if let Some(bytes) = relay::fetch(&self.engine, key, plan).await {
-            out.copy_from_slice(&bytes);
-            return Ok(Figure::PeerMemoryHitBytes);
-        }
-        let tier = read_holders(txn, plan, out, urgency).await?;
-        if let (Figure::PeerFlashHitBytes, Some(flash), Some(_)) = (tier, &self.flash, reuse) {
-            flash.note_remote_read(self.host.now().saturating_sub(started));
-        }
-        Ok(tier)
-    }
-
-    /// Reads a compressed copy, if there is one, and gives it.
-    pub fn read_compressed(&self, plan: &Plan, purpose: Purpose, out: &mut [u8]) -> Option<Lease> {
-        self.compressed.as_ref()?.read(plan.key(), purpose, out)
-    }
-
-    /// Reads a disposable copy, if there is one, and renews its stay.
-    async fn read_copy(&self, plan: &Plan, out: &mut [u8], stay: Duration) -> Option<Figure> {
-        let (tier, bytes) = match self.peers.get(plan.key(), stay).await {
-            Some(bytes) => (Figure::PeerMemoryHitBytes, bytes),
-            None => (Figure::FlashCacheHitBytes, self.flash.as_ref()?.get(plan.key(), stay).await?),
+        let started = self.engine.host().now();
+        let fetched = match cached_as.and_then(|key| Some((key, relay::name(key)?))) {
+            None => txn.fetch(plan, urgency).await,
+            Some((key, name)) => match txn.fetch_shared(plan, urgency, name).await {
+                Ok(fetched) => fetched,
+                Err(source) => match relay::fetch(&self.engine, source, key, plan.len()).await {
+                    Some(encoded) => {
+                        let figure = Figure::PeerMemoryHitBytes;
+                        return Ok(Found { encoded, figure, remote_read: None });
+                    }
+                    None => txn.fetch(plan, urgency).await,
+                },
+            },
         };
-        out.copy_from_slice(&bytes);
-        Some(tier)
+        Ok(Found::at_holders(fetched?, self.engine.host().now().saturating_sub(started)))
     }
 
-    /// Starts a copy of a block in a nearer tier than its holders' flash, if that will pay.
+    /// Offers the tiers a copy of a cached block, if it will be wanted again and cannot stay. It has
+    /// just been `found`, or else was there already, and would have to be compressed.
     pub async fn keep_nearer(
         &self,
-        lease: &Lease,
-        plan: &Plan,
-        (txn, compressor): (&Transaction, &Compressor),
+        block: &Lease,
         purpose: Purpose,
+        found: Option<Found>,
+        compress: &(dyn Fn(&[u8]) -> Option<Encoded> + Sync),
     ) {
-        let Some(reuse) = self.reuse(purpose) else { return };
-        let content = lease.key.content;
-        if !self.is_crowded() || !lease.is_shareable() || content != plan.key() {
-            return;
+        let Some(reuse) = self.reuse(purpose).filter(|_| self.is_crowded()) else { return };
+        let remote_read = found.as_ref().and_then(|found| found.remote_read);
+        let arrived =
+            found.map(|found| found.encoded).filter(|frames| self.compress && is_compact(frames));
+        if arrived.is_some() || !self.compress {
+            block.shrinks.get_or_init(|| arrived.is_some());
         }
-        let compressed = match &self.compressed {
-            Some(copies) if copies.find(content, purpose).is_some() => true,
-            Some(copies) if copies.has_room() || compressor.shrinks().is_none() => {
-                match compressor.compress(txn, lease.as_ref()) {
-                    Some(block) => copies.keep(content, &block, purpose).await.is_some(),
-                    None => false,
-                }
-            }
-            _ => false,
-        };
-        // Peers get a copy in any case, since the compressed one may have to make way.
-        let mut copied = self.peers.offer(lease, reuse.stay).await || compressed;
-        if !copied && let Some(flash) = &self.flash {
-            copied = !plan.is_local() && flash.offer(lease, reuse);
+        let frames = arrived.map_or_else(OnceLock::new, |frames| Some(frames).into());
+        let offer = Offer { block, purpose, reuse, remote_read, frames, compress };
+        let mut copied = false;
+        for tier in &self.tiers {
+            copied |= tier.clone().offer(&offer, copied).await;
         }
         // Kept uncompressed, a block that shrinks would in time push out several compressed copies.
-        let wasteful = compressor.shrinks() == Some(true);
-        if copied || wasteful {
-            self.blocks.policy(|cache, _| cache.mark_copied(lease.id));
+        if copied || block.shrinks.get() == Some(&true) {
+            self.blocks.policy(|cache, _| cache.mark_copied(block.id));
         }
+    }
+
+    /// Offers this node's memory the frames of a block that was just written. Returns false if the
+    /// block is better cached as it is: there is room for it, or it hardly shrinks.
+    pub fn keep_written(&self, content: u128, frames: &Encoded, purpose: Purpose) -> bool {
+        let is_better_compressed = self.compress && is_compact(frames) && self.is_crowded();
+        if is_better_compressed {
+            self.memory.keep_block(content, frames, purpose);
+        }
+        is_better_compressed
+    }
+
+    /// A plan's bytes, if there is a copy of just those in this node's memory.
+    pub fn find_in_memory(&self, plan: &Plan) -> Option<Encoded> {
+        open_copy(self.memory.find(plan.key(), Purpose::Loose)?.into_bytes(), plan.len())
+    }
+
+    /// Keeps what a small read has fetched, among the least recently used.
+    pub fn keep_small(&self, plan: &Plan, bytes: &Encoded) {
+        self.memory.keep(plan.key(), bytes, (Purpose::Loose, Claim::Demand));
+    }
+
+    /// These bytes are about to be overwritten, so their copy in memory goes first.
+    pub fn supersede(&self, plan: &Plan, purpose: Purpose) {
+        if let Some(copy) = self.memory.find(plan.key(), purpose) {
+            self.blocks.policy(|cache, _| cache.mark_dead(copy.id));
+        }
+    }
+
+    fn open(&self, copy: bytes::Bytes, plan: &Plan) -> Option<Encoded> {
+        if (copy.len() as u64) < plan.len() {
+            self.expanded_bytes.add(plan.len());
+        }
+        open_copy(copy, plan.len())
     }
 
     /// Whether what will be used again does not fit in memory as it is.
-    pub fn is_crowded(&self) -> bool {
+    fn is_crowded(&self) -> bool {
         self.blocks.policy(|cache, now| cache.is_oversubscribed(now))
     }
 
@@ -199,16 +185,6 @@ impl Tiers {
         let Purpose::Pass { track, .. } = purpose else { return None };
         self.blocks.policy(|cache, _| cache.course(track).and_then(Reuse::of))
     }
-}
-
-async fn read_holders(
-    txn: &Transaction,
-    plan: &Plan,
-    out: &mut [u8],
-    urgency: Urgency,
-) -> Result<Figure> {
-    txn.read(plan, out, urgency).await?;
-    Ok(if plan.is_local() { Figure::LocalFlashHitBytes } else { Figure::PeerFlashHitBytes })
 }
 
 pub(crate) fn memory_failure(error: io::Error) -> Error {

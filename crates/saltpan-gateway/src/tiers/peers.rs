@@ -7,22 +7,22 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use saltpan_engine::Engine;
+use saltpan_memory::Purpose;
 use saltpan_proto::BLOCK_BYTES;
 use saltpan_runtime::{Lane, Message, Service};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::copy::Fingerprint;
 use super::messages::{Answer, Ask, Request};
-use crate::blocks::Lease;
+use super::tier::{Fingerprint, Offer, Tier, copies_in_flight};
+use crate::account::Figure;
 
-/// Each holds a slot of the cache until the peer has the block.
-const MAX_PUTS_IN_FLIGHT: usize = 8;
 /// How long a sweep waits for its copies to keep up, before it leaves a block out.
 const PUT_PATIENCE: Duration = Duration::from_millis(250);
 /// With no room known, this many peers are asked, at most once in this interval.
@@ -43,8 +43,8 @@ pub(super) struct PeerCopies {
 #[derive(Default)]
 struct State {
     copies: HashMap<u128, PeerCopy>,
-    /// By address: how many more blocks each peer said it would take, less those on their way.
-    spare_blocks: HashMap<Arc<str>, u64>,
+    /// By address: how much more each peer said it would take, less what is on its way.
+    spare_bytes: HashMap<Arc<str>, u64>,
 }
 
 #[derive(Clone)]
@@ -60,56 +60,9 @@ impl PeerCopies {
             engine,
             max_copies: (memory_bytes / BLOCK_BYTES * MAX_BORROWED_MEMORIES) as usize,
             state: Mutex::default(),
-            puts: Arc::new(Semaphore::new(MAX_PUTS_IN_FLIGHT)),
+            puts: Arc::new(Semaphore::new(copies_in_flight(memory_bytes))),
             surveyed_at: tokio::sync::Mutex::default(),
         }
-    }
-
-    /// The bytes, if a peer still has them right. It is asked to keep them for `stay` more.
-    pub async fn get(&self, content: u128, stay: Duration) -> Option<Bytes> {
-        let copy = {
-            let mut state = self.state.lock();
-            let copy = state.copies.get_mut(&content)?;
-            copy.wanted_until = self.engine.host().now() + stay;
-            copy.clone()
-        };
-        let answer = self.ask(&copy.peer, Lane::Read, Ask::Get { content, stay }, Bytes::new());
-        let body = answer.await.map(|(_, body)| body);
-        let body = body.filter(|body| Fingerprint::of(body) == copy.fingerprint);
-        if body.is_none() {
-            self.state.lock().copies.remove(&content);
-        }
-        body
-    }
-
-    /// Sends a block to a peer with room. Returns whether one has it, or is about to.
-    pub async fn offer(self: &Arc<Self>, lease: &Lease, stay: Duration) -> bool {
-        let content = lease.key.content;
-        if self.state.lock().copies.contains_key(&content) {
-            return true;
-        }
-        let Some(peer) = self.find_room().await else { return false };
-        let Ok(Ok(permit)) = timeout(PUT_PATIENCE, self.puts.clone().acquire_owned()).await else {
-            // Peers are slow to take blocks: leave them be until the next survey.
-            self.state.lock().spare_blocks.clear();
-            return false;
-        };
-        let (this, body) = (self.clone(), lease.clone().into_bytes());
-        self.engine.host().spawn(async move {
-            let fingerprint = Fingerprint::of(&body);
-            let answer = this.ask(&peer, Lane::Write, Ask::Put { content, stay }, body).await;
-            if answer.is_some_and(|(answer, _)| answer.held) {
-                let wanted_until = this.engine.host().now() + stay;
-                this.state
-                    .lock()
-                    .copies
-                    .insert(content, PeerCopy { peer, fingerprint, wanted_until });
-            } else {
-                this.state.lock().spare_blocks.remove(&peer);
-            }
-            drop(permit);
-        });
-        true
     }
 
     async fn find_room(&self) -> Option<Arc<str>> {
@@ -129,8 +82,8 @@ impl PeerCopies {
     fn take_room(&self) -> Option<Arc<str>> {
         let mut state = self.state.lock();
         let indexable = state.copies.len() < self.max_copies;
-        let (peer, spare) = state.spare_blocks.iter_mut().max_by_key(|(_, spare)| **spare)?;
-        *spare = spare.checked_sub(1).filter(|_| indexable)?;
+        let (peer, spare) = state.spare_bytes.iter_mut().max_by_key(|(_, spare)| **spare)?;
+        *spare = spare.checked_sub(BLOCK_BYTES).filter(|_| indexable)?;
         Some(peer.clone())
     }
 
@@ -140,7 +93,7 @@ impl PeerCopies {
         peers.rotate_left(first);
         {
             let mut state = self.state.lock();
-            state.spare_blocks.clear();
+            state.spare_bytes.clear();
             if state.copies.len() > self.max_copies / 2 {
                 state.copies.retain(|_, copy| copy.wanted_until > now);
             }
@@ -149,7 +102,7 @@ impl PeerCopies {
             let peer: Arc<str> = address.into();
             if let Some((answer, _)) = self.ask(&peer, Lane::Urgent, Ask::Spare, Bytes::new()).await
             {
-                self.state.lock().spare_blocks.insert(peer, answer.spare_blocks);
+                self.state.lock().spare_bytes.insert(peer, answer.spare_bytes);
             }
         };
         let asked: FuturesUnordered<_> = peers.into_iter().take(SURVEY_PEERS).map(ask).collect();
@@ -164,9 +117,65 @@ impl PeerCopies {
         let answer = reply.ok().and_then(|reply| Some((reply.decode().ok()?, reply.body)));
         if answer.is_none() {
             let mut state = self.state.lock();
-            state.spare_blocks.remove(peer);
+            state.spare_bytes.remove(peer);
             state.copies.retain(|_, copy| *copy.peer != *peer);
         }
         answer
+    }
+}
+
+#[async_trait]
+impl Tier for PeerCopies {
+    fn figure(&self) -> Figure {
+        Figure::PeerMemoryHitBytes
+    }
+
+    async fn get(&self, content: u128, _: Purpose, stay: Duration) -> Option<Bytes> {
+        let copy = {
+            let mut state = self.state.lock();
+            let copy = state.copies.get_mut(&content)?;
+            copy.wanted_until = self.engine.host().now() + stay;
+            copy.clone()
+        };
+        let answer = self.ask(&copy.peer, Lane::Read, Ask::Get { content, stay }, Bytes::new());
+        let body = answer.await.map(|(_, body)| body);
+        let body = body.filter(|body| Fingerprint::of(body) == copy.fingerprint);
+        if body.is_none() {
+            self.state.lock().copies.remove(&content);
+        }
+        body
+    }
+
+    /// Peers get a copy even if this node's memory has one, since that may have to make way.
+    async fn offer(self: Arc<Self>, offer: &Offer<'_>, _: bool) -> bool {
+        let (content, stay) = (offer.content(), offer.reuse.stay);
+        if self.state.lock().copies.contains_key(&content) {
+            return true;
+        }
+        let Some(peer) = self.find_room().await else { return false };
+        let Ok(Ok(permit)) = timeout(PUT_PATIENCE, self.puts.clone().acquire_owned()).await else {
+            // Peers are slow to take blocks: leave them be until the next survey.
+            self.state.lock().spare_bytes.clear();
+            return false;
+        };
+        let (this, body) = (self.clone(), offer.to_copy());
+        if let Some(spare) = self.state.lock().spare_bytes.get_mut(&peer) {
+            *spare += BLOCK_BYTES - body.len() as u64;
+        }
+        self.engine.host().spawn(async move {
+            let fingerprint = Fingerprint::of(&body);
+            let answer = this.ask(&peer, Lane::Write, Ask::Put { content, stay }, body).await;
+            if answer.is_some_and(|(answer, _)| answer.held) {
+                let wanted_until = this.engine.host().now() + stay;
+                this.state
+                    .lock()
+                    .copies
+                    .insert(content, PeerCopy { peer, fingerprint, wanted_until });
+            } else {
+                this.state.lock().spare_bytes.remove(&peer);
+            }
+            drop(permit);
+        });
+        true
     }
 }

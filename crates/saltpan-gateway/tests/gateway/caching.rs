@@ -5,8 +5,8 @@ use std::os::unix::fs::MetadataExt;
 use saltpan_proto::local::{Call, Reply, ToNode};
 use saltpan_proto::{Index, Intent};
 
-use crate::pool::{CACHE_BLOCKS, MIB, Pool};
-use crate::program::{WINDOW, bytes, pattern};
+use crate::pool::{CACHE_BLOCKS, MIB, Pool, wait_until};
+use crate::program::{SMOOTH, WINDOW, bytes, pattern};
 
 #[test]
 fn sweeps_keep_a_fixed_part_and_waste_no_prefetch() {
@@ -91,7 +91,9 @@ fn a_small_read_fetches_only_its_bytes_takes_only_its_pages_and_is_cached() {
     }
     assert_eq!(program.figure("hit_local_flash_bytes"), 200);
     assert_eq!(program.figure("hit_memory_bytes"), 200);
-    assert_eq!(program.cache.metadata().unwrap().blocks() * 512, 8192);
+    // The bytes are in the node's own memory, which no program can map.
+    assert_eq!(program.cache.metadata().unwrap().blocks(), 0);
+    wait_until("the cache to be measured", || pool.counter(0, "cache_bytes") == 4096);
 }
 
 #[test]
@@ -112,4 +114,23 @@ fn a_small_read_uses_a_cached_whole_block_only_while_its_own_bytes_are_unchanged
     let straddling = program.load(range, 0, 199..300).unwrap();
     assert_eq!(straddling, [&[0], &pattern(1, 0)[200..300]].concat());
     assert_eq!(program.figure("hit_memory_bytes"), 100);
+}
+
+#[test]
+fn a_small_read_of_compressed_bytes_fetches_one_frame_and_its_neighbours_then_hit() {
+    let pool = Pool::start(2);
+    let mut writer = pool.connect(1);
+    let array = writer.create("a", 2, 0o644);
+    writer.write(array, 2, SMOOTH);
+    let mut program = pool.connect(0);
+    let range = program.read(array, 1);
+    let mut load = |at: u64| {
+        let before = pool.counter(0, "flash_read_bytes");
+        let loaded = program.load(range, 0, MIB + at..MIB + at + 4096).unwrap();
+        assert!(loaded == pattern(SMOOTH, 1)[at as usize..][..4096]);
+        pool.counter(0, "flash_read_bytes") - before
+    };
+    load(0); // This also fetches the extent's index.
+    assert!((1..=64 << 10).contains(&load(5 << 16)));
+    assert_eq!([load((5 << 16) + 4096), load((6 << 16) - 4096)], [0, 0]);
 }

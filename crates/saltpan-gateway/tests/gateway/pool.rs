@@ -4,6 +4,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use saltpan_consensus::Control;
@@ -90,6 +91,11 @@ impl Pool {
         usage
             .and_then(|file| file.write_all_at(format!("{bytes:12}").as_bytes(), 0))
             .expect("ours");
+    }
+
+    /// How often any node's cache has called another's.
+    pub fn cache_calls(&self) -> u64 {
+        self.wires.cache_calls.load(Ordering::Relaxed)
     }
 
     pub fn meddle(&self, meddling: Meddling) {

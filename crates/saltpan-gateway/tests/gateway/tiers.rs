@@ -155,3 +155,43 @@ fn copies_on_flash_need_several_more_sweeps_and_keep_to_their_bound() {
     wait_until("copies", || remote_blocks(&mut program, range) > 0 && copies_bytes() >= 4 * MIB);
     assert_eq!(copies_bytes(), 4 * MIB);
 }
+
+#[test]
+fn a_cold_block_takes_one_request_and_only_a_crowd_is_referred_to_earlier_readers() {
+    const NODES: usize = 8;
+    const BLOCKS: u64 = 12;
+    let pool = Pool::start(NODES as u32);
+    let array = pool.connect(0).filled("a", BLOCKS);
+    let total = |name| (0..NODES).map(|node| pool.counter(node, name)).sum::<u64>();
+    let mut programs: Vec<_> = (1..NODES).map(|node| pool.connect(node)).collect();
+    for (nth, program) in programs.iter_mut().enumerate() {
+        let range = program.read(array, 1);
+        program.sweep(range, BLOCKS, 1);
+        if nth == 0 {
+            assert!((1..=BLOCKS).contains(&total("read_requests_sent")));
+            assert_eq!(pool.cache_calls(), 0);
+        }
+    }
+    assert!(total("hit_peer_memory_bytes") >= BLOCKS * MIB);
+    assert!(total("shards_served_bytes") <= 4 * BLOCKS * MIB);
+}
+
+#[test]
+fn peers_are_lent_blocks_as_they_are_stored() {
+    let pool = Pool::start(2);
+    let mut writer = pool.connect(1);
+    let array = writer.create("a", BLOCKS, 0o644);
+    writer.write(array, BLOCKS, SMOOTH);
+    drop(writer);
+    let mut program = pool.connect(0);
+    // Its own cache has no room even for compressed blocks.
+    pool.set_used_bytes(0, MEMORY_BYTES);
+    let range = program.read(array, 30);
+    wait_until("no reads from flash", || {
+        let before = program.flash_blocks();
+        program.sweep(range, BLOCKS, SMOOTH);
+        program.flash_blocks() == before
+    });
+    // Uncompressed, the peer could not hold them all.
+    assert!(program.figure("hit_peer_memory_bytes") > CACHE_BLOCKS * MIB);
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -22,6 +23,7 @@ pub struct Meddling {
 pub struct Wires {
     handlers: Mutex<BTreeMap<(String, Service), Arc<dyn Handler>>>,
     pub meddling: Mutex<Meddling>,
+    pub cache_calls: AtomicU64,
 }
 
 /// One node's end.
@@ -50,6 +52,7 @@ impl Network for Plug {
         request: Message,
     ) -> Result<Message, Unreachable> {
         let meddling = *self.wires.meddling.lock();
+        self.wires.cache_calls.fetch_add((service == Service::Cache).into(), Ordering::Relaxed);
         if service == Service::Cache && meddling.lenders_are_unreachable {
             return Err(Unreachable::Lost);
         }

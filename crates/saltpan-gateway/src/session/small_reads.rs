@@ -1,0 +1,156 @@
+//! Reads of less than a block: a strip of each row, scattered points, or one small copy.
+//!
+//! Each is served from its block if that is cached, whole or compressed. The rest are fetched
+//! together, and no block is fetched for them. Compressed bytes come as whole frames in any case, so
+//! those frames are cached for the neighbouring reads.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use saltpan_engine::{Encoded, Plan};
+use saltpan_memory::{Key, Owner, Purpose};
+use saltpan_proto::{Error, Result};
+
+use super::state::Session;
+use super::transaction::OpenTxn;
+use crate::account::Figure;
+use crate::blocks::Lease;
+use crate::tiers::{Found, memory_failure};
+
+/// The bytes that are fetched and cached as one: a frame, or else exactly a run.
+struct Unit<'a> {
+    plan: Plan,
+    /// Where each wanted run starts in the unit, and where it goes.
+    runs: Vec<(usize, &'a mut [u8])>,
+}
+
+/// A cached block.
+enum Cached {
+    Whole(Lease),
+    Compressed(Encoded),
+}
+
+/// Fills `out` with these runs of a range, end to end. Each lies in one block. The caller has waited
+/// for the stores that they must see.
+pub(super) async fn read(
+    session: &Session,
+    (txn, range): (&OpenTxn, usize),
+    runs: &[Range<u64>],
+    mut out: &mut [u8],
+) -> Result<()> {
+    let open = &txn.ranges[range];
+    let (mut units, mut last_block) = (BTreeMap::new(), None);
+    for run in runs {
+        let (block, in_slot) = open.locate(run)?;
+        let out = out.split_off_mut(..(run.end - run.start) as usize);
+        let out = out.ok_or_else(|| Error::BadValue("the runs do not fit their buffer".into()))?;
+        if last_block.as_ref().is_none_or(|&(last, _)| last != block) {
+            last_block = Some((block, find_block(session, (txn, range), block).await?));
+        }
+        let len = out.len() as u64;
+        match last_block.as_ref().and_then(|(_, cached)| cached.as_ref()) {
+            Some(Cached::Whole(lease)) => copy_from(lease, in_slot.start, out)?,
+            Some(Cached::Compressed(frames)) => {
+                frames.decode_part((run.start - open.grid.packed(block).start) as usize, out)?;
+            }
+            None => {
+                plan_run(session, (txn, range), run.clone(), out, &mut units).await?;
+                continue;
+            }
+        }
+        session.account.add(Figure::MemoryHitBytes, len);
+    }
+    drop(last_block);
+
+    let (tiers, mut missing) = (&session.gateway.tiers, Vec::new());
+    for mut unit in units.into_values() {
+        match tiers.find_in_memory(&unit.plan) {
+            Some(bytes) => session.account.add(Figure::MemoryHitBytes, unit.fill_from(&bytes)?),
+            None => missing.push(unit),
+        }
+    }
+    let plans: Vec<_> = missing.iter().map(|unit| unit.plan.clone()).collect();
+    let take = |at: usize, fetched| {
+        let Found { encoded, figure, .. } = Found::at_holders(fetched, Default::default());
+        session.account.add(figure, missing[at].fill_from(&encoded)?);
+        // In a writable range, a run that is fetched is about to change. Its neighbours may not be.
+        let is_wider = missing[at].runs.iter().all(|(_, out)| out.len() < encoded.len());
+        if !open.writable || is_wider {
+            tiers.keep_small(&plans[at], &encoded);
+        }
+        Ok(())
+    };
+    txn.engine.fetch_many(&plans, take).await
+}
+
+async fn find_block(
+    session: &Session,
+    (txn, range): (&OpenTxn, usize),
+    block: u64,
+) -> Result<Option<Cached>> {
+    let packed = txn.ranges[range].grid.packed(block);
+    let lead = txn.ranges[range].grid.locate(packed.start).1 as u32;
+    let plan = txn.engine.plan(range, packed).await?;
+    let key = Key { owner: Owner::User(session.user.uid), content: plan.key(), lead };
+    let whole =
+        session.gateway.blocks.find(key, Purpose::Loose).filter(|lease| lease.frame().is_some());
+    let compressed = || session.gateway.tiers.find_in_memory(&plan).map(Cached::Compressed);
+    Ok(whole.map(Cached::Whole).or_else(compressed))
+}
+
+/// Adds a run to the units that hold it, unless it can be filled at once.
+async fn plan_run<'a>(
+    session: &Session,
+    (txn, range): (&OpenTxn, usize),
+    mut run: Range<u64>,
+    mut out: &'a mut [u8],
+    units: &mut BTreeMap<(u64, u64), Unit<'a>>,
+) -> Result<()> {
+    let open = &txn.ranges[range];
+    while !run.is_empty() {
+        let mut plan = txn.engine.plan(range, run.clone()).await?;
+        if plan.is_zeros() {
+            out.fill(0);
+            session.account.add(Figure::ZeroBytes, plan.len());
+            break;
+        }
+        // The range may be only part of a block that another transaction has cached.
+        let (block, lead) = open.grid.locate(run.start);
+        let within =
+            |place| session.gateway.blocks.find_within(&place, (lead, &plan), Purpose::Loose);
+        if let Some(lease) = open.place(block).and_then(within) {
+            session.account.add(Figure::MemoryHitBytes, plan.len());
+            return copy_from(&lease, lead, out);
+        }
+        let mut unit = run.clone();
+        if let Some(frame) = plan.first_frame() {
+            let whole = txn.engine.plan(range, frame.clone()).await?;
+            // If some of the frame has been overwritten, its other bytes would take more reads.
+            if whole.is_one_run() {
+                (plan, unit) = (whole, frame);
+            }
+        }
+        let len = run.end.min(unit.end) - run.start;
+        let out = out.split_off_mut(..len as usize).expect("it is as long as the run");
+        let entry = units.entry((unit.start, unit.end)).or_insert(Unit { plan, runs: Vec::new() });
+        entry.runs.push(((run.start - unit.start) as usize, out));
+        run.start += len;
+    }
+    Ok(())
+}
+
+fn copy_from(block: &Lease, offset: u64, out: &mut [u8]) -> Result<()> {
+    block.frame().expect("only filled blocks are found").read(offset, out).map_err(memory_failure)
+}
+
+impl Unit<'_> {
+    /// Decodes it once, and says how many bytes were wanted.
+    fn fill_from(&mut self, bytes: &Encoded) -> Result<u64> {
+        let decoded = (self.runs.len() > 1).then(|| bytes.clone().into_bytes()).flatten();
+        let decoded = decoded.map(Encoded::verbatim);
+        for (start, out) in &mut self.runs {
+            decoded.as_ref().unwrap_or(bytes).decode_part(*start, out)?;
+        }
+        Ok(self.runs.iter().map(|(_, out)| out.len() as u64).sum())
+    }
+}
