@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use saltpan_codec::{Decoder, Encoder, FRAME_BYTES, Grain, Learnt};
 
-const MAX_BYTES: usize = 6 << 20;
-const ROUNDS: usize = 20;
+const MAX_BYTES: usize = 256 << 20;
+const ROUNDS: usize = 8;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let [_, file, row_bytes] = &std::env::args().collect::<Vec<_>>()[..] else {

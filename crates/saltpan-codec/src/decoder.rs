@@ -19,6 +19,10 @@ impl Decoder {
     /// `None` if that is not what an [`Encoder`](crate::Encoder) makes.
     pub fn decode(&mut self, encoded: &mut &[u8], frame: &mut [u8]) -> Option<()> {
         let recipe = Recipe::from_bytes(encoded.split_off(..RECIPE_BYTES)?.try_into().ok()?)?;
+        #[cfg(target_arch = "x86_64")]
+        if let Some(avx2) = crate::avx2::Avx2::new(recipe, frame.len()) {
+            return avx2.decode(encoded, frame);
+        }
         with_word!(recipe.word_bytes, decode(self, recipe, encoded, frame))
     }
 }

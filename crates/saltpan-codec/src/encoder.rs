@@ -132,6 +132,12 @@ impl Work {
 
     /// Fills `encoded`, and says how far. That is `usize::MAX` if it does not fit.
     fn encode(&mut self, recipe: Recipe, frame: &[u8]) -> usize {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(avx2) = crate::avx2::Avx2::new(recipe, frame.len()) {
+            let (header, body) = self.encoded.split_at_mut(RECIPE_BYTES);
+            header.copy_from_slice(&recipe.to_bytes());
+            return avx2.encode(frame, body).map_or(usize::MAX, |len| RECIPE_BYTES + len);
+        }
         with_word!(recipe.word_bytes, encode(self, recipe, frame)).unwrap_or(usize::MAX)
     }
 }

@@ -5,6 +5,8 @@
 //! and are stored in one of two ways: *packed* into as few bits as each group needs, which is the
 //! faster, or as byte *planes* under LZ4, which copes with coastlines and fill values.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 mod decoder;
 mod encoder;
 mod packed;

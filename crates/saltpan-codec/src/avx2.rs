@@ -1,0 +1,291 @@
+//! Packed frames of 32-bit words in one pass, with AVX2. The bytes are exactly those that `predict`
+//! and `packed` give in several passes, on any processor.
+
+use std::arch::x86_64::*;
+
+use bitpacking::{BitPacker, BitPacker1x};
+use bytemuck::{bytes_of, cast, pod_read_unaligned};
+
+use crate::recipe::Recipe;
+
+/// Eight words.
+const VECTOR_BYTES: usize = 32;
+/// Four vectors share a width. Each packs into as many bytes as that width has bits.
+const GROUP_BYTES: usize = 4 * VECTOR_BYTES;
+/// A wider word can touch five bytes, which is too many for one shuffle.
+const MAX_SHUFFLED_WIDTH: usize = 25;
+/// The processor's own prefetching stops at each page.
+const PREFETCH_BYTES: usize = 2048;
+
+/// Proof that the processor has AVX2, and that a frame suits the code here.
+pub(crate) struct Avx2 {
+    recipe: Recipe,
+    row_bytes: usize,
+}
+
+/// Calls a function with the recipe's orders as constants.
+macro_rules! with_orders {
+    ($recipe:expr, $function:ident $arguments:tt) => {
+        match ($recipe.along, $recipe.across) {
+            (0, 0) => $function::<0, 0> $arguments,
+            (0, 1) => $function::<0, 1> $arguments,
+            (0, _) => $function::<0, 2> $arguments,
+            (1, 0) => $function::<1, 0> $arguments,
+            (1, 1) => $function::<1, 1> $arguments,
+            (1, _) => $function::<1, 2> $arguments,
+            (_, 0) => $function::<2, 0> $arguments,
+            (_, 1) => $function::<2, 1> $arguments,
+            (_, _) => $function::<2, 2> $arguments,
+        }
+    };
+}
+
+impl Avx2 {
+    pub fn new(recipe: Recipe, frame_len: usize) -> Option<Self> {
+        let row_bytes = 4 * usize::from(recipe.row_words);
+        let suits = recipe.packed
+            && recipe.word_bytes == 4
+            && frame_len.is_multiple_of(GROUP_BYTES)
+            && (recipe.across == 0 || row_bytes >= VECTOR_BYTES);
+        (suits && is_x86_feature_detected!("avx2")).then_some(Self { recipe, row_bytes })
+    }
+
+    /// Says how much of `out` that took.
+    pub fn encode(&self, frame: &[u8], out: &mut [u8]) -> Option<usize> {
+        // SAFETY: `new` found that the processor has AVX2.
+        unsafe { with_orders!(self.recipe, encode(self.row_bytes, frame, out)) }
+    }
+
+    pub fn decode(&self, encoded: &mut &[u8], frame: &mut [u8]) -> Option<()> {
+        // SAFETY: `new` found that the processor has AVX2.
+        unsafe { with_orders!(self.recipe, decode(self.row_bytes, encoded, frame)) }
+    }
+}
+
+#[target_feature(enable = "avx2")]
+fn encode<const ALONG: usize, const ACROSS: usize>(
+    row_bytes: usize,
+    frame: &[u8],
+    out: &mut [u8],
+) -> Option<usize> {
+    let (mut last, mut end) = ([_mm256_setzero_si256(); ALONG], 0);
+    for (number, group) in frame.as_chunks::<GROUP_BYTES>().0.iter().enumerate() {
+        prefetch(group);
+        let predicted = from_rows::<ACROSS>(frame, number * GROUP_BYTES, row_bytes);
+        let mut residues: [__m256i; 4] = pod_read_unaligned(group);
+        let mut any = _mm256_setzero_si256();
+        for (words, predicted) in residues.iter_mut().zip(predicted) {
+            *words = _mm256_sub_epi32(*words, predicted);
+            for last in &mut last {
+                let joint = _mm256_permute2x128_si256::<0x21>(*last, *words);
+                let before = _mm256_alignr_epi8::<12>(*words, joint);
+                (*last, *words) = (*words, _mm256_sub_epi32(*words, before));
+            }
+            *words =
+                _mm256_xor_si256(_mm256_slli_epi32::<1>(*words), _mm256_srai_epi32::<31>(*words));
+            any = _mm256_or_si256(any, *words);
+        }
+        let any = cast::<_, [u64; 4]>(any).into_iter().fold(0, |any, two| any | two);
+        let width = (u32::BITS - ((any | any >> 32) as u32).leading_zeros()) as usize;
+        let (header, body) = out.get_mut(end..)?.split_first_mut()?;
+        *header = width as u8;
+        pack(residues, width, body.first_chunk_mut()?);
+        end += 1 + 4 * width;
+    }
+    Some(end)
+}
+
+/// Fills the first `4 * width` bytes, and scribbles on the rest.
+#[target_feature(enable = "avx2")]
+#[inline]
+fn pack(residues: [__m256i; 4], width: usize, out: &mut [u8; GROUP_BYTES]) {
+    let (bits, odd_bits) = (width as i64, 4 * (width as i64 % 2));
+    // A shift by 64 clears its lane.
+    let (up, down) = (_mm256_setr_epi64x(2 * bits, 64, 2 * bits, 64), 64 - 2 * bits);
+    let down = _mm256_setr_epi64x(64, down, 64, down);
+    for (number, words) in residues.into_iter().enumerate() {
+        let even = _mm256_blend_epi32::<0xaa>(words, _mm256_setzero_si256());
+        let odd = _mm256_sllv_epi64(_mm256_srli_epi64::<32>(words), _mm256_set1_epi64x(bits));
+        let twos = _mm256_or_si256(even, odd);
+        let second = _mm256_unpackhi_epi64(twos, twos);
+        let second =
+            _mm256_or_si256(_mm256_sllv_epi64(second, up), _mm256_srlv_epi64(second, down));
+        let fours =
+            _mm256_or_si256(_mm256_blend_epi32::<0xcc>(twos, _mm256_setzero_si256()), second);
+        // With an odd width, the last four words start in the middle of a byte.
+        let high = _mm256_extracti128_si256::<1>(fours);
+        let carried = _mm_srlv_epi64(_mm_slli_si128::<8>(high), _mm_set1_epi64x(64 - odd_bits));
+        let high = _mm_or_si128(_mm_sllv_epi64(high, _mm_set1_epi64x(odd_bits)), carried);
+        let (start, middle) = (number * width, number * width + width / 2);
+        out[start..start + 16].copy_from_slice(bytes_of(&_mm256_castsi256_si128(fours)));
+        let shared = i32::from(out[middle]) & ((1 << odd_bits) - 1);
+        let high = _mm_or_si128(high, _mm_cvtsi32_si128(shared));
+        out[middle..middle + 16].copy_from_slice(bytes_of(&high));
+    }
+}
+
+#[target_feature(enable = "avx2")]
+fn decode<const ALONG: usize, const ACROSS: usize>(
+    row_bytes: usize,
+    encoded: &mut &[u8],
+    frame: &mut [u8],
+) -> Option<()> {
+    let (mut totals, mut rest) = ([_mm256_setzero_si256(); ALONG], *encoded);
+    for start in (0..frame.len()).step_by(GROUP_BYTES) {
+        let width = usize::from(*rest.split_off_first().filter(|&&width| width <= 32)?);
+        let mut vectors = match rest.first_chunk() {
+            Some(bits) if width <= MAX_SHUFFLED_WIDTH => unpack(bits, width),
+            _ => unpack_slowly(rest.get(..4 * width)?, width),
+        };
+        rest = &rest[4 * width..];
+        for words in &mut vectors {
+            let sign = _mm256_srai_epi32::<31>(_mm256_slli_epi32::<31>(*words));
+            *words = _mm256_xor_si256(_mm256_srli_epi32::<1>(*words), sign);
+            totals.iter_mut().for_each(|total| *words = running_sum(*words, total));
+        }
+        prefetch(&frame[start..]);
+        if ACROSS == 0 || row_bytes >= GROUP_BYTES {
+            let predicted = from_rows::<ACROSS>(frame, start, row_bytes);
+            let words = [0, 1, 2, 3].map(|nth| _mm256_add_epi32(vectors[nth], predicted[nth]));
+            frame[start..start + GROUP_BYTES].copy_from_slice(bytes_of(&words));
+            continue;
+        }
+        // Rows are so short that a vector is predicted from others of its own group.
+        for (at, words) in (start..).step_by(VECTOR_BYTES).zip(vectors) {
+            let [predicted, ..] = from_rows::<ACROSS>(frame, at, row_bytes);
+            let words = _mm256_add_epi32(words, predicted);
+            frame[at..at + VECTOR_BYTES].copy_from_slice(bytes_of(&words));
+        }
+    }
+    *encoded = rest;
+    Some(())
+}
+
+/// For each width: the bytes that hold each of eight words, and the bit at which it starts.
+static UNPACKING: [([u8; 32], [u32; 8]); MAX_SHUFFLED_WIDTH + 1] = {
+    let mut table = [([0; 32], [0; 8]); MAX_SHUFFLED_WIDTH + 1];
+    let mut at = 0;
+    while at < 32 * table.len() {
+        let (width, word, byte) = (at / 32, at % 32 / 4, at % 4);
+        // The last four words are loaded from the byte in which they start.
+        let bit = word * width - if word < 4 { 0 } else { width / 2 * 8 };
+        table[width].0[at % 32] = (bit / 8 + byte) as u8;
+        table[width].1[word] = (bit % 8) as u32;
+        at += 1;
+    }
+    table
+};
+
+#[target_feature(enable = "avx2")]
+#[inline]
+fn unpack(bits: &[u8; GROUP_BYTES], width: usize) -> [__m256i; 4] {
+    let (shuffle, shifts) = (cast(UNPACKING[width].0), cast(UNPACKING[width].1));
+    let mask = _mm256_set1_epi32((1 << width) - 1);
+    let mut vectors = [mask; 4];
+    for (number, words) in vectors.iter_mut().enumerate() {
+        let (start, middle) = (number * width, number * width + width / 2);
+        let low = pod_read_unaligned(&bits[start..start + 16]);
+        let bytes = _mm256_setr_m128i(low, pod_read_unaligned(&bits[middle..middle + 16]));
+        let shifted = _mm256_srlv_epi32(_mm256_shuffle_epi8(bytes, shuffle), shifts);
+        *words = _mm256_and_si256(shifted, mask);
+    }
+    vectors
+}
+
+fn unpack_slowly(bits: &[u8], width: usize) -> [__m256i; 4] {
+    let mut words = [0u32; 32];
+    BitPacker1x::new().decompress(bits, &mut words, width as u8);
+    cast(words)
+}
+
+/// Each word plus all before it. Every lane of `total` has the sum of the earlier vectors.
+#[target_feature(enable = "avx2")]
+#[inline]
+fn running_sum(words: __m256i, total: &mut __m256i) -> __m256i {
+    let twos = _mm256_add_epi32(words, _mm256_slli_epi64::<32>(words));
+    let fours = _mm256_add_epi32(twos, _mm256_slli_si256::<8>(_mm256_shuffle_epi32::<0x55>(twos)));
+    let halves = _mm256_shuffle_epi32::<0xff>(fours);
+    let other = _mm256_permute2x128_si256::<0x01>(halves, halves);
+    let before =
+        _mm256_add_epi32(*total, _mm256_blend_epi32::<0x0f>(other, _mm256_setzero_si256()));
+    *total = _mm256_add_epi32(*total, _mm256_add_epi32(halves, other));
+    _mm256_add_epi32(fours, before)
+}
+
+/// What the rows before predict of the group that starts `at` this byte.
+#[target_feature(enable = "avx2")]
+#[inline]
+fn from_rows<const ACROSS: usize>(frame: &[u8], at: usize, row_bytes: usize) -> [__m256i; 4] {
+    match ACROSS {
+        0 => [_mm256_setzero_si256(); 4],
+        1 => earlier(frame, at, row_bytes),
+        _ => {
+            let (last, second_last) =
+                (earlier(frame, at, row_bytes), earlier(frame, at, 2 * row_bytes));
+            let twice = last.map(|words| _mm256_add_epi32(words, words));
+            [0, 1, 2, 3].map(|nth| _mm256_sub_epi32(twice[nth], second_last[nth]))
+        }
+    }
+}
+
+/// The group that starts `lag` bytes before `at`, with zeros for what lies outside the frame.
+#[inline(always)]
+fn earlier(frame: &[u8], at: usize, lag: usize) -> [__m256i; 4] {
+    match at.checked_sub(lag).and_then(|start| frame[start..].first_chunk::<GROUP_BYTES>()) {
+        Some(group) => pod_read_unaligned(group),
+        None if at + GROUP_BYTES <= lag => bytemuck::Zeroable::zeroed(),
+        None => at_an_edge(frame, at, lag),
+    }
+}
+
+#[cold]
+fn at_an_edge(frame: &[u8], at: usize, lag: usize) -> [__m256i; 4] {
+    let inside = &frame[at.saturating_sub(lag)..frame.len().min(at + GROUP_BYTES - lag)];
+    let mut group = [0; GROUP_BYTES];
+    group[lag.saturating_sub(at)..][..inside.len()].copy_from_slice(inside);
+    cast(group)
+}
+
+#[target_feature(enable = "avx2")]
+#[inline]
+fn prefetch(here: &[u8]) {
+    for line in [0, 64] {
+        _mm_prefetch::<_MM_HINT_T0>(here.as_ptr().wrapping_add(PREFETCH_BYTES + line).cast());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytemuck::cast_slice;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{packed, predict};
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(3000))]
+
+        #[test]
+        fn it_agrees_with_the_portable_code_to_the_byte(
+            (along, across, row_words) in (0u8..=2, 0u8..=2, 8u16..150),
+            groups in prop::collection::vec((0u32..=32, any::<[u32; 32]>()), 0..14),
+        ) {
+            let recipe = Recipe { word_bytes: 4, along, across, row_words, packed: true };
+            // Made from residues, so that every width occurs with every prediction.
+            let narrow = |(width, words): (u32, [u32; 32])| words.map(|word| word.unbounded_shr(32 - width));
+            let residues: Vec<u32> = groups.into_iter().flat_map(narrow).collect();
+            let (mut words, mut expected) = (residues.clone(), vec![0; 4096]);
+            predict::from_residues(recipe, &mut words);
+            let len = packed::write(&residues, &mut expected).unwrap();
+            let (frame, mut expected): (&[u8], _) = (cast_slice(&words), &expected[..len]);
+            let Some(avx2) = Avx2::new(recipe, frame.len()) else { return Ok(()) };
+
+            let mut encoded = vec![0xff; 4096];
+            let len = avx2.encode(frame, &mut encoded).unwrap();
+            prop_assert_eq!(&encoded[..len], expected);
+            let mut decoded = vec![0xff; frame.len()];
+            prop_assert!(avx2.decode(&mut expected, &mut decoded).is_some());
+            prop_assert!(decoded == frame && expected.is_empty());
+        }
+    }
+}
