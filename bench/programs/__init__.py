@@ -1,0 +1,1 @@
+"""Ordinary scientific programs, run in RAM, on numpy.memmap and on views."""
