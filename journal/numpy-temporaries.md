@@ -49,3 +49,17 @@ on one of its last four blocks needs a seat, there is one seat for every six slo
 
 One run each, on 32 cores (AMD EPYC, virtio SSD) shared with other work at a load of 80 to 200, so trust the bytes more than
 the times. To repeat: `OMP_NUM_THREADS=N pytest tests/test_documents.py -k tutorial`.
+
+## Outside transactions (0.2)
+
+`open_dataset(..., engine="saltpan").mean("time")` was killed. The copy of the variable spilled, but xarray then made temporaries of
+the same size with no transaction open, and those went to the heap. Now a connection installs a standing rule for the whole process.
+
+- We first meant to tie the rule to the life of the `Pool` object. But `ds.load()` drops the last reference to it just before the
+  arithmetic starts. So the rule keeps the newest connection open.
+- The small share that applies under views would make any connected script spill arrays that fit with ease. The standing rule uses
+  the share for copies instead, which follows the process's own limit.
+- That share alone is too much for a stand-in: 96 MiB of arrays, an interpreter with xarray and the node do not fit in 256 MiB. So
+  an array also spills if the process's private memory would pass five eighths of the limit. These fractions were reasoned, not tuned.
+- Handing xarray the view itself would save the copy, but `ds["temp"] -= 273.15` would then fail for large variables only. It gets a
+  view only when the variable is larger than the machine's memory, where a copy was a `MemoryError`.

@@ -67,7 +67,7 @@ def test_temporaries_spill_in_other_threads_and_in_nested_transactions(run_withi
             sums = list(threads.map(lambda n: (x * float(n)).sum(), range(3)))
         assert sums == [0, x.size, 2 * x.size]
         second.__exit__(None, None, None)
-        assert not saltpan._native.is_spilling()
+        assert saltpan.views.view_behind(np.ones(40 << 20, "u1")) is None
     """)
 
 
@@ -106,3 +106,23 @@ def test_a_copy_larger_than_memory_spills(run_within_cap):
         copy = large[:]
         assert copy.min() == copy.max() == 1
     """)
+
+
+def test_temporaries_spill_with_no_transaction_open(run_within_cap):
+    run_within_cap("""
+        copy = a[:]
+        del a, pool
+        assert np.tile(copy, 20).std(dtype="f4") == 0
+    """)
+
+
+def test_xarray_works_on_more_than_memory_without_dask(stand_ins, pool):
+    temp = pool.create("ocean/temp", (80, MIB), "f4", dims=["time", "x"], fill_value=np.nan)
+    temp[:60] = np.arange(60, dtype="f4")[:, None]
+    code = """
+        import xarray as xr
+        mean = xr.open_dataset("ocean", engine="saltpan").mean("time")
+        assert (mean.temp == 29.5).all()
+    """
+    stand_ins.run(0, code + PEAK)
+    assert stand_ins.total("oom_kills") == 0

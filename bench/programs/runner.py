@@ -57,43 +57,42 @@ class Runner:
 
     def in_ram(self, name: str, program: Program, limit_s: float) -> dict:
         with self._folder() as folder:
-            return self._run(name, program, "ram", folder, [], limit_s)
+            return run_process(self._command(name, program, "ram", folder, limit_s), limit_s)
 
     def on_memmap(self, name: str, program: Program, limit_s: float, caps: Caps, cap: int) -> dict:
         with self._folder() as folder:
             if "state" in program.parameters:
                 shutil.copyfile(self.inputs / "temp.npy", folder / "state.npy")
             for file in [*self.inputs.glob("*.*"), *folder.iterdir()]:
-                _uncache(file)
-            return self._run(name, program, "memmap", folder, caps.on_node(cap), limit_s)
+                uncache(file)
+            command = self._command(name, program, "memmap", folder, limit_s)
+            return run_process(caps.on_node(cap) + command, limit_s)
 
     def on_views(self, name: str, program: Program, limit_s: float, node: int) -> dict:
-        attached = [
-            _beside_python("saltpan"),
-            "exec",
-            f"--pool={self.pool}",
-            f"--node={node}",
-            "--",
-        ]
         with self._folder() as folder:
             if "state" in program.parameters:
                 self._copy_in("temp.npy", f"{folder.name}/state")
             if "source" in program.parameters:
-                _uncache(self.inputs / "temp.nc")
-            result = self._run(name, program, "views", folder, attached + _as_nobody(), limit_s)
-            if not json.loads(self._status())["nodes"][node]["pid"]:
-                result["node_died"] = True
-                self.saltpan("up")
+                uncache(self.inputs / "temp.nc")
+            command = self._command(name, program, "views", folder, limit_s)
+            result = self.attached(node, command, limit_s)
             pool = saltpan.connect(self.pool, node=node)
             for array in pool.list(folder.name):
                 pool.delete(array)
         return result
 
-    def _status(self) -> str:
+    def attached(self, node: int, command: list, limit_s: float) -> dict:
+        """Runs a command without privilege, in a node's cap. Restarts the node if that died."""
+        exec = [_beside_python("saltpan"), "exec", f"--pool={self.pool}", f"--node={node}", "--"]
+        result = run_process(exec + _as_nobody() + command, limit_s)
         try:
-            return self.saltpan("status", "--json")
+            status = self.saltpan("status", "--json")
         except subprocess.CalledProcessError as unhealthy:
-            return unhealthy.output
+            status = unhealthy.output
+        if not json.loads(status)["nodes"][node]["pid"]:
+            result["node_died"] = True
+            self.saltpan("up")
+        return result
 
     @contextlib.contextmanager
     def _folder(self) -> Iterator[Path]:
@@ -101,32 +100,33 @@ class Runner:
             os.chmod(folder, 0o777)
             yield Path(folder)
 
-    def _run(
-        self, name: str, program: Program, mode: str, folder: Path, prefix: list, limit_s: float
-    ) -> dict:
+    def _command(
+        self, name: str, program: Program, mode: str, folder: Path, limit_s: float
+    ) -> list:
         ranks = [_beside_python("mpiexec"), "-n", program.ranks] if program.ranks > 1 else []
-        one = [sys.executable, "-m", f"{__package__}.one", name, mode, self.inputs, folder, limit_s]
-        with tempfile.TemporaryFile("w+") as printed, tempfile.TemporaryFile("w+") as errors:
-            process = subprocess.Popen(
-                [*map(str, [*prefix, *ranks, *one])],
-                cwd=_ROOT,
-                stdout=printed,
-                stderr=errors,
-                start_new_session=True,
-            )
-            is_late = not _ends(process, printed, limit_s)
-            printed.seek(0), errors.seek(0)
-            result = {"is_late": is_late}
-            for line in printed:
-                result |= json.loads(line) if line.startswith("{") else {}
-            complaints = [line.strip() for line in errors if line.strip()]
-        if result.pop("is_late"):
-            return result | {"outcome": "too slow", "limit_s": limit_s}
-        if process.returncode == 0:
-            return result | {"outcome": "finished", "warnings": complaints[:3]}
-        is_killed = process.returncode in (-signal.SIGKILL, signal.SIGKILL)  # The latter is MPI's.
-        why = complaints[-1][:300] if complaints else f"exit status {process.returncode}"
-        return result | {"outcome": "killed" if is_killed else "failed", "error": why}
+        one = [sys.executable, "-m", f"{__package__}.one"]
+        return [*ranks, *one, name, mode, self.inputs, folder, limit_s]
+
+
+def run_process(command: list, limit_s: float) -> dict:
+    """What a command printed in JSON, and how it ended."""
+    with tempfile.TemporaryFile("w+") as printed, tempfile.TemporaryFile("w+") as errors:
+        process = subprocess.Popen(
+            [*map(str, command)], cwd=_ROOT, stdout=printed, stderr=errors, start_new_session=True
+        )
+        result = {"is_late": not _ends(process, printed, limit_s)}
+        printed.seek(0), errors.seek(0)
+        for line in printed:
+            result |= json.loads(line) if line.startswith("{") else {}
+        complaints = [line.strip() for line in errors if line.strip()]
+    if result.pop("is_late") or result.get("seconds", 0) > limit_s:
+        result.pop("digest", None)
+        return result | {"outcome": "too slow", "limit_s": limit_s}
+    if process.returncode == 0:
+        return result | {"outcome": "finished", "warnings": complaints[:3]}
+    is_killed = process.returncode in (-signal.SIGKILL, signal.SIGKILL)  # The latter is MPI's.
+    why = complaints[-1][:300] if complaints else f"exit status {process.returncode}"
+    return result | {"outcome": "killed" if is_killed else "failed", "error": why}
 
 
 def judged(result: dict, in_ram: dict, program: Program) -> dict:
@@ -162,7 +162,7 @@ def _as_nobody() -> list[str]:
     return ["setpriv", *user, "--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
 
 
-def _uncache(path: Path) -> None:
+def uncache(path: Path) -> None:
     """Pages that are cached already would be charged to someone else's cgroup."""
     with path.open("rb") as file:
         os.fsync(file.fileno())

@@ -20,6 +20,11 @@ _MOST_FOR_TEMPORARIES_BYTES = 1 << 30
 _LIMIT_FILES = {"": "memory.max", "memory": "memory.limit_in_bytes"}
 
 
+def spill_beyond_limit(connection: _native.Connection) -> None:
+    """From now on, let any large array spill that would risk the process's memory limit."""
+    _native.spill_beyond(connection, _process_limit_bytes())
+
+
 def spill_temporaries(connection: _native.Connection) -> _native.Spilling:
     """Let large temporaries spill for as long as the result is kept."""
     # The ceiling is for large nodes, where many ranks would each take an eighth. A spill stays in
@@ -38,8 +43,7 @@ def empty_copy(
             f"a copy of {format_bytes(size)} is larger than this machine's memory; "
             "open a view instead: `with array.read() as x`"
         )
-    share = _process_limit_bytes() * 3 // 8
-    return _native.allocate_copy(connection, share, lambda: np.empty(shape, dtype))
+    return _native.allocate_copy(connection, _process_limit_bytes(), lambda: np.empty(shape, dtype))
 
 
 @functools.cache

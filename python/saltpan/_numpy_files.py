@@ -10,7 +10,6 @@ import numpy as np
 from numpy.lib import format as npy
 from numpy.typing import NDArray
 
-from saltpan import _native
 from saltpan._memory import UNSPILLED_BYTES
 from saltpan.views import view_behind
 
@@ -39,7 +38,7 @@ def wrap() -> None:
     def read(
         file: Any, dtype: Any = float, count: int = -1, sep: str = "", offset: int = 0, **rest: Any
     ) -> Any:
-        if sep or rest or not _native.is_spilling() or not np.dtype(dtype).itemsize:
+        if sep or rest or not np.dtype(dtype).itemsize:
             return fromfile(file, dtype, count, sep, offset, **rest)
         with contextlib.ExitStack() as stack:
             if isinstance(file, str | bytes | os.PathLike):

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, Literal
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from saltpan import _encoding, _indexing, _memory, _native, _numpy_files
+from saltpan import _encoding, _indexing, _memory, _native
 from saltpan.account import format_bytes
 from saltpan.attributes import Attributes, Edit
 from saltpan.errors import Error, NotFound, Unavailable
@@ -231,7 +231,6 @@ class Array:
         with self.read(index).copying() as transaction:
             copy = _memory.empty_copy(self.pool._connection(), transaction.shapes[0], self.dtype)
             transaction.read_into(copy)
-        _numpy_files.wrap()
         return copy[()] if transaction._ranges[0].index.is_element else copy
 
     def __setitem__(self, index: Any, values: Any) -> None:

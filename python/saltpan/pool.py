@@ -15,7 +15,7 @@ from typing import Any, Literal, SupportsIndex
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from saltpan import _encoding, _native
+from saltpan import _encoding, _memory, _native, _numpy_files
 from saltpan.account import Account
 from saltpan.array import DIMENSIONS_KEY, Array, Pin
 from saltpan.errors import Error, NotFound, OutcomeUnknown, Unavailable
@@ -63,8 +63,7 @@ class Pool:
 
     def __init__(self, dir: str | None, node: int | None) -> None:
         self._dir, self._node = dir, node
-        self._native = _native.Connection(dir, node)
-        self._pid = os.getpid()
+        self._adopt(_native.Connection(dir, node))
         self.id = self._native.pool_id
 
     @property
@@ -243,8 +242,13 @@ class Pool:
             fresh = _native.Connection(self._dir, self._node)
             if fresh.pool_id != self.id:
                 raise Unavailable(f"pool {self.id} was replaced by another; connect again")
-            self._native, self._pid = fresh, os.getpid()
+            self._adopt(fresh)
         return self._native
+
+    def _adopt(self, connection: _native.Connection) -> None:
+        self._native, self._pid = connection, os.getpid()
+        _memory.spill_beyond_limit(connection)
+        _numpy_files.wrap()
 
     def _change(self, kind: str, **fields: object) -> str:
         return self._connection().change(json.dumps({kind: fields}))

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, Generic, Literal, TypeVar, cast
 import numpy as np
 from numpy.typing import NDArray
 
-from saltpan import _memory, _native, _numpy_files
+from saltpan import _memory, _native
 from saltpan._indexing import Axis, Index
 from saltpan.errors import Unavailable
 
@@ -124,7 +124,6 @@ class Transaction(_native.Scope, Generic[Views_co]):
             opened = self._begin()
             arrays = tuple(self._view(opened, *numbered) for numbered in enumerate(self.shapes))
             opened.spilling = _memory.spill_temporaries(opened.connection)
-            _numpy_files.wrap()
             return cast(Views_co, arrays[0] if self._single else arrays)
         except BaseException:
             self._abandon()

@@ -1,8 +1,9 @@
 //! A NumPy allocator (NEP 49) that keeps large temporaries from breaking the node's memory cap.
 //!
-//! While any thread has flat views open, large arrays get the heap only up to a share of the node's
-//! memory, counted over all of them. The rest are spilled: views of nameless scratch space, which
-//! the node keeps in memory or on flash as its budget allows.
+//! Once a program has connected, its large arrays get the heap only up to a share, counted over all
+//! of them. The rest are spilled: views of nameless scratch space, which the node keeps in memory or
+//! on flash as its budget allows. The share is small while any thread has flat views open, because
+//! those need the memory. Otherwise it is as large as the process's own limit safely allows.
 //!
 //! NumPy's own switch for allocators is a context variable, which new threads do not inherit. So
 //! this one is put inside the default handler instead, and passes on all that it does not spill.
@@ -43,8 +44,10 @@ struct Handler {
 /// What an array is for. Each purpose has its own share of the heap.
 #[derive(Clone, Copy)]
 enum Purpose {
+    /// It was made while flat views were open.
     Temporary,
-    Copy,
+    /// It is a copy out of the pool, or was made with no view open.
+    Ordinary,
 }
 
 /// Where large arrays go.
@@ -53,6 +56,25 @@ struct Policy {
     pool: Pool,
     purpose: Purpose,
     heap_share_bytes: usize,
+    /// An array also spills if the process would then hold more private memory than this.
+    most_private_bytes: usize,
+}
+
+impl Policy {
+    fn has_room_for(&self, bytes: usize) -> bool {
+        let on_heap = ledger().heap_bytes[self.purpose as usize];
+        on_heap.saturating_add(bytes) <= self.heap_share_bytes
+            && (self.most_private_bytes == usize::MAX
+                || private_bytes() + bytes <= self.most_private_bytes)
+    }
+}
+
+/// The process's resident memory that no file backs: the interpreter, its modules and its arrays.
+fn private_bytes() -> usize {
+    let text = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    let mut pages = text.split(' ').skip(1).map(|count| count.parse::<usize>().unwrap_or(0));
+    let (resident, shared) = (pages.next().unwrap_or(0), pages.next().unwrap_or(0));
+    resident.saturating_sub(shared) * saltpan_proto::PAGE_BYTES as usize
 }
 
 /// A large array that is alive.
@@ -65,6 +87,8 @@ struct Ledger {
     /// One for each [`Spilling`], by its number. The newest decides.
     policies: BTreeMap<u64, Policy>,
     policies_made: u64,
+    /// For ordinary arrays. It outlasts the program's own handle on the pool, as its arrays do.
+    standing: Option<Policy>,
     /// By address.
     large: BTreeMap<usize, Large>,
     /// By purpose.
@@ -78,6 +102,7 @@ static FROM_FILE: OnceLock<usize> = OnceLock::new();
 static LEDGER: Mutex<Ledger> = Mutex::new(Ledger {
     policies: BTreeMap::new(),
     policies_made: 0,
+    standing: None,
     large: BTreeMap::new(),
     heap_bytes: [0; 2],
 });
@@ -92,6 +117,10 @@ fn ledger() -> MutexGuard<'static, Ledger> {
 }
 
 impl Ledger {
+    fn policy(&self) -> Option<&Policy> {
+        self.policies.values().next_back().or(self.standing.as_ref())
+    }
+
     fn insert(&mut self, address: *mut c_void, large: Large) {
         if let Large::OnHeap { bytes, purpose, .. } = large {
             self.heap_bytes[purpose as usize] += bytes;
@@ -123,7 +152,12 @@ impl Spilling {
         let mut ledger = ledger();
         ledger.policies_made += 1;
         let number = ledger.policies_made;
-        let policy = Policy { pool, purpose: Purpose::Temporary, heap_share_bytes };
+        let policy = Policy {
+            pool,
+            purpose: Purpose::Temporary,
+            heap_share_bytes,
+            most_private_bytes: usize::MAX,
+        };
         ledger.policies.insert(number, policy);
         Ok(Self { number })
     }
@@ -136,25 +170,36 @@ impl Drop for Spilling {
     }
 }
 
-/// Calls `make`, whose array is charged to the share for copies out of the pool.
+/// Lets ordinary arrays spill to this connection's node, in a process that may have `limit_bytes`.
+#[pyfunction]
+pub fn spill_beyond(py: Python<'_>, connection: &Connection, limit_bytes: usize) -> PyResult<()> {
+    install(py)?;
+    let replaced = ledger().standing.replace(ordinary(connection, limit_bytes));
+    drop(replaced);
+    Ok(())
+}
+
+/// Calls `make`, whose array counts as an ordinary one even if views are open.
 #[pyfunction]
 pub fn allocate_copy<'py>(
     connection: &Connection,
-    heap_share_bytes: usize,
+    limit_bytes: usize,
     make: &Bound<'py, PyAny>,
 ) -> PyResult<Bound<'py, PyAny>> {
-    install(make.py())?;
-    let pool = connection.pool.clone();
-    let outer = COPYING.replace(Some(Policy { pool, purpose: Purpose::Copy, heap_share_bytes }));
+    let outer = COPYING.replace(Some(ordinary(connection, limit_bytes)));
     let made = make.call0();
     COPYING.set(outer);
     made
 }
 
-/// Whether a large array might be spilled now.
-#[pyfunction]
-pub fn is_spilling() -> bool {
-    !ledger().policies.is_empty()
+/// On a stand-in the limit also covers the node, and the windows through which spills are used.
+fn ordinary(connection: &Connection, limit_bytes: usize) -> Policy {
+    Policy {
+        pool: connection.pool.clone(),
+        purpose: Purpose::Ordinary,
+        heap_share_bytes: limit_bytes / 8 * 3,
+        most_private_bytes: limit_bytes / 8 * 5,
+    }
 }
 
 /// The spill that starts at `address`, if there is one.
@@ -202,13 +247,12 @@ fn allocate(bytes: usize, on_heap: impl FnOnce() -> *mut c_void) -> *mut c_void 
     if bytes < LARGE_BYTES {
         return on_heap();
     }
-    let newest = || ledger().policies.values().next_back().cloned();
-    let Some(Policy { pool, purpose, heap_share_bytes }) =
-        COPYING.with_borrow(Clone::clone).or_else(newest)
+    let Some(policy) = COPYING.with_borrow(Clone::clone).or_else(|| ledger().policy().cloned())
     else {
         return on_heap();
     };
-    let fits = ledger().heap_bytes[purpose as usize].saturating_add(bytes) <= heap_share_bytes;
+    let fits = policy.has_room_for(bytes);
+    let Policy { pool, purpose, heap_share_bytes, .. } = policy;
     let spilled =
         if fits || is_for_a_file() { None } else { spill(&pool, bytes, heap_share_bytes) };
     let (address, large) = match spilled {
@@ -217,7 +261,7 @@ fn allocate(bytes: usize, on_heap: impl FnOnce() -> *mut c_void) -> *mut c_void 
             let spare_bytes = match purpose {
                 Purpose::Temporary => pool.memory_bytes() as usize / 8,
                 // This share follows the process's limit, so a program outside any cap keeps all.
-                Purpose::Copy => heap_share_bytes / 3,
+                Purpose::Ordinary => heap_share_bytes / 3,
             };
             let discard = arenas::must_discard(heap_share_bytes, spare_bytes);
             (on_heap(), Large::OnHeap { bytes, purpose, discard })
@@ -274,9 +318,10 @@ unsafe extern "C" fn realloc(context: usize, old: *mut c_void, bytes: usize) -> 
     let Some(large) = known else {
         // Its size is not known, so only the heap can move it. It is counted from here on.
         let new = resize(old, bytes);
-        if bytes >= LARGE_BYTES && !new.is_null() && is_spilling() {
-            ledger()
-                .insert(new, Large::OnHeap { bytes, purpose: Purpose::Temporary, discard: false });
+        if bytes >= LARGE_BYTES && !new.is_null() {
+            let mut ledger = ledger();
+            let purpose = ledger.policy().map_or(Purpose::Ordinary, |policy| policy.purpose);
+            ledger.insert(new, Large::OnHeap { bytes, purpose, discard: false });
         }
         return new;
     };

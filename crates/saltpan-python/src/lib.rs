@@ -26,6 +26,6 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<view::PinnedSpan>()?;
     module.add_class::<view::View>()?;
     module.add_function(wrap_pyfunction!(allocator::allocate_copy, module)?)?;
-    module.add_function(wrap_pyfunction!(allocator::is_spilling, module)?)?;
+    module.add_function(wrap_pyfunction!(allocator::spill_beyond, module)?)?;
     module.add_function(wrap_pyfunction!(allocator::spill_holding, module)?)
 }

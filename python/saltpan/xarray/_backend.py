@@ -51,7 +51,11 @@ class _LazyArray(BackendArray):
         """Reads only the positions that a list names, not all from its first to its last."""
         listed = [axis for axis, part in enumerate(key) if isinstance(part, np.ndarray)]
         if not listed:
-            return self._array[(*key, ...)]
+            try:
+                return self._array[(*key, ...)]
+            except MemoryError:  # Too large to copy even to flash, so it stays a read-only view.
+                with self._array.read((*key, ...)) as view:
+                    return view
         (axis,) = listed
         runs = np.split(key[axis], np.flatnonzero(np.diff(key[axis]) != 1) + 1)
         spans = [slice(run[0], run[-1] + 1) if run.size else slice(0) for run in runs]
