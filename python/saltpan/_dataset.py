@@ -17,6 +17,12 @@ import numpy as np
 from saltpan import _encoding
 from saltpan.array import DIMENSIONS_KEY, Array
 
+CODING_ATTRS = (
+    *("scale_factor", "add_offset", "_FillValue", "missing_value"),
+    *("units", "calendar", "_Unsigned", "_Encoding", "dtype"),
+)
+"""The attributes that say what a variable's raw values mean."""
+
 _LAYOUT_KEY = "_SALTPAN"
 _MARKER = ".group"
 """An empty array of this name carries the attributes of a group that was written with no other."""

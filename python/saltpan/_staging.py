@@ -6,7 +6,9 @@ the arrays under it were abandoned, and deletes them while holding it.
 """
 
 import contextlib
+import os
 import secrets
+import time
 from collections.abc import Iterator, Sequence
 from typing import Any, Literal
 
@@ -26,6 +28,9 @@ from saltpan.pool import STAGING_PREFIX, Pool
 from saltpan.transaction import Transaction
 
 _COPIED_BYTES = 4 << 20
+_RESUMABLE_S = 24 * 3600
+_DEAD_BUILDER_S = 12
+"""By then the pool has freed the locks of a builder that died with its node."""
 
 
 @contextlib.contextmanager
@@ -41,28 +46,39 @@ def staged(
     `taken` says what becomes of the arrays that are under that name already.
     """
     name = name.rstrip("/")
+    if taken == "refuse" or not name:
+        check_free(pool, name)
+    with _claimed(pool) as claim:
+        arrays = create(pool, claim, dataset, first_position)
+        yield arrays
+        names = [f"{name}/{variable.path}" for variable in dataset.variables]
+        publish(pool, claim, arrays, names, pool.list(name) if taken == "replace" else [])
+
+
+def check_free(pool: Pool, name: str) -> None:
+    """Raises unless a new dataset may have this name."""
     if not name:
         raise ValueError('a dataset needs a name, such as "ocean"')
-    if not dataset.variables:
-        raise ValueError("the dataset has no variables")
-    if taken == "refuse" and (found := pool.list(name)):
+    if found := pool.list(name):
         raise AlreadyExists(
             f"{found[0]!r} exists; pick another name, or run `saltpan rm -r {name}`"
         )
-    with _claimed(pool) as claim:
-        arrays = [
-            pool.create(
-                f"{claim}/new/{variable.path}",
-                variable.shape,
-                variable.dtype,
-                fill_value=variable.fill_value,
-                attrs=dataset.stored_attrs(position, first_position),
-            )
-            for position, variable in enumerate(dataset.variables)
-        ]
-        yield arrays
-        names = [f"{name}/{variable.path}" for variable in dataset.variables]
-        _publish(pool, claim, arrays, names, pool.list(name) if taken == "replace" else [])
+
+
+def create(pool: Pool, claim: str, dataset: Dataset, first_position: int = 0) -> list[Array]:
+    """An empty array for each variable, under a claim."""
+    if not dataset.variables:
+        raise ValueError("the dataset has no variables")
+    return [
+        pool.create(
+            f"{claim}/new/{variable.path}",
+            variable.shape,
+            variable.dtype,
+            fill_value=variable.fill_value,
+            attrs=dataset.stored_attrs(position, first_position),
+        )
+        for position, variable in enumerate(dataset.variables)
+    ]
 
 
 @contextlib.contextmanager
@@ -74,7 +90,7 @@ def lengthened(pool: Pool, growth: Sequence[tuple[Array, int, int]]) -> Iterator
     """
     olds = [old for old, _, _ in growth]
     lock = pool.transaction(*(old.update() for old in olds))
-    with _locked(lock), _claimed(pool) as claim:
+    with locked(lock), _claimed(pool) as claim:
         copies = []
         for number, ((old, axis, more), shape) in enumerate(zip(growth, lock.shapes, strict=True)):
             longer = [length + more * (each == axis) for each, length in enumerate(shape)]
@@ -88,11 +104,15 @@ def lengthened(pool: Pool, growth: Sequence[tuple[Array, int, int]]) -> Iterator
         if any(old.shape != shape for old, shape in zip(olds, lock.shapes, strict=True)):
             raise Refused("rows were appended to the dataset meanwhile; append again")
         names = [old.name for old in olds]
-        _publish(pool, claim, copies, names, names)
+        publish(pool, claim, copies, names, names)
 
 
-def _publish(
-    pool: Pool, claim: str, arrays: Sequence[Array], names: Sequence[str], replaced: Sequence[str]
+def publish(
+    pool: Pool,
+    claim: str,
+    arrays: Sequence[Array],
+    names: Sequence[str],
+    replaced: Sequence[str] = (),
 ) -> None:
     """One change names the arrays, and moves those that they replace to where they are deleted."""
     away = {name: f"{claim}/old/{number}" for number, name in enumerate(replaced)}
@@ -100,13 +120,63 @@ def _publish(
 
 
 def remove_abandoned(pool: Pool) -> None:
-    """Delete what this user's interrupted imports left behind."""
-    for claim in {"/".join(name.split("/")[:2]) for name in pool.list(STAGING_PREFIX)}:
-        with (
-            contextlib.suppress(Deadlock, NotFound, PermissionDenied, Unavailable),
-            _locked(pool.open(claim).update(timeout=0)),
-        ):
-            _remove(pool, claim)
+    """Delete what this user's interrupted imports left behind, unless they may yet be resumed."""
+    for name in {"/".join(name.split("/")[:2]) for name in pool.list(STAGING_PREFIX)}:
+        with contextlib.suppress(Deadlock, NotFound, PermissionDenied, Unavailable):
+            claim = pool.open(name)
+            if claim.attrs.get("keep_until", 0) < time.time():
+                with locked(claim.update(timeout=0)):
+                    _remove(pool, name)
+
+
+@contextlib.contextmanager
+def resumable(pool: Pool, key: str) -> Iterator[str]:
+    """Give the claim that this key always has, with whatever an earlier attempt left under it.
+
+    It is kept for a day if the block is interrupted or the pool fails it, and otherwise deleted.
+    """
+    name, attrs = f"{STAGING_PREFIX}/{key}", {"keep_until": time.time() + _RESUMABLE_S}
+    try:
+        claim = pool.create(name, 1, "u1", attrs=attrs, mode=0o600)
+    except AlreadyExists:
+        claim = pool.open(name)
+        if claim.owner != os.geteuid():
+            raise PermissionDenied(f"another user has made {name!r}; ask an operator") from None
+        claim.attrs = attrs
+    remove_abandoned(pool)
+    with contextlib.ExitStack() as stack:
+        try:
+            stack.enter_context(locked(claim.update(timeout=_DEAD_BUILDER_S)))
+        except Unavailable as error:
+            raise Unavailable(f"the same import may be running already: {error}") from None
+        is_kept = False
+        try:
+            yield name
+        except (KeyboardInterrupt, Unavailable):
+            is_kept = True
+            raise
+        finally:
+            if not is_kept:
+                with contextlib.suppress(Error):
+                    _remove(pool, name)
+
+
+def is_held(pool: Pool, claim: str) -> bool:
+    """Whether a builder is at work under a claim."""
+    try:
+        with contextlib.suppress(NotFound), locked(pool.open(claim).update(timeout=0)):
+            pass
+    except Unavailable:
+        return True
+    return False
+
+
+def clear(pool: Pool, claim: str) -> None:
+    """Delete the arrays under a claim, in the order of their names."""
+    for name in pool.list(claim):
+        if name != claim:
+            with contextlib.suppress(NotFound):
+                pool.delete(name)
 
 
 @contextlib.contextmanager
@@ -118,7 +188,7 @@ def _claimed(pool: Pool) -> Iterator[str]:
             claim = pool.create(f"{STAGING_PREFIX}/{secrets.token_hex(8)}", 1, "u1", mode=0o600)
             # Until it is locked it looks abandoned, and another import may delete it.
             with contextlib.suppress(NotFound):
-                stack.enter_context(_locked(claim.update()))
+                stack.enter_context(locked(claim.update()))
                 if claim.name in pool:
                     break
         try:
@@ -129,7 +199,7 @@ def _claimed(pool: Pool) -> Iterator[str]:
 
 
 @contextlib.contextmanager
-def _locked(transaction: Transaction[Any]) -> Iterator[None]:
+def locked(transaction: Transaction[Any]) -> Iterator[None]:
     """Ends with an abort, since a commit could fail after the dataset has been published."""
     try:
         transaction._begin()
@@ -141,6 +211,6 @@ def _locked(transaction: Transaction[Any]) -> Iterator[None]:
 
 def _remove(pool: Pool, claim: str) -> None:
     # The claim goes last, so that an interrupted removal is taken up again.
-    for name in sorted(pool.list(claim), reverse=True):
-        with contextlib.suppress(NotFound):
-            pool.delete(name)
+    clear(pool, claim)
+    with contextlib.suppress(NotFound):
+        pool.delete(claim)

@@ -1,6 +1,7 @@
 """`saltpan import` and `saltpan export`, which the native command hands to Python."""
 
 import argparse
+import glob
 import logging
 import os
 import signal
@@ -21,9 +22,29 @@ class _Parser(argparse.ArgumentParser):
 def _parser() -> argparse.ArgumentParser:
     parser = _Parser(prog="saltpan")
     commands = parser.add_subparsers(dest="command", required=True)
-    load = commands.add_parser("import", description="Load a netCDF file or a Zarr store.")
-    load.add_argument("file", metavar="FILE", help="a netCDF file, or a Zarr store's directory")
+    load = commands.add_parser(
+        "import", description="Load netCDF files or Zarr stores.", fromfile_prefix_chars="@"
+    )
+    load.add_argument(
+        "files",
+        metavar="FILE",
+        nargs="+",
+        help="a netCDF file, a Zarr store's directory, a quoted pattern, or @LIST with one a line",
+    )
     load.add_argument("name", metavar="NAME", help="each variable becomes the array NAME/variable")
+    load.add_argument(
+        "--along", metavar="DIM", help="join the files, in order, along this dimension"
+    )
+    load.add_argument("--append", action="store_true", help="add them to the end of NAME")
+    load.add_argument(
+        "--drop", metavar="VARIABLE", action="append", default=[], help="leave this out of a join"
+    )
+    load.add_argument(
+        "--helper",
+        action=argparse.BooleanOptionalAction,
+        default=os.environ.get("SLURM_PROCID", "0") != "0",
+        help="only copy files for the same command elsewhere; under srun, all tasks but the first",
+    )
     save = commands.add_parser("export", description="Write the arrays under NAME, at one version.")
     save.add_argument("name", metavar="NAME", help="the array NAME/variable becomes a variable")
     save.add_argument(
@@ -47,6 +68,11 @@ def _count(arrays: Sequence[str]) -> str:
     return f"{len(arrays)} array{'s' * (len(arrays) != 1)}"
 
 
+def _matching(pattern: str) -> list[str]:
+    """A shell cannot pass the names of tens of thousands of files, so patterns may be quoted."""
+    return [pattern] if os.path.exists(pattern) else sorted(glob.glob(pattern)) or [pattern]
+
+
 def _run(args: argparse.Namespace) -> str:
     from saltpan import transfer
 
@@ -56,7 +82,16 @@ def _run(args: argparse.Namespace) -> str:
     options = {"jobs": args.jobs, "progress": args.progress}
     started = time.monotonic()
     if args.command == "import":
-        names = transfer.import_dataset(pool, args.file, args.name, **options)
+        files = [each for pattern in args.files for each in _matching(pattern)]
+        if args.along:
+            options |= {"append": args.append, "drop": args.drop, "helper": args.helper}
+            names = transfer.import_files(pool, files, args.name, along=args.along, **options)
+            if args.helper:
+                return f"helped for {time.monotonic() - started:.1f} s"
+        elif len(files) > 1 or args.append or args.drop:
+            raise ValueError("say which dimension to join along, such as `--along time`")
+        else:
+            names = transfer.import_dataset(pool, files[0], args.name, **options)
         size = format_bytes(sum(pool.open(name).nbytes for name in names))
         done = f"imported {_count(names)} ({size}) under {args.name.rstrip('/')}/"
     else:

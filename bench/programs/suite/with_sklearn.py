@@ -1,8 +1,9 @@
 import numpy as np
-from sklearn.cluster import KMeans, MiniBatchKMeans
+from sklearn.cluster import KMeans
 from sklearn.decomposition import PCA
 from sklearn.linear_model import Ridge
 from sklearn.model_selection import train_test_split
+from sklearn.naive_bayes import GaussianNB
 from sklearn.preprocessing import StandardScaler
 
 from . import program
@@ -18,8 +19,10 @@ def kmeans(profiles):
 
 
 @program(tolerance=1e-3)
-def minibatch_kmeans(profiles):
-    return MiniBatchKMeans(n_clusters=5, random_state=0).fit(_table(profiles)).cluster_centers_
+def naive_bayes(profiles):
+    table = _table(profiles)
+    is_warm = table[:, 0] > 20
+    return GaussianNB().fit(table, is_warm).theta_
 
 
 @program(tolerance=1e-3)

@@ -67,7 +67,7 @@ pub enum Command {
     Catalog(CatalogCommand),
     /// Show which nodes hold an array, so that a job can run beside its data
     Locate(LocateArgs),
-    /// Load a netCDF file or Zarr store: import FILE NAME
+    /// Load netCDF files or Zarr stores: import FILE... NAME [--along DIM]
     Import(HandedOver),
     /// Write a netCDF file or Zarr store: export NAME FILE
     Export(HandedOver),

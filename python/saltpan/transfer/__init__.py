@@ -7,15 +7,16 @@ import contextlib
 import os
 import shutil
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
-from typing import Any
 
 from saltpan import _dataset, _staging
 from saltpan.pool import Pool
+from saltpan.transfer import _formats
 from saltpan.transfer._copying import copy_variables
+from saltpan.transfer._joining import Join
 
-__all__ = ["export_dataset", "import_dataset"]
+__all__ = ["export_dataset", "import_dataset", "import_files"]
 
 
 def import_dataset(
@@ -25,15 +26,53 @@ def import_dataset(
 
     The arrays appear together once all are complete, or not at all. Returns their names.
     """
-    path = Path(path)
-    if not path.exists():
-        raise FileNotFoundError(f"there is no file or directory {str(path)!r}")
     with (
-        _format(is_zarr=path.is_dir()).reading(path) as dataset,
+        _formats.reading(_existing(path)) as dataset,
         _staging.staged(pool, name, dataset) as arrays,
     ):
-        copy_variables(pool, dataset.variables, arrays, jobs, progress)
+        copy_variables(pool, dataset.variables, arrays, jobs, progress, is_to_pool=True)
     return [f"{name.rstrip('/')}/{variable.path}" for variable in dataset.variables]
+
+
+def import_files(
+    pool: Pool,
+    paths: Iterable[str | os.PathLike[str]],
+    name: str,
+    *,
+    along: str,
+    append: bool = False,
+    drop: Collection[str] = (),
+    helper: bool = False,
+    jobs: int = 4,
+    progress: bool = False,
+) -> list[str]:
+    """Load many netCDF files or Zarr stores as one dataset, joined in the order given.
+
+    The files may differ in length, time units, packing and fill value. One that is damaged, does
+    not fit the others or repeats a time raises an error that names it. The result appears whole, or
+    not at all. If the call is interrupted, making it again within a day resumes it.
+
+    Args:
+        pool: Where to load them.
+        paths: The files.
+        name: Each variable becomes the array `name/variable`.
+        along: The dimension to join along.
+        append: Add them to the end of the dataset that has that name.
+        drop: Variables to leave out.
+        helper: Only copy files for another process, on any node, that makes the same call.
+        jobs: How many tiles to copy at once.
+        progress: Show progress bars.
+
+    Returns:
+        The names of the arrays that were made or lengthened; none for a helper.
+    """
+    join = Join(pool, [*map(_existing, paths)], name.rstrip("/"), along, append, drop, jobs)
+    if not join.paths:
+        raise ValueError("name at least one file to import")
+    if helper:
+        join.help()
+        return []
+    return join.lead(progress)
 
 
 def export_dataset(
@@ -62,21 +101,16 @@ def export_dataset(
         dataset = _dataset.from_arrays(name, arrays)
         with (
             _replacing(path) as partial,
-            _format(is_zarr=path.suffix == ".zarr").writing(partial, dataset) as targets,
+            _formats.writing(partial, dataset, is_zarr=path.suffix == ".zarr") as targets,
         ):
             copy_variables(pool, dataset.variables, targets, jobs, progress)
     return [array.name for array in arrays]
 
 
-def _format(*, is_zarr: bool) -> Any:
-    # Each library is optional, and takes memory that the other format can use.
-    if is_zarr:
-        from saltpan.transfer import _zarr
-
-        return _zarr
-    from saltpan.transfer import _netcdf
-
-    return _netcdf
+def _existing(path: str | os.PathLike[str]) -> Path:
+    if not os.path.exists(path):
+        raise FileNotFoundError(f"there is no file or directory {os.fspath(path)!r}")
+    return Path(path)
 
 
 @contextlib.contextmanager

@@ -11,7 +11,6 @@ from tqdm import tqdm
 
 from saltpan._dataset import Variable
 from saltpan._indexing import slabs
-from saltpan.array import Array
 from saltpan.errors import Error
 from saltpan.pool import Pool
 
@@ -22,8 +21,18 @@ _LEAST_RUN_BYTES = 256 << 10
 """Each run that is written is an entry in the directory, which every voter keeps in memory."""
 
 
+class SourceError(OSError):
+    """A file cannot be loaded, and the message says which."""
+
+
 def copy_variables(
-    pool: Pool, variables: Sequence[Variable], targets: Sequence[Any], jobs: int, progress: bool
+    pool: Pool,
+    variables: Sequence[Variable],
+    targets: Sequence[Any],
+    jobs: int,
+    progress: bool,
+    *,
+    is_to_pool: bool = False,
 ) -> None:
     """Copy each variable into its target, which takes `target[tile] = values`."""
     if jobs < 1:
@@ -42,7 +51,7 @@ def copy_variables(
             bar.set_postfix_str(variable.path)
             chunks = getattr(target, "chunks", None) or variable.storage.get("chunks")
             shape = tile_shape(variable.shape, variable.dtype.itemsize, chunks, tile_bytes)
-            if isinstance(target, Array):
+            if is_to_pool:
                 shape = with_long_runs(variable.shape, variable.dtype.itemsize, shape)
             # A file's chunk is decoded whole, so huge ones are taken fewer at a time.
             fitting = in_flight_bytes // (math.prod(shape) * variable.dtype.itemsize)
@@ -106,7 +115,7 @@ def tiles(shape: Sequence[int], tile: Sequence[int]) -> Iterator[Tile]:
 def _copy_tile(variable: Variable, target: Any, tile: Tile) -> int:
     try:
         values = np.asarray(variable.data[tile or ...])
-    except (Error, MemoryError):
+    except (Error, MemoryError, SourceError):
         raise
     except Exception as error:  # Every codec has exceptions of its own.
         raise OSError(f"cannot read {variable.path!r}, so the file is damaged: {error}") from error

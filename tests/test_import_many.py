@@ -1,0 +1,120 @@
+"""`saltpan import FILE... NAME --along DIM [--append]`."""
+
+import subprocess
+
+import numpy as np
+import pytest
+import xarray as xr
+
+from saltpan.pool import STAGING_PREFIX
+from saltpan.transfer import _joining, import_files
+from standins import COMMAND
+
+
+def days(start, stop):
+    time = np.datetime64("2001-01-01", "ns") + np.arange(start, stop + 1) * np.timedelta64(1, "D")
+    temp = np.arange(start * 6, stop * 6).reshape(-1, 2, 3) / 4
+    temp[:, 0, 0] = np.nan
+    dataset = xr.Dataset(
+        {
+            "temp": (("time", "y", "x"), temp, {"units": "K"}),
+            "time_bnds": (("time", "end"), np.column_stack([time[:-1], time[1:]])),
+            "depth": ("x", [10.0, 20, 30]),
+        },
+        {"time": ("time", time[:-1], {"bounds": "time_bnds"}), "x": [1, 2, 3]},
+        {"title": "days"},
+    )
+    dataset.time.encoding["units"] = (
+        f"days since {time[0]}" if start % 2 else "hours since 2000-01-01"
+    )
+    return dataset
+
+
+def save(folder, *datasets, name="part"):
+    paths = [folder / f"{name}-{number:03}.nc" for number in range(len(datasets))]
+    for dataset, path in zip(datasets, paths, strict=True):
+        dataset.to_netcdf(path)
+    return paths
+
+
+def loaded(pool):
+    return xr.load_dataset("ocean", engine="saltpan", pool=pool)
+
+
+@pytest.mark.parametrize("order", [("time", ...), (..., "time")], ids=["first", "last"])
+def test_files_that_differ_in_length_units_and_packing_are_joined(stand_ins, pool, tmp_path, order):
+    parts = [days(*span).transpose(*order) for span in [(0, 3), (3, 4), (4, 9), (9, 11)]]
+    parts[0].temp.encoding = {"dtype": "i2", "scale_factor": 0.25, "_FillValue": -1}
+    parts[1].temp.encoding = {
+        "dtype": "i1",
+        "scale_factor": 0.25,
+        "add_offset": 5.0,
+        "_FillValue": 99,
+    }
+    parts[3].temp.encoding = {"dtype": "f4", "_FillValue": 1e20}
+    paths = save(tmp_path, *parts)
+    stand_ins.command("import", tmp_path / "part-00[0-2].nc", "ocean", "--along", "time")
+    xr.testing.assert_identical(loaded(pool), days(0, 9).transpose(*order))
+    (tmp_path / "list").write_text(f"{paths[3]}\n")
+    stand_ins.command("import", f"@{tmp_path}/list", "ocean", "--along=time", "--append")
+    xr.testing.assert_identical(loaded(pool), days(0, 11).transpose(*order))
+    assert pool.list(STAGING_PREFIX) == []
+
+
+def _celsius(dataset):
+    return dataset.assign(temp=dataset.temp.assign_attrs(units="degC"))
+
+
+@pytest.mark.parametrize("append", [False, True])
+@pytest.mark.parametrize(
+    ("spoil", "saying"),
+    [
+        (lambda _: days(1, 3), "repeats time 2001-01-02"),
+        (lambda good: good.assign_coords(x=[3, 2, 1]), "'x' has other values"),
+        (lambda good: good.isel(y=[0]), "has dimensions"),
+        (lambda good: good.drop_vars("temp"), "in only one"),
+        (_celsius, "degC"),
+        (None, "cannot open"),
+    ],
+)
+def test_a_bad_file_is_named_and_nothing_is_published(pool, tmp_path, spoil, saying, append):
+    paths = save(tmp_path, days(0, 2), days(2, 4), (spoil or xr.Dataset.copy)(days(4, 6)))
+    if spoil is None:
+        paths[2].write_bytes(paths[2].read_bytes()[:-100])
+    if append:
+        import_files(pool, [paths.pop(0)], "ocean", along="time")
+    with pytest.raises((OSError, ValueError), match=f"(?=.*part-002.nc).*{saying}"):
+        import_files(pool, paths, "ocean", along="time", append=append)
+    if append:
+        xr.testing.assert_identical(loaded(pool), days(0, 2))
+    assert bool(pool.list()) == append
+    assert pool.list(STAGING_PREFIX) == []
+
+
+def test_an_import_that_was_killed_resumes_and_others_can_help(
+    stand_ins, pool, tmp_path, monkeypatch
+):
+    paths = save(tmp_path, *(days(day, day + 1) for day in range(100)))
+    dies_in_its_second_task = """
+        from saltpan.transfer import _joining, import_files
+        copy = _joining.Join._copy
+        _joining.Join._copy = lambda *args: os.kill(os.getpid(), 9) if args[2] else copy(*args)
+        import_files(pool, sys.argv[1:], "ocean", along="time")
+    """
+    assert stand_ins.start(1, dies_in_its_second_task, *paths).wait() == -9
+    assert pool.list() == []
+    stand_ins.command("import", paths[0], "unrelated")
+
+    copied, copy = [], _joining.Join._copy
+
+    def copy_while_a_helper_does_the_rest(join, files, start, staged):
+        copied.append(start)
+        helper = [COMMAND, "import", *paths, "ocean", "--along=time"]
+        subprocess.run(helper, env=stand_ins.env | {"SLURM_PROCID": "1"}, check=True)
+        copy(join, files, start, staged)
+
+    monkeypatch.setattr(_joining.Join, "_copy", copy_while_a_helper_does_the_rest)
+    import_files(pool, paths, "ocean", along="time")
+    assert copied == [32]
+    xr.testing.assert_identical(loaded(pool), days(0, 100))
+    assert pool.list(STAGING_PREFIX) == []
