@@ -160,3 +160,60 @@ def test_listings_of_more_than_a_frame_work(start_pool):
     for snapshot in (pool.snapshot("set"), pool.create_snapshot("all", "set")):
         assert [snapshot[name].attrs["text"] for name in names] == [n * 170_000 for n in names]
     assert stand_ins.status()["health"] == "healthy"
+
+
+HOLD_MEMORY = {
+    "connections": "kept.append(saltpan.connect())",
+    "tiny views": "with small.read() as x: kept.append(x)",
+    "open transactions": "(txn := small.append(1).copying()).__enter__(); kept.append(txn)",
+}
+
+
+@pytest.mark.parametrize("what", HOLD_MEMORY)
+def test_a_user_who_fills_a_nodes_memory_locks_nobody_out(start_pool, second_user, what):
+    stand_ins = start_pool(3)
+    code = f"""
+        files = resource.RLIMIT_NOFILE
+        resource.setrlimit(files, [resource.getrlimit(files)[1]] * 2)
+        small, kept = pool.create("small", 10, "u1"), []
+        try:
+            while True:
+                {HOLD_MEMORY[what]}
+        except saltpan.Unavailable as error:
+            print(len(kept), error)
+        input()
+    """
+    with neighbour_commits(stand_ins):
+        hog = stand_ins.start(0, code, uid=second_user)
+        count, _, error = hog.hear().partition(" ")
+        assert int(count) >= 200
+        assert "share of a node's memory" in error
+        assert_named(stand_ins, "on node 0")
+        stand_ins.connect(0).create("operator", 10, "u1")[:] = 1
+    hog.tell()
+    hog.finish()
+    assert_healthy_again(stand_ins)
+
+
+def test_a_job_of_many_programs_shares_one_node(start_pool):
+    """Each has a connection and views of its own."""
+    stand_ins, programs = start_pool(3), 72
+    data = noise(0, programs * MIB).reshape(programs, -1)
+    pool = stand_ins.connect()
+    pool.create("in", data.shape, "u1")[:] = data
+    pool.create("out", data.shape, "u1")
+    code = """
+        import threading
+        barrier = threading.Barrier(int(sys.argv[1]), timeout=120)
+        def rank(number):
+            own = saltpan.connect()
+            barrier.wait()
+            with own.open("in").read(number) as x, own.open("out").write(number) as y:
+                y[:] = x
+            barrier.wait()
+        with concurrent.futures.ThreadPoolExecutor(barrier.parties) as ranks:
+            list(ranks.map(rank, range(barrier.parties)))
+    """
+    stand_ins.run(0, "import concurrent.futures\nif True:" + code, programs)
+    assert (pool.open("out")[:] == data).all()
+    assert stand_ins.total("oom_kills") == 0

@@ -144,7 +144,11 @@ impl Greeted {
     fn exchange(&mut self, call: Call, mut patience: Patience) -> io::Result<Result<Reply>> {
         let mut frame = Vec::new();
         put_frame(&mut frame, &ToNode::Call { id: 0, call }).map_err(io::Error::other)?;
-        net::send(self.socket.get()?, &frame, SendFlags::NOSIGNAL)?;
+        // A node that turns a connection away says why, and hangs up without reading.
+        match net::send(self.socket.get()?, &frame, SendFlags::NOSIGNAL) {
+            Ok(_) | Err(Errno::PIPE) => {}
+            Err(error) => return Err(error.into()),
+        }
         loop {
             match self.inbox.next()? {
                 Some(ToProgram::Reply { reply, .. }) => return Ok(reply),

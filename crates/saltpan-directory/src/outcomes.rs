@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rangemap::RangeInclusiveSet;
+use roaring::RoaringTreemap;
 use saltpan_proto::{Committed, Life, NodeId, Result, TxnId};
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 const REMEMBER_S: u64 = 48 * 3600;
 /// Repeats come within seconds, so full answers are kept only for each life's latest decisions,
 const MAX_ANSWERS: usize = 2048;
+const MAX_ANSWER_BYTES: usize = 256 << 10;
 /// and only this long after its end.
 const ANSWERS_AFTER_END_S: u64 = 600;
 
@@ -27,8 +29,9 @@ pub(crate) enum Fate {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Ledger {
     decided: RangeInclusiveSet<u64>,
-    /// The one set that aborts break into many runs, so the one that is trimmed.
-    committed: RangeInclusiveSet<u64>,
+    /// The decided ones that did not commit. They lie scattered among the others, so this is the one
+    /// set that is trimmed, and its nodes bound how fast each user adds to it.
+    refused: RoaringTreemap,
     /// See [`Outcomes::close`].
     closed: RangeInclusiveSet<u64>,
     forgotten: RangeInclusiveSet<u64>,
@@ -37,6 +40,15 @@ struct Ledger {
     marked_s: u64,
     ended_s: Option<u64>,
     answers: VecDeque<(u64, Result<Committed>)>,
+    answer_bytes: usize,
+}
+
+/// What an answer takes besides its place in the queue.
+fn weight(answer: &Result<Committed>) -> usize {
+    match answer {
+        Ok(committed) => size_of_val(&*committed.appended_at),
+        Err(error) => error.to_string().len(),
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,9 +77,9 @@ impl Outcomes {
         match self.ledger(txn) {
             None => Fate::Unknown,
             Some(ledger) if ledger.forgotten.contains(&txn.sequence) => Fate::Unknown,
-            Some(ledger) if ledger.committed.contains(&txn.sequence) => Fate::Committed,
+            Some(ledger) if ledger.refused.contains(txn.sequence) => Fate::Refused,
+            Some(ledger) if ledger.decided.contains(&txn.sequence) => Fate::Committed,
             Some(ledger) if ledger.ended_s.is_some() => Fate::Refused,
-            Some(ledger) if ledger.decided.contains(&txn.sequence) => Fate::Refused,
             Some(_) => Fate::Undecided,
         }
     }
@@ -84,11 +96,15 @@ impl Outcomes {
         let run = txn.sequence..=txn.sequence;
         ledger.decided.insert(run.clone());
         if answer.is_ok() {
-            ledger.committed.insert(run.clone());
             ledger.closed.insert(run);
+        } else {
+            ledger.refused.insert(txn.sequence);
         }
-        if ledger.answers.len() == MAX_ANSWERS {
-            ledger.answers.pop_front();
+        ledger.answer_bytes += weight(&answer);
+        while (ledger.answers.len() == MAX_ANSWERS || ledger.answer_bytes > MAX_ANSWER_BYTES)
+            && let Some((_, oldest)) = ledger.answers.pop_front()
+        {
+            ledger.answer_bytes -= weight(&oldest);
         }
         ledger.answers.push_back((txn.sequence, answer));
     }
@@ -110,7 +126,7 @@ impl Outcomes {
         self.ledgers.retain(|_, ledger| match ledger.ended_s {
             Some(ended_s) => {
                 if now_s - ended_s > ANSWERS_AFTER_END_S {
-                    ledger.answers = VecDeque::new();
+                    (ledger.answers, ledger.answer_bytes) = (VecDeque::new(), 0);
                 }
                 now_s - ended_s <= REMEMBER_S
             }
@@ -118,7 +134,10 @@ impl Outcomes {
                 if now_s - ledger.marked_s > REMEMBER_S {
                     ledger.forgotten =
                         std::mem::replace(&mut ledger.marked, ledger.decided.clone());
-                    ledger.forgotten.iter().for_each(|run| ledger.committed.remove(run.clone()));
+                    ledger
+                        .forgotten
+                        .iter()
+                        .for_each(|run| _ = ledger.refused.remove_range(run.clone()));
                     ledger.marked_s = now_s;
                 }
                 true

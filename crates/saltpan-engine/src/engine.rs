@@ -10,7 +10,8 @@ use saltpan_proto::share::Limit;
 use saltpan_proto::status::PoolStatus;
 use saltpan_proto::{
     ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Error, Index, Intent, NodeId,
-    Outcome, Page, Result, SnapshotSummary, TxnId, User, Version, check_ranges,
+    Outcome, Page, Result, SnapshotSummary, TxnId, User, Version, check_name, check_name_length,
+    check_ranges,
 };
 use saltpan_runtime::{Counter, Host, Network, Service};
 use tokio::time::{Instant, sleep, timeout};
@@ -133,6 +134,7 @@ impl Engine {
     /// The second half of [`Self::catalog`].
     pub async fn redeem(&self, ticket: Ticket, change: CatalogChange) -> Result<()> {
         let Ticket { job, user } = ticket;
+        change.check_size()?;
         let fresh_id = ArrayId(self.0.host.random());
         let command = Command::Catalog { txn: job.id(), user, change, fresh_id };
         match self.0.control.submit(command, PATIENCE).await {
@@ -149,6 +151,7 @@ impl Engine {
 
     /// The array of this name, now.
     pub async fn array(&self, name: &str) -> Result<ArrayInfo> {
+        check_name(name)?;
         match self.0.ask(Query::Array { name: name.into() }).await? {
             Answer::Array(array) => Ok(array),
             other => Err(unexpected(other)),
@@ -157,6 +160,8 @@ impl Engine {
 
     /// A page of arrays, now.
     pub async fn arrays(&self, listing: ArrayListing) -> Result<Page<ArrayInfo>> {
+        let names = [&listing.snapshot, &listing.after].into_iter().flatten();
+        names.chain([&listing.prefix]).try_for_each(|name| check_name_length(name))?;
         match self.0.ask(Query::Arrays(listing)).await? {
             Answer::Arrays(arrays) => Ok(arrays),
             other => Err(unexpected(other)),
@@ -165,6 +170,7 @@ impl Engine {
 
     /// A page of the named snapshots, from after this name.
     pub async fn snapshots(&self, after: Option<String>) -> Result<Page<SnapshotSummary>> {
+        after.as_deref().map_or(Ok(()), check_name_length)?;
         match self.0.ask(Query::Snapshots { after }).await? {
             Answer::Snapshots(snapshots) => Ok(snapshots),
             other => Err(unexpected(other)),

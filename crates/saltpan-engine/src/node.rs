@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 
 use crate::budget::Budget;
 use crate::config::Config;
-use crate::membership::{Ids, Lease, Pins, Roster};
+use crate::membership::{Aborts, Ids, Lease, Pins, Roster};
 use crate::outbox::Outbox;
 use crate::refusals::Refusals;
 use crate::shards::{FlashShares, Inbox, IndexCache, Referrals};
@@ -36,6 +36,7 @@ pub(crate) struct Node {
     pub store: ShardStore,
     pub lease: Lease,
     pub ids: Ids,
+    pub aborts: Aborts,
     pub roster: Roster,
     pub pins: Pins,
     pub begins: BeginQueue,
@@ -79,6 +80,7 @@ impl Node {
         Self {
             lease: Lease::default(),
             ids: Ids::default(),
+            aborts: Aborts::default(),
             roster: Roster::new(control.last_membership()),
             pins: Pins::default(),
             begins: BeginQueue::default(),

@@ -7,12 +7,12 @@ use saltpan_engine::Engine;
 use saltpan_runtime::Disk;
 
 use crate::account::Account;
+use crate::admission::Admission;
 use crate::blocks::Blocks;
 use crate::config::GatewayConfig;
 use crate::keeper::Keeper;
 use crate::programs::Programs;
 use crate::session::Inheritable;
-use crate::strangers::Strangers;
 use crate::tiers::Tiers;
 
 pub(crate) struct Gateway {
@@ -21,7 +21,7 @@ pub(crate) struct Gateway {
     pub blocks: Arc<Blocks>,
     pub tiers: Tiers,
     pub programs: Arc<Programs>,
-    pub strangers: Arc<Strangers>,
+    pub admission: Admission,
     pub inheritable: Inheritable,
     pub account: Arc<Account>,
 }
@@ -35,13 +35,14 @@ impl Gateway {
     ) -> io::Result<(Self, Keeper)> {
         let host = engine.host().clone();
         let blocks = Arc::new(Blocks::new(host.clone(), config.memory_bytes));
-        let programs = Arc::new(Programs::default());
+        let programs = Arc::new(Programs::new(config.memory_bytes));
         let keeper = Keeper::start(&config, host.clone(), blocks.clone(), programs.clone())?;
         let tiers = Tiers::start(&engine, &blocks, cache_disk, &config).await?;
         let account = Arc::new(Account::of_node(host.metrics()));
-        let (strangers, inheritable) = Default::default();
+        let admission = Admission::new(engine.clone(), config.memory_bytes);
+        let inheritable = Inheritable::default();
         Ok((
-            Self { config, engine, blocks, tiers, programs, strangers, inheritable, account },
+            Self { config, engine, blocks, tiers, programs, admission, inheritable, account },
             keeper,
         ))
     }

@@ -3,9 +3,10 @@
 //! Each connection is a `session`. Its reads go through `blocks`, the cache in `shared_memory`,
 //! and on a miss through the further `tiers` to the engine. The `keeper` measures the node and its
 //! programs, and sizes the cache and the programs' allowances to fit the one budget. What to keep
-//! is decided in `saltpan-memory`.
+//! is decided in `saltpan-memory`. What one user may hold is bounded by `admission` and `slots`.
 
 mod account;
+mod admission;
 mod blocks;
 mod config;
 mod gateway;
@@ -13,7 +14,7 @@ mod keeper;
 mod programs;
 mod session;
 mod shared_memory;
-mod strangers;
+mod slots;
 mod tiers;
 
 use std::io;

@@ -4,20 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use saltpan_memory::{Want, allowances};
-use saltpan_proto::{BLOCK_BYTES, Error, Result};
+use saltpan_memory::{Want, allowances_by_user};
+use saltpan_proto::BLOCK_BYTES;
 use tokio::sync::watch;
 
 use crate::shared_memory::Workspace;
-
-/// Each connection takes two descriptors and a few buffers. One user cannot take them all.
-const MAX_CONNECTIONS: usize = 2048;
-pub(crate) const MAX_CONNECTIONS_OF_USER: usize = 1024;
+use crate::slots::Slots;
 
 /// One connection, as the budget sees it.
 #[derive(Clone)]
 pub(crate) struct Program {
     pub uid: u32,
+    pub is_operator: bool,
     pub pid: u32,
     /// Whether its memory is counted in the node's cgroup.
     pub in_cgroup: bool,
@@ -38,41 +36,50 @@ struct Share {
     allowance: watch::Sender<Allowance>,
 }
 
-#[derive(Default)]
-pub(crate) struct Programs(Mutex<Register>);
+pub(crate) struct Programs {
+    register: Mutex<Register>,
+    pub slots: Arc<Slots>,
+}
 
 #[derive(Default)]
 struct Register {
     shares: BTreeMap<u64, Share>,
     next_number: u64,
     room_slots: u32,
+    /// The room while anyone but an operator is connected.
+    untrusted_room_slots: u32,
 }
 
 impl Programs {
-    pub fn attach(self: &Arc<Self>, program: Program) -> Result<Attachment> {
-        let mut register = self.0.lock();
-        let of_user = register.shares.values().filter(|share| share.program.uid == program.uid);
-        if of_user.count() >= MAX_CONNECTIONS_OF_USER || register.shares.len() >= MAX_CONNECTIONS {
-            let advice = "the node has too many connections; close some, or use another node";
-            return Err(Error::Unavailable(advice.into()));
+    pub fn new(memory_bytes: u64) -> Self {
+        let slots = Slots::new(memory_bytes);
+        let untrusted_room_slots = (slots.untrusted_room_bytes() / BLOCK_BYTES) as u32;
+        Self {
+            register: Mutex::new(Register { untrusted_room_slots, ..Register::default() }),
+            slots,
         }
+    }
+
+    pub fn attach(self: &Arc<Self>, program: Program) -> Attachment {
+        let mut register = self.register.lock();
         let number = register.next_number;
         register.next_number += 1;
         let (sender, mut allowance) = watch::channel(Allowance::default());
         register.shares.insert(number, Share { program, want: Want::default(), allowance: sender });
         register.share_out();
         allowance.mark_unchanged();
-        Ok(Attachment { programs: self.clone(), number, allowance })
+        Attachment { programs: self.clone(), number, allowance }
     }
 
     pub fn list(&self) -> Vec<Program> {
-        self.0.lock().shares.values().map(|share| share.program.clone()).collect()
+        self.register.lock().shares.values().map(|share| share.program.clone()).collect()
     }
 
     /// Sets how much all programs together may hold.
     pub fn set_room(&self, room_bytes: u64) {
+        self.slots.set_room(room_bytes);
         let room_slots = u32::try_from(room_bytes / BLOCK_BYTES).unwrap_or(u32::MAX);
-        let mut register = self.0.lock();
+        let mut register = self.register.lock();
         // Measurements jitter, and each change of allowance costs every program a message.
         if room_slots.abs_diff(register.room_slots) > register.room_slots / 32 {
             register.room_slots = room_slots;
@@ -86,10 +93,14 @@ impl Register {
         let asked: Vec<_> = self
             .shares
             .values()
-            .map(|share| (share.want, share.allowance.borrow().slots))
+            .map(|share| (share.program.uid, share.want, share.allowance.borrow().slots))
             .collect();
-        let streaming = asked.iter().filter(|(want, _)| want.flowing > want.least).count() as u32;
-        for (share, slots) in self.shares.values().zip(allowances(self.room_slots, &asked)) {
+        let streaming =
+            asked.iter().filter(|(_, want, _)| want.flowing > want.least).count() as u32;
+        let is_trusted = self.shares.values().all(|share| share.program.is_operator);
+        let room =
+            self.room_slots.min(if is_trusted { u32::MAX } else { self.untrusted_room_slots });
+        for (share, slots) in self.shares.values().zip(allowances_by_user(room, &asked)) {
             // Only programs that hold something care how many stream.
             let new =
                 Allowance { slots, streaming: if share.want.least > 0 { streaming } else { 0 } };
@@ -109,7 +120,7 @@ pub(crate) struct Attachment {
 impl Attachment {
     /// Revises what the program wants. It is told its allowance even if that stays the same.
     pub fn want(&self, want: Want) {
-        let mut register = self.programs.0.lock();
+        let mut register = self.programs.register.lock();
         if let Some(share) = register.shares.get_mut(&self.number) {
             share.want = want;
         }
@@ -122,7 +133,7 @@ impl Attachment {
 
 impl Drop for Attachment {
     fn drop(&mut self) {
-        let mut register = self.programs.0.lock();
+        let mut register = self.programs.register.lock();
         let _gone = register.shares.remove(&self.number);
         register.share_out();
         drop(register);

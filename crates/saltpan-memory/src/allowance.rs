@@ -1,5 +1,7 @@
 //! Shares a node's slots among its programs.
 
+use std::collections::BTreeMap;
+
 /// Every program gets this many, however tight memory is, so that none is stuck for ever.
 const FLOOR_SLOTS: u32 = 4;
 
@@ -12,6 +14,29 @@ pub struct Want {
     pub flowing: u32,
     /// To keep its views wholly mapped. Of no use in part.
     pub most: u32,
+}
+
+/// Shares `room` slots evenly among users, and each user's part by [`allowances`]. So a user gains
+/// nothing by making more connections. Each program comes with its user's id first.
+pub fn allowances_by_user(room: u32, programs: &[(u32, Want, u32)]) -> Vec<u32> {
+    let mut users: BTreeMap<u32, Vec<usize>> = BTreeMap::new();
+    programs.iter().enumerate().for_each(|(at, &(uid, ..))| users.entry(uid).or_default().push(at));
+    let demand = |own: &Vec<usize>| {
+        let wants = own.iter().map(|&at| programs[at].1);
+        wants.fold(0u32, |sum, it| sum.saturating_add(it.least.max(it.flowing).max(it.most)))
+    };
+    let mut parts = vec![0; users.len()];
+    raise_evenly(&mut parts, &users.values().map(demand).collect::<Vec<_>>(), room);
+    // Nobody wants the rest, so each user may count on it.
+    let rest = room - total(&parts) as u32;
+    let mut granted = vec![0; programs.len()];
+    for (own, part) in users.values().zip(parts) {
+        let asked: Vec<_> = own.iter().map(|&at| (programs[at].1, programs[at].2)).collect();
+        own.iter()
+            .zip(allowances(part + rest, &asked))
+            .for_each(|(&at, slots)| granted[at] = slots);
+    }
+    granted
 }
 
 /// Shares `room` slots. Each program comes with what it wants and its allowance so far.

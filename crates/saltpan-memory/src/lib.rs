@@ -13,7 +13,7 @@ mod course;
 mod shelves;
 mod track;
 
-pub use allowance::{Want, allowances};
+pub use allowance::{Want, allowances, allowances_by_user};
 pub use block::{Claim, EntryId, Key, Owner, Place, Purpose};
 pub use budget::{Budget, Usage};
 pub use cache::Cache;

@@ -201,6 +201,12 @@ pub struct SnapshotInfo {
     pub arrays: Vec<ArrayInfo>,
 }
 
+/// Turns down text that is too long to be a name or a prefix, before it is sent anywhere.
+pub fn check_name_length(text: &str) -> Result<()> {
+    // A prefix may end in a slash.
+    if text.len() > MAX_NAME_BYTES + 1 { check_name(text) } else { Ok(()) }
+}
+
 /// A change to the catalog. Each happens whole or not at all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
@@ -233,5 +239,30 @@ impl CatalogChange {
             self,
             Self::Rename { .. } | Self::CreateSnapshot { .. } | Self::DeleteSnapshot { .. }
         )
+    }
+
+    /// Turns down a change that is too large to be valid, before it reaches the log.
+    pub fn check_size(&self) -> Result<()> {
+        let too_large = |problem: &str| Err(Error::BadValue(problem.into()));
+        match self {
+            Self::Create { spec, .. } => spec.check(),
+            Self::SetAttrs { attrs, replacing, .. }
+                if attrs.len().max(replacing.as_ref().map_or(0, String::len)) > MAX_ATTRS_BYTES =>
+            {
+                too_large("the attributes are over 1 MiB; store large values as arrays")
+            }
+            Self::Rename { names } => {
+                names.iter().try_for_each(|(from, to)| check_name(from).and(check_name(to)))
+            }
+            Self::CreateSnapshot { name, prefix } => {
+                check_name(name).and(check_name_length(prefix))
+            }
+            Self::Delete { name }
+            | Self::SetAttrs { name, .. }
+            | Self::SetAccess { name, .. }
+            | Self::Purge { name }
+            | Self::DeleteSnapshot { name } => check_name(name),
+            Self::SetQuota { .. } => Ok(()),
+        }
     }
 }

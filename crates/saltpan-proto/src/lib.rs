@@ -18,6 +18,7 @@ mod transaction;
 
 pub use array::{
     Access, ArrayInfo, ArraySpec, CatalogChange, Fill, SnapshotInfo, User, check_name,
+    check_name_length,
 };
 pub use error::{Error, Result};
 pub use extent::{Extent, Holder, Layout, Piece, ShardKey, ShardName, Source};

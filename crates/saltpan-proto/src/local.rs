@@ -117,6 +117,15 @@ pub enum ToNode {
     Forget { txn: Handle },
 }
 
+impl ToNode {
+    /// The id of the call that an encoded message is, from its first bytes. `None` if it is no call.
+    pub fn call_id(head: &[u8]) -> Option<u64> {
+        // The codec writes the number of a variant, and then its fields.
+        let ((variant, id), _) = postcard::take_from_bytes::<(u32, u64)>(head).ok()?;
+        (variant == 0).then_some(id)
+    }
+}
+
 /// A request that has an answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Call {

@@ -52,6 +52,8 @@ pub enum Limit {
     OldVersions,
     /// The voters' memory.
     DirectoryMemory,
+    /// The voters' memory, in outcomes of transactions that did not commit.
+    Aborts,
     /// One node's flash, in temporaries and in writes that are not yet committed.
     UncommittedFlash,
     /// One node's memory, in connections, calls and transactions.
@@ -76,6 +78,10 @@ impl Limit {
             Self::DirectoryMemory => {
                 "their share of the directory's memory; delete arrays or snapshots, write longer \
                  runs, or store large attributes as arrays"
+            }
+            Self::Aborts => {
+                "their limit of transactions that ended without a commit, whose outcomes the pool \
+                 keeps for days; begin fewer that are given up, and wait for locks instead of polling"
             }
             Self::UncommittedFlash => {
                 "their share of a node's flash for temporaries and uncommitted writes; free \

@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use saltpan_consensus::{Freshness, on_behalf_of};
 use saltpan_proto::directory::{Applied, Command, LockOwner, Query};
+use saltpan_proto::share::Limit;
 use saltpan_proto::{Error, Life, Result, TxnId, User};
-use tokio::time::{sleep, timeout};
+use saltpan_runtime::Counter;
+use tokio::time::{Instant, sleep, timeout};
 
+use super::aborts::Backlog;
 use crate::node::{Node, PATIENCE, RETRY_PAUSE, unexpected};
 
 /// An id that can commit. Unless it did, dropping it closes it in the directory, which frees its
@@ -57,6 +60,9 @@ impl Job {
     }
 
     async fn start(node: &Arc<Node>, uid: Option<u32>) -> Result<Self> {
+        if let Some(uid) = uid {
+            wait_for_aborts(node, uid).await?;
+        }
         let life = Self::wait_for_service(node).await?;
         Ok(Self {
             node: node.clone(),
@@ -138,6 +144,12 @@ impl Job {
     fn insist(&self, command: Command) {
         let (node, life) = (self.node.clone(), self.id.life);
         let owner = self.owner.filter(|_| !self.ended.load(Ordering::Relaxed));
+        let closer = self.uid.filter(|_| matches!(command, Command::Close { .. }));
+        if let Some(uid) = closer {
+            let members = node.roster.membership().members.len().max(1) as u64;
+            let room_bytes = (node.config.directory_bytes / 8 / members).max(128 << 10);
+            node.aborts.start_closing(uid, self.id.sequence, room_bytes, node.host.now());
+        }
         node.lease.releasing.send_modify(|owners| owners.extend(owner));
         let send = async move {
             while node.lease.life() == Some(life)
@@ -145,6 +157,7 @@ impl Job {
             {
                 sleep(RETRY_PAUSE).await;
             }
+            closer.into_iter().for_each(|uid| node.aborts.finish_closing(uid));
             node.lease.releasing.send_modify(|owners| {
                 let at = owners.iter().position(|&releasing| Some(releasing) == owner);
                 at.map(|at| owners.swap_remove(at));
@@ -163,6 +176,24 @@ impl Drop for Job {
             self.insist(Command::Close { txn: self.id });
         }
         self.mark_ended();
+    }
+}
+
+async fn wait_for_aborts(node: &Node, uid: u32) -> Result<()> {
+    let give_up = Instant::now() + PATIENCE;
+    loop {
+        match node.aborts.backlog(uid, node.host.now()) {
+            None => return Ok(()),
+            Some(Backlog::Closing) if Instant::now() < give_up => sleep(RETRY_PAUSE).await,
+            Some(Backlog::Closing) => {
+                let why = format!("user {uid}'s last aborts have not reached the directory yet");
+                return Err(Error::Unavailable(format!("{why}; see `saltpan status`")));
+            }
+            Some(Backlog::Outcomes) => {
+                node.refusals.note(uid, Limit::Aborts, &Counter::default(), node.host.now());
+                return Err(Error::NoSpace(Limit::Aborts.reached_by(uid)));
+            }
+        }
     }
 }
 

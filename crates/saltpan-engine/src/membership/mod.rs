@@ -1,5 +1,6 @@
 //! This node's standing in the pool, and its picture of the others.
 
+mod aborts;
 mod heartbeat;
 mod ids;
 mod job;
@@ -8,6 +9,7 @@ mod pins;
 mod roster;
 mod slow_disks;
 
+pub(crate) use aborts::Aborts;
 pub(crate) use heartbeat::{keep_lease, refresh_membership};
 pub(crate) use ids::{Ids, Issued};
 pub(crate) use job::Job;

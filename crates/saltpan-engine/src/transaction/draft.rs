@@ -164,6 +164,10 @@ impl Draft {
         }
     }
 
+    pub fn runs(&self) -> u64 {
+        self.written.lock().len() as u64
+    }
+
     /// Waits for the writes under way, and sends the last extent off.
     pub async fn finish(&self) {
         if let Some(extent) = self.filling.lock().await.take() {

@@ -195,6 +195,16 @@ impl Transaction {
         }))
     }
 
+    /// How many separate runs of a range have been written. Each takes some memory.
+    pub fn written_runs(&self, range: usize) -> u64 {
+        self.ranges.get(range).map_or(0, |range| range.draft.runs())
+    }
+
+    /// About how many extents hold its writes. Each takes some memory.
+    pub fn extents(&self) -> u64 {
+        self.outgoing.extent_count()
+    }
+
     /// Compresses up to a block of a range's bytes. `None` if they do not shrink.
     pub fn compress(&self, range: usize, bytes: &[u8]) -> Option<Encoded> {
         self.ranges.get(range)?.draft.compressor.compress(bytes)

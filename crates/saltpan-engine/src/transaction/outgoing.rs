@@ -97,6 +97,11 @@ impl Outgoing {
         self.state.lock().extents.iter().filter_map(Weak::upgrade).collect()
     }
 
+    /// Counts some that have been overwritten too.
+    pub fn extent_count(&self) -> u64 {
+        self.state.lock().extents.len() as u64
+    }
+
     pub fn start_placing(self: &Arc<Self>) -> InFlight {
         self.in_flight.send_modify(|count| *count += 1);
         InFlight(self.clone())

@@ -23,7 +23,7 @@ pub(super) fn begin(
     thread: u64,
     lock_wait_ms: Option<u64>,
 ) -> Result<Work> {
-    let reservation = session.transactions.reserve(handle)?;
+    let reservation = session.transactions.reserve(handle, ranges.len())?;
     let use_of = |(Declared { intent, .. }, hints): &(Declared, Hints)| RangeUse {
         hints: *hints,
         writable: intent.writes(),
@@ -49,14 +49,14 @@ pub(super) fn begin(
 }
 
 pub(super) fn begin_spill(session: &Session, handle: Handle, bytes: u64) -> Result<Work> {
-    let reservation = session.transactions.reserve(handle)?;
+    let reservation = session.transactions.reserve(handle, 1)?;
     let txn = session.gateway.engine.spill(&session.user, bytes)?;
     let temporary = RangeUse { hints: Hints::default(), writable: true, placed: false };
     Ok(future::ready(open(session, reservation, txn, &[temporary])).boxed())
 }
 
 pub(super) fn inherit(session: &Session, handle: Handle, from: TxnId, range: u32) -> Result<Work> {
-    let reservation = session.transactions.reserve(handle)?;
+    let reservation = session.transactions.reserve(handle, 1)?;
     let parent = session.gateway.inheritable.get(session.user.uid, from)?;
     let txn = parent.engine.fork(range as usize)?;
     let writable = parent.ranges[range as usize].writable;

@@ -9,12 +9,19 @@ use saltpan_proto::{ArrayId, Error, Index, Result, Version};
 use tokio_util::sync::CancellationToken;
 
 use super::state::Session;
+use super::tickets::TICKET_BYTES;
 use super::work::{LEAST_PATIENCE_MS, Work, until_cancelled, with_timeout};
 use super::{beginning, reading, writing};
+use crate::admission::Term;
 
 /// Whether a call may wait for long, and so can be cancelled.
 pub(super) fn waits(call: &Call) -> bool {
     matches!(call, Call::Begin { .. } | Call::WaitForChange { .. } | Call::Drain { .. })
+}
+
+/// Whether a call changes nothing, and has an answer that may be large.
+pub(super) fn is_lookup(call: &Call) -> bool {
+    matches!(call, Call::Array { .. } | Call::Arrays(_) | Call::Snapshots { .. } | Call::Status)
 }
 
 /// Does at once the part of a call that depends on the order of messages.
@@ -82,7 +89,10 @@ fn wait_for_change(
 async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
     let (engine, user) = (&session.gateway.engine, &session.user);
     match call {
-        Call::Ticket => Ok(Reply::Ticket(session.tickets.keep(engine.ticket(user).await?))),
+        Call::Ticket => {
+            let charge = session.share.charge(TICKET_BYTES, Term::Long)?;
+            Ok(Reply::Ticket(session.tickets.keep(engine.ticket(user).await?, charge)))
+        }
         Call::Catalog { ticket, change } => {
             engine.redeem(session.tickets.take(ticket)?, change).await.map(|()| Reply::Done)
         }

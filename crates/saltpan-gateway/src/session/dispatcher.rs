@@ -10,27 +10,32 @@ use std::sync::Arc;
 
 use saltpan_engine::on_behalf_of;
 use saltpan_memory::Want;
-use saltpan_proto::local::{Call, MAX_FRAME_BYTES, ToNode, ToProgram};
+use saltpan_proto::local::{Call, ToNode, ToProgram};
 use saltpan_proto::{BLOCK_BYTES, Error};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::{ReadHalf, WriteHalf};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
+use super::intake::{Incoming, Intake};
 use super::state::Session;
 use super::{calls, wire};
+use crate::admission::{Charge, Term};
 use crate::programs::Allowance;
 
-/// A call counts as one unit in flight, and one more for each of these in its frame.
-const UNIT_BYTES: usize = 16 << 10;
-const MAX_UNITS_IN_FLIGHT: usize = 2048;
+/// So that one frozen program leaves the user's other programs some of their share.
+const MAX_CALLS_IN_FLIGHT: usize = 2048;
 const MAX_QUEUED_ANSWERS: usize = 256;
 const WRITE_BATCH_BYTES: usize = 32 << 10;
 
-/// A call is in flight until its answer is about to be written.
-type Answer = (ToProgram, Option<OwnedSemaphorePermit>);
+/// A frame to send. Its call is charged for until it has been written.
+struct Answer {
+    frame: Vec<u8>,
+    _charge: Charge,
+    _in_flight: Arc<()>,
+}
 
 /// Runs until the connection fails, and returns why. Calls still in flight are dropped.
 pub(super) async fn run(session: &Arc<Session>, socket: &mut UnixStream) -> io::Error {
@@ -39,7 +44,7 @@ pub(super) async fn run(session: &Arc<Session>, socket: &mut UnixStream) -> io::
     let mut dispatcher = Dispatcher {
         session,
         answers,
-        in_flight: Arc::new(Semaphore::new(MAX_UNITS_IN_FLIGHT)),
+        in_flight: Arc::default(),
         calls: JoinSet::new(),
         cancellable: HashMap::new(),
     };
@@ -57,7 +62,8 @@ pub(super) async fn run(session: &Arc<Session>, socket: &mut UnixStream) -> io::
 struct Dispatcher<'a> {
     session: &'a Arc<Session>,
     answers: mpsc::Sender<Answer>,
-    in_flight: Arc<Semaphore>,
+    /// Each call has a clone, until its answer is written.
+    in_flight: Arc<()>,
     /// Each returns its id.
     calls: JoinSet<u64>,
     cancellable: HashMap<u64, CancellationToken>,
@@ -65,14 +71,23 @@ struct Dispatcher<'a> {
 
 impl Dispatcher<'_> {
     async fn read_messages(&mut self, reader: ReadHalf<'_>) -> io::Result<Infallible> {
-        let mut reader = BufReader::new(reader);
+        let mut intake = Intake::new(BufReader::new(reader), self.session.share.clone());
         loop {
-            let (message, frame_bytes) = wire::read(&mut reader, MAX_FRAME_BYTES).await?;
+            let incoming = intake.next().await?;
             while let Some(Ok(finished)) = self.calls.try_join_next() {
                 self.cancellable.remove(&finished);
             }
+            let (message, bytes, charge) = match incoming {
+                Incoming::Message { message, bytes, charge } => (message, bytes, charge),
+                Incoming::Unread { id, error } => {
+                    // It may have been a store, without which no commit may go ahead.
+                    self.session.transactions.spoil_writers(&error);
+                    self.turn_down(id, error).await;
+                    continue;
+                }
+            };
             match message {
-                ToNode::Call { id, call } => self.start(id, call, frame_bytes).await,
+                ToNode::Call { id, call } => self.start(id, call, bytes, charge).await,
                 ToNode::Cancel { id } => self.cancellable.get(&id).iter().for_each(|c| c.cancel()),
                 ToNode::GiveBack { slots } => self.session.loans.take_back(&slots, true),
                 ToNode::GiveBackUnused { slots } => self.session.loans.take_back(&slots, false),
@@ -90,22 +105,51 @@ impl Dispatcher<'_> {
         tracing::debug!(pid = self.session.pid, ?want, allowance = self.session.allowance());
     }
 
-    async fn start(&mut self, id: u64, call: Call, frame_bytes: usize) {
-        let units = 1 + (frame_bytes / UNIT_BYTES) as u32;
-        let Ok(permit) = self.in_flight.clone().try_acquire_many_owned(units) else {
-            let error = Error::Unavailable("too many calls are in flight; wait for some".into());
-            calls::turn_down(self.session, &call, &error);
-            let _ = self.answers.send((ToProgram::Reply { id, reply: Err(error) }, None)).await;
-            return;
+    async fn start(&mut self, id: u64, call: Call, message_bytes: u64, mut charge: Charge) {
+        let (share, waits) = (self.session.share.clone(), calls::waits(&call));
+        let bytes = share.call_bytes() + message_bytes;
+        let admitted = match Arc::strong_count(&self.in_flight) - 1 {
+            // A connection's own charge covers one call, so it can always commit or abort.
+            0 => {
+                charge.set(bytes);
+                Ok(())
+            }
+            MAX_CALLS_IN_FLIGHT.. => {
+                Err(Error::Unavailable("too many calls are in flight; wait for some".into()))
+            }
+            _ => charge.wait_to_resize(bytes, if waits { Term::Long } else { Term::Short }).await,
         };
-        let cancel = calls::waits(&call).then(|| self.cancellable.entry(id).or_default().clone());
+        if let Err(error) = admitted {
+            calls::turn_down(self.session, &call, &error);
+            return self.turn_down(id, error).await;
+        }
+        let cancel = waits.then(|| self.cancellable.entry(id).or_default().clone());
+        let is_lookup = calls::is_lookup(&call);
         let work = on_behalf_of(self.session.user.uid, calls::start(self.session, call, cancel));
-        let answers = self.answers.clone();
+        let (answers, in_flight) = (self.answers.clone(), self.in_flight.clone());
         self.calls.spawn(async move {
-            let reply = work.await;
-            let _ = answers.send((ToProgram::Reply { id, reply }, Some(permit))).await;
+            let turn = if is_lookup { share.lookups.acquire().await.ok() } else { None };
+            let mut frame = wire::frame(&ToProgram::Reply { id, reply: work.await });
+            let bytes = charge.bytes().max(frame.len() as u64);
+            if !is_lookup {
+                charge.set(bytes);
+            } else if let Err(error) = charge.wait_to_resize(bytes, Term::Short).await {
+                frame = wire::frame(&ToProgram::Reply { id, reply: Err(error) });
+            }
+            drop(turn);
+            let _ = answers.send(Answer { frame, _charge: charge, _in_flight: in_flight }).await;
             id
         });
+    }
+
+    async fn turn_down(&self, id: u64, error: Error) {
+        let frame = wire::frame(&ToProgram::Reply { id, reply: Err(error) });
+        let mut charge = self.session.share.open();
+        charge.set(frame.len() as u64);
+        let _ = self
+            .answers
+            .send(Answer { frame, _charge: charge, _in_flight: self.in_flight.clone() })
+            .await;
     }
 }
 
@@ -115,19 +159,23 @@ async fn write_answers(
     mut allowance: watch::Receiver<Allowance>,
 ) -> io::Result<Infallible> {
     loop {
-        let mut frames = Vec::new();
-        tokio::select! {
+        let mut answers = Vec::new();
+        let mut frames = tokio::select! {
             biased;
             Ok(()) = allowance.changed() => {
                 let Allowance { slots, streaming } = *allowance.borrow_and_update();
-                wire::append(&mut frames, &ToProgram::Allowance { slots, streaming });
+                wire::frame(&ToProgram::Allowance { slots, streaming })
             }
-            Some((answer, _)) = queued.recv() => wire::append(&mut frames, &answer),
-        }
+            Some(answer) = queued.recv() => {
+                answers.push(answer);
+                std::mem::take(&mut answers[0].frame)
+            }
+        };
         while frames.len() < WRITE_BATCH_BYTES
-            && let Ok((answer, _)) = queued.try_recv()
+            && let Ok(mut answer) = queued.try_recv()
         {
-            wire::append(&mut frames, &answer);
+            frames.extend(std::mem::take(&mut answer.frame));
+            answers.push(answer);
         }
         writer.write_all(&frames).await?;
     }

@@ -1,6 +1,7 @@
 //! One program's connection, from its greeting to its end.
 //!
-//! The `dispatcher` moves its messages, and `calls` hands each to `beginning`, `reading` or
+//! The `dispatcher` moves its messages, which `intake` reads,
+//! and `calls` hands each to `beginning`, `reading` or
 //! `writing`. Those work on the connection's `state`.
 
 mod beginning;
@@ -8,6 +9,7 @@ mod calls;
 mod credentials;
 mod dispatcher;
 mod inheritance;
+mod intake;
 mod loans;
 mod range;
 mod reading;
@@ -32,10 +34,13 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 
 pub(crate) use self::inheritance::Inheritable;
+use self::intake::{Incoming, Intake};
 use self::state::Session;
+use crate::admission::Term;
 use crate::gateway::Gateway;
 
-const MAX_GREETING_BYTES: usize = 256;
+/// What the kernel keeps for a program that does not read is charged to the node. It doubles this.
+const SEND_BUFFER_BYTES: usize = 32 << 10;
 /// A stranger that says nothing holds a descriptor no longer than this.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -58,14 +63,19 @@ pub(crate) async fn run(gateway: Arc<Gateway>, mut socket: UnixStream) {
 
 async fn greet(gateway: Arc<Gateway>, socket: &mut UnixStream) -> io::Result<Session> {
     let (user, pid) = credentials::identify(socket)?;
-    let Some(_stranger) = gateway.strangers.admit(user.uid) else {
-        return Err(io::Error::other("its user has too many connections that say nothing"));
+    let share = gateway.admission.share_of(&user);
+    let charge = match share.charge(share.connection_bytes(), Term::Long) {
+        Ok(charge) => charge,
+        // Without waiting for its greeting, which it may never send.
+        Err(error) => return turn_away(socket, 0, error).await,
     };
-    let greeting = tokio::time::timeout(GREETING_TIMEOUT, wire::read(socket, MAX_GREETING_BYTES));
-    let (ToNode::Call { id, call }, _) = greeting.await?? else {
+    rustix::net::sockopt::set_socket_send_buffer_size(&*socket, SEND_BUFFER_BYTES)?;
+    let mut intake = Intake::new(&mut *socket, share);
+    let greeting = tokio::time::timeout(GREETING_TIMEOUT, intake.next()).await??;
+    let Incoming::Message { message: ToNode::Call { id, call }, .. } = greeting else {
         return Err(io::Error::other("the first message is not a call"));
     };
-    match check_greeting(&call).and_then(|()| Session::new(gateway, user, pid)) {
+    match check_greeting(&call).and_then(|()| Session::new(gateway, user, pid, charge)) {
         Ok(session) => {
             let welcome = Reply::Welcome {
                 pool: session.gateway.config.pool,
@@ -78,11 +88,13 @@ async fn greet(gateway: Arc<Gateway>, socket: &mut UnixStream) -> io::Result<Ses
             wire::send(socket, &ToProgram::Reply { id, reply: Ok(welcome) }, &descriptors).await?;
             Ok(session)
         }
-        Err(error) => {
-            wire::send(socket, &ToProgram::Reply { id, reply: Err(error.clone()) }, &[]).await?;
-            Err(io::Error::other(error))
-        }
+        Err(error) => turn_away(socket, id, error).await,
     }
+}
+
+async fn turn_away(socket: &mut UnixStream, id: u64, error: Error) -> io::Result<Session> {
+    wire::send(socket, &ToProgram::Reply { id, reply: Err(error.clone()) }, &[]).await?;
+    Err(io::Error::other(error))
 }
 
 fn check_greeting(call: &Call) -> Result<()> {

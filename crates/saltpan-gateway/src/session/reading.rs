@@ -2,16 +2,13 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use saltpan_engine::Urgency;
 use saltpan_memory::{Claim, Direction};
 use saltpan_proto::local::{RangeRef, Reply};
 use saltpan_proto::{Error, Result};
-use tokio::time::Instant;
 
-use super::loans::Fetching;
 use super::request::Request;
 use super::state::Session;
 use super::work::Work;
@@ -19,9 +16,6 @@ use crate::account::Figure;
 
 /// A program may be this far over its allowance, which it may not have heard of yet.
 const GRACE_SLOTS: u32 = 4;
-/// One that is further over waits this long for its own slots to come back.
-const OVERDRAFT_PATIENCE: Duration = Duration::from_secs(10);
-const OVERDRAFT_POLL: Duration = Duration::from_millis(1);
 
 pub(super) fn borrow(session: Arc<Session>, at: RangeRef, block: u64, ahead: bool) -> Result<Work> {
     let (txn, range) = session.transactions.range(at)?;
@@ -58,7 +52,8 @@ async fn borrow_ahead(session: &Session, request: &mut Request) -> Result<Option
 }
 
 async fn borrow_now(session: &Session, request: &mut Request) -> Result<u32> {
-    let promise = wait_for_allowance(session).await?;
+    let promise =
+        session.wait_for_slot(|| session.loans.promise(session.allowance() + GRACE_SLOTS)).await?;
     request.visit(session, Direction::Reading);
     let lease = request.reserve(session, Claim::Owed).ok_or_else(|| {
         Error::Unavailable("the user's programs hold every slot of the node's cache".into())
@@ -68,21 +63,6 @@ async fn borrow_now(session: &Session, request: &mut Request) -> Result<u32> {
     Ok(promise.lend(lease))
 }
 
-/// A program waits for no slots but its own, so that programs cannot deadlock over memory.
-async fn wait_for_allowance(session: &Session) -> Result<Fetching<'_>> {
-    let deadline = Instant::now() + OVERDRAFT_PATIENCE;
-    loop {
-        let limit = session.allowance() + GRACE_SLOTS;
-        if let Some(promise) = session.loans.promise(limit) {
-            return Ok(promise);
-        } else if Instant::now() > deadline {
-            let advice = "the program holds more memory than its node allows; pin fewer bytes";
-            return Err(Error::Unavailable(advice.into()));
-        }
-        tokio::time::sleep(OVERDRAFT_POLL).await;
-    }
-}
-
 pub(super) fn load(
     session: Arc<Session>,
     at: RangeRef,
@@ -90,9 +70,12 @@ pub(super) fn load(
     slot: u32,
 ) -> Result<Work> {
     let (txn, range) = session.transactions.range(at)?;
+    let (_, in_slot) = txn.ranges[range].locate(&packed)?;
     let request = Request::prepare(txn.clone(), range, packed)?;
     let mut slot = session.workspace_slot(slot)?;
     let work = async move {
+        let _turn = session.share.loads.acquire().await;
+        let _room = session.make_room_in(&slot, in_slot).await?;
         request.await?.load(&session, &mut slot).await?;
         Ok(Reply::Done)
     };

@@ -1,22 +1,38 @@
 //! What the calls of one connection share.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
+use saltpan_proto::share::Limit;
 use saltpan_proto::{Error, Result, User};
+use tokio::time::{Instant, sleep};
 
 use super::loans::Loans;
 use super::tickets::Tickets;
 use super::transaction::Transactions;
 use crate::account::Account;
+use crate::admission::{Charge, Share, Term};
 use crate::gateway::Gateway;
 use crate::keeper;
 use crate::programs::{Attachment, Program};
 use crate::shared_memory::{Arena, Slot, Workspace};
+use crate::slots::{Promise, UserSlots};
+
+/// How long a call waits for its user's programs to give slots back.
+const WAIT_FOR_SLOT: Duration = Duration::from_secs(10);
 
 pub(super) struct Session {
     pub gateway: Arc<Gateway>,
     pub user: User,
     pub pid: u32,
+    pub share: Arc<Share>,
+    /// For the connection itself, and the node's page tables of its workspace.
+    charge: Mutex<Charge>,
+    slots: Arc<UserSlots>,
+    /// Its calls wait for a slot one at a time.
+    waiting: tokio::sync::Mutex<()>,
     pub arena: Arc<Arena>,
     pub workspace: Arc<Workspace>,
     pub attachment: Attachment,
@@ -27,20 +43,31 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(gateway: Arc<Gateway>, user: User, pid: u32) -> Result<Self> {
+    pub fn new(gateway: Arc<Gateway>, user: User, pid: u32, charge: Charge) -> Result<Self> {
+        let (share, slots) = (gateway.admission.share_of(&user), gateway.programs.slots.of(&user));
         let unavailable =
             |error| Error::Unavailable(format!("the node cannot make shared memory: {error}"));
         let arena = gateway.blocks.arena(Some(user.uid)).map_err(unavailable)?;
-        let workspace = Arc::new(Workspace::new().map_err(unavailable)?);
+        let workspace = Arc::new(Workspace::new(slots.clone()).map_err(unavailable)?);
         let cgroup = gateway.config.cgroup.as_deref();
         let in_cgroup = cgroup.is_some_and(|dir| keeper::contains_process(dir, pid));
-        let program = Program { uid: user.uid, pid, in_cgroup, workspace: workspace.clone() };
+        let program = Program {
+            uid: user.uid,
+            is_operator: user.operator,
+            pid,
+            in_cgroup,
+            workspace: workspace.clone(),
+        };
         Ok(Self {
-            attachment: gateway.programs.attach(program)?,
+            attachment: gateway.programs.attach(program),
             account: Arc::new(Account::of_connection(gateway.account.clone())),
-            loans: Loans::default(),
+            loans: Loans::new(slots.clone()),
             tickets: Tickets::default(),
-            transactions: Transactions::default(),
+            transactions: Transactions::new(share.clone()),
+            charge: Mutex::new(charge),
+            waiting: tokio::sync::Mutex::default(),
+            share,
+            slots,
             gateway,
             user,
             pid,
@@ -53,13 +80,56 @@ impl Session {
         self.attachment.allowance.borrow().slots
     }
 
-    /// Touching a slot can give it memory, which only the program frees. So the node touches none
-    /// in a workspace that is already larger than the whole budget.
+    /// Call [`Self::make_room_in`] before touching it.
     pub fn workspace_slot(&self, slot: u32) -> Result<Slot> {
-        if self.workspace.resident_bytes() > self.gateway.config.memory_bytes {
-            let advice = "the workspace is larger than the node's memory; keep to the allowance";
-            return Err(Error::Unavailable(advice.into()));
+        let found = self.workspace.slot(slot)?;
+        let bytes = self.share.connection_bytes() + Workspace::table_bytes(slot);
+        let mut charge = self.charge.lock();
+        if bytes > charge.bytes() {
+            charge.resize(bytes, Term::Short)?;
         }
-        self.workspace.slot(slot)
+        Ok(found)
+    }
+
+    /// Touching a slot can give it memory, which only the program frees. This waits until the user
+    /// may have that. Keep the result until the bytes have been touched.
+    pub async fn make_room_in(&self, slot: &Slot, bytes: Range<u64>) -> Result<Option<Growth<'_>>> {
+        if slot.is_resident(bytes) {
+            return Ok(None);
+        }
+        let room = self.wait_for_slot(|| self.slots.promise()).await?;
+        Ok(Some(Growth { workspace: &self.workspace, _room: room }))
+    }
+
+    /// Waits until `promise` gives a slot.
+    pub async fn wait_for_slot<T>(&self, promise: impl Fn() -> Option<T>) -> Result<T> {
+        if let Some(promised) = promise() {
+            return Ok(promised);
+        }
+        let (started, _turn) = (Instant::now(), self.waiting.lock().await);
+        loop {
+            if let Some(promised) = promise() {
+                return Ok(promised);
+            } else if started.elapsed() > WAIT_FOR_SLOT {
+                let (uid, limit) = (self.user.uid, Limit::MappedBlocks);
+                self.gateway.engine.note_refusal(uid, limit, &self.slots.held_bytes);
+                return Err(Error::Unavailable(limit.reached_by(uid)));
+            }
+            sleep((started.elapsed() / 8).clamp(Duration::from_millis(1), WAIT_FOR_SLOT / 200))
+                .await;
+        }
+    }
+}
+
+/// Room for pages that the node is about to give a workspace.
+pub(super) struct Growth<'a> {
+    workspace: &'a Workspace,
+    _room: Promise,
+}
+
+impl Drop for Growth<'_> {
+    /// From here on the pages themselves are counted.
+    fn drop(&mut self) {
+        self.workspace.resident_bytes();
     }
 }

@@ -5,17 +5,22 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use saltpan_engine::Transaction;
+use saltpan_engine::{Transaction, WrittenBlock};
 use saltpan_proto::local::{Handle, RangeRef};
-use saltpan_proto::{Error, Result};
+use saltpan_proto::{Error, Opened, Result};
 use tokio_util::sync::CancellationToken;
 
 use super::range::OpenRange;
 use super::work::{Work, until_cancelled};
+use crate::admission::{Charge, Share, Term};
 use crate::blocks::Blocks;
 
-/// Open ones, and ended ones whose views are still about.
-const MAX_TRANSACTIONS: usize = 16_384;
+/// About what the node keeps for a transaction, and for each of its ranges besides their text.
+const TRANSACTION_BYTES: u64 = 2 << 10;
+const RANGE_BYTES: u64 = 2 << 10;
+/// Each run that a range has been written in, and each extent that holds such runs.
+const RUN_BYTES: u64 = 96;
+const EXTENT_BYTES: u64 = 1 << 10;
 pub(super) const FORGOTTEN: &str = "the transaction was forgotten";
 
 /// A transaction that has begun. Dropping the last reference aborts it, and unpins its version.
@@ -28,9 +33,42 @@ pub(super) struct OpenTxn {
     spoilt: OnceLock<Error>,
     forgotten: CancellationToken,
     blocks: Arc<Blocks>,
+    memory: Mutex<Memory>,
+}
+
+/// What a transaction is charged, which grows as it is written.
+struct Memory {
+    charge: Charge,
+    /// The part for each range's runs.
+    runs: Vec<u64>,
+    extents: u64,
 }
 
 impl OpenTxn {
+    /// Writes runs to a range, if its user has the memory to keep track of them.
+    pub async fn write(&self, range: usize, runs: &[(u64, &[u8])]) -> Result<Option<WrittenBlock>> {
+        // Each run may also split an earlier one.
+        self.recharge(range, 2 * runs.len() as u64, Some(Term::Short))?;
+        let written = self.engine.write(range, runs).await;
+        self.recharge(range, 0, None)?;
+        written
+    }
+
+    /// Charges for what a range holds now, and `more_runs`. With no `term`, that cannot fail.
+    fn recharge(&self, range: usize, more_runs: u64, term: Option<Term>) -> Result<()> {
+        let (runs, extents) = (self.engine.written_runs(range) + more_runs, self.engine.extents());
+        let mut memory = self.memory.lock();
+        let weight = |runs, extents| runs * RUN_BYTES + extents * EXTENT_BYTES;
+        let bytes = memory.charge.bytes() + weight(runs, extents)
+            - weight(memory.runs[range], memory.extents);
+        match term {
+            Some(term) => memory.charge.resize(bytes, term)?,
+            None => memory.charge.set(bytes),
+        }
+        (memory.runs[range], memory.extents) = (runs, extents);
+        Ok(())
+    }
+
     pub fn spoil(&self, error: &Error) {
         self.spoilt.get_or_init(|| error.clone());
     }
@@ -61,26 +99,32 @@ struct Entry {
     open: Option<Arc<OpenTxn>>,
 }
 
-#[derive(Default)]
-pub(super) struct Transactions(Arc<Mutex<HashMap<Handle, Entry>>>);
+/// Open ones, and ended ones whose views are still about.
+pub(super) struct Transactions {
+    entries: Arc<Mutex<HashMap<Handle, Entry>>>,
+    share: Arc<Share>,
+}
 
 impl Transactions {
-    /// Takes a handle for a begin that is under way.
-    pub fn reserve(&self, handle: Handle) -> Result<Reservation> {
-        let mut entries = self.0.lock();
+    pub fn new(share: Arc<Share>) -> Self {
+        Self { entries: Arc::default(), share }
+    }
+
+    /// Takes a handle for a begin that is under way, and the memory for its ranges.
+    pub fn reserve(&self, handle: Handle, ranges: usize) -> Result<Reservation> {
+        let mut entries = self.entries.lock();
         if entries.contains_key(&handle) {
             return Err(Error::BadValue(format!("transaction handle {handle} is in use")));
-        } else if entries.len() >= MAX_TRANSACTIONS {
-            let advice = "the program holds too many transactions; drop the views of old ones";
-            return Err(Error::Unavailable(advice.into()));
         }
+        let charge =
+            self.share.charge(TRANSACTION_BYTES + ranges as u64 * RANGE_BYTES, Term::Long)?;
         let forgotten = CancellationToken::new();
         entries.insert(handle, Entry { forgotten: forgotten.clone(), open: None });
-        Ok(Reservation { entries: self.0.clone(), handle, forgotten })
+        Ok(Reservation { entries: self.entries.clone(), handle, forgotten, charge })
     }
 
     pub fn get(&self, handle: Handle) -> Result<Arc<OpenTxn>> {
-        let open = self.0.lock().get(&handle).and_then(|entry| entry.open.clone());
+        let open = self.entries.lock().get(&handle).and_then(|entry| entry.open.clone());
         open.ok_or_else(|| Error::BadValue(format!("this connection has no transaction {handle}")))
     }
 
@@ -94,14 +138,23 @@ impl Transactions {
     }
 
     pub fn forget(&self, handle: Handle) {
-        let Some(entry) = self.0.lock().remove(&handle) else { return };
+        let Some(entry) = self.entries.lock().remove(&handle) else { return };
         if !entry.open.is_some_and(|txn| txn.committing.load(Ordering::Relaxed)) {
             entry.forgotten.cancel();
         }
     }
 
+    /// Keeps every writer that has not asked to commit from doing so.
+    pub fn spoil_writers(&self, error: &Error) {
+        let entries = self.entries.lock();
+        let open = entries.values().filter_map(|entry| entry.open.as_ref());
+        open.filter(|txn| !txn.committing.load(Ordering::Relaxed))
+            .filter(|txn| txn.ranges.iter().any(|range| range.writable))
+            .for_each(|txn| txn.spoil(error));
+    }
+
     pub fn forget_all(&self) {
-        let entries = std::mem::take(&mut *self.0.lock());
+        let entries = std::mem::take(&mut *self.entries.lock());
         entries.values().for_each(|entry| entry.forgotten.cancel());
     }
 }
@@ -111,17 +164,25 @@ pub(super) struct Reservation {
     entries: Arc<Mutex<HashMap<Handle, Entry>>>,
     handle: Handle,
     pub forgotten: CancellationToken,
+    charge: Charge,
 }
 
 impl Reservation {
     /// Makes the handle stand for a transaction, unless it was forgotten meanwhile.
     pub fn fill(
-        self,
+        mut self,
         engine: Transaction,
         ranges: Vec<OpenRange>,
         blocks: Arc<Blocks>,
     ) -> Result<Arc<OpenTxn>> {
+        // Several layers keep a copy of each range's description.
+        let text = |it: &Opened| 3 * (it.array.spec.name.len() + it.array.spec.dtype.len()) as u64;
+        let runs: Vec<_> = (0..ranges.len()).map(|range| engine.written_runs(range)).collect();
+        let more_bytes =
+            engine.ranges().iter().map(text).sum::<u64>() + runs.iter().sum::<u64>() * RUN_BYTES;
+        self.charge.resize(self.charge.bytes() + more_bytes, Term::Long)?;
         let txn = OpenTxn {
+            memory: Mutex::new(Memory { charge: self.charge.take(), runs, extents: 0 }),
             engine,
             ranges,
             committing: AtomicBool::new(false),

@@ -39,11 +39,16 @@ pub(super) fn store(
     let turn = open.turns.take(Some(block));
     let shared = txn.clone();
     let work = async move {
+        let start = in_slot.iter().map(|place| place.start).min().unwrap_or(0);
+        let end = in_slot.iter().map(|place| place.end).max().unwrap_or(0);
         let runs = packed.iter().zip(in_slot).map(|(run, place)| (run.start, slot.bytes(place)));
         let runs: Vec<_> = runs.collect();
         turn.come().await;
-        let written = shared.engine.write(range, &runs).await;
-        let written = written.inspect_err(|error| shared.spoil(error))?;
+        let written = async {
+            let _room = session.make_room_in(&slot, start..end).await?;
+            shared.write(range, &runs).await
+        };
+        let written = written.await.inspect_err(|error| shared.spoil(error))?;
         turn.fulfil();
         let bytes = runs.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         session.account.add(Figure::StoredBytes, bytes);

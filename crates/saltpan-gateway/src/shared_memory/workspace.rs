@@ -9,35 +9,48 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use saltpan_proto::local::ARENA_BYTES;
-use saltpan_proto::{BLOCK_BYTES, Error, Result};
+use saltpan_proto::{BLOCK_BYTES, Error, PAGE_BYTES, Result};
 
 use super::mapping::Mapping;
+use crate::slots::UserSlots;
 
 /// The node maps a workspace piecemeal: a hundred whole ones would fill its address space.
 const CHUNK_BYTES: u64 = 256 * BLOCK_BYTES;
 /// Bounds the page tables that a program can make the node keep.
 const MAX_CHUNKS: usize = 16;
+/// Each slot that the node touches may cost it this much in page tables.
+const TABLE_BYTES_PER_SLOT: u64 = BLOCK_BYTES / 512;
 
 pub(crate) struct Workspace {
     file: File,
     /// By number, the most recently used last.
     chunks: Mutex<VecDeque<(u64, Arc<Mapping>)>>,
+    user: Arc<UserSlots>,
+    /// Its size when it was last measured, which `user` counts.
+    counted_bytes: Mutex<u64>,
 }
 
 impl Workspace {
-    pub fn new() -> io::Result<Self> {
-        Ok(Self {
-            file: super::create_sealed("saltpan-workspace", ARENA_BYTES)?,
-            chunks: Mutex::default(),
-        })
+    pub fn new(user: Arc<UserSlots>) -> io::Result<Self> {
+        let file = super::create_sealed("saltpan-workspace", ARENA_BYTES)?;
+        Ok(Self { file, chunks: Mutex::default(), user, counted_bytes: Mutex::default() })
+    }
+
+    /// The most that the node's page tables take once it has touched the slots up to this one.
+    pub fn table_bytes(slot: u32) -> u64 {
+        u64::from(slot).min(MAX_CHUNKS as u64 * CHUNK_BYTES / BLOCK_BYTES) * TABLE_BYTES_PER_SLOT
     }
 
     pub fn descriptor(&self) -> BorrowedFd<'_> {
         self.file.as_fd()
     }
 
+    /// Measures it, and counts the result against its user.
     pub fn resident_bytes(&self) -> u64 {
-        super::resident_bytes(&self.file)
+        let mut counted_bytes = self.counted_bytes.lock();
+        let bytes = super::resident_bytes(&self.file);
+        self.user.recount(std::mem::replace(&mut *counted_bytes, bytes), bytes);
+        bytes
     }
 
     pub fn slot(&self, slot: u32) -> Result<Slot> {
@@ -69,6 +82,12 @@ impl Workspace {
     }
 }
 
+impl Drop for Workspace {
+    fn drop(&mut self) {
+        self.user.recount(*self.counted_bytes.get_mut(), 0);
+    }
+}
+
 /// One slot of a workspace.
 ///
 /// The protocol gives it to the node for the length of a call, but nothing can hold a program to
@@ -89,6 +108,15 @@ impl Slot {
     pub fn bytes_mut(&mut self, bytes: Range<u64>) -> &mut [u8] {
         // SAFETY: as in `bytes`.
         unsafe { &mut *self.in_chunk(bytes) }
+    }
+
+    /// Whether these bytes have pages already, so that touching them takes no memory.
+    pub fn is_resident(&self, bytes: Range<u64>) -> bool {
+        let mut pages = [0u8; (BLOCK_BYTES / PAGE_BYTES) as usize];
+        let bytes = self.in_chunk(bytes.start / PAGE_BYTES * PAGE_BYTES..bytes.end);
+        // SAFETY: the bytes are mapped and start on a page, and `pages` has a byte for each page.
+        let is_known = unsafe { libc::mincore(bytes.cast(), bytes.len(), pages.as_mut_ptr()) } == 0;
+        is_known && pages[..bytes.len().div_ceil(PAGE_BYTES as usize)].iter().all(|it| it & 1 == 1)
     }
 
     fn in_chunk(&self, bytes: Range<u64>) -> *mut [u8] {

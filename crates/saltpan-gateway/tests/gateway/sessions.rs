@@ -164,7 +164,8 @@ fn garbage_and_oversized_frames_end_only_their_own_connection() {
 
 #[test]
 fn connections_that_say_nothing_are_bounded() {
-    const MOST_OF_USER: usize = 1024;
+    /// What the smallest node's share has room for.
+    const MOST_OF_USER: usize = 144;
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
     let pool = Pool::start(1);
@@ -175,7 +176,7 @@ fn connections_that_say_nothing_are_bounded() {
     };
     let started = Instant::now();
     let silent: Vec<_> = (0..MOST_OF_USER + 50).map(connect).collect();
-    let is_open = |mut socket: &UnixStream| socket.read(&mut [0]).is_err();
+    let is_open = |mut socket: &UnixStream| socket.read(&mut [0; 1000]).is_err();
     let open = || silent.iter().filter(|socket| is_open(socket)).count();
     wait_until("the node to hang up", || open() <= MOST_OF_USER);
     assert_eq!(open(), MOST_OF_USER);

@@ -1,0 +1,96 @@
+//! Reads a program's messages, and takes no memory for one before its user's share allows it.
+
+use std::io;
+use std::sync::Arc;
+
+use saltpan_proto::local::{MAX_FRAME_BYTES, ToNode};
+use saltpan_proto::{Error, codec};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::admission::{Charge, Share, Term};
+
+/// A frame up to this long is covered by its connection's charge.
+const SMALL_FRAME_BYTES: usize = 512;
+/// How much work a connection does before it gives way, in small messages.
+const WORK_PER_TURN: u64 = 64;
+
+pub(super) enum Incoming {
+    /// With about how much memory it takes. For a large message, that has been charged.
+    Message { message: ToNode, bytes: u64, charge: Charge },
+    /// A call that there was no room to look at.
+    Unread { id: u64, error: Error },
+}
+
+pub(super) struct Intake<R> {
+    socket: R,
+    share: Arc<Share>,
+    work: u64,
+}
+
+impl<R: AsyncRead + Unpin> Intake<R> {
+    pub fn new(socket: R, share: Arc<Share>) -> Self {
+        Self { socket, share, work: 0 }
+    }
+
+    /// Garbage is `InvalidData`.
+    pub async fn next(&mut self) -> io::Result<Incoming> {
+        if self.work >= WORK_PER_TURN {
+            self.work = 0;
+            self.share.in_turn(|| ()).await;
+        }
+        let len = self.socket.read_u32_le().await? as usize;
+        if len > MAX_FRAME_BYTES {
+            return Err(invalid(format!("a frame of {len} bytes is too long")));
+        }
+        self.work += 1 + len as u64 / 256;
+        let mut frame = vec![0; len.min(SMALL_FRAME_BYTES)];
+        self.socket.read_exact(&mut frame).await?;
+        if len > SMALL_FRAME_BYTES {
+            return self.finish_large(frame, len).await;
+        }
+        let (message, bytes) = codec::decode_weighed(&frame, u64::MAX).map_err(invalid)?;
+        let message = message.ok_or_else(|| invalid("a small frame is too heavy"))?;
+        if matches!(message, ToNode::Want { .. }) {
+            // It makes the node share out all the allowances again.
+            self.work += WORK_PER_TURN;
+        }
+        Ok(Incoming::Message { message, bytes, charge: self.share.open() })
+    }
+
+    async fn finish_large(&mut self, mut frame: Vec<u8>, len: usize) -> io::Result<Incoming> {
+        let unread = |head: &[u8], error| match ToNode::call_id(head) {
+            Some(id) => Ok(Incoming::Unread { id, error }),
+            None => Err(invalid(error)),
+        };
+        // A program can take for ever to send the rest.
+        let mut charge = self.share.open();
+        if let Err(error) = charge.wait_to_resize(len as u64, Term::Long).await {
+            let mut rest = (&mut self.socket).take((len - SMALL_FRAME_BYTES) as u64);
+            tokio::io::copy(&mut rest, &mut tokio::io::sink()).await?;
+            return unread(&frame, error);
+        }
+        frame.reserve_exact(len - SMALL_FRAME_BYTES);
+        frame.resize(len, 0);
+        self.socket.read_exact(&mut frame[SMALL_FRAME_BYTES..]).await?;
+        loop {
+            let most_bytes = self.share.most_message_bytes();
+            let decoded = self.share.in_turn(|| codec::decode_weighed(&frame, most_bytes)).await;
+            let (Some(message), bytes) = decoded.map_err(invalid)? else {
+                let advice = "the call is too large for this node; split it into several";
+                return unread(&frame, Error::BadValue(advice.into()));
+            };
+            if charge.try_resize(bytes, Some(Term::Short)) {
+                return Ok(Incoming::Message { message, bytes, charge });
+            }
+            // It waits as a frame, which is charged for.
+            drop(message);
+            if let Err(error) = charge.wait_to_resize(bytes, Term::Short).await {
+                return unread(&frame, error);
+            }
+        }
+    }
+}
+
+fn invalid(problem: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, problem.to_string())
+}

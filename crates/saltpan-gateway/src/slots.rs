@@ -1,0 +1,123 @@
+//! The last word on how many slots of shared memory a user's programs hold.
+//!
+//! Allowances are advice, and each connection is allowed the least that it asks for. This counts
+//! what the programs really hold, and stops a user before the node runs out of memory.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use saltpan_proto::{BLOCK_BYTES, User};
+use saltpan_runtime::Counter;
+
+pub(crate) struct Slots {
+    memory_bytes: u64,
+    /// What all users together may hold.
+    room_bytes: AtomicU64,
+    held_bytes: AtomicU64,
+    /// One small entry for each user who has ever connected.
+    users: Mutex<HashMap<u32, Arc<UserSlots>>>,
+}
+
+impl Slots {
+    pub fn new(memory_bytes: u64) -> Arc<Self> {
+        let (room_bytes, held_bytes, users) = Default::default();
+        Arc::new(Self { memory_bytes, room_bytes, held_bytes, users })
+    }
+
+    /// Takes in how much the allowances share. Programs lag behind those, so they get some more.
+    pub fn set_room(&self, allowed_bytes: u64) {
+        let room_bytes = (allowed_bytes + self.memory_bytes / 32).max(self.memory_bytes / 4);
+        self.room_bytes.store(room_bytes.max(LEAST_ROOM_BYTES), Relaxed);
+    }
+
+    /// The most that is lent while a user who is not trusted could keep it. The room is reckoned
+    /// from what the node uses now, and it must be able to use more.
+    pub fn untrusted_room_bytes(&self) -> u64 {
+        self.memory_bytes - (self.memory_bytes / 16 * 7).min(16 << 30)
+    }
+
+    pub fn of(self: &Arc<Self>, user: &User) -> Arc<UserSlots> {
+        let (held_bytes, loans) = Default::default();
+        let new = || {
+            Arc::new(UserSlots {
+                all: Arc::downgrade(self),
+                is_operator: user.operator,
+                held_bytes,
+                loans,
+            })
+        };
+        self.users.lock().entry(user.uid).or_insert_with(new).clone()
+    }
+}
+
+/// On the smallest nodes, enough for a few programs to make progress.
+const LEAST_ROOM_BYTES: u64 = 56 * BLOCK_BYTES;
+
+/// What one user's programs hold: cache slots, pages of workspaces, and promises of either.
+pub(crate) struct UserSlots {
+    all: std::sync::Weak<Slots>,
+    is_operator: bool,
+    pub held_bytes: Counter,
+    /// How many connections hold each slot of the user's cache. Locked for every change.
+    loans: Mutex<HashMap<u32, u32>>,
+}
+
+impl UserSlots {
+    /// Promises one more slot. A user who holds little gets it even if others hold all the room,
+    /// since nothing that is lent can be taken back.
+    pub fn promise(self: &Arc<Self>) -> Option<Promise> {
+        let (all, _loans) = (self.all.upgrade()?, self.loans.lock());
+        let holds_little = self.held_bytes.get() < (all.memory_bytes / 16).max(8 * BLOCK_BYTES);
+        let most_bytes = if self.is_operator { u64::MAX } else { all.untrusted_room_bytes() };
+        let room_bytes = all.room_bytes.load(Relaxed).min(most_bytes);
+        (holds_little || all.held_bytes.load(Relaxed) < room_bytes).then(|| {
+            self.count(0, BLOCK_BYTES);
+            Promise(self.clone())
+        })
+    }
+
+    /// A connection holds this cache slot, and did not before.
+    pub fn lend(&self, slot: u32) {
+        let mut loans = self.loans.lock();
+        let holders = loans.entry(slot).or_default();
+        *holders += 1;
+        if *holders == 1 {
+            self.count(0, BLOCK_BYTES);
+        }
+    }
+
+    /// A connection no longer holds this cache slot.
+    pub fn take_back(&self, slot: u32) {
+        let mut loans = self.loans.lock();
+        match loans.remove(&slot) {
+            Some(holders @ 2..) => drop(loans.insert(slot, holders - 1)),
+            Some(_) => self.count(BLOCK_BYTES, 0),
+            None => {}
+        }
+    }
+
+    /// Counts `new_bytes` in place of `old_bytes`, which were counted before.
+    pub fn recount(&self, old_bytes: u64, new_bytes: u64) {
+        let _loans = self.loans.lock();
+        self.count(old_bytes, new_bytes);
+    }
+
+    fn count(&self, old_bytes: u64, new_bytes: u64) {
+        let change = new_bytes.wrapping_sub(old_bytes);
+        self.held_bytes.add(change);
+        if let Some(all) = self.all.upgrade() {
+            all.held_bytes.fetch_add(change, Relaxed);
+        }
+    }
+}
+
+/// Room for a slot that is being filled. Drop it once the slot itself is counted.
+pub(crate) struct Promise(Arc<UserSlots>);
+
+impl Drop for Promise {
+    fn drop(&mut self) {
+        self.0.recount(BLOCK_BYTES, 0);
+    }
+}
