@@ -202,7 +202,7 @@ impl Link {
         self.memory.start_copy(&|want| self.ask_for_room(want), most)
     }
 
-    /// Records what views want, and how many cache slots they hold.
+    /// Records what views want, and how many slots they hold outside the workspace.
     pub(crate) fn report_views(&self, want: Want, borrowed: u32) {
         self.memory.report_views(&|want| self.ask_for_room(want), want, borrowed);
     }

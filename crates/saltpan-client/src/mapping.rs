@@ -178,12 +178,11 @@ pub(crate) fn populate(addresses: Range<usize>) {
     };
 }
 
-/// Empties page tables, so that the pages no longer count as this mapping's.
+/// Empties page tables. A shared mapping's file keeps the contents; a private mapping's are gone.
 ///
 /// # Safety
-/// The addresses must be a shared mapping of a file, which then keeps their contents.
-pub(crate) unsafe fn depopulate(addresses: Range<usize>) {
-    // SAFETY: the caller's promise. If it fails, the pages merely stay counted.
-    let _ =
-        unsafe { mm::madvise(pointer(addresses.start), addresses.len(), Advice::LinuxDontNeed) };
+/// The caller must own the addresses.
+pub(crate) unsafe fn drop_pages(addresses: Range<usize>) -> Result<()> {
+    // SAFETY: the caller's promise.
+    unsafe { mm::madvise(pointer(addresses.start), addresses.len(), Advice::LinuxDontNeed) }
 }

@@ -66,7 +66,7 @@ struct Ledger {
     never_used: u32,
     /// Workspace slots in use.
     taken: u32,
-    /// Cache slots that views hold or have asked for.
+    /// What views hold outside the workspace, or have asked for: cache slots, and private copies.
     borrowed: u32,
     views: Want,
     copies: Want,
@@ -184,7 +184,7 @@ impl Memory {
         in_doubt || self.room_for_views() > room
     }
 
-    /// Records what views want, and how many cache slots they hold.
+    /// Records what views want, and how many slots they hold outside the workspace.
     pub(crate) fn report_views(&self, ask: Ask<'_>, want: Want, borrowed: u32) {
         let mut ledger = lock(&self.ledger);
         (ledger.views, ledger.borrowed) = (want, borrowed);
@@ -323,8 +323,8 @@ impl Slot {
         let addresses = bytes.as_ptr().addr()..bytes.as_ptr().addr() + bytes.len();
         mapping::populate(addresses.clone());
         let result = visitor(bytes);
-        // SAFETY: the workspace is a shared mapping of a file.
-        unsafe { mapping::depopulate(addresses) };
+        // SAFETY: the workspace is a shared mapping of a file. If this fails, the pages stay counted.
+        let _ = unsafe { mapping::drop_pages(addresses) };
         result
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use parking_lot::Mutex;
 use saltpan_memory::{Want, allowances_by_user};
@@ -20,6 +21,8 @@ pub(crate) struct Program {
     /// Whether its memory is counted in the node's cgroup.
     pub in_cgroup: bool,
     pub workspace: Arc<Workspace>,
+    /// How much of its allowance it says that it holds in its own memory.
+    pub private_slots: Arc<AtomicU32>,
 }
 
 /// What a program is told of its share.
@@ -69,6 +72,17 @@ impl Programs {
         register.share_out();
         allowance.mark_unchanged();
         Attachment { programs: self.clone(), number, allowance }
+    }
+
+    /// What programs hold of their allowances in their own memory, where that is measured. None is
+    /// believed beyond its allowance.
+    pub fn private_bytes(&self, is_measured: impl Fn(&Program) -> bool) -> u64 {
+        let slots = |Share { program, allowance, .. }: &Share| {
+            program.private_slots.load(Ordering::Relaxed).min(allowance.borrow().slots)
+        };
+        let register = self.register.lock();
+        let measured = register.shares.values().filter(|share| is_measured(&share.program));
+        measured.map(|share| u64::from(slots(share)) * BLOCK_BYTES).sum()
     }
 
     pub fn list(&self) -> Vec<Program> {

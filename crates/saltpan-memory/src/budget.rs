@@ -18,7 +18,7 @@ pub struct Usage {
     pub used_bytes: u64,
     /// The cache's part of that.
     pub cache_bytes: u64,
-    /// The workspaces' part of that.
+    /// The part of that which programs hold against their allowances, outside the cache.
     pub workspace_bytes: u64,
     /// Pages of files. The kernel can drop them, but programs crawl if their code is among them.
     pub file_bytes: u64,

@@ -36,6 +36,9 @@ pub const MAX_FRAME_BYTES: usize = 16 << 20;
 /// The size of the cache's and the workspace's address space. Only slots in use take memory.
 pub const ARENA_BYTES: u64 = 1 << 40;
 
+/// The most runs in one [`Call::Gather`] or [`Call::Scatter`].
+pub const MAX_RUNS_OF_CALL: usize = 256;
+
 /// A transaction, as its connection numbers it. The program picks it, and never reuses one.
 pub type Handle = u64;
 
@@ -115,6 +118,9 @@ pub enum ToNode {
     Want { least: u32, flowing: u32, most: u32 },
     /// Forgets a transaction and its pins, aborting it if it is open. So does disconnecting.
     Forget { txn: Handle },
+    /// How much of its allowance the program now holds as copies in its own memory, which the node
+    /// could not otherwise tell from the rest of that memory.
+    Private { slots: u32 },
 }
 
 impl ToNode {
@@ -185,6 +191,11 @@ pub enum Call {
     /// transaction `from`, on any connection: a view for a forked child. Like a temporary, it is
     /// never committed. Answers `Begun`.
     Inherit { txn: Handle, from: TxnId, range: u32 },
+    /// Copies runs into a workspace slot, end to end, without caching their blocks. They are in
+    /// order, and each lies in one block. Answers `Done`.
+    Gather { range: RangeRef, packed: Vec<Range<u64>>, slot: u32 },
+    /// Like `Store`, for runs that lie in the slot as after a `Gather`.
+    Scatter { range: RangeRef, packed: Vec<Range<u64>>, slot: u32 },
 }
 
 /// From a node to a program.

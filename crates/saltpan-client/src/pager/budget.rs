@@ -1,9 +1,15 @@
 //! Shares a connection's allowance among its views.
 
+use std::collections::HashMap;
+
+use saltpan_proto::BLOCK_BYTES;
+
+use super::piece_window::PieceLimits;
 use super::streams::Reach;
 use super::threads::BLOCKS_PER_INSTRUCTION;
 use super::trail::TrailLimits;
-use super::window::Window;
+use super::walk::{MAX_PIECE_BYTES, Walk};
+use super::window::{MAX_DIRTY_BLOCKS, Window};
 use crate::memory::Want;
 use crate::view_spec::RESIDENT_BLOCKS;
 
@@ -11,6 +17,8 @@ use crate::view_spec::RESIDENT_BLOCKS;
 const FLOOR_SLOTS: u64 = BLOCKS_PER_INSTRUCTION as u64;
 /// For small views whose transactions have ended.
 const LINGERING_SLOTS: u64 = RESIDENT_BLOCKS;
+/// Room for a loop over a few arrays, and for the blocks that it is leaving.
+const SLOTS_PER_THREAD: u64 = 6;
 const DEFAULT_MAX_MAP_COUNT: u64 = 65_530;
 
 /// What follows from the size of the node.
@@ -21,6 +29,8 @@ pub(super) struct Budget {
     ahead_slots: u64,
     pub(super) trail: TrailLimits,
     pub(super) pin_slots: u64,
+    /// What pieces may take to make strips wide, or to keep loose ones. Strips of one page may take more.
+    piece_bytes: u64,
     /// Each block may cost two entries in the kernel's list of mappings, and the program needs some.
     max_slots: u64,
 }
@@ -28,8 +38,10 @@ pub(super) struct Budget {
 /// The outcome of sharing.
 pub(super) struct Shares {
     pub(super) want: Want,
-    /// How many slots views may hold now.
+    /// How many blocks views may hold now.
     pub(super) limit: usize,
+    /// How many threads can run without pushing out what the others need.
+    pub(super) seats: usize,
     /// Streams that have not moved since this tick get no more blocks.
     pub(super) busy_since: u64,
 }
@@ -47,6 +59,7 @@ impl Budget {
                 whole: (node_slots * 2 / 3).min(max_slots),
             },
             pin_slots: (node_slots / 2).min(max_slots / 2),
+            piece_bytes: (node_slots / 3).min(MAX_DIRTY_BLOCKS) * BLOCK_BYTES,
             max_slots,
         }
     }
@@ -74,24 +87,71 @@ impl Budget {
 
         let pinned = pinned_slots(windows.iter().map(|window| &**window));
         let room = u64::from(room).min(self.max_slots);
-        let limit = room.max(FLOOR_SLOTS + pinned);
-        let moving: usize = windows.iter().map(|w| w.streams.active_since(busy_since)).sum();
-        let affordable_depth = ((limit - pinned) / moving.max(1) as u64).saturating_sub(2);
         choose_resident(windows);
-        let mut own_flowing = Vec::with_capacity(windows.len());
-        for window in windows.iter_mut() {
+        let reach_of = |window: &Window| {
             let slow = window.reach.slow;
-            let depth = if slow { slow_depth } else { quick_depth };
-            own_flowing.push(window.flowing_slots(Reach { depth, slow }));
-            window.reach.depth = depth.min(affordable_depth);
-        }
-        let flowing = pinned + threads.saturating_sub(1) as u64 + own_flowing.iter().sum::<u64>();
+            Reach { depth: if slow { slow_depth } else { quick_depth }, slow }
+        };
+        let for_blocks: Vec<_> = windows.iter().map(|w| w.flowing_slots(reach_of(w))).collect();
+        let piece_bytes = self.piece_bytes_wanted(windows);
+        let for_pieces = windows.iter().zip(&piece_bytes).map(|(w, &bytes)| piece_slots(w, bytes));
+        let own_flowing: Vec<_> = for_pieces.zip(&for_blocks).map(|(a, b)| a + b).collect();
+        let spare = pinned + threads.saturating_sub(1) as u64;
+        let flowing = spare + own_flowing.iter().sum::<u64>();
         let most = self.choose_whole(windows, &own_flowing, flowing, room);
 
-        let least = if windows.is_empty() { 0 } else { FLOOR_SLOTS + pinned };
+        // When memory is short, a stream can do with far less than it would like, and a strip cannot.
+        let floor = FLOOR_SLOTS + pinned;
+        let kept_for_blocks = (spare + for_blocks.iter().sum::<u64>()).min(room / 8).max(floor);
+        let in_pieces =
+            self.limit_pieces(windows, &piece_bytes, room.saturating_sub(kept_for_blocks));
+        let limit = room.saturating_sub(in_pieces).max(floor);
+        let moving: usize = windows.iter().map(|w| w.streams.active_since(busy_since)).sum();
+        let affordable_depth = ((limit - pinned) / moving.max(1) as u64).saturating_sub(2);
+        for window in windows.iter_mut() {
+            window.reach.depth = reach_of(window).depth.min(affordable_depth);
+        }
+
+        let least = if windows.is_empty() { 0 } else { floor };
         let slots = |count: u64| count.max(least).min(self.max_slots) as u32;
         let want = Want { least: slots(least), flowing: slots(flowing), most: slots(most) };
-        Shares { want, limit: limit as usize, busy_since }
+        let seats = seats_for_walks(windows).unwrap_or(limit / SLOTS_PER_THREAD).max(1) as usize;
+        Shares { want, limit: limit as usize, seats, busy_since }
+    }
+
+    /// How much each window would like for its pieces. All rows of all walks get the same.
+    fn piece_bytes_wanted(&self, windows: &[&mut Window]) -> Vec<u64> {
+        let walks = windows.iter().flat_map(|window| window.pieces.predictor.walks());
+        let row_bytes = self.piece_bytes / walks.map(Walk::rows).sum::<u64>().max(1);
+        let of_walk = |walk: &Walk| {
+            let useful = walk.row_bytes();
+            walk.rows() * row_bytes.clamp(useful.start, useful.end)
+        };
+        let of_window = |window: &&mut Window| {
+            let strips: u64 = window.pieces.predictor.walks().iter().map(of_walk).sum();
+            let bytes = strips + window.pieces.loose_bytes().min(self.piece_bytes);
+            if window.commits() { bytes.min(MAX_DIRTY_BLOCKS * BLOCK_BYTES) } else { bytes }
+        };
+        windows.iter().map(of_window).collect()
+    }
+
+    /// Shares `room` slots in proportion to what windows want for pieces, and returns how many it gave.
+    fn limit_pieces(&self, windows: &mut [&mut Window], wanted: &[u64], room: u64) -> u64 {
+        let slots: u64 = windows.iter().zip(wanted).map(|(w, &bytes)| piece_slots(w, bytes)).sum();
+        let all_bytes: u64 = wanted.iter().sum();
+        let bytes = all_bytes.saturating_sub(slots.saturating_sub(room) * BLOCK_BYTES);
+        for (window, &wanted) in windows.iter_mut().zip(wanted) {
+            let share =
+                |total: u64| (total as f64 * wanted as f64 / all_bytes.max(1) as f64) as u64;
+            let takes_mappings = window.frames.backing.span.copies_take_mappings();
+            window.pieces.limits = PieceLimits {
+                // Enough for a few threads to learn what they are doing, whatever the room.
+                bytes: share(bytes) + if wanted > 0 { 2 * MAX_PIECE_BYTES } else { 0 },
+                count: if takes_mappings { share(self.max_slots / 2) as usize } else { usize::MAX },
+                calls: piece_calls(window, wanted) as usize,
+            };
+        }
+        slots.min(room)
     }
 
     /// Marks the windows that stay wholly mapped within `room`. Returns the slots that it would
@@ -120,12 +180,34 @@ impl Budget {
                 .filter(|_| !crowded || large_read(window).is_none());
             if let Some(slots) = slots {
                 whole_slots += slots;
-                most += slots - own;
+                most += slots.saturating_sub(*own);
             }
             window.whole = slots.is_some() && most <= room;
         }
         most
     }
+}
+
+/// How many loads of pieces a window may have under way, and as many stores. Each takes a slot.
+fn piece_calls(window: &Window, bytes: u64) -> u64 {
+    let most = if window.pieces.predictor.walks().is_empty() { 2 } else { 16 };
+    (bytes / (16 * BLOCK_BYTES)).clamp(2, most)
+}
+
+/// The slots that a window takes for `bytes` of pieces, with those that carry them.
+fn piece_slots(window: &Window, bytes: u64) -> u64 {
+    let kinds = 1 + u64::from(window.frames.is_writable());
+    if bytes == 0 { 0 } else { bytes / BLOCK_BYTES + kinds * piece_calls(window, bytes) }
+}
+
+/// For how many walking threads the narrowest strips fit, if any walks.
+fn seats_for_walks(windows: &[&mut Window]) -> Option<u64> {
+    let mut least_bytes = HashMap::<u32, u64>::new();
+    for walk in windows.iter().flat_map(|window| window.pieces.predictor.walks()) {
+        *least_bytes.entry(walk.thread).or_default() += walk.rows() * walk.row_bytes().start;
+    }
+    let room_bytes: u64 = windows.iter().map(|window| window.pieces.limits.bytes).sum();
+    least_bytes.into_values().max().map(|bytes| room_bytes / bytes.max(1))
 }
 
 /// Small views are resident while they are open. So are the last few to end, which a program may

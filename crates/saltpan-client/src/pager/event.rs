@@ -5,6 +5,7 @@ use std::sync::mpsc::SyncSender;
 
 use saltpan_proto::local::Reply;
 
+use super::pieces::Batch;
 use crate::Result;
 use crate::memory::Slot;
 use crate::trap::{Fault, Span};
@@ -34,6 +35,16 @@ pub(super) enum Event {
         block: BlockRef,
         reply: Result<Reply>,
         slot: Option<Slot>,
+    },
+    Gathered {
+        view: u64,
+        batch: Batch,
+        reply: Result<Reply>,
+    },
+    Scattered {
+        view: u64,
+        number: u64,
+        reply: Result<Reply>,
     },
     Pin {
         view: u64,

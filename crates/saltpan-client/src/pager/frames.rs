@@ -3,30 +3,28 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::mpsc::Sender;
 
-use rangemap::RangeSet;
 use saltpan_proto::PAGE_BYTES;
-use saltpan_proto::local::{BlockGrid, Call, Reply, ToNode};
+use saltpan_proto::local::{Call, Reply, ToNode};
 
+use super::backing::{Backing, must};
 use super::event::{BlockRef, Event};
+use super::pieces::Pieces;
 use crate::changes::Baseline;
 use crate::link::unexpected;
 use crate::memory::Slot;
 use crate::remote::RemoteRange;
-use crate::trap::Span;
-use crate::view_spec::Backdrop;
-use crate::{BLOCK_BYTES, Error, Result, background, mapping};
+use crate::{BLOCK_BYTES, Error, Result, mapping};
 
 /// What one page of page tables covers, two levels up. Replacing that much at once frees both.
 const TABLE_SPAN_BYTES: usize = 1 << 30;
 /// Likewise three levels up. Replacing takes as many spare addresses, so only vast views do this.
 const VAST_TABLE_SPAN_BYTES: usize = 1 << 39;
 
-/// The offsets from the start of a view's first block that its span covers: whole pages.
-pub(super) fn pages_of(grid: BlockGrid) -> Range<u64> {
-    grid.lead / PAGE_BYTES * PAGE_BYTES..(grid.lead + grid.len).next_multiple_of(PAGE_BYTES)
-}
+/// How many blocks may be left with empty page tables, of 4 KiB each or less, by pieces that are gone.
+const VACATED_BLOCKS: usize = 2048;
+/// Likewise in a vast view, where each may have three tables to itself.
+const VAST_VACATED_BLOCKS: usize = 8;
 
 enum Frame {
     Fetching {
@@ -64,16 +62,8 @@ pub(super) enum Answered {
 /// The blocks that a view holds.
 pub(super) struct Frames {
     // First, so that nothing is mapped any more when the slots are dropped.
-    span: Span,
-    view: u64,
-    range: RemoteRange,
-    events: Sender<Event>,
+    pub(super) backing: Backing,
     blocks: BTreeMap<u64, Block>,
-    /// The blocks that may differ from zeros at the node.
-    at_node: RangeSet<u64>,
-    /// The blocks whose writes had to be thrown away, for `store_failure`.
-    discarded: RangeSet<u64>,
-    store_failure: Option<Error>,
     /// How many times a block has been mapped.
     mappings: u64,
     /// Blocks that were mapped and have no page-table entries yet.
@@ -89,23 +79,10 @@ pub(super) struct Frames {
 }
 
 impl Frames {
-    pub(super) fn new(
-        view: u64,
-        span: Span,
-        range: RemoteRange,
-        backdrop: Backdrop,
-        events: Sender<Event>,
-    ) -> Self {
-        let at_node = (backdrop == Backdrop::Node).then(|| 0..range.grid.blocks());
+    pub(super) fn new(backing: Backing) -> Self {
         Self {
-            span,
-            view,
-            range,
-            events,
+            backing,
             blocks: BTreeMap::new(),
-            at_node: at_node.into_iter().collect(),
-            discarded: RangeSet::new(),
-            store_failure: None,
             mappings: 0,
             bare: Vec::new(),
             unchecked: BTreeSet::new(),
@@ -116,12 +93,8 @@ impl Frames {
         }
     }
 
-    pub(super) fn range(&self) -> &RemoteRange {
-        &self.range
-    }
-
     pub(super) fn is_writable(&self) -> bool {
-        self.span.is_writable()
+        self.backing.span.is_writable()
     }
 
     /// How many slots it takes up.
@@ -149,25 +122,13 @@ impl Frames {
     }
 
     pub(super) fn is_at_node(&self, block: u64) -> bool {
-        self.at_node.contains(&block)
+        self.backing.is_at_node(&self.backing.block(block))
     }
 
-    pub(super) fn store_failure(&self) -> Option<&Error> {
-        self.store_failure.as_ref()
-    }
-
-    pub(super) fn block_at(&self, address: usize) -> u64 {
-        let offset = (address - self.span.addresses().start) as u64;
-        (pages_of(self.range.grid).start + offset) / BLOCK_BYTES
-    }
-
-    /// Starts to get a block that is not held.
+    /// Starts to get a block that is not held, and has no pieces.
     pub(super) fn fetch(&mut self, block: u64, ahead: bool) -> Result<()> {
-        if let Some(error) = self.store_failure.as_ref().filter(|_| self.discarded.contains(&block))
-        {
-            return Err(error.clone());
-        }
-        let (range, memory) = (self.range.name(), &self.range.txn.link.memory);
+        self.backing.check_kept(&self.backing.block(block))?;
+        let (range, memory) = (self.backing.range.name(), &self.backing.range.txn.link.memory);
         let frame = match (self.is_at_node(block), self.is_writable()) {
             (false, false) => Frame::Zeros,
             (false, true) => {
@@ -183,7 +144,7 @@ impl Frames {
                 Frame::Fetching { ahead }
             }
             (true, true) => {
-                let (slot, packed) = (memory.take_slot()?, self.range.grid.packed(block));
+                let (slot, packed) = (memory.take_slot()?, self.backing.range.grid.packed(block));
                 self.call(block, Call::Load { range, packed, slot: slot.number }, Some(slot));
                 Frame::Fetching { ahead }
             }
@@ -235,7 +196,7 @@ impl Frames {
             Ok(_) if !wanted && held.mapped.is_none() => return,
             Ok(_) => self.own(slot, block),
             Err(error) => {
-                self.fail(error);
+                self.backing.fail(error);
                 Frame::Unsaved(slot)
             }
         };
@@ -250,14 +211,16 @@ impl Frames {
             _ if held.mapped.is_some() => return true,
             Frame::Fetching { .. } | Frame::Storing => return false,
             Frame::Zeros => None,
-            Frame::Lent(slot) => Some(self.range.txn.link.memory.cache_slot(*slot)),
+            Frame::Lent(slot) => Some(self.backing.range.txn.link.memory.cache_slot(*slot)),
             Frame::Own(slot, _) | Frame::Unsaved(slot) => Some(slot.source()),
         };
-        must(self.span.show(addresses, source.map(|(file, start)| (file, start + in_slot))));
+        must(
+            self.backing.span.show(addresses, source.map(|(file, start)| (file, start + in_slot))),
+        );
         self.mappings += 1;
         self.bare.push(block);
         (held.mapped, held.shown) = (Some(self.mappings), true);
-        held.exposed = self.span.is_writable();
+        held.exposed = self.backing.span.is_writable();
         true
     }
 
@@ -274,13 +237,15 @@ impl Frames {
     /// Makes the page at an address raise SIGBUS.
     pub(super) fn poison(&self, address: usize) {
         let page = address - address % PAGE_BYTES as usize;
-        must(self.span.poison(page..page + PAGE_BYTES as usize));
+        must(self.backing.span.poison(page..page + PAGE_BYTES as usize));
     }
 
     /// Lets settled blocks go, and returns for each whether the program could have used it. Those
     /// that were changed stay held until the node has them.
-    pub(super) fn evict(&mut self, blocks: &[u64]) -> Vec<bool> {
-        self.unmap(blocks);
+    pub(super) fn evict(&mut self, blocks: &[u64], pieces: &Pieces) -> Vec<bool> {
+        let was_mapped = |block: &u64| self.blocks.get_mut(block)?.mapped.take().map(|_| *block);
+        let unmapped = blocks.iter().filter_map(was_mapped).collect();
+        self.hide_around(unmapped, pieces);
         let (mut used, mut unused) = (Vec::new(), Vec::new());
         let mut evict = |&block: &u64| {
             let shown = self.blocks[&block].shown;
@@ -288,7 +253,7 @@ impl Frames {
                 match self.blocks.remove(&block).map(|held| held.frame) {
                     Some(Frame::Lent(slot)) if shown => used.push(slot),
                     Some(Frame::Lent(slot)) => unused.push(slot),
-                    Some(Frame::Unsaved(_)) => self.discarded.insert(block..block + 1),
+                    Some(Frame::Unsaved(_)) => self.backing.discard(self.backing.block(block)),
                     _ => {}
                 }
             }
@@ -296,15 +261,16 @@ impl Frames {
         };
         let shown = blocks.iter().map(&mut evict).collect();
         self.borrowed -= used.len() + unused.len();
-        give_back(&self.range, used, unused);
+        give_back(&self.backing.range, used, unused);
         shown
     }
 
     /// Takes away the right to write. From here on no block can change.
-    pub(super) fn revoke_writes(&mut self) {
+    pub(super) fn revoke_writes(&mut self, pieces: &Pieces) {
         let mapped = self.blocks.iter().filter(|(_, held)| held.mapped.is_some());
-        let shown: Vec<_> = mapped.map(|(&block, _)| self.place_of(block).0).collect();
-        must(self.span.revoke_writes(shown.into_iter()));
+        let shown = mapped.map(|(&block, _)| self.backing.block(block)).chain(pieces.resident());
+        let shown: Vec<_> = shown.map(|offsets| self.backing.addresses(&offsets)).collect();
+        must(self.backing.span.revoke_writes(shown.into_iter()));
     }
 
     /// Stores the changes in a view whose writes were revoked, with at most `limit` stores under
@@ -331,7 +297,7 @@ impl Frames {
         {
             self.unchecked.remove(&block);
             if let Err(error) = self.store_copy(block) {
-                self.fail(error);
+                self.backing.fail(error);
             }
         }
         self.storing == 0
@@ -340,14 +306,14 @@ impl Frames {
     /// The program may be writing the block. So it is a copy that is compared, sent, and taken for
     /// the new baseline.
     fn store_copy(&mut self, block: u64) -> Result<()> {
-        let packed = self.range.grid.packed(block);
-        let start = self.range.grid.locate(packed.start).1 as usize;
+        let packed = self.backing.range.grid.packed(block);
+        let start = self.backing.range.grid.locate(packed.start).1 as usize;
         let in_slot = start..start + (packed.end - packed.start) as usize;
         let Some(Frame::Own(slot, baseline)) = self.blocks.get_mut(&block).map(|b| &mut b.frame)
         else {
             return Ok(());
         };
-        let link = &self.range.txn.link;
+        let link = &self.backing.range.txn.link;
         let mut copy = link.memory.take_slot()?;
         // SAFETY: no call names the copy yet. The block's own bytes are only copied, and a fork that
         // races with a store may see either value.
@@ -359,14 +325,14 @@ impl Frames {
         let packed = baseline.changes(bytes, packed.start);
         if !packed.is_empty() {
             *baseline = Baseline::of(bytes);
-            let store = Call::Store { range: self.range.name(), packed, slot: copy.number };
-            let (events, at) = (self.events.clone(), BlockRef { view: self.view, block });
-            link.queue(store, move |reply| {
-                drop((copy, events.send(Event::CopyStored { block: at, reply })));
+            let store = Call::Store { range: self.backing.range.name(), packed, slot: copy.number };
+            self.backing.call(store, move |view, reply| {
+                drop(copy);
+                Event::CopyStored { block: BlockRef { view, block }, reply }
             });
             link.flush();
             self.copying.insert(block);
-            self.at_node.insert(block..block + 1);
+            self.backing.note_stored(self.backing.block(block));
             self.storing += 1;
         }
         Ok(())
@@ -376,7 +342,7 @@ impl Frames {
         self.copying.remove(&block);
         self.storing -= 1;
         let Err(error) = reply else { return };
-        self.fail(error);
+        self.backing.fail(error);
         if let Some(mut held) = self.blocks.remove(&block) {
             if let Frame::Own(slot, _) = held.frame {
                 held.frame = Frame::Unsaved(slot);
@@ -385,14 +351,9 @@ impl Frames {
         }
     }
 
-    fn fail(&mut self, error: Error) {
-        self.range.txn.fail(&error);
-        self.store_failure.get_or_insert(error);
-    }
-
     /// Unmaps the view, and only then gives its cache slots back.
     pub(super) fn close(self) {
-        drop(self.span);
+        drop(self.backing.span);
         let lent = |shown: bool| {
             let slot = |held: &Block| match held.frame {
                 Frame::Lent(slot) if held.shown == shown => Some(slot),
@@ -400,32 +361,41 @@ impl Frames {
             };
             self.blocks.values().filter_map(slot).collect()
         };
-        give_back(&self.range, lent(true), lent(false));
+        give_back(&self.backing.range, lent(true), lent(false));
     }
 
-    /// Hides the whole gap around each block. That takes neighbours in one call, leaves one entry
-    /// in the kernel's list of mappings, and frees the page tables, which a single block is too
-    /// small to do.
-    fn unmap(&mut self, blocks: &[u64]) {
-        let was_mapped = |block: &u64| self.blocks.get_mut(block)?.mapped.take().map(|_| *block);
-        let mut blocks: Vec<u64> = blocks.iter().filter_map(was_mapped).collect();
+    /// How many blocks may be left with empty page tables, unless that is all of them.
+    pub(super) fn most_vacated_blocks(&self) -> Option<usize> {
+        let most = if self.is_vast() { VAST_VACATED_BLOCKS } else { VACATED_BLOCKS };
+        (self.backing.range.grid.blocks() > most as u64).then_some(most)
+    }
+
+    fn is_vast(&self) -> bool {
+        self.backing.span.addresses().len() > 2 * VAST_TABLE_SPAN_BYTES
+    }
+
+    /// Hides the whole gap around each of some blocks, which are not mapped and have no pieces. That
+    /// takes neighbours in one call, leaves one entry in the kernel's list of mappings, and frees the
+    /// page tables, which a single block is too small to do.
+    pub(super) fn hide_around(&mut self, mut blocks: Vec<u64>, pieces: &Pieces) {
         blocks.sort_unstable();
-        let (all, mut hidden_to) = (self.span.addresses(), 0);
-        let is_vast = all.len() > 2 * VAST_TABLE_SPAN_BYTES;
-        let table_span = if is_vast { VAST_TABLE_SPAN_BYTES } else { TABLE_SPAN_BYTES };
+        let (all, mut hidden_to) = (self.backing.pages(), 0);
+        let table_span = if self.is_vast() { VAST_TABLE_SPAN_BYTES } else { TABLE_SPAN_BYTES };
         for block in blocks {
             let own = self.place_of(block).0;
             if own.end <= hidden_to {
                 continue;
             }
             let mapped =
-                |(&block, held): (&u64, &Block)| held.mapped.map(|_| self.place_of(block).0);
+                |(&block, held): (&u64, &Block)| held.mapped.map(|_| self.backing.block(block));
             let before = self.blocks.range(..block).rev().find_map(mapped);
             let after = self.blocks.range(block..).find_map(mapped);
-            let start = before.map_or(all.start, |before| before.end);
-            let end = after.map_or(all.end, |after| after.start);
+            let gap = pieces.gap_around(&self.backing.block(block));
+            let start = before.map_or(all.start, |before| before.end).max(gap.start);
+            let end = after.map_or(all.end, |after| after.start).min(gap.end);
+            let Range { start, end } = self.backing.addresses(&(start..end));
             hidden_to = end.min(own.end.next_multiple_of(table_span));
-            must(self.span.hide(start.max(own.start - own.start % table_span)..hidden_to));
+            must(self.backing.span.hide(start.max(own.start - own.start % table_span)..hidden_to));
         }
     }
 
@@ -435,15 +405,16 @@ impl Frames {
         let exposed = std::mem::take(&mut held.exposed);
         held.frame = match held.frame {
             Frame::Own(mut slot, baseline) if exposed => {
-                let start = self.range.grid.packed(block).start;
+                let start = self.backing.range.grid.packed(block).start;
                 let packed =
                     self.with_bytes(&mut slot, block, |bytes| baseline.changes(bytes, start));
                 if packed.is_empty() {
                     Frame::Own(slot, baseline)
                 } else {
-                    let store = Call::Store { range: self.range.name(), packed, slot: slot.number };
+                    let store =
+                        Call::Store { range: self.backing.range.name(), packed, slot: slot.number };
                     self.call(block, store, Some(slot));
-                    self.at_node.insert(block..block + 1);
+                    self.backing.note_stored(self.backing.block(block));
                     self.storing += 1;
                     Frame::Storing
                 }
@@ -472,8 +443,8 @@ impl Frames {
         block: u64,
         visitor: impl FnOnce(&mut [u8]) -> T,
     ) -> T {
-        let packed = self.range.grid.packed(block);
-        let start = self.range.grid.locate(packed.start).1 as usize;
+        let packed = self.backing.range.grid.packed(block);
+        let start = self.backing.range.grid.locate(packed.start).1 as usize;
         let len = (packed.end - packed.start) as usize;
         // SAFETY: a slot is only in hand while no call names it, and every caller has it unmapped
         // or has revoked writes, in which case it only reads.
@@ -482,18 +453,15 @@ impl Frames {
 
     /// A block's addresses, and where in its slot they start.
     fn place_of(&self, block: u64) -> (Range<usize>, u64) {
-        let pages = pages_of(self.range.grid);
-        let (start, end) = (block * BLOCK_BYTES, (block + 1) * BLOCK_BYTES);
-        let (start, end) = (start.max(pages.start), end.min(pages.end));
-        let address = |offset: u64| self.span.addresses().start + (offset - pages.start) as usize;
-        (address(start)..address(end), start % BLOCK_BYTES)
+        let offsets = self.backing.block(block);
+        (self.backing.addresses(&offsets), offsets.start % BLOCK_BYTES)
     }
 
     fn call(&self, block: u64, call: Call, slot: Option<Slot>) {
-        let (events, block) = (self.events.clone(), BlockRef { view: self.view, block });
-        let link = &self.range.txn.link;
-        link.queue(call, move |reply| drop(events.send(Event::Answer { block, reply, slot })));
-        link.flush();
+        let answer =
+            move |view, reply| Event::Answer { block: BlockRef { view, block }, reply, slot };
+        self.backing.call(call, answer);
+        self.backing.link().flush();
     }
 }
 
@@ -503,14 +471,5 @@ fn give_back(range: &RemoteRange, used: Vec<u32>, unused: Vec<u32>) {
     }
     if !unused.is_empty() {
         range.txn.link.tell(&ToNode::GiveBackUnused { slots: unused });
-    }
-}
-
-/// A change to the page tables that fails leaves them in no known state.
-fn must(changed: rustix::io::Result<()>) {
-    if let Err(error) = changed {
-        background::die(&format!(
-            "cannot map a view: {error}; check `sysctl vm.max_map_count` and `ulimit -v`"
-        ));
     }
 }

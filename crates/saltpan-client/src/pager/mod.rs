@@ -3,15 +3,20 @@
 //! It is reached only by messages. So it never needs a lock that a faulting thread may hold, and
 //! a view can be dropped from anywhere without waiting.
 
+mod backing;
 mod budget;
 mod event;
 mod frames;
+mod piece_window;
+mod pieces;
+mod predictor;
 mod serve;
 mod stalls;
 mod streams;
 mod threads;
 mod trail;
 mod turns;
+mod walk;
 mod window;
 
 use std::ops::Range;
@@ -49,7 +54,7 @@ impl Pager {
     /// Reserves the addresses of a view that is not empty, and starts to serve it.
     pub(crate) fn open(&self, spec: ViewSpec, inherited: Option<usize>) -> Result<Paged> {
         let view = self.link.fresh_id();
-        let pages = frames::pages_of(spec.range.grid);
+        let pages = backing::pages_of(spec.range.grid);
         let rights = if spec.writable { Rights::ReadWrite } else { Rights::Read };
         let lead = (spec.range.grid.lead - pages.start) as usize;
         let fenced = inherited.map(|address| address - lead);

@@ -1,18 +1,22 @@
 //! The pager's loop: takes in events, then serves faults, sheds memory and reads ahead.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
+use saltpan_proto::PAGE_BYTES;
 use saltpan_proto::local::{Reply, ToNode};
 
+use super::backing::Backing;
 use super::budget::{self, Budget, Shares};
 use super::event::{BlockRef, Event};
 use super::frames::{Answered, Frames};
+use super::pieces::Batch;
+use super::predictor::Fetch;
 use super::stalls::Stalls;
-use super::threads::{Futile, Threads};
+use super::threads::{Futile, Place, Threads};
 use super::turns::Turns;
 use super::window::{Pin, Window};
 use crate::link::Link;
@@ -25,6 +29,14 @@ const MAX_CALLS: usize = 96;
 /// How soon to look again when only time can make room.
 const RECHECK: Duration = Duration::from_micros(500);
 
+/// A thread that is stopped in a fault.
+struct Waiter {
+    at: BlockRef,
+    offset: u64,
+    fetch: Fetch,
+    fault: Fault,
+}
+
 pub(super) struct Server {
     link: Arc<Link>,
     stalls: Arc<Stalls>,
@@ -32,11 +44,13 @@ pub(super) struct Server {
     budget: Budget,
     windows: BTreeMap<u64, Window>,
     /// The threads that are stopped in a fault, in order of arrival.
-    waiting: Vec<(BlockRef, Fault)>,
+    waiting: Vec<Waiter>,
     threads: Threads,
     turns: Turns,
     /// Calls of closed views that are still to be answered.
     orphans: usize,
+    /// How many slots of pieces the node was last told of.
+    private_slots: u32,
     /// The clock of streams and trails. It ticks once for each fault, and each pin of one block.
     now: u64,
 }
@@ -53,6 +67,7 @@ impl Server {
             threads: Threads::default(),
             turns: Turns::default(),
             orphans: 0,
+            private_slots: 0,
             now: 0,
         }
     }
@@ -78,19 +93,23 @@ impl Server {
         }
         match event {
             Event::Open { view, span, spec } => {
-                let events = self.events.clone();
-                let frames = Frames::new(view, span, spec.range.clone(), spec.backdrop, events);
+                let (events, range) = (self.events.clone(), spec.range.clone());
+                let frames = Frames::new(Backing::new((view, events), span, range, spec.backdrop));
                 self.windows.insert(view, Window::new(frames, spec, self.budget.trail, self.now));
             }
             Event::Fault { view, fault } => self.handle_fault(view, fault),
             Event::Answer { block, reply, slot } => self.handle_answer(block, reply, slot),
+            Event::Gathered { view, batch, reply } => self.handle_gathered(view, batch, reply),
+            Event::Scattered { view, number, reply } => match self.windows.get_mut(&view) {
+                Some(Window { pieces, frames, .. }) => {
+                    pieces.pieces.handle_scattered(&mut frames.backing, number, reply);
+                }
+                None => self.orphans -= 1,
+            },
             Event::Pin { view, pin, blocks, done } => self.handle_pin(view, pin, blocks, done),
             Event::Unpin { view, pin } => drop(self.window(view).pins.remove(&pin)),
             Event::Freeze { view, flushed } => self.window(view).freeze(flushed),
-            Event::Checkpoint { view, saved } => {
-                self.window(view).checkpoints.push(saved);
-                self.window(view).frames.start_checkpoint();
-            }
+            Event::Checkpoint { view, saved } => self.window(view).checkpoint(saved),
             Event::CopyStored { block: at, reply } => match self.windows.get_mut(&at.view) {
                 Some(window) => window.frames.handle_copy_stored(at.block, reply),
                 None => self.orphans -= 1,
@@ -109,7 +128,7 @@ impl Server {
     fn begin_wait(&mut self, view: u64) {
         if let Some(window) = self.windows.get_mut(&view)
             && window.pins.values().all(|pin| pin.done.is_none())
-            && self.waiting.iter().all(|(at, _)| at.view != view)
+            && self.waiting.iter().all(|waiter| waiter.at.view != view)
         {
             window.forget_failures();
         }
@@ -117,11 +136,11 @@ impl Server {
 
     fn handle_close(&mut self, view: u64) {
         if let Some(window) = self.windows.remove(&view) {
-            self.orphans += window.frames.fetching + window.frames.storing;
+            self.orphans += window.calls();
             window.frames.close();
         }
-        let dangling = self.waiting.extract_if(.., |(block, _)| block.view == view);
-        for (_, fault) in dangling {
+        let dangling = self.waiting.extract_if(.., |waiter| waiter.at.view == view);
+        for Waiter { fault, .. } in dangling {
             self.threads.handle_waking(fault.thread);
             fault.disown();
         }
@@ -129,10 +148,12 @@ impl Server {
 
     fn handle_fault(&mut self, view: u64, fault: Fault) {
         let Some(window) = self.windows.get_mut(&view) else { return fault.disown() };
-        let block = window.frames.block_at(fault.address);
+        let offset = window.frames.backing.offset_of(fault.address);
+        let block = offset / BLOCK_BYTES;
         // Once is a race with the mapping. Twice is an access that the mapping forbids.
         if fault.may_be_forbidden()
-            && let Some(mapping) = window.frames.mapping_of(block)
+            && let Some(mapping) = (window.frames.mapping_of(block))
+                .or_else(|| window.pieces.pieces.installation_at(offset).map(|serial| !serial))
             && self
                 .threads
                 .handle_futile(fault.thread, Futile { address: fault.address, view, mapping })
@@ -141,11 +162,16 @@ impl Server {
             return fault.disown();
         }
         self.now += 1;
-        let refault = window.handle_touch(block, self.now);
+        let (mut fetch, refault) = window.handle_fault(fault.thread, offset, self.now);
         self.stalls.count_fault(refault);
-        let again = self.threads.handle_fault(fault.thread, BlockRef { view, block });
-        self.turns.handle_fault(fault.thread, again, Instant::now());
-        self.waiting.push((BlockRef { view, block }, fault));
+        let (page, lost_row) = match &mut fetch {
+            Fetch::Block => (None, false),
+            Fetch::Pieces(_, step) => (Some(offset - offset % PAGE_BYTES), step.refault),
+        };
+        let at = BlockRef { view, block };
+        let again = self.threads.handle_fault(fault.thread, (at, page));
+        self.turns.handle_fault(fault.thread, again || lost_row, Instant::now());
+        self.waiting.push(Waiter { at, offset, fetch, fault });
     }
 
     fn handle_pin(
@@ -180,7 +206,8 @@ impl Server {
             }
             return;
         };
-        let wanted = window.is_pinned(at.block) || self.waiting.iter().any(|(b, _)| *b == at);
+        let wanted =
+            window.is_pinned(at.block) || self.waiting.iter().any(|waiter| waiter.at == at);
         let answered = window.frames.handle_answer(at.block, reply, slot, wanted);
         window.handle_settled(at.block, self.now);
         match answered {
@@ -194,6 +221,21 @@ impl Server {
         }
     }
 
+    fn handle_gathered(&mut self, view: u64, mut batch: Batch, reply: Result<Reply>) {
+        let Some(window) = self.windows.get_mut(&view) else { return self.orphans -= 1 };
+        match window.pieces.handle_gathered(&window.frames.backing, &mut batch, reply) {
+            Ok(()) => window.forget_failures(),
+            Err(error) => {
+                if let Some(error) = window.handle_not_fetched(batch.ahead, Some(error)) {
+                    self.give_up(
+                        BlockRef { view, block: batch.runs[0].start / BLOCK_BYTES },
+                        &error,
+                    );
+                }
+            }
+        }
+    }
+
     /// Fails whoever needs a block: a pin with the error, and a thread with SIGBUS.
     fn give_up(&mut self, at: BlockRef, error: &Error) {
         let Some(window) = self.windows.get_mut(&at.view) else { return };
@@ -201,7 +243,7 @@ impl Server {
             let failed = pin.done.take_if(|_| pin.blocks.contains(&at.block));
             failed.map(|done| done.try_send(Err(error.clone()))).is_none()
         });
-        for (nth, (_, fault)) in self.waiting.extract_if(.., |(b, _)| *b == at).enumerate() {
+        for (nth, Waiter { fault, .. }) in self.waiting.extract_if(.., |w| w.at == at).enumerate() {
             if nth == 0 {
                 background::complain(&format!(
                     "cannot reach {}: {error}",
@@ -223,42 +265,58 @@ impl Server {
         let budget = self.budget.among(self.link.memory.streaming_programs());
         let shares = budget.share(&mut windows, room, self.threads.len(), self.now);
         self.report(&shares);
-        let is_stalled = |thread| self.waiting.iter().any(|(_, fault)| fault.thread == thread);
-        let queued = self.turns.poll(shares.limit, is_stalled, Instant::now());
+        let is_stalled = |thread| self.waiting.iter().any(|waiter| waiter.fault.thread == thread);
+        let queued = self.turns.poll(shares.seats, is_stalled, Instant::now());
         self.fetch_demanded(&shares);
         self.windows.values_mut().for_each(Window::map_ahead);
 
+        let walks = self.windows.values().map(|w| w.pieces.predictor.walks().len()).sum();
         for window in self.windows.values_mut() {
             window.streams.retire(self.now, |block| window.frames.is_mapped(block));
-            window.continue_checkpoint();
-            if window.flushed.is_some() && window.frames.flush(MAX_CALLS) {
-                let outcome = window.frames.store_failure().cloned().map_or(Ok(()), Err);
-                let _ = window.flushed.take().map(|flushed| flushed.try_send(outcome));
+            window.pieces.predictor.retire(self.now, walks);
+            if window.whole {
+                window.pieces.reset();
             }
+            window.continue_saving(MAX_CALLS);
         }
         self.read_ahead(&shares);
+        let guarded = self.threads.guarded();
         // What is evicted now may be granted room a moment later.
-        let unshed = self.link.memory.is_room_in_doubt(room) || self.shed(&shares);
+        let unshed = self.link.memory.is_room_in_doubt(room)
+            || (self.move_pieces(&guarded) | self.shed(&shares, &guarded));
         let starved = self.fetch_demanded(&shares);
         self.read_ahead(&shares);
         self.report(&shares);
+        self.link.flush();
         unshed || starved || queued
     }
 
-    fn report(&self, shares: &Shares) {
+    fn report(&mut self, shares: &Shares) {
         let borrowed: usize = self.windows.values().map(|window| window.frames.borrowed).sum();
-        self.link.report_views(shares.want, borrowed as u32);
+        let piece_bytes: u64 = self.windows.values().map(|w| w.pieces.pieces.bytes()).sum();
+        let slots = (piece_bytes / BLOCK_BYTES) as u32;
+        // A slot more or less comes and goes with every batch.
+        if slots.abs_diff(self.private_slots) > 1 || (slots == 0 && self.private_slots > 0) {
+            self.private_slots = slots;
+            self.link.tell(&ToNode::Private { slots });
+        }
+        self.link.report_views(shares.want, borrowed as u32 + slots);
     }
 
-    /// Maps the blocks that have arrived for threads and pins, and lets those go on.
+    /// Lets the threads and pins go on whose blocks or pieces have arrived.
     fn serve_waiters(&mut self) {
         let windows = &mut self.windows;
-        let mut mapped =
-            |at: &BlockRef| windows.get_mut(&at.view).is_some_and(|w| w.frames.map(at.block));
-        for (_, fault) in self.waiting.extract_if(.., |(at, _)| mapped(at)) {
-            self.stalls.count_wait(fault.since.elapsed());
-            self.threads.handle_waking(fault.thread);
-            fault.resume();
+        let has_arrived = |Waiter { at, offset, .. }: &mut Waiter| {
+            windows.get_mut(&at.view).is_some_and(|window| {
+                window.frames.map(at.block)
+                    || window.pieces.pieces.installation_at(*offset).is_some()
+            })
+        };
+        for mut waiter in self.waiting.extract_if(.., has_arrived).collect::<Vec<_>>() {
+            self.window(waiter.at.view).expect_rest(&mut waiter.fetch, waiter.offset);
+            self.stalls.count_wait(waiter.fault.since.elapsed());
+            self.threads.handle_waking(waiter.fault.thread);
+            waiter.fault.resume();
         }
         for window in self.windows.values_mut() {
             for pin in window.pins.values_mut().filter(|pin| pin.done.is_some()) {
@@ -279,8 +337,9 @@ impl Server {
             pins.flat_map(|pin| pin.blocks.clone()).map(move |block| BlockRef { view, block })
         });
         let mut seen = HashSet::new();
-        let served = self.waiting.iter().filter(|(_, fault)| !self.turns.holds_back(fault.thread));
-        let all = served.map(|(at, _)| *at).chain(pinned);
+        let is_served =
+            |w: &&Waiter| matches!(w.fetch, Fetch::Block) && !self.turns.holds_back(w.fault.thread);
+        let all = self.waiting.iter().filter(is_served).map(|waiter| waiter.at).chain(pinned);
         all.filter(|at| !self.windows[&at.view].frames.holds(at.block) && seen.insert(*at))
             .collect()
     }
@@ -310,7 +369,7 @@ impl Server {
     /// Starts to fetch the blocks that are waited for. Says whether some must wait longer.
     fn fetch_demanded(&mut self, shares: &Shares) -> bool {
         let (demanded, now) = (self.demanded(), self.now);
-        let mut unserved = false;
+        let mut unserved = self.fetch_demanded_pieces();
         for &at in &demanded {
             if self.free_slots(shares) == 0 || self.window(at.view).is_backing_off() {
                 unserved = true;
@@ -318,10 +377,51 @@ impl Server {
                 self.give_up(at, &error);
             }
         }
-        if !demanded.is_empty() {
+        if !self.waiting.is_empty() || !demanded.is_empty() {
             self.serve_waiters();
         }
         unserved
+    }
+
+    /// Likewise for pieces.
+    fn fetch_demanded_pieces(&mut self) -> bool {
+        let (mut unserved, mut failures) = (false, Vec::new());
+        for Waiter { at, offset, fetch, fault } in &mut self.waiting {
+            let window = self.windows.get_mut(&at.view).expect("a closed view has no waiters");
+            if matches!(fetch, Fetch::Block) || self.turns.holds_back(fault.thread) {
+                continue;
+            }
+            window.expect_rest(fetch, *offset);
+            if let Fetch::Pieces(strip, step) = fetch
+                && !window.pieces.pieces.holds(*offset)
+            {
+                let run = (step.demand.clone(), *strip);
+                if window.is_backing_off() {
+                    unserved = true;
+                } else if let Err(error) =
+                    window.pieces.demand(&mut window.frames, run, *offset, self.now)
+                {
+                    failures.push((*at, error));
+                }
+            }
+        }
+        self.link.flush();
+        failures.into_iter().for_each(|(at, error)| self.give_up(at, &error));
+        unserved
+    }
+
+    /// Fetches pieces ahead, and evicts those that must go. Says whether more must go.
+    fn move_pieces(&mut self, guarded: &BTreeSet<Place>) -> bool {
+        let mut unshed = false;
+        for (&view, Window { pieces, frames, .. }) in &mut self.windows {
+            let is_guarded = |piece: &Range<u64>| {
+                let at = BlockRef { view, block: piece.start / BLOCK_BYTES };
+                guarded.range((at, Some(piece.start))..(at, Some(piece.end))).next().is_some()
+            };
+            pieces.read_ahead(frames, &is_guarded, self.now);
+            unshed |= pieces.shed(frames, &is_guarded);
+        }
+        unshed
     }
 
     fn read_ahead(&mut self, shares: &Shares) {
@@ -339,8 +439,8 @@ impl Server {
 
     /// Evicts what windows have moved past, and then what must go to stay within the limit. Says
     /// whether more must go.
-    fn shed(&mut self, shares: &Shares) -> bool {
-        let guarded = self.threads.guarded();
+    fn shed(&mut self, shares: &Shares, guarded: &BTreeSet<Place>) -> bool {
+        let guarded: HashSet<_> = guarded.iter().map(|&(at, _)| at).collect();
         let may_go = |view: u64, window: &Window, block: u64| {
             window.frames.is_settled(block)
                 && !window.is_pinned(block)

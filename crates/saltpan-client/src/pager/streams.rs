@@ -69,21 +69,7 @@ impl Streams {
         now: u64,
         is_mapped: impl Fn(u64) -> bool,
     ) -> Vec<u64> {
-        // A stream runs through mapped blocks unseen, and is next seen at the first that is not.
-        let arrival = |stream: &Stream| {
-            let limit = stream.earned_depth.min(MAX_STRAYS as u64) + 1;
-            for (steps, next) in (0..).zip(stream.path(self.blocks, limit)) {
-                if next == block {
-                    return Some(steps);
-                } else if (steps > 0 || !stream.started) && !is_mapped(next) {
-                    break;
-                }
-            }
-            None
-        };
-        let arrivals = self.streams.iter().enumerate();
-        let nearest = arrivals.filter_map(|(at, stream)| Some((arrival(stream)?, at))).min();
-        let Some((steps, at)) = nearest else {
+        let Some((steps, at)) = self.nearest_to(block, is_mapped) else {
             self.handle_stray(block, now);
             return vec![block];
         };
@@ -98,6 +84,29 @@ impl Streams {
         }
         (stream.position, stream.started, stream.active_at) = (block, true, now);
         passed
+    }
+
+    /// Whether a fault on a block would be a stream's.
+    pub(super) fn explain(&self, block: u64, is_mapped: impl Fn(u64) -> bool) -> bool {
+        self.nearest_to(block, is_mapped).is_some()
+    }
+
+    /// How many steps it takes the nearest stream to arrive at a block, and which stream that is.
+    fn nearest_to(&self, block: u64, is_mapped: impl Fn(u64) -> bool) -> Option<(u64, usize)> {
+        // A stream runs through mapped blocks unseen, and is next seen at the first that is not.
+        let arrival = |stream: &Stream| {
+            let limit = stream.earned_depth.min(MAX_STRAYS as u64) + 1;
+            for (steps, next) in (0..).zip(stream.path(self.blocks, limit)) {
+                if next == block {
+                    return Some(steps);
+                } else if (steps > 0 || !stream.started) && !is_mapped(next) {
+                    break;
+                }
+            }
+            None
+        };
+        let arrivals = self.streams.iter().enumerate();
+        arrivals.filter_map(|(at, stream)| Some((arrival(stream)?, at))).min()
     }
 
     fn handle_stray(&mut self, block: u64, now: u64) {

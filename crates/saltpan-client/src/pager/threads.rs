@@ -4,7 +4,7 @@
 //! thread that faults again on one of its last few keeps them all. Not every such thread can, when
 //! memory is short: the one with the lowest id does, finishes, and makes way for the next.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use super::event::BlockRef;
@@ -17,6 +17,9 @@ const SURELY_RAN: Duration = Duration::from_micros(100);
 const SETTLED: Duration = Duration::from_millis(2);
 /// A thread that has not run in this time is stopped, and can fault again when it goes on.
 const FORGOTTEN: Duration = Duration::from_secs(1);
+
+/// What a thread faulted on: a block, or one page of it if it is served in pieces.
+pub(super) type Place = (BlockRef, Option<u64>);
 
 /// A fault on an address that was mapped already.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,7 +42,7 @@ enum State {
 #[derive(Default)]
 struct Thread {
     /// The newest is last.
-    recent: VecDeque<BlockRef>,
+    recent: VecDeque<Place>,
     struggling: bool,
     state: State,
     last_futile: Option<Futile>,
@@ -55,7 +58,7 @@ impl Threads {
     }
 
     /// Takes in a fault, and says whether it was on one of the thread's last few blocks.
-    pub(super) fn handle_fault(&mut self, id: u32, block: BlockRef) -> bool {
+    pub(super) fn handle_fault(&mut self, id: u32, block: Place) -> bool {
         let thread = self.0.entry(id).or_default();
         let again = thread.recent.iter().position(|&recent| recent == block);
         if let Some(at) = again {
@@ -80,8 +83,8 @@ impl Threads {
         }
     }
 
-    /// The blocks that must not be evicted now.
-    pub(super) fn guarded(&mut self) -> HashSet<BlockRef> {
+    /// The blocks and pages that must not be evicted now.
+    pub(super) fn guarded(&mut self) -> BTreeSet<Place> {
         self.0.retain(|&id, thread| {
             if let State::Woken(at, before) = thread.state
                 && has_run(id, at, before)

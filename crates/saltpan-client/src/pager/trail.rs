@@ -21,7 +21,17 @@ pub(super) struct TrailLimits {
     pub(super) whole: u64,
 }
 
-/// The blocks that a view holds, by age.
+/// Whether a fault was on something that was evicted lately.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Refault {
+    No,
+    /// So lately that the trail has now grown to keep it.
+    Near,
+    /// Too long ago for that.
+    Far,
+}
+
+/// The blocks that a view holds, by age. Its loose pieces have a trail of their own.
 pub(super) struct Trail {
     blocks: u64,
     limits: TrailLimits,
@@ -63,17 +73,26 @@ impl Trail {
         self.wants_whole
     }
 
-    /// Takes in a fault, and says whether it was on a block evicted lately.
-    pub(super) fn handle_fault(&mut self, block: u64) -> bool {
+    /// Takes in that the program is likely to come to every block, and more than once.
+    pub(super) fn expect_reuse(&mut self) {
+        self.wants_whole = self.blocks <= self.limits.whole;
+    }
+
+    pub(super) fn limits(&self) -> TrailLimits {
+        self.limits
+    }
+
+    pub(super) fn handle_fault(&mut self, block: u64) -> Refault {
         self.length = self.length.max(SHORTEST);
-        let Some((eviction, length_then)) = self.ghosts.remove(&block) else { return false };
+        let Some((eviction, length_then)) = self.ghosts.remove(&block) else { return Refault::No };
         let needed = length_then + self.evictions - eviction + 1;
         if 2 * needed > self.blocks && self.blocks <= self.limits.whole {
             self.wants_whole = true;
         } else if needed <= self.limits.moving {
             self.length = self.length.max(needed);
+            return Refault::Near;
         }
-        true
+        Refault::Far
     }
 
     /// Makes a block the newest, adding it if need be.

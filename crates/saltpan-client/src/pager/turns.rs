@@ -5,8 +5,6 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// Room for a loop over a few arrays, and for the blocks that it is leaving.
-const SLOTS_PER_SEAT: usize = 6;
 /// A thread that has not needed a block for this long is done, or waits for another thread.
 const QUIET: Duration = Duration::from_millis(50);
 /// Long enough to repay the fetching of a thread's blocks anew.
@@ -35,10 +33,10 @@ impl Turns {
         }
     }
 
-    /// Ends turns and starts new ones, for a window of `slots`. Says whether any thread must wait.
+    /// Ends turns and starts new ones, for this many threads at once. Says whether any thread must wait.
     pub(super) fn poll(
         &mut self,
-        slots: usize,
+        seats: usize,
         is_stalled: impl Fn(u32) -> bool,
         now: Instant,
     ) -> bool {
@@ -50,7 +48,7 @@ impl Turns {
             }
             now - seat.stalled_at < QUIET && !(contended && now - seat.since > TURN)
         });
-        while self.seats.len() < (slots / SLOTS_PER_SEAT).max(1)
+        while self.seats.len() < seats
             && let Some(thread) = self.queue.pop_front()
         {
             self.seats.push(Seat { thread, since: now, stalled_at: now });
@@ -75,15 +73,15 @@ mod tests {
         for (thread, refault) in [(1, true), (2, true), (3, true), (4, false)] {
             turns.handle_fault(thread, refault, start);
         }
-        assert!(turns.poll(4, |_| true, start));
+        assert!(turns.poll(1, |_| true, start));
         assert_eq!(held_back(&turns), [false, true, true, false]);
 
         // The first goes quiet, perhaps waiting for a lock that the second holds.
-        assert!(turns.poll(4, |thread| thread != 1, start + QUIET));
+        assert!(turns.poll(1, |thread| thread != 1, start + QUIET));
         assert_eq!(held_back(&turns), [false, false, true, false]);
 
         // The second never does, and its turn runs out.
-        assert!(turns.poll(4, |_| true, start + TURN));
-        assert!(!turns.poll(4, |_| true, start + 2 * TURN));
+        assert!(turns.poll(1, |_| true, start + TURN));
+        assert!(!turns.poll(1, |_| true, start + 2 * TURN));
     }
 }

@@ -5,20 +5,31 @@ use std::ops::Range;
 use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
+use rangemap::RangeSet;
+use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
+
 use super::frames::Frames;
+use super::piece_window::PieceWindow;
+use super::predictor::{Fetch, Miss, Predictor, Room};
 use super::streams::{Reach, Streams};
-use super::trail::{Stamp, Trail, TrailLimits};
+use super::trail::{Refault, Stamp, Trail, TrailLimits};
+use super::walk::Step;
 use crate::view_spec::{RESIDENT_BLOCKS, ViewSpec};
 use crate::{Error, Hints, Opened, Result};
 
 /// The most that an end call may find dirty, so that it stays short.
-const MAX_DIRTY_BLOCKS: u64 = 512;
+pub(super) const MAX_DIRTY_BLOCKS: u64 = 512;
 /// Evicted blocks that a writer may have on their way to the node. The node's outbox is the buffer
 /// that keeps flash busy: a longer queue here only shrinks the cache and lengthens the end call.
 const WRITE_BEHIND_BLOCKS: u64 = 4;
 /// How long a fault waits for a pool that is unavailable: several elections' worth.
 const RETRY_FOR: Duration = Duration::from_secs(30);
 const RETRY_EVERY: Duration = Duration::from_millis(100);
+
+/// How near to a mapped block a fault must be to count as the program's going on from there.
+const EDGE_BYTES: u64 = 4 * PAGE_BYTES;
+/// How many separate runs of blocks that it has had a view remembers.
+const MAX_VISITED_RUNS: usize = 1 << 16;
 
 /// Blocks that a program wants to stay mapped.
 pub(super) struct Pin {
@@ -30,6 +41,7 @@ pub(super) struct Pin {
 pub(super) struct Window {
     pub(super) frames: Frames,
     pub(super) streams: Streams,
+    pub(super) pieces: PieceWindow,
     pub(super) pins: BTreeMap<u64, Pin>,
     /// Who waits for the end call's flush.
     pub(super) flushed: Option<SyncSender<Result<()>>>,
@@ -43,7 +55,13 @@ pub(super) struct Window {
     /// Its transaction has ended.
     pub(super) ended: bool,
 
+    /// Faults that fitted no pattern, and faults on rows of a strip that did not fit in memory.
+    pub(super) loose_faults: u64,
+    pub(super) strip_refaults: u64,
+
     trail: Trail,
+    /// The blocks that the program has used, and that were evicted.
+    visited: RangeSet<u64>,
     blocks: u64,
     opened: Option<Opened>,
     /// Reading ahead failed, and is not tried again until the program moves.
@@ -62,7 +80,18 @@ impl Window {
         }
         // A small view is fetched at once, so there is nothing to foresee.
         let hints = Hints { random: spec.hints.random || blocks <= RESIDENT_BLOCKS, ..spec.hints };
+        let axis_strides = spec.opened.as_ref().map_or(Vec::new(), |opened| {
+            let inner = |bytes: &mut u64, &len: &u64| {
+                *bytes /= len.max(1);
+                Some(*bytes)
+            };
+            opened.shape.iter().scan(spec.range.grid.len, inner).collect()
+        });
         Self {
+            pieces: PieceWindow::new(Predictor::new(frames.backing.pages(), axis_strides)),
+            loose_faults: 0,
+            strip_refaults: 0,
+            visited: RangeSet::new(),
             streams: Streams::new(blocks, hints, now),
             pins: BTreeMap::new(),
             flushed: None,
@@ -85,10 +114,86 @@ impl Window {
         (self.blocks <= RESIDENT_BLOCKS).then_some(self.blocks)
     }
 
-    /// Takes in that the program is at a block, and says whether that was evicted lately.
-    pub(super) fn handle_touch(&mut self, block: u64, now: u64) -> bool {
+    /// Takes in a fault. Returns what to fetch for it, and whether that was evicted lately.
+    pub(super) fn handle_fault(&mut self, thread: u32, offset: u64, now: u64) -> (Fetch, bool) {
+        let (block, page) = (offset / BLOCK_BYTES, offset - offset % PAGE_BYTES);
+        let walking = self.pieces.predictor.is_walking(thread, offset);
+        if self.pieces.pieces.installation_at(offset).is_some() {
+            return (
+                Fetch::Pieces(None, Step { demand: page..page + PAGE_BYTES, ..Step::default() }),
+                false,
+            );
+        } else if walking && self.frames.holds(block) {
+            // No stream may start from here: it would fetch the whole of every row.
+            return (Fetch::Block, false);
+        }
+        let refault = self.look_for_ghost(block);
+        let on_its_way = self.pieces.pieces.holds(offset);
+        let fetch = if self.takes_pieces() && (walking || !self.expects_block(offset, refault)) {
+            let miss =
+                Miss { thread, offset, on_its_way, revisited: self.visited.contains(&block) };
+            let trail_bytes = self.trail.limits().moving * BLOCK_BYTES;
+            let room = Room { piece_bytes: self.pieces.limits.bytes, trail_bytes };
+            self.pieces.predictor.handle_miss(miss, room, now)
+        } else {
+            Fetch::Block
+        };
+        let piece_refault = match &fetch {
+            Fetch::Block => {
+                self.advance_to(block, now);
+                false
+            }
+            Fetch::Pieces(None, _) => {
+                self.loose_faults += 1;
+                self.pieces.handle_loose_fault(page)
+            }
+            Fetch::Pieces(Some(_), step) => {
+                self.streams.reset();
+                self.strip_refaults += u64::from(step.refault);
+                step.refault
+            }
+        };
+        let comes_back = self.pieces.predictor.walks().iter().any(|walk| walk.moves > 0);
+        if !self.ended && (comes_back || self.loose_faults > self.blocks.max(256) / 4) {
+            self.trail.expect_reuse();
+        }
+        (fetch, piece_refault || refault != Refault::No)
+    }
+
+    /// Queues the rest of the strip that a fault at an offset has asked for, if that is not done yet.
+    pub(super) fn expect_rest(&mut self, fetch: &mut Fetch, offset: u64) {
+        if let Fetch::Pieces(Some(strip), step) = fetch {
+            self.pieces.expect(*strip, step, self.pieces.pieces.holds(offset));
+        }
+    }
+
+    /// Whole blocks are best for a view that can keep them all.
+    fn takes_pieces(&self) -> bool {
+        !self.whole && !self.resident && self.frames.backing.span.takes_copies()
+    }
+
+    /// Whether the program is known to use most of the block at an offset.
+    fn expects_block(&self, offset: u64, refault: Refault) -> bool {
+        let (block, is_mapped) = (offset / BLOCK_BYTES, |block| self.frames.is_mapped(block));
+        let beside = [offset.saturating_sub(EDGE_BYTES), offset + EDGE_BYTES];
+        refault == Refault::Near
+            || self.frames.holds(block)
+            || beside.iter().any(|offset| is_mapped(offset / BLOCK_BYTES))
+            || self.streams.explain(block, is_mapped)
+    }
+
+    fn look_for_ghost(&mut self, block: u64) -> Refault {
+        if self.trail.contains(block) { Refault::No } else { self.trail.handle_fault(block) }
+    }
+
+    /// Takes in that the program has pinned a block, to copy it.
+    pub(super) fn handle_touch(&mut self, block: u64, now: u64) {
+        self.look_for_ghost(block);
+        self.advance_to(block, now);
+    }
+
+    fn advance_to(&mut self, block: u64, now: u64) {
         let frames = &self.frames;
-        let evicted = !self.trail.contains(block) && self.trail.handle_fault(block);
         for passed in self.streams.handle_fault(block, now, |block| frames.is_mapped(block)) {
             if self.trail.contains(passed) {
                 self.trail.touch(passed, now);
@@ -96,7 +201,6 @@ impl Window {
         }
         self.reach.slow = frames.is_at_node(block);
         self.declined = false;
-        evicted
     }
 
     /// Takes in that a block is held or not after an answer from the node.
@@ -125,7 +229,7 @@ impl Window {
         }
         let now = Instant::now();
         let since = self.retry.map_or(now, |(since, _)| since);
-        let connected = self.frames.range().txn.link.check().is_ok();
+        let connected = self.frames.backing.link().check().is_ok();
         let passing = matches!(error, None | Some(Error::Unavailable(_)));
         if connected && passing && now - since < RETRY_FOR {
             self.retry = Some((since, now + RETRY_EVERY));
@@ -137,7 +241,9 @@ impl Window {
 
     /// Whether fetches are to wait a little: after one that failed, or for stores to catch up.
     pub(super) fn is_backing_off(&self) -> bool {
-        self.is_backed_up() || self.retry.is_some_and(|(_, next)| Instant::now() < next)
+        self.is_backed_up()
+            || self.pieces.is_backed_up()
+            || self.retry.is_some_and(|(_, next)| Instant::now() < next)
     }
 
     fn is_backed_up(&self) -> bool {
@@ -147,31 +253,75 @@ impl Window {
     /// The end call: no more writes, and no more reason to hold memory.
     pub(super) fn freeze(&mut self, flushed: SyncSender<Result<()>>) {
         if self.frames.is_writable() {
-            self.frames.revoke_writes();
+            self.frames.revoke_writes(&self.pieces.pieces);
+            self.pieces.pieces.start_checkpoint();
         }
         (self.flushed, self.ended) = (Some(flushed), true);
         self.streams.reset();
+        self.pieces.reset();
         self.trail.release();
     }
 
-    /// Goes on with a checkpoint, and answers those who wait once it is over.
-    pub(super) fn continue_checkpoint(&mut self) {
-        if !self.checkpoints.is_empty() && self.frames.checkpoint(WRITE_BEHIND_BLOCKS as usize) {
-            let outcome = self.frames.store_failure().cloned().map_or(Ok(()), Err);
-            self.checkpoints.drain(..).for_each(|saved| drop(saved.try_send(outcome.clone())));
+    /// Starts to send the node all that has changed so far.
+    pub(super) fn checkpoint(&mut self, saved: SyncSender<Result<()>>) {
+        self.checkpoints.push(saved);
+        self.frames.start_checkpoint();
+        self.pieces.pieces.start_checkpoint();
+    }
+
+    /// Goes on with a checkpoint or an end call, which may have this many stores of blocks under way,
+    /// and answers those who wait once it is over.
+    pub(super) fn continue_saving(&mut self, most_stores: usize) {
+        if self.flushed.is_none() && self.checkpoints.is_empty() {
+            return;
+        }
+        let few = WRITE_BEHIND_BLOCKS as usize;
+        let mut is_over = self.pieces.pieces.checkpoint(&mut self.frames.backing, few);
+        is_over &=
+            if self.ended { self.frames.flush(most_stores) } else { self.frames.checkpoint(few) };
+        if is_over {
+            let outcome = self.frames.backing.store_failure().cloned().map_or(Ok(()), Err);
+            let waiting = self.checkpoints.drain(..).chain(self.flushed.take());
+            waiting.for_each(|saved| drop(saved.try_send(outcome.clone())));
         }
     }
 
+    /// Starts to get a block that is not held, unless pieces of it are still being stored.
     pub(super) fn fetch(&mut self, block: u64, ahead: bool, now: u64) -> Result<()> {
-        self.frames.fetch(block, ahead).inspect_err(|_| self.declined = true)?;
-        self.trail.touch(block, now);
+        if self.pieces.vacate(&mut self.frames, block) {
+            self.frames.fetch(block, ahead).inspect_err(|_| self.declined = true)?;
+            self.trail.touch(block, now);
+        }
         Ok(())
     }
 
     pub(super) fn evict(&mut self, blocks: &[u64]) {
-        for (&block, used) in blocks.iter().zip(self.frames.evict(blocks)) {
-            self.trail.remove(block, used);
+        if self.visited.len() > MAX_VISITED_RUNS {
+            self.visited.clear();
         }
+        for (&block, used) in blocks.iter().zip(self.frames.evict(blocks, &self.pieces.pieces)) {
+            self.trail.remove(block, used);
+            if used {
+                self.visited.insert(block..block + 1);
+            }
+        }
+    }
+
+    /// Whether an end call will have to wait for what it has changed.
+    pub(super) fn commits(&self) -> bool {
+        self.frames.is_writable() && self.opened.is_some()
+    }
+
+    /// The calls that it has under way.
+    pub(super) fn calls(&self) -> usize {
+        let pieces = &self.pieces.pieces;
+        self.frames.fetching + self.frames.storing + pieces.loading() + pieces.storing()
+    }
+
+    /// The array, or the temporary, in words.
+    pub(super) fn name(&self) -> String {
+        let array = |opened: &Opened| format!("array {:?}", opened.array.spec.name);
+        self.opened.as_ref().map_or("a temporary".into(), array)
     }
 
     /// Maps what has arrived in front of the streams, up to their tripwires.
@@ -216,9 +366,7 @@ impl Window {
     /// The blocks that the trail has no use for, oldest first. When the node is gone or takes no
     /// more stores, what is here is all that there is, and none goes without need.
     pub(super) fn surplus(&self) -> Vec<u64> {
-        let link = &self.frames.range().txn.link;
-        let stranded = self.frames.store_failure().is_some() || link.check().is_err();
-        if self.whole || self.resident || stranded {
+        if self.whole || self.resident || self.frames.backing.is_stranded() {
             return Vec::new();
         }
         let ahead = self.held_ahead(0);
@@ -247,13 +395,9 @@ impl Window {
 
     /// Says which bytes a block has, for an error.
     pub(super) fn describe(&self, block: u64) -> String {
-        let packed = self.frames.range().grid.packed(block);
-        match &self.opened {
-            Some(opened) => {
-                let Range { start, end } = opened.selection.span_of(packed);
-                format!("bytes {start}..{end} of array {:?}", opened.array.spec.name)
-            }
-            None => format!("bytes {}..{} of a temporary", packed.start, packed.end),
-        }
+        let packed = self.frames.backing.range.grid.packed(block);
+        let in_array = self.opened.as_ref().map(|opened| opened.selection.span_of(packed.clone()));
+        let Range { start, end } = in_array.unwrap_or(packed);
+        format!("bytes {start}..{end} of {}", self.name())
     }
 }

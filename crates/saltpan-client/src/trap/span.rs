@@ -93,6 +93,66 @@ impl Span {
         Ok(())
     }
 
+    /// Whether parts of it can be [installed](Self::install), and taken out again with no store lost.
+    pub(crate) fn takes_copies(&self) -> bool {
+        match &self.trap.mechanism {
+            Mechanism::Userfault(userfault) => userfault.write_protects || !self.is_writable(),
+            Mechanism::Signal(_) => true,
+        }
+    }
+
+    /// Whether each installed part takes entries in the kernel's list of mappings.
+    pub(crate) fn copies_take_mappings(&self) -> bool {
+        matches!(self.trap.mechanism, Mechanism::Signal(_))
+    }
+
+    /// Shows a private copy of some bytes, or zeros, in a part that traps.
+    pub(crate) fn install(&self, part: Range<usize>, bytes: Option<&[u8]>) -> SystemResult<()> {
+        static ZEROS: [u8; 1 << 16] = [0; _];
+        let part = self.own(part);
+        assert!(bytes.is_none_or(|bytes| bytes.len() == part.len()), "the bytes fill the part");
+        match (&self.trap.mechanism, bytes) {
+            (Mechanism::Userfault(userfault), Some(bytes)) => userfault.copy(part.start, bytes),
+            (Mechanism::Userfault(userfault), None) => (part.clone().step_by(ZEROS.len()))
+                .try_for_each(|at| userfault.copy(at, &ZEROS[..ZEROS.len().min(part.end - at)])),
+            (Mechanism::Signal(_), None) => self.show(part, None),
+            (Mechanism::Signal(_), Some(bytes)) => {
+                let copy = Mapping::anonymous(part.len(), Rights::ReadWrite)?;
+                mapping::hide_from_children(copy.addresses())?;
+                // SAFETY: the copy is as long as the bytes and is nobody else's; the part is this span's.
+                unsafe {
+                    let to = mapping::pointer(copy.addresses().start).cast();
+                    std::ptr::copy_nonoverlapping(bytes.as_ptr(), to, bytes.len());
+                    mapping::protect(copy.addresses(), self.rights)?;
+                    copy.move_to(part.start)
+                }
+            }
+        }
+    }
+
+    /// Makes stores to an installed part trap, so that it can be saved and then uninstalled.
+    pub(crate) fn stop_stores(&self, part: Range<usize>) -> SystemResult<()> {
+        match &self.trap.mechanism {
+            Mechanism::Userfault(userfault) => userfault.write_protect(self.own(part)),
+            // SAFETY: the part is this span's.
+            Mechanism::Signal(_) => unsafe { mapping::protect(self.own(part), Rights::Read) },
+        }
+    }
+
+    /// Makes installed parts trap again. Their page tables stay.
+    pub(crate) fn uninstall(&self, parts: &[Range<usize>]) -> SystemResult<()> {
+        for part in parts.iter().map(|part| self.own(part.clone())) {
+            // SAFETY: the part is this span's. Dropping fails if the program has locked its memory.
+            if !self.copies_take_mappings() && unsafe { mapping::drop_pages(part.clone()) }.is_ok()
+            {
+                mapping::announce_unmapped(part);
+            } else {
+                self.hide(part)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Makes every access to a part raise SIGBUS, as it does beyond the end of a file.
     pub(crate) fn poison(&self, part: Range<usize>) -> SystemResult<()> {
         let empty = rustix::fs::memfd_create("saltpan-unreachable", MemfdFlags::CLOEXEC)?;

@@ -1,5 +1,6 @@
 //! Faults through userfaultfd, with only what an unprivileged user has on RHEL 9.
 
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::time::Instant;
 
@@ -16,27 +17,51 @@ const API: u64 = 0xAA;
 const USER_MODE_ONLY: u32 = 1;
 const FEATURE_EVENT_REMAP: u64 = 1 << 2;
 const FEATURE_THREAD_ID: u64 = 1 << 8;
+const FEATURE_WRITE_PROTECT: u64 = 1;
+const FEATURE_EXACT_ADDRESS: u64 = 1 << 11;
 const MODE_MISSING: u64 = 1;
+const MODE_WRITE_PROTECT: u64 = 1 << 1;
+const COPY_DONT_WAKE: u64 = 1;
+const WRITE_PROTECT_ON: u64 = 1;
 const EVENT_PAGEFAULT: u8 = 0x12;
 const MESSAGE_BYTES: usize = 32;
 const IOCTL_API: libc::Ioctl = libc::_IOWR::<[u64; 3]>(API as u32, 0x3F);
 const IOCTL_REGISTER: libc::Ioctl = libc::_IOWR::<[u64; 4]>(API as u32, 0x00);
 const IOCTL_WAKE: libc::Ioctl = libc::_IOR::<[u64; 2]>(API as u32, 0x02);
+const IOCTL_COPY: libc::Ioctl = libc::_IOWR::<[u64; 5]>(API as u32, 0x03);
+const IOCTL_WRITE_PROTECT: libc::Ioctl = libc::_IOWR::<[u64; 3]>(API as u32, 0x06);
+const PAGE: usize = PAGE_BYTES as usize;
 
-pub(super) struct Userfault(PrivateFd);
+pub(super) struct Userfault {
+    descriptor: PrivateFd,
+    /// Whether the kernel can stop stores to pages that are present.
+    pub(super) write_protects: bool,
+}
 
 impl Userfault {
     /// Asks for remap events because without them a mapping that is moved stops being caught.
     pub(super) fn open() -> Result<Self> {
         let flags = UserfaultfdFlags::CLOEXEC | UserfaultfdFlags::from_bits_retain(USER_MODE_ONLY);
         // SAFETY: the descriptor does nothing until addresses are registered with it.
-        let userfault = Self(PrivateFd::open(|| unsafe { mm::userfaultfd(flags) })?);
-        userfault.control(IOCTL_API, [API, FEATURE_EVENT_REMAP | FEATURE_THREAD_ID, 0])?;
-        Ok(userfault)
+        Self::negotiate(PrivateFd::open(|| unsafe { mm::userfaultfd(flags) })?)
+    }
+
+    /// Takes as many of the optional features as the kernel has.
+    fn negotiate(descriptor: PrivateFd) -> Result<Self> {
+        let userfault = Self { descriptor, write_protects: false };
+        let ask = |optional: u64| {
+            let mut api = [API, FEATURE_EVENT_REMAP | FEATURE_THREAD_ID | optional, 0];
+            userfault.control(IOCTL_API, &mut api).map(|()| api[1] & optional)
+        };
+        let granted = ask(FEATURE_WRITE_PROTECT | FEATURE_EXACT_ADDRESS)
+            .or_else(|_| ask(FEATURE_WRITE_PROTECT))
+            .or_else(|_| ask(FEATURE_EXACT_ADDRESS))
+            .or_else(|_| ask(0))?;
+        Ok(Self { write_protects: granted & FEATURE_WRITE_PROTECT != 0, ..userfault })
     }
 
     pub(super) fn descriptor(&self) -> &PrivateFd {
-        &self.0
+        &self.descriptor
     }
 
     /// Catches accesses to an inaccessible mapping, and only then opens it up. In that order not
@@ -44,7 +69,9 @@ impl Userfault {
     pub(super) fn register(&self, mapping: &Mapping, rights: Rights) -> Result<()> {
         let addresses = mapping.addresses();
         let (start, bytes) = (addresses.start, addresses.len());
-        self.control(IOCTL_REGISTER, [start as u64, bytes as u64, MODE_MISSING, 0])?;
+        let protects = self.write_protects && rights == Rights::ReadWrite;
+        let mode = MODE_MISSING | if protects { MODE_WRITE_PROTECT } else { 0 };
+        self.control(IOCTL_REGISTER, &mut [start as u64, bytes as u64, mode, 0])?;
         // SAFETY: the mapping is the caller's, and not in use yet.
         unsafe {
             mm::munlock(mapping::pointer(start), bytes)?;
@@ -52,16 +79,39 @@ impl Userfault {
         }
     }
 
+    /// Fills missing pages with a copy of some bytes, each page in one step. Wakes nobody.
+    pub(super) fn copy(&self, start: usize, bytes: &[u8]) -> Result<()> {
+        across_mappings(start..start + bytes.len(), |part| {
+            let from = bytes[part.start - start..].as_ptr().expose_provenance();
+            let mut words = [part.start as u64, from as u64, part.len() as u64, COPY_DONT_WAKE, 0];
+            match self.control(IOCTL_COPY, &mut words) {
+                Err(Errno::AGAIN) => Ok((words[4] as i64).max(0) as usize),
+                copied => copied.map(|()| part.len()),
+            }
+        })
+    }
+
+    /// Makes stores to some pages fault. When this returns, none can still get through.
+    pub(super) fn write_protect(&self, addresses: Range<usize>) -> Result<()> {
+        across_mappings(addresses, |part| {
+            let mut words = [part.start as u64, part.len() as u64, WRITE_PROTECT_ON];
+            match self.control(IOCTL_WRITE_PROTECT, &mut words) {
+                Err(Errno::AGAIN) => Ok(0),
+                protected => protected.map(|()| part.len()),
+            }
+        })
+    }
+
     pub(super) fn wake(&self, address: usize) {
         let page = address as u64 / PAGE_BYTES * PAGE_BYTES;
         // This fails only for an address that is not the program's, and nobody waits there.
-        let _ = self.control(IOCTL_WAKE, [page, PAGE_BYTES]);
+        let _ = self.control(IOCTL_WAKE, &mut [page, PAGE_BYTES]);
     }
 
     /// Waits for some faults. Reading a remap event is all that it needs.
     pub(super) fn listen(&'static self, mut caught: impl FnMut(Fault)) -> Result<()> {
         let mut messages = [0; 16 * MESSAGE_BYTES];
-        let bytes = rustix::io::read(self.0.get()?, &mut messages)?;
+        let bytes = rustix::io::read(self.descriptor.get()?, &mut messages)?;
         for message in messages[..bytes].as_chunks::<MESSAGE_BYTES>().0 {
             if message[0] == EVENT_PAGEFAULT {
                 let address = u64::from_ne_bytes(message.as_chunks().0[2]) as usize;
@@ -76,12 +126,35 @@ impl Userfault {
     fn control<const WORDS: usize>(
         &self,
         request: libc::Ioctl,
-        mut words: [u64; WORDS],
+        words: &mut [u64; WORDS],
     ) -> Result<()> {
         // SAFETY: each request above is paired with an argument of the size that it encodes.
-        match unsafe { libc::ioctl(self.0.get()?.as_raw_fd(), request, words.as_mut_ptr()) } {
+        match unsafe {
+            libc::ioctl(self.descriptor.get()?.as_raw_fd(), request, words.as_mut_ptr())
+        } {
             0 => Ok(()),
             _ => Err(Errno::from_io_error(&std::io::Error::last_os_error()).unwrap_or(Errno::IO)),
         }
     }
+}
+
+/// Repeats a request, which says how many bytes it got through, until it has done all. The kernel
+/// does less while a mapping is being moved, and takes one mapping at a time.
+fn across_mappings(
+    mut rest: Range<usize>,
+    mut request: impl FnMut(Range<usize>) -> Result<usize>,
+) -> Result<()> {
+    let mut most = rest.len();
+    while !rest.is_empty() {
+        let part = rest.start..rest.end.min(rest.start + most);
+        match request(part.clone()) {
+            Ok(0) => std::thread::yield_now(),
+            Ok(done) => rest.start += done,
+            Err(Errno::NOENT) if part.len() > PAGE => most = PAGE,
+            // The page was poisoned, and stays so.
+            Err(Errno::NOENT) => rest.start += PAGE,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
 }

@@ -92,6 +92,35 @@ fn writes_that_could_not_be_kept_are_not_read_back_as_zeros() {
     });
 }
 
+#[test]
+fn scattered_writes_that_could_not_be_kept_are_not_read_back_as_old_bytes() {
+    check_dies(libc::SIGBUS, "no space", || {
+        let (node, pool) = Node::start(8);
+        let txn = begin(&pool, Intent::Update, 0..4000 * MIB);
+        let view = txn.view(0).unwrap();
+        node.state().full = true;
+        let words = || random_numbers(5).take(200).map(|number| number % (4000 * WORDS_PER_MIB));
+        words().for_each(|word| store(&view, word, 2));
+        assert!(matches!(txn.commit(), Err(Error::NoSpace(_))));
+        eprintln!("here");
+        words().for_each(|word| assert_eq!(load(&view, word), 2));
+    });
+}
+
+#[test]
+fn a_store_to_a_piece_after_the_end_is_loud() {
+    check_dies(libc::SIGSEGV, "", || {
+        let (_node, pool) = Node::start(16);
+        let txn = begin(&pool, Intent::Update, 0..4000 * MIB);
+        let view = txn.view(0).unwrap();
+        store(&view, 999 * WORDS_PER_MIB, 1);
+        txn.commit().unwrap();
+        assert_eq!(load(&view, 999 * WORDS_PER_MIB), 1);
+        eprintln!("here");
+        store(&view, 999 * WORDS_PER_MIB, 2);
+    });
+}
+
 fn store_after_the_end(bytes: u64, word: u64) {
     check_dies(libc::SIGSEGV, "", || {
         let (_node, pool) = Node::start(16);

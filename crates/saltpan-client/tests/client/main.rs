@@ -3,6 +3,7 @@
 
 mod failures;
 mod node;
+mod orders;
 mod views;
 
 use std::ops::Range;

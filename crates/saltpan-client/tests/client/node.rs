@@ -15,7 +15,7 @@ use std::time::Duration;
 use rustix::fs::MemfdFlags;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use saltpan_client::*;
-use saltpan_proto::local::{ARENA_BYTES, BlockGrid, Call, Reply, ToNode, ToProgram};
+use saltpan_proto::local::{ARENA_BYTES, BlockGrid, Call, RangeRef, Reply, ToNode, ToProgram};
 use saltpan_proto::{Life, codec};
 
 const BLOCK: usize = BLOCK_BYTES as usize;
@@ -33,30 +33,35 @@ struct Bytes {
 }
 
 impl Bytes {
-    fn block(&self, block: u64) -> Arc<Vec<u8>> {
-        self.written.get(&block).cloned().unwrap_or_else(|| {
-            let (start, mut bytes) = (block * BLOCK_BYTES, vec![0; BLOCK]);
-            for (word, place) in (start / 8..).zip(bytes.as_chunks_mut().0) {
-                *place = original(word).to_ne_bytes();
-            }
-            self.zeroed.iter().for_each(|run| bytes[within(block, run)].fill(0));
-            Arc::new(bytes)
-        })
+    fn part(&self, block: u64, part: Range<usize>) -> Vec<u8> {
+        if let Some(written) = self.written.get(&block) {
+            return written[part].to_vec();
+        }
+        let (first, mut bytes) = (part.start / 8 * 8, vec![0; part.len() / 8 * 8 + 16]);
+        for (word, place) in
+            ((block * BLOCK_BYTES + first as u64) / 8..).zip(bytes.as_chunks_mut().0)
+        {
+            *place = original(word).to_ne_bytes();
+        }
+        for zeroed in self.zeroed.iter().map(|run| within(block, run)) {
+            let clip = |at: usize| at.clamp(part.start, part.end) - first;
+            bytes[clip(zeroed.start)..clip(zeroed.end)].fill(0);
+        }
+        bytes[part.start - first..part.end - first].to_vec()
     }
 
     fn read(&self, run: Range<u64>) -> Vec<u8> {
         let blocks = run.start / BLOCK_BYTES..run.end.div_ceil(BLOCK_BYTES);
-        blocks
-            .map(|block| self.block(block)[within(block, &run)].to_vec())
-            .collect::<Vec<_>>()
-            .concat()
+        blocks.map(|block| self.part(block, within(block, &run))).collect::<Vec<_>>().concat()
     }
 
     fn write(&mut self, start: u64, bytes: &[u8]) {
         let block = start / BLOCK_BYTES;
-        let mut changed = Arc::unwrap_or_clone(self.block(block));
+        if !self.written.contains_key(&block) {
+            self.written.insert(block, Arc::new(self.part(block, 0..BLOCK)));
+        }
+        let changed = Arc::make_mut(self.written.get_mut(&block).unwrap());
         changed[start as usize % BLOCK..][..bytes.len()].copy_from_slice(bytes);
-        self.written.insert(block, Arc::new(changed));
     }
 
     fn clear(&mut self, run: Range<u64>) {
@@ -232,7 +237,7 @@ impl Connection {
             ToNode::Forget { txn } => {
                 state.transactions -= usize::from(self.txns.remove(&txn).is_some());
             }
-            ToNode::Cancel { .. } => {}
+            ToNode::Cancel { .. } | ToNode::Private { .. } => {}
         }
     }
 
@@ -249,7 +254,7 @@ impl Connection {
                 return Ok(self.begin(txn, zeros, vec![open(&all)], state));
             }
             Call::Inherit { .. } => return Err(Error::Unavailable("not scripted".into())),
-            Call::Borrow { .. } if state.cut_off => {
+            Call::Borrow { .. } | Call::Gather { .. } if state.cut_off => {
                 return Err(Error::Unavailable("cut off".into()));
             }
             Call::Borrow { ahead: true, .. } if state.declines => return Ok(Reply::Declined),
@@ -258,7 +263,7 @@ impl Connection {
                 let selection = &txn.ranges[range.range as usize];
                 let run = selection.span_of(BlockGrid::of(selection).packed(block));
                 let slot = *self.free_slots.last().unwrap();
-                fetch(txn, run, &self.cache, slot, state)?;
+                fetch(txn, run.clone(), (&self.cache, place(slot, run.start)), state)?;
                 self.free_slots.pop();
                 state.lent_now += 1;
                 state.lent_peak = state.lent_peak.max(state.lent_now);
@@ -267,21 +272,26 @@ impl Connection {
             Call::Load { range, packed, slot } => {
                 let txn = &self.txns[&range.txn];
                 let run = txn.ranges[range.range as usize].span_of(packed);
-                fetch(txn, run, &self.workspace, slot, state)?;
+                fetch(txn, run.clone(), (&self.workspace, place(slot, run.start)), state)?;
             }
-            Call::Store { range, packed, slot } => {
-                let txn = self.txns.get_mut(&range.txn).unwrap();
-                txn.failed |= state.full;
-                if state.full {
-                    return Err(Error::NoSpace("the flash is full".into()));
-                }
+            Call::Gather { range, packed, slot } => {
+                let (txn, mut at) = (&self.txns[&range.txn], place(slot, 0));
                 for packed in packed {
                     let run = txn.ranges[range.range as usize].span_of(packed);
-                    let mut bytes = vec![0; (run.end - run.start) as usize];
-                    self.workspace.read_exact_at(&mut bytes, place(slot, run.start)).unwrap();
-                    txn.bytes.write(run.start, &bytes);
-                    state.stored_bytes += bytes.len() as u64;
+                    fetch(txn, run.clone(), (&self.workspace, at), state)?;
+                    at += run.end - run.start;
                 }
+            }
+            Call::Store { range, packed, slot } => {
+                self.store(range, packed, |run| place(slot, run.start), state)?;
+            }
+            Call::Scatter { range, packed, slot } => {
+                let mut end = place(slot, 0);
+                let next = |run: &Range<u64>| {
+                    end += run.end - run.start;
+                    end - (run.end - run.start)
+                };
+                self.store(range, packed, next, state)?;
             }
             Call::Clear { range } => {
                 let txn = self.txns.get_mut(&range.txn).unwrap();
@@ -301,6 +311,28 @@ impl Connection {
             _ => {}
         }
         Ok(Reply::Done)
+    }
+
+    fn store(
+        &mut self,
+        range: RangeRef,
+        packed: Vec<Range<u64>>,
+        mut place_of: impl FnMut(&Range<u64>) -> u64,
+        state: &mut State,
+    ) -> Result<()> {
+        let txn = self.txns.get_mut(&range.txn).unwrap();
+        txn.failed |= state.full;
+        if state.full {
+            return Err(Error::NoSpace("the flash is full".into()));
+        }
+        for packed in packed {
+            let run = txn.ranges[range.range as usize].span_of(packed);
+            let mut bytes = vec![0; (run.end - run.start) as usize];
+            self.workspace.read_exact_at(&mut bytes, place_of(&run)).unwrap();
+            txn.bytes.write(run.start, &bytes);
+            state.stored_bytes += bytes.len() as u64;
+        }
+        Ok(())
     }
 
     fn begin(&mut self, txn: u64, bytes: Bytes, ranges: Vec<Opened>, state: &mut State) -> Reply {
@@ -335,12 +367,12 @@ fn place(slot: u32, array_offset: u64) -> u64 {
     u64::from(slot) * BLOCK_BYTES + array_offset % BLOCK_BYTES
 }
 
-fn fetch(txn: &Txn, run: Range<u64>, arena: &File, slot: u32, state: &mut State) -> Result<()> {
+fn fetch(txn: &Txn, run: Range<u64>, (arena, at): (&File, u64), state: &mut State) -> Result<()> {
     if run.start < state.lost.end && state.lost.start < run.end {
         return Err(Error::RangeLost { array: "field".into(), bytes: state.lost.clone() });
     }
     state.fetched_bytes += run.end - run.start;
-    arena.write_all_at(&txn.bytes.read(run.clone()), place(slot, run.start)).unwrap();
+    arena.write_all_at(&txn.bytes.read(run), at).unwrap();
     Ok(())
 }
 

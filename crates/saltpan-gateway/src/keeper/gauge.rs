@@ -37,8 +37,9 @@ impl Gauge {
         blocks: &Blocks,
         programs: &Programs,
     ) -> io::Result<Usage> {
-        let programs = programs.list();
-        let (mut workspace_bytes, mut uncharged_bytes) = (0, 0);
+        // Otherwise these would count twice: against the allowances, and as part of them.
+        let mut workspace_bytes = programs.private_bytes(|p| p.in_cgroup || !self.is_enforced());
+        let (programs, mut uncharged_bytes) = (programs.list(), 0);
         for program in &programs {
             let bytes = program.workspace.resident_bytes();
             workspace_bytes += bytes;

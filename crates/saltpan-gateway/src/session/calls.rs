@@ -37,6 +37,8 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
         Call::Load { range, packed, slot } => reading::load(shared, range, packed, slot),
         Call::Locate { range, from } => reading::locate(&shared, range, from),
         Call::Store { range, packed, slot } => writing::store(shared, range, packed, slot),
+        Call::Gather { range, packed, slot } => reading::gather(shared, range, packed, slot),
+        Call::Scatter { range, packed, slot } => writing::scatter(shared, range, packed, slot),
         Call::Clear { range } => writing::clear(&shared, range),
         Call::Commit { txn, within_ms } => {
             writing::commit(&shared, txn, Duration::from_millis(within_ms))
@@ -56,7 +58,7 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
 
 /// A call will not be started. If it carried bytes, its transaction must not commit without them.
 pub(super) fn turn_down(session: &Session, call: &Call, error: &Error) {
-    if let Call::Store { range, .. } | Call::Clear { range } = call
+    if let Call::Store { range, .. } | Call::Scatter { range, .. } | Call::Clear { range } = call
         && let Ok(txn) = session.transactions.get(range.txn)
     {
         txn.spoil(error);

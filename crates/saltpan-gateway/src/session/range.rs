@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use saltpan_memory::{Direction, Place, Purpose, TrackId};
-use saltpan_proto::local::{BlockGrid, Hints};
+use saltpan_proto::local::{BlockGrid, Hints, MAX_RUNS_OF_CALL};
 use saltpan_proto::{BLOCK_BYTES, Error, Opened, Result};
 
 use super::turns::Turns;
@@ -69,6 +69,26 @@ impl OpenRange {
         }
         let len = self.grid.len;
         Err(Error::BadIndex(format!("bytes {packed:?} are not in one block of a range of {len}")))
+    }
+
+    /// How many bytes the runs of a `Gather` or a `Scatter` have, if they keep its rules.
+    pub fn measure(&self, runs: &[Range<u64>]) -> Result<u64> {
+        let in_order = runs.is_sorted_by(|a, b| a.end <= b.start);
+        if runs.len() <= MAX_RUNS_OF_CALL && in_order {
+            let lens = runs.iter().map(|run| self.locate(run).map(|_| run.end - run.start));
+            let bytes = lens.sum::<Result<u64>>()?;
+            if bytes <= BLOCK_BYTES {
+                return Ok(bytes);
+            }
+        }
+        Err(Error::BadIndex(format!(
+            "up to {MAX_RUNS_OF_CALL} runs must be in order, and fit a slot"
+        )))
+    }
+
+    /// The block of each run.
+    pub fn blocks_of(&self, runs: &[Range<u64>]) -> Vec<u64> {
+        runs.iter().map(|run| self.grid.locate(run.start).0).collect()
     }
 
     pub fn place(&self, block: u64) -> Option<Place> {

@@ -10,6 +10,7 @@ use saltpan_proto::local::{RangeRef, Reply};
 use saltpan_proto::{Error, Result};
 
 use super::request::Request;
+use super::small_reads;
 use super::state::Session;
 use super::work::Work;
 use crate::account::Figure;
@@ -77,6 +78,27 @@ pub(super) fn load(
         let _turn = session.share.loads.acquire().await;
         let _room = session.make_room_in(&slot, in_slot).await?;
         request.await?.load(&session, &mut slot).await?;
+        Ok(Reply::Done)
+    };
+    Ok(txn.unless_forgotten(work.boxed()))
+}
+
+pub(super) fn gather(
+    session: Arc<Session>,
+    at: RangeRef,
+    packed: Vec<Range<u64>>,
+    slot: u32,
+) -> Result<Work> {
+    let (txn, range) = session.transactions.range(at)?;
+    let bytes = txn.ranges[range].measure(&packed)?;
+    let (mut slot, shared) = (session.workspace_slot(slot)?, txn.clone());
+    let open = &txn.ranges[range];
+    let stored = open.turns.after_writes_to(&open.blocks_of(&packed));
+    let work = async move {
+        let _turn = session.share.loads.acquire().await;
+        let _room = session.make_room_in(&slot, 0..bytes).await?;
+        stored.await;
+        small_reads::read(&session, (&shared, range), &packed, slot.bytes_mut(0..bytes)).await?;
         Ok(Reply::Done)
     };
     Ok(txn.unless_forgotten(work.boxed()))

@@ -38,7 +38,7 @@ impl Request {
         packed: Range<u64>,
     ) -> Result<impl Future<Output = Result<Self>>> {
         let (block, _) = txn.ranges[range].locate(&packed)?;
-        let stored = txn.ranges[range].turns.after_writes_to(block);
+        let stored = txn.ranges[range].turns.after_writes_to(&[block]);
         Ok(stored.then(move |()| Self::plan(txn, range, packed)))
     }
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -35,6 +36,7 @@ pub(super) struct Session {
     waiting: tokio::sync::Mutex<()>,
     pub arena: Arc<Arena>,
     pub workspace: Arc<Workspace>,
+    private_slots: Arc<AtomicU32>,
     pub attachment: Attachment,
     pub account: Arc<Account>,
     pub loans: Loans,
@@ -51,12 +53,14 @@ impl Session {
         let workspace = Arc::new(Workspace::new(slots.clone()).map_err(unavailable)?);
         let cgroup = gateway.config.cgroup.as_deref();
         let in_cgroup = cgroup.is_some_and(|dir| keeper::contains_process(dir, pid));
+        let private_slots = Arc::<AtomicU32>::default();
         let program = Program {
             uid: user.uid,
             is_operator: user.operator,
             pid,
             in_cgroup,
             workspace: workspace.clone(),
+            private_slots: private_slots.clone(),
         };
         Ok(Self {
             attachment: gateway.programs.attach(program),
@@ -73,7 +77,13 @@ impl Session {
             pid,
             arena,
             workspace,
+            private_slots,
         })
+    }
+
+    /// Takes the program's word for how much of its allowance it holds in its own memory.
+    pub fn note_private(&self, slots: u32) {
+        self.private_slots.store(slots, Ordering::Relaxed);
     }
 
     pub fn allowance(&self) -> u32 {

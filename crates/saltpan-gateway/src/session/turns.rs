@@ -22,20 +22,35 @@ struct Queue {
 }
 
 impl Turns {
-    /// The next turn to write a block, or the whole range.
-    pub fn take(self: &Arc<Self>, block: Option<u64>) -> Turn {
+    /// The next turn to write some blocks.
+    pub fn take(self: &Arc<Self>, blocks: Vec<u64>) -> Turn {
+        self.take_for(blocks.into_iter().map(Some).collect())
+    }
+
+    /// The next turn to write the whole range.
+    pub fn take_all(self: &Arc<Self>) -> Turn {
+        self.take_for(vec![None])
+    }
+
+    fn take_for(self: &Arc<Self>, blocks: Vec<Option<u64>>) -> Turn {
         let mut queue = self.queue.lock();
         queue.issued += 1;
         queue.unfulfilled += 1;
         let number = queue.issued;
-        queue.last.insert(block, number);
-        Turn { turns: self.clone(), block, number }
+        queue.last.extend(blocks.iter().map(|&block| (block, number)));
+        Turn { turns: self.clone(), blocks, number }
     }
 
-    /// Ready once the turns taken so far have written this block.
-    pub fn after_writes_to(&self, block: u64) -> impl Future<Output = ()> + use<> {
+    /// Ready once the turns taken so far have written these blocks.
+    pub fn after_writes_to(&self, blocks: &[u64]) -> impl Future<Output = ()> + use<> {
         let queue = self.queue.lock();
-        let last = queue.last.get(&Some(block)).max(queue.last.get(&None));
+        let last = blocks
+            .iter()
+            .copied()
+            .map(Some)
+            .chain([None])
+            .filter_map(|block| queue.last.get(&block))
+            .max();
         self.after(last.copied().unwrap_or(0))
     }
 
@@ -58,7 +73,7 @@ impl Turns {
 /// Over when it is dropped. It is dropped before it has come only if its transaction is abandoned.
 pub(super) struct Turn {
     turns: Arc<Turns>,
-    block: Option<u64>,
+    blocks: Vec<Option<u64>>,
     number: u64,
 }
 
@@ -75,8 +90,10 @@ impl Turn {
 impl Drop for Turn {
     fn drop(&mut self) {
         let mut queue = self.turns.queue.lock();
-        if queue.last.get(&self.block) == Some(&self.number) {
-            queue.last.remove(&self.block);
+        for block in &self.blocks {
+            if queue.last.get(block) == Some(&self.number) {
+                queue.last.remove(block);
+            }
         }
         self.turns.finished.send_modify(|finished| *finished = self.number.max(*finished));
     }

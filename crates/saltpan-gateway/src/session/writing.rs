@@ -36,7 +36,7 @@ pub(super) fn store(
     let checked = locate_runs(open, &packed).and_then(|at| Ok((at, session.workspace_slot(slot)?)));
     let ((block, in_slot), slot) =
         checked.inspect_err(|error| spoil_if_writable(&txn, range, error))?;
-    let turn = open.turns.take(Some(block));
+    let turn = open.turns.take(vec![block]);
     let shared = txn.clone();
     let work = async move {
         let start = in_slot.iter().map(|place| place.start).min().unwrap_or(0);
@@ -53,6 +53,37 @@ pub(super) fn store(
         let bytes = runs.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         session.account.add(Figure::StoredBytes, bytes);
         keep_written(&session, shared, range, block, (bytes, written)).await;
+        Ok(Reply::Done)
+    };
+    Ok(txn.unless_forgotten(work.boxed()))
+}
+
+pub(super) fn scatter(
+    session: Arc<Session>,
+    at: RangeRef,
+    packed: Vec<Range<u64>>,
+    slot: u32,
+) -> Result<Work> {
+    let (txn, range) = session.transactions.range(at)?;
+    let open = &txn.ranges[range];
+    let measured = check_writable(open).and_then(|()| open.measure(&packed));
+    let checked = measured.and_then(|bytes| Ok((bytes, session.workspace_slot(slot)?)));
+    let (bytes, slot) = checked.inspect_err(|error| spoil_if_writable(&txn, range, error))?;
+    let turn = open.turns.take(open.blocks_of(&packed));
+    let shared = txn.clone();
+    let work = async move {
+        turn.come().await;
+        let written = async {
+            let _room = session.make_room_in(&slot, 0..bytes).await?;
+            let mut rest = slot.bytes(0..bytes);
+            let mut take = |len: u64| rest.split_off(..len as usize).expect("they were measured");
+            let runs: Vec<_> =
+                packed.iter().map(|run| (run.start, take(run.end - run.start))).collect();
+            shared.write(range, &runs).await
+        };
+        written.await.inspect_err(|error| shared.spoil(error))?;
+        turn.fulfil();
+        session.account.add(Figure::StoredBytes, bytes);
         Ok(Reply::Done)
     };
     Ok(txn.unless_forgotten(work.boxed()))
@@ -117,7 +148,7 @@ async fn keep_written(
 pub(super) fn clear(session: &Session, at: RangeRef) -> Result<Work> {
     let (txn, range) = session.transactions.range(at)?;
     check_writable(&txn.ranges[range])?;
-    let turn = txn.ranges[range].turns.take(None);
+    let turn = txn.ranges[range].turns.take_all();
     let shared = txn.clone();
     let work = async move {
         turn.come().await;

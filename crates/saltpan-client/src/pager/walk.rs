@@ -1,0 +1,226 @@
+//! A thread's walk down the columns of a view: one place in each of many rows, a stride apart. Pure.
+//!
+//! Only a *strip* of each row is kept. When the thread comes to the end of it, the walk moves on to
+//! the next strip. Which rows there are is learnt as read-ahead is: each fault widens the fetch.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use rangemap::RangeSet;
+use saltpan_proto::PAGE_BYTES;
+
+/// The largest piece. Wider strips would save nothing, and take longer to come.
+pub(super) const MAX_PIECE_BYTES: u64 = 256 << 10;
+/// How much wider each strip may be than the last. A single time series costs a page of each row.
+const WIDENING: u64 = 8;
+/// How many rows on each side of a strip's first fault are fetched.
+const FIRST_REACH_ROWS: i64 = 16;
+/// How many rows are fetched at once when a strip does not fit, and is streamed.
+const STREAMED_ROWS: i64 = 256;
+/// Rows that no fault has been near for this many strips are no longer part of the walk.
+const REMEMBERED_STRIPS: usize = 8;
+
+/// Names one strip of one walk. Later strips have higher numbers.
+pub(super) type StripId = u64;
+
+/// What a fault asks of a walk.
+#[derive(Debug, Default)]
+pub(super) struct Step {
+    /// The piece that the thread waits for.
+    pub(super) demand: Range<u64>,
+    /// What to fetch for other rows, the most urgent first.
+    pub(super) ahead: Vec<Range<u64>>,
+    /// If this is a new strip: what it will need of whatever is held.
+    pub(super) kept: Vec<Range<u64>>,
+    /// The row had been fetched for this strip, and was evicted.
+    pub(super) refault: bool,
+}
+
+pub(super) struct Walk {
+    pub(super) thread: u32,
+    pub(super) strip: StripId,
+    pub(super) active_at: u64,
+    /// How many strips came before this one.
+    pub(super) moves: u64,
+    /// From one row to the next. Negative if the walk goes to lower addresses.
+    stride: i64,
+    view: Range<u64>,
+    /// Where the strip begins in row 0.
+    origin: i64,
+    /// The columns that the strip must have, relative to the origin.
+    columns: Range<i64>,
+    piece_bytes: u64,
+    /// The rows that faults have shown to be in use, and how far beyond them to fetch.
+    used: Range<i64>,
+    margin: i64,
+    /// The rows that were asked for in this strip, and how far around the next fault to ask.
+    covered: RangeSet<i64>,
+    reach: i64,
+    /// The used rows of each of the last few strips.
+    history: VecDeque<Range<i64>>,
+}
+
+impl Walk {
+    /// A walk that has come to `offset`, in its row 0, after `rows_before` rows.
+    pub(super) fn new(
+        (thread, strip): (u32, StripId),
+        view: Range<u64>,
+        offset: u64,
+        (stride, rows_before): (i64, i64),
+    ) -> Self {
+        Self {
+            thread,
+            strip,
+            active_at: 0,
+            moves: 0,
+            stride,
+            view,
+            origin: offset as i64,
+            columns: 0..1,
+            piece_bytes: PAGE_BYTES,
+            used: -rows_before..0,
+            margin: FIRST_REACH_ROWS / 2,
+            covered: RangeSet::new(),
+            reach: FIRST_REACH_ROWS,
+            history: VecDeque::new(),
+        }
+    }
+
+    pub(super) fn stride_bytes(&self) -> u64 {
+        self.stride.unsigned_abs()
+    }
+
+    /// How many rows it needs a piece of.
+    pub(super) fn rows(&self) -> u64 {
+        let in_view = (self.view.end - self.view.start).div_ceil(self.stride_bytes());
+        ((self.used.end - self.used.start + self.margin) as u64).min(in_view)
+    }
+
+    /// The memory that a row takes at the least, and the most that the next strip could use.
+    pub(super) fn row_bytes(&self) -> Range<u64> {
+        let widest = (self.piece_bytes * WIDENING).min(MAX_PIECE_BYTES);
+        let least = PAGE_BYTES + if self.is_aligned(PAGE_BYTES) { 0 } else { PAGE_BYTES / 8 };
+        least..self.footprint(widest).min(self.stride_bytes()).max(least)
+    }
+
+    /// The bytes from its first row to its last.
+    pub(super) fn extent(&self) -> Range<u64> {
+        let [a, b] = [self.used.start - 1, self.used.end + self.margin]
+            .map(|row| (self.origin + row * self.stride).max(0) as u64);
+        a.min(b)..a.max(b)
+    }
+
+    /// The row and the column of an offset, if it is in the strip or just beside it.
+    pub(super) fn locate(&self, offset: u64) -> Option<(i64, i64)> {
+        let (stride, slack) = (self.stride.abs(), (self.piece_bytes + PAGE_BYTES) as i64);
+        let (from_origin, middle) =
+            (offset as i64 - self.origin, self.columns.start / 2 + self.columns.end / 2);
+        let rows = (from_origin - middle + stride / 2).div_euclid(stride);
+        let (row, column) = (rows * self.stride.signum(), from_origin - rows * stride);
+        let beyond = (self.used.end - self.used.start + self.margin).max(FIRST_REACH_ROWS) * 2;
+        let is_near = (self.used.start - beyond..self.used.end + beyond).contains(&row);
+        (is_near && (self.columns.start - slack..self.columns.end + slack).contains(&column))
+            .then_some((row, column))
+    }
+
+    /// Takes in a fault at a [located](Self::locate) place, whose page may already be `on_its_way`.
+    /// Each row may take `row_bytes` of memory.
+    pub(super) fn handle_fault(
+        &mut self,
+        (row, column): (i64, i64),
+        on_its_way: bool,
+        row_bytes: u64,
+        next_strip: impl FnOnce() -> StripId,
+    ) -> Step {
+        let mut step = Step::default();
+        if !self.columns.contains(&column) {
+            self.move_to(column, row_bytes, next_strip());
+            step.kept = self.used.clone().filter_map(|row| self.strip_of(row)).collect();
+        } else if !on_its_way && self.covered.contains(&row) {
+            step.refault = true;
+            self.covered.remove(row..row + STREAMED_ROWS);
+            self.piece_bytes = self.piece_bytes.min(self.widest_piece(row_bytes));
+        }
+        let rows = if step.refault {
+            row..self.used.end.max(row + 1) + self.margin
+        } else {
+            self.widen(row)
+        };
+        let missing = |rows: Range<i64>| self.covered.gaps(&rows).flatten().collect::<Vec<_>>();
+        let end = if step.refault { rows.end.min(row + STREAMED_ROWS) } else { rows.end };
+        let order = [missing(row..end), missing(rows.start..row)].concat();
+        step.ahead = order.into_iter().filter_map(|row| self.strip_of(row)).collect();
+        self.covered.insert(rows.start..end);
+        step
+    }
+
+    /// The piece that holds an offset.
+    pub(super) fn piece_at(&self, offset: u64) -> Range<u64> {
+        self.pieces_over(offset..offset + 1)
+    }
+
+    /// Notes that a row is in use, and returns the rows to fetch around it.
+    fn widen(&mut self, row: i64) -> Range<i64> {
+        let (mut before, mut after) = (0, 0);
+        if !self.used.contains(&row) {
+            self.margin = (2 * self.margin).max(2);
+            *if row < self.used.start { &mut before } else { &mut after } = self.margin;
+            self.used = self.used.start.min(row)..self.used.end.max(row + 1);
+        }
+        let reach = self.reach;
+        self.reach = (4 * reach).min(1 << 20);
+        (row - reach).max(self.used.start - before)..(row + reach).min(self.used.end + after)
+    }
+
+    fn move_to(&mut self, column: i64, row_bytes: u64, strip: StripId) {
+        let covered = self.covered.first().zip(self.covered.last());
+        let (first, last) = covered.map_or((0, 0), |(first, last)| (first.start, last.end));
+        if self.history.len() == REMEMBERED_STRIPS {
+            self.history.pop_front();
+        }
+        self.history.push_back(first.max(self.used.start)..last.min(self.used.end));
+        let hull = |a: Range<i64>, b: Range<i64>| a.start.min(b.start)..a.end.max(b.end);
+        let rows = self.history.iter().filter(|rows| !rows.is_empty()).cloned().reduce(hull);
+        self.used = rows.unwrap_or(self.used.clone());
+
+        let backwards = column < self.columns.start;
+        self.piece_bytes = self.widest_piece(row_bytes).min(self.piece_bytes * WIDENING);
+        // Rows whose pieces end at different columns would fault one by one. So each strip reaches
+        // some way ahead, and takes in all the pieces that begin before there.
+        let spare = row_bytes.saturating_sub(self.piece_bytes) * 3 / 4;
+        let lookahead = spare.clamp(PAGE_BYTES / 32, self.piece_bytes / 2) as i64;
+        self.columns = if backwards { 1 - lookahead..1 } else { 0..lookahead };
+        (self.origin, self.strip) = (self.origin + column, strip);
+        (self.margin, self.reach, self.covered) = (0, FIRST_REACH_ROWS, RangeSet::new());
+        self.moves += 1;
+    }
+
+    fn widest_piece(&self, row_bytes: u64) -> u64 {
+        let sizes = std::iter::successors(Some(MAX_PIECE_BYTES), |bytes| Some(bytes / 2));
+        let mut sizes = sizes.take_while(|&bytes| bytes > PAGE_BYTES);
+        sizes.find(|&bytes| self.footprint(bytes) <= row_bytes).unwrap_or(PAGE_BYTES)
+    }
+
+    /// The memory that a row takes, on average, with pieces of this size.
+    fn footprint(&self, piece_bytes: u64) -> u64 {
+        piece_bytes + if self.is_aligned(piece_bytes) { 0 } else { piece_bytes / 2 }
+    }
+
+    fn is_aligned(&self, piece_bytes: u64) -> bool {
+        self.stride_bytes().is_multiple_of(piece_bytes)
+    }
+
+    /// The pieces that hold a row's part of the strip, if that is in the view.
+    fn strip_of(&self, row: i64) -> Option<Range<u64>> {
+        let at = |column: i64| (self.origin + row * self.stride + column).max(0) as u64;
+        let bytes =
+            at(self.columns.start).max(self.view.start)..at(self.columns.end).min(self.view.end);
+        (!bytes.is_empty()).then(|| self.pieces_over(bytes))
+    }
+
+    /// Pieces are aligned to their size, so that none straddles a compressed frame or a block.
+    fn pieces_over(&self, bytes: Range<u64>) -> Range<u64> {
+        let start = bytes.start - bytes.start % self.piece_bytes;
+        start.max(self.view.start)..bytes.end.next_multiple_of(self.piece_bytes).min(self.view.end)
+    }
+}
