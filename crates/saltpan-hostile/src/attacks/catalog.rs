@@ -83,14 +83,19 @@ pub fn array_flood(attacker: &mut Attacker) -> Attempt {
     let snapshot_one_in = attacker.dice.pick(&[2, 64, u64::MAX]);
     note(&format!("attributes of {attrs_bytes} bytes; one in {snapshot_one_in} is a snapshot"));
     attacker.in_parallel(8, |attacker, node| {
+        let mut last_made = attacker.name();
         loop {
             let asked: Attempt<Vec<_>> = (0..128).map(|_| node.ask(Call::Ticket)).collect();
+            let purges = attacker.dice.one_in(4);
             for id in asked? {
                 let Ok(Reply::Ticket(ticket)) = node.answer(id)? else { continue };
                 let name = attacker.long_name();
                 let change = if attacker.dice.one_in(snapshot_one_in) {
                     CatalogChange::CreateSnapshot { name, prefix: String::new() }
+                } else if purges {
+                    CatalogChange::Purge { name: last_made.clone() }
                 } else {
+                    last_made.clone_from(&name);
                     let attrs = calls::attrs(fresh(), attrs_bytes);
                     calls::create(ArraySpec { attrs, ..calls::spec(&name, &[1; 32]) })
                 };

@@ -55,7 +55,7 @@ pub fn forbidden(attacker: &mut Attacker) -> Attempt {
         loop {
             let name = attacker.dice.pick(&["victim/secret", "victim/node-0/rows"]).to_owned();
             let intent = [Intent::Write(whole()), Intent::Update(whole()), Intent::Append(1)];
-            let kind = attacker.dice.below(9);
+            let kind = attacker.dice.below(10);
             let answer = match kind {
                 0 => node.call(Call::Drain { node: NodeId(0) }),
                 1 => node.call(Call::Undrain { node: NodeId(0) }),
@@ -64,7 +64,8 @@ pub fn forbidden(attacker: &mut Attacker) -> Attempt {
                 4 => node.change(CatalogChange::Delete { name }),
                 5 => node.change(CatalogChange::Rename { names: vec![(name, attacker.name())] }),
                 6 => node.change(CatalogChange::DeleteSnapshot { name: "victim/kept".into() }),
-                7 => {
+                7 => node.change(CatalogChange::Purge { name }),
+                8 => {
                     let attrs = calls::attrs(fresh(), 0);
                     node.change(CatalogChange::SetAttrs { name, attrs, replacing: None })
                 }
