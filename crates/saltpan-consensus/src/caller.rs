@@ -1,39 +1,14 @@
-//! The user for whom a call to the directory is made, and how many calls each may have under way.
-//!
-//! Voters share their time and memory out among callers, so that one user's flood is that user's
-//! problem. The caller is a property of the task: whatever a program's call leads to is covered.
+//! How many calls to the directory each caller may have under way.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+pub(crate) use saltpan_runtime::Caller;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A message takes about this many times its encoded size once it is decoded.
 const EXPANSION: usize = 8;
-
-tokio::task_local! {
-    static USER: u32;
-}
-
-/// Runs `work`, and counts the calls that it makes to the directory as this user's.
-pub fn on_behalf_of<F: Future>(uid: u32, work: F) -> impl Future<Output = F::Output> {
-    USER.scope(uid, work)
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Caller {
-    /// Repair, collection and the rest of the pool's own work.
-    Pool,
-    User(u32),
-}
-
-impl Caller {
-    pub fn of_this_task() -> Self {
-        USER.try_with(|&uid| Self::User(uid)).unwrap_or(Self::Pool)
-    }
-}
 
 /// Memory for calls under way: the same amount for each caller.
 pub(crate) struct Shares {

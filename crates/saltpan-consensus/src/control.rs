@@ -96,7 +96,8 @@ impl Control {
     /// As [`ask`](Self::ask), but the voter holds the question for up to a second while its answer
     /// is *Pending*.
     pub async fn watch(&self, query: Query, at_least: Version, within: Duration) -> Result<Answer> {
-        self.query(query, Freshness::AtLeast(at_least), MAX_HOLD.min(within / 2), within).await
+        let (fresh, hold) = (Freshness::AtLeast(at_least), MAX_HOLD.min(within / 2));
+        Caller::of_this_task().waiting().run(self.query(query, fresh, hold, within)).await
     }
 
     /// Renews the node's lease with the leader.
@@ -160,8 +161,6 @@ impl Control {
         let hold_ms = hold.as_millis() as u32;
         let caller = Caller::of_this_task();
         let request = self.shared.request(Call::Ask { caller, query, freshness, hold_ms });
-        // Watchers are idle for most of their time, and the engine bounds their number.
-        let caller = if hold.is_zero() { caller } else { Caller::Pool };
         let share = self.wait_for_share(caller, &request, QUERY_ANSWER_KIB, within).await;
         let _share = share.map_err(|silence| Error::Unavailable(silence.why))?;
         if let Some(reader) = reader {
@@ -185,6 +184,7 @@ impl Control {
         answer_kib: u32,
         within: Duration,
     ) -> Result<Option<OwnedSemaphorePermit>, NoAnswer> {
+        // Waiters are idle for most of their time, and the engine bounds their number.
         let Caller::User(uid) = caller else { return Ok(None) };
         let share = self.under_way.take(caller, request.head.len(), answer_kib);
         timeout(within, share).await.map_err(|_| NoAnswer {

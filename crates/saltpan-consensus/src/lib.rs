@@ -30,12 +30,12 @@ mod supervisor;
 mod wire;
 mod witness;
 
-pub use caller::on_behalf_of;
 pub use client::NoAnswer;
 pub use config::Config;
 pub use control::Control;
 pub use identity::DuplicateNode;
 pub use operator::{Inspection, Rebuilt, found, inspect, rebuild};
 pub use position::Position;
+pub use saltpan_runtime::on_behalf_of;
 pub use shared::Role;
 pub use wire::Freshness;

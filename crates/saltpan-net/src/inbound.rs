@@ -16,6 +16,7 @@ use crate::frame::{Frame, Kind, violation};
 use crate::handshake;
 use crate::sealed::{Reader, Session};
 use crate::shared::{MAX_QUEUED_FRAMES, Shared};
+use crate::turns::MAX_CALLS;
 
 /// Connections that have not yet proved the key. Enough for every node of the largest pool to dial a
 /// new leader at once.
@@ -77,7 +78,7 @@ async fn admit(shared: Arc<Shared>, stream: TcpStream, from: SocketAddr) {
 async fn serve(shared: Arc<Shared>, session: Session, lane: Lane, from: SocketAddr) {
     let counted = shared.count_connection();
     let (reader, writer) = session.split(REPLY_PATIENCE);
-    let (replies, mut queued) = mpsc::channel(MAX_QUEUED_FRAMES);
+    let (replies, mut queued) = mpsc::channel(MAX_CALLS + MAX_QUEUED_FRAMES);
     let ended = tokio::select! {
         ended = read_requests(&shared, reader, replies) => ended,
         ended = shared.write_frames(writer, &mut queued) => ended,

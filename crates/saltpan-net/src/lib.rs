@@ -14,6 +14,7 @@ mod network;
 mod peer;
 mod sealed;
 mod shared;
+mod turns;
 
 pub use handshake::probe;
 pub use key::PoolKey;

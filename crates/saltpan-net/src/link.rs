@@ -7,18 +7,19 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use saltpan_runtime::{Lane, Message, Service, Unreachable};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use saltpan_runtime::{Caller, Lane, Message, Service, Unreachable};
+use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use crate::frame::{Frame, Kind, violation};
 use crate::handshake;
 use crate::sealed::Reader;
-use crate::shared::{MAX_CALLS, MAX_QUEUED_FRAMES, Shared};
+use crate::shared::{MAX_QUEUED_FRAMES, Shared};
+use crate::turns::{Turn, Turns};
 
 pub struct Link {
     queue: mpsc::Sender<Frame>,
-    turns: Arc<Semaphore>,
+    turns: Turns,
     calls: Mutex<Calls>,
     heard: AtomicBool,
     closed: CancellationToken,
@@ -30,7 +31,7 @@ struct Calls {
     connected: bool,
     next_id: u64,
     /// A call keeps its turn until it is answered, also if its caller has gone.
-    waiting: HashMap<u64, (oneshot::Sender<Result<Message, Unreachable>>, OwnedSemaphorePermit)>,
+    waiting: HashMap<u64, (oneshot::Sender<Result<Message, Unreachable>>, Turn)>,
 }
 
 impl Link {
@@ -39,7 +40,7 @@ impl Link {
         let (queue, mut queued) = mpsc::channel(MAX_QUEUED_FRAMES);
         let link = Arc::new(Self {
             queue,
-            turns: Arc::new(Semaphore::new(MAX_CALLS)),
+            turns: Turns::new(),
             calls: Mutex::default(),
             heard: AtomicBool::new(false),
             closed: shared.stopped.child_token(),
@@ -56,7 +57,7 @@ impl Link {
     }
 
     pub async fn call(&self, service: Service, message: Message) -> Result<Message, Unreachable> {
-        let turn = self.turns.clone().acquire_owned().await.map_err(|_| Unreachable::NotSent)?;
+        let turn = self.turns.take(Caller::of_this_task()).await.ok_or(Unreachable::NotSent)?;
         let place = self.queue.reserve().await.map_err(|_| Unreachable::NotSent)?;
         let (answer, answered) = oneshot::channel();
         {
@@ -93,7 +94,7 @@ impl Link {
     }
 
     pub fn has_calls(&self) -> bool {
-        self.turns.available_permits() < MAX_CALLS
+        self.turns.are_in_use()
     }
 
     /// Whether the peer has shown life on this link since the last time that this was asked.

@@ -12,11 +12,10 @@ use tokio_util::sync::CancellationToken;
 use crate::frame::{Frame, SERVICES};
 use crate::key::PoolKey;
 use crate::sealed::Writer;
+use crate::turns::CALLS_PER_CALLER;
 
-/// The most calls that one connection has under way. Further callers wait their turn.
-pub const MAX_CALLS: usize = 1024;
 /// The most frames that wait for one connection. Beyond it, notices and pings are dropped.
-pub const MAX_QUEUED_FRAMES: usize = 2 * MAX_CALLS;
+pub const MAX_QUEUED_FRAMES: usize = 2 * CALLS_PER_CALLER;
 
 pub struct Shared {
     pub key: PoolKey,

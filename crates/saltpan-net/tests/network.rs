@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use saltpan_net::{NetConfig, PoolKey, TcpNetwork};
-use saltpan_runtime::{Handler, Lane, Message, Metrics, Network, Service, Unreachable};
+use saltpan_runtime::{
+    Handler, Lane, Message, Metrics, Network, Service, Unreachable, on_behalf_of,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
@@ -240,4 +242,26 @@ fn a_key_file_is_private_and_never_replaced() {
     assert_eq!(PoolKey::load(&path).unwrap().pool_id(), key.pool_id());
     std::fs::set_permissions(&path, PermissionsExt::from_mode(0o644)).unwrap();
     assert!(PoolKey::load(&path).is_err());
+}
+
+#[tokio::test]
+async fn one_users_slow_calls_hold_up_no_other_caller_even_once_they_are_given_up() {
+    let (caller, callee) = Node::pair();
+    let call = |delay_ms| caller.call(&callee.address, Lane::Control, delay_ms);
+    for _ in 0..3 {
+        let slow = join_all((0..4000).map(|_| on_behalf_of(1, call(3_600_000))));
+        let others = async {
+            while callee.echo.0.lock().len() < 1024 {
+                sleep(Duration::from_millis(1)).await;
+            }
+            (on_behalf_of(2, call(0)).await, call(0).await)
+        };
+        tokio::select! {
+            biased;
+            _ = slow => panic!("a slow call ended"),
+            answers = others => assert_eq!(answers, (Ok(()), Ok(()))),
+            () = sleep(Duration::from_secs(60)) => panic!("the others waited for the slow calls"),
+        }
+    }
+    assert_eq!(callee.echo.0.lock().iter().filter(|&&delay_ms| delay_ms > 0).count(), 1024);
 }

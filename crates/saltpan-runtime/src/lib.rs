@@ -6,6 +6,7 @@
 //! `FuturesUnordered` wait on the same `watch` channel, which would wake them in random order.
 
 mod buffer;
+mod caller;
 mod disk;
 #[cfg(feature = "fake")]
 pub mod fake;
@@ -14,6 +15,7 @@ mod metrics;
 mod network;
 
 pub use buffer::Buffer;
+pub use caller::{Caller, on_behalf_of};
 pub use disk::{Disk, File, Tampering};
 pub use host::{Host, Platform};
 pub use metrics::{Counter, Metrics};

@@ -31,7 +31,7 @@ pub(super) struct Question {
 }
 
 impl Question {
-    /// Pages of maps and watchers come in floods, which must not hold up the same caller's begins.
+    /// Pages of maps and looks for changes come in floods, which must not hold up the same caller's begins.
     fn flow(&self) -> (Caller, bool) {
         (self.caller, matches!(self.query, Query::Map { .. } | Query::Changed { .. }))
     }
