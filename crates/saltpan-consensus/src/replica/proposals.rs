@@ -2,7 +2,7 @@
 //!
 //! Once an entry is logged, everything later waits for it to be applied. So it is here that callers
 //! are kept from crowding each other out: each may have only so much work in the log and unapplied,
-//! reckoned by the entries' allowances.
+//! reckoned by the entries' allowances and by how long its last ones took.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,6 +12,30 @@ use crate::caller::Caller;
 
 /// About a thousand small commands. A larger entry goes alone, and one such at a time for all.
 const WINDOW_STEPS: u64 = 2 << 20;
+/// Entries that use up their allowances would fill that window with 140 ms of work, and another
+/// caller's transaction waits behind it four times. So a caller's window shrinks to about this long.
+const WINDOW_TIME: Duration = Duration::from_millis(15);
+
+/// How long a caller's latest entries took to apply, for their allowances.
+#[derive(Default)]
+struct Pace {
+    steps: u64,
+    took: Duration,
+}
+
+impl Pace {
+    fn note(&mut self, allowance: u64, took: Duration) {
+        if self.steps > WINDOW_STEPS {
+            (self.steps, self.took) = (self.steps / 2, self.took / 2);
+        }
+        (self.steps, self.took) = (self.steps + allowance, self.took + took);
+    }
+
+    fn window_steps(&self) -> u64 {
+        let steps = self.steps as f64 * WINDOW_TIME.div_duration_f64(self.took);
+        if self.took > WINDOW_TIME { (steps as u64).min(WINDOW_STEPS) } else { WINDOW_STEPS }
+    }
+}
 
 /// What a logged entry has taken of its caller's window.
 #[derive(Clone, Copy)]
@@ -23,13 +47,15 @@ pub(super) struct Charge {
 pub(super) struct Proposals<T> {
     queue: FairQueue<Caller, (u64, T)>,
     unapplied_steps: BTreeMap<Caller, u64>,
+    /// One small entry for each caller of this term.
+    paces: BTreeMap<Caller, Pace>,
     is_large_unapplied: bool,
 }
 
 impl<T> Default for Proposals<T> {
     fn default() -> Self {
-        let (queue, unapplied_steps) = Default::default();
-        Self { queue, unapplied_steps, is_large_unapplied: false }
+        let (queue, unapplied_steps, paces) = Default::default();
+        Self { queue, unapplied_steps, paces, is_large_unapplied: false }
     }
 }
 
@@ -41,7 +67,10 @@ impl<T> Proposals<T> {
     /// A proposal to log now. [`Self::handle_applied`] must follow, whatever becomes of it.
     pub fn poll(&mut self, now: Duration) -> Option<(Charge, T)> {
         let fits = |caller, &(allowance, _): &(u64, T)| match self.unapplied_steps.get(&caller) {
-            Some(steps) => steps + allowance <= WINDOW_STEPS,
+            Some(steps) => {
+                steps + allowance
+                    <= self.paces.get(&caller).map_or(WINDOW_STEPS, Pace::window_steps)
+            }
             None => allowance <= WINDOW_STEPS || !self.is_large_unapplied,
         };
         let (caller, (allowance, proposal)) = self.queue.pop(now, fits)?;
@@ -55,6 +84,7 @@ impl<T> Proposals<T> {
         let steps = self.unapplied_steps.remove(&charge.caller).unwrap_or(0) - charge.allowance;
         self.unapplied_steps.extend((steps > 0).then_some((charge.caller, steps)));
         self.is_large_unapplied &= charge.allowance <= WINDOW_STEPS;
+        self.paces.entry(charge.caller).or_default().note(charge.allowance, took);
         self.queue.handle_ran(now, charge.caller, took);
     }
 
@@ -83,5 +113,23 @@ mod tests {
 
         proposals.handle_applied(now, logged[1].0, Duration::ZERO);
         assert!(std::iter::from_fn(|| proposals.poll(now)).map(|(_, uid)| uid).eq([3]));
+    }
+
+    #[test]
+    fn a_caller_whose_entries_are_slow_gets_a_window_that_is_as_short_in_time() {
+        let charge = Charge { caller: Caller::User(1), allowance: 2048 };
+        let mut proposals = Proposals::default();
+        let mut window_after = |each: Duration| {
+            let mut logged = 0;
+            for _ in 0..20 {
+                (0..1024).for_each(|_| proposals.push(charge, ()));
+                logged = std::iter::from_fn(|| proposals.poll(Duration::ZERO)).count();
+                (0..logged).for_each(|_| proposals.handle_applied(Duration::ZERO, charge, each));
+            }
+            logged
+        };
+        assert_eq!(window_after(Duration::from_micros(10)), 1024);
+        assert!((90..=110).contains(&window_after(Duration::from_micros(150))));
+        assert_eq!(window_after(Duration::from_micros(10)), 1024);
     }
 }
