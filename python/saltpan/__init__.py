@@ -12,6 +12,7 @@ from saltpan._native import VERSION as __version__  # noqa: N811
 from saltpan.account import Account
 from saltpan.array import Array
 from saltpan.attributes import Attributes
+from saltpan.batch import Batch
 from saltpan.errors import (
     AlreadyExists,
     Deadlock,
@@ -34,6 +35,7 @@ __all__ = [
     "AlreadyExists",
     "Array",
     "Attributes",
+    "Batch",
     "Deadlock",
     "Error",
     "NoSpace",

@@ -45,8 +45,9 @@ class Connection:
     def wait_for_change(
         self, array: int, axes: Sequence[Axis], since: int, timeout: float | None
     ) -> int: ...
+    def batch(self) -> Transaction: ...
     def begin(
-        self, ranges: Sequence[Range], at: int | None, timeout: float | None
+        self, ranges: Sequence[Range], at: int | None, timeout: float | None, batch: str | None = None
     ) -> Transaction: ...
 
 class Scope:

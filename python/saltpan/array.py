@@ -235,17 +235,7 @@ class Array:
 
     def __setitem__(self, index: Any, values: Any) -> None:
         """Replace a range in a transaction of its own, broadcasting and casting as NumPy does."""
-        source = values if isinstance(values, np.ndarray) else np.asarray(values, self.dtype)
-        with self.write(index).copying() as transaction:
-            source = _broadcast(source, transaction.shapes[0])
-            if source.dtype == self.dtype and source.flags.c_contiguous:
-                transaction.write_from(source)
-                return
-            start = 0
-            for slab in _indexing.slabs(source.shape, self.dtype.itemsize, _memory.UNSPILLED_BYTES):
-                piece = source[slab]
-                transaction.write_from(piece, start=start)
-                start += piece.size
+        self._assign(self.write(index), values)
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
         if copy is False:
@@ -288,6 +278,19 @@ class Array:
         parsed = _indexing.parse(index, self.ndim)
         declared = Range(self, intent, parsed, sweeps=sweeps, random=pattern == "random")
         return Transaction(self.pool, [declared], timeout, single=True)
+
+    def _assign(self, write: Transaction[Any], values: Any) -> None:
+        source = values if isinstance(values, np.ndarray) else np.asarray(values, self.dtype)
+        with write.copying() as transaction:
+            source = _broadcast(source, transaction.shapes[0])
+            if source.dtype == self.dtype and source.flags.c_contiguous:
+                transaction.write_from(source)
+                return
+            start = 0
+            for slab in _indexing.slabs(source.shape, self.dtype.itemsize, _memory.UNSPILLED_BYTES):
+                piece = source[slab]
+                transaction.write_from(piece, start=start)
+                start += piece.size
 
     def _nothing(self) -> Range:
         """A range that pins the array's version and covers as little as it can."""

@@ -18,6 +18,7 @@ from numpy.typing import DTypeLike, NDArray
 from saltpan import _encoding, _memory, _native, _numpy_files
 from saltpan.account import Account
 from saltpan.array import DIMENSIONS_KEY, Array, Pin
+from saltpan.batch import Batch, id_of
 from saltpan.errors import Error, NotFound, OutcomeUnknown, Unavailable
 from saltpan.snapshot import Snapshot
 from saltpan.transaction import Transaction
@@ -156,7 +157,7 @@ class Pool:
         self._change("Purge", name=_checked_name(name))
 
     def transaction(
-        self, *ranges: Transaction[Any], timeout: float | None = None
+        self, *ranges: Transaction[Any], timeout: float | None = None, batch: Batch | str | None = None
     ) -> Transaction[tuple[NDArray[Any], ...]]:
         """Join ranges into one atomic transaction, which gives a tuple of their views.
 
@@ -164,6 +165,8 @@ class Pool:
 
         All are seen at one version, and their locks are taken together. `timeout` is the seconds to
         wait for those before raising `Unavailable`; the shortest one given anywhere counts.
+
+        With `batch`, a `Batch` or its id, the transaction is a part of that batch.
         """
         for each in ranges:
             if not isinstance(each, Transaction):
@@ -175,7 +178,11 @@ class Pool:
         timeouts = [timeout, *(each._timeout for each in ranges)]
         shortest = min((seconds for seconds in timeouts if seconds is not None), default=None)
         declared = [one for each in ranges for one in each._ranges]
-        return Transaction(self, declared, shortest, single=False)
+        return Transaction(self, declared, shortest, single=False, batch=id_of(batch, self))
+
+    def batch(self) -> Batch:
+        """One commit for the transactions of many processes. Give it to `with`."""
+        return Batch(self)
 
     def outcome(self, id: str) -> Literal["committed", "refused"]:
         """The final word on a transaction, for at least a day.

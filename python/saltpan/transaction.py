@@ -87,15 +87,18 @@ class Transaction(_native.Scope, Generic[Views_co]):
     Attributes:
         committed_version: The first version that has its writes, once it has committed.
         appended_at: The first row of each of its appends, once it has committed.
+
+    A part of a `Batch` is only staged by its end call, so it has no `committed_version`.
     """
 
     def __init__(
-        self, pool: Pool, ranges: Sequence[Range], timeout: float | None, *, single: bool
+        self, pool: Pool, ranges: Sequence[Range], timeout: float | None, *, single: bool, batch: str | None = None
     ) -> None:
         self._pool = pool
         self._ranges = tuple(ranges)
         self._timeout = timeout
         self._single = single
+        self._batch = batch
         self._open: _Open | None = None
         self._begun: tuple[str, int, list[list[int]]] | None = None
         self.committed_version: int | None = None
@@ -159,6 +162,7 @@ class Transaction(_native.Scope, Generic[Views_co]):
         if self._begun is None:
             return f"<saltpan.Transaction, not begun: {ranges}>"
         ended = "not committed" if self.committed_version is None else "committed"
+        ended = f"a part of batch {self._batch}" if self._batch else ended
         return f"<saltpan.Transaction {self.id}, {'open' if self._open else ended}: {ranges}>"
 
     def __getnewargs__(self) -> tuple[()]:
@@ -177,7 +181,8 @@ class Transaction(_native.Scope, Generic[Views_co]):
             )
         self._begun, self.committed_version, self.appended_at = None, None, ()
         connection = self._pool._connection()
-        native = connection.begin(self._ranges, next(iter(versions), None), self._timeout)
+        at = next(iter(versions), None)
+        native = connection.begin(self._ranges, at, self._timeout, self._batch)
         try:
             self._begun = native.id, native.version, native.shapes
             self._open = _Open(native, connection)
@@ -218,7 +223,8 @@ class Transaction(_native.Scope, Generic[Views_co]):
             if commit and any(declared.intent != "read" for declared in self._ranges):
                 raise Unavailable("a forked child cannot commit its parent's transaction")
         elif commit:
-            self.committed_version, appended_at = opened.native.commit()
+            version, appended_at = opened.native.commit()
+            self.committed_version = None if self._batch else version
             self.appended_at = tuple(appended_at)
         else:
             opened.native.abort()

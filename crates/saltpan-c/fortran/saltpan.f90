@@ -16,12 +16,16 @@ module saltpan
   public :: saltpan_read, saltpan_write, saltpan_update, saltpan_append, saltpan_narrow
   public :: saltpan_begin, saltpan_view, saltpan_end, saltpan_commit, saltpan_release
   public :: saltpan_copy_out, saltpan_copy_in, saltpan_pin, saltpan_unpin, saltpan_locate
+  public :: saltpan_begin_batch
   public :: saltpan_version, saltpan_id, saltpan_outcome, saltpan_wait_for_change
 
   integer, parameter, public :: saltpan_ok = 0, saltpan_range_lost = 1, saltpan_unavailable = 2, &
     saltpan_refused = 3, saltpan_no_space = 4, saltpan_outcome_unknown = 5, &
     saltpan_not_found = 6, saltpan_already_exists = 7, saltpan_permission_denied = 8, &
     saltpan_deadlock = 9, saltpan_bad_index = 10, saltpan_bad_value = 11
+
+  ! The length of a string that can hold any id.
+  integer, parameter, public :: saltpan_id_length = 64
 
   type, public :: saltpan_pool
     type(c_ptr) :: handle = c_null_ptr
@@ -250,13 +254,24 @@ contains
     narrowed%c%index(axis) = slice_of(first, last, step)
   end function
 
-  subroutine saltpan_begin(pool, ranges, txn, timeout_s, version, stat)
+  ! Opens a batch. Give its saltpan_id to the other processes, and end it as a transaction.
+  subroutine saltpan_begin_batch(pool, batch, stat)
+    type(saltpan_pool), intent(in) :: pool
+    type(saltpan_txn), intent(out) :: batch
+    integer, intent(out), optional :: stat
+    allocate (batch%dtypes(0))
+    call check(c_begin_batch(pool%handle, batch%handle), stat)
+  end subroutine
+
+  ! With `batch`, the id of an open batch, the transaction is a part of that batch.
+  subroutine saltpan_begin(pool, ranges, txn, timeout_s, version, stat, batch)
     type(saltpan_pool), intent(in) :: pool
     type(saltpan_range), intent(in) :: ranges(:)
     type(saltpan_txn), intent(out) :: txn
     real(real64), intent(in), optional :: timeout_s
     integer(int64), intent(in), optional :: version
     integer, intent(out), optional :: stat
+    character(*), intent(in), optional :: batch
     type(c_range) :: declared(size(ranges))
     type(c_options) :: options
     integer :: i
@@ -268,7 +283,12 @@ contains
       txn%dtypes(i) = from_c(c_dtype(declared(i)%array))
       if (declared(i)%intent == appending) txn%appends = txn%appends + 1
     end do
-    call check(c_begin(pool%handle, declared, size(ranges), options, txn%handle), stat)
+    if (present(batch)) then
+      call check(c_begin_part(pool%handle, to_c(batch), declared, size(ranges), options, &
+                              txn%handle), stat)
+    else
+      call check(c_begin(pool%handle, declared, size(ranges), options, txn%handle), stat)
+    end if
   end subroutine
 
   ! Makes a view, if a pointer of this type and rank suits the range.

@@ -130,6 +130,24 @@ module saltpan_c
       type(c_ptr) :: txn
     end function
 
+    integer(c_int) function c_begin_part(pool, batch_id, ranges, count, options, txn) &
+        bind(c, name="saltpan_begin_part")
+      import
+      type(c_ptr), value :: pool
+      character(kind=c_char), intent(in) :: batch_id(*)
+      type(c_range), intent(in) :: ranges(*)
+      integer(c_int), value :: count
+      type(c_options), intent(in) :: options
+      type(c_ptr) :: txn
+    end function
+
+    integer(c_int) function c_begin_batch(pool, batch) &
+        bind(c, name="saltpan_begin_batch")
+      import
+      type(c_ptr), value :: pool
+      type(c_ptr) :: batch
+    end function
+
     integer(c_int) function c_view(txn, range, data, bytes) &
         bind(c, name="saltpan_view")
       import

@@ -202,7 +202,31 @@ void saltpan_release(saltpan_txn *txn);
 /* Commits, and then releases the transaction whether or not that worked. */
 saltpan_status saltpan_end(saltpan_txn *txn);
 
-/* The final word on a transaction, from any node: `committed` becomes 1 or 0. */
+/* ---- Batches: one commit for many processes ---- */
+
+/* Room for any id, with its final zero. */
+#define SALTPAN_ID_BYTES 64
+
+/* Opens a batch, which is a transaction with no ranges of its own. Give its saltpan_id to the other
+ * processes. saltpan_end or saltpan_commit publishes every part that has ended, all at one version,
+ * and refuses those that are still open. saltpan_release, or the death of this process, aborts them
+ * all. */
+saltpan_status saltpan_begin_batch(saltpan_pool *pool, saltpan_txn **batch);
+
+/* saltpan_begin, for a part of the batch with this id, in any process of the same user on any node.
+ * Its commit only stages its writes: they are safe from two node losses and still locked, but not
+ * visible. Read ranges are seen at the version at which the batch began. Update ranges have the
+ * newest bytes, the batch's own included. A later part may overwrite an earlier one. The places of
+ * appends count from the first row that the batch appends to that array.
+ *
+ * SALTPAN_NOT_FOUND if the batch has ended or never was. */
+saltpan_status saltpan_begin_part(saltpan_pool *pool, const char *batch_id,
+                                  const saltpan_range *ranges, int count,
+                                  const saltpan_options *options, saltpan_txn **txn);
+
+/* ---- Outcomes ---- */
+
+/* The final word on a transaction or a batch, from any node: `committed` becomes 1 or 0. */
 saltpan_status saltpan_outcome(saltpan_pool *pool, const char *id, int *committed);
 
 #ifdef __cplusplus

@@ -4,10 +4,10 @@ use std::ffi::{CString, c_char, c_int, c_void};
 use std::sync::Mutex;
 
 use saltpan_client::{BeginOptions, PinnedSpan, Pool, Transaction, View};
-use saltpan_proto::{Error, Result, Version};
+use saltpan_proto::{Error, Result, TxnId, Version};
 
 use crate::argument::{
-    Out, buffer, give, give_list, give_shape, items, required, timeout, unsigned,
+    Out, buffer, give, give_list, give_shape, items, required, text, timeout, unsigned,
 };
 use crate::range::Range;
 use crate::status::{c_string, status};
@@ -28,6 +28,11 @@ struct Options {
 }
 
 impl Txn {
+    fn new(inner: Transaction) -> Box<Self> {
+        let views = inner.ranges().iter().map(|_| Mutex::default()).collect();
+        Box::new(Self { views, id: c_string(&inner.id().to_string()), inner })
+    }
+
     fn position(&self, range: c_int) -> Result<usize> {
         let count = self.views.len();
         usize::try_from(range).ok().filter(|&range| range < count).ok_or_else(|| {
@@ -53,18 +58,52 @@ unsafe extern "C" fn saltpan_begin(
     options: Option<&Options>,
     txn: Out<Box<Txn>>,
 ) -> c_int {
+    // SAFETY: the header's contract.
+    status(|| unsafe { begin(pool, None, ranges, count, options, txn) })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_begin_part(
+    pool: Option<&Pool>,
+    batch_id: *const c_char,
+    ranges: *const Range,
+    count: c_int,
+    options: Option<&Options>,
+    txn: Out<Box<Txn>>,
+) -> c_int {
+    // SAFETY: the header's contract.
+    status(|| unsafe {
+        let batch = text(batch_id, "batch_id")?.parse()?;
+        begin(pool, Some(batch), ranges, count, options, txn)
+    })
+}
+
+unsafe fn begin(
+    pool: Option<&Pool>,
+    batch: Option<TxnId>,
+    ranges: *const Range,
+    count: c_int,
+    options: Option<&Options>,
+    txn: Out<Box<Txn>>,
+) -> Result<()> {
+    let (pool, txn) = (required(pool, "pool")?, required(txn, "txn")?);
+    // SAFETY: the header's contract.
+    let ranges = unsafe { items(ranges, unsigned(count, "the number of ranges")?, "ranges") }?;
+    let declared = ranges.iter().map(Range::declare).collect::<Result<Vec<_>>>()?;
+    let options = BeginOptions {
+        at: options.map(|options| Version(options.version)).filter(|at| at.0 != 0),
+        timeout: options.and_then(|options| timeout(options.timeout_s)),
+        batch,
+    };
+    txn.write(Txn::new(pool.begin(&declared, options)?));
+    Ok(())
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_begin_batch(pool: Option<&Pool>, batch: Out<Box<Txn>>) -> c_int {
     status(|| {
-        let (pool, txn) = (required(pool, "pool")?, required(txn, "txn")?);
-        // SAFETY: the header's contract.
-        let ranges = unsafe { items(ranges, unsigned(count, "the number of ranges")?, "ranges") }?;
-        let declared = ranges.iter().map(Range::declare).collect::<Result<Vec<_>>>()?;
-        let options = BeginOptions {
-            at: options.map(|options| Version(options.version)).filter(|at| at.0 != 0),
-            timeout: options.and_then(|options| timeout(options.timeout_s)),
-        };
-        let inner = pool.begin(&declared, options)?;
-        let views = ranges.iter().map(|_| Mutex::default()).collect();
-        txn.write(Box::new(Txn { views, id: c_string(&inner.id().to_string()), inner }));
+        let (pool, batch) = (required(pool, "pool")?, required(batch, "batch")?);
+        batch.write(Txn::new(pool.batch()?.into()));
         Ok(())
     })
 }
@@ -168,8 +207,11 @@ unsafe extern "C" fn saltpan_commit(
     appended_at: *mut i64,
 ) -> c_int {
     status(|| {
-        let committed = required(txn, "txn")?.inner.commit()?;
+        let txn = required(txn, "txn")?;
+        let mut committed = txn.inner.commit()?;
         give(version, committed.version.0);
+        // A batch declares no appends, so its caller has made no room for those of its parts.
+        committed.appended_at.truncate(txn.views.len());
         // SAFETY: the header's contract.
         unsafe { give_list(appended_at, &committed.appended_at) };
         Ok(())

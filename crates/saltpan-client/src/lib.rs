@@ -18,6 +18,7 @@
 //! ```
 
 mod background;
+mod batch;
 mod changes;
 mod copy;
 mod descriptor;
@@ -40,6 +41,7 @@ mod wire;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+pub use batch::Batch;
 pub use interrupt::set_interrupt_check;
 pub use pool::{BeginOptions, Pool, default_mode};
 pub use saltpan_proto::local::Hints;

@@ -12,7 +12,7 @@ use crate::link::unexpected;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
 use crate::{
-    ArrayId, ArrayInfo, ArraySpec, CatalogChange, Counters, Declared, Error, Hints, Index, NodeId,
+    ArrayId, ArrayInfo, ArraySpec, Batch, CatalogChange, Counters, Declared, Error, Hints, Index, NodeId,
     Outcome, PoolId, PoolStatus, Result, Transaction, TxnId, Version, View, locate, lock, wire,
 };
 
@@ -38,6 +38,8 @@ pub struct BeginOptions {
     pub at: Option<Version>,
     /// How long to wait for locks. The default is for ever.
     pub timeout: Option<Duration>,
+    /// Make it a part of the open [`Batch`] with this id.
+    pub batch: Option<TxnId>,
 }
 
 /// A connection to a pool through one of its nodes. Clones share it.
@@ -201,11 +203,25 @@ impl Pool {
             ranges: ranges.to_vec(),
             at: options.at,
             timeout_ms: milliseconds(options.timeout),
-            thread: rustix::thread::gettid().as_raw_nonzero().get().unsigned_abs().into(),
+            thread: thread_id(),
+            batch: options.batch,
         };
         match session.link.call(call, patience_for(options.timeout))? {
             Reply::Begun { id, version, ranges: opened } if opened.len() == ranges.len() => {
                 Ok(Transaction::new(session, remote, (id, version), ranges, opened))
+            }
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// Opens a batch: one commit for the transactions of many processes.
+    pub fn batch(&self) -> Result<Batch> {
+        let session = self.session()?;
+        let remote = Remote::new(&session.link);
+        let call = Call::BeginBatch { txn: remote.handle, thread: thread_id() };
+        match session.link.call(call, Patience::interruptible(Some(ANSWER_LIMIT)))? {
+            Reply::Begun { id, version, .. } => {
+                Ok(Batch(Transaction::of_batch(session, remote, (id, version))))
             }
             other => Err(unexpected(&other)),
         }
@@ -264,6 +280,10 @@ pub fn default_mode() -> u16 {
     let status = String::from_utf8_lossy(&status);
     let umask = status.lines().find_map(|line| line.strip_prefix("Umask:"));
     0o666 & !umask.and_then(|octal| u16::from_str_radix(octal.trim(), 8).ok()).unwrap_or(0o077)
+}
+
+fn thread_id() -> u64 {
+    rustix::thread::gettid().as_raw_nonzero().get().unsigned_abs().into()
 }
 
 fn milliseconds(timeout: Option<Duration>) -> Option<u64> {

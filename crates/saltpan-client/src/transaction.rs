@@ -43,6 +43,8 @@ pub struct Transaction {
 /// What the end call lets go of. The node's transaction is dropped before the connection.
 struct Open {
     ranges: Vec<OpenRange>,
+    /// A batch has no ranges, but does have something to commit.
+    is_batch: bool,
     remote: Arc<Remote>,
     session: Arc<Session>,
 }
@@ -100,8 +102,17 @@ impl Transaction {
             }
         };
         let ranges = (0..).zip(declared.iter().zip(&opened)).map(range).collect();
-        let open = Arc::new(Open { ranges, remote, session });
+        let open = Arc::new(Open { ranges, is_batch: false, remote, session });
         Self { id, version, opened, open: Parental::new(Mutex::new(Some(open))) }
+    }
+
+    pub(crate) fn of_batch(
+        session: Arc<Session>,
+        remote: Arc<Remote>,
+        (id, version): (TxnId, Version),
+    ) -> Self {
+        let open = Arc::new(Open { ranges: Vec::new(), is_batch: true, remote, session });
+        Self { id, version, opened: Vec::new(), open: Parental::new(Mutex::new(Some(open))) }
     }
 
     /// Its name in the pool, for [`Pool::outcome`](crate::Pool::outcome).
@@ -283,7 +294,7 @@ impl Open {
     }
 
     fn writes(&self) -> bool {
-        self.ranges.iter().any(|range| range.intent.writes())
+        self.is_batch || self.ranges.iter().any(|range| range.intent.writes())
     }
 
     /// There is nothing to save and nothing to wait for. Unless a view lives on, the node hears of

@@ -152,7 +152,11 @@ pub enum Call {
         at: Option<Version>,
         timeout_ms: Option<u64>,
         thread: u64,
+        /// The batch of which it is a part.
+        batch: Option<TxnId>,
     },
+    /// Opens a batch, which is then a transaction with no ranges. Answers `Begun`.
+    BeginBatch { txn: Handle, thread: u64 },
     /// Begins a transaction over one nameless range of zeros that spills to this node's flash and
     /// is never committed: room for a temporary. Answers `Begun`.
     BeginSpill { txn: Handle, bytes: u64 },

@@ -102,16 +102,27 @@ impl Connection {
         Ok(waiting(py, wait)?.0)
     }
 
+    /// Opens a batch, which ends as a transaction does.
+    fn batch(&self, py: Python<'_>) -> PyResult<Transaction> {
+        waiting(py, || self.pool.batch()).map(|batch| Transaction::new(batch.into()))
+    }
+
+    #[pyo3(signature = (ranges, at, timeout, batch=None))]
     fn begin(
         &self,
         py: Python<'_>,
         ranges: Vec<RangeArg>,
         at: Option<u64>,
         timeout: Option<f64>,
+        batch: Option<&str>,
     ) -> PyResult<Transaction> {
         let ranges = ranges.into_iter().map(RangeArg::declare).collect::<PyResult<Vec<_>>>()?;
-        let options = BeginOptions { at: at.map(Version), timeout: call::timeout(timeout)? };
-        waiting(py, || self.pool.begin(&ranges, options)).map(Transaction::new)
+        let (at, timeout) = (at.map(Version), call::timeout(timeout)?);
+        let begin = || {
+            let batch = batch.map(str::parse).transpose()?;
+            self.pool.begin(&ranges, BeginOptions { at, timeout, batch })
+        };
+        waiting(py, begin).map(Transaction::new)
     }
 }
 

@@ -47,9 +47,14 @@ class _Target:
 
     array: Array
     codec: Codec
+    batch: str | None
 
     def __setitem__(self, index: Any, values: Any) -> None:
-        self.array[index] = self.codec.encode(np.asarray(values))
+        write = self.array.pool.transaction(self.array.write(index), batch=self.batch)
+        self.array._assign(write, self.codec.encode(np.asarray(values)))
+
+
+Overwrite = tuple[Array, Source, Index]
 
 
 class Writer:
@@ -60,7 +65,7 @@ class Writer:
         self._new = _dataset.Dataset([], {})
         self._first_position = 0
         self._changed_groups: list[tuple[_dataset.Group, list[_dataset.Variable]]] = []
-        self._overwrites: list[tuple[Array, Source, Index]] = []
+        self._overwrites: list[Overwrite] = []
         self._appends: list[tuple[Array, Source, int]] = []
 
     def create(self, group: str, variable: _dataset.Variable, first_position: int) -> None:
@@ -89,16 +94,18 @@ class Writer:
 
     def commit(self, *, compute: bool) -> Any:
         """Write it all. If not `compute`, leaves the Dask arrays to the result."""
+        # Arrays that this write makes stay hidden until they are whole, and need no batch.
+        in_batch = bool(self._chunked())
         with contextlib.ExitStack() as stack:
             if any(axis for _, _, axis in self._appends):
                 self._append_by_rewriting(stack)
+            in_batch |= any(source.is_chunked for _, source, _ in self._appends)
             if self._new.variables:
                 arrays = stack.enter_context(self._staged())
                 for array, variable in zip(arrays, self._new.variables, strict=True):
                     if isinstance(variable.data, Source):
                         self.overwrite(array, variable.data, ())
-            self._write_from_memory()
-            delayed = self._write_chunks(compute=compute)
+            delayed = self._write_values(compute=compute, in_batch=in_batch)
         for group, holders in self._changed_groups:
             for holder in holders:
                 _dataset.set_group(self.pool.open(holder.data.name), group)
@@ -121,34 +128,76 @@ class Writer:
             self.overwrite(new, source, (*[slice(None)] * axis, slice(start, None)))
         self._appends.clear()
 
-    def _write_from_memory(self) -> None:
+    def _write_from_memory(self, batch: str | None) -> None:
         """One transaction, which also makes room for the Dask arrays that are to be appended."""
         eager = [each for each in self._overwrites if not each[1].is_chunked]
         ranges = [array.append(source.variable.shape[0]) for array, source, _ in self._appends]
         ranges += [array.write(index) for array, _, index in eager]
         if not ranges:
             return
-        with self.pool.transaction(*ranges).copying() as transaction:
+        with self.pool.transaction(*ranges, batch=batch).copying() as transaction:
             for number, (_, source, _) in enumerate([*self._appends, *eager]):
                 if not source.is_chunked:
                     _copy_in(transaction, number, source)
         for (array, source, _), start in zip(self._appends, transaction.appended_at, strict=True):
             self.overwrite(array, source, (slice(start, start + source.variable.shape[0]),))
 
-    def _write_chunks(self, *, compute: bool) -> Any:
-        chunked: Sequence[Any] = [each for each in self._overwrites if each[1].is_chunked]
-        if compute and not chunked:
+    def _write_values(self, *, compute: bool, in_batch: bool) -> Any:
+        if in_batch and compute and not self._appends:
+            with _open_batch(self.pool, self._overwrites) as batch:
+                self._write_from_memory(batch)
+                _store(self._chunked(), batch, compute=True)
             return None
-        import dask.array
+        self._write_from_memory(None)
+        chunked = self._chunked()
+        if compute:
+            if in_batch:
+                _BatchedStore(self.pool, chunked)()
+            else:
+                _store(chunked, None, compute=True)
+            return None
         from dask.delayed import delayed
 
-        sources = [source.variable.data for _, source, _ in chunked]
-        targets: Any = [_Target(array, source.codec) for array, source, _ in chunked]
-        regions: Any = [index or None for _, _, index in chunked]
-        if not chunked:
-            return delayed(_done)()
-        stored = dask.array.store(sources, targets, lock=False, regions=regions, compute=compute)
-        return None if compute else delayed(_done)(stored)
+        # A batch ends in the process that opened it, so a delayed one is a single task.
+        if in_batch:
+            return delayed(_BatchedStore(self.pool, chunked), pure=False)()
+        return delayed(_done)(_store(chunked, None, compute=False))
+
+    def _chunked(self) -> list[Overwrite]:
+        return [each for each in self._overwrites if each[1].is_chunked]
+
+
+class _BatchedStore:
+    """Writes Dask arrays in one batch when called. Dask does not look inside it."""
+
+    def __init__(self, pool: Pool, chunked: Sequence[Overwrite]) -> None:
+        self._pool, self._chunked = pool, chunked
+
+    def __call__(self) -> None:
+        with _open_batch(self._pool, self._chunked) as batch:
+            _store(self._chunked, batch, compute=True)
+
+
+@contextlib.contextmanager
+def _open_batch(pool: Pool, overwrites: Sequence[Overwrite]) -> Iterator[str]:
+    """A batch that locks all its regions at once, so that two such writes take turns."""
+    with pool.batch() as batch:
+        regions = [array.write(index) for array, _, index in overwrites]
+        # A region of more runs than one range may have is locked a chunk at a time instead.
+        with contextlib.suppress(ValueError), pool.transaction(*regions, batch=batch).copying():
+            pass
+        yield batch.id
+
+
+def _store(chunked: Sequence[Overwrite], batch: str | None, *, compute: bool) -> Any:
+    if not chunked:
+        return None
+    import dask.array
+
+    sources: Any = [source.variable.data for _, source, _ in chunked]
+    targets: Any = [_Target(array, source.codec, batch) for array, source, _ in chunked]
+    regions: Any = [index or None for _, _, index in chunked]
+    return dask.array.store(sources, targets, lock=False, regions=regions, compute=compute)
 
 
 def _copy_in(transaction: Transaction[Any], number: int, source: Source) -> None:

@@ -1,0 +1,108 @@
+"""One commit for many processes."""
+
+from __future__ import annotations
+
+import os
+from typing import TYPE_CHECKING, Any, Self
+
+from saltpan import _native
+from saltpan.errors import Unavailable
+
+if TYPE_CHECKING:
+    from saltpan.pool import Pool
+
+
+class Batch(_native.Scope):
+    """Transactions of many processes that appear together or not at all, from `Pool.batch`.
+
+        with pool.batch() as batch:
+            workers.map(work, [batch] * 8)      # or hand them str(batch.id)
+
+        def work(batch):
+            with pool.transaction(u.read(), v.write(np.s_[lo:hi]), batch=batch) as (x, y): ...
+
+    Entering opens it. Leaving commits every *part* that has ended, and refuses those that are still
+    open; an exception aborts them all, and so does the death of this process.
+
+    The end call of a part only stages its writes. They are then safe from two node losses and still
+    locked, but invisible outside the batch. Every part sees its `read` ranges at the batch's
+    `version`, and its `update` ranges with the newest bytes, the batch's own included. A later part
+    may overwrite an earlier one, so a task can be run again.
+
+    It can be pickled. A copy adds parts, and cannot end the batch.
+
+    Attributes:
+        committed_version: The first version that has its writes, once it has committed.
+        appended_at: The first row that it appended to each array, in the order of their first
+            appends. The `appended_at` of a part counts from there.
+    """
+
+    def __init__(self, pool: Pool, begun: tuple[str, int] | None = None) -> None:
+        self._pool = pool
+        self._begun = begun
+        self._open: tuple[_native.Transaction, int] | None = None
+        self.committed_version: int | None = None
+        self.appended_at: tuple[int, ...] = ()
+
+    @property
+    def id(self) -> str:
+        """Its name, for its parts and for `Pool.outcome`. A string, so it can be sent anywhere."""
+        return self._id_and_version()[0]
+
+    @property
+    def version(self) -> int:
+        """The version at which it began."""
+        return self._id_and_version()[1]
+
+    def __enter__(self) -> Self:
+        if self._begun is not None:
+            raise ValueError("a batch is opened only once; use pool.batch() for another")
+        native = self._pool._connection().batch()
+        try:
+            self._begun, self._open = (native.id, native.version), (native, os.getpid())
+        except BaseException:
+            native.abort()  # Dropping it would, but the traceback keeps it.
+            raise
+        return self
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Batch, (self._pool, self._id_and_version())
+
+    def __repr__(self) -> str:
+        return f"<saltpan.Batch {self._begun[0] if self._begun else '(not begun)'}>"
+
+    def _id_and_version(self) -> tuple[str, int]:
+        if self._begun is None:
+            raise ValueError("this batch is not open yet; use it in a `with` statement")
+        return self._begun
+
+    def _end(self, commit: bool) -> None:
+        if self._open is None:
+            raise ValueError("this batch is not open in this process")
+        native, pid = self._open
+        if pid != os.getpid():
+            self._open = None
+            if commit:
+                raise Unavailable("a forked child cannot commit its parent's batch")
+        elif commit:
+            self.committed_version, appended_at = native.commit()
+            self.appended_at = tuple(appended_at)
+        else:
+            native.abort()
+        self._open = None
+
+    def _abandon(self) -> None:
+        """Abort, unless it has not begun or has ended."""
+        if self._open is not None:
+            self._end(commit=False)
+
+
+def id_of(batch: Batch | str | None, pool: Pool) -> str | None:
+    """The id for a `batch=` argument."""
+    if batch is None or isinstance(batch, str):
+        return batch
+    if not isinstance(batch, Batch):
+        raise TypeError(f"expected a batch from pool.batch() or its id, not {type(batch).__name__}")
+    if batch._pool.id != pool.id:
+        raise ValueError("a part must be in the same pool as its batch")
+    return batch.id
