@@ -3,12 +3,16 @@
 import os
 import re
 import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
 import pytest
 
+from standins import COMMAND
+
 ROOT = Path(__file__).parent.parent
+BIN = Path(sys.executable).parent  # Where the mpich wheel puts its commands.
 
 
 @pytest.fixture(scope="session")
@@ -32,6 +36,7 @@ def build(prefix, tmp_path):
         else:
             flags.append(f"-Wl,-rpath,{prefix / 'lib'}")
         compiler = ["gfortran", "-fcheck=bounds"] if fortran else ["cc", "-std=c11", "-Wextra"]
+        compiler[0] = BIN / "mpicc" if source.endswith("_mpi.c") else compiler[0]
         flags += ["-fopenmp"] * source.endswith("threads.f90")
         flags.append(f"-I{tmp_path}")
         program = tmp_path / Path(source).stem
@@ -59,6 +64,16 @@ def test_the_c_example_carries_on_from_its_last_commit(build, stand_ins, pool, s
     expected = heated_plate(1001, 5)
     assert printed == f"after step 5 the plate holds {expected.sum():.6f}\n"
     np.testing.assert_array_equal(pool.open("heat/plate")[:], expected)
+
+
+def test_the_mpi_example_publishes_whole_steps(build, stand_ins, pool):
+    heat = build("examples/heat_mpi.c")
+    for steps in (3, 6):
+        ranks = [["-n", "2", COMMAND, "exec", "--node", f"{node}", "--", heat] for node in (0, 1)]
+        command = [*ranks[0], "1001", f"{steps}", ":", *ranks[1], "1001", f"{steps}"]
+        subprocess.run([BIN / "mpiexec", *command], env=stand_ins.env, check=True)
+    np.testing.assert_array_equal(pool.open("heat/plate")[:], heated_plate(1001, 6))
+    assert pool.open("heat/step")[0] == 6
 
 
 @pytest.mark.parametrize(("umask", "mode"), [("077", 0o600), ("002", 0o664)])

@@ -132,12 +132,43 @@ static void appends_aborts_and_versions(void) {
     saltpan_release(before);
 }
 
+static void batches(void) {
+    saltpan_array *array;
+    OK(saltpan_create(pool, "batched", "i8", 1, (int64_t[]){2}, 0, &array));
+    saltpan_range all = saltpan_read(array, 0, SALTPAN_END);
+    for (int64_t commits = 0; commits <= 1; commits++) {
+        saltpan_txn *batch, *txn;
+        char id[SALTPAN_ID_BYTES];
+        int64_t seen[2];
+        int committed;
+        OK(saltpan_begin_batch(pool, &batch));
+        snprintf(id, sizeof id, "%s", saltpan_id(batch));
+        for (int64_t row = 0; row < 2; row++) {
+            saltpan_range ranges[] = {saltpan_write(array, row, row + 1), saltpan_append(array, 1)};
+            OK(saltpan_begin_part(pool, id, ranges, 2, NULL, &txn));
+            OK(saltpan_copy_in(txn, 0, 0, &(int64_t){7 + row}, 8));
+            OK(saltpan_end(txn));
+        }
+        if (commits) OK(saltpan_commit(batch, NULL, (int64_t *)8)); /* Which it must not touch. */
+        saltpan_release(batch);
+        OK(saltpan_outcome(pool, id, &committed));
+        OK(saltpan_begin(pool, &all, 1, NULL, &txn));
+        OK(saltpan_copy_out(txn, 0, 0, seen, sizeof seen));
+        EXPECT(committed == commits && seen[0] == 7 * commits && seen[1] == 8 * commits);
+        saltpan_release(txn);
+        EXPECT(saltpan_begin_part(pool, id, &all, 1, NULL, &txn) == SALTPAN_NOT_FOUND);
+        EXPECT(saltpan_begin_part(pool, "nonsense", &all, 1, NULL, &txn) == SALTPAN_BAD_VALUE);
+    }
+    saltpan_close(array);
+}
+
 int main(void) {
     OK(saltpan_connect_to(getenv("SALTPAN_POOL"), -1, &pool));
     catalog();
     fill_values();
     copies_strides_and_pins();
     appends_aborts_and_versions();
+    batches();
     OK(saltpan_delete(pool, "grid"));
     EXPECT(saltpan_delete(pool, "grid") == SALTPAN_NOT_FOUND);
     saltpan_close(grid);

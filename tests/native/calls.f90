@@ -71,6 +71,32 @@ program calls
   if (any(x(:, 1) /= [4, 8])) error stop 11
   call saltpan_release(txn)
 
+  block
+    type(saltpan_txn) :: batch
+    character(saltpan_id_length) :: id
+    integer(int64) :: column
+    integer :: code
+    call saltpan_begin_batch(pool, batch)
+    id = saltpan_id(batch)
+    do column = 1, 2
+      call saltpan_begin(pool, [saltpan_write(grid, column, column)], txn, batch=id)
+      call saltpan_view(txn, 1, x)
+      x = 99
+      call saltpan_end(txn)
+    end do
+    call saltpan_begin(pool, [saltpan_read(grid, 1_int64, 2_int64)], txn)
+    call saltpan_view(txn, 1, x)
+    if (any(x == 99)) error stop 90
+    call saltpan_release(txn)
+    call saltpan_end(batch)
+    call saltpan_begin(pool, [saltpan_read(grid, 1_int64, 2_int64)], txn)
+    call saltpan_view(txn, 1, x)
+    if (any(x /= 99)) error stop 91
+    call saltpan_release(txn)
+    call saltpan_begin(pool, [saltpan_write(grid)], txn, stat=code, batch=id)
+    if (code /= saltpan_not_found) error stop 92
+  end block
+
   call saltpan_delete(pool, "grid")
   call saltpan_close(grid)
   call saltpan_disconnect(pool)

@@ -12,6 +12,7 @@
 typedef struct {
     problem problem;
     int32_t save_every; /* The sweeps in between go to scratch arrays. */
+    int32_t batches;    /* If not 0, each sweep is one batch instead of a commit for each rank. */
     int32_t rank, size;
     int32_t threads;         /* If not 0, be the whole reference job, with no pool. */
     const char *mpi_library; /* If not NULL, MPI gives the rank and size, and holds the meetings. */
@@ -103,7 +104,8 @@ static void load(const job *j) {
     } while (!end(txn));
 }
 
-static void sweep_once(const job *j, saltpan_array *progress, int sweep) {
+/* Gives the time at which the arithmetic was finished. `batch` may be NULL. */
+static double sweep_once(const job *j, saltpan_array *progress, int sweep, const char *batch) {
     const field *from = open_field(j, field_after(j, sweep - 1));
     const field *to = open_field(j, field_after(j, sweep));
     bool saved = field_after(j, sweep) < FIRST_SCRATCH;
@@ -113,10 +115,10 @@ static void sweep_once(const job *j, saltpan_array *progress, int sweep) {
                               saltpan_write(to->of[TEMPERATURE], own.lo, own.hi),
                               saltpan_write(to->of[SALINITY], own.lo, own.hi),
                               saltpan_write(progress, own.lo, own.hi)};
-    double begun = now(), computed;
+    double computed;
     saltpan_txn *txn;
     do {
-        txn = begin(ranges, saved ? 5 : 4);
+        txn = begin_part(batch, ranges, saved ? 5 : 4);
         if (saved) set_marks(j, txn, 4, sweep + 1);
         for (variable v = 0; v < VARIABLES; v++) {
             const float *in = view(txn, v);
@@ -125,7 +127,30 @@ static void sweep_once(const job *j, saltpan_array *progress, int sweep) {
         }
         computed = now();
     } while (!end(txn));
-    report_sweep(j->team, sweep, begun, computed);
+    return computed;
+}
+
+/* Rank 0 opens each sweep's batch, and ends it once every rank has staged its slab. It reports last,
+ * so the sweep's barrier wait includes the publishing. */
+static void sweep_in_batches(const job *j, saltpan_array *progress, int next) {
+    int last = j->launch->problem.stencil_sweeps;
+    for (bool leads = j->team->rank == 0;;) {
+        union {
+            struct { int64_t sweep; char id[SALTPAN_ID_BYTES]; };
+            int64_t words[1 + SALTPAN_ID_BYTES / sizeof(int64_t)];
+        } notice = {.words = {0}};
+        double begun = now();
+        saltpan_txn *batch = leads && next <= last ? begin_batch() : NULL;
+        if (leads) notice.sweep = next;
+        if (batch) snprintf(notice.id, sizeof notice.id, "%s", saltpan_id(batch));
+        sum_over(j->team, notice.words, sizeof notice.words / sizeof *notice.words);
+        int sweep = (int)notice.sweep;
+        if (sweep > last) return;
+        double computed = sweep_once(j, progress, sweep, notice.id);
+        if (!leads) report_sweep(j->team, sweep, begun, computed);
+        barrier(j->team);
+        if (leads && end(batch)) report_sweep(j->team, next++, begun, computed);
+    }
 }
 
 /* Starting and resuming are the same thing. Rows that were a sweep ahead just do it again. */
@@ -133,8 +158,13 @@ static void stencil(const job *j) {
     saltpan_array *progress = open_marks(j, "progress");
     int done = (int)least_over(j->team, saved_sweep(j, progress));
     if (done < 0) die("there is no field yet; run the load job first");
+    if (j->launch->batches) {
+        sweep_in_batches(j, progress, done + 1);
+        return;
+    }
     for (int sweep = done + 1; sweep <= j->launch->problem.stencil_sweeps; sweep++) {
-        sweep_once(j, progress, sweep);
+        double begun = now();
+        report_sweep(j->team, sweep, begun, sweep_once(j, progress, sweep, NULL));
         barrier(j->team);
     }
 }

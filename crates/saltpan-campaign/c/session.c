@@ -47,6 +47,19 @@ saltpan_txn *begin(const saltpan_range *ranges, int count) {
     return txn;
 }
 
+saltpan_txn *begin_part(const char *batch, const saltpan_range *ranges, int count) {
+    if (!batch) return begin(ranges, count);
+    saltpan_txn *txn;
+    PERSIST(saltpan_begin_part(pool, batch, ranges, count, NULL, &txn)) {}
+    return txn;
+}
+
+saltpan_txn *begin_batch(void) {
+    saltpan_txn *batch;
+    PERSIST(saltpan_begin_batch(pool, &batch)) {}
+    return batch;
+}
+
 void *view(saltpan_txn *txn, int range) {
     void *data;
     must(saltpan_view(txn, range, &data, NULL));

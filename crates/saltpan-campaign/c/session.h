@@ -16,6 +16,9 @@ saltpan_array *shared_array(const char *name, const char *dtype, int axes, const
                             unsigned flags);
 
 saltpan_txn *begin(const saltpan_range *ranges, int count);
+/* A part of the batch with this id, or with NULL a transaction of its own. */
+saltpan_txn *begin_part(const char *batch, const saltpan_range *ranges, int count);
+saltpan_txn *begin_batch(void);
 void *view(saltpan_txn *txn, int range);
 int64_t rows_in(saltpan_txn *txn, int range);
 void copy_in(saltpan_txn *txn, int range, const void *from, int64_t bytes);

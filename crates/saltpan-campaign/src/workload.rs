@@ -55,6 +55,9 @@ pub struct Workload {
     /// Save every tenth sweep of the stencil, and keep the others in scratch arrays.
     #[arg(long, conflicts_with = "read_only")]
     pub scratch: bool,
+    /// Publish each sweep of the stencil as one batch, instead of a commit for each rank.
+    #[arg(long, conflicts_with = "read_only")]
+    pub batches: bool,
     /// The field's width in water columns. Its size then decides how many rows it has.
     #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(i64).range(1..=65_536))]
     pub columns: i64,
@@ -97,6 +100,7 @@ impl Workload {
         ];
         arguments.extend(self.read_only.then(|| "--read-only".into()));
         arguments.extend(self.scratch.then(|| "--scratch".into()));
+        arguments.extend(self.batches.then(|| "--batches".into()));
         arguments
     }
 }
