@@ -47,7 +47,11 @@ class Connection:
     ) -> int: ...
     def batch(self) -> Transaction: ...
     def begin(
-        self, ranges: Sequence[Range], at: int | None, timeout: float | None, batch: str | None = None
+        self,
+        ranges: Sequence[Range],
+        at: int | None,
+        timeout: float | None,
+        batch: str | None = None,
     ) -> Transaction: ...
 
 class Scope:

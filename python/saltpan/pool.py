@@ -157,7 +157,10 @@ class Pool:
         self._change("Purge", name=_checked_name(name))
 
     def transaction(
-        self, *ranges: Transaction[Any], timeout: float | None = None, batch: Batch | str | None = None
+        self,
+        *ranges: Transaction[Any],
+        timeout: float | None = None,
+        batch: Batch | str | None = None,
     ) -> Transaction[tuple[NDArray[Any], ...]]:
         """Join ranges into one atomic transaction, which gives a tuple of their views.
 

@@ -92,7 +92,13 @@ class Transaction(_native.Scope, Generic[Views_co]):
     """
 
     def __init__(
-        self, pool: Pool, ranges: Sequence[Range], timeout: float | None, *, single: bool, batch: str | None = None
+        self,
+        pool: Pool,
+        ranges: Sequence[Range],
+        timeout: float | None,
+        *,
+        single: bool,
+        batch: str | None = None,
     ) -> None:
         self._pool = pool
         self._ranges = tuple(ranges)

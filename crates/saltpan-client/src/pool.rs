@@ -12,8 +12,9 @@ use crate::link::unexpected;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
 use crate::{
-    ArrayId, ArrayInfo, ArraySpec, Batch, CatalogChange, Counters, Declared, Error, Hints, Index, NodeId,
-    Outcome, PoolId, PoolStatus, Result, Transaction, TxnId, Version, View, locate, lock, wire,
+    ArrayId, ArrayInfo, ArraySpec, Batch, CatalogChange, Counters, Declared, Error, Hints, Index,
+    NodeId, Outcome, PoolId, PoolStatus, Result, Transaction, TxnId, Version, View, locate, lock,
+    wire,
 };
 
 /// A running node answers well within this, if only to say that it has no quorum.

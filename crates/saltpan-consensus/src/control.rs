@@ -10,7 +10,7 @@ use saltpan_proto::directory::{
 use saltpan_proto::{Error, Life, Result, Version};
 use saltpan_runtime::{Disk, Host, Lane, Message, Network, Service};
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::caller::{Caller, Shares};
 use crate::client::{NoAnswer, Readers, call_leader, scout};
@@ -21,6 +21,8 @@ use crate::{Config, DuplicateNode, Role, rivals, supervisor, witness};
 
 /// An entry must fit in a message with room to spare, and in a voter's memory several times.
 const MAX_COMMAND_BYTES: usize = 16 << 20;
+const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(1);
+const MAX_BUSY_PAUSE: Duration = Duration::from_millis(50);
 const MAX_HOLD: Duration = Duration::from_secs(1);
 /// How long a voter other than the leader gets to answer, on top of any hold.
 const READER_TIMEOUT: Duration = Duration::from_millis(300);
@@ -65,7 +67,7 @@ impl Control {
     }
 
     /// Logs a command, and returns what applying it gave. It follows the leader wherever that moves,
-    /// so the command may be applied more than once.
+    /// and waits while the directory is `Busy`, so the command may be applied more than once.
     pub async fn submit(
         &self,
         command: Command,
@@ -82,9 +84,26 @@ impl Control {
         }
         let _share = self.wait_for_share(caller, &request, COMMAND_ANSWER_KIB, within).await?;
         let within = within.saturating_sub(started.elapsed());
-        match call_leader(&self.shared, request, Duration::ZERO, within).await? {
-            Reply::Applied(applied) => Ok(applied),
-            _ => Err(NoAnswer { maybe_logged: true, why: mismatch().to_string() }),
+        let (started, mut pause) = (Instant::now(), Duration::ZERO);
+        loop {
+            let left = within.saturating_sub(started.elapsed());
+            let reply = call_leader(&self.shared, request.clone(), Duration::ZERO, left).await;
+            let was_busy = !pause.is_zero();
+            let why = match reply {
+                Ok(Reply::Applied(Ok(Applied::Busy))) => {
+                    pause = (2 * pause).clamp(FIRST_BUSY_PAUSE, MAX_BUSY_PAUSE);
+                    if started.elapsed() + pause < within {
+                        sleep(pause).await;
+                        continue;
+                    }
+                    "a large batch is still being published; try again".into()
+                }
+                Ok(Reply::Applied(applied)) => return Ok(applied),
+                Ok(_) => mismatch().to_string(),
+                Err(silence) if was_busy => silence.why,
+                Err(silence) => return Err(silence),
+            };
+            return Err(NoAnswer { maybe_logged: true, why });
         }
     }
 

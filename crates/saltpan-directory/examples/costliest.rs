@@ -22,7 +22,7 @@ fn lock(pool: &mut Pool, array: ArrayId, indexes: impl Iterator<Item = Vec<Axis>
     let ranges = indexes.map(|axes| Declared { array, intent: Intent::Write(Index(axes)) });
     let txn = pool.txn(0);
     let owner = LockOwner { pid: 1, thread: txn.sequence };
-    Command::Lock(LockRequest { txn, user: user(1), owner, ranges: ranges.collect() })
+    Command::Lock(LockRequest { txn, user: user(1), owner, ranges: ranges.collect(), batch: None })
 }
 
 /// A commit of single bytes, two apart.
@@ -62,7 +62,7 @@ fn main() {
 
     let read = |n| Declared { array: grid, intent: Intent::Read(Index(vec![Axis::At(n % 4096)])) };
     let ranges = (0..MAX_RANGES as i64).map(|n| (read(n), None)).collect();
-    let query = Query::Begin(vec![BeginQuery { user: user(1), ranges, at: None }]);
+    let query = Query::Begin(vec![BeginQuery { user: user(1), ranges, at: None, batch: None }]);
     let started = Instant::now();
     let answer = codec::encode(&pool.directory.query(&query));
     println!("{:<52} {:>9.1?}  {} bytes", "open 16,384 ranges", started.elapsed(), answer.len());

@@ -99,7 +99,13 @@ impl Bench {
         let txn = self.txn();
         let ranges = vec![Declared { array, intent: Intent::Write(Index(axes)) }];
         let owner = LockOwner { pid: 1, thread: txn.sequence };
-        self.apply(Command::Lock(LockRequest { txn, user: operator(), owner, ranges }));
+        self.apply(Command::Lock(LockRequest {
+            txn,
+            user: operator(),
+            owner,
+            ranges,
+            batch: None,
+        }));
         txn
     }
 

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use saltpan_proto::directory::{BeginQuery, Begun, MapPage};
+use saltpan_proto::directory::{BeginQuery, Begun, MapPage, PartSources};
 use saltpan_proto::{
     ArrayId, ArrayInfo, Error, Intent, Opened, Result, Selection, Source, Version,
 };
 
 use crate::Directory;
-use crate::arrays::{Array, Epoch, PAGE_PIECES};
+use crate::arrays::{Array, Epoch, MapAt, PAGE_PIECES};
 use crate::budget::{ANSWERING, Budget, RANGE_STEPS};
 
 /// The most first pages in one answer. Nodes fetch the others when they need them.
@@ -49,17 +49,24 @@ impl Directory {
 
     fn begin(&self, query: &BeginQuery, pages: &mut FirstPages, budget: &Budget) -> Result<Begun> {
         let version = query.at.unwrap_or(self.version);
+        let batch = query.batch.map(|id| self.batches.open_for(id, &query.user)).transpose()?;
         let mut begun = Begun {
             version,
             ranges: Vec::new(),
             map_versions: Vec::new(),
             first_pages: Vec::new(),
+            part: batch.map(|(_, batch_version)| PartSources { batch_version, arrays: Vec::new() }),
         };
         for (declared, cached) in &query.ranges {
             if query.at.is_none() {
                 self.arrays.existing(declared.array)?;
             }
-            let (array, epoch) = self.at(declared.array, version)?;
+            let (version, (array, epoch)) = match (batch, &declared.intent) {
+                (Some((_, began)), Intent::Read(_)) => {
+                    (began, self.at_batch(declared.array, began)?)
+                }
+                _ => (version, self.at(declared.array, version)?),
+            };
             budget.spend(RANGE_STEPS + array.steps_to_open(&query.user))?;
             array.check_access(&query.user, &declared.intent)?;
             if declared.intent.reads() {
@@ -67,24 +74,42 @@ impl Directory {
             }
             self.check_may_pin(&query.user, array, epoch)?;
             let opened = open(array, epoch, &declared.intent)?;
+            let updating = query.batch.filter(|_| matches!(declared.intent, Intent::Update(_)));
+            let staged = updating
+                .and_then(|id| self.at(ArrayId::staging(id, array.id, false), version).ok());
+            let map = MapAt {
+                array: (array, epoch.from),
+                staged: staged.map(|(it, epoch)| (it, epoch.from)),
+            };
+            let (id, map_version) = map.name();
             let reads = declared.intent.reads() && !opened.selection.is_empty();
-            if reads {
-                self.check_readable(array, version, &opened.selection, budget)?;
+            for (array, from) in map.layers().filter(|_| reads) {
+                self.check_readable(array, from, &opened.selection, budget)?;
             }
             let span = opened.selection.span();
-            let needs_map = reads
-                && *cached != Some(epoch.from)
-                && pages.wants(array.id, epoch.from, span.start);
-            let page = needs_map.then(|| self.page(array, version, span.clone()));
+            let is_cached = id == array.id && *cached == Some(map_version);
+            let needs_map = reads && !is_cached && pages.wants(id, map_version, span.start);
+            let page = needs_map.then(|| self.page(&map, span.clone()));
             if let Some(MapPage { covers, pieces, .. }) = &page {
-                pages.given.push((array.id, epoch.from, covers.clone()));
+                pages.given.push((id, map_version, covers.clone()));
                 pages.pieces += if covers.end < span.end { PAGE_PIECES } else { pieces.len() };
             }
             begun.first_pages.push(page);
-            begun.map_versions.push(epoch.from);
+            begun.map_versions.push(map_version);
             begun.ranges.push(opened);
+            begun.part.iter_mut().for_each(|part| part.arrays.push(id));
         }
         Ok(begun)
+    }
+
+    /// An open batch holds its version, so waiting would not bring an array that it lacks.
+    fn at_batch(&self, id: ArrayId, began: Version) -> Result<(&Array, Epoch)> {
+        self.at(id, began).map_err(|_| {
+            Error::NotFound(format!(
+                "array {:?} did not exist, or could not be read, when the batch began; declare it with update",
+                self.arrays.name(id)
+            ))
+        })
     }
 
     /// An array and its epoch at `version`, if every byte of that version is still mapped.
@@ -106,12 +131,20 @@ impl Directory {
         if bytes.is_empty() {
             return Err(Error::BadValue("the map of no bytes was asked for".into()));
         }
-        let (array, _) = self.at(id, version).map_err(|why| Error::Unavailable(why.to_string()))?;
-        Ok(self.page(array, version, bytes.clone()))
+        let at = |id| match self.at(id, version) {
+            Ok((array, epoch)) => Ok((array, epoch.from)),
+            Err(why) => Err(Error::Unavailable(why.to_string())),
+        };
+        let named = at(id)?;
+        let map = match named.0.target {
+            Some(target) => MapAt { array: at(target)?, staged: Some(named) },
+            None => MapAt { array: named, staged: None },
+        };
+        Ok(self.page(&map, bytes.clone()))
     }
 
-    fn page(&self, array: &Array, version: Version, bytes: Range<u64>) -> MapPage {
-        let (covers, pieces) = array.map.page(version, bytes);
+    fn page(&self, map: &MapAt, bytes: Range<u64>) -> MapPage {
+        let (covers, pieces) = map.page(bytes);
         let ids = pieces.iter().filter_map(|piece| match piece.source {
             Source::Extent { id, .. } => Some(id),
             Source::Hole => None,

@@ -6,7 +6,7 @@
 
 use std::cell::Cell;
 
-use saltpan_proto::directory::{Command, Upkeep};
+use saltpan_proto::directory::{Command, Stage, Upkeep};
 use saltpan_proto::{Error, Result, TOO_MANY_PIECES};
 
 /// The most steps that one kind of work may take, and what to tell a caller who needs more.
@@ -46,7 +46,7 @@ pub fn first_allowance(command: &Command) -> u64 {
     };
     let steps = match command {
         Command::Lock(request) => request.ranges.len() as u64 * 3 * RANGE_STEPS,
-        Command::Commit(commit) => {
+        Command::Commit(commit) | Command::Stage(Stage { commit, .. }) => {
             let pieces = commit.writes.iter().map(|write| write.pieces.len() + 1).sum();
             record(pieces, commit.extents.len())
         }
@@ -54,6 +54,9 @@ pub fn first_allowance(command: &Command) -> u64 {
         // These take no budget. They touch as many arrays as their user's quota allows.
         Command::Catalog { change, .. } if change.touches_many_arrays() => LOCKING.steps,
         Command::Upkeep(Upkeep::ReviewWaiters { .. }) => 32 * BASE_STEPS,
+        // A small batch takes one entry, and a large one a few hundredths of a second at a time.
+        Command::Publish { .. } => BASE_STEPS,
+        Command::Upkeep(Upkeep::FinishBatches { .. }) => 256 * BASE_STEPS,
         _ => 0,
     };
     (BASE_STEPS + steps).min(PUBLISHING.steps)

@@ -16,15 +16,15 @@ use crate::new_extents::NewExtents;
 
 impl Directory {
     pub(crate) fn commit(&mut self, commit: Commit, budget: &Budget) -> Result<Attempt> {
+        let mut arrays = commit.writes.iter().filter_map(|write| self.arrays.get(write.array));
+        if arrays.any(Array::is_being_published) {
+            return Ok(Attempt::Busy);
+        } else if self.locks.get(commit.txn).is_some_and(|request| request.asked.batch.is_some()) {
+            return Err(malformed("it is a part of a batch"));
+        }
         budget.spend(commit.extents.len() as u64 * EXTENT_STEPS)?;
         let mut new = self.check_new_extents(commit.txn, &commit.extents)?;
-        let mut by_array: BTreeMap<ArrayId, Vec<&ArrayWrite>> = BTreeMap::new();
-        for write in &commit.writes {
-            by_array.entry(write.array).or_default().push(write);
-        }
-        for (&array, writes) in &by_array {
-            self.check_writes(&commit, array, writes, &mut new, budget)?;
-        }
+        self.check_record(&commit, &mut new, budget)?;
         self.check_flash_room(&commit)?;
         if let Some(stale) = self.unprotected(&commit.extents, &new, &commit.lives) {
             return Ok(Attempt::Stale(stale));
@@ -39,6 +39,22 @@ impl Directory {
         let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some());
         appends.for_each(|write| self.locks.mark_stale(write.array));
         Ok(Attempt::Published(appended_at))
+    }
+
+    /// Checks a record's writes against its user's rights, its locks and its `new` extents.
+    pub(crate) fn check_record(
+        &self,
+        commit: &Commit,
+        new: &mut NewExtents,
+        budget: &Budget,
+    ) -> Result<()> {
+        let mut by_array: BTreeMap<ArrayId, Vec<&ArrayWrite>> = BTreeMap::new();
+        for write in &commit.writes {
+            by_array.entry(write.array).or_default().push(write);
+        }
+        by_array
+            .iter()
+            .try_for_each(|(&id, writes)| self.check_writes(commit, id, writes, new, budget))
     }
 
     fn check_writes(
@@ -106,7 +122,7 @@ impl Directory {
     }
 
     /// Maps one write that has been checked. Returns its first row if it is an append.
-    fn write(&mut self, write: &ArrayWrite) -> Option<u64> {
+    pub(crate) fn write(&mut self, write: &ArrayWrite) -> Option<u64> {
         let (version, mut first_row) = (self.version, None);
         let mut edit = Edit { array: write.array, version, extents: &mut self.extents };
         self.arrays.update(write.array, |array| {

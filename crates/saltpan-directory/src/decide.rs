@@ -19,6 +19,10 @@ pub(crate) enum Attempt {
     Crowded,
     /// Nothing changed, and it may be tried again with a larger allowance.
     OverBudget,
+    /// It may be tried again when a batch has been published.
+    Busy,
+    /// One of its records is staged, and it is still undecided.
+    Staged,
 }
 
 impl Directory {
@@ -46,6 +50,11 @@ impl Directory {
         change: CatalogChange,
         fresh_id: ArrayId,
     ) -> Result<Applied> {
+        if let CatalogChange::Delete { name } = &change
+            && self.named(name).is_ok_and(|array| array.is_being_published())
+        {
+            return Ok(Applied::Busy);
+        }
         let applied = self.decide(txn, |directory| {
             directory.change_catalog(user, change, fresh_id)?;
             Ok(Attempt::Published(Vec::new()))
@@ -62,11 +71,14 @@ impl Directory {
         attempt: impl FnOnce(&mut Self) -> Result<Attempt>,
     ) -> Result<Applied> {
         let answer = match self.outcomes.fate(txn) {
+            _ if self.batches.is_publishing(txn) => return Ok(Applied::Busy),
             Fate::Undecided => {
                 let answer = match attempt(self) {
                     Ok(Attempt::Stale(nodes)) => return Ok(Applied::StaleHolders(nodes)),
                     Ok(Attempt::Crowded) => return Ok(Applied::Crowded),
                     Ok(Attempt::OverBudget) => return Ok(Applied::OverBudget),
+                    Ok(Attempt::Busy) => return Ok(Applied::Busy),
+                    Ok(Attempt::Staged) => return Ok(Applied::Staged(self.version)),
                     Ok(Attempt::Published(appended_at)) => {
                         Ok(Committed { version: self.version, appended_at })
                     }
@@ -74,6 +86,7 @@ impl Directory {
                 };
                 self.outcomes.decide(txn, answer.clone());
                 self.locks.release([txn]);
+                self.batches.abort(txn);
                 answer
             }
             Fate::Committed => self
@@ -95,6 +108,7 @@ impl Directory {
     pub(crate) fn refuse(&mut self, txn: TxnId, why: Error) {
         self.outcomes.decide(txn, Err(why));
         self.locks.release([txn]);
+        self.batches.abort(txn);
     }
 
     /// Settles a transaction, and makes garbage of the shards that it did not publish.
@@ -107,6 +121,7 @@ impl Directory {
     /// What became of a transaction, if it has been decided.
     pub(crate) fn outcome(&self, txn: TxnId) -> Result<Answer> {
         match self.outcomes.fate(txn) {
+            _ if self.batches.is_publishing(txn) => Ok(Answer::Pending),
             Fate::Undecided => Ok(Answer::Pending),
             Fate::Committed => Ok(Answer::Outcome(Outcome::Committed)),
             Fate::Refused => Ok(Answer::Outcome(Outcome::Refused)),
@@ -117,6 +132,7 @@ impl Directory {
     /// Says what became of a transaction, refusing it first if it is undecided.
     pub(crate) fn settle(&mut self, txn: TxnId) -> Result<Applied> {
         match self.outcomes.fate(txn) {
+            _ if self.batches.is_publishing(txn) => Ok(Applied::Busy),
             Fate::Undecided => {
                 let why = "it was aborted, its outcome was asked for first, or `saltpan unlock` \
                            broke its locks; run it again";

@@ -5,6 +5,7 @@ use saltpan_proto::{ArrayId, Error, Life, NodeId, Result, ShardKey, TxnId, Versi
 use serde::{Deserialize, Serialize};
 
 use crate::arrays::Arrays;
+use crate::batches::Batches;
 use crate::budget::{Budget, LOCKING, PUBLISHING};
 use crate::catalog::Catalog;
 use crate::decide::Attempt;
@@ -22,6 +23,7 @@ pub struct Directory {
     pub(crate) arrays: Arrays,
     pub(crate) extents: Extents,
     pub(crate) locks: Locks,
+    pub(crate) batches: Batches,
     pub(crate) outcomes: Outcomes,
 }
 
@@ -68,6 +70,7 @@ impl Directory {
             arrays: self.arrays.clone(),
             extents: self.extents.frozen(),
             locks: self.locks.frozen(),
+            batches: self.batches.clone(),
             outcomes: self.outcomes.clone(),
         })
     }
@@ -96,7 +99,13 @@ impl Directory {
             return (Err(Error::BadValue(problem)), Effects::default());
         }
         self.version = version;
-        let publishes = matches!(command, Command::Commit(_) | Command::Remap { .. });
+        let publishes = matches!(
+            command,
+            Command::Commit(_)
+                | Command::Stage(_)
+                | Command::Publish { .. }
+                | Command::Remap { .. }
+        );
         let budget = Budget::new(allowance, if publishes { PUBLISHING } else { LOCKING });
         let applied = self.dispatch(command, &budget);
         self.review_newly_due(&Budget::new(budget.left(), LOCKING));
@@ -137,8 +146,13 @@ impl Directory {
             }
             Command::Lock(request) => self.lock(request, budget),
             Command::Commit(commit) => self.decide_commit(commit, budget),
-            Command::Refuse { txn } => self.settle(txn),
-            Command::Close { txn } => self.close(txn),
+            Command::OpenBatch { txn, user, owner } => self.open_batch(txn, user, owner),
+            Command::Stage(stage) => self.decide_stage(stage, budget),
+            Command::Publish { txn } => {
+                self.ending_batch(txn, budget, |directory| directory.decide_publish(txn, budget))
+            }
+            Command::Refuse { txn } => self.ending_batch(txn, budget, |it| it.settle(txn)),
+            Command::Close { txn } => self.ending_batch(txn, budget, |it| it.close(txn)),
             Command::Relocate { txn, extent, lives } => {
                 self.decide(txn, |directory| directory.relocate(txn, extent, &lives))
             }
@@ -165,6 +179,7 @@ impl Directory {
             Upkeep::Overtake { txn } => return self.overtake(txn, budget),
             Upkeep::Drained { node, life } => self.drained(node, life),
             Upkeep::Tick { elapsed_s } => self.outcomes.tick(elapsed_s),
+            Upkeep::FinishBatches { uid } => self.finish_batches(uid, budget),
             Upkeep::ReviewWaiters { uid } => return self.review_waiters(uid, budget),
         }
         Applied::Done

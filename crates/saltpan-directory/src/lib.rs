@@ -4,11 +4,12 @@
 //! state on every voter. [`Steward`] is what the leader knows besides, from its clock and the
 //! heartbeats. It changes nothing itself: it proposes commands, and hands out chores.
 //!
-//! The state is in `nodes`, `catalog`, `arrays`, `extents`, `locks` and `outcomes`. Most other
+//! The state is in `nodes`, `catalog`, `arrays`, `extents`, `locks`, `batches` and `outcomes`. Most other
 //! modules carry out one kind of command or question across those parts: `directory` and `query`
 //! say which.
 
 mod arrays;
+mod batches;
 mod begin;
 mod budget;
 mod catalog;
@@ -28,6 +29,7 @@ mod lost;
 mod new_extents;
 mod nodes;
 mod outcomes;
+mod publishing;
 mod purge;
 mod query;
 mod regions;
@@ -35,6 +37,7 @@ mod relocate;
 mod sets;
 mod shares;
 mod spans;
+mod staging;
 mod status;
 mod steward;
 mod usage;

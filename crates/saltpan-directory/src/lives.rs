@@ -77,6 +77,7 @@ impl Directory {
             self.outcomes.end_life(node, life);
         }
         self.locks.release_node(node);
+        self.batches.abort_those_of(node);
     }
 
     /// The one way to change a member, so that the room and the health of the extents follow.

@@ -22,7 +22,7 @@ impl Directory {
     /// A request that is turned down is refused, so a delayed copy of it cannot take the locks.
     pub(crate) fn lock(&mut self, asked: LockRequest, budget: &Budget) -> Result<Applied> {
         let txn = asked.txn;
-        if self.outcomes.fate(txn) != Fate::Undecided {
+        if self.outcomes.fate(txn) != Fate::Undecided || self.batches.is_publishing(txn) {
             return Err(self.why_no_locks(txn));
         }
         let is_blind = asked.ranges.len() <= MAX_BEGUN_RANGES
@@ -31,6 +31,7 @@ impl Directory {
             user: asked.user.clone(),
             ranges: asked.ranges.iter().map(|range| (range.clone(), None)).collect(),
             at: Some(self.version),
+            batch: asked.batch,
         });
         if self.locks.get(txn).is_none() {
             match self.admit(asked, budget) {
@@ -56,6 +57,7 @@ impl Directory {
                 "node {node} is being drained and takes no new writes; use another node"
             )));
         }
+        asked.batch.map(|batch| self.batches.open_for(batch, &asked.user)).transpose()?;
         let claims = self.claims(&asked, budget)?;
         let request = Request::new(self.version, asked, claims);
         self.check_room_for(&request)?;
@@ -80,7 +82,7 @@ impl Directory {
         match request.claims.first() {
             Some(claim) if self.locks.would_deadlock(request, budget)? => {
                 Err(Error::Deadlock(format!(
-                    "this thread would wait for ever for array {:?}, because of a transaction that it has open; declare all the ranges in one transaction",
+                    "this thread would wait for ever for array {:?}, because of a transaction or batch that it has open; declare all the ranges in one transaction",
                     self.arrays.name(claim.array)
                 )))
             }
@@ -178,6 +180,10 @@ impl Directory {
             return Ok((request, waiter.blocker));
         }
         let blocker = self.locks.find_blocker(&request, budget)?;
+        // Its blocker may have become a batch's since it asked.
+        if blocker.and_then(|ticket| self.locks.by_ticket(ticket)).is_some_and(|it| it.is_staged) {
+            self.check_deadlock(&request, budget)?;
+        }
         Ok((request, blocker))
     }
 

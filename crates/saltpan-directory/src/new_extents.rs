@@ -32,6 +32,11 @@ impl NewExtents {
         Ok(())
     }
 
+    /// Lets pieces lie in an extent that the same transaction has staged already.
+    pub fn allow(&mut self, extent: &Extent) {
+        self.0.entry(extent.id).or_insert((extent.len, true));
+    }
+
     fn is_scratch(&self, id: ExtentId) -> bool {
         self.0.get(&id).is_some_and(|&(_, scratch)| scratch)
     }

@@ -13,7 +13,8 @@ impl Directory {
     /// this one. Deleted arrays that had the name are purged too: they are the usual reason.
     pub(crate) fn purge(&mut self, user: &User, name: &str) -> Result<()> {
         check_name(name)?;
-        let deleted = self.arrays.old().filter(|array| array.spec.name == name);
+        let deleted =
+            self.arrays.old().filter(|array| array.spec.name == name && array.target.is_none());
         let found: Vec<&Array> = self.named(name).into_iter().chain(deleted).collect();
         let Some(any) = found.first() else { return self.named(name).map(drop) };
         let managed = found.iter().filter(|array| array.access.may_manage(user));

@@ -43,9 +43,12 @@ impl Directory {
         let array = self.arrays.existing(id)?;
         array.check_may_read(user)?;
         let (selection, _) = index.resolve(&array.spec.shape, array.spec.item_bytes)?;
-        let budget = Budget::full(ANSWERING);
+        if array.is_being_published() {
+            return Ok(Answer::Pending);
+        }
+        let (budget, shown) = (Budget::full(ANSWERING), array.last_shown_by(since));
         let changed = array.last_append > since
-            || (array.last_write > since && array.map.written_since(&selection, since, &budget));
+            || (array.last_write > since && array.map.written_since(&selection, shown, &budget));
         Ok(if changed { Answer::Changed(self.version) } else { Answer::Pending })
     }
 

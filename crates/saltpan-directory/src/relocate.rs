@@ -69,6 +69,12 @@ impl Directory {
         lives: &[(NodeId, Life)],
     ) -> Result<Attempt> {
         let array = self.arrays.existing(id).map_err(|gone| Error::Refused(gone.to_string()))?;
+        if array.target.is_some() {
+            return Err(malformed("it compacts a staging array"));
+        } else if array.is_being_published() {
+            return Ok(Attempt::Busy);
+        }
+        let read_at = array.last_shown_by(read_at);
         let mut new = self.check_new_extents(txn, &extents)?;
         new.check_pieces(pieces, array.spec.bytes(), array.spec.scratch)?;
         if read_at >= self.version {

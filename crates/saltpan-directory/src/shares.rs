@@ -103,12 +103,65 @@ impl Directory {
         }
     }
 
-    /// A user whose readers keep too much of old versions may go on reading those, but no others.
-    pub(crate) fn check_may_pin(&self, user: &User, array: &Array, epoch: Epoch) -> Result<()> {
-        if user.operator || self.may_pin_more(user.uid) || array.is_pinned_by(user.uid, epoch) {
+    /// A batch's user pays for what it stages. Their quota allows for the `replaced_bytes` of their own
+    /// arrays that publishing it will free.
+    pub(crate) fn check_flash_to_stage(
+        &self,
+        user: &User,
+        added_bytes: u64,
+        replaced_bytes: u64,
+    ) -> Result<()> {
+        let wanted_bytes = self.quota_used_bytes(user.uid).saturating_add(added_bytes);
+        match self.quota(user.uid) {
+            Some(quota) if wanted_bytes.saturating_sub(replaced_bytes) > quota => {
+                self.check_flash(user, user.uid, added_bytes)
+            }
+            _ if user.operator || self.has_flash(user.uid, 0) => Ok(()),
+            _ => Err(Error::NoSpace(Limit::Flash.reached_by(user.uid))),
+        }
+    }
+
+    pub(crate) fn has_room_to_stage(&self, user: &User, added_bytes: u64) -> bool {
+        self.has_memory(user.uid, user.operator, added_bytes, Level::Ordinary)
+    }
+
+    /// Whether the `owner` of arrays can take over what another user's batch has staged for them.
+    pub(crate) fn check_room_to_publish(
+        &self,
+        user: &User,
+        owner: u32,
+        data_bytes: i128,
+        memory_bytes: u64,
+    ) -> Result<()> {
+        if data_bytes > 0 {
+            self.check_flash(user, owner, data_bytes as u64)?;
+        }
+        // The pool holds that memory already.
+        let held_bytes = self.arrays.usage.total_of(owner).memory_bytes + memory_bytes;
+        let room_bytes = self.room_bytes(Level::Reserve);
+        if !user.operator
+            && !is_within_share(held_bytes, self.footprint_bytes(), room_bytes, MEMORY_FACTOR)
+        {
+            return Err(Error::NoSpace(Limit::DirectoryMemory.reached_by(owner)));
+        }
+        Ok(())
+    }
+
+    /// A batch keeps old versions as a reader does.
+    pub(crate) fn check_may_hold_versions(&self, user: &User) -> Result<()> {
+        if user.operator || self.may_pin_more(user.uid) {
             return Ok(());
         }
         Err(Error::NoSpace(Limit::OldVersions.reached_by(user.uid)))
+    }
+
+    /// A user whose readers keep too much of old versions may go on reading those, but no others.
+    pub(crate) fn check_may_pin(&self, user: &User, array: &Array, epoch: Epoch) -> Result<()> {
+        if array.is_pinned_by(user.uid, epoch) {
+            Ok(())
+        } else {
+            self.check_may_hold_versions(user)
+        }
     }
 
     pub(crate) fn user_statuses(&self) -> BTreeMap<u32, UserStatus> {

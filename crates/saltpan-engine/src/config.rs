@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use saltpan_flash::MAX_SHARD_BYTES;
-use saltpan_proto::{BLOCK_BYTES, NodeId};
+use saltpan_proto::{BLOCK_BYTES, MAX_COMMIT_PIECES, NodeId};
 
 /// One node's settings. [`Config::new`] gives the defaults.
 #[derive(Clone, Debug)]
@@ -31,6 +31,8 @@ pub struct Config {
     /// Smaller extents are neither compressed nor coded: for them, the number of writes costs more
     /// than the bytes.
     pub least_coded_bytes: u64,
+    /// A transaction with more pieces than this is staged in several records.
+    pub record_pieces: usize,
     /// How fast the background scrub reads.
     pub scrub_bytes_per_s: u64,
     /// How long it rests before each pass.
@@ -54,6 +56,7 @@ impl Config {
             shard_bytes: (memory_bytes / 256 / BLOCK_BYTES).clamp(1, 10) * BLOCK_BYTES,
             compress: true,
             least_coded_bytes: 512 << 10,
+            record_pieces: MAX_COMMIT_PIECES,
             scrub_bytes_per_s: 16 << 20,
             scrub_rest: Duration::from_secs(300),
         }
@@ -66,6 +69,11 @@ impl Config {
         // Nodes may be lost before it is sent, and then it must fit in one shard, as a copy.
         let most_shard_bytes = MAX_SHARD_BYTES as u64 / shards / BLOCK_BYTES * BLOCK_BYTES;
         shards * self.shard_bytes.min(most_shard_bytes)
+    }
+
+    /// The most pieces in one transaction. Its end call holds them all in memory, for about 2% of it.
+    pub(crate) fn transaction_pieces(&self) -> usize {
+        MAX_COMMIT_PIECES.max((self.memory_bytes / 4096) as usize)
     }
 
     /// The size from which an extent is compressed.

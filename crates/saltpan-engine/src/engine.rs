@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use saltpan_consensus::Control;
 use saltpan_flash::ShardStore;
-use saltpan_proto::directory::{Answer, Applied, Command, NodeState, Query};
+use saltpan_proto::directory::{Answer, Applied, Command, LockOwner, NodeState, Query};
 use saltpan_proto::share::Limit;
 use saltpan_proto::status::PoolStatus;
 use saltpan_proto::{
@@ -107,6 +107,11 @@ impl Engine {
     ) -> Result<Transaction> {
         let leave_queue_at = lock_wait.and_then(|wait| Instant::now().checked_add(wait));
         transaction::begin(&self.0, request, leave_queue_at).await
+    }
+
+    /// Opens a batch, which is a transaction with no ranges. Its commit publishes its parts.
+    pub async fn begin_batch(&self, user: &User, owner: LockOwner) -> Result<Transaction> {
+        transaction::begin_batch(&self.0, user, owner).await
     }
 
     /// Room for a temporary: a transaction over `bytes` zeros that goes no further than this

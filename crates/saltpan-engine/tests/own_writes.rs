@@ -84,7 +84,8 @@ async fn write(engine: &Engine) -> Transaction {
     let array = engine.array("field").await.unwrap().id;
     let ranges = vec![Declared { array, intent: Intent::Write(Index::default()) }];
     let owner = LockOwner { pid: 1, thread: 1 };
-    let txn = engine.begin(BeginRequest { user, owner, ranges, at: None }).await.unwrap();
+    let txn =
+        engine.begin(BeginRequest { user, owner, ranges, at: None, batch: None }).await.unwrap();
     txn.write(0, &[(0, &contents())]).await.unwrap();
     sleep(Duration::from_secs(1)).await;
     txn

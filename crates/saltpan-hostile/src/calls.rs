@@ -23,7 +23,14 @@ impl Begin {
     pub fn call(self, txn: Handle, ranges: Ranges) -> Call {
         let Self { at, timeout_ms, thread, hints } = self;
         let ranges = ranges.into_iter().map(|(array, intent)| (Declared { array, intent }, hints));
-        Call::Begin { txn, ranges: ranges.collect(), at, timeout_ms, thread: thread.unwrap_or(txn) }
+        Call::Begin {
+            txn,
+            ranges: ranges.collect(),
+            at,
+            timeout_ms,
+            thread: thread.unwrap_or(txn),
+            batch: None,
+        }
     }
 }
 

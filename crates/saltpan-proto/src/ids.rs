@@ -71,6 +71,22 @@ impl TxnId {
     }
 }
 
+impl ArrayId {
+    /// The hidden array in which a batch stages what it writes to `target`, or what it appends. It is
+    /// computed, not drawn, so that a part's node can pin it without asking.
+    pub fn staging(batch: TxnId, target: Self, appends: bool) -> Self {
+        let words = [batch.node.0.into(), batch.life.0, batch.sequence, appends.into()];
+        // The finalizer of SplitMix64.
+        let mix = |hash: u64, word: u64| {
+            let hash = (hash ^ word).wrapping_add(0x9E37_79B9_7F4A_7C15);
+            let hash = (hash ^ hash >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+            let hash = (hash ^ hash >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
+            hash ^ hash >> 31
+        };
+        Self(words.into_iter().fold(mix(0, target.0), mix))
+    }
+}
+
 impl fmt::Display for TxnId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.sequence.checked_sub(Self::FIRST_READ_ONLY) {

@@ -143,8 +143,11 @@ impl Program {
         let ranges = tiles.iter().map(declare).collect();
         let record = Record::open(&self.cluster, self.node.number, tiles, at);
         let owner = LockOwner { pid: 1, thread: record.index as u64 };
-        let begun =
-            self.node.engine.begin(BeginRequest { user: operator(), owner, ranges, at }).await;
+        let begun = self
+            .node
+            .engine
+            .begin(BeginRequest { user: operator(), owner, ranges, at, batch: None })
+            .await;
         let summary = begun.as_ref().map_err(Error::clone).map(|txn| Begun {
             id: txn.id(),
             version: txn.version(),

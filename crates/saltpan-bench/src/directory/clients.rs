@@ -68,7 +68,7 @@ impl Cells {
     pub fn open(&self, pool: &Pool, at: Option<Version>) -> Result<Transaction> {
         let whole = Declared { array: self.array, intent: Intent::Read(Index::default()) };
         let hints = Hints { random: true, ..Hints::default() };
-        Ok(pool.begin(&[(whole, hints)], BeginOptions { at, timeout: None })?)
+        Ok(pool.begin(&[(whole, hints)], BeginOptions { at, timeout: None, batch: None })?)
     }
 
     /// Reads in popular rows, all in one transaction. Most reads are of the zeros beside the cell:

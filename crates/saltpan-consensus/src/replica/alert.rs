@@ -53,10 +53,17 @@ impl Alerts {
 
 /// Whether the answer may tell a user that something has happened for good.
 pub(super) fn is_relied_on(command: &Command) -> bool {
-    use Command::{Catalog, Close, Commit, Drain, Refuse, Undrain};
+    use Command::{Catalog, Close, Commit, Drain, Publish, Refuse, Stage, Undrain};
     matches!(
         command,
-        Commit(_) | Catalog { .. } | Refuse { .. } | Close { .. } | Drain { .. } | Undrain { .. }
+        Commit(_)
+            | Stage(_)
+            | Publish { .. }
+            | Catalog { .. }
+            | Refuse { .. }
+            | Close { .. }
+            | Drain { .. }
+            | Undrain { .. }
     )
 }
 

@@ -1,6 +1,6 @@
 //! What a leader keeps for its term, and its two jobs in Raft: proposals and confirmed reads.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use raft::prelude::{Entry, Message, MessageType};
@@ -31,7 +31,7 @@ pub(super) struct Leadership {
     pub steward: Option<Steward>,
     /// Encoded commands that wait for their callers' turns.
     pub proposals: Proposals<(Entry, Waiter)>,
-    /// The users for whose waiters a review has been queued and not yet applied.
+    /// The users for whose waiters or batches an entry has been queued and not yet applied.
     reviewing: BTreeSet<u32>,
     /// Records that go to Raft together at the end of this turn.
     staged: Vec<(Entry, Waiter)>,
@@ -59,7 +59,7 @@ pub(super) struct Waiter {
     responder: Option<Responder>,
     /// Absent for what did not queue.
     charge: Option<Charge>,
-    /// The user whose waiters the entry reviews.
+    /// The user whose waiters or batches the entry works on.
     reviews: Option<u32>,
     /// For an admission, the newest commit that the node's log claims.
     claim: Position,
@@ -132,7 +132,9 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else {
             return waiter.responder.map_or((), decline);
         };
-        if let Command::Upkeep(Upkeep::ReviewWaiters { uid }) = command {
+        if let Command::Upkeep(Upkeep::ReviewWaiters { uid } | Upkeep::FinishBatches { uid }) =
+            command
+        {
             leadership.reviewing.insert(uid);
             waiter.reviews = Some(uid);
         }
@@ -140,12 +142,18 @@ impl Replica {
         leadership.proposals.push(charge, (entry, waiter));
     }
 
-    /// Has the waiters looked at for which the entries so far had no steps left.
+    /// Goes on with the batches and the waiters for which the entries so far had no steps left.
     pub(super) fn queue_reviews(&mut self) {
         let Some(leadership) = &self.leadership else { return };
-        let users = self.directory.users_awaiting_review();
-        for uid in users.filter(|uid| !leadership.reviewing.contains(uid)).collect::<Vec<_>>() {
-            self.queue(Caller::User(uid), Command::Upkeep(Upkeep::ReviewWaiters { uid }), None);
+        let reviews = self.directory.users_awaiting_review();
+        let batches = self.directory.users_with_unfinished_batches();
+        // One for each user at a time. Batches come first, since others may be waiting for them.
+        let mut work: BTreeMap<_, _> =
+            reviews.map(|uid| (uid, Upkeep::ReviewWaiters { uid })).collect();
+        work.extend(batches.map(|uid| (uid, Upkeep::FinishBatches { uid })));
+        work.retain(|uid, _| !leadership.reviewing.contains(uid));
+        for (uid, upkeep) in work {
+            self.queue(Caller::User(uid), Command::Upkeep(upkeep), None);
         }
     }
 

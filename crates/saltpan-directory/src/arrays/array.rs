@@ -1,6 +1,7 @@
 //! One array: what it is, and which of its versions can be read.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use saltpan_proto::{Access, ArrayId, ArrayInfo, ArraySpec, Error, Intent, Result, User, Version};
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,8 @@ use crate::footprint::weight_of_array;
 use crate::usage::{Account, Cost, Payer};
 
 const FOR_EVER: Version = Version(u64::MAX);
+/// Beyond this many, the two oldest records of hidden changes are merged.
+const MAX_HIDDEN: usize = 32;
 
 /// The starts of epochs that have ended, each with a user who keeps it.
 pub(super) type Keepers = BTreeSet<(Version, Payer)>;
@@ -36,6 +39,10 @@ pub(crate) struct Array {
     pub map: VersionedMap,
     pub last_write: Version,
     pub last_append: Version,
+    /// For a batch's staging array, the array that its bytes are meant for. No user can open it.
+    pub target: Option<ArrayId>,
+    /// The versions in which the map held pieces of a batch that was not yet visible, oldest first.
+    hidden: VecDeque<Range<Version>>,
     /// Only its owner may read the versions before this one.
     pub purged_at: Version,
     /// The versions at which named snapshots hold it, each with the snapshot's owner.
@@ -57,6 +64,8 @@ impl Array {
             map: VersionedMap::default(),
             last_write: Version(0),
             last_append: Version(0),
+            target: None,
+            hidden: VecDeque::new(),
             purged_at: Version(0),
             snapshots: BTreeMap::new(),
             keepers: Keepers::new(),
@@ -92,7 +101,11 @@ impl Array {
     }
 
     pub fn check_may_read(&self, user: &User) -> Result<()> {
-        if self.access.may_read(user) { Ok(()) } else { Err(self.denied(user, "read")) }
+        if self.target.is_none() && self.access.may_read(user) {
+            Ok(())
+        } else {
+            Err(self.denied(user, "read"))
+        }
     }
 
     /// Opening an array to others shows them its newest bytes, and none that it had replaced by then.
@@ -113,7 +126,11 @@ impl Array {
     }
 
     pub fn check_may_write(&self, user: &User) -> Result<()> {
-        if self.access.may_write(user) { Ok(()) } else { Err(self.denied(user, "write")) }
+        if self.target.is_none() && self.access.may_write(user) {
+            Ok(())
+        } else {
+            Err(self.denied(user, "write"))
+        }
     }
 
     fn denied(&self, user: &User, verb: &str) -> Error {
@@ -154,6 +171,42 @@ impl Array {
         let epoch =
             Epoch { from: version, until: FOR_EVER, rows: self.spec.rows(), last_access: None };
         self.epochs.insert(version, epoch);
+    }
+
+    /// From now on the map may change without a new epoch, which readers do not see.
+    pub fn hide_changes(&mut self, version: Version) {
+        if !self.is_being_published() {
+            self.hidden.push_back(version..FOR_EVER);
+        }
+    }
+
+    pub fn is_being_published(&self) -> bool {
+        self.hidden.back().is_some_and(|versions| versions.end == FOR_EVER)
+    }
+
+    /// Starts the epoch that has the hidden changes.
+    pub fn reveal_changes(&mut self, version: Version) {
+        self.open_epoch(version);
+        self.hidden.iter_mut().for_each(|versions| versions.end = versions.end.min(version));
+        self.hidden.retain(|versions| !versions.is_empty());
+        if self.hidden.len() > MAX_HIDDEN
+            && let Some((oldest, next)) = self.hidden.pop_front().zip(self.hidden.front_mut())
+        {
+            next.start = oldest.start;
+        }
+    }
+
+    /// A reader of `version` has seen every change to the map up to the version that is returned. It
+    /// may be too early, but is never too late.
+    pub fn last_shown_by(&self, version: Version) -> Version {
+        let hiding = self.hidden.iter().find(|versions| versions.contains(&version));
+        hiding.map_or(version, |versions| Version(versions.start.0 - 1))
+    }
+
+    /// Segments that died by this version are seen by nobody at `horizon` or later. The epoch of
+    /// `horizon` still needs those that a batch replaced after its start.
+    fn passed_by(&self, horizon: Version) -> Version {
+        self.epoch(horizon).map_or(horizon, |epoch| epoch.from)
     }
 
     pub fn has_old_versions(&self) -> bool {
@@ -241,7 +294,7 @@ impl Array {
         budget: &Budget,
     ) -> bool {
         budget.try_spend(self.steps_to_collect(held));
-        self.map.retired.next_death().is_some_and(|died| died <= horizon)
+        self.map.retired.next_death().is_some_and(|died| died <= self.passed_by(horizon))
             || self.unneeded_epochs(horizon, held).next().is_some()
     }
 
@@ -258,7 +311,7 @@ impl Array {
         for from in self.unneeded_epochs(horizon, held).collect::<Vec<_>>() {
             self.epochs.remove(&from);
         }
-        self.map.collect(horizon, held, extents, budget);
+        self.map.collect(self.passed_by(horizon), held, extents, budget);
         budget.try_spend(self.steps_to_collect(held));
     }
 }

@@ -113,13 +113,7 @@ impl VersionedMap {
             self.retired.insert_in_bulk(self.live.cut_in_bulk(&piece.bytes), edit.version);
             self.last_death = edit.version;
         }
-        for segment in self.live.cut(&piece.bytes) {
-            if edit.extents.retire(segment.extent, segment.len.into(), edit.version) {
-                self.live_extents = self.live_extents.saturating_sub(1);
-            }
-            self.retired.insert(segment, edit.version);
-            self.last_death = edit.version;
-        }
+        self.retire(edit, &piece.bytes);
         match piece.source {
             Source::Hole => self.note_zeroed(piece.bytes.clone(), edit.version),
             Source::Extent { id, offset } => {
@@ -137,6 +131,22 @@ impl VersionedMap {
                 });
             }
         }
+    }
+
+    /// Unmaps `bytes`, a segment at a time.
+    pub fn retire(&mut self, edit: &mut Edit, bytes: &Range<u64>) {
+        for segment in self.live.cut(bytes) {
+            if edit.extents.retire(segment.extent, segment.len.into(), edit.version) {
+                self.live_extents = self.live_extents.saturating_sub(1);
+            }
+            self.retired.insert(segment, edit.version);
+            self.last_death = edit.version;
+        }
+    }
+
+    /// How many of `bytes` the newest version has in extents.
+    pub fn stored_bytes_in(&self, bytes: Range<u64>) -> u64 {
+        self.live.within(bytes).map(|segment| length(&segment.bytes())).sum()
     }
 
     /// Moves the bytes of `piece` that are mapped as they were at `read_at`. Returns how many

@@ -1,8 +1,10 @@
 //! Every array by id, deleted ones too for as long as a version of them is kept.
 
 mod array;
+mod holds;
 mod live;
 mod map;
+mod map_at;
 mod retired;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,8 +15,10 @@ use serde::{Deserialize, Serialize};
 
 use self::array::Keepers;
 pub(crate) use self::array::{Array, Epoch};
+use self::holds::Holds;
 pub(crate) use self::live::{MAX_COMPACTED_SEGMENTS, Segment, WINDOW_BYTES};
 pub(crate) use self::map::{Edit, PAGE_PIECES, joined};
+pub(crate) use self::map_at::MapAt;
 use crate::budget::{Budget, COLLECTION_STEPS, PUBLISHING};
 use crate::extents::Extents;
 use crate::sets::set_member;
@@ -28,6 +32,7 @@ pub(crate) struct Arrays {
     with_garbage: BTreeSet<ArrayId>,
     fragmented: BTreeSet<ArrayId>,
     pub usage: Usage,
+    pub holds: Holds,
     /// What the keepers of each array's old versions were charged at the last collection.
     charged: BTreeMap<ArrayId, BTreeMap<Payer, Cost>>,
     map_entries: u64,
@@ -82,7 +87,8 @@ impl Arrays {
         self.map_entries += entries(array);
         set_member(&mut self.with_old_versions, id, array.has_old_versions());
         set_member(&mut self.with_garbage, id, array.map.retired.next_death().is_some());
-        set_member(&mut self.fragmented, id, array.map.live.fragmented_from(0).next().is_some());
+        let is_fragmented = array.map.live.fragmented_from(0).next().is_some();
+        set_member(&mut self.fragmented, id, is_fragmented && array.target.is_none());
         if array.has_no_versions() {
             self.by_id.remove(&id);
         } else {
@@ -119,7 +125,7 @@ impl Arrays {
 
     /// Whether there is overwritten data that only a later horizon can free.
     pub fn awaits_horizon(&self) -> bool {
-        !self.with_garbage.is_empty()
+        !self.with_garbage.is_empty() || self.holds.next_end().is_some()
     }
 
     pub fn count_with_old_versions(&self) -> usize {
@@ -129,12 +135,14 @@ impl Arrays {
     /// Says yes if it would take too long to find out.
     pub fn would_collect(&self, horizon: Version, pins: &BTreeSet<Pin>) -> bool {
         let budget = Budget::new(COLLECTION_STEPS, PUBLISHING);
-        horizon >= self.horizon
-            && self.old().any(|array| {
-                array.would_collect(horizon, &held_epochs(array, pins), &budget)
-                    || budget.is_spent()
-                    || *array.keepers() != keepers(array, pins)
-            })
+        let would_change = |array: &Array| {
+            let pins = self.pins_on(array, pins, &budget);
+            array.would_collect(horizon, &held_epochs(array, &pins), &budget)
+                || budget.is_spent()
+                || *array.keepers() != keepers(array, &pins)
+        };
+        let drops_hold = self.holds.next_end().is_some_and(|end| end <= horizon);
+        horizon >= self.horizon && (drops_hold || self.old().any(would_change))
     }
 
     /// Whether a pin's array has changed since. If not, the pin keeps nothing from being freed.
@@ -150,18 +158,28 @@ impl Arrays {
             return;
         }
         self.horizon = horizon;
+        self.holds.collect(horizon);
         let budget = Budget::new(COLLECTION_STEPS, PUBLISHING);
         for _ in 0..self.with_old_versions.len() {
             let mut in_turn =
                 self.with_old_versions.range(self.next_to_collect..).chain(&self.with_old_versions);
             let Some(&id) = in_turn.next().filter(|_| !budget.is_spent()) else { return };
             self.next_to_collect = ArrayId(id.0.wrapping_add(1));
+            let pins = self.get(id).map(|it| self.pins_on(it, pins, &budget)).unwrap_or_default();
             self.update(id, |array| {
-                let (held, keepers) = (held_epochs(array, pins), keepers(array, pins));
+                let (held, keepers) = (held_epochs(array, &pins), keepers(array, &pins));
                 array.collect(horizon, &held, keepers, extents, &budget);
             });
             self.charge_keepers(id);
         }
+    }
+
+    /// Those of the nodes' `pins` that are on an array, and those that batches hold.
+    fn pins_on(&self, array: &Array, pins: &BTreeSet<Pin>, budget: &Budget) -> Vec<Pin> {
+        budget.try_spend(4 * self.holds.len() as u64);
+        let at = |version, uid| Pin { array: array.id, version: Version(version), uid };
+        let reported = pins.range(at(0, 0)..=at(u64::MAX, u32::MAX)).copied();
+        reported.chain(self.holds.pins_on(array)).collect()
     }
 
     fn charge_keepers(&mut self, id: ArrayId) {
@@ -180,15 +198,10 @@ fn owner_of(array: &Array) -> Payer {
     (array.access.owner, Account::Arrays)
 }
 
-fn pins_of<'a>(array: &Array, pins: &'a BTreeSet<Pin>) -> impl Iterator<Item = &'a Pin> + use<'a> {
-    let at = |version, uid| Pin { array: array.id, version: Version(version), uid };
-    pins.range(at(0, 0)..=at(u64::MAX, u32::MAX))
+fn held_epochs(array: &Array, pins: &[Pin]) -> BTreeSet<Version> {
+    array.held_epochs(pins.iter().map(|pin| pin.version))
 }
 
-fn held_epochs(array: &Array, pins: &BTreeSet<Pin>) -> BTreeSet<Version> {
-    array.held_epochs(pins_of(array, pins).map(|pin| pin.version))
-}
-
-fn keepers(array: &Array, pins: &BTreeSet<Pin>) -> Keepers {
-    array.find_keepers(pins_of(array, pins).map(|pin| (pin.version, pin.uid)))
+fn keepers(array: &Array, pins: &[Pin]) -> Keepers {
+    array.find_keepers(pins.iter().map(|pin| (pin.version, pin.uid)))
 }

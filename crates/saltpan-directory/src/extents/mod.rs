@@ -150,14 +150,23 @@ impl Extents {
         self.records.insert((record.extent.id, Arc::new(record)));
     }
 
-    /// Notes that `bytes` of `array` are now mapped to a staged extent.
+    /// Notes that `bytes` of `array` are now mapped to an extent.
     pub fn refer(&mut self, id: ExtentId, array: ArrayId, bytes: &Range<u64>) {
-        let Some(record) = self.get_mut(id) else { return };
+        let Some((_, record)) = self.records.get_mut(id) else { return };
+        let record = Arc::make_mut(record);
+        // A batch refers to extents long after they were indexed, and may have lost some meanwhile.
+        let is_lost = self.standing.spares_left(&record.extent) < 0;
+        if is_lost {
+            self.health.count(record, &self.standing, false);
+        }
         record.live_bytes += length(bytes);
         record.kept_bytes += length(bytes);
         match record.uses.iter_mut().find(|(user, _)| *user == array) {
             Some((_, span)) => *span = hull(span, bytes),
             None => record.uses.push((array, bytes.clone())),
+        }
+        if is_lost {
+            self.health.count(record, &self.standing, true);
         }
     }
 

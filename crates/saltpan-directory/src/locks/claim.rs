@@ -98,6 +98,14 @@ impl Claim {
                 .all(|(a, b)| budget.try_spend(STRIDED_AXIS_STEPS) && a.meets(*b))
     }
 
+    /// Whether it plainly has every byte of `other`, which is of the same array. May say no wrongly.
+    pub(super) fn covers(&self, other: &Self) -> bool {
+        let covers = |(a, b): (&Positions, &Positions)| {
+            a == b || (a.step == 1 && a.first <= b.first && b.last <= a.last)
+        };
+        self.axes.iter().zip(&other.axes).all(covers)
+    }
+
     /// About its share of a voter's memory, with its entries in the index.
     pub(super) fn weight_bytes(&self) -> u64 {
         128 + 40 * self.axes.len() as u64 + 64 * self.keys().count() as u64

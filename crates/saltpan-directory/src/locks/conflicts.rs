@@ -8,8 +8,8 @@ use saltpan_proto::{ArrayId, ArraySpec, Result, Selection, TxnId};
 
 use super::claim::keys_of_byte;
 use super::index::ClaimIndex;
-use super::{Locks, Owner, Request, Ticket};
-use crate::budget::{Budget, LOCKING};
+use super::{Claim, Locks, Request, Ticket};
+use crate::budget::{Budget, LOCKING, RANGE_STEPS};
 
 /// A thread that holds locks looks this hard for a right to pass the waiters ahead of it. If it
 /// finds none it queues, and overtakes them a second later.
@@ -29,7 +29,7 @@ impl Locks {
         claims.flat_map(move |claim| {
             let near = index.candidates(claim.array, claim.keys(), budget);
             near.filter(move |&(ticket, _)| wanted(ticket)).filter_map(move |(ticket, place)| {
-                let other = self.requests.get(&ticket)?;
+                let other = self.requests.get(&ticket).filter(|it| !it.is_staged_for(request))?;
                 other.claims.get(place as usize)?.overlaps(claim, budget).then_some(&**other)
             })
         })
@@ -55,7 +55,7 @@ impl Locks {
     /// not queue behind those who wait for its own thread.
     pub fn find_blocker(&self, request: &Request, budget: &Budget) -> Result<Option<Ticket>> {
         let holder = || self.holders_blocking(request, budget).next().map(|holder| holder.ticket);
-        let blocker = if self.latest_of(request.owner(), true).is_some() {
+        let blocker = if self.holds_any(request) {
             holder().or_else(|| self.first_not_to_pass(request, budget))
         } else {
             // Behind the last in the queue, so that passing a lock on wakes one waiter and not all.
@@ -69,33 +69,45 @@ impl Locks {
         ahead.peek().filter(|_| budget.try_spend(PASSING_STEPS))?;
         let (search, mut passed) = (Budget::new(PASSING_STEPS, LOCKING), BTreeSet::new());
         let stays_ahead = |ahead: &&Request| {
-            passed.insert(ahead.ticket) && !self.depends_on(ahead, request.owner(), true, &search)
+            passed.insert(ahead.ticket) && !self.depends_on(ahead, request, true, &search)
         };
         ahead.find(stays_ahead).map(|ahead| ahead.ticket)
     }
 
     /// Whether waiting would close a cycle of threads that each hold what another wants.
     pub fn would_deadlock(&self, request: &Request, budget: &Budget) -> Result<bool> {
-        let owner = request.owner();
-        let found =
-            self.latest_of(owner, true).is_some() && self.depends_on(request, owner, false, budget);
+        let found = self.holds_any(request) && self.depends_on(request, request, false, budget);
         budget.check().map(|()| found)
     }
 
-    /// Whether `waiter` is found to be unable to go on until `owner` ends a transaction. Waiting in
-    /// the queue counts only if `through_queue`.
+    /// Whether a request's thread or its batch holds locks.
+    fn holds_any(&self, request: &Request) -> bool {
+        self.latest_of(request.owner(), true).is_some()
+            || request.asked.batch.is_some_and(|batch| self.of_batch(batch, true).next().is_some())
+    }
+
+    /// Whether `waiter` is found to be unable to go on until the thread of `asker` ends a transaction,
+    /// or its batch ends. Waiting in the queue counts only if `through_queue`.
     fn depends_on(
         &self,
         waiter: &Request,
-        owner: Owner,
+        asker: &Request,
         through_queue: bool,
         budget: &Budget,
     ) -> bool {
         let (mut seen, mut stack) = (BTreeSet::from([waiter.ticket]), vec![waiter]);
+        let mut batches = BTreeSet::new();
         while let Some(waiter) = stack.pop() {
             for holder in self.holders_blocking(waiter, budget) {
-                if holder.owner() == owner {
+                if holder.owner() == asker.owner() || holder.is_staged_for(asker) {
                     return true;
+                }
+                // A batch is taken to wait for all its parts.
+                if let Some(batch) = holder.asked.batch.filter(|_| holder.is_staged)
+                    && batches.insert(batch)
+                {
+                    let parts = self.of_batch(batch, false).take_while(|_| budget.try_spend(4));
+                    stack.extend(parts.filter(|part| seen.insert(part.ticket)));
                 }
                 // A thread waits for one request at a time: an earlier one is being given up.
                 let latest = |held| self.latest_of(holder.owner(), held);
@@ -110,6 +122,23 @@ impl Locks {
             }
         }
         false
+    }
+
+    /// Those of a transaction's claims that `batch` does not hold already.
+    pub fn claims_to_stage(&self, txn: TxnId, batch: TxnId, budget: &Budget) -> Result<Vec<Claim>> {
+        let is_held = |claim: &Claim| {
+            self.held.candidates(claim.array, claim.keys(), budget).any(|(ticket, place)| {
+                let staged =
+                    self.by_ticket(ticket).filter(|it| it.is_staged && it.asked.txn == batch);
+                staged
+                    .and_then(|it| it.claims.get(place as usize))
+                    .is_some_and(|it| it.covers(claim))
+            })
+        };
+        let claims = self.get(txn).map_or(&[][..], |request| &request.claims);
+        budget.spend(2 * RANGE_STEPS * claims.len() as u64)?;
+        let claims = claims.iter().filter(|claim| !is_held(claim)).cloned().collect();
+        budget.check().map(|()| claims)
     }
 
     /// The range of which `txn` holds the lock, and that has the byte at `offset`.

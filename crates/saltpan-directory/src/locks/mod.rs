@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use saltpan_proto::directory::LockRequest;
+use saltpan_proto::directory::{LockOwner, LockRequest};
 use saltpan_proto::{ArrayId, Life, NodeId, TxnId, Version};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -37,15 +37,31 @@ pub(crate) struct Request {
     pub blocker: Option<Ticket>,
     /// It waits, and one of its arrays has grown or gone since its claims were resolved.
     pub is_stale: bool,
+    /// Its part has been staged. It now belongs to the batch, whose id and owner `asked` has, and is
+    /// in the way of everyone but the batch's own parts.
+    pub is_staged: bool,
 }
 
 impl Request {
     pub fn new(ticket: Ticket, asked: LockRequest, claims: Vec<Claim>) -> Self {
-        Self { ticket, asked, claims, granted: None, blocker: None, is_stale: false }
+        Self {
+            ticket,
+            asked,
+            claims,
+            granted: None,
+            blocker: None,
+            is_stale: false,
+            is_staged: false,
+        }
     }
 
     fn owner(&self) -> Owner {
         (self.asked.txn.node, self.asked.owner.thread)
+    }
+
+    /// Whether it holds its locks for the batch of which `other` is a part.
+    fn is_staged_for(&self, other: &Self) -> bool {
+        self.is_staged && self.asked.batch == other.asked.batch
     }
 
     pub fn is_due(&self) -> bool {
@@ -85,6 +101,8 @@ struct Lookup {
     tickets: BTreeMap<TxnId, Ticket>,
     /// With whether each is held.
     by_owner: BTreeSet<((Owner, bool), Ticket)>,
+    /// With whether each is held.
+    by_batch: BTreeSet<((TxnId, bool), Ticket)>,
     by_blocker: BTreeSet<(Ticket, Ticket)>,
     /// The waiters that are not stale, under each array that they would lock a range of.
     by_array: BTreeSet<(ArrayId, Ticket)>,
@@ -100,7 +118,7 @@ impl Lookup {
         let bytes = self.bytes_by_user.entry(uid).or_default();
         if add {
             *bytes += request.weight_bytes();
-            self.tickets.insert(asked.txn, ticket);
+            self.tickets.extend((!request.is_staged).then_some((asked.txn, ticket)));
         } else {
             *bytes -= request.weight_bytes();
             self.tickets.remove(&asked.txn);
@@ -111,6 +129,9 @@ impl Lookup {
         set_member(&mut self.by_owner, ((request.owner(), !waits), ticket), add);
         set_member(&mut self.waiting_by_user, (uid, ticket), add && waits);
         set_member(&mut self.due_by_user, (uid, ticket), add && request.is_due());
+        if let Some(batch) = asked.batch {
+            set_member(&mut self.by_batch, ((batch, !waits), ticket), add);
+        }
         if let Some(blocker) = blocker {
             set_member(&mut self.by_blocker, (blocker, ticket), add);
         }
@@ -228,12 +249,46 @@ impl Locks {
     /// Ends these requests, held or waiting.
     pub fn release(&mut self, txns: impl IntoIterator<Item = TxnId>) {
         for txn in txns {
-            let Some(&ticket) = self.lookup.tickets.get(&txn) else { continue };
-            if self.remove(ticket).is_some_and(|request| request.granted.is_none()) {
-                self.settled.push(txn);
+            if let Some(&ticket) = self.lookup.tickets.get(&txn) {
+                self.release_ticket(ticket);
             }
-            self.wake_those_behind(ticket);
         }
+    }
+
+    pub fn release_ticket(&mut self, ticket: Ticket) {
+        let waiter = self.remove(ticket).filter(|request| request.granted.is_none());
+        self.settled.extend(waiter.map(|request| request.asked.txn));
+        self.wake_those_behind(ticket);
+    }
+
+    /// Passes these `claims` of a transaction to a batch and its owner, and frees the rest. They then
+    /// outlast the transaction and its node.
+    pub fn hand_to_batch(
+        &mut self,
+        txn: TxnId,
+        (batch, owner): (TxnId, LockOwner),
+        claims: Vec<Claim>,
+    ) {
+        let Some(request) = self.get(txn).filter(|request| request.granted.is_some()) else {
+            return;
+        };
+        let asked = LockRequest { txn: batch, owner, batch: Some(batch), ..request.asked.clone() };
+        let staged = Request { asked, claims, is_staged: true, ..*request };
+        self.release_ticket(staged.ticket);
+        if !staged.claims.is_empty() {
+            self.insert(staged);
+        }
+    }
+
+    /// The requests of a batch's parts that are `held`, or those that are not.
+    fn of_batch(&self, batch: TxnId, held: bool) -> impl Iterator<Item = &Request> {
+        let tickets = self.lookup.by_batch.range(all_under((batch, held)));
+        tickets.filter_map(|&(_, ticket)| self.by_ticket(ticket))
+    }
+
+    /// Any of a batch's requests. Those that wait come first.
+    pub fn first_of_batch(&self, batch: TxnId) -> Option<&Request> {
+        self.of_batch(batch, false).chain(self.of_batch(batch, true)).next()
     }
 
     pub fn release_node(&mut self, node: NodeId) {

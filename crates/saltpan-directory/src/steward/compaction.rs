@@ -73,7 +73,7 @@ pub(super) fn defragment(directory: &Directory, id: ArrayId, number: u64) -> Opt
 /// A chore for the first readable bytes that still map to an extent.
 pub(super) fn evacuate(directory: &Directory, record: &Record) -> Option<Chore> {
     record.uses.iter().find_map(|(id, span)| {
-        let array = directory.arrays.get(*id)?;
+        let array = directory.arrays.get(*id).filter(|array| array.target.is_none())?;
         let run = first_run(directory, array.map.live.within(span.clone()), record.extent.id)?;
         let bytes = run.start..run.end.min(run.start + WINDOW_BYTES);
         Some(Chore::Compact { array: *id, bytes, scratch: array.spec.scratch })

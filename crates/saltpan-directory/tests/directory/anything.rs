@@ -35,7 +35,13 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
         Command::Found { node, shards: vec![key] },
         Command::Drain { node, user: user(0) },
         Command::Undrain { node, user: user(0) },
-        Command::Lock(LockRequest { txn: waiter, user: user(1), owner, ranges: ranges.clone() }),
+        Command::Lock(LockRequest {
+            txn: waiter,
+            user: user(1),
+            owner,
+            ranges: ranges.clone(),
+            batch: None,
+        }),
         Command::Commit(pool.record(txn, array, 10, &extent)),
         Command::Commit(pool.append_record(array, 5)),
         Command::Commit(pool.append_record(grid, 1)),
@@ -67,7 +73,12 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
     }
     let ranges = ranges.into_iter().map(|range| (range, None)).collect();
     let queries = vec![
-        Query::Begin(vec![BeginQuery { user: user(1), ranges, at: Some(pool.version()) }]),
+        Query::Begin(vec![BeginQuery {
+            user: user(1),
+            ranges,
+            at: Some(pool.version()),
+            batch: None,
+        }]),
         Query::Map { array, version: pool.version(), bytes: 3..70 },
         Query::Changed { user: user(1), array: grid, index: strided, since: version },
         Query::Changed { user: user(1), array, index: index(3..9), since: version },

@@ -103,7 +103,7 @@ fn one_users_locks_take_a_bounded_memory_and_leave_room_for_others() {
         let (txn, owner) = (pool.txn(0), LockOwner { pid: 1, thread: next });
         let ranges = (next..next + count).map(|n| column(array, n)).collect();
         next += count;
-        pool.apply(Command::Lock(LockRequest { txn, user: user(uid), owner, ranges }))
+        pool.apply(Command::Lock(LockRequest { txn, user: user(uid), owner, ranges, batch: None }))
     };
     let taken = [1, 2, 3].map(|uid| (0..).take_while(|_| lock(uid, 4096).is_ok()).count());
     assert!((8..20).contains(&taken[0]) && taken[1] < taken[0] && taken[2] == 0, "{taken:?}");
@@ -122,7 +122,7 @@ fn a_begin_of_5000_columns_gets_one_page_of_the_map() {
     }
     let read = |n| Intent::Read(Index(vec![Axis::ALL, Axis::At(n)]));
     let ranges = (0..5000).map(|n| (Declared { array, intent: read(n) }, None)).collect();
-    let query = BeginQuery { user: user(1), ranges, at: None };
+    let query = BeginQuery { user: user(1), ranges, at: None, batch: None };
     let answer = pool.directory.query(&Query::Begin(vec![query; 64])).unwrap();
     assert!(codec::encode(&answer).len() < 4 << 20);
     let Answer::Begin(begins) = answer else { panic!("{answer:?}") };
@@ -203,7 +203,7 @@ proptest! {
                     let (txn, owner) = (pool.txn(0), LockOwner { pid: 1, thread });
                     asked.push((txn, index.clone()));
                     let ranges = vec![Declared { array, intent: Intent::Write(index) }];
-                    Command::Lock(LockRequest { txn, user: user(1), owner, ranges })
+                    Command::Lock(LockRequest { txn, user: user(1), owner, ranges, batch: None })
                 }
             };
             let mut restarted: Directory = codec::decode(&codec::encode(&pool.directory)).unwrap();

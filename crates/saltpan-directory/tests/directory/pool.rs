@@ -141,7 +141,13 @@ impl Pool {
 
     pub fn lock_as(&mut self, txn: TxnId, thread: u64, ranges: &[Declared]) -> Result<Applied> {
         let owner = LockOwner { pid: 7, thread };
-        self.apply(Command::Lock(LockRequest { txn, user: user(1), owner, ranges: ranges.into() }))
+        self.apply(Command::Lock(LockRequest {
+            txn,
+            user: user(1),
+            owner,
+            ranges: ranges.into(),
+            batch: None,
+        }))
     }
 
     /// Asks for locks from a thread that has no others.
@@ -230,7 +236,12 @@ impl Pool {
 
     pub fn begin(&self, array: ArrayId, index: Index, at: Option<Version>) -> Result<Begun> {
         let ranges = vec![(Declared { array, intent: Intent::Read(index) }, None)];
-        match self.directory.query(&Query::Begin(vec![BeginQuery { user: user(1), ranges, at }])) {
+        match self.directory.query(&Query::Begin(vec![BeginQuery {
+            user: user(1),
+            ranges,
+            at,
+            batch: None,
+        }])) {
             Ok(Answer::Begin(mut begun)) => begun.remove(0),
             other => panic!("{other:?}"),
         }

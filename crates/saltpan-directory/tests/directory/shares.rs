@@ -20,7 +20,12 @@ fn snapshot(name: &str, prefix: &str) -> CatalogChange {
 
 fn begin_as(pool: &Pool, uid: u32, array: ArrayId, at: Option<Version>) -> Result<Begun> {
     let ranges = vec![(Declared { array, intent: Intent::Read(Index::default()) }, None)];
-    match pool.directory.query(&Query::Begin(vec![BeginQuery { user: user(uid), ranges, at }])) {
+    match pool.directory.query(&Query::Begin(vec![BeginQuery {
+        user: user(uid),
+        ranges,
+        at,
+        batch: None,
+    }])) {
         Ok(Answer::Begin(mut answers)) => answers.remove(0),
         other => panic!("{other:?}"),
     }

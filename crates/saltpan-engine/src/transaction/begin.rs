@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::begin_queue::{ask_at, ask_in_batch};
 use super::outgoing::Outgoing;
-use super::{ArrayMap, Draft, OpenRange, Transaction};
+use super::{ArrayMap, Draft, OpenRange, Role, Transaction};
 use crate::membership::{Floor, Job, refresh_membership};
 use crate::node::{Node, PATIENCE, RETRY_PAUSE, unexpected};
 
@@ -29,6 +29,8 @@ pub struct BeginRequest {
     pub ranges: Vec<Declared>,
     /// For a read-only transaction: a version that a snapshot or another reader still pins.
     pub at: Option<Version>,
+    /// The batch of which it is a part.
+    pub batch: Option<TxnId>,
 }
 
 impl BeginRequest {
@@ -57,32 +59,39 @@ pub(crate) async fn begin(
 ) -> Result<Transaction> {
     check_allowed(node, &request).await?;
     let uid = request.user.uid;
-    let pins_at = |version, needs_it: fn(&Intent) -> bool| {
-        let ranges = request.ranges.iter().filter(|range| needs_it(&range.intent));
-        let arrays = ranges.map(move |range| Pin { array: range.array, version, uid });
-        node.pins.pin(arrays, request.owner.pid)
+    let pin = |pins: &mut dyn Iterator<Item = (ArrayId, Version)>| {
+        node.pins.pin(pins.map(|(array, version)| Pin { array, version, uid }), request.owner.pid)
     };
     let Footing { job, at, floor: _floor, begun } =
         find_footing(node, &request, leave_queue_at).await?;
     // A floor does not hold a version that is older than itself.
-    let _early = at.map(|version| pins_at(version, |_| true));
+    let _early = at.map(|at| pin(&mut request.ranges.iter().map(|range| (range.array, at))));
     let (begun, maps) = match begun {
         Some(begun) => (begun, vec![None; request.ranges.len()]),
         None => retry(|| resolve(node, &request, at)).await?,
     };
     // A writer that held the old version could be waiting for the room that it takes.
-    let pins = pins_at(begun.version, Intent::reads);
+    let reading = request.ranges.iter().enumerate().filter(|(_, range)| range.intent.reads());
+    let pins = pin(&mut reading.flat_map(|(place, range)| {
+        let version = version_of(&begun, &range.intent);
+        let staging = Some(map_array(&begun, place, range)).filter(|&id| id != range.array);
+        staging.into_iter().chain([range.array]).map(move |array| (array, version))
+    }));
     node.pins.observe(begun.version);
     node.count("begins", 1);
 
     let id = job.as_ref().map_or_else(|| read_only_id(node), Job::id);
     let ranges = (begun.ranges.iter().zip(request.ranges).zip(maps))
-        .map(|((opened, declared), map)| OpenRange::new(opened.clone(), declared.intent, map))
+        .map(|((opened, Declared { intent, .. }), map)| OpenRange {
+            version: version_of(&begun, &intent),
+            ..OpenRange::new(opened.clone(), intent, map)
+        })
         .collect();
     Ok(Transaction {
         node: node.clone(),
         id,
-        version: begun.version,
+        version: begun.part.map_or(begun.version, |part| part.batch_version),
+        role: request.batch.map_or(Role::Alone, |batch| Role::Part(batch, begun.version)),
         outgoing: Outgoing::new(node.clone(), id, Payer::of(&request.user)),
         user: request.user,
         pid: request.owner.pid,
@@ -90,6 +99,48 @@ pub(crate) async fn begin(
         ranges,
         pins: vec![pins].into(),
         job,
+    })
+}
+
+/// The version at which a range is seen.
+fn version_of(begun: &Begun, intent: &Intent) -> Version {
+    let part = begun.part.as_ref().filter(|_| !intent.writes());
+    part.map_or(begun.version, |part| part.batch_version)
+}
+
+/// The array whose map a range reads.
+fn map_array(begun: &Begun, place: usize, range: &Declared) -> ArrayId {
+    begun.part.as_ref().and_then(|part| part.arrays.get(place).copied()).unwrap_or(range.array)
+}
+
+pub(crate) async fn begin_batch(
+    node: &Arc<Node>,
+    user: &User,
+    owner: LockOwner,
+) -> Result<Transaction> {
+    let open = || async {
+        let job = Job::start_locking(node, user, owner).await?;
+        match node.submit(Command::OpenBatch { txn: job.id(), user: user.clone(), owner }).await? {
+            Applied::Granted(version) => Ok((job, version)),
+            other => Err(unexpected(other)),
+        }
+    };
+    check_not_leaving(node).await?;
+    let (job, version) = retry(open).await?;
+    node.pins.observe(version);
+    node.count("batches", 1);
+    Ok(Transaction {
+        node: node.clone(),
+        id: job.id(),
+        version,
+        role: Role::Batch,
+        user: user.clone(),
+        pid: owner.pid,
+        opened: Vec::new(),
+        ranges: Vec::new(),
+        pins: Vec::new().into(),
+        outgoing: Outgoing::new(node.clone(), job.id(), Payer::of(user)),
+        job: Some(job),
     })
 }
 
@@ -111,6 +162,7 @@ pub(crate) fn begin_spill(node: &Arc<Node>, user: &User, bytes: u64) -> Result<T
         node: node.clone(),
         id,
         version: Version(0),
+        role: Role::Alone,
         user: user.clone(),
         pid: 0,
         ranges: vec![OpenRange::new(opened.clone(), Intent::Write(Index::default()), None)],
@@ -125,11 +177,12 @@ impl Transaction {
     /// A transaction over one of this one's ranges, as it is now. Neither sees what the other writes
     /// later. Like a temporary, it holds no locks and is never committed.
     pub fn fork(&self, range: usize) -> Result<Self> {
-        let OpenRange { opened, intent, map, draft } = self.range(range, &(0..0))?;
+        let OpenRange { opened, intent, map, version, draft } = self.range(range, &(0..0))?;
         let range = OpenRange {
             opened: opened.clone(),
             intent: intent.clone(),
             map: map.clone(),
+            version: *version,
             draft: draft.fork(opened),
         };
         let id = read_only_id(&self.node);
@@ -137,6 +190,7 @@ impl Transaction {
             node: self.node.clone(),
             id,
             version: self.version,
+            role: Role::Alone,
             user: self.user.clone(),
             pid: self.pid,
             opened: vec![Opened::clone(opened)],
@@ -150,7 +204,13 @@ impl Transaction {
 
 impl OpenRange {
     fn new(opened: Opened, intent: Intent, map: Option<Arc<ArrayMap>>) -> Self {
-        Self { draft: Draft::new(&opened), opened: Arc::new(opened), intent, map }
+        Self {
+            draft: Draft::new(&opened),
+            opened: Arc::new(opened),
+            intent,
+            map,
+            version: Version(0),
+        }
     }
 }
 
@@ -164,7 +224,16 @@ async fn check_allowed(node: &Node, request: &BeginRequest) -> Result<()> {
     if writes && request.at.is_some() {
         return Err(Error::BadValue("an old version can only be read".into()));
     }
-    if writes && is_leaving(node).await {
+    if request.batch.is_some() && request.at.is_some() {
+        let problem =
+            "a part reads the version of its batch; read a snapshot in another transaction";
+        return Err(Error::BadValue(problem.into()));
+    }
+    if writes { check_not_leaving(node).await } else { Ok(()) }
+}
+
+async fn check_not_leaving(node: &Node) -> Result<()> {
+    if is_leaving(node).await {
         let why =
             format!("node {} is being drained; run the program on another node", node.config.node);
         return Err(Error::Unavailable(why));
@@ -229,8 +298,8 @@ async fn lock(
     let granted = |version, floor, begun| {
         Ok(Some(Footing { job: Some(job), at: Some(version), floor, begun }))
     };
-    let BeginRequest { user, owner, ranges, .. } = request.clone();
-    match node.submit(Command::Lock(LockRequest { txn, user, owner, ranges })).await? {
+    let BeginRequest { user, owner, ranges, batch, .. } = request.clone();
+    match node.submit(Command::Lock(LockRequest { txn, user, owner, ranges, batch })).await? {
         Applied::Granted(version) => return granted(version, floor, None),
         Applied::Begun(begun) => return granted(begun.version, floor, Some(begun)),
         Applied::Queued => {}
@@ -267,7 +336,7 @@ async fn resolve(
             .map(|range| (range.clone(), maps.cached_version(range.array)))
             .collect()
     };
-    let query = BeginQuery { user: request.user.clone(), ranges, at };
+    let query = BeginQuery { user: request.user.clone(), ranges, at, batch: request.batch };
     // A voter that lags may not have heard of a `chmod` that has returned. So only a transaction
     // whose lock request was checked, as it was logged, may ask one.
     let mut begun = match at.filter(|_| request.at.is_none()) {
@@ -276,9 +345,10 @@ async fn resolve(
     };
     let mut cache = node.maps.lock();
     let first_pages = std::mem::take(&mut begun.first_pages);
-    let maps = (request.ranges.iter().zip(&begun.map_versions).zip(first_pages))
-        .map(|((range, &map_version), page)| {
-            range.intent.reads().then(|| cache.adopt(range.array, map_version, page))
+    let maps = (request.ranges.iter().enumerate().zip(&begun.map_versions).zip(first_pages))
+        .map(|(((place, range), &map_version), page)| {
+            let array = map_array(&begun, place, range);
+            range.intent.reads().then(|| cache.adopt(array, map_version, page))
         })
         .collect();
     Ok((begun, maps))

@@ -1,17 +1,20 @@
 //! Ending: protected first, published second.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use saltpan_proto::directory::{Applied, ArrayWrite, Command, Commit, Pin};
+use saltpan_proto::directory::{Applied, ArrayWrite, Command, Commit, Pin, Stage};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::share::Limit;
-use saltpan_proto::{Committed, Error, Intent, MAX_COMMIT_PIECES, Outcome, Result, Source};
+use saltpan_proto::{
+    ArrayId, Committed, Error, Intent, MAX_COMMIT_PIECES, Outcome, Result, Source, TxnId, Version,
+};
 use saltpan_runtime::Counter;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::Transaction;
-use crate::membership::{Floor, Job};
+use super::staged::{PIECES_PER_EXTENT, place_appends, split};
+use super::{Role, Transaction};
+use crate::membership::{Floor, Job, Pinned};
 use crate::node::unexpected;
 use crate::shards::lives_of;
 
@@ -33,9 +36,9 @@ pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Commit
         return Ok(Committed { version: txn.version, appended_at: Vec::new() });
     };
     // A view that outlives the transaction goes on reading its extents, at the commit's version.
-    let mut floor = txn.node.pins.floor();
+    let mut held = Held { floor: txn.node.pins.floor(), staged: None };
     let stop_at = deadline - LAST_WORD.min(within / 2);
-    let published = timeout_at(stop_at, protect_and_publish(txn, job, &mut floor, stop_at)).await;
+    let published = timeout_at(stop_at, protect_and_publish(txn, job, &mut held, stop_at)).await;
     let too_slow = || {
         Error::Refused(
             "it could not be saved in time; see `saltpan status`, and run it again".into(),
@@ -43,19 +46,34 @@ pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Commit
     };
     let committed = match published.unwrap_or_else(|_| Err(too_slow())) {
         Ok(committed) => committed,
-        Err(error) => give_up(txn, job, error, deadline).await?,
+        Err(error) => {
+            txn.pins.lock().extend(held.staged.take());
+            give_up(txn, job, error, deadline).await?
+        }
     };
     job.mark_committed();
-    let written = txn.ranges.iter().filter(|range| range.intent.writes());
-    let pins = written.map(|range| Pin {
-        array: range.opened.array.id,
-        version: committed.version,
-        uid: txn.user.uid,
-    });
-    txn.pins.lock().push(txn.node.pins.pin(pins, txn.pid));
+    let batch = if let Role::Part(batch, _) = txn.role { Some(batch) } else { None };
+    txn.pins.lock().push(pin_written(txn, batch, committed.version));
     txn.node.pins.observe(committed.version);
     txn.node.count("commits", 1);
     Ok(committed)
+}
+
+/// What keeps a transaction's extents from being collected while it ends.
+struct Held {
+    floor: Floor,
+    /// The records of a large transaction that have been staged so far.
+    staged: Option<Pinned>,
+}
+
+/// Pins the arrays that a transaction has written, or else their staging arrays in `batch`.
+fn pin_written(txn: &Transaction, batch: Option<TxnId>, version: Version) -> Pinned {
+    let pins = txn.ranges.iter().filter(|range| range.intent.writes()).map(|range| {
+        let (target, appends) = (range.opened.array.id, !range.intent.locks());
+        let array = batch.map_or(target, |batch| ArrayId::staging(batch, target, appends));
+        Pin { array, version, uid: txn.user.uid }
+    });
+    txn.node.pins.pin(pins, txn.pid)
 }
 
 pub(super) async fn abort(txn: &Transaction) {
@@ -70,7 +88,7 @@ pub(super) async fn abort(txn: &Transaction) {
 async fn protect_and_publish(
     txn: &Transaction,
     job: &Job,
-    floor: &mut Floor,
+    held: &mut Held,
     stop_at: Instant,
 ) -> Result<Committed> {
     if job.has_surrendered() {
@@ -83,18 +101,32 @@ async fn protect_and_publish(
         range.draft.finish().await;
     }
     txn.outgoing.landed().await?;
+    let (mut unsent, mut staged_records) = (VecDeque::new(), 0);
     loop {
         if job.has_lapsed() && !Bug::NoFencing.is_planted() {
             return Err(Error::Refused(
                 "its node was out of touch with the pool for too long, and lost its locks".into(),
             ));
         }
-        let record = record(txn)?;
-        let vouched = record.lives.clone();
+        if unsent.is_empty() {
+            unsent = commands(txn)?.into_iter().skip(staged_records).collect();
+        }
+        let command = unsent.pop_front().ok_or_else(|| unexpected("too many staged records"))?;
+        let vouched = match &command {
+            Command::Commit(commit) | Command::Stage(Stage { commit, .. }) => commit.lives.clone(),
+            _ => Vec::new(),
+        };
         let next_floor = txn.node.pins.floor();
         txn.outgoing.mark_proposed();
-        match txn.node.control.submit(Command::Commit(record), UNTIL_STOPPED).await {
+        match txn.node.control.submit(command, UNTIL_STOPPED).await {
+            Ok(Ok(Applied::Committed(committed))) if staged_records > 0 => {
+                return with_own_appends(txn, committed);
+            }
             Ok(Ok(Applied::Committed(committed))) => return Ok(committed),
+            Ok(Ok(Applied::Staged(version))) => {
+                held.staged = Some(pin_written(txn, Some(txn.id), version));
+                (held.floor, staged_records) = (next_floor, staged_records + 1);
+            }
             Ok(Ok(Applied::StaleHolders(stale))) if stale.is_empty() => {
                 return Err(Error::Refused(
                     "the pool grew past two nodes while it was open; run it again".into(),
@@ -104,10 +136,12 @@ async fn protect_and_publish(
                 txn.node.count("commits_topped_up", 1);
                 let doubt = |id, life| stale.contains(&id) && vouched.contains(&(id, life));
                 txn.outgoing.mend(&doubt).await?;
+                unsent.clear();
             }
             Ok(Ok(Applied::Crowded)) => {
                 // The floor moves up, or it would hold up the collection that makes the room.
-                *floor = next_floor;
+                held.floor = next_floor;
+                unsent.clear();
                 wait_for_room(txn, stop_at).await?;
             }
             Ok(Ok(other)) => return Err(unexpected(other)),
@@ -157,7 +191,12 @@ async fn give_up(
         _ if !txn.outgoing.was_proposed() => Err(refusal),
         // Sending a record that has landed again only fetches its result.
         Ok(Ok(Applied::Outcome(Outcome::Committed))) => {
-            match txn.node.control.submit(Command::Commit(record(txn)?), left()).await {
+            let mut commands = commands(txn)?;
+            let last = commands.pop().ok_or(Error::OutcomeUnknown(txn.id))?;
+            match txn.node.control.submit(last, left()).await {
+                Ok(Ok(Applied::Committed(committed))) if !commands.is_empty() => {
+                    with_own_appends(txn, committed)
+                }
                 Ok(Ok(Applied::Committed(committed))) => Ok(committed),
                 _ => Err(Error::OutcomeUnknown(txn.id)),
             }
@@ -166,8 +205,38 @@ async fn give_up(
     }
 }
 
-fn record(txn: &Transaction) -> Result<Commit> {
-    let mut pieces_left = MAX_COMMIT_PIECES;
+/// What to log, in order. The last one commits.
+fn commands(txn: &Transaction) -> Result<Vec<Command>> {
+    let (config, publish) = (&txn.node.config, Command::Publish { txn: txn.id });
+    Ok(match txn.role {
+        Role::Batch => vec![publish],
+        Role::Part(batch, _) => {
+            let commit = record(txn, MAX_COMMIT_PIECES)?;
+            vec![Command::Stage(Stage { commit, batch, number: 0, continues_append: false })]
+        }
+        Role::Alone => {
+            let commit = record(txn, config.transaction_pieces())?;
+            let pieces: usize = commit.writes.iter().map(|write| write.pieces.len()).sum();
+            if pieces + PIECES_PER_EXTENT * commit.extents.len() <= config.record_pieces {
+                return Ok(vec![Command::Commit(commit)]);
+            }
+            let records = split(commit, config.record_pieces.div_ceil(8));
+            records.into_iter().map(Command::Stage).chain([publish]).collect()
+        }
+    })
+}
+
+/// Publishing places the appends to each array as one. The program wants the place of each.
+fn with_own_appends(txn: &Transaction, committed: Committed) -> Result<Committed> {
+    let appends = txn.ranges.iter().filter_map(|range| match range.intent {
+        Intent::Append(rows) => Some((range.opened.array.id, rows)),
+        _ => None,
+    });
+    let appended_at = place_appends(&appends.collect::<Vec<_>>(), &committed.appended_at);
+    Ok(Committed { appended_at: appended_at.ok_or(Error::OutcomeUnknown(txn.id))?, ..committed })
+}
+
+fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
     let writes: Vec<_> = (txn.ranges.iter().filter(|range| range.intent.writes()))
         .map(|range| {
             let pieces = range.draft.pieces(&range.opened, pieces_left)?;

@@ -10,6 +10,7 @@ mod map;
 mod outgoing;
 mod plan;
 mod read;
+mod staged;
 mod stall;
 
 use std::collections::BTreeMap;
@@ -24,7 +25,7 @@ use saltpan_proto::{
 };
 
 pub use self::begin::BeginRequest;
-pub(crate) use self::begin::{begin, begin_spill};
+pub(crate) use self::begin::{begin, begin_batch, begin_spill};
 pub(crate) use self::begin_queue::BeginQueue;
 use self::draft::Draft;
 pub(crate) use self::map::{ArrayMap, MapCache};
@@ -43,6 +44,7 @@ pub struct Transaction {
     node: Arc<Node>,
     id: TxnId,
     version: Version,
+    role: Role,
     user: User,
     pid: u32,
     opened: Vec<Opened>,
@@ -51,6 +53,17 @@ pub struct Transaction {
     outgoing: Arc<Outgoing>,
     /// Absent if there is nothing to commit.
     job: Option<Job>,
+}
+
+/// What a transaction's commit does.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    /// It publishes its own writes.
+    Alone,
+    /// It stages them in this batch. It got its locks at that version.
+    Part(TxnId, Version),
+    /// It publishes the writes of its parts.
+    Batch,
 }
 
 /// A whole block that was compressed on its way out, which spares a cache doing so again.
@@ -75,6 +88,8 @@ struct OpenRange {
     intent: Intent,
     /// The committed bytes, if they show through.
     map: Option<Arc<ArrayMap>>,
+    /// The version of those bytes.
+    version: Version,
     /// Its own writes.
     draft: Draft,
 }
@@ -85,9 +100,14 @@ impl Transaction {
         self.id
     }
 
-    /// The version at which it sees all its ranges.
+    /// The version at which it sees all its ranges. A part sees only its `Read` ranges at this one.
     pub fn version(&self) -> Version {
         self.version
+    }
+
+    /// The version at which it sees the ranges that it writes.
+    pub fn write_version(&self) -> Version {
+        if let Role::Part(_, locked_at) = self.role { locked_at } else { self.version }
     }
 
     /// Its ranges, in the order declared.
@@ -104,7 +124,7 @@ impl Transaction {
             match (written, &range.map) {
                 (Some(written), _) => plan.push_written(bytes, written),
                 (None, Some(map)) => {
-                    plan.push_committed(&self.node, map, self.version, bytes).await?
+                    plan.push_committed(&self.node, map, range.version, bytes).await?
                 }
                 (None, None) => {}
             }

@@ -19,7 +19,7 @@ pub(super) fn begin(
     session: Arc<Session>,
     handle: Handle,
     ranges: Vec<(Declared, Hints)>,
-    at: Option<Version>,
+    (at, batch): (Option<Version>, Option<TxnId>),
     thread: u64,
     lock_wait_ms: Option<u64>,
 ) -> Result<Work> {
@@ -35,6 +35,7 @@ pub(super) fn begin(
         owner: lock_owner(session.pid, session.attachment.number, thread),
         ranges: ranges.into_iter().map(|(declared, _)| declared).collect(),
         at,
+        batch,
     };
     let forgotten = reservation.forgotten.clone();
     let work = async move {
@@ -46,6 +47,17 @@ pub(super) fn begin(
     let in_all_ms = lock_wait_ms.map(|lock_wait_ms| lock_wait_ms.max(LEAST_PATIENCE_MS));
     let work = until_cancelled(work.boxed(), forgotten, FORGOTTEN);
     Ok(with_timeout(work, in_all_ms, "for its locks"))
+}
+
+pub(super) fn begin_batch(session: Arc<Session>, handle: Handle, thread: u64) -> Result<Work> {
+    let reservation = session.transactions.reserve(handle)?;
+    let owner = lock_owner(session.pid, session.attachment.number, thread);
+    let forgotten = reservation.forgotten.clone();
+    let work = async move {
+        let batch = session.gateway.engine.begin_batch(&session.user, owner).await?;
+        open(&session, reservation, batch, &[])
+    };
+    Ok(until_cancelled(work.boxed(), forgotten, FORGOTTEN))
 }
 
 pub(super) fn begin_spill(session: &Session, handle: Handle, bytes: u64) -> Result<Work> {

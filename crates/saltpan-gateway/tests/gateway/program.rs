@@ -155,7 +155,14 @@ impl Program {
         let txn = self.number();
         let ranges = vec![(Declared { array, intent }, Hints { sweeps, random: false })];
         // All the programs of a test share one process, so their threads must differ.
-        let begin = Call::Begin { txn, ranges, at: None, timeout_ms: None, thread: rand::random() };
+        let begin = Call::Begin {
+            txn,
+            ranges,
+            at: None,
+            timeout_ms: None,
+            thread: rand::random(),
+            batch: None,
+        };
         (begin, RangeRef { txn, range: 0 })
     }
 

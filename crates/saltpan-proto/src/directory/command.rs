@@ -44,6 +44,14 @@ pub enum Command {
     /// Publishes a transaction and frees its locks. Answers `Committed`, `StaleHolders` or
     /// `Crowded`; any error is a final refusal.
     Commit(Commit),
+    /// Opens a batch, whose parts will read this version. Answers `Granted`.
+    OpenBatch { txn: TxnId, user: User, owner: LockOwner },
+    /// Stages a part of a batch, and answers as `Commit` does. Or stages one record of a large
+    /// transaction, and answers `Staged` in place of `Committed`.
+    Stage(Stage),
+    /// Commits all that a batch or a large transaction has staged. Answers `Committed`; any error is
+    /// a final refusal.
+    Publish { txn: TxnId },
     /// Refuses a transaction unless it has committed, and frees its locks. Answers `Outcome`. Its
     /// shards stay until it is closed or its node's life ends, for views that outlive it.
     Refuse { txn: TxnId },
@@ -86,10 +94,12 @@ pub enum Upkeep {
     Tick { elapsed_s: u32 },
     /// Looks at those of a user's waiters for which earlier entries had no steps left.
     ReviewWaiters { uid: u32 },
+    /// Goes on publishing a user's batches, and clearing up after those that have ended.
+    FinishBatches { uid: u32 },
 }
 
 /// The thread that waits for or holds a lock. A cycle of owners is a deadlock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LockOwner {
     pub pid: u32,
     /// Unique among the threads attached to the node in this life.
@@ -104,6 +114,8 @@ pub struct LockRequest {
     pub owner: LockOwner,
     /// All the ranges, so that a bad one is turned down before anything is locked.
     pub ranges: Vec<Declared>,
+    /// The batch of which it is a part.
+    pub batch: Option<TxnId>,
 }
 
 /// The record of one transaction.
@@ -116,6 +128,18 @@ pub struct Commit {
     pub extents: Vec<Extent>,
     /// The life in which each holder acknowledged its shards.
     pub lives: Vec<(NodeId, Life)>,
+}
+
+/// A record whose writes are to be kept safe, but not yet shown.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stage {
+    pub commit: Commit,
+    /// The batch of which it is a part, or else the transaction itself.
+    pub batch: TxnId,
+    /// How many records of the same transaction come before it.
+    pub number: u64,
+    /// Its first write is more of the append with which the record before it ended.
+    pub continues_append: bool,
 }
 
 /// What a transaction wrote to one of its ranges.
@@ -136,6 +160,10 @@ pub enum Applied {
     /// The locks have been held since this version.
     Granted(Version),
     Queued,
+    /// The record is in its staging arrays at this version.
+    Staged(Version),
+    /// A batch is being published or cleared away, and this has to wait for that. Send it again.
+    Busy,
     Committed(Committed),
     /// These holders are gone, or not in the life given. The transaction is still undecided:
     /// replace them and send it again.

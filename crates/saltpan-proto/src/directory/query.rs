@@ -74,6 +74,8 @@ pub struct BeginQuery {
     pub ranges: Vec<(Declared, Option<Version>)>,
     /// A version that something still pins; the newest if `None`.
     pub at: Option<Version>,
+    /// The batch of which it is a part.
+    pub batch: Option<TxnId>,
 }
 
 /// A transaction's view of the directory. The lists have one entry for each declared range.
@@ -86,6 +88,18 @@ pub struct Begun {
     /// The start of the map, for the first few ranges that will be read and that the node has not
     /// cached.
     pub first_pages: Vec<Option<MapPage>>,
+    /// Present for a part of a batch.
+    pub part: Option<PartSources>,
+}
+
+/// Where a part of a batch finds its bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartSources {
+    /// The version of its `Read` ranges.
+    pub batch_version: Version,
+    /// For each range, the array whose map it reads. For an update this may be a staging array,
+    /// whose map has the range's own array showing through its gaps.
+    pub arrays: Vec<ArrayId>,
 }
 
 /// A slice of an array's map at one version.

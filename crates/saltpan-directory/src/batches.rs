@@ -1,0 +1,143 @@
+//! The batches that are open, being published, or being cleared away.
+//!
+//! What a batch has staged lies in *staging arrays*: hidden arrays, one for each array that it
+//! overwrites and one for each that it appends to. To repair, drain, collection and accounting they
+//! are arrays like any other. `staging` fills them and `publishing` empties them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use saltpan_proto::directory::LockOwner;
+use saltpan_proto::{ArrayId, Error, Life, NodeId, Result, TxnId, User, Version};
+use serde::{Deserialize, Serialize};
+
+/// In the order in which the leader works on a user's batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    /// It will commit, and its pieces are moving into the real maps, where nobody sees them yet.
+    Publishing,
+    /// It has been decided. Its staging arrays and its locks are being dropped.
+    Ending,
+    Open,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub user: User,
+    /// The thread that will end it, and so holds its locks.
+    pub owner: LockOwner,
+    /// The version that its parts read. None for a large transaction that stages itself.
+    pub version: Option<Version>,
+    pub phase: Phase,
+    /// How many records it has staged.
+    pub records: u64,
+    /// In the order in which they were made.
+    pub staging: Vec<Staging>,
+    /// How many of those have been emptied into their targets.
+    pub moved: usize,
+    /// The bytes of its user's own arrays that it will replace, which its quota allows for.
+    pub replaced_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Staging {
+    pub id: ArrayId,
+    pub target: ArrayId,
+    pub appends: bool,
+    /// What publishing it adds to the target's stored bytes.
+    pub growth_bytes: i128,
+}
+
+impl Batch {
+    pub fn new(user: User, owner: LockOwner, version: Option<Version>) -> Self {
+        let (phase, staging) = (Phase::Open, Vec::new());
+        Self { user, owner, version, phase, records: 0, staging, moved: 0, replaced_bytes: 0 }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Batches {
+    by_id: BTreeMap<TxnId, Batch>,
+    /// Those that are not open, by user.
+    unfinished: BTreeSet<(u32, Phase, TxnId)>,
+}
+
+impl Batches {
+    pub fn get(&self, id: TxnId) -> Option<&Batch> {
+        self.by_id.get(&id)
+    }
+
+    /// Its phase must be changed with [`Self::set_phase`].
+    pub fn get_mut(&mut self, id: TxnId) -> Option<&mut Batch> {
+        self.by_id.get_mut(&id)
+    }
+
+    pub fn insert(&mut self, id: TxnId, batch: Batch) {
+        self.by_id.insert(id, batch);
+    }
+
+    /// A batch to which `user` may add a part, with the version that its parts read.
+    pub fn open_for(&self, id: TxnId, user: &User) -> Result<(&Batch, Version)> {
+        let open = self.get(id).filter(|batch| batch.phase == Phase::Open);
+        match open.and_then(|batch| Some((batch, batch.version?))) {
+            Some((batch, version)) if batch.user.uid == user.uid => Ok((batch, version)),
+            Some((batch, _)) => Err(Error::PermissionDenied(format!(
+                "batch {id} belongs to user {}, and only they can add parts to it",
+                batch.user.uid
+            ))),
+            None => Err(Error::NotFound(format!(
+                "there is no open batch {id}: it has ended, its process has died, or the id is wrong"
+            ))),
+        }
+    }
+
+    pub fn is_unfinished(&self, id: TxnId) -> bool {
+        self.get(id).is_some_and(|batch| batch.phase != Phase::Open)
+    }
+
+    pub fn is_publishing(&self, id: TxnId) -> bool {
+        self.get(id).is_some_and(|batch| batch.phase == Phase::Publishing)
+    }
+
+    pub fn set_phase(&mut self, id: TxnId, phase: Phase) {
+        let Some(batch) = self.by_id.get_mut(&id) else { return };
+        let uid = batch.user.uid;
+        self.unfinished.remove(&(uid, std::mem::replace(&mut batch.phase, phase), id));
+        self.unfinished.insert((uid, phase, id));
+    }
+
+    /// Aborts a transaction's batch, if it has one that is open.
+    pub fn abort(&mut self, id: TxnId) {
+        if self.get(id).is_some_and(|batch| batch.phase == Phase::Open) {
+            self.set_phase(id, Phase::Ending);
+        }
+    }
+
+    pub fn abort_those_of(&mut self, node: NodeId) {
+        let from = self.by_id.range(TxnId { node, life: Life(0), sequence: 0 }..);
+        let ids: Vec<_> = from.map(|(&id, _)| id).take_while(|id| id.node == node).collect();
+        ids.into_iter().for_each(|id| self.abort(id));
+    }
+
+    pub fn remove(&mut self, id: TxnId) {
+        if let Some(batch) = self.by_id.remove(&id) {
+            self.unfinished.remove(&(batch.user.uid, batch.phase, id));
+        }
+    }
+
+    pub fn first_unfinished(&self, uid: u32) -> Option<TxnId> {
+        self.unfinished_from(uid).filter(|&(user, _)| user == uid).map(|(_, id)| id)
+    }
+
+    pub fn users_with_unfinished(&self) -> impl Iterator<Item = u32> {
+        let first_from = |uid| self.unfinished_from(uid).map(|(uid, _)| uid);
+        std::iter::successors(first_from(0), move |uid| first_from(uid.checked_add(1)?))
+    }
+
+    fn unfinished_from(&self, uid: u32) -> Option<(u32, TxnId)> {
+        let least = TxnId { node: NodeId(0), life: Life(0), sequence: 0 };
+        self.unfinished
+            .range((uid, Phase::Publishing, least)..)
+            .next()
+            .map(|&(uid, _, id)| (uid, id))
+    }
+}

@@ -1,0 +1,210 @@
+//! Publishing a batch, and clearing up after it, in log entries of bounded cost.
+//!
+//! A batch may have more pieces than one entry can map. So they are moved into the real maps over as
+//! many entries as it takes, without starting a new epoch: readers see each array as of its epoch's
+//! start, and notice nothing. Commits to those arrays wait meanwhile. The last entry starts the new
+//! epoch of every array at once, and that is the batch's version.
+
+use std::collections::BTreeMap;
+
+use saltpan_proto::directory::Applied;
+use saltpan_proto::{Committed, Error, ExtentId, Piece, Result, Source, TxnId};
+
+use crate::Directory;
+use crate::arrays::Edit;
+use crate::batches::{Batch, Phase, Staging};
+use crate::budget::{Budget, EXTENT_STEPS, PIECE_STEPS, RANGE_STEPS, RETIRE_STEPS};
+use crate::decide::Attempt;
+
+/// To take a piece out of a staging array, and to collect it there later.
+const MOVE_STEPS: u64 = PIECE_STEPS + 2 * RETIRE_STEPS;
+
+impl Directory {
+    /// The users who have batches that only [`Upkeep::FinishBatches`] will get on with.
+    ///
+    /// [`Upkeep::FinishBatches`]: saltpan_proto::directory::Upkeep::FinishBatches
+    pub fn users_with_unfinished_batches(&self) -> impl Iterator<Item = u32> {
+        self.batches.users_with_unfinished()
+    }
+
+    pub(crate) fn decide_publish(&mut self, txn: TxnId, budget: &Budget) -> Result<Applied> {
+        self.decide(txn, |directory| match directory.start_publishing(txn, budget) {
+            Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
+            attempt => attempt,
+        })
+    }
+
+    /// Runs a command that may end a batch, and answers only once the batch is gone. So whoever hears
+    /// of its end finds its writes visible and its locks free.
+    pub(crate) fn ending_batch(
+        &mut self,
+        txn: TxnId,
+        budget: &Budget,
+        command: impl Fn(&mut Self) -> Result<Applied>,
+    ) -> Result<Applied> {
+        match command(self) {
+            applied if !self.batches.is_unfinished(txn) => applied,
+            _ if self.finish(txn, budget) => command(self),
+            _ => Ok(Applied::Busy),
+        }
+    }
+
+    /// Once this has passed, the batch commits whatever becomes of its node.
+    fn start_publishing(&mut self, txn: TxnId, budget: &Budget) -> Result<Attempt> {
+        let Some(batch) = self.batches.get(txn).filter(|batch| batch.phase == Phase::Open) else {
+            return Err(Error::Refused(format!("transaction {txn} is not an open batch")));
+        };
+        let mut growth = BTreeMap::new();
+        for staging in &batch.staging {
+            let target = self.arrays.existing(staging.target);
+            let target = target.map_err(|gone| Error::Refused(gone.to_string()))?;
+            budget.spend(2 * EXTENT_STEPS + target.steps_to_open(&batch.user))?;
+            if target.is_being_published() {
+                return Ok(Attempt::Busy);
+            }
+            target.check_may_write(&batch.user)?;
+            let staged = self.arrays.existing(staging.id)?;
+            if staging.appends {
+                target.check_append(staged.spec.rows())?;
+            }
+            let serves = |node| self.extents.standing().serves(node);
+            if self.unreadable(staged, self.version, 0..u64::MAX, serves, budget).next().is_some() {
+                return Err(Error::Refused(format!(
+                    "too many of the nodes that held its writes to {:?} were lost; run it again",
+                    target.spec.name
+                )));
+            }
+            let (data_bytes, memory_bytes) = growth.entry(target.access.owner).or_insert((0, 0));
+            *data_bytes += staging.growth_bytes;
+            *memory_bytes += staged.map.unparked_memory_bytes();
+        }
+        // The batch's own user has been paying all along.
+        for (&owner, &(data_bytes, memory_bytes)) in
+            growth.iter().filter(|it| *it.0 != batch.user.uid)
+        {
+            self.check_room_to_publish(&batch.user, owner, data_bytes, memory_bytes)?;
+        }
+        let claims = self.locks.claims_to_stage(txn, txn, budget)?;
+        budget.check()?;
+
+        let (version, Batch { owner, staging, .. }) = (self.version, batch.clone());
+        // A transaction that staged itself must keep its locks even if its node is lost now.
+        self.locks.hand_to_batch(txn, (txn, owner), claims);
+        staging.iter().for_each(|it| self.arrays.update(it.target, |it| it.hide_changes(version)));
+        self.batches.set_phase(txn, Phase::Publishing);
+        Ok(Attempt::Busy)
+    }
+
+    /// Works on a user's batches that are no longer open, while the budget lasts.
+    pub(crate) fn finish_batches(&mut self, uid: u32, budget: &Budget) {
+        while let Some(id) = self.batches.first_unfinished(uid)
+            && self.finish(id, budget)
+        {}
+    }
+
+    fn finish(&mut self, id: TxnId, budget: &Budget) -> bool {
+        (!self.batches.is_publishing(id) || self.publish(id, budget)) && self.clear_up(id, budget)
+    }
+
+    /// Moves pieces while the budget lasts, and at least one. Says whether the batch has committed.
+    fn publish(&mut self, id: TxnId, budget: &Budget) -> bool {
+        while let Some(&staging) = self.batches.get(id).and_then(|it| it.staging.get(it.moved)) {
+            if !self.move_pieces(staging, budget) {
+                return false;
+            }
+            self.batches.get_mut(id).into_iter().for_each(|batch| batch.moved += 1);
+        }
+        let stagings = self.batches.get(id).map(|batch| batch.staging.clone()).unwrap_or_default();
+        let appended_at = stagings.iter().filter_map(|&staging| self.reveal(staging)).collect();
+        self.outcomes.decide(id, Ok(Committed { version: self.version, appended_at }));
+        self.batches.set_phase(id, Phase::Ending);
+        true
+    }
+
+    /// Says whether the staging array is empty now.
+    fn move_pieces(&mut self, staging: Staging, budget: &Budget) -> bool {
+        let (Some(from), Some(to)) = (self.arrays.get(staging.id), self.arrays.get(staging.target))
+        else {
+            return true;
+        };
+        let shift = if staging.appends { to.spec.bytes() } else { 0 };
+        let (mut pieces, mut is_all) = (Vec::new(), true);
+        for segment in from.map.live.within(0..u64::MAX) {
+            if budget.is_spent() && !pieces.is_empty() {
+                is_all = false;
+                break;
+            }
+            let Piece { bytes, mut source } = segment.piece();
+            if matches!(source, Source::Extent { id: ExtentId::ZEROS, .. })
+                && to.spec.fill.is_zeros()
+            {
+                source = Source::Hole;
+            }
+            let piece = Piece { bytes: shift + bytes.start..shift + bytes.end, source };
+            let _ = to.map.charge_for(std::slice::from_ref(&piece), !staging.appends, budget);
+            budget.try_spend(MOVE_STEPS);
+            pieces.push(piece);
+        }
+        // Out before in, so that an extent is charged to one map at a time.
+        let version = self.version;
+        let mut edit = Edit { array: staging.id, version, extents: &mut self.extents };
+        let end = pieces.last().map_or(0, |last| last.bytes.end - shift);
+        self.arrays.update(staging.id, |array| array.map.retire(&mut edit, &(0..end)));
+        edit.array = staging.target;
+        self.arrays.update(staging.target, |array| {
+            pieces.iter().for_each(|piece| array.map.put(&mut edit, piece, version));
+        });
+        is_all
+    }
+
+    /// Lets readers see what a staging array held. Returns the first of its rows if they are appended.
+    fn reveal(&mut self, staging: Staging) -> Option<u64> {
+        let (version, mut first_row) = (self.version, None);
+        let rows = self.arrays.get(staging.id).map_or(0, |staged| staged.spec.rows());
+        self.arrays.update(staging.target, |array| {
+            first_row = staging.appends.then(|| array.spec.rows());
+            if staging.appends && rows > 0 {
+                array.spec.shape[0] += rows;
+                array.last_append = version;
+            }
+            array.last_write = version;
+            array.reveal_changes(version);
+        });
+        if staging.appends {
+            self.locks.mark_stale(staging.target);
+        }
+        first_row
+    }
+
+    /// Drops the locks and the staging arrays of a batch that has been decided, while the budget
+    /// lasts. Says whether it is gone.
+    fn clear_up(&mut self, id: TxnId, budget: &Budget) -> bool {
+        while let Some(request) = self.locks.first_of_batch(id) {
+            if budget.is_spent() {
+                return false;
+            }
+            budget.try_spend(RANGE_STEPS * (1 + request.claims.len() as u64));
+            if request.is_staged {
+                self.locks.release_ticket(request.ticket);
+            } else {
+                let why = format!("its batch, {id}, ended while it was still open");
+                self.refuse(request.asked.txn, Error::Refused(why));
+            }
+        }
+        let version = self.version;
+        while !budget.is_spent() {
+            let Some(batch) = self.batches.get_mut(id) else { return true };
+            let Some(staging) = batch.staging.pop() else {
+                batch.version.into_iter().for_each(|began| self.arrays.holds.end(began, version));
+                self.batches.remove(id);
+                return true;
+            };
+            budget.try_spend(EXTENT_STEPS);
+            self.arrays.update(staging.id, |array| {
+                array.map.clear(version);
+                array.close_epoch(version);
+            });
+        }
+        false
+    }
+}

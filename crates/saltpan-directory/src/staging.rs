@@ -1,0 +1,250 @@
+//! Opening a batch, and staging records in it. A record is checked as a commit is, against the
+//! arrays that it names, and then written to the batch's staging arrays instead.
+
+use std::collections::BTreeMap;
+
+use saltpan_proto::directory::{Applied, ArrayWrite, Commit, LockOwner, NodeState, Stage};
+use saltpan_proto::{
+    Access, ArrayId, Error, ExtentId, Piece, Result, Source, TxnId, User, Version,
+};
+
+use crate::Directory;
+use crate::arrays::Array;
+use crate::batches::{Batch, Staging};
+use crate::budget::{Budget, EXTENT_STEPS, PIECE_STEPS};
+use crate::decide::Attempt;
+use crate::extents::malformed;
+use crate::footprint::{weight_of, weight_of_array};
+use crate::new_extents::NewExtents;
+use crate::outcomes::Fate;
+use crate::spans::length;
+
+/// Each keeps an old version of every array that changes, until shortly after its end.
+const MAX_BATCHES_PER_USER: usize = 256;
+/// They all change at one version, so in one log entry.
+const MAX_STAGING_ARRAYS: usize = 4096;
+
+/// One write of a record, as it goes into its staging array.
+struct StagedWrite {
+    staging: ArrayId,
+    target: ArrayId,
+    write: ArrayWrite,
+    /// What it adds to the staging array's stored bytes.
+    added_bytes: i128,
+    /// The stored bytes of the target that it is the first to cover.
+    replaced_bytes: u64,
+}
+
+impl Directory {
+    pub(crate) fn open_batch(
+        &mut self,
+        txn: TxnId,
+        user: User,
+        owner: LockOwner,
+    ) -> Result<Applied> {
+        if self.outcomes.fate(txn) != Fate::Undecided {
+            return Err(Error::Unavailable(format!("batch {txn} was given up; begin again")));
+        } else if let Some(version) = self.batches.get(txn).and_then(|batch| batch.version) {
+            return Ok(Applied::Granted(version));
+        }
+        self.check_may_open(txn, &user).inspect_err(|error| self.refuse(txn, error.clone()))?;
+        self.arrays.holds.insert(self.version, &user);
+        self.batches.insert(txn, Batch::new(user, owner, Some(self.version)));
+        Ok(Applied::Granted(self.version))
+    }
+
+    fn check_may_open(&self, txn: TxnId, user: &User) -> Result<()> {
+        if matches!(self.nodes.state(txn.node), Some(NodeState::Draining | NodeState::Drained)) {
+            let node = txn.node;
+            return Err(Error::Unavailable(format!("node {node} is being drained; use another")));
+        } else if self.arrays.holds.count_of(user.uid) >= MAX_BATCHES_PER_USER {
+            return Err(Error::Unavailable(format!(
+                "user {} has {MAX_BATCHES_PER_USER} batches open; end some of them",
+                user.uid
+            )));
+        }
+        self.check_may_hold_versions(user)
+    }
+
+    /// Stages a part, which decides it, or one of the records of a large transaction, which does not.
+    pub(crate) fn decide_stage(&mut self, stage: Stage, budget: &Budget) -> Result<Applied> {
+        let txn = stage.commit.txn;
+        self.decide(txn, |directory| match directory.stage_record(stage, budget) {
+            Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
+            Err(Error::NotFound(why)) => Err(Error::Refused(why)),
+            attempt => attempt,
+        })
+    }
+
+    fn stage_record(&mut self, stage: Stage, budget: &Budget) -> Result<Attempt> {
+        let Stage { commit, batch: id, number, continues_append } = stage;
+        let is_part = id != commit.txn;
+        let records = self.batches.get(id).map_or(0, |batch| batch.records);
+        if is_part {
+            self.batches.open_for(id, &commit.user)?;
+        } else if number < records {
+            return Ok(Attempt::Staged);
+        } else if number > records {
+            return Err(malformed("an earlier record of its transaction is missing"));
+        }
+        budget.spend(commit.extents.len() as u64 * EXTENT_STEPS)?;
+        let mut new = self.check_new_extents(commit.txn, &commit.extents)?;
+        self.allow_own_extents(&commit, &mut new);
+        self.check_record(&commit, &mut new, budget)?;
+        let writes = commit.writes.iter().map(|write| self.redirect(id, write, budget));
+        let writes = writes.collect::<Result<Vec<_>>>()?;
+        let claims =
+            is_part.then(|| self.locks.claims_to_stage(commit.txn, id, budget)).transpose()?;
+        let memory_bytes = self.check_stagings(id, &commit, &writes)?;
+        if let Some(stale) = self.unprotected(&commit.extents, &new, &commit.lives) {
+            return Ok(Attempt::Stale(stale));
+        } else if !self.has_room_to_stage(&commit.user, memory_bytes) {
+            return Ok(Attempt::Crowded);
+        }
+
+        let Commit { txn, user, extents, .. } = commit;
+        if self.batches.get(id).is_none() {
+            let owner = self.locks.get(txn).map(|request| request.asked.owner);
+            self.batches.insert(id, Batch::new(user.clone(), owner.unwrap_or_default(), None));
+        }
+        let extents = self.stage(extents, &new);
+        let appended_at = self.write_staged(id, &user, writes, continues_append);
+        extents.into_iter().for_each(|extent| self.extents.publish(extent, None));
+        let Some((claims, batch)) = claims.zip(self.batches.get(id)) else {
+            return Ok(Attempt::Staged);
+        };
+        self.locks.hand_to_batch(txn, (id, batch.owner), claims);
+        Ok(Attempt::Published(appended_at))
+    }
+
+    /// A large transaction brings each extent once, and may have pieces of it in later records.
+    fn allow_own_extents(&self, commit: &Commit, new: &mut NewExtents) {
+        for write in commit.writes.iter().filter(|_| self.batches.get(commit.txn).is_some()) {
+            let staging = ArrayId::staging(commit.txn, write.array, write.appended_rows.is_some());
+            for piece in &write.pieces {
+                if let Source::Extent { id, .. } = piece.source
+                    && let Some(record) = self.extents.get(id)
+                    && record.uses.iter().any(|&(array, _)| array == staging)
+                {
+                    new.allow(&record.extent);
+                }
+            }
+        }
+    }
+
+    fn redirect(&self, batch: TxnId, write: &ArrayWrite, budget: &Budget) -> Result<StagedWrite> {
+        let (target, appends) = (self.arrays.existing(write.array)?, write.appended_rows.is_some());
+        let id = ArrayId::staging(batch, target.id, appends);
+        let staging = self.arrays.get(id);
+        let mut pieces = Vec::with_capacity(write.pieces.len());
+        for piece in &write.pieces {
+            // Where a staging array has no piece its target shows through, so a hole needs one.
+            if piece.source == Source::Hole && !appends {
+                budget.spend(PIECE_STEPS * length(&piece.bytes).div_ceil(ExtentId::ZEROS_BYTES))?;
+                pieces.extend(Piece::zeros(piece.bytes.clone()));
+            } else {
+                pieces.push(piece.clone());
+            }
+        }
+        staging.map_or(Ok(()), |staging| staging.map.charge_for(&pieces, !appends, budget))?;
+        let staged_in = |bytes| staging.map_or(0, |staging| staging.map.stored_bytes_in(bytes));
+        let (mut added_bytes, mut replaced_bytes) = (0, 0);
+        for piece in pieces.iter().filter(|piece| piece.source != Source::Hole) {
+            added_bytes += i128::from(length(&piece.bytes));
+            if !appends {
+                added_bytes -= i128::from(staged_in(piece.bytes.clone()));
+                let replaced = target.map.live.within(piece.bytes.clone()).map(|it| it.bytes());
+                replaced_bytes += replaced.map(|it| length(&it) - staged_in(it)).sum::<u64>();
+            }
+        }
+        let write = ArrayWrite { array: id, appended_rows: write.appended_rows, pieces };
+        Ok(StagedWrite { staging: id, target: target.id, write, added_bytes, replaced_bytes })
+    }
+
+    /// Checks that the batch and its user can take these writes, and gives the memory they need.
+    fn check_stagings(&self, id: TxnId, commit: &Commit, writes: &[StagedWrite]) -> Result<u64> {
+        let batch = self.batches.get(id);
+        let (mut rows, mut missing) = (BTreeMap::new(), BTreeMap::new());
+        let (mut added_bytes, mut replaced_bytes) = (0, 0);
+        for staged in writes {
+            let (target, staging) =
+                (self.arrays.existing(staged.target)?, self.arrays.get(staged.staging));
+            match staging {
+                Some(staging) if staging.target == Some(target.id) && !staging.is_deleted() => {}
+                Some(_) => return Err(Error::Refused("an array's id is in use; try again".into())),
+                None => drop(missing.insert(staged.staging, weight_of_array(&target.spec, ""))),
+            }
+            if let Some(more) = staged.write.appended_rows {
+                let rows = rows.entry(target.id).or_insert(staging.map_or(0, |it| it.spec.rows()));
+                *rows = rows.saturating_add(more);
+                target.check_append(*rows)?;
+            }
+            added_bytes += staged.added_bytes;
+            if target.access.owner == commit.user.uid {
+                replaced_bytes += staged.replaced_bytes;
+            }
+        }
+        if batch.map_or(0, |batch| batch.staging.len()) + missing.len() > MAX_STAGING_ARRAYS {
+            let advice = format!("a batch may write at most {MAX_STAGING_ARRAYS} arrays");
+            return Err(Error::BadValue(advice));
+        }
+        if added_bytes > replaced_bytes.into() {
+            let allowed_for = batch.map_or(0, |batch| batch.replaced_bytes) + replaced_bytes;
+            self.check_flash_to_stage(&commit.user, added_bytes as u64, allowed_for)?;
+        }
+        let pieces = writes.iter().flat_map(|staged| &staged.write.pieces);
+        Ok(weight_of(pieces, &commit.extents) + missing.values().sum::<u64>())
+    }
+
+    /// Returns the first row of each append, among the rows that the batch appends to its array.
+    fn write_staged(
+        &mut self,
+        id: TxnId,
+        user: &User,
+        writes: Vec<StagedWrite>,
+        continues_append: bool,
+    ) -> Vec<u64> {
+        let (mut appended_at, mut growth, mut replaced_bytes) = (Vec::new(), BTreeMap::new(), 0);
+        let mut made = Vec::new();
+        for (place, staged) in writes.into_iter().enumerate() {
+            let StagedWrite { staging, target, write, .. } = &staged;
+            let Some(target) = self.arrays.get(*target) else { continue };
+            if target.access.owner == user.uid {
+                replaced_bytes += staged.replaced_bytes;
+            }
+            if self.arrays.get(*staging).is_none() {
+                let appends = write.appended_rows.is_some();
+                made.push(Staging { id: *staging, target: target.id, appends, growth_bytes: 0 });
+                self.arrays.insert(staging_array(*staging, target, appends, user, self.version));
+            }
+            if let Some(rows) = write.appended_rows.filter(|_| place == 0 && continues_append) {
+                // The rows are there already. Taking them back puts these pieces in the same place.
+                self.arrays
+                    .update(*staging, |it| it.spec.shape[0] = it.spec.rows().saturating_sub(rows));
+            }
+            appended_at.extend(self.write(write));
+            *growth.entry(*staging).or_insert(0) +=
+                staged.added_bytes - i128::from(staged.replaced_bytes);
+        }
+        if let Some(batch) = self.batches.get_mut(id) {
+            batch.staging.extend(made);
+            for staging in &mut batch.staging {
+                staging.growth_bytes += growth.get(&staging.id).unwrap_or(&0);
+            }
+            batch.replaced_bytes += replaced_bytes;
+            batch.records += 1;
+        }
+        appended_at
+    }
+}
+
+/// An empty staging array, which the batch's user pays for.
+fn staging_array(id: ArrayId, target: &Array, appends: bool, user: &User, now: Version) -> Array {
+    let mut spec = target.spec.clone();
+    if appends {
+        spec.shape[0] = 0;
+    }
+    let mut array = Array::new(id, spec, Access { owner: user.uid, group: 0, mode: 0 }, now);
+    array.target = Some(target.id);
+    array
+}

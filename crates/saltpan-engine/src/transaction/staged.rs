@@ -1,0 +1,57 @@
+//! Cuts the record of a transaction that is too large for one log entry into several. They are staged
+//! one after another, as the parts of a batch are, and then published together. Pure.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use saltpan_proto::directory::{ArrayWrite, Commit, Stage};
+use saltpan_proto::{ArrayId, Source};
+
+/// About what an extent's descriptor takes in the log, in pieces.
+pub(super) const PIECES_PER_EXTENT: usize = 4;
+
+/// Each record weighs about `most` pieces. Where the cuts fall does not depend on the extents' holders,
+/// so the records that are left can be made again after a holder has been replaced.
+pub(super) fn split(whole: Commit, most: usize) -> Vec<Stage> {
+    let Commit { txn, user, writes, extents, lives } = whole;
+    let mut unsent: BTreeMap<_, _> = extents.into_iter().map(|it| (it.id, it)).collect();
+    let empty = |number, continues_append| {
+        let (writes, extents, lives) = (Vec::new(), Vec::new(), lives.clone());
+        let commit = Commit { txn, user: user.clone(), writes, extents, lives };
+        Stage { commit, batch: txn, number, continues_append }
+    };
+    let (mut full, mut record, mut weight) = (Vec::new(), empty(0, false), 0);
+    for ArrayWrite { array, appended_rows, pieces } in writes {
+        let mut taken = Vec::new();
+        for piece in pieces {
+            if weight >= most {
+                let pieces = std::mem::take(&mut taken);
+                record.commit.writes.push(ArrayWrite { array, appended_rows, pieces });
+                let next = empty(record.number + 1, appended_rows.is_some());
+                full.push(std::mem::replace(&mut record, next));
+                weight = 0;
+            }
+            if let Source::Extent { id, .. } = piece.source
+                && let Some(extent) = unsent.remove(&id)
+            {
+                record.commit.extents.push(extent);
+                weight += PIECES_PER_EXTENT;
+            }
+            taken.push(piece);
+            weight += 1;
+        }
+        record.commit.writes.push(ArrayWrite { array, appended_rows, pieces: taken });
+    }
+    full.push(record);
+    full
+}
+
+/// The first row of each append, given the first row that publishing gave to each array in turn.
+pub(super) fn place_appends(appends: &[(ArrayId, u64)], first_rows: &[u64]) -> Option<Vec<u64>> {
+    let mut seen = BTreeSet::new();
+    let arrays = appends.iter().map(|&(array, _)| array).filter(|&array| seen.insert(array));
+    let mut next: BTreeMap<_, _> = arrays.zip(first_rows.iter().copied()).collect();
+    let place = |(array, rows): &(ArrayId, u64)| {
+        next.get_mut(array).map(|next| std::mem::replace(next, *next + rows))
+    };
+    appends.iter().map(place).collect()
+}
