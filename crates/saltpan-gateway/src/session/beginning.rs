@@ -50,7 +50,7 @@ pub(super) fn begin(
 }
 
 pub(super) fn begin_batch(session: Arc<Session>, handle: Handle, thread: u64) -> Result<Work> {
-    let reservation = session.transactions.reserve(handle)?;
+    let reservation = session.transactions.reserve(handle, 0)?;
     let owner = lock_owner(session.pid, session.attachment.number, thread);
     let forgotten = reservation.forgotten.clone();
     let work = async move {
