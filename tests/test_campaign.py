@@ -184,6 +184,12 @@ def test_the_campaign_resumes_after_two_nodes_and_their_ranks_are_killed(public_
     assert [report["stencil_sweeps"][at]["ranks"] for at in (0, -1)] == [16, 12]
 
 
+def test_the_campaign_with_a_batch_for_each_sweep_survives_two_losses(public_dir):
+    report = campaign(public_dir, "--batches", "--kill-two")
+    assert report["pool"]["losses"]["resumed_at_sweep"] > 15
+    assert report["pool"]["counters"]["stencil"]["batches"] > 15
+
+
 def test_the_campaign_runs_under_mpiexec(public_dir):
     report = campaign(public_dir, "--nodes=3", "--sweeps=12", "--scratch", "--mpiexec")
     assert {sweep["ranks"] for sweep in report["stencil_sweeps"]} == {6}

@@ -51,6 +51,12 @@ def test_the_promises_hold_through_every_kind_of_fault(kinds):
     assert summary["snapshot_reads"] > 100
 
 
+def test_the_promises_hold_for_batches():
+    summary = run([*faults.OF_NODES, "kill-all"], "--workers", "1", "--batches")
+    assert summary["violations"] == {}
+    assert summary["batches"] > 100
+
+
 @needs_network
 @pytest.mark.skipif(not _PLANTED, reason="run by `make test-planted`")
 @pytest.mark.parametrize(

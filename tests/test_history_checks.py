@@ -1,5 +1,6 @@
 """The checker can fail: each promise is broken in a doctored record, beside one that keeps it."""
 
+import contextlib
 import itertools
 import signal
 from dataclasses import asdict
@@ -34,7 +35,8 @@ class Record:
         stamp = next(self._stamps)
         who = {"stamp": stamp, "client": client}
         declared = [[intent, tile.encode()] for intent, tile in ranges]
-        self.add("call", ranges=declared, views=True, snapshot=ended.pop("snapshot", None), **who)
+        within = {key: ended.pop(key) for key in ("snapshot", "batch") if key in ended}
+        self.add("call", ranges=declared, views=True, **within, **who)
         self.now += 0.25
         if at is not None:
             self.add("begun", id=f"t{stamp}", version=at, **who)
@@ -42,6 +44,7 @@ class Record:
                 summary = stamps.Summary()
                 summary.add(values, tile)
                 fields = summary.fields(places=tile.array == "log")
+                fields["locked"] = "batch" in within and ("update", tile) in ranges
                 self.add("saw", tile=tile.encode(), own=False, **fields, **who)
             writes = [[tile.encode(), True] for intent, tile in ranges if intent != "read"]
             self.add("wrote", writes=writes, **who)
@@ -51,6 +54,17 @@ class Record:
             self.add("failed" if at is None else "ended", result=result, **ended, **who)
         self.now += 0.25
         return stamp
+
+    @contextlib.contextmanager
+    def batch(self, *, at, made=None, result="ok"):
+        who = {"stamp": next(self._stamps), "client": "0-batcher"}
+        self.add("call", ranges=[], views=False, **who)
+        self.add("begun", id=f"t{who['stamp']}", version=at, **who)
+        yield who["stamp"]
+        self.add("ending", abort=result == "aborted", dying=False, **who)
+        self.now += 0.5
+        self.add("ended", result=result, version=made, **who)
+        self.now += 0.5
 
     def write(self, *tiles, at, made=None, **how):
         return self.run(at, [("write", tile) for tile in tiles], version=made, **how)
@@ -120,6 +134,38 @@ def test_half_of_a_transaction_is_caught(record):
     second = record.write(A, B, at=3, made=4)
     record.read((A, second), (B, first), at=4)
     assert record.broken() == {"Saved or Visible"}
+
+
+@pytest.mark.parametrize("result", ["ok", "Refused", "OutcomeUnknown"])
+@pytest.mark.parametrize(("at", "shown"), [(6, (0, 0)), (6, (1, 0)), (7, (1, 0)), (7, (1, 1))])
+def test_a_batch_appears_at_its_version_whole_or_never(record, result, at, shown):
+    record.fault("kill", 1)
+    with record.batch(at=1, made=7, result=result) as batch:
+        a = record.write(A, at=1, made=3, batch=batch)
+        b = record.write(B, at=1, made=5, batch=batch)
+        if at < 7:
+            record.read((A, a * shown[0]), (B, b * shown[1]), at=at)
+    if at == 7:
+        record.read((A, a * shown[0]), (B, b * shown[1]), at=at)
+    record.outcome(batch, "refused" if result == "Refused" else "committed")
+    is_whole = shown == (1, 1) and result != "Refused"
+    assert (record.broken() == set()) == (shown == (0, 0) or is_whole)
+
+
+@pytest.mark.parametrize("intent", ["read", "update"])
+@pytest.mark.parametrize("sees_sibling", [False, True])
+def test_only_the_updates_of_a_part_see_earlier_parts(record, intent, sees_sibling):
+    with record.batch(at=1, made=7) as batch:
+        values = stamps.stored(record.write(A, at=1, made=3, batch=batch) * sees_sibling, A)
+        record.run(1, [(intent, A)], saw=[(A, values)], version=5, batch=batch)
+    assert (record.broken() == set()) == (sees_sibling == (intent == "update"))
+
+
+def test_a_staged_part_keeps_its_locks(record):
+    with record.batch(at=1, made=7) as batch:
+        record.write(A, at=1, made=3, batch=batch)
+        record.write(A, at=4, made=5)
+    assert record.broken() == {"Serialized"}
 
 
 def test_a_stale_begin_is_caught_unless_clocks_could_explain_it(record):

@@ -145,6 +145,35 @@ def test_concurrent_unaligned_region_writes_lose_nothing(start_pool):
         assert open_ocean(pool, chunks={"t": 9}).v.sum().compute() == expected.v.sum()
 
 
+@pytest.mark.parametrize("scheduler", ["threads", "distributed"])
+@pytest.mark.parametrize("compute", [True, False])
+def test_a_chunked_region_write_appears_whole_or_not_at_all(stand_ins, pool, scheduler, compute):
+    write_dataset(xr.Dataset({name: ("t", np.zeros(12)) for name in "uv"}), "ocean", pool=pool)
+    u = pool.open("ocean/u")
+
+    def write(fails):
+        def make(chunk):
+            if chunk[0] == 7:
+                time.sleep(0.5)  # So that it is the last.
+                assert not u[:].any()
+                if fails:
+                    raise KeyError("a task failed")
+            return chunk + 1
+
+        values = da.arange(8.0, chunks=1).map_blocks(make, meta=np.empty(0))
+        part = xr.Dataset(dict.fromkeys("uv", ("t", values)))
+        rest = write_dataset(part, "ocean", region={"t": slice(2, 10)}, compute=compute, pool=pool)
+        if not compute:
+            rest.compute()
+
+    with workers_on(stand_ins, [1, 2]) if scheduler == "distributed" else contextlib.nullcontext():
+        with pytest.raises(KeyError, match="a task failed"):
+            write(fails=True)
+        assert not open_ocean(pool).to_dataarray().any()
+        write(fails=False)
+    assert_array_equal(open_ocean(pool).to_dataarray(), [[0, 0, *range(1, 9), 0, 0]] * 2)
+
+
 def test_a_lost_range_raises_instead_of_reading_as_fill(start_pool):
     """With Zarr, a missing chunk reads as the fill value (pydata/xarray 5197)."""
     stand_ins = start_pool(5, memory="512MiB")

@@ -21,7 +21,7 @@ _SHOWN = 8  # Violations of each promise.
 
 
 def _post(args: argparse.Namespace, records: Path, node: int) -> recorder.Post:
-    load = args.seed, args.workers, args.think, args.sync, args.sweeper
+    load = args.seed, args.workers, args.think, args.sync, args.sweeper, args.batches
     return recorder.Post(records, node, args.nodes, *load)
 
 
@@ -113,6 +113,7 @@ def _parser() -> argparse.ArgumentParser:
             command.add_argument("--workers", type=int, default=2, help="clients on each node")
             command.add_argument("--think", type=float, default=0.05, help="their mean rest, in s")
             command.add_argument("--sweeper", action="store_true", help="one more, for the tiers")
+            command.add_argument("--batches", action="store_true", help="one more, for batches")
             command.add_argument(
                 "--sync", action="store_true", help="keep records through power cuts"
             )

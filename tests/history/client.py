@@ -61,27 +61,38 @@ class Client:
 class Attempt:
     """One transaction. Afterwards, `result` is "ok", "aborted" or the name of an error."""
 
-    def __init__(self, client: Client, plan: Plan, snapshot: saltpan.Snapshot | None) -> None:
+    def __init__(
+        self,
+        client: Client,
+        plan: Plan,
+        snapshot: saltpan.Snapshot | None = None,
+        batch: "Attempt | None" = None,
+    ) -> None:
         self.stamp = stamps.new_stamp()
         self.id: str | None = None
         self.result: str | None = None
         self._client = client
         self._plan = plan
         self._snapshot = snapshot
+        self._batch = batch
         self._tiles = [step.tile for step in plan.steps]
         self._views = None
         self._ending = False
         self._timers: list[threading.Timer] = []
-        ranges = map(self._declare, plan.steps)
-        self._txn = client.pool.transaction(*ranges, timeout=plan.timeout_s)
+        if plan.parts is None:
+            ranges, id = map(self._declare, plan.steps), batch.id if batch else None
+            self._txn = client.pool.transaction(*ranges, timeout=plan.timeout_s, batch=id)
+        else:
+            self._txn = client.pool.batch()
 
     def run(self) -> None:
         plan = self._plan
         ranges = [[step.intent, step.tile.encode()] for step in plan.steps]
         named = {"snapshot": self._snapshot.name} if self._snapshot else {}
+        named |= {"batch": self._batch.stamp} if self._batch else {}
         self._note("call", ranges=ranges, views=plan.views, **named)
         try:
-            with self._txn if plan.views else self._txn.copying() as opened:
+            with self._txn.copying() if plan.steps and not plan.views else self._txn as opened:
                 self._views = opened if plan.views else None
                 self._work()
             self._committed()
@@ -127,12 +138,19 @@ class Attempt:
                 self._read(number, "after")
             elif step.read_back:
                 self._read_back(number)
+        abort = not all(map(self._run_part, plan.parts or ())) or plan.abort
         self._ending = True
-        self._note("ending", abort=plan.abort, dying=plan.die_after_s is not None)
+        self._note("ending", abort=abort, dying=plan.die_after_s is not None)
         self._after(plan.ask_after_s, self._client.ask, txn.id)
         self._after(plan.die_after_s, os.kill, os.getpid(), signal.SIGKILL)
-        if plan.abort:
+        if abort:
             raise _AbortError
+
+    def _run_part(self, plan: Plan) -> bool:
+        """Says whether it is known if the part was staged. The batch goes on either way."""
+        part = Attempt(self._client, plan, batch=self)
+        part.run()
+        return part.result != "OutcomeUnknown"
 
     def _after(self, delay_s: float | None, call, *args: object) -> None:
         if delay_s is not None:
@@ -174,6 +192,7 @@ class Attempt:
             summary.add(values, chunk)
         own = when == "after" and self._plan.steps[number].locks
         fields = summary.fields(places=tile.array == "log")
+        fields |= {"locked": True} if self._batch and self._plan.steps[number].locks else {}
         self._note("saw", tile=tile.part(*rows).encode(), own=own, **fields)
 
     def _write(self, number: int) -> list:

@@ -4,6 +4,7 @@ Every event has a kind `e`, the `node` and `client` that it happened on, and a t
 
     start, exit     a client's life; `exit` is written by its recorder, with the `status`
     call, begun     a begin call, and its return with the `id` and `version`
+                    (a batch is a transaction without ranges; the call of a part names its `batch`)
     saw, wrote      a summary of what was read; what was written
     failed          an error before the end call
     ending, ended   the end call, on record before it is made, and its `result`

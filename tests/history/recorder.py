@@ -36,6 +36,7 @@ class Post:
     think_s: float = 0.05
     sync: bool = False
     sweeper: bool = False
+    batches: bool = False
 
     def log(self, role: str) -> Log:
         return Log(self.records, self.node, f"{self.node}-{role}", sync=self.sync)
@@ -53,7 +54,7 @@ class Recorder:
         }
         self._stopping = threading.Event()
         roles = ["probes", "shelf", *(f"worker{n}" for n in range(post.workers))]
-        roles += ["sweeper"] * post.sweeper
+        roles += ["sweeper"] * post.sweeper + ["batcher"] * post.batches
         self._threads = [threading.Thread(target=self._keep, args=[role]) for role in roles]
         for thread in self._threads:
             thread.start()
@@ -122,7 +123,7 @@ def _transact(next_plan: Callable, think_s: float, log: Log, draw: random.Random
     while not stop.wait(draw.uniform(0, 2 * think_s)):
         plan = next_plan(client)
         attempt = client.run(plan)
-        if attempt.id and any(step.intent != "read" for step in plan.steps):
+        if attempt.id and plan.writes:
             recent.append(attempt.id)
             # Some are left open, since asking is itself what refuses them.
             if attempt.result == "OutcomeUnknown" and draw.random() < 0.7:
@@ -158,6 +159,10 @@ def serve(post: Post, role: str) -> None:
         loops = {role: _keep_shelf}
     elif role == "sweeper":
         loops = {role: partial(_transact, lambda _: workload.sweep(draw), 10)}
+    elif role == "batcher":
+        loops = {
+            role: partial(_transact, lambda client: workload.batch(draw, client.log_rows), 0.2)
+        }
     elif role == "probes":
         loops = {
             "pulse": partial(_transact, lambda _: workload.pulse(post.node), 0.1),

@@ -36,6 +36,11 @@ class Plan:
     die_after_s: float | None = None  # Kills the program while the end call runs.
     freeze_after_s: float | None = None  # Stops the program, this long after its first access.
     frozen_s: float = 0
+    parts: list["Plan"] | None = None  # It is a batch, of these in turn, and has no steps.
+
+    @property
+    def writes(self) -> bool:
+        return self.parts is not None or any(step.intent != "read" for step in self.steps)
 
 
 def _skewed(draw: random.Random, count: int) -> int:
@@ -152,6 +157,16 @@ def _maybe_frozen(draw: random.Random, plan: Plan) -> Plan:
     elements = sum(len(step.tile.rows) * len(step.tile.columns) for step in plan.steps)
     if draw.random() < (0.05 if elements > 500_000 else 0.001):
         plan.freeze_after_s, plan.frozen_s = draw.uniform(0, 0.02), draw.choice([1, 1, 5, 11])
+    return plan
+
+
+def batch(draw: random.Random, log_rows: int) -> Plan:
+    """A few transactions of the main load as one. Some are run twice, as a failed task is."""
+    parts = [mixed(draw, log_rows) for _ in range(draw.randint(1, 4))]
+    plan = Plan([], views=False, parts=parts + parts[:1] * (draw.random() < 0.3))
+    plan.abort = draw.random() < 0.08
+    plan.ask_after_s = draw.uniform(0, 0.01) if draw.random() < 0.05 else None
+    plan.die_after_s = draw.uniform(0, 0.01) if draw.random() < 0.03 else None
     return plan
 
 

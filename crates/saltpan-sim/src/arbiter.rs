@@ -10,7 +10,6 @@ use saltpan_proto::{Committed, Error, Outcome, TxnId};
 use saltpan_runtime::fake::Chance;
 use tokio::time::sleep;
 
-use crate::arrays::Array;
 use crate::cluster::{Cluster, Node, operator};
 use crate::history::Txn;
 
@@ -30,7 +29,7 @@ pub async fn run(cluster: Arc<Cluster>) {
 
 /// Asking would refuse it, and the stall that a pulse measures would be of the arbiter's making.
 fn is_open_pulse(txn: &Txn) -> bool {
-    !txn.is_over && txn.tiles[0].array == Array::Pulse
+    !txn.is_over && txn.is_pulse()
 }
 
 pub fn in_doubt(cluster: &Cluster) -> Vec<usize> {

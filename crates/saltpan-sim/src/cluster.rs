@@ -202,14 +202,16 @@ impl Cluster {
     }
 
     fn engine_config(&self, number: usize) -> saltpan_engine::Config {
+        let usual = saltpan_engine::Config::new(NodeId(number as u32), address(number), 2 << 20);
         saltpan_engine::Config {
+            record_pieces: if self.scenario.has_batches { 64 } else { usual.record_pieces },
             domain: format!("rack-{}", number % self.scenario.domains),
             data_shards: self.scenario.data_shards,
             shard_bytes: self.scenario.shard_bytes,
             least_coded_bytes: self.scenario.least_coded_bytes,
             scrub_rest: SCRUB_REST,
             directory_bytes: 64 << 20,
-            ..saltpan_engine::Config::new(NodeId(number as u32), address(number), 2 << 20)
+            ..usual
         }
     }
 

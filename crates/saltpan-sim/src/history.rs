@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use saltpan_proto::{Committed, Error, Outcome, Result, TxnId, Version};
 
-use crate::arrays::Tile;
+use crate::arrays::{Array, Tile};
 
 /// Many things happen in one millisecond, so each also gets its place in the one true order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -30,9 +30,12 @@ pub struct History {
 
 pub struct Txn {
     pub node: usize,
+    /// A batch has none.
     pub tiles: Vec<Tile>,
-    /// It asked for this old version instead of the newest.
+    /// It asked for this old version instead of the newest, or is part of a batch that began at it.
     pub at: Option<Version>,
+    /// The place in the history of the batch of which it is a part. Its commit only stages it.
+    pub batch: Option<usize>,
     pub called: Moment,
     pub begun: Option<(Moment, Result<Begun>)>,
     pub steps: Vec<Step>,
@@ -50,6 +53,8 @@ pub struct Txn {
 pub struct Begun {
     pub id: TxnId,
     pub version: Version,
+    /// The version at which it sees the ranges that it writes. Only a part's can be later.
+    pub write_version: Version,
     /// Each range's size in bytes.
     pub lens: Vec<usize>,
 }
@@ -75,6 +80,10 @@ impl Txn {
     /// Its id, if it has anything to commit.
     pub fn writer_id(&self) -> Option<TxnId> {
         self.begun().map(|begun| begun.id).filter(|id| !id.is_read_only())
+    }
+
+    pub fn is_pulse(&self) -> bool {
+        self.tiles.first().is_some_and(|tile| tile.array == Array::Pulse)
     }
 
     pub fn has_written(&self, to: usize) -> bool {

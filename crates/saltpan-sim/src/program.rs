@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use saltpan_engine::{BeginRequest, Transaction, Urgency};
 use saltpan_proto::directory::LockOwner;
-use saltpan_proto::{ArrayListing, CatalogChange, Declared, Error, Result, Version};
+use saltpan_proto::{ArrayListing, CatalogChange, Declared, Error, Result, TxnId, Version};
 use saltpan_runtime::fake::Chance;
 use tokio::time::{sleep, timeout};
 
@@ -57,11 +58,21 @@ pub struct Program {
     cluster: Arc<Cluster>,
     node: Node,
     chance: Chance,
+    /// The batch of which its transactions are parts.
+    batch: Option<OpenBatch>,
+}
+
+#[derive(Clone, Copy)]
+struct OpenBatch {
+    /// In the history.
+    place: usize,
+    id: TxnId,
+    version: Version,
 }
 
 impl Program {
     pub fn new(cluster: Arc<Cluster>, node: Node) -> Self {
-        Self { chance: cluster.world.chance(), cluster, node }
+        Self { chance: cluster.world.chance(), cluster, node, batch: None }
     }
 
     async fn run(self, role: Role) {
@@ -74,7 +85,11 @@ impl Program {
                     (Script::draw(&self.chance), self.cluster.scenario.rest_ms.clone())
                 }
             };
-            let _ = self.perform(script).await;
+            let may_batch = self.cluster.scenario.has_batches && matches!(role, Role::Competitor);
+            let _ = match may_batch && self.chance.percent(40) {
+                true => self.perform_batch(script.ending).await,
+                false => self.perform(script).await,
+            };
             sleep(self.chance.millis(rest_ms) + Duration::from_millis(1)).await;
         }
     }
@@ -120,17 +135,43 @@ impl Program {
                 action => self.act(&record, &txn, action).await?,
             }
         }
-        match script.ending {
-            Ending::Commit => self.commit(&record, &txn).await?,
-            Ending::Abort => txn.abort().await,
-            Ending::Drop => return Ok(()),
-            Ending::DieCommitting(after) => {
-                return timeout(after, self.commit(&record, &txn)).await.unwrap_or(Ok(()));
-            }
-        }
-        if let Some(pause) = script.lingers {
+        self.end(&record, &txn, script.ending).await?;
+        let is_alive = matches!(script.ending, Ending::Commit | Ending::Abort);
+        if let Some(pause) = script.lingers.filter(|_| is_alive) {
             sleep(pause).await;
             self.act(&record, &txn, Action::ReadAll(self.chance.index(script.tiles.len()))).await?;
+        }
+        Ok(())
+    }
+
+    /// Has rounds of parts run on any nodes. Now and then it ends without waiting for them.
+    async fn perform_batch(&self, ending: Ending) -> Result<()> {
+        let record = Record::open(&self.cluster, self.node.number, Vec::new(), None, None);
+        let txn =
+            record.note_begun(self.node.engine.begin_batch(&operator(), record.owner()).await)?;
+        let batch = Some(OpenBatch { place: record.index, id: txn.id(), version: txn.version() });
+        let run_part = || {
+            let (script, cluster) = (Script::draw(&self.chance), self.cluster.clone());
+            let part =
+                async move |node| Self { batch, ..Self::new(cluster, node) }.perform(script).await;
+            self.cluster.on_any(&self.chance, part)
+        };
+        for _ in 0..=self.chance.index(2) {
+            let round = join_all((0..=self.chance.index(3)).map(|_| run_part()));
+            let patience_ms = if self.chance.percent(15) { 0..100 } else { 0..8000 };
+            let _ = timeout(self.chance.millis(patience_ms), round).await;
+        }
+        self.end(&record, &txn, ending).await
+    }
+
+    async fn end(&self, record: &Record, txn: &Transaction, ending: Ending) -> Result<()> {
+        match ending {
+            Ending::Commit => self.commit(record, txn).await?,
+            Ending::Abort => txn.abort().await,
+            Ending::Drop => {}
+            Ending::DieCommitting(after) => {
+                timeout(after, self.commit(record, txn)).await.unwrap_or(Ok(()))?;
+            }
         }
         Ok(())
     }
@@ -141,23 +182,12 @@ impl Program {
         let declare =
             |tile: &Tile| Declared { array: ids[tile.array as usize], intent: tile.intent() };
         let ranges = tiles.iter().map(declare).collect();
-        let record = Record::open(&self.cluster, self.node.number, tiles, at);
-        let owner = LockOwner { pid: 1, thread: record.index as u64 };
-        let begun = self
-            .node
-            .engine
-            .begin(BeginRequest { user: operator(), owner, ranges, at, batch: None })
-            .await;
-        let summary = begun.as_ref().map_err(Error::clone).map(|txn| Begun {
-            id: txn.id(),
-            version: txn.version(),
-            lens: (0..txn.ranges().len()).map(|range| len_of(txn, range)).collect(),
-        });
-        record.note(|txn, now| {
-            tracing::debug!(target: "sim", "begin {:?} gave {summary:?}", txn.tiles);
-            txn.begun = Some((now, summary));
-        });
-        Ok((record, begun?))
+        let batch = self.batch.filter(|_| at.is_none());
+        let record = Record::open(&self.cluster, self.node.number, tiles, at, batch);
+        let (owner, batch) = (record.owner(), batch.map(|batch| batch.id));
+        let request = BeginRequest { user: operator(), owner, ranges, at, batch };
+        let txn = record.note_begun(self.node.engine.begin(request).await)?;
+        Ok((record, txn))
     }
 
     async fn act(&self, record: &Record, txn: &Transaction, action: Action) -> Result<()> {
@@ -245,13 +275,20 @@ struct Record {
 }
 
 impl Record {
-    fn open(cluster: &Arc<Cluster>, node: usize, tiles: Vec<Tile>, at: Option<Version>) -> Self {
+    fn open(
+        cluster: &Arc<Cluster>,
+        node: usize,
+        tiles: Vec<Tile>,
+        at: Option<Version>,
+        batch: Option<OpenBatch>,
+    ) -> Self {
         let called = cluster.moment();
         let transactions = &mut cluster.history().transactions;
         transactions.push(Txn {
             node,
             tiles,
-            at,
+            at: at.or(batch.map(|batch| batch.version)),
+            batch: batch.map(|batch| batch.place),
             called,
             begun: None,
             steps: Vec::new(),
@@ -262,6 +299,24 @@ impl Record {
             landed: None,
         });
         Self { cluster: cluster.clone(), index: transactions.len() - 1 }
+    }
+
+    fn owner(&self) -> LockOwner {
+        LockOwner { pid: 1, thread: self.index as u64 }
+    }
+
+    fn note_begun(&self, begun: Result<Transaction>) -> Result<Transaction> {
+        let summary = begun.as_ref().map_err(Error::clone).map(|txn| Begun {
+            id: txn.id(),
+            version: txn.version(),
+            write_version: txn.write_version(),
+            lens: (0..txn.ranges().len()).map(|range| len_of(txn, range)).collect(),
+        });
+        self.note(|txn, now| {
+            tracing::debug!(target: "sim", "begin {:?} gave {summary:?}", txn.tiles);
+            txn.begun = Some((now, summary));
+        });
+        begun
     }
 
     fn note(&self, change: impl FnOnce(&mut Txn, Moment)) {

@@ -9,6 +9,8 @@ use saltpan_runtime::fake::Chance;
 const MOST_COMPETING: usize = 9;
 /// Seeds below this keep the faults that they had when some of them found bugs.
 pub const FIRST_FILE_FAULT_SEED: u64 = 1_000_000;
+/// Likewise, seeds below this keep their programs.
+pub const FIRST_BATCH_SEED: u64 = 2_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -31,6 +33,8 @@ pub struct Scenario {
     pub has_clones: bool,
     /// Whether its faults are mostly files lost under running nodes, and reads that fail for a while.
     pub has_file_faults: bool,
+    /// Whether some transactions are parts of batches, and all but tiny ones are staged.
+    pub has_batches: bool,
     pub episodes: usize,
     /// Whether it ends by destroying more than the pool can survive.
     pub ends_in_ruin: bool,
@@ -59,6 +63,7 @@ impl Scenario {
             has_rarities: seed % 10 == 1,
             has_clones: seed.is_multiple_of(10),
             has_file_faults: seed >= FIRST_FILE_FAULT_SEED && seed.is_multiple_of(2),
+            has_batches: seed >= FIRST_BATCH_SEED,
             episodes: 2 + chance.index(3),
             ends_in_ruin: chance.percent(10),
         }

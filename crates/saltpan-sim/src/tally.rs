@@ -28,10 +28,17 @@ pub fn counts(mut history: History) -> BTreeMap<String, u64> {
         match (&txn.begun, &txn.commit_returned) {
             (Some((_, Err(error))), _) => history.count(format!("begins: {}", kind(error)), 1),
             (_, Some((_, Err(error)))) => history.count(format!("ends: {}", kind(error)), 1),
+            (_, Some(_)) if txn.tiles.is_empty() => history.count("ends: batch published", 1),
+            (_, Some(_)) if txn.writer_id().is_some() && txn.batch.is_some() => {
+                history.count("ends: part staged", 1)
+            }
             (_, Some(_)) if txn.writer_id().is_some() => history.count("ends: committed", 1),
             _ => {}
         }
         history.count("ends: committed unheard", txn.landed.is_some().into());
+        if txn.landed.is_some() && txn.tiles.is_empty() {
+            history.count("ends: batch published unheard", 1);
+        }
         history.count("outcomes asked", txn.outcomes.len() as u64);
         for step in &txn.steps {
             match step {

@@ -4,7 +4,9 @@ use std::num::NonZeroUsize;
 use std::sync::OnceLock;
 
 use saltpan_proto::planted::Bug;
-use saltpan_sim::{FIRST_FILE_FAULT_SEED, Promise, Summary, run, run_all, run_with};
+use saltpan_sim::{
+    FIRST_BATCH_SEED, FIRST_FILE_FAULT_SEED, Promise, Summary, run, run_all, run_with,
+};
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
 const ONCE_FAILED: &[u64] = &[
@@ -56,6 +58,22 @@ fn every_promise_holds_when_files_vanish_and_reads_fail() {
     assert_all_pass(&summary);
     let counts = summary.counts();
     for path in ["nodes: flash_files_lost", "nodes: flash_read_errors", "faults: SlowDisk"] {
+        assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
+    }
+}
+
+#[test]
+fn every_promise_holds_for_batches_and_staged_transactions() {
+    let summary = run_all((FIRST_BATCH_SEED..).take(100), threads(), run);
+    assert_all_pass(&summary);
+    let counts = summary.counts();
+    for path in [
+        "begins: Deadlock",
+        "begins: NotFound",
+        "ends: batch published",
+        "ends: batch published unheard",
+        "ends: part staged",
+    ] {
         assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
     }
 }

@@ -46,7 +46,7 @@ def _spread(seconds: list[float]) -> dict | None:
 def summary(history: History, found: list[Violation]) -> dict:
     """What was done to the pool, and how it fared."""
     txns, episodes = history.transactions, history.episodes
-    commits = [txn for txn in txns if txn.committed]
+    commits = [txn for txn in txns if txn.committed and not txn.batch]
     changes = [change for changes in history.changes.values() for change in changes]
     harms = [harm for episode in episodes for harm in episode.harms]
     recovered = [episode for episode in episodes if episode.recovered]
@@ -55,12 +55,13 @@ def summary(history: History, found: list[Violation]) -> dict:
         "seconds": round(max(txn.last for txn in txns) - txns[0].called),
         "transactions": len(txns),
         "commits": len(commits),
+        "batches": sum(txn.is_batch for txn in commits),
         "results": dict(Counter(txn.result or "client died" for txn in txns)),
         "in_doubt": dict(
             Counter(txn.answers[0].answer for txn in txns if txn.in_doubt and txn.answers)
         ),
         "outcomes_asked": sum(len(txn.answers) for txn in txns),
-        "reads_checked": sum(len(txn.sights) for txn in txns),
+        "reads_checked": sum(len(txn.sights) + len(txn.locked_sights) for txn in txns),
         "read_bytes": _bytes(sight.tile for txn in txns for sight in txn.sights),
         "committed_bytes": _bytes(tile for txn in commits for tile, _ in txn.writes),
         "snapshot_reads": sum(len(txn.sights) for txn in txns if txn.snapshot),

@@ -3,8 +3,12 @@
 A transaction that only `outcome` showed to have committed has no known version. It *floats*: it may
 take effect at any one version, but no later than the first read that shows any of it, the first
 grant of one of its locks to another, or the first begin after the answer was given.
+
+A part of a batch takes effect with its batch. What it saw of the ranges that it locks is compared
+at the version that staged it, under the parts before it: nobody else has changed them by then.
 """
 
+import dataclasses
 import itertools
 import math
 import zlib
@@ -30,7 +34,9 @@ class _Model:
         self.log_rows = 0
 
     def apply(self, txn: Transaction, undo: list | None = None) -> None:
-        for tile, stamped in txn.writes:
+        for part in txn.parts if txn.is_batch else ():
+            self.apply(part, undo)
+        for tile, stamped in () if txn.is_batch else txn.writes:
             if tile.array == "log":
                 tile = Tile.of_rows("log", self.log_rows, self.log_rows + len(tile.rows))
                 self.log_rows = tile.rows.stop
@@ -45,7 +51,7 @@ class _Model:
     def mismatches(self, reader: Transaction, extra: Iterable[Transaction] = ()) -> list[Sight]:
         """The reads that would be wrong, if `extra` had taken effect too."""
         undo, log_rows = [], self.log_rows
-        for txn in extra:
+        for txn in [*extra, *reader.parts]:
             self.apply(txn, undo)
         wrong = [sight for sight in reader.sights if not sight.own and not self._shows(sight)]
         if own := [sight for sight in reader.sights if sight.own]:
@@ -92,30 +98,54 @@ class _Replay:
             answered = min(a.returned for a in floater.answers if a.answer == "committed")
             if answered + self._skew_s < txn.as_of:
                 self._land(floater, txn.version, "outcome had called it committed")
-        for holder in list(self._holders) if (locks := txn.locks) else ():
+        if txn.batch:
+            if txn.version != txn.batch.version:
+                self._report("Visible", f"{txn} began at another version than its batch")
+            self._compare(dataclasses.replace(txn, parts=[]))
+        elif not txn.is_batch:
+            self._lock(txn)
+            self._compare(txn)
+            if txn.committed:
+                self._holders.add(txn)
+                if txn.in_doubt:
+                    self._floating[txn] = txn.version
+
+    def _stage(self, part: Transaction, batch: Transaction) -> None:
+        version = part.committed_version
+        if batch.result == "ok" and batch.committed_version <= version:
+            self._report("Serialized", f"{part} was staged after its batch had committed")
+        staged = dataclasses.replace(part, version=version, sights=part.locked_sights)
+        self._lock(staged)
+        self._compare(staged)
+        if batch.committed:
+            self._holders.add(part)
+            if batch.in_doubt and part is batch.parts[-1]:
+                self._floating[batch] = version
+
+    def _lock(self, txn: Transaction) -> None:
+        for holder in list(self._holders - set(txn.parts)) if (locks := txn.locks) else ():
             if not any(a.overlaps(b) for a in holder.locks for b in locks):
                 continue
-            if holder.in_doubt:
-                self._land(holder, txn.version, f"{txn} got its locks")
-            else:
+            if (holder.batch or holder) in self._floating:
+                self._land(holder.batch or holder, txn.version, f"{txn} got its locks")
+            elif holder in self._holders:
                 self._report("Serialized", f"{txn} got locks that {holder} held, and committed")
-        self._compare(txn)
-        if txn.committed:
-            self._holders.add(txn)
-            if txn.in_doubt:
-                self._floating[txn] = txn.version
 
     def commit(self, txn: Transaction) -> None:
+        if txn.batch:
+            self._stage(txn, txn.batch)
+            return
         if _appends(txn):
             self._land_appends_before(txn.appended_at, txn.committed_version)
             if txn.appended_at != self._model.log_rows:
                 rows = self._model.log_rows
                 self._report("Serialized", f"{txn} appended at {txn.appended_at} to {rows} rows")
-        self._holders.discard(txn)
+        self._holders -= {txn, *txn.parts}
         self._model.apply(txn)
 
     def _place(self, txn: Transaction) -> float:
-        return self._history.places.get(txn.stamp, math.inf) if _appends(txn) else -1
+        places = (self._history.places.get(each.stamp, math.inf) for each in [txn, *txn.parts])
+        return min(places) if _appends(txn) else -1
 
     def _land_appends_before(self, row: float, version: int) -> None:
         for floater in sorted(self._floating, key=self._place):
@@ -128,7 +158,7 @@ class _Replay:
         if version <= self._floating.pop(floater):
             self._report("Visible", f"version {version} lacks {floater}, although {why}")
         self._land_appends_before(self._place(floater), version)
-        self._holders.discard(floater)
+        self._holders -= {floater, *floater.parts}
         self._model.apply(floater)
 
     def _compare(self, reader: Transaction) -> None:

@@ -61,10 +61,17 @@ class Transaction:
     committed_version: int | None = None
     appended_at: int | None = None
     answers: list[Answer] = field(default_factory=list)
+    batch: "Transaction | None" = None  # It is a part, and `committed_version` only staged it.
+    locked_sights: list[Sight] = field(default_factory=list)  # A part's, of what it locks.
+    parts: list["Transaction"] = field(default_factory=list)  # Staged in it, or before it.
+
+    @property
+    def is_batch(self) -> bool:
+        return not self.ranges
 
     @property
     def writer(self) -> bool:
-        return any(intent != "read" for intent, _ in self.ranges)
+        return self.is_batch or any(intent != "read" for intent, _ in self.ranges)
 
     @property
     def locks(self) -> list[Tile]:
@@ -78,6 +85,8 @@ class Transaction:
 
     @property
     def committed(self) -> bool:
+        if self.batch and not self.batch.committed:
+            return False
         if self.in_doubt:
             return any(answer.answer == "committed" for answer in self.answers)
         return self.writer and self.result == "ok"
@@ -173,6 +182,9 @@ class History:
             snapshot = event.get("snapshot")
             as_of = self._snapshots[snapshot] if snapshot else time
             txn = Transaction(stamp, *where, time, ranges, event["views"], time, as_of, snapshot)
+            if "batch" in event:
+                txn.batch = self._by_stamp[event["batch"]]
+                txn.as_of = txn.batch.as_of
             self._by_stamp[stamp] = self._latest[txn.client] = txn
         txn = self._by_stamp[stamp]
         txn.last = time
@@ -181,8 +193,9 @@ class History:
         elif kind == "saw":
             tile = Tile.decode(event["tile"])
             sight = Sight(tile, event["own"], event["checksum"], event["writers"])
-            if sight not in txn.sights:  # A later pass that saw the same needs no second look.
-                txn.sights.append(sight)
+            sights = txn.locked_sights if event.get("locked") else txn.sights
+            if sight not in sights:  # A later pass that saw the same needs no second look.
+                sights.append(sight)
             for writer, row in event.get("places", ()):
                 self.places[writer] = min(row, self.places.get(writer, row))
         elif kind == "wrote":
@@ -191,10 +204,15 @@ class History:
             txn.frozen = time, time + event["seconds"]
         elif kind == "ending":
             txn.ending, txn.abort, txn.dying = time, event["abort"], event["dying"]
+            self._latest[txn.client] = txn
         elif kind in ("ended", "failed"):
             txn.ended, txn.result, txn.why = time, event["result"], event.get("why", "")
             txn.lost, txn.committed_version = event.get("lost"), event.get("version")
             txn.appended_at = next(iter(event.get("appended_at", ())), None)
+            if txn.batch and txn.writer and txn.result == "ok":
+                txn.parts = txn.batch.parts.copy()
+                txn.batch.parts.append(txn)
+                txn.batch.writes += txn.writes
 
     def _add_to_shelf(self, event: dict) -> None:
         kind, shelf, time = event["e"], event["shelf"], event["t"]

@@ -141,13 +141,19 @@ def check_errors(history: History) -> Iterator[Violation]:
     for txn in history.transactions:
         if txn.result in (None, "ok", "aborted"):
             continue
-        span = txn.called, txn.ended
+        span = (txn.batch or txn).called, txn.ended
+        is_joining = txn.batch and not txn.begun
         failure = f"{txn} got {txn.result}: {txn.why} ({_context(history, *span)})"
         if txn.result == "RangeLost":
             if not _may_lose(history, txn, txn.ended):
                 yield Violation("Saved", failure)
             if not _names_its_bytes(txn):
                 yield Violation("Loud", f"{failure}, which names bytes that it did not declare")
+        elif is_joining and txn.result == "Deadlock" and txn.batch.parts:
+            pass  # Its batch holds locks while it waits for more.
+        elif is_joining and txn.result == "NotFound" and not txn.batch.committed:
+            if not history.during(*span):
+                yield Violation("Unharmed", failure)
         elif txn.result not in ("Unavailable", "Refused", "NoSpace", "OutcomeUnknown"):
             yield Violation("Errors", failure)
         elif txn.begun and not txn.ending:

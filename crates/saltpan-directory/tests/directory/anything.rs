@@ -29,7 +29,17 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
         Declared { array: grid, intent: Intent::Append(2) },
     ];
     let owner = LockOwner { pid: 1, thread: 1 };
+    let (batch, staged) = (pool.open_batch(4), pool.create(spec("d", &[100])));
+    pool.stage(batch, staged, 0, 1, 50);
+    let part = pool.lock_part(batch, 1, &[update(staged, 40..70)]);
+    let of_part = pool.extent(part, 20, 1, &[1, 2, 3]);
     let mut commands = vec![
+        Command::OpenBatch { txn: pool.txn(1), user: user(1), owner },
+        stage_command(batch, pool.record(part, staged, 45, &of_part)),
+        stage_command(batch, pool.append_record(staged, 5)),
+        stage_command(txn, pool.record(txn, array, 10, &extent)),
+        Command::Publish { txn: batch },
+        Command::Publish { txn },
         pool.join_command(1),
         Command::Missing { node, shards: vec![key] },
         Command::Found { node, shards: vec![key] },
@@ -79,6 +89,17 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
             at: Some(pool.version()),
             batch: None,
         }]),
+        Query::Begin(vec![BeginQuery {
+            user: user(1),
+            ranges: vec![(update(staged, 30..60), None)],
+            at: None,
+            batch: Some(batch),
+        }]),
+        Query::Map {
+            array: ArrayId::staging(batch, staged, false),
+            version: pool.version(),
+            bytes: 3..70,
+        },
         Query::Map { array, version: pool.version(), bytes: 3..70 },
         Query::Changed { user: user(1), array: grid, index: strided, since: version },
         Query::Changed { user: user(1), array, index: index(3..9), since: version },
@@ -118,7 +139,9 @@ proptest! {
         leader.working = false;
         for (which, edits) in steps {
             if let Some(command) = spoil(&commands[which % commands.len()], &edits) {
-                let _ = leader.pool.apply(command);
+                // Now and then a batch is left half published for the next command to meet.
+                let pool = &mut leader.pool;
+                let _ = if which % 4 == 0 { pool.log(command) } else { pool.apply(command) };
             }
             for query in queries.iter().filter_map(|query| spoil(query, &edits)) {
                 let _ = leader.pool.directory.query(&query);

@@ -1,6 +1,7 @@
 //! The directory and the steward, driven through their public interface.
 
 mod anything;
+mod batches;
 mod catalog;
 mod chores;
 mod commits;

@@ -36,6 +36,10 @@ pub fn piece(bytes: Range<u64>, extent: &Extent, offset: u64) -> Piece {
     Piece { bytes, source: Source::Extent { id: extent.id, offset } }
 }
 
+pub fn stage_command(batch: TxnId, commit: Commit) -> Command {
+    Command::Stage(Stage { commit, batch, number: 0, continues_append: false })
+}
+
 #[derive(Default)]
 pub struct Pool {
     pub directory: Directory,
@@ -58,14 +62,25 @@ impl Pool {
     }
 
     /// Does what a leader would: logs the command until its allowance is enough, and then has the
-    /// waiters reviewed that are still due.
+    /// batches finished and the waiters reviewed that are still due.
     pub fn apply(&mut self, command: Command) -> Result<Applied> {
         self.allowances.clear();
-        let applied = self.log(command);
+        let mut applied = self.log(command.clone());
+        while applied == Ok(Applied::Busy) {
+            self.finish_batches();
+            applied = self.log(command.clone());
+        }
+        self.finish_batches();
         while let Some(uid) = { self.directory.users_awaiting_review().next() } {
             self.log(Command::Upkeep(Upkeep::ReviewWaiters { uid })).expect("it cannot fail");
         }
         applied
+    }
+
+    fn finish_batches(&mut self) {
+        while let Some(uid) = { self.directory.users_with_unfinished_batches().next() } {
+            self.log(Command::Upkeep(Upkeep::FinishBatches { uid })).expect("it cannot fail");
+        }
     }
 
     pub fn log(&mut self, command: Command) -> Result<Applied> {
@@ -155,6 +170,32 @@ impl Pool {
         let txn = self.txn(node);
         self.lock_as(txn, 1000 + txn.sequence, ranges).expect("the request is valid");
         txn
+    }
+
+    pub fn open_batch(&mut self, node: u32) -> TxnId {
+        let txn = self.txn(node);
+        let owner = LockOwner { pid: 8, thread: txn.sequence };
+        self.must(Command::OpenBatch { txn, user: user(1), owner });
+        txn
+    }
+
+    pub fn lock_part(&mut self, batch: TxnId, node: u32, ranges: &[Declared]) -> TxnId {
+        let (txn, ranges, batch) = (self.txn(node), ranges.into(), Some(batch));
+        let owner = LockOwner { pid: 9, thread: txn.sequence };
+        self.must(Command::Lock(LockRequest { txn, user: user(1), owner, ranges, batch }));
+        txn
+    }
+
+    /// Stages and closes a part that writes `count` whole extents of `len` bytes from `start` on.
+    pub fn stage(&mut self, batch: TxnId, array: ArrayId, start: u64, len: u64, count: u64) {
+        let txn = self.lock_part(batch, 1, &[update(array, start..start + count * len)]);
+        let extents: Vec<_> = (0..count).map(|_| self.extent(txn, len, 1, &[0, 1, 2])).collect();
+        let place = |(n, extent)| piece(start + n * len..start + (n + 1) * len, extent, 0);
+        let mut commit = self.record(txn, array, start, &extents[0]);
+        commit.writes[0].pieces = (0..).zip(&extents).map(place).collect();
+        let applied = self.must(stage_command(batch, Commit { extents, ..commit }));
+        assert!(matches!(applied, Applied::Committed(_)), "{applied:?}");
+        self.close(txn);
     }
 
     pub fn holds(&self, txn: TxnId) -> bool {

@@ -68,7 +68,9 @@ pub fn check_real_time(history: &History) -> Result<(), Violation> {
 fn events_of(txn: &Txn) -> Vec<(Moment, Event, &Txn)> {
     let Some((returned, Ok(begun))) = &txn.begun else { return Vec::new() };
     let mut events = vec![(*returned, Event::Learnt(begun.version), txn)];
-    events.extend(txn.at.is_none().then_some((txn.called, Event::Began(begun.version), txn)));
+    if txn.at.is_none() || txn.batch.is_some() {
+        events.push((txn.called, Event::Began(begun.write_version), txn));
+    }
     if let (Some(called), Some(committed)) = (txn.commit_called, txn.committed()) {
         events.push((called, Event::Ended(committed.version), txn));
         let returned = txn

@@ -53,7 +53,9 @@ fn check_error(
         matches!(excuse, Excuse::Outage | Excuse::Ruin) || excuse == Excuse::Victim(txn.node)
     };
     // A second begin at an old version relies on a pin that its node may have lost before the call.
-    let since = if txn.at.is_some() { Duration::ZERO } else { txn.called.at };
+    let relies_on_pin = txn.at.is_some() && txn.batch.is_none();
+    let since = if relies_on_pin { Duration::ZERO } else { txn.called.at };
+    let batch = txn.batch.filter(|_| txn.begun().is_none()).map(|at| &history.transactions[at]);
     let uses_scratch = txn.tiles.iter().any(|tile| tile.array == Array::Scratch);
     let after_any_fault = || history.is_excused(Duration::ZERO..returned, |_| true);
     let (is_allowed, promise) = match error {
@@ -69,6 +71,11 @@ fn check_error(
         Error::Unavailable(_) => {
             (history.is_excused(since..returned, is_disturbed), Promise::Progress)
         }
+        // A batch holds the locks of its parts while it waits for more, as a thread may.
+        Error::Deadlock(_) => (batch.is_some(), Promise::Progress),
+        Error::NotFound(_) => {
+            (batch.is_some_and(|batch| may_have_ended(batch, returned)), Promise::Progress)
+        }
         _ => (false, Promise::Progress),
     };
     if is_allowed {
@@ -76,6 +83,11 @@ fn check_error(
     } else {
         promise.broken(format!("{} got {error:?} at {returned:.3?}", txn.describe()))
     }
+}
+
+/// A batch that commits was open until its end call.
+fn may_have_ended(batch: &Txn, by: Duration) -> bool {
+    batch.committed().is_none() || batch.commit_called.is_some_and(|called| called.at <= by)
 }
 
 pub fn check_delays(history: &History) -> Result<(), Violation> {
@@ -110,8 +122,7 @@ pub struct Stall {
 pub fn longest_stall(history: &History) -> Stall {
     let mut trying_since = BTreeMap::new();
     let mut stalls: Vec<(usize, Range<Duration>)> = Vec::new();
-    let is_pulse =
-        |txn: &&Txn| txn.tiles[0].array == Array::Pulse && txn.called.at < history.load.end;
+    let is_pulse = |txn: &&Txn| txn.is_pulse() && txn.called.at < history.load.end;
     for txn in history.transactions.iter().filter(is_pulse) {
         let since = *trying_since.entry(txn.node).or_insert(txn.called.at);
         // A commit of no bytes would show nothing about the way to flash.

@@ -1,0 +1,120 @@
+//! A batch is published over many log entries, and appears in one.
+
+use std::collections::BTreeSet;
+
+use saltpan_directory::first_allowance;
+use saltpan_proto::directory::*;
+use saltpan_proto::*;
+
+use crate::pool::*;
+
+const PIECES: u64 = 10_000;
+const FINISH: Command = Command::Upkeep(Upkeep::FinishBatches { uid: 1 });
+
+/// Two arrays that one extent each fills, and a batch that is in the middle of replacing both.
+fn half_published() -> (Pool, [ArrayId; 2], TxnId) {
+    let mut pool = Pool::new(5);
+    let arrays = ["a", "b"].map(|name| pool.create(spec(name, &[PIECES + 1])));
+    let batch = pool.open_batch(4);
+    for array in arrays {
+        pool.write(array, 0..PIECES + 1);
+        pool.stage(batch, array, 0, 1, PIECES);
+    }
+    assert_eq!(pool.log(Command::Publish { txn: batch }), Ok(Applied::Busy));
+    (pool, arrays, batch)
+}
+
+fn extent_of(piece: &Piece) -> ExtentId {
+    let Source::Extent { id, .. } = piece.source else { panic!("a hole") };
+    id
+}
+
+/// How many extents a reader finds in each array.
+fn seen(pool: &Pool, arrays: [ArrayId; 2], at: Option<Version>) -> [usize; 2] {
+    arrays.map(|array| {
+        let version = pool.begin(array, Index::default(), at).expect("it is there").map_versions[0];
+        let pieces = pool.map(array, version, 0..PIECES + 1).expect("it is there");
+        pieces.iter().map(extent_of).collect::<BTreeSet<_>>().len()
+    })
+}
+
+#[test]
+fn readers_notice_nothing_until_the_last_entry_whatever_is_collected_meanwhile() {
+    let (mut pool, arrays, batch) = half_published();
+    let (since, mut entries) = (pool.version(), 0);
+    while seen(&pool, arrays, None) == [1, 1] {
+        assert!(!pool.changed(arrays[0], 0..PIECES, since));
+        let collect = Upkeep::Collect { horizon: pool.version(), pins: Vec::new() };
+        pool.log(Command::Upkeep(collect)).expect("it cannot fail");
+        assert_eq!(pool.garbage, []);
+        pool.restore();
+        pool.log(FINISH).expect("it cannot fail");
+        entries += 1;
+    }
+    assert!(entries > 1, "one entry was enough");
+    assert_eq!(seen(&pool, arrays, None), [PIECES as usize + 1; 2]);
+    let Applied::Committed(committed) = pool.must(Command::Publish { txn: batch }) else {
+        panic!()
+    };
+    assert_eq!(seen(&pool, arrays, Some(Version(committed.version.0 - 1))), [1, 1]);
+    assert!(pool.changed(arrays[0], 0..PIECES, since));
+    assert_eq!(pool.status().locks, []);
+    pool.restore();
+}
+
+#[test]
+fn a_batch_that_has_begun_to_be_published_commits_though_its_node_is_lost() {
+    let (mut pool, arrays, batch) = half_published();
+    let expire = Upkeep::Expire { node: batch.node, life: batch.life };
+    pool.log(Command::Upkeep(expire)).expect("it cannot fail");
+    assert_eq!(pool.must(Command::Refuse { txn: batch }), Applied::Outcome(Outcome::Committed));
+    assert_eq!(seen(&pool, arrays, None), [PIECES as usize + 1; 2]);
+    assert_eq!(pool.status().locks, []);
+}
+
+#[test]
+fn other_changes_to_its_arrays_wait_and_are_not_lost() {
+    let (mut pool, [array, _], _) = half_published();
+    let (append, before) = (Command::Commit(pool.append_record(array, 3)), pool.version());
+    let old = pool.map(array, before, 0..10).expect("it is there");
+    let (compaction, packed) = pool.remap(array, before, &old);
+    assert_eq!(pool.log(append.clone()), Ok(Applied::Busy));
+    assert_eq!(pool.log(compaction.clone()), Ok(Applied::Busy));
+    assert!(matches!(pool.must(append), Applied::Committed(_)));
+    let _ = pool.apply(compaction);
+    let pieces = pool.map(array, pool.version(), 0..PIECES + 4).expect("it is there");
+    assert_eq!(pieces.len() as u64, PIECES + 2);
+    let is_stale = |piece| extent_of(piece) == packed.id;
+    assert!(!pieces.iter().any(is_stale), "compaction brought back what the batch replaced");
+}
+
+#[test]
+fn no_entry_of_a_thousand_parts_needs_more_than_its_first_allowance() {
+    let (mut pool, extent_bytes) = (Pool::new(3), 6 << 10);
+    let part_bytes = 34 * extent_bytes;
+    let array = pool.create(spec("a", &[1000 * part_bytes]));
+    let batch = pool.open_batch(0);
+    (0..1000).for_each(|part| pool.stage(batch, array, part * part_bytes, extent_bytes, 34));
+    let publish = Command::Publish { txn: batch };
+    assert!(matches!(pool.must(publish.clone()), Applied::Committed(_)));
+    let most = first_allowance(&publish).max(first_allowance(&FINISH));
+    assert!(pool.allowances.iter().all(|&steps| steps <= most), "{:?}", pool.allowances);
+    assert_eq!(
+        pool.map(array, pool.version(), 0..1000 * part_bytes).map(|it| it.len()),
+        Ok(34_000)
+    );
+}
+
+#[test]
+fn an_aborted_batch_leaves_nothing_behind() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[PIECES]));
+    let batch = pool.open_batch(0);
+    pool.stage(batch, array, 0, 1, PIECES);
+    pool.close(batch);
+    (0..20).for_each(|_| pool.collect(&[]));
+    let status = pool.status();
+    assert_eq!((status.extents, status.map_entries, status.locks), (0, 0, Vec::new()));
+    assert_eq!(pool.garbage.len() as u64, 3 * PIECES);
+    pool.restore();
+}
