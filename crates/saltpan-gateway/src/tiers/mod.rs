@@ -123,7 +123,13 @@ impl Tiers {
         found: Option<Found>,
         compress: &(dyn Fn(&[u8]) -> Option<Encoded> + Sync),
     ) {
-        let Some(reuse) = self.reuse(purpose).filter(|_| self.is_crowded()) else { return };
+        let Some(reuse) = self.reuse(purpose).filter(|_| self.is_crowded()) else {
+            // This also queues it apart from the copies, so that the next block can find its slot.
+            if found.is_some_and(|found| found.figure == Figure::MemoryHitBytes) {
+                self.blocks.policy(|cache, _| cache.mark_copied(block.id));
+            }
+            return;
+        };
         let remote_read = found.as_ref().and_then(|found| found.remote_read);
         let arrived =
             found.map(|found| found.encoded).filter(|frames| self.compress && is_compact(frames));
