@@ -45,7 +45,7 @@ miss is a second I/O beside the first. Keeping all in memory would take 250 MB f
 
 Small shards have slabs of their own, whose space is written with zeros first, so that their syncs neither wait
 for bulk nor change the file system's records. Freed space is reused in place, and goes back to the file system
-after 3 s without a put, or when puts have left it untouched for a minute.
+after 3 s without a put, or when puts have left it untouched for a minute. (That [stalled other jobs](read-path.md#the-slow-sweep-of-k-means), and is now paced.)
 
 ## Queue depth: no clear answer
 

@@ -1,4 +1,7 @@
 //! Gives free flash back to the file system, but not while a job is about to write there again.
+//!
+//! Freeing gigabytes at once can hold up every sync on the file system for a second. So while any
+//! commits go on, however small, it is spread over a minute.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,7 +14,7 @@ use crate::shared::Shared;
 use crate::slab::{Class, PAGES_PER_MIB, SlabId, bytes_of};
 
 const TICK: Duration = Duration::from_millis(500);
-/// After this long without a put, all free flash goes back.
+/// After this long without a put of any size, all free flash goes back.
 const IDLE_TICKS: u32 = 6;
 /// While puts go on, what they left untouched for this long goes back. It outlasts a sweep.
 const WINDOW_TICKS: u32 = 120;
@@ -19,19 +22,27 @@ const WINDOW_TICKS: u32 = 120;
 const MAX_PUNCH_PAGES: u32 = 32 * PAGES_PER_MIB;
 
 pub async fn run(shared: Weak<Shared>) {
-    let mut quiet_ticks = [0u32; 2];
+    let (mut quiet_ticks, mut pages_per_tick) = (0u32, [0; 2]);
     for tick in (1..=WINDOW_TICKS).cycle() {
         tokio::time::sleep(TICK).await;
         let Some(shared) = shared.upgrade() else { return };
-        for (class, quiet) in Class::ALL.into_iter().zip(&mut quiet_ticks) {
+        let has_put = || Class::ALL.map(|class| &shared.class(class).demand.has_put);
+        let was_busy = has_put().map(|has_put| has_put.swap(false, Relaxed)).contains(&true);
+        quiet_ticks = if was_busy { 0 } else { quiet_ticks.saturating_add(1) };
+        for (class, pages_per_tick) in Class::ALL.into_iter().zip(&mut pages_per_tick) {
             flusher::flush_erasures(&shared, class).await;
-            let demand = &shared.class(class).demand;
-            *quiet = if demand.has_put.swap(false, Relaxed) { 0 } else { quiet.saturating_add(1) };
-            if *quiet >= IDLE_TICKS {
-                shrink(&shared, class, u64::MAX, || demand.has_put.load(Relaxed)).await;
-            } else if tick == WINDOW_TICKS {
-                shrink(&shared, class, demand.least_warm_pages.swap(u64::MAX, Relaxed), || false)
-                    .await;
+            let untouched = &shared.class(class).demand.least_warm_pages;
+            if tick == WINDOW_TICKS {
+                let warm_pages = shared.catalog.lock().warm_pages(class);
+                let surplus = untouched.swap(u64::MAX, Relaxed).min(warm_pages);
+                *pages_per_tick = surplus.div_ceil(WINDOW_TICKS.into());
+            }
+            if quiet_ticks >= IDLE_TICKS {
+                *pages_per_tick = 0;
+                let is_busy = || has_put().iter().any(|has_put| has_put.load(Relaxed));
+                shrink(&shared, class, u64::MAX, is_busy).await;
+            } else if *pages_per_tick > 0 || tick == WINDOW_TICKS {
+                shrink(&shared, class, *pages_per_tick, || false).await;
             }
         }
     }

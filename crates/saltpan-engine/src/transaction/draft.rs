@@ -65,20 +65,25 @@ impl Draft {
         &self,
         outgoing: &Arc<Outgoing>,
         runs: &[(u64, &[u8])],
+        turn: impl Future<Output = ()>,
     ) -> Result<Option<(Written, Encoded)>> {
         let node = &outgoing.node;
+        let in_turn = async {
+            turn.await;
+            self.filling.lock().await
+        };
         let is_block = |bytes: &[u8]| bytes.len() as u64 == BLOCK_BYTES && !is_worth_a_hole(bytes);
         let (offset, bytes) = match runs {
             &[(offset, bytes)] if node.config.compress && is_block(bytes) => (offset, bytes),
             _ => {
-                let mut filling = self.filling.lock().await;
+                let mut filling = in_turn.await;
                 return self.write_runs(&mut filling, outgoing, runs).await.map(|()| None);
             }
         };
         // Blocks queue in their order, and are compressed side by side meanwhile if there is room.
         let room = node.compressing.try_reserve(BLOCK_BYTES);
         let early = async { room.is_some().then(|| self.compressor.compress(bytes)) };
-        let (mut filling, early) = futures::join!(self.filling.lock(), early);
+        let (mut filling, early) = futures::join!(in_turn, early);
         outgoing.check_open()?;
         if !filling.as_ref().is_some_and(|extent| extent.is_filling()) {
             self.open_next(&mut filling, outgoing, bytes).await?;

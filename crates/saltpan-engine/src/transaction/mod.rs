@@ -202,11 +202,22 @@ impl Transaction {
 
     /// Writes each run at its packed offset. Waits while the node's outbox is full.
     pub async fn write(&self, range: usize, runs: &[(u64, &[u8])]) -> Result<Option<WrittenBlock>> {
+        self.write_after(range, runs, async {}).await
+    }
+
+    /// Likewise, but the runs take effect only once it is their `turn`. A whole block is compressed
+    /// meanwhile, so that a range's blocks are compressed on many threads and still keep their order.
+    pub async fn write_after(
+        &self,
+        range: usize,
+        runs: &[(u64, &[u8])],
+        turn: impl Future<Output = ()>,
+    ) -> Result<Option<WrittenBlock>> {
         for &(offset, bytes) in runs {
             self.writable(range, &(offset..offset.saturating_add(bytes.len() as u64)))?;
         }
         let range = self.writable(range, &(0..0))?;
-        let block = range.draft.write(&self.outgoing, runs).await?;
+        let block = range.draft.write(&self.outgoing, runs, turn).await?;
         Ok(block.map(|(written, compressed)| {
             let packed = runs[0].0..runs[0].0 + BLOCK_BYTES;
             let mut plan = Plan::new(range.opened.clone(), packed.clone());

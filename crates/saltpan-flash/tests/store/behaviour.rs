@@ -166,6 +166,25 @@ fn rewriting_keeps_its_flash_and_idleness_gives_it_back() {
 }
 
 #[test]
+fn while_small_commits_go_on_free_flash_goes_back_little_by_little() {
+    on_rig(async |rig| {
+        for number in 0..60 {
+            put(&rig.store, number, MIB).await.unwrap();
+        }
+        (0..60).for_each(|number| rig.store.delete(key(number)));
+        let mut used_bytes = rig.disk.used_bytes();
+        for second in 0..200 {
+            put(&rig.store, 1000, 100).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            let freed_bytes = used_bytes.saturating_sub(rig.disk.used_bytes());
+            assert!(freed_bytes <= 4 * MIB as u64, "{freed_bytes} in second {second}");
+            used_bytes = rig.disk.used_bytes();
+        }
+        assert!(used_bytes < 10 * MIB as u64);
+    });
+}
+
+#[test]
 fn pages_are_not_reused_under_a_read() {
     on_rig(async |rig| {
         put(&rig.store, 1, MIB).await.unwrap();

@@ -45,11 +45,16 @@ struct Memory {
 }
 
 impl OpenTxn {
-    /// Writes runs to a range, if its user has the memory to keep track of them.
-    pub async fn write(&self, range: usize, runs: &[(u64, &[u8])]) -> Result<Option<WrittenBlock>> {
+    /// Writes runs to a range once it is their `turn`, if its user has the memory to keep track of them.
+    pub async fn write(
+        &self,
+        range: usize,
+        runs: &[(u64, &[u8])],
+        turn: impl Future<Output = ()>,
+    ) -> Result<Option<WrittenBlock>> {
         // Each run may also split an earlier one.
         self.recharge(range, 2 * runs.len() as u64, Some(Term::Short))?;
-        let written = self.engine.write(range, runs).await;
+        let written = self.engine.write_after(range, runs, turn).await;
         self.recharge(range, 0, None)?;
         written
     }

@@ -43,12 +43,18 @@ pub(super) fn store(
         let end = in_slot.iter().map(|place| place.end).max().unwrap_or(0);
         let runs = packed.iter().zip(in_slot).map(|(run, place)| (run.start, slot.bytes(place)));
         let runs: Vec<_> = runs.collect();
-        turn.come().await;
         let written = async {
+            // One run that needs no more memory may be compressed while it waits for its turn.
+            if runs.len() > 1 || !slot.is_resident(start..end) {
+                turn.come().await;
+            }
             let _room = session.make_room_in(&slot, start..end).await?;
-            shared.write(range, &runs).await
+            shared.write(range, &runs, turn.come()).await
         };
-        let written = written.await.inspect_err(|error| shared.spoil(error))?;
+        let written = written.await;
+        // A store that fails early must not let later ones overtake earlier ones.
+        turn.come().await;
+        let written = written.inspect_err(|error| shared.spoil(error))?;
         turn.fulfil();
         let bytes = runs.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         session.account.add(Figure::StoredBytes, bytes);
@@ -79,7 +85,7 @@ pub(super) fn scatter(
             let mut take = |len: u64| rest.split_off(..len as usize).expect("they were measured");
             let runs: Vec<_> =
                 packed.iter().map(|run| (run.start, take(run.end - run.start))).collect();
-            shared.write(range, &runs).await
+            shared.write(range, &runs, async {}).await
         };
         written.await.inspect_err(|error| shared.spoil(error))?;
         turn.fulfil();
