@@ -17,6 +17,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [directory-scale](directory-scale.md) | Does one directory carry 60 TB and 512 nodes? |
 | [returning-voters](returning-voters.md) | How does a voter come back, when its disk may be old? |
 | [failing-closed](failing-closed.md) | Which checks could be passed by making them slow, and who may read an old version? |
+| [user-shares](user-shares.md) | How does one user leave enough for the others? |
 | [duplicate-nodes](duplicate-nodes.md) | How is a clone of a node told from its restart? |
 
 ## Flash and network
@@ -39,6 +40,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 |---|---|
 | [view-mechanism](view-mechanism.md) | How does a flat view get and lose its blocks, without privilege? |
 | [views-and-the-process](views-and-the-process.md) | How does a view stay right beside RDMA, `closerange` and `fork`? |
+| [system-calls-on-views](system-calls-on-views.md) | How can a view be handed to anything, and any allocation spill? |
 | [view-window](view-window.md) | Which blocks does a view keep mapped? |
 | [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |
 | [eviction](eviction.md) | What is evicted, when LRU hits nothing? |

@@ -118,3 +118,23 @@ def test_a_program_with_no_node_says_what_to_do(build, tmp_path):
     done = subprocess.run([build("examples/heat.c"), "9", "1"], env=env, capture_output=True)
     assert done.returncode == 1
     assert b"saltpan up" in done.stderr
+
+
+@pytest.mark.parametrize("source", ["spill.c", "spill.f90"])
+def test_large_allocations_spill(build, stand_ins, public_dir, monkeypatch, source):
+    monkeypatch.setenv("SALTPAN_FAULTS", "user")
+    stand_ins.command(
+        "exec", "--node", 0, "--", build(f"tests/native/{source}"), public_dir / "raw"
+    )
+    assert stand_ins.total("oom_kills") == 0
+
+
+def test_a_program_whose_system_call_fails_on_a_view_is_told_why(
+    build, stand_ins, pool, monkeypatch
+):
+    monkeypatch.setenv("SALTPAN_FAULTS", "user")
+    pool.create("a", 64 << 20, "u1")[:] = ord("x")
+    command = ["exec", "--node", 0, "--", build("tests/native/unpinned.c")]
+    assert stand_ins.command(*command).stdout == "x" * (64 << 20)
+    monkeypatch.setenv("SALTPAN_PRELOAD", "none")
+    assert "saltpan exec -- PROGRAM" in stand_ins.command(*command, check=False).stderr

@@ -153,7 +153,8 @@ def test_exec_becomes_the_program(stand_ins):
     assert shell.returncode == 7
 
 
-def test_hazard_9_a_greedy_program_is_killed_and_its_node_is_not(start_pool):
+def test_hazard_9_a_greedy_program_is_killed_and_its_node_is_not(start_pool, monkeypatch):
+    monkeypatch.setenv("SALTPAN_HEAP", "all")  # Otherwise it would spill, and live.
     stand_ins = start_pool(1, memory="128MiB")
     pid = stand_ins.status()["nodes"][0]["pid"]
     assert str(pid) in (cgroup(stand_ins, 0) / "cgroup.procs").read_text().split()

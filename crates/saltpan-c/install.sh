@@ -12,6 +12,7 @@ soname=libsaltpan.so.0
 cd "$here"
 cargo rustc --quiet --locked --profile "$profile" --lib --crate-type cdylib,staticlib -- \
     -C "link-arg=-Wl,-soname,$soname"
+cargo build --quiet --locked --profile "$profile" -p saltpan-preload
 target=$(cargo metadata --no-deps --format-version 1 | sed 's/.*"target_directory":"\([^"]*\)".*/\1/')
 built=$target/$(echo "$profile" | sed 's/^dev$/debug/')
 version=$(cargo pkgid | sed 's/.*[#@]//')
@@ -23,6 +24,7 @@ describe() {
 install -d "$root/lib/pkgconfig" "$root/include/saltpan"
 install -m 755 "$built/libsaltpan_c.so" "$root/lib/$soname"
 ln -sf "$soname" "$root/lib/libsaltpan.so"
+install -m 755 "$built/libsaltpan_preload.so" "$root/lib"
 install -m 644 "$built/libsaltpan_c.a" "$root/lib/libsaltpan.a"
 install -m 644 include/saltpan.h "$root/include"
 describe saltpan.pc

@@ -13,4 +13,5 @@ set -eu
 
 # A query that needs a quorum, so that a broken machine fails now and not in the first sweep.
 srun --ntasks-per-node=1 --ntasks="$SLURM_JOB_NUM_NODES" saltpan quota >/dev/null
-exec srun --kill-on-bad-exit "$@"
+# `saltpan exec` preloads the library by which views work in files and MPI, and large arrays spill.
+exec srun --kill-on-bad-exit saltpan exec -- "$@"

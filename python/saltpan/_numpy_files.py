@@ -1,4 +1,7 @@
-"""NumPy's functions for files, made to work on views and spilled arrays."""
+"""NumPy's functions for files, made to work on views and spilled arrays.
+
+This matters only in a process that has neither kernel faults nor the preloaded library.
+"""
 
 import contextlib
 import functools

@@ -1,11 +1,12 @@
 """Flat views and system calls.
 
-A view's pages are filled when the program touches them. The kernel does not wait for that on an
-unprivileged user's behalf: a system call that meets an unfilled page fails with EFAULT. So bytes
-are pinned before they go to one.
+A view's pages are filled when the program touches them. A system call that meets an unfilled page
+works if the program runs under `saltpan exec`, or if the operator allows kernel faults. Otherwise
+it fails with EFAULT, unless the bytes are pinned.
 """
 
 import contextlib
+import re
 from collections.abc import Iterator
 from typing import Any, TypeVar
 
@@ -17,14 +18,26 @@ from saltpan import _native
 
 _ArrayT = TypeVar("_ArrayT", bound=NDArray[Any])
 
+# How Python, MPI, NumPy, HDF5 and netCDF report EFAULT.
+_BAD_ADDRESS = re.compile(r"Bad address|errno\D{1,3}14\b|requested and \d+ written|HDF error", re.I)
+
+
+def explain(error: BaseException) -> None:
+    """Add the remedy to an error that a system call on a view may have caused."""
+    if isinstance(error, OSError | RuntimeError) and _BAD_ADDRESS.search(str(error)):
+        advice = _native.system_call_advice()
+        if advice and advice not in getattr(error, "__notes__", ()):
+            error.add_note(advice)
+
 
 @contextlib.contextmanager
 def pinned(part: _ArrayT) -> Iterator[_ArrayT]:
-    """Keep part of a view in memory, for a system call or an MPI buffer.
+    """Keep part of a view in memory, for a call that holds on to its pages.
 
         with temp.read() as x, saltpan.pinned(x[k]) as plane:
-            comm.Send(plane, dest=1)
+            window = MPI.Win.Create(plane)
 
+    Under `saltpan exec`, files, sockets and MPI's common calls need no pin.
     All from its first byte to its last is pinned, so that must fit in the node's memory. A spilled
     temporary can be pinned too. An ordinary array is passed through.
     """

@@ -5,9 +5,13 @@
 //! Null pointers are turned down with an error.
 #![allow(clippy::missing_safety_doc, reason = "one contract, stated above, covers them all")]
 
+mod advice;
 mod argument;
 mod array;
 mod pool;
 mod range;
 mod status;
 mod transaction;
+
+#[global_allocator]
+static ALLOCATOR: saltpan_client::preload::HeapOnly = saltpan_client::preload::HeapOnly;

@@ -3,17 +3,21 @@
 use std::ffi::{c_char, c_int};
 use std::path::Path;
 
-use saltpan_client::{BeginOptions, Pool};
+use saltpan_client::{BeginOptions, Pool, Result, preload};
 use saltpan_proto::{Declared, Intent, NodeId, Outcome, Version};
 
 use crate::argument::{Out, give, give_list, required, text, timeout, unsigned};
 use crate::range::Range;
 use crate::status::status;
 
+fn adopt(pool: Pool) -> Result<Box<Pool>> {
+    preload::spill_large_allocations(&pool).map(|()| Box::new(pool))
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn saltpan_connect(pool: Out<Box<Pool>>) -> c_int {
     status(|| {
-        required(pool, "pool")?.write(Box::new(Pool::connect()?));
+        required(pool, "pool")?.write(adopt(Pool::connect()?)?);
         Ok(())
     })
 }
@@ -28,7 +32,7 @@ unsafe extern "C" fn saltpan_connect_to(
         // SAFETY: the header's contract.
         let dir = Path::new(unsafe { text(dir, "dir") }?);
         let node = u32::try_from(node).ok().map(NodeId);
-        required(pool, "pool")?.write(Box::new(Pool::connect_to(dir, node)?));
+        required(pool, "pool")?.write(adopt(Pool::connect_to(dir, node)?)?);
         Ok(())
     })
 }

@@ -117,6 +117,7 @@ extern "C" fn saltpan_view(
 ) -> c_int {
     status(|| {
         let view = required(txn, "txn")?.view(range)?;
+        crate::advice::give_on_failure();
         give(data, view.as_ptr().cast());
         give(bytes, view.len());
         Ok(())

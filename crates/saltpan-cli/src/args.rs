@@ -30,11 +30,11 @@ pub enum Command {
     Up(UpArgs),
     /// Stop the stand-in nodes. Data stays
     Down,
-    /// Become a program that is attached to a stand-in node, inside its memory cap
+    /// Become a program whose views work in system calls and MPI, and whose large allocations spill
     Exec {
-        /// The node
+        /// Attach it to this stand-in node, inside its memory cap
         #[arg(long, value_name = "K", value_parser = node_id)]
-        node: NodeId,
+        node: Option<NodeId>,
         /// The program and its arguments
         #[arg(required = true, trailing_var_arg = true, value_name = "CMD")]
         command: Vec<OsString>,

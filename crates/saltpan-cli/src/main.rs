@@ -9,6 +9,7 @@ mod exit;
 mod founding;
 mod locate;
 mod locks;
+mod preload;
 mod python;
 mod standin;
 mod status;
@@ -38,7 +39,8 @@ fn run(Args { pool, command }: Args) -> Result<()> {
     match command {
         Command::Up(args) => standin::up(target.dir()?, &args),
         Command::Down => standin::down(target.dir()?),
-        Command::Exec { node, command } => standin::exec(target.dir()?, node, &command),
+        Command::Exec { node: Some(node), command } => standin::exec(target.dir()?, node, &command),
+        Command::Exec { node: None, command } => preload::exec(&command, &[]),
         Command::Node { config } => saltpan_node::run(&Config::load(&config)?),
         Command::Init { config } => founding::init(&config),
         Command::RebuildDirectory(args) => founding::rebuild(&target, &args),

@@ -31,6 +31,7 @@ mod mapping;
 mod memory;
 mod pager;
 mod pool;
+pub mod preload;
 mod remote;
 mod session;
 mod transaction;
@@ -52,7 +53,9 @@ pub use saltpan_proto::{
     TxnId, Version,
 };
 pub use transaction::Transaction;
-pub use trap::fault_mechanism;
+pub use trap::{
+    SYSTEM_CALL_ADVICE, fault_mechanism, has_kernel_faults, has_paged_views, system_calls_work,
+};
 pub use view::{PinnedSpan, View};
 
 /// Locks whether or not a holder panicked: no critical section here is left half done.

@@ -10,6 +10,7 @@ mod index;
 mod listing;
 pub mod local;
 pub mod planted;
+pub mod preload;
 mod selection;
 pub mod share;
 mod size;

@@ -15,7 +15,7 @@ use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use pyo3::ffi;
 use pyo3::prelude::*;
-use saltpan_client::{Pool, View};
+use saltpan_client::{Pool, View, preload, system_calls_work};
 
 use crate::arenas;
 use crate::connection::Connection;
@@ -253,8 +253,11 @@ fn allocate(bytes: usize, on_heap: impl FnOnce() -> *mut c_void) -> *mut c_void 
     };
     let fits = policy.has_room_for(bytes);
     let Policy { pool, purpose, heap_share_bytes, .. } = policy;
-    let spilled =
-        if fits || is_for_a_file() { None } else { spill(&pool, bytes, heap_share_bytes) };
+    let spilled = if fits || (!system_calls_work() && is_for_a_file()) {
+        None
+    } else {
+        spill(&pool, bytes, heap_share_bytes)
+    };
     let (address, large) = match spilled {
         Some(view) => (view.as_ptr().cast(), Large::Spilled(view)),
         None => {
@@ -264,7 +267,8 @@ fn allocate(bytes: usize, on_heap: impl FnOnce() -> *mut c_void) -> *mut c_void 
                 Purpose::Ordinary => heap_share_bytes / 3,
             };
             let discard = arenas::must_discard(heap_share_bytes, spare_bytes);
-            (on_heap(), Large::OnHeap { bytes, purpose, discard })
+            // It is within this allocator's share, whatever the preloaded library's has left.
+            (preload::on_heap(on_heap), Large::OnHeap { bytes, purpose, discard })
         }
     };
     if !address.is_null() {

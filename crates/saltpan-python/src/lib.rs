@@ -14,6 +14,15 @@ mod view;
 
 use pyo3::prelude::*;
 
+#[global_allocator]
+static ALLOCATOR: saltpan_client::preload::HeapOnly = saltpan_client::preload::HeapOnly;
+
+/// Why a system call may have failed on a view, unless none does in this process.
+#[pyfunction]
+fn system_call_advice() -> Option<&'static str> {
+    (!saltpan_client::system_calls_work()).then_some(saltpan_client::SYSTEM_CALL_ADVICE)
+}
+
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     saltpan_client::set_interrupt_check(call::interrupted);
@@ -25,6 +34,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<transaction::Transaction>()?;
     module.add_class::<view::PinnedSpan>()?;
     module.add_class::<view::View>()?;
+    module.add_function(wrap_pyfunction!(system_call_advice, module)?)?;
     module.add_function(wrap_pyfunction!(allocator::allocate_copy, module)?)?;
     module.add_function(wrap_pyfunction!(allocator::spill_beyond, module)?)?;
     module.add_function(wrap_pyfunction!(allocator::spill_holding, module)?)

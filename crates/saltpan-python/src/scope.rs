@@ -21,12 +21,15 @@ impl Scope {
     fn __exit__(
         slf: &Bound<'_, Self>,
         kind: &Bound<'_, PyAny>,
-        _error: &Bound<'_, PyAny>,
+        error: &Bound<'_, PyAny>,
         _traceback: &Bound<'_, PyAny>,
     ) -> PyResult<()> {
         if let Err(error) = slf.call_method1("_end", (kind.is_none(),)) {
             slf.call_method0("_abandon")?;
             return Err(error);
+        }
+        if !kind.is_none() {
+            slf.py().import("saltpan.views")?.call_method1("explain", (error,))?;
         }
         Ok(())
     }

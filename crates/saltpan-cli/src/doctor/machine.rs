@@ -4,6 +4,8 @@ use std::fs;
 
 use rustix::process::{Resource, getrlimit};
 
+use saltpan_client::{has_kernel_faults, preload};
+
 use super::Finding::{self, Broken, Good, Warning};
 
 /// The first to let unprivileged programs use userfaultfd, for their own faults.
@@ -33,6 +35,37 @@ pub fn userfaultfd() -> Finding {
                 .into(),
         ),
         Err(error) => Broken(format!("flat views do not work here: {error}")),
+    }
+}
+
+/// For the user who asks: root has kernel faults whether or not others do.
+pub fn system_calls() -> Finding {
+    let user =
+        if rustix::process::geteuid().is_root() { "root (ask as a user too)" } else { "you" };
+    match (has_kernel_faults(), preload::is_loaded(), crate::preload::library()) {
+        (true, ..) => Good(format!("works through kernel faults, which {user} may have")),
+        (_, true, _) => Good("works through the preloaded library".into()),
+        (.., Some(_)) => Warning(
+            "works only through the preloaded library; start programs with `saltpan exec`, \
+             or allow kernel faults with deploy/udev/90-saltpan.rules"
+                .into(),
+        ),
+        (.., None) => Warning(
+            "fails unless they are pinned; install saltpan with pip, which brings the \
+             preloaded library, or allow kernel faults with deploy/udev/90-saltpan.rules"
+                .into(),
+        ),
+    }
+}
+
+pub fn spilling() -> Finding {
+    match crate::preload::library() {
+        Some(library) => Good(format!("`saltpan exec` preloads {}", library.display())),
+        None => Warning(
+            "there is no library to preload, so only NumPy's arrays spill; install saltpan with pip, \
+             or name the library in SALTPAN_PRELOAD"
+                .into(),
+        ),
     }
 }
 

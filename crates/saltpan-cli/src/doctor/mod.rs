@@ -33,6 +33,8 @@ pub fn run(target: &Target, config: Option<&Path>) -> Result<()> {
     let mut findings = vec![
         ("kernel", machine::kernel()),
         ("userfaultfd", machine::userfaultfd()),
+        ("I/O on views", machine::system_calls()),
+        ("spilling", machine::spilling()),
         ("mappings", machine::mappings()),
         ("open files", machine::open_files()),
     ];

@@ -10,11 +10,9 @@ mod twin;
 mod up;
 
 use std::ffi::OsString;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::Command;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use saltpan_node::presence;
 use saltpan_proto::NodeId;
 
@@ -53,12 +51,10 @@ pub fn exec(dir: &Path, id: NodeId, command: &[OsString]) -> Result<()> {
     if node.cgroup.is_some() {
         let _ = rustix::thread::disable_transparent_huge_pages(true);
     }
-    let (program, args) = command.split_first().context("name a program to run")?;
-    let error = Command::new(program)
-        .args(args)
-        .env("SALTPAN_POOL", dir)
-        .env("SALTPAN_NODE", id.to_string())
-        .env("SALTPAN_SOCKET", node.socket)
-        .exec();
-    bail!("cannot run {program:?}: {error}; check its name and PATH")
+    let environment = [
+        ("SALTPAN_POOL", dir.into()),
+        ("SALTPAN_NODE", id.to_string().into()),
+        ("SALTPAN_SOCKET", node.socket.into()),
+    ];
+    crate::preload::exec(command, &environment)
 }

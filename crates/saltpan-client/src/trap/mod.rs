@@ -3,6 +3,7 @@
 //! One listener thread serves the whole process. It only passes each fault on to the view's pager,
 //! and takes no lock that is held across a system call, so it is always there to listen.
 
+mod kernel_faults;
 mod signal;
 mod span;
 mod userfault;
@@ -20,7 +21,8 @@ use crate::fork::PerProcess;
 use crate::mapping::{Mapping, Rights};
 use crate::{Error, Result, background, lock, system_error};
 
-/// Picks the mechanism: `userfaultfd` or `signal`. The default is the first that works.
+/// Picks the mechanism: `userfaultfd`; `user`, which is that without the kernel's own faults; or
+/// `signal`. The default is the first that works.
 const MECHANISM_VARIABLE: &str = "SALTPAN_FAULTS";
 
 /// A thread that is stopped at an address.
@@ -96,15 +98,16 @@ impl Trap {
     }
 
     fn start() -> Result<&'static Self> {
-        let userfault = || Userfault::open().map(Mechanism::Userfault);
+        let userfault = |kernel_faults| Userfault::open(kernel_faults).map(Mechanism::Userfault);
         let signal = || Signals::install().map(Mechanism::Signal);
         let mechanism = match std::env::var(MECHANISM_VARIABLE).unwrap_or_default().as_str() {
-            "" => userfault().or_else(|_| signal()),
-            "userfaultfd" => userfault(),
+            "" => userfault(true).or_else(|_| signal()),
+            "userfaultfd" => userfault(true),
+            "user" => userfault(false),
             "signal" => signal(),
             other => {
                 return Err(Error::BadValue(format!(
-                    "{MECHANISM_VARIABLE} is {other:?}; set it to userfaultfd or signal, or unset it"
+                    "{MECHANISM_VARIABLE} is {other:?}; set it to userfaultfd, user or signal, or unset it"
                 )));
             }
         };
@@ -159,3 +162,23 @@ pub fn fault_mechanism() -> Result<&'static str> {
         Mechanism::Signal(_) => "signal",
     })
 }
+
+/// Whether the kernel waits for a view's pages in this process's system calls.
+pub fn has_kernel_faults() -> bool {
+    fault_mechanism() == Ok("userfaultfd") && kernel_faults::are_caught()
+}
+
+/// Whether a view can be handed to a system call in this process, without being pinned.
+pub fn system_calls_work() -> bool {
+    crate::preload::is_loaded() || has_kernel_faults()
+}
+
+/// Whether this process has a view that is too large to be a copy, or a spill.
+pub fn has_paged_views() -> bool {
+    Trap::get().is_ok_and(|trap| !lock(&trap.routes).is_empty())
+}
+
+/// What to tell a user whose system call may have failed because [`system_calls_work`] is false.
+pub const SYSTEM_CALL_ADVICE: &str = "saltpan: a file, socket or MPI call fails with \"Bad address\" \
+    if it is given a view or a spilled array. Start the program with `saltpan exec -- PROGRAM`, or \
+    ask the operator to allow kernel faults; see `saltpan doctor`";

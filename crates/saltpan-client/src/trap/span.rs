@@ -10,7 +10,7 @@ use super::{Fault, Mechanism, Trap};
 use crate::descriptor::PrivateFd;
 use crate::fork::{self, InChild};
 use crate::mapping::{self, Mapping, Rights};
-use crate::{Error, Result, lock, system_error};
+use crate::{Error, Result, lock, preload, system_error};
 
 /// Reserved addresses. At every instant each of them either shows the right bytes or traps.
 pub(crate) struct Span {
@@ -48,6 +48,7 @@ impl Span {
             ))
         })?;
         fork::withhold_span(mapping.addresses(), InChild::Forbidden);
+        preload::add_span(mapping.addresses());
         trap.add_route(mapping.addresses(), Box::new(route));
         Ok(Self { trap, mapping, rights })
     }
@@ -190,6 +191,7 @@ impl Drop for Span {
         let route = lock(&self.trap.routes).remove(&start);
         drop(route);
         fork::release_span(start);
+        preload::remove_span(start);
         mapping::announce_unmapped(self.addresses());
     }
 }

@@ -5,16 +5,15 @@ use std::os::fd::AsRawFd;
 use std::time::Instant;
 
 use rustix::io::{Errno, Result};
-use rustix::mm::{self, UserfaultfdFlags};
+use rustix::mm;
 use saltpan_proto::PAGE_BYTES;
 
-use super::{Fault, Waker};
+use super::{Fault, Waker, kernel_faults};
 use crate::descriptor::PrivateFd;
 use crate::mapping::{self, Mapping, Rights};
 
 // From linux/userfaultfd.h, whose structures are all arrays of 64-bit words.
 const API: u64 = 0xAA;
-const USER_MODE_ONLY: u32 = 1;
 const FEATURE_EVENT_REMAP: u64 = 1 << 2;
 const FEATURE_THREAD_ID: u64 = 1 << 8;
 const FEATURE_WRITE_PROTECT: u64 = 1;
@@ -40,10 +39,8 @@ pub(super) struct Userfault {
 
 impl Userfault {
     /// Asks for remap events because without them a mapping that is moved stops being caught.
-    pub(super) fn open() -> Result<Self> {
-        let flags = UserfaultfdFlags::CLOEXEC | UserfaultfdFlags::from_bits_retain(USER_MODE_ONLY);
-        // SAFETY: the descriptor does nothing until addresses are registered with it.
-        Self::negotiate(PrivateFd::open(|| unsafe { mm::userfaultfd(flags) })?)
+    pub(super) fn open(with_kernel_faults: bool) -> Result<Self> {
+        Self::negotiate(PrivateFd::open(|| kernel_faults::open_descriptor(with_kernel_faults))?)
     }
 
     /// Takes as many of the optional features as the kernel has.
@@ -116,6 +113,7 @@ impl Userfault {
             if message[0] == EVENT_PAGEFAULT {
                 let address = u64::from_ne_bytes(message.as_chunks().0[2]) as usize;
                 let thread = u32::from_ne_bytes(message.as_chunks().0[6]);
+                kernel_faults::check(address, thread);
                 let waker = Waker::Userfault(self);
                 caught(Fault { address, thread, since: Instant::now(), waker });
             }

@@ -271,7 +271,7 @@ fn copy_calls_agree_with_a_view_and_take_one_as_their_buffer() {
 }
 
 #[test]
-fn system_calls_work_on_small_views_and_pinned_spans_and_otherwise_fail() {
+fn system_calls_work_on_small_views_and_pinned_spans_and_otherwise_need_kernel_faults() {
     check(|| {
         let (node, pool) = Node::start(16);
         let path = node.dir.path().join("saved");
@@ -284,8 +284,14 @@ fn system_calls_work_on_small_views_and_pinned_spans_and_otherwise_fail() {
         assert!(save(small.as_ptr(), small.len()).unwrap() == node.committed(8..4 * MIB));
 
         let large = begin(&pool, Intent::Read, 0..500 * MIB).view(0).unwrap();
-        let error = save(large.as_ptr(), large.len()).unwrap_err();
-        assert_eq!(error.raw_os_error(), Some(libc::EFAULT));
+        match save(large.as_ptr(), 100 * MIB as usize) {
+            Ok(saved) => assert!(
+                saltpan_client::has_kernel_faults() && saved == node.committed(0..100 * MIB)
+            ),
+            Err(error) => assert!(
+                !saltpan_client::has_kernel_faults() && error.raw_os_error() == Some(libc::EFAULT)
+            ),
+        }
         let span = large.pin(90 * MIB + 1..120 * MIB).unwrap();
         (200..240).for_each(|block| assert_ne!(load(&large, block * WORDS_PER_MIB), 0));
         assert!(

@@ -1,0 +1,62 @@
+//! Finds the preloaded library, and starts programs with it.
+
+use std::ffi::OsString;
+use std::fs;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, bail};
+
+/// The library's path, in place of the one that was installed with this command; or `none`.
+const VARIABLE: &str = "SALTPAN_PRELOAD";
+const NAME: &str = "libsaltpan_preload.so";
+
+/// The library that `exec` gives a program.
+pub fn library() -> Option<PathBuf> {
+    match std::env::var_os(VARIABLE).filter(|path| !path.is_empty()) {
+        Some(path) if path == "none" => None,
+        Some(path) => std::path::absolute(path).ok(),
+        None => installed(),
+    }
+}
+
+/// In the Python package, if pip installed this command; else beside it, or in its `lib`.
+fn installed() -> Option<PathBuf> {
+    let command = std::env::current_exe().ok()?;
+    let prefix = command.parent()?.parent()?;
+    let starting = |dir: &Path, start: &str| {
+        let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+        let matching = entries.filter(|it| it.file_name().to_string_lossy().starts_with(start));
+        matching.map(|it| it.path()).collect::<Vec<_>>()
+    };
+    let pythons =
+        ["lib", "lib64"].into_iter().flat_map(|lib| starting(&prefix.join(lib), "python3"));
+    let packages =
+        pythons.flat_map(|it| ["site", "dist"].map(|kind| it.join(format!("{kind}-packages"))));
+    let in_packages = packages.flat_map(|it| starting(&it.join("saltpan"), "_preload."));
+    let others = [command.with_file_name(NAME), prefix.join("lib").join(NAME)];
+    in_packages.chain(others).find(|path| path.is_file())
+}
+
+/// Becomes `command`, with the library after any that are preloaded already.
+pub fn exec(command: &[OsString], environment: &[(&str, OsString)]) -> Result<()> {
+    let (program, args) = command.split_first().context("name a program to run")?;
+    let mut command = Command::new(program);
+    command.args(args).envs(environment.iter().cloned());
+    if let Some(library) = library() {
+        // The loader has no way to quote these.
+        if library.to_string_lossy().contains([' ', ':']) {
+            bail!(
+                "cannot preload {library:?}; set {VARIABLE} to a copy with no space or colon in its path"
+            );
+        }
+        let mut list = std::env::var_os("LD_PRELOAD").unwrap_or_default();
+        if !list.to_string_lossy().split([' ', ':']).any(|it| Path::new(it) == library) {
+            list.push(if list.is_empty() { "" } else { ":" });
+            list.push(library);
+        }
+        command.env("LD_PRELOAD", list);
+    }
+    bail!("cannot run {program:?}: {}; check its name and PATH", command.exec())
+}

@@ -1,0 +1,131 @@
+//! Moves bytes between views and the kernel, a piece at a time, through ordinary memory.
+//!
+//! The copies are the program's own loads and stores, so they fault like any others, and a transfer
+//! may be far larger than memory. All of this may run in a signal handler.
+
+use std::ffi::c_void;
+use std::sync::atomic::{AtomicPtr, Ordering::AcqRel};
+
+use libc::iovec;
+
+use crate::spans;
+
+/// More than any datagram, and a multiple of what direct I/O needs.
+const PIECE_BYTES: usize = 1 << 20;
+
+/// Buffers that have their pages already.
+static SPARE: [AtomicPtr<u8>; 4] = [const { AtomicPtr::new(std::ptr::null_mut()) }; 4];
+
+/// Whether the kernel would be unable to reach some of these parts.
+pub fn is_needed(parts: &[iovec]) -> bool {
+    parts.iter().any(|part| spans::contain(part.iov_base, part.iov_len))
+}
+
+/// Gives the bytes of `parts` to `write` in pieces, each with how many came before it, until one is
+/// not taken whole. Returns what `write(2)` would.
+///
+/// # Safety
+/// The parts must be readable.
+pub unsafe fn write(
+    parts: &[iovec],
+    mut write: impl FnMut(*mut c_void, usize, usize) -> isize,
+) -> isize {
+    let mut rest = Cursor { parts, offset: 0 };
+    in_pieces(parts, true, |piece, len, done| {
+        // SAFETY: the caller's promise, and `piece` has room for `len`.
+        rest.advance(len, |part, at, len| unsafe { piece.add(at).copy_from(part, len) });
+        write(piece.cast(), len, done)
+    })
+}
+
+/// Fills `parts` with what `read` puts in each piece. It is called again only if it `may_repeat`:
+/// on a pipe, a second read could wait for ever. Returns what `read(2)` would.
+///
+/// # Safety
+/// The parts must be writable.
+pub unsafe fn read(
+    parts: &[iovec],
+    may_repeat: bool,
+    mut read: impl FnMut(*mut c_void, usize, usize) -> isize,
+) -> isize {
+    let mut rest = Cursor { parts, offset: 0 };
+    in_pieces(parts, may_repeat, |piece, len, done| {
+        let result = read(piece.cast(), len, done);
+        // A datagram's whole length may be reported, though it was cut short.
+        let filled = usize::try_from(result).map_or(0, |filled| filled.min(len));
+        // SAFETY: the caller's promise, and `piece` holds `filled` bytes.
+        rest.advance(filled, |part, at, len| unsafe { part.copy_from(piece.add(at), len) });
+        result
+    })
+}
+
+fn in_pieces(
+    parts: &[iovec],
+    may_repeat: bool,
+    mut transfer: impl FnMut(*mut u8, usize, usize) -> isize,
+) -> isize {
+    let total = parts.iter().fold(0usize, |sum, part| sum.saturating_add(part.iov_len));
+    let Some(piece) = take_buffer() else { return -1 };
+    let mut done = 0;
+    let result = loop {
+        let len = PIECE_BYTES.min(total - done);
+        match usize::try_from(transfer(piece, len, done)) {
+            Ok(moved) if moved == len && done + len < total && may_repeat => done += moved,
+            Ok(moved) => break (done + moved) as isize,
+            // As in the kernel, an error after some progress is left for the next call to find.
+            Err(_) => break if done == 0 { -1 } else { done as isize },
+        }
+    };
+    give_back(piece);
+    result
+}
+
+fn take_buffer() -> Option<*mut u8> {
+    let spare = SPARE.iter().map(|spare| spare.swap(std::ptr::null_mut(), AcqRel));
+    spare.into_iter().find(|buffer| !buffer.is_null()).or_else(|| map(PIECE_BYTES, -1))
+}
+
+fn give_back(mut buffer: *mut u8) {
+    for spare in &SPARE {
+        buffer = spare.swap(buffer, AcqRel);
+        if buffer.is_null() {
+            return;
+        }
+    }
+    // SAFETY: it is a mapping of this length that nobody else has.
+    unsafe { libc::munmap(buffer.cast(), PIECE_BYTES) };
+}
+
+/// New memory: that of a file, or with a descriptor of -1, of none.
+pub fn map(bytes: usize, file: libc::c_int) -> Option<*mut u8> {
+    let flags = if file < 0 { libc::MAP_PRIVATE | libc::MAP_ANONYMOUS } else { libc::MAP_SHARED };
+    let rights = libc::PROT_READ | libc::PROT_WRITE;
+    // SAFETY: the kernel picks addresses that are not in use.
+    let address = unsafe { libc::mmap(std::ptr::null_mut(), bytes, rights, flags, file, 0) };
+    (address != libc::MAP_FAILED).then_some(address.cast())
+}
+
+/// A place in a list of parts.
+struct Cursor<'a> {
+    parts: &'a [iovec],
+    offset: usize,
+}
+
+impl Cursor<'_> {
+    /// Visits the next `bytes`: each run of them, how many came before it, and its length.
+    fn advance(&mut self, bytes: usize, mut visit: impl FnMut(*mut u8, usize, usize)) {
+        let mut done = 0;
+        while done < bytes
+            && let [part, later @ ..] = self.parts
+        {
+            let len = (part.iov_len - self.offset).min(bytes - done);
+            if len > 0 {
+                visit(part.iov_base.cast::<u8>().wrapping_add(self.offset), done, len);
+            }
+            (done, self.offset) = (done + len, self.offset + len);
+            if self.offset == part.iov_len {
+                (self.parts, self.offset) = (later, 0);
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Finds the functions that this library stands in front of.
+
+use std::ffi::{CStr, c_int, c_void};
+use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
+
+/// The definition of a function that the program would have called without this library.
+pub struct Next {
+    name: &'static CStr,
+    found: AtomicPtr<c_void>,
+}
+
+impl Next {
+    /// `name` ends in a zero byte.
+    pub const fn new(name: &'static str) -> Self {
+        let Ok(name) = CStr::from_bytes_with_nul(name.as_bytes()) else { panic!("a bad name") };
+        Self { name, found: AtomicPtr::new(std::ptr::null_mut()) }
+    }
+
+    /// Null if there is none.
+    #[inline]
+    pub fn address(&self) -> *mut c_void {
+        // SAFETY: looking a name up has no other effect.
+        self.get_or(|| unsafe { libc::dlsym(libc::RTLD_NEXT, self.name.as_ptr()) })
+    }
+
+    /// Looks also in libraries that were opened for one user's sake, as Python opens MPI.
+    pub fn address_anywhere(&self) -> *mut c_void {
+        self.get_or(|| match self.address() {
+            found if found.is_null() => find_in_any_library(self.name),
+            found => found,
+        })
+    }
+
+    #[inline]
+    fn get_or(&self, find: impl FnOnce() -> *mut c_void) -> *mut c_void {
+        let mut found = self.found.load(Relaxed);
+        if found.is_null() {
+            found = find();
+            self.found.store(found, Relaxed);
+        }
+        found
+    }
+}
+
+fn find_in_any_library(name: &CStr) -> *mut c_void {
+    unsafe extern "C" fn note(
+        info: *mut libc::dl_phdr_info,
+        _: usize,
+        paths: *mut c_void,
+    ) -> c_int {
+        // SAFETY: the loader passes a library's description, and the list that it was given.
+        unsafe {
+            let path = CStr::from_ptr((*info).dlpi_name).to_owned();
+            (*paths.cast::<Vec<std::ffi::CString>>()).push(path);
+        }
+        0
+    }
+    let mut paths = Vec::<std::ffi::CString>::new();
+    // SAFETY: `note` takes this list. Libraries that are loaded already are only looked into.
+    unsafe {
+        libc::dl_iterate_phdr(Some(note), (&raw mut paths).cast());
+        let own = libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr());
+        let look = |path: &std::ffi::CString| {
+            let library = libc::dlopen(path.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
+            let found = (!library.is_null()).then(|| libc::dlsym(library, name.as_ptr()))?;
+            if found.is_null() || found == own {
+                libc::dlclose(library);
+                return None;
+            }
+            // It stays open, since the address is kept.
+            Some(found)
+        };
+        paths.iter().find_map(look).unwrap_or(std::ptr::null_mut())
+    }
+}
+
+/// Defines functions of the C library under each of their names. In the body, `$next` is the C
+/// library's own. Some are cancellation points, so a thread may unwind through them.
+macro_rules! interpose {
+    ($([$($name:literal),+] $next:ident $arguments:tt -> $result:ty $body:block)+) => {
+        $($(interpose!(@one $name $next $arguments -> $result $body);)+)+
+    };
+    (@one $name:literal $next:ident ($($argument:ident: $type:ty),*) -> $result:ty $body:block) => {
+        const _: () = {
+            static NEXT: $crate::next::Next = $crate::next::Next::new(concat!($name, "\0"));
+
+            #[unsafe(export_name = $name)]
+            unsafe extern "C-unwind" fn wrapper($($argument: $type),*) -> $result {
+                // SAFETY: the C library's function of this name has this type, and the caller has
+                // made the promises that it asks for.
+                unsafe {
+                    let $next: unsafe extern "C-unwind" fn($($type),*) -> $result =
+                        std::mem::transmute(NEXT.address());
+                    $body
+                }
+            }
+
+            // A signal handler may be the first to call it, and must not look anything up.
+            #[used]
+            #[unsafe(link_section = ".init_array")]
+            static FIND_EARLY: extern "C" fn() = {
+                extern "C" fn find() {
+                    NEXT.address();
+                }
+                find
+            };
+        };
+    };
+}
+pub(crate) use interpose;

@@ -1,0 +1,76 @@
+//! The addresses of this process's views and spills.
+//!
+//! Signal handlers and forked children look here, so it has no lock. An entry that is changing can
+//! only make a caller copy bytes needlessly, since nobody uses a span while it is added or removed.
+
+use std::ffi::c_void;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicPtr, AtomicUsize};
+
+use saltpan_proto::preload::Spiller;
+
+/// Each is a mapping, and the kernel allows about this many. Only those in use take memory.
+const MOST: usize = 1 << 16;
+
+/// Free while `start` is zero, and empty while `end` is.
+pub struct Span {
+    start: AtomicUsize,
+    end: AtomicUsize,
+    /// For an allocation: who made it, and their name for it.
+    pub spiller: AtomicPtr<Spiller>,
+    pub handle: AtomicPtr<c_void>,
+}
+
+static SPANS: [Span; MOST] = [const {
+    Span {
+        start: AtomicUsize::new(0),
+        end: AtomicUsize::new(0),
+        spiller: AtomicPtr::new(std::ptr::null_mut()),
+        handle: AtomicPtr::new(std::ptr::null_mut()),
+    }
+}; MOST];
+/// No later entry has ever been used.
+static USED: AtomicUsize = AtomicUsize::new(0);
+
+impl Span {
+    pub fn end(&self) -> usize {
+        self.end.load(SeqCst)
+    }
+}
+
+fn used() -> &'static [Span] {
+    &SPANS[..USED.load(SeqCst)]
+}
+
+pub extern "C" fn add(start: usize, end: usize) {
+    // A forked child takes its parent's views over where they are.
+    if starting_at(start).is_some_and(|inherited| inherited.end() == end) {
+        return;
+    }
+    remove(start);
+    let claim = |span: &Span| span.start.compare_exchange(0, start, SeqCst, SeqCst).is_ok();
+    if let Some(at) = SPANS.iter().position(claim) {
+        SPANS[at].end.store(end, SeqCst);
+        USED.fetch_max(at + 1, SeqCst);
+    }
+}
+
+pub extern "C" fn remove(start: usize) {
+    if let Some(span) = starting_at(start) {
+        span.end.store(0, SeqCst);
+        span.spiller.store(std::ptr::null_mut(), SeqCst);
+        span.start.store(0, SeqCst);
+    }
+}
+
+pub fn starting_at(address: usize) -> Option<&'static Span> {
+    used().iter().find(|span| span.start.load(SeqCst) == address)
+}
+
+/// Whether all of these bytes, of which there are some, lie in one span.
+#[inline]
+pub fn contain(bytes: *const c_void, len: usize) -> bool {
+    let (first, end) = (bytes.addr(), bytes.addr().saturating_add(len));
+    let holds = |span: &Span| end <= span.end() && (1..=first).contains(&span.start.load(SeqCst));
+    len > 0 && used().iter().any(holds)
+}
