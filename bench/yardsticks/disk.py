@@ -119,3 +119,23 @@ def measure(setup: Setup) -> dict:
         "shapes": SHAPES,
         "trials": trials,
     }
+
+
+def fresh_write_rate(dir: Path, total_bytes: int = 4096 * MIB) -> float:
+    """Bytes a second to flash that is allocated but new, as a first commit finds it, with syncs."""
+
+    def rate(threads: int, size: int) -> float:
+        def stream(number: int) -> None:
+            fd = _open(dir / f"{threads}-{size}-{number}")
+            os.posix_fallocate(fd, 0, total_bytes // threads)
+            for offset in range(0, total_bytes // threads, size):
+                _write(fd, buffers[number], offset)
+            os.close(fd)
+
+        buffers = [_noise(size) for _ in range(threads)]
+        with ThreadPoolExecutor(threads) as pool:
+            started = time.monotonic()
+            list(pool.map(stream, range(threads)))
+            return total_bytes / (time.monotonic() - started)
+
+    return max(rate(*shape) for shape in SHAPES[:2])
