@@ -6,7 +6,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use saltpan_runtime::{Disk, File};
 
-use crate::workloads::{FIRST_TINY, MAX_BULK_BYTES, SHARDS_PER_SWEEP};
+use crate::workloads::{
+    FIRST_LARGE, FIRST_TINY, LARGE_BYTES, LARGE_SHARDS, MAX_BULK_BYTES, SHARDS_PER_SWEEP,
+};
 use crate::{Result, Store};
 
 pub struct BareFile {
@@ -19,6 +21,7 @@ impl BareFile {
     fn place(&self, number: u64) -> (&dyn File, u64) {
         match number {
             FIRST_TINY.. => (&*self.tiny, number % 64 * 4096),
+            FIRST_LARGE.. => (&*self.bulk, (number - FIRST_LARGE) * LARGE_BYTES),
             _ => (&*self.bulk, number % (2 * SHARDS_PER_SWEEP) * MAX_BULK_BYTES),
         }
     }
@@ -33,6 +36,9 @@ impl Store for BareFile {
 
     async fn put(&self, number: u64, shard: Bytes) -> Result<()> {
         let (file, offset) = self.place(number);
+        if number == FIRST_LARGE {
+            file.allocate(0..LARGE_SHARDS * LARGE_BYTES).await?;
+        }
         file.write_at(offset, vec![shard]).await?;
         Ok(file.sync().await?)
     }

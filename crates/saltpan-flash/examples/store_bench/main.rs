@@ -1,6 +1,7 @@
-//! Measures the store beside the bare disk, in the campaign's pattern and with tiny shards.
+//! Measures the store beside the bare disk, in the campaign's pattern, with tiny shards, and alone.
 //!
-//! `cargo run --release -p saltpan-flash --example store_bench -- DIR [ROUNDS]` needs 4 GB in DIR.
+//! `cargo run --release -p saltpan-flash --example store_bench -- DIR WORKLOAD...` needs 4 GB in DIR.
+//! A workload is `sweeps`, `tiny` or `alone`, or one of these after `bare-`.
 
 mod bare;
 mod workloads;
@@ -13,6 +14,8 @@ use bytes::Bytes;
 use saltpan_flash::{Durability, ShardStore, StoreConfig};
 use saltpan_proto::{ExtentId, Life, NodeId, PoolId, ShardKey, ShardName, TxnId};
 use saltpan_runtime::{Disk, Host, Metrics};
+
+use crate::bare::BareFile;
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error + Send + Sync>>;
 
@@ -53,12 +56,20 @@ impl Store for ShardStore {
 
 fn main() -> Result<()> {
     let mut arguments = std::env::args().skip(1);
-    let parent = PathBuf::from(arguments.next().ok_or("usage: store_bench DIR [ROUNDS]")?);
-    for _ in 0..arguments.next().map_or(Ok(3), |rounds| rounds.parse())? {
-        workloads::sweeps::<bare::BareFile>("bare", &parent)?;
-        workloads::sweeps::<ShardStore>("slabs", &parent)?;
-        workloads::tiny::<bare::BareFile>("bare", &parent)?;
-        workloads::tiny::<ShardStore>("slabs", &parent)?;
+    let usage = "usage: store_bench DIR WORKLOAD...";
+    let parent = &PathBuf::from(arguments.next().ok_or(usage)?);
+    for workload in arguments {
+        match workload.as_str() {
+            "sweeps" => workloads::sweeps::<ShardStore>("slabs", parent)?,
+            "tiny" => workloads::tiny::<ShardStore>("slabs", parent)?,
+            "alone" => workloads::alone::<ShardStore>("slabs", parent, 32)?,
+            "bare-sweeps" => workloads::sweeps::<BareFile>("bare", parent)?,
+            "bare-tiny" => workloads::tiny::<BareFile>("bare", parent)?,
+            "bare-alone" => [1, 2, 4, 16]
+                .into_iter()
+                .try_for_each(|at_once| workloads::alone::<BareFile>("bare", parent, at_once))?,
+            _ => return Err(usage.into()),
+        }
     }
     Ok(())
 }

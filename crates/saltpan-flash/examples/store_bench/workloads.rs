@@ -1,4 +1,4 @@
-//! The two workloads. Each prints one line.
+//! The workloads. Each prints one line.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -18,6 +18,10 @@ const MIB: u64 = 1 << 20;
 const NODES: usize = 8;
 pub const SHARDS_PER_SWEEP: u64 = 112;
 pub const MAX_BULK_BYTES: u64 = 2 * MIB;
+/// Shards from this number on are large, and never deleted.
+pub const FIRST_LARGE: u64 = 1 << 31;
+pub const LARGE_BYTES: u64 = 10 * MIB;
+pub const LARGE_SHARDS: u64 = 300;
 /// Shards from this number on are tiny.
 pub const FIRST_TINY: u64 = 1 << 32;
 const TINY_SHARDS: u64 = 100_000;
@@ -179,6 +183,52 @@ pub fn tiny<S: Store>(label: &str, parent: &Path) -> Result<()> {
             started.elapsed().as_millis(),
             heap_bytes().saturating_sub(heap_before) / TINY_SHARDS as usize
         );
+        Ok(())
+    })
+}
+
+fn processor_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+/// The wall time and the processor time of some work.
+async fn costed(work: impl Future<Output = Result<()>>) -> Result<(f64, f64)> {
+    let before = processor_time();
+    let wall = timed(work).await?;
+    Ok((wall.as_secs_f64(), (processor_time() - before).as_secs_f64()))
+}
+
+/// A large node that has the disk to itself puts 3 GiB in shards of 10 MiB, and reads them back
+/// by the block. Then it reads pages at random, alone and in batches.
+pub fn alone<S: Store>(label: &str, parent: &Path, at_once: usize) -> Result<()> {
+    let directory = tempfile::tempdir_in(parent)?;
+    on_runtime(async {
+        let store = S::open(DirectDisk::open(directory.path(), Metrics::default())?).await?;
+        let (shard, gb) = (noise(LARGE_BYTES), (LARGE_SHARDS * LARGE_BYTES) as f64 / 1e9);
+        let read = async |at: u64, len| {
+            let start = at % LARGE_BYTES;
+            store.read(FIRST_LARGE + at / LARGE_BYTES, start..start + len).await.map(drop)
+        };
+        print!("alone  {label:5} {at_once:2} at once:");
+        let is_done = Cell::new(false);
+        let puts = async {
+            let put = async |number| store.put(FIRST_LARGE + number, shard.clone()).await;
+            costed(each(0..LARGE_SHARDS, at_once, put)).await.inspect(|_| is_done.set(true))
+        };
+        let ((wall, cpu), small) = try_join!(puts, bystander(&store, true, &is_done))?;
+        print!(" put {:.2} GB/s {:.2} s/GB{small} |", gb / wall, cpu / gb);
+        let blocks = 0..LARGE_SHARDS * LARGE_BYTES / MIB;
+        let (wall, cpu) = costed(each(blocks, at_once, async |n| read(n * MIB, MIB).await)).await?;
+        print!(" read {:.2} GB/s {:.2} s/GB |", gb / wall, cpu / gb);
+        for (batch, count) in [(1, 2000), (64, 20_000)] {
+            let page =
+                async |n| read(draw(n) % (LARGE_SHARDS * LARGE_BYTES / 4096) * 4096, 4096).await;
+            let (wall, cpu) = costed(each(count..2 * count, batch, page)).await?;
+            let [wall_us, cpu_us] = [wall, cpu].map(|seconds| seconds * 1e6 / count as f64);
+            print!(" 4 KiB by {batch}: {wall_us:.0} us, {cpu_us:.0} us of processor |");
+        }
+        println!();
         Ok(())
     })
 }
