@@ -49,6 +49,11 @@ async fn calls_per_s(
     Ok(f64::from(calls) / started.elapsed().as_secs_f64())
 }
 
+fn processor_s() -> f64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
     let key = PoolKey::generate();
     let ((runtime, caller), (_runtime, server)) = (node(&key)?, node(&key)?);
@@ -56,10 +61,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     for (body_bytes, at_once) in [(0, 1), (0, 64), (64 << 10, 16), (1 << 20, 4), (4 << 20, 2)] {
         let round =
             calls_per_s(caller.clone(), server.local_address().to_string(), body_bytes, at_once);
+        let before_s = processor_s();
         let rate = runtime.block_on(runtime.spawn(round))??;
+        let cost_us = (processor_s() - before_s) * 1e6 / (rate * ROUND.as_secs_f64());
         let gb_per_s = rate * body_bytes as f64 / 1e9;
         println!(
-            "{body_bytes:>8} bytes, {at_once:>2} at once: {rate:>8.0} calls/s {gb_per_s:.2} GB/s"
+            "{body_bytes:>8} bytes, {at_once:>2} at once: {rate:>8.0} calls/s {gb_per_s:.2} GB/s, \
+             {cost_us:.0} us of processor a call"
         );
     }
     Ok(())
