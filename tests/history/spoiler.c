@@ -26,7 +26,7 @@ enum { RESULT = REG_RAX, A0 = REG_RDI, A1 = REG_RSI, A2 = REG_RDX, A3 = REG_R10,
 enum { RESULT = 0, A0 = 0, A1, A2, A3, A4 };
 #endif
 
-/* None of the trapped calls has a sixth argument, so this one lets a call through the filter. */
+/* None of the trapped calls uses a sixth argument, so this one lets a call through the filter. */
 #define PASS 0x5a17ba55
 
 /* The file $SPOILER, which cluster.py writes. */
@@ -35,6 +35,12 @@ static volatile struct {
 } unset, *knobs = &unset;
 
 static long spoil(long call, long file, long a1, long a2, long a3, long a4) {
+    if (call == SYS_io_uring_enter) {
+        /* What goes through a ring cannot be spoiled, so the ring breaks and the node does without. */
+        if (knobs->read_errno || knobs->garbles_reads || knobs->delay_ms) return -EIO;
+        long submitted = syscall(call, file, a1, a2, a3, a4, PASS);
+        return submitted < 0 ? -errno : submitted;
+    }
     int is_sync = call == SYS_fsync || call == SYS_fdatasync, is_read = call == SYS_pread64;
     /* Only direct reads and writes go to flash. */
     int is_flash = is_sync || (fcntl(file, F_GETFL) & O_DIRECT);
@@ -71,6 +77,7 @@ static void trap_disk_calls(void) {
         RETURN_IF(SYS_pread64, SECCOMP_RET_TRAP),
         RETURN_IF(SYS_pwrite64, SECCOMP_RET_TRAP),
         RETURN_IF(SYS_pwritev, SECCOMP_RET_TRAP),
+        RETURN_IF(SYS_io_uring_enter, SECCOMP_RET_TRAP),
         RETURN_IF(SYS_fsync, SECCOMP_RET_TRAP),
         RETURN_IF(SYS_fdatasync, SECCOMP_RET_TRAP),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),

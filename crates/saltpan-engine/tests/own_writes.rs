@@ -54,7 +54,7 @@ impl Pool {
         let (host, seat) = (self.world.boot(), seat(number));
         let network = self.network.attach(&host, &seat.address);
         let disk = self.disks[number].mount(&host);
-        let flash = StoreConfig { pool: POOL, capacity_bytes: 1 << 30 };
+        let flash = StoreConfig::new(POOL, 1 << 30);
         let store = ShardStore::open(host.host(), disk.clone(), flash).await.unwrap();
         let config = Config::new(seat.node, seat.address.clone(), 256 << 20);
         let control = Control::start(host.host(), network.clone(), disk, seat).await.unwrap();

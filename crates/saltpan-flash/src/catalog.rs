@@ -10,6 +10,7 @@ use saltpan_runtime::{Counter, Metrics};
 use crate::checksum::SumCache;
 use crate::quarantine::{Backoff, Quarantine};
 use crate::record::{EMPTY, PackedKey, Record};
+use crate::shared::StoreConfig;
 use crate::slab::{Class, Slab, SlabId, SlotId};
 
 /// Bounds the lists of changes. The node's next audit finds any that were left out.
@@ -47,16 +48,16 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    pub fn new(pool: PoolId, metrics: &Metrics) -> Self {
+    pub fn new(config: &StoreConfig, metrics: &Metrics) -> Self {
         let used_counter = metrics.counter("flash_used_bytes");
         used_counter.set(0);
         Self {
-            pool,
+            pool: config.pool,
             slabs: BTreeMap::new(),
             unread: BTreeMap::new(),
             twins: BTreeMap::new(),
             quarantine: Quarantine::new(metrics.counter("quarantined_shards")),
-            sums: SumCache::default(),
+            sums: SumCache::new(config.checksum_cache_bytes),
             index: BTreeMap::new(),
             holds: BTreeMap::new(),
             retired: BTreeMap::new(),

@@ -18,6 +18,7 @@
 
 mod catalog;
 mod checksum;
+mod depth;
 mod direct;
 mod error;
 mod flusher;

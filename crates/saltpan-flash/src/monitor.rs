@@ -71,7 +71,7 @@ pub async fn retry_failures(shared: Weak<Shared>) {
 }
 
 async fn recheck(shared: &Arc<Shared>, id: SlotId) -> Result<()> {
-    let Some(mut held) = Held::find(shared, |it| it.quarantine.is_suspect(id).then_some(id)) else {
+    let Some(held) = Held::find(shared, |it| it.quarantine.is_suspect(id).then_some(id)) else {
         return Ok(());
     };
     if shared.catalog.lock().slab(id.slab).is_lost {

@@ -9,27 +9,62 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use saltpan_runtime::{File, Tampering};
+use saltpan_runtime::{Counter, File, Metrics, Tampering};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use crate::depth::{Depth, Step};
 use crate::latency::{Latency, Operation};
 
 const MAX_SMALL_BYTES: usize = 256 << 10;
-const BULK_READS_AT_ONCE: usize = 4;
-const BULK_WRITES_AT_ONCE: usize = 2;
+/// Enough that the device does not idle between one transfer and the next.
+const LEAST_BULK_READS: usize = 4;
+const LEAST_BULK_WRITES: usize = 2;
 
 pub struct Queue {
-    bulk_reads: Semaphore,
-    bulk_writes: Semaphore,
+    bulk_reads: BulkQueue,
+    bulk_writes: BulkQueue,
     latency: Mutex<Latency>,
 }
 
+/// The large transfers of one direction.
+struct BulkQueue {
+    turns: Semaphore,
+    depth: Mutex<Depth>,
+    depth_counter: Counter,
+}
+
+impl BulkQueue {
+    fn new(least: usize, depth_counter: Counter) -> Self {
+        depth_counter.set(least as u64);
+        Self { turns: Semaphore::new(least), depth: Mutex::new(Depth::new(least)), depth_counter }
+    }
+
+    async fn run<T>(
+        &self,
+        bytes: usize,
+        call: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let queued = self.turns.available_permits() == 0;
+        let turn = self.turns.acquire().await.map_err(io::Error::other)?;
+        let started = Instant::now();
+        let result = call.await?;
+        let mut depth = self.depth.lock();
+        match depth.handle_transfer(bytes, started.elapsed(), queued) {
+            Some(Step::Deepen) => self.turns.add_permits(1),
+            Some(Step::BackOff) => turn.forget(),
+            None => {}
+        }
+        self.depth_counter.set(depth.get() as u64);
+        Ok(result)
+    }
+}
+
 impl Queue {
-    pub fn new() -> Arc<Self> {
+    pub fn new(metrics: &Metrics) -> Arc<Self> {
         Arc::new(Self {
-            bulk_reads: Semaphore::new(BULK_READS_AT_ONCE),
-            bulk_writes: Semaphore::new(BULK_WRITES_AT_ONCE),
+            bulk_reads: BulkQueue::new(LEAST_BULK_READS, metrics.counter("flash_read_depth")),
+            bulk_writes: BulkQueue::new(LEAST_BULK_WRITES, metrics.counter("flash_write_depth")),
             latency: Mutex::default(),
         })
     }
@@ -43,12 +78,21 @@ impl Queue {
         self.latency.lock().current(Instant::now())
     }
 
-    async fn run<T>(&self, operation: Operation, bytes: usize, call: impl Future<Output = T>) -> T {
-        let _turn = match operation {
-            Operation::Read if bytes > MAX_SMALL_BYTES => self.bulk_reads.acquire().await.ok(),
-            Operation::Write if bytes > MAX_SMALL_BYTES => self.bulk_writes.acquire().await.ok(),
-            _ => None,
-        };
+    async fn run<T>(
+        &self,
+        operation: Operation,
+        bytes: usize,
+        call: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let call = self.time(operation, call);
+        match operation {
+            Operation::Read if bytes > MAX_SMALL_BYTES => self.bulk_reads.run(bytes, call).await,
+            Operation::Write if bytes > MAX_SMALL_BYTES => self.bulk_writes.run(bytes, call).await,
+            _ => call.await,
+        }
+    }
+
+    async fn time<T>(&self, operation: Operation, call: impl Future<Output = T>) -> T {
         let number = self.latency.lock().handle_start(Instant::now());
         let mut timer = Timer { queue: self, number, operation, is_done: false };
         let result = call.await;

@@ -5,27 +5,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join;
+use futures::future::{try_join, try_join_all};
 use saltpan_proto::{PAGE_BYTES, PoolId, ShardKey, ShardName};
 use saltpan_runtime::File;
 
 use crate::catalog::Catalog;
-use crate::checksum::{CHECKED_BYTES, Summer};
+use crate::checksum::{SUM_BYTES, SumPage, Summer, block_bytes};
 use crate::error::{Result, StoreError};
 use crate::record::{Record, SLOT_BYTES};
 use crate::shared::Shared;
 use crate::slab::SlotId;
 use crate::table::Table;
 
-/// Checksums that lie this near are fetched by reading on, instead of with an I/O of their own.
-const MAX_SKIPPED_BYTES: usize = 64 << 10;
+const SUMS_PER_PAGE: usize = PAGE_BYTES as usize / SUM_BYTES;
 const VERIFY_STEP_BYTES: usize = 1 << 20;
 /// The pauses before a failed read is tried again. They are short, as other holders can serve it.
 pub const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(10)];
 
 pub async fn read(shared: &Shared, name: ShardName, bytes: Range<u64>) -> Result<Bytes> {
     let (mut failure, mut tried) = (StoreError::Absent, Vec::new());
-    while let Some(mut held) = Held::find(shared, |catalog| catalog.find_any(name, &tried)) {
+    while let Some(held) = Held::find(shared, |catalog| catalog.find_any(name, &tried)) {
         let len = held.shard.record.len;
         if bytes.start > bytes.end || bytes.end > len.into() {
             return Err(StoreError::Io(format!("bytes {bytes:?} lie outside a shard of {len}")));
@@ -40,7 +39,7 @@ pub async fn read(shared: &Shared, name: ShardName, bytes: Range<u64>) -> Result
 }
 
 pub async fn verify(shared: &Shared, key: ShardKey) -> Result<u64> {
-    let mut held = Held::find(shared, |catalog| catalog.find(key)).ok_or(StoreError::Absent)?;
+    let held = Held::find(shared, |catalog| catalog.find(key)).ok_or(StoreError::Absent)?;
     let Stored { file, record, pool, .. } = &held.shard;
     // A slot that has rotted would cost its shard at the next start.
     let (page_offset, at) = Table::locate(held.id.slot);
@@ -65,7 +64,7 @@ impl<'a> Held<'a> {
         let id = find(&catalog)?;
         catalog.hold(id);
         let (file, record) = (catalog.slab(id.slab).file.clone(), catalog.record(id));
-        let shard = Stored { file, record, pool: shared.config.pool, sums: catalog.sums.get(id) };
+        let shard = Stored { file, record, pool: shared.config.pool };
         Some(Self { shared, id, shard })
     }
 
@@ -73,24 +72,24 @@ impl<'a> Held<'a> {
         self.shard.record.key
     }
 
-    pub async fn read_whole(&mut self) -> Result<Bytes> {
+    pub async fn read_whole(&self) -> Result<Bytes> {
         self.read(0..self.shard.record.len as usize).await
     }
 
-    pub async fn verify(&mut self) -> Result<()> {
+    pub async fn verify(&self) -> Result<()> {
         self.shard.verify().await.inspect_err(|error| self.note_failure(error))?;
         self.shared.catalog.lock().note_whole(self.id);
         Ok(())
     }
 
-    async fn read(&mut self, bytes: Range<usize>) -> Result<Bytes> {
-        let cached = self.shard.sums.as_ref().map(|sums| sums.as_ptr().addr());
-        let read = self.shard.read(bytes).await.inspect_err(|error| self.note_failure(error))?;
-        if let Some(sums) = self.shard.sums.clone().filter(|it| Some(it.as_ptr().addr()) != cached)
-        {
-            self.shared.catalog.lock().sums.insert(self.id, sums);
+    async fn read(&self, bytes: Range<usize>) -> Result<Bytes> {
+        let cached = |number, len| self.shared.catalog.lock().sums.page(self.id, number, len);
+        if let Ok(read) = self.shard.read_once(bytes.clone(), cached).await {
+            return Ok(read);
         }
-        Ok(read)
+        // It may be the checksums that were read wrongly.
+        self.shared.catalog.lock().sums.remove(self.id);
+        self.shard.read(bytes).await.inspect_err(|error| self.note_failure(error))
     }
 
     fn note_failure(&self, error: &StoreError) {
@@ -115,14 +114,11 @@ pub struct Stored {
     pub file: Arc<dyn File>,
     pub record: Record,
     pub pool: PoolId,
-    /// What its trailer holds, once that is known.
-    pub sums: Option<Bytes>,
 }
 
 impl Stored {
     /// Checks every block against the checksums that are on flash.
-    pub async fn verify(&mut self) -> Result<()> {
-        self.sums = None;
+    pub async fn verify(&self) -> Result<()> {
         let len = self.record.len as usize;
         for start in (0..len).step_by(VERIFY_STEP_BYTES) {
             self.read(start..len.min(start + VERIFY_STEP_BYTES)).await?;
@@ -130,48 +126,57 @@ impl Stored {
         Ok(())
     }
 
-    async fn read(&mut self, bytes: Range<usize>) -> Result<Bytes> {
+    /// Tries a few times, each with checksums that are fresh from flash.
+    async fn read(&self, bytes: Range<usize>) -> Result<Bytes> {
+        let attempt = || self.read_once(bytes.clone(), |_, _| SumPage::default());
         for pause in RETRY_PAUSES {
-            if let Ok(read) = self.read_once(bytes.clone()).await {
+            if let Ok(read) = attempt().await {
                 return Ok(read);
             }
-            // It may be the checksums that were read wrongly.
-            self.sums = None;
             tokio::time::sleep(pause).await;
         }
-        self.read_once(bytes).await
+        attempt().await
     }
 
-    async fn read_once(&mut self, bytes: Range<usize>) -> Result<Bytes> {
+    /// `sum_page` gives the place for a page of checksums, from its number and length.
+    async fn read_once(
+        &self,
+        bytes: Range<usize>,
+        sum_page: impl Fn(usize, usize) -> SumPage,
+    ) -> Result<Bytes> {
         if bytes.is_empty() {
             return Ok(Bytes::new());
         }
-        let first_block = bytes.start / CHECKED_BYTES;
-        let start = first_block * CHECKED_BYTES;
-        let end = bytes.end.next_multiple_of(CHECKED_BYTES).min(self.record.len as usize);
-        let blocks = self.fetch_with_sums(start..end).await?;
-        let sums = self.sums.as_deref().unwrap_or(&self.record.first_sum);
-        if !Summer::new(self.pool, self.record.key.name).matches(first_block, &blocks, sums) {
+        let len = self.record.len as usize;
+        let block_bytes = block_bytes(len);
+        let blocks = bytes.start / block_bytes..bytes.end.div_ceil(block_bytes);
+        let start = blocks.start * block_bytes;
+        let pages = blocks.start / SUMS_PER_PAGE..blocks.end.div_ceil(SUMS_PER_PAGE);
+        let pages = try_join_all(pages.map(|number| self.fetch_sums(number, &sum_page)));
+        let (read, pages) =
+            try_join(self.fetch(start..len.min(blocks.end * block_bytes)), pages).await?;
+        let sums = pages.iter().flat_map(|page| page.chunks_exact(SUM_BYTES));
+        let summer = Summer::new(self.pool, self.record.key.name, len);
+        if !summer.matches(blocks.start, &read, sums.skip(blocks.start % SUMS_PER_PAGE)) {
             return Err(StoreError::Damaged);
         }
-        Ok(blocks.slice(bytes.start - start..bytes.end - start))
+        Ok(read.slice(bytes.start - start..bytes.end - start))
     }
 
-    async fn fetch_with_sums(&mut self, bytes: Range<usize>) -> Result<Bytes> {
+    async fn fetch_sums(
+        &self,
+        number: usize,
+        sum_page: impl Fn(usize, usize) -> SumPage,
+    ) -> Result<Bytes> {
         let trailer = self.record.trailer();
-        if trailer.is_empty() || self.sums.is_some() {
-            return self.fetch(bytes).await;
+        if trailer.is_empty() {
+            return Ok(Bytes::copy_from_slice(&self.record.first_sum));
         }
-        let (blocks, sums) = if trailer.start - bytes.end <= MAX_SKIPPED_BYTES {
-            let both = self.fetch(bytes.start..trailer.end).await?;
-            (both.slice(..bytes.len()), both.slice(trailer.start - bytes.start..))
-        } else {
-            let (blocks, sums) = join(self.fetch(bytes), self.fetch(trailer)).await;
-            (blocks?, sums?)
-        };
-        // Copied, or the cache would keep the whole buffer alive.
-        self.sums = Some(Bytes::copy_from_slice(&sums));
-        Ok(blocks)
+        let start = trailer.start + number * PAGE_BYTES as usize;
+        let bytes = start..trailer.end.min(start + PAGE_BYTES as usize);
+        // Copied, or the cache would keep a whole page alive for a few checksums.
+        let fetch = async || self.fetch(bytes.clone()).await.map(|it| Bytes::copy_from_slice(&it));
+        sum_page(number, bytes.len()).get_or_try_init(fetch).await.cloned()
     }
 
     async fn fetch(&self, bytes: Range<usize>) -> Result<Bytes> {

@@ -7,7 +7,7 @@ use bytes::{Buf, BufMut};
 use saltpan_proto::{ExtentId, Life, NodeId, PAGE_BYTES, PoolId, ShardKey, ShardName, TxnId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::checksum::{CHECKED_BYTES, SUM_BYTES};
+use crate::checksum::{SUM_BYTES, block_bytes};
 use crate::error::{Result, StoreError};
 
 pub const SLOT_BYTES: usize = 64;
@@ -82,7 +82,8 @@ impl Record {
     }
 
     pub fn trailer_bytes_for(len: usize) -> usize {
-        if len <= CHECKED_BYTES { 0 } else { len.div_ceil(CHECKED_BYTES) * SUM_BYTES }
+        let blocks = len.div_ceil(block_bytes(len));
+        if blocks <= 1 { 0 } else { blocks * SUM_BYTES }
     }
 
     pub fn pages(&self) -> Range<u32> {

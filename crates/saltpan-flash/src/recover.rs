@@ -243,9 +243,9 @@ async fn drop_twins(shared: &Arc<Shared>, is_due: impl Fn(&mut Backoff) -> bool)
 /// a whole one if there is one, and leaves the other in `twin`. It then puts the shard anew: the
 /// listed copy may be the one whose sync failed, which reads well until the power goes.
 async fn supersede(shared: &Arc<Shared>, twin: &mut SlotId) -> Result<()> {
-    let mut second = Held::find(shared, |_| Some(*twin)).expect("the slot is given");
+    let second = Held::find(shared, |_| Some(*twin)).expect("the slot is given");
     let key = second.key();
-    let Some(mut first) = Held::find(shared, |catalog| catalog.find(key)) else { return Ok(()) };
+    let Some(first) = Held::find(shared, |catalog| catalog.find(key)) else { return Ok(()) };
     let shard = match first.read_whole().await {
         Ok(shard) => shard,
         Err(error) => match (error, second.read_whole().await) {
@@ -264,7 +264,7 @@ async fn supersede(shared: &Arc<Shared>, twin: &mut SlotId) -> Result<()> {
 }
 
 async fn is_whole(file: &Arc<dyn File>, pool: PoolId, record: Record) -> Result<bool> {
-    match (Stored { file: file.clone(), record, pool, sums: None }).verify().await {
+    match (Stored { file: file.clone(), record, pool }).verify().await {
         Err(StoreError::Damaged) => Ok(false),
         result => result.map(|()| true),
     }

@@ -27,8 +27,8 @@ impl ShardStore {
     /// Opens the store in `disk`'s `*.slab` files, leaving any others alone. Damage costs the shards
     /// that it touches; only another pool's or a newer format's files are an error.
     pub async fn open(host: Host, disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Self> {
-        let catalog = Mutex::new(Catalog::new(config.pool, host.metrics()));
-        let (queue, classes) = (Queue::new(), Default::default());
+        let catalog = Mutex::new(Catalog::new(&config, host.metrics()));
+        let (queue, classes) = (Queue::new(host.metrics()), Default::default());
         let shared = Arc::new(Shared { host, disk, queue, config, catalog, classes });
         recover::recover(&shared).await?;
         shared.host.spawn(reclaimer::run(Arc::downgrade(&shared)));

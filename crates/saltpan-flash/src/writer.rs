@@ -90,15 +90,15 @@ async fn write(
     durability: Durability,
 ) -> Result<()> {
     let (pool, SlotId { slab: id, slot }) = (shared.config.pool, room.id);
-    let sums = Summer::new(pool, key.name).sum_all(&shard);
+    let sums = Summer::new(pool, key.name, shard.len()).sum_all(&shard);
     let first_sum = *sums.first_chunk::<SUM_BYTES>().expect("a shard is never empty");
     let record = Record { key, first_page: room.pages.start, len: shard.len() as u32, first_sum };
     let mut parts = vec![shard];
     let (file, failed_before) = {
         let mut catalog = shared.catalog.lock();
         if !record.trailer().is_empty() {
-            parts.push(sums.clone());
-            catalog.sums.insert(room.id, sums);
+            catalog.sums.insert(room.id, &sums);
+            parts.push(sums);
         }
         let slab = catalog.slab(id);
         (slab.file.clone(), slab.failed_flushes)

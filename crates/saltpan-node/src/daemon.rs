@@ -128,7 +128,8 @@ impl Parts {
         .await
         .context("cannot open the range directory")?;
         let shards = dir.disk(flash_dir::SHARDS, &metrics)?;
-        let store = ShardStore::open(data.clone(), shards, StoreConfig { pool, capacity_bytes })
+        let store = StoreConfig::new(pool, capacity_bytes).for_memory(config.memory.0);
+        let store = ShardStore::open(data.clone(), shards, store)
             .await
             .with_context(|| format!("cannot open the shards in {}", dir.path().display()))?;
         if let Some(listener) = scrapes {

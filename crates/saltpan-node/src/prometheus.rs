@@ -164,7 +164,7 @@ impl Page {
 /// Whether a figure can go down. The others are running totals.
 fn is_level(name: &str) -> bool {
     name.starts_with("memory_")
-        || ["used_bytes", "capacity_bytes"].iter().any(|end| name.ends_with(end))
+        || ["used_bytes", "capacity_bytes", "_depth"].iter().any(|end| name.ends_with(end))
         || [
             "cache_bytes",
             "flash_cache_bytes",

@@ -171,11 +171,7 @@ impl Cluster {
         address: String,
     ) -> Node {
         let (network, disk) = (self.network.attach(fake, &address), disk.mount(fake));
-        let store = ShardStore::open(
-            host.clone(),
-            disk.clone(),
-            StoreConfig { pool: POOL, capacity_bytes: 1 << 30 },
-        );
+        let store = ShardStore::open(host.clone(), disk.clone(), StoreConfig::new(POOL, 1 << 30));
         let store = store.await.expect("no damage stops a store from opening");
         let config =
             saltpan_consensus::Config { address: address.clone(), ..self.consensus_config(number) };

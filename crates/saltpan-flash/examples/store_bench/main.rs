@@ -37,7 +37,8 @@ fn key(number: u64) -> ShardKey {
 impl Store for ShardStore {
     async fn open(disk: Arc<dyn Disk>) -> Result<Self> {
         let host = Host::real(tokio::runtime::Handle::current(), Metrics::default());
-        Ok(Self::open(host, disk, StoreConfig { pool: PoolId(1), capacity_bytes: 1 << 40 }).await?)
+        Ok(Self::open(host, disk, StoreConfig::new(PoolId(1), 1 << 40).for_memory(14 << 30))
+            .await?)
     }
 
     async fn put(&self, number: u64, shard: Bytes) -> Result<()> {

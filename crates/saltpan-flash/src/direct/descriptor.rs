@@ -11,19 +11,18 @@ use rustix::fs::{Advice, FallocateFlags};
 use rustix::io::{Errno, retry_on_intr};
 use saltpan_runtime::Buffer;
 
-use super::Device;
 use super::guard::Guard;
+use super::{Device, PAGE_BYTES};
 
-const PAGE_BYTES: usize = saltpan_proto::PAGE_BYTES as usize;
 /// A bulk transfer reaches the device in pieces of about this size.
-const PIECE_BYTES: usize = 2 << 20;
+pub(super) const PIECE_BYTES: usize = 2 << 20;
 /// The kernel takes no more than 1,024.
 const MAX_SLICES: usize = 512;
 
 pub(super) struct Descriptor {
     pub fd: OwnedFd,
     pub guard: Guard,
-    is_direct: bool,
+    pub is_direct: bool,
     pub device: Arc<Device>,
 }
 

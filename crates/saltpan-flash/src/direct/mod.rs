@@ -2,6 +2,7 @@
 
 mod descriptor;
 mod guard;
+mod ring;
 
 use std::fs;
 use std::io;
@@ -9,7 +10,7 @@ use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -18,20 +19,24 @@ use rustix::io::Errno;
 use saltpan_runtime::{Counter, Disk, File, Metrics, Tampering};
 use tokio::sync::Semaphore;
 
-use self::descriptor::Descriptor;
+use self::descriptor::{Descriptor, PIECE_BYTES};
 use self::guard::{Guard, Link};
+use self::ring::Ring;
 
+const PAGE_BYTES: usize = saltpan_proto::PAGE_BYTES as usize;
 /// Each takes a thread. The store's queue keeps large transfers to far fewer.
 const CALLS_AT_ONCE: usize = 64;
 
 /// A directory on a real file system. Calls must come from a tokio runtime, whose blocking threads
-/// carry them out.
+/// carry them out. Most reads go through io_uring instead, where there is one.
 pub struct DirectDisk(Arc<Device>);
 
 struct Device {
     directory: OwnedFd,
     link: Link,
     calls: Arc<Semaphore>,
+    /// Started by the first read.
+    ring: OnceLock<Ring>,
     read_bytes: Counter,
     written_bytes: Counter,
 }
@@ -60,6 +65,7 @@ impl Device {
             link: Link::new(std::path::absolute(path)?, &directory)?,
             directory,
             calls: Arc::new(Semaphore::new(CALLS_AT_ONCE)),
+            ring: OnceLock::new(),
             read_bytes: metrics.counter("flash_read_bytes"),
             written_bytes: metrics.counter("flash_written_bytes"),
         }))
@@ -167,6 +173,13 @@ impl DirectFile {
 #[async_trait]
 impl File for DirectFile {
     async fn read_at(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        if self.0.is_direct
+            && len <= PIECE_BYTES
+            && let ring = self.0.device.ring.get_or_init(Ring::start)
+            && let Some(bytes) = ring.read(&self.0, offset, len).await
+        {
+            return Ok(bytes);
+        }
         self.call(move |file| file.read(offset, len)).await
     }
 

@@ -11,7 +11,7 @@ use saltpan_flash::{Durability, ShardStore, StoreConfig, StoreError};
 use saltpan_proto::{ExtentId, Life, NodeId, PoolId, ShardKey, ShardName, TxnId};
 use saltpan_runtime::fake::{Chance, FakeDisk, FakeHost, World};
 
-const CONFIG: StoreConfig = StoreConfig { pool: PoolId(7), capacity_bytes: 1 << 30 };
+const CONFIG: StoreConfig = StoreConfig::new(PoolId(7), 1 << 30);
 
 fn key(number: u64) -> ShardKey {
     let name = ShardName { extent: ExtentId(number.into()), data: 1, index: 0 };

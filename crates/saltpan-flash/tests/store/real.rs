@@ -81,3 +81,23 @@ async fn a_file_tells_what_others_did_to_it_and_takes_no_write_once_it_is_lost()
         assert_eq!(file.tampering().await.unwrap(), expected.filter(|_| is_lost), "{script}");
     }
 }
+
+#[tokio::test]
+async fn small_reads_cost_their_own_pages_and_one_page_of_checksums_between_them() {
+    let (directory, metrics) = (scratch(), Metrics::default());
+    let open = async || {
+        let host = Host::real(tokio::runtime::Handle::current(), Metrics::default());
+        let disk = DirectDisk::open(directory.path(), metrics.clone()).unwrap();
+        ShardStore::open(host, disk, CONFIG).await.unwrap()
+    };
+    put(&open().await, 1, 10 * MIB).await.unwrap();
+    let (store, expected) = (open().await, contents(1, 10 * MIB));
+    let before = metrics.counter("flash_read_bytes").get();
+    // More than the ring takes at once, all within the 2 MiB that one page of checksums covers.
+    let reads = (512..1024).map(async |page| {
+        let read = store.read(key(1).name, page * 4096 + 8..page * 4096 + 4096).await.unwrap();
+        assert!(read == expected[page as usize * 4096 + 8..][..4088]);
+    });
+    futures::future::join_all(reads).await;
+    assert_eq!(metrics.counter("flash_read_bytes").get() - before, 513 * 4096);
+}

@@ -121,7 +121,7 @@ async fn start_node(id: u32, dir: PathBuf, wires: &Arc<Wires>, flash_cache_bytes
         saltpan_consensus::found(disk("replica"), &config).await.expect("a new pool");
     }
     let control = Control::start(host.clone(), network.clone(), disk("replica"), config).await;
-    let store = StoreConfig { pool: POOL, capacity_bytes: 1024 * MIB };
+    let store = StoreConfig::new(POOL, 1024 * MIB);
     let store = ShardStore::open(host.clone(), disk("shards"), store).await.expect("a store");
     let config = saltpan_engine::Config::new(node, address, MEMORY_BYTES);
     let engine = Engine::start(host, network, control.expect("a replica"), store, config);
