@@ -18,6 +18,7 @@ from yardsticks import disk
 WRITER = """
     from concurrent.futures import ThreadPoolExecutor
     name, mib, threads = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
+    copies = sys.argv[4] == "True"
     array = pool.create(name, (threads, mib // threads, 1 << 17), "u8")
     noise = np.random.default_rng().integers(0, 1 << 64, 1 << 17, "u8")
 
@@ -25,15 +26,27 @@ WRITER = """
         for number, row in enumerate(rows, first):
             np.add(noise, np.uint64(number), out=row)
 
+    def copy(thread):
+        for start in range(0, mib // threads, len(piece)):
+            array[thread, start : start + len(piece)] = piece
+
+    rows = min(64, mib // threads) if copies else 1
+    piece = noise + np.arange(rows, dtype="u8")[:, None]
     print("ready")
     while line := input():
         first = int(line) * mib
-        with array.write() as x, ThreadPoolExecutor(threads) as workers:
-            list(workers.map(fill, x, range(first, first + mib, mib // threads)))
-        del x
+        with ThreadPoolExecutor(threads) as workers:
+            if copies:
+                np.add(noise, np.arange(first, first + rows, dtype="u8")[:, None], out=piece)
+                list(workers.map(copy, range(threads)))
+            else:
+                with array.write() as x:
+                    list(workers.map(fill, x, range(first, first + mib, mib // threads)))
+                del x
         print("committed")
     for number in range(mib):
-        assert (array[divmod(number, mib // threads)] == noise + np.uint64(first + number)).all()
+        added = np.uint64(first + (number % len(piece) if copies else number))
+        assert (array[divmod(number, mib // threads)] == noise + added).all()
 """
 
 
@@ -43,6 +56,7 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--memory", default="256MiB")
     parser.add_argument("--set", action="append", default=[])
+    parser.add_argument("--copies", action="store_true", help="write by assignment, with no view")
     parser.add_argument("--disk", action="store_true", help="measure the bare disk first")
     args = parser.parse_args()
     if args.disk:
@@ -51,7 +65,7 @@ def main() -> None:
     settings = [word for setting in args.set for word in ("--set", setting)]
     with running(args.nodes, *settings, memory=args.memory) as stand_ins:
         writers = [
-            stand_ins.start(node, WRITER, f"a{node}", args.mib, args.threads)
+            stand_ins.start(node, WRITER, f"a{node}", args.mib, args.threads, args.copies)
             for node in range(args.writers)
         ]
         for writer in writers:

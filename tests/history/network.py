@@ -82,6 +82,12 @@ class Network:
         subprocess.run(["nft", f"table {table} {{ {chain}; }}"], check=True)
         return lambda: subprocess.run(["nft", f"delete table {table}"], check=True)
 
+    def limit(self, node: int, bytes_per_s: float) -> None:
+        """Caps a node's link, each way, for good."""
+        shape = f"root tbf rate {8 * bytes_per_s:.0f}bit burst 128k latency 10ms"
+        _shell(f"tc qdisc add dev to{node} {shape}")
+        _shell(f"tc qdisc add dev eth0 {shape}", *self.entering(node))
+
     def delay(self, node: int, delay_s: float) -> Callable:
         """Holds a node's packets back, each way, by up to twice `delay_s`."""
         self._line.delay_s = delay_s

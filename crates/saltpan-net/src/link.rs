@@ -93,8 +93,9 @@ impl Link {
         self.closed.is_cancelled()
     }
 
-    pub fn has_calls(&self) -> bool {
-        self.turns.are_in_use()
+    /// How many are under way, or waiting for their turn.
+    pub fn calls(&self) -> usize {
+        self.turns.wanted()
     }
 
     /// Whether the peer has shown life on this link since the last time that this was asked.

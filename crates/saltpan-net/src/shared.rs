@@ -16,6 +16,8 @@ use crate::turns::CALLS_PER_CALLER;
 
 /// The most frames that wait for one connection. Beyond it, notices and pings are dropped.
 pub const MAX_QUEUED_FRAMES: usize = 2 * CALLS_PER_CALLER;
+/// A bulk lane may have one connection to a peer for every so many data threads.
+const THREADS_PER_LINK: usize = 4;
 
 pub struct Shared {
     pub key: PoolKey,
@@ -51,6 +53,16 @@ impl Shared {
 
     pub fn runtime(&self, lane: Lane) -> &Handle {
         if lane == Lane::Control { &self.control } else { &self.data }
+    }
+
+    /// How many connections a lane may have to one peer.
+    pub fn max_links(&self, lane: Lane) -> usize {
+        match lane {
+            Lane::Control | Lane::Urgent => 1,
+            Lane::Read | Lane::Write => {
+                (self.data.metrics().num_workers() / THREADS_PER_LINK).max(1)
+            }
+        }
     }
 
     /// Runs a task on a lane's threads until it ends or the network is dropped.

@@ -48,11 +48,11 @@ impl Turns {
         of_caller.values().chain([&self.of_all_users]).for_each(|turns| turns.close());
     }
 
-    /// Whether any call has a turn, or waits for one.
-    pub fn are_in_use(&self) -> bool {
+    /// How many calls have a turn, or wait for one.
+    pub fn wanted(&self) -> usize {
         let mut of_caller = self.of_caller.lock();
         of_caller.retain(|_, turns| Arc::strong_count(turns) > 1);
-        !of_caller.is_empty()
+        of_caller.values().map(|turns| Arc::strong_count(turns) - 1).sum()
     }
 
     fn of(&self, caller: Caller) -> Option<Arc<Semaphore>> {

@@ -41,9 +41,13 @@ struct Node {
 
 impl Node {
     fn new(key: &PoolKey) -> Self {
+        Self::with_data_threads(key, 1)
+    }
+
+    fn with_data_threads(key: &PoolKey, threads: usize) -> Self {
         let runtime =
-            || Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let (runtimes, metrics) = (vec![runtime(), runtime()], Metrics::default());
+            |count| Builder::new_multi_thread().worker_threads(count).enable_all().build().unwrap();
+        let (runtimes, metrics) = (vec![runtime(1), runtime(threads)], Metrics::default());
         let config = NetConfig {
             listen: "127.0.0.1:0".into(),
             address: "myself:1".into(),
@@ -117,6 +121,22 @@ async fn more_calls_than_a_link_takes_at_once_are_all_answered() {
     let replies = join_all((0..5000).map(|_| a.call(&b.address, Lane::Control, 20))).await;
     assert!(replies.iter().all(Result::is_ok));
     assert_eq!(a.count("connections"), 1);
+}
+
+#[tokio::test]
+async fn a_large_node_spreads_a_busy_bulk_lane_over_several_connections() {
+    let key = PoolKey::generate();
+    let (a, b) = (Node::with_data_threads(&key, 12), Node::new(&key));
+    a.call(&b.address, Lane::Control, 0).await.unwrap();
+    for _ in 0..20 {
+        a.call(&b.address, Lane::Write, 0).await.unwrap();
+    }
+    assert_eq!(a.count("connections"), 2);
+    for lane in [Lane::Write, Lane::Control] {
+        let replies = join_all((0..100).map(|_| a.call(&b.address, lane, 200))).await;
+        assert!(replies.iter().all(Result::is_ok));
+    }
+    assert_eq!(a.count("connections"), 4);
 }
 
 #[tokio::test]

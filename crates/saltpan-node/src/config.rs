@@ -190,7 +190,7 @@ impl Config {
     pub(crate) fn data_threads(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(2, usize::from);
         let by_memory = (self.memory.0 / MEMORY_PER_THREAD.0) as usize;
-        self.data_threads.map_or(by_memory.min(cores).clamp(2, 16), usize::from)
+        self.data_threads.map_or(by_memory.min(cores).clamp(2, 64), usize::from)
     }
 
     pub(crate) fn consensus(&self, key: &PoolKey) -> saltpan_consensus::Config {

@@ -44,7 +44,7 @@ impl std::error::Error for PortInUse {}
 pub fn run(config: &Config) -> Result<()> {
     let key = config.load_key()?;
     FlashDir::check(&config.dir, key.pool_id(), config.id)?;
-    process::prepare(config.log.unwrap_or(LogFormat::Json));
+    process::prepare(config.log.unwrap_or(LogFormat::Json), config.data_threads());
     // Raft and the pings have a thread to themselves, so that bulk work can never look like death.
     let control = start_threads("control", 1)?;
     // A large node's directory can take seconds to write down, which must not hold up the pings.

@@ -8,7 +8,7 @@ use tracing_subscriber::EnvFilter;
 use crate::config::LogFormat;
 
 /// Call it before any thread is started.
-pub fn prepare(log: LogFormat) {
+pub fn prepare(log: LogFormat, data_threads: usize) {
     start_logging(log);
     // A node with a dead task would be half alive. The pool is built to survive a dead one.
     std::panic::set_hook(Box::new(|panic| {
@@ -22,7 +22,7 @@ pub fn prepare(log: LogFormat) {
     }
     // SAFETY: ignoring a signal runs no code. A write past the file size limit then merely fails.
     unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
-    tame_allocator();
+    tame_allocator(data_threads);
 }
 
 fn start_logging(format: LogFormat) {
@@ -40,10 +40,10 @@ fn start_logging(format: LogFormat) {
 
 /// By default glibc keeps freed memory in an arena for each thread, and after one large block has
 /// been freed it keeps up to 64 MiB in each. No budget would count any of it.
-fn tame_allocator() {
+fn tame_allocator(data_threads: usize) {
     #[cfg(target_env = "gnu")]
     for (setting, value) in [
-        (libc::M_ARENA_MAX, 4),
+        (libc::M_ARENA_MAX, (data_threads / 2).max(4) as i32),
         (libc::M_MMAP_THRESHOLD, 512 << 10),
         (libc::M_TRIM_THRESHOLD, 1 << 20),
     ] {

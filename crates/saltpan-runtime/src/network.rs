@@ -80,8 +80,8 @@ pub enum Unreachable {
 
 /// Answers one service's requests.
 pub trait Handler: Send + Sync + 'static {
-    /// Called in the order in which one lane's messages arrive; the futures then run side by side,
-    /// each to its end even if the caller has gone. A garbled request gets an empty reply.
+    /// Called in the order in which messages were sent, on the control and urgent lanes only. The
+    /// futures then run side by side, each to its end even if the caller has gone. A garbled request gets an empty reply.
     fn handle(self: Arc<Self>, request: Message) -> BoxFuture<'static, Message>;
 }
 
