@@ -2,7 +2,7 @@
 
     python bench/write_path.py [--nodes 8] [--memory 256MiB] [--writers 8] [--threads 1] [--mib 256]
 
-Each writer is a program on a node of its own, whose threads fill one view of `--mib`, several times.
+Each writer is a program on a node of its own, whose threads fill a view of `--mib` several times.
 """
 
 import argparse
@@ -12,8 +12,9 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-from standins import MIB, running
 from yardsticks import disk
+
+from standins import MIB, running
 
 WRITER = """
     from concurrent.futures import ThreadPoolExecutor
