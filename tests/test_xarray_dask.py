@@ -379,3 +379,16 @@ def test_trees_and_groups_read_back(pool, chunks):
     assert (new["a/b"].v - old["a/b"].v).values.tolist() == [1, 1]
     with pytest.raises(saltpan.NotFound):
         open_ocean(pool, group="absent")
+
+
+def test_lists_of_positions_are_read_however_far_apart_they_lie(pool):
+    values = np.arange(24 * 40 * 5000, dtype="f4").reshape(24, 40, 5000)
+    pool.create("ocean/v", values.shape, "f4", dims=["t", "y", "x"])[:] = values
+    opened, expected = open_ocean(pool, cache=False).v, xr.DataArray(values, dims=["t", "y", "x"])
+    for picks in [
+        {"y": [0, 1, 1, 3, 39], "x": [4999, 0, 17]},
+        {"t": [23, 2], "y": 7, "x": slice(1, None, 3)},
+        {"t": slice(1, None, 2), "y": np.arange(0, 40, 2), "x": [0, 4999]},
+        {"t": np.array([], int), "x": [1]},
+    ]:
+        assert_array_equal(opened.isel(picks), expected.isel(picks))

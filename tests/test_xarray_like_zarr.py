@@ -14,7 +14,9 @@ import xarray as xr
 import zarr
 from hypothesis import HealthCheck, Phase, given, note, settings
 from hypothesis import strategies as st
+from xarray.testing import assert_equal
 
+from saltpan.transfer import export_dataset, import_dataset
 from saltpan.xarray import write_dataset
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -211,3 +213,31 @@ def test_random_writes_leave_what_they_do_in_zarr(pool, data):
     for operation in [Pair.replace, *data.draw(st.lists(st.sampled_from(operations), max_size=6))]:
         if not pair.step(operation):
             break
+
+
+@pytest.mark.parametrize("form", ["NETCDF4", "NETCDF3_64BIT", 2, 3])
+def test_every_kind_reads_the_same_from_a_file_its_import_and_their_exports(pool, tmp_path, form):
+    rng, tried = np.random.default_rng(0), 0
+    for number, kind in enumerate(KINDS):
+        dataset = xr.Dataset({"v": (("t", "x"), kind.values(rng, (3, 4), risky=False))})
+        dataset.v.encoding = dict(kind.encoding)
+        source = tmp_path / f"{number}.{'zarr' if isinstance(form, int) else 'nc'}"
+        try:
+            if isinstance(form, int):
+                dataset.to_zarr(source, zarr_format=form)
+            else:
+                dataset.to_netcdf(source, format=form, engine="netcdf4")
+            expected = xr.load_dataset(source)
+        except (OverflowError, ValueError):
+            continue  # The format has no such type.
+        tried += 1
+        import_dataset(pool, source, "d")
+        assert_equal(xr.load_dataset("d", engine="saltpan", pool=pool), expected)
+        # Writing back what was read must change nothing.
+        write_dataset(expected, "d", mode="r+", pool=pool)
+        for target in (tmp_path / "out.nc", tmp_path / "out.zarr"):
+            export_dataset(pool, "d", target, overwrite=True)
+            options = {"auto_complex": True} if target.suffix == ".nc" else {}
+            assert_equal(xr.load_dataset(target, **options), expected)
+        pool.delete("d/v")
+    assert tried >= len(KINDS) - 3

@@ -2,24 +2,22 @@
 
 from __future__ import annotations
 
-import asyncio
 import os
 import sys
 from collections.abc import Iterable, Mapping
 from typing import Any
 
-import numpy as np
 import xarray as xr
 from xarray import conventions
-from xarray.backends import AbstractDataStore, BackendArray, BackendEntrypoint
+from xarray.backends import AbstractDataStore, BackendEntrypoint
 from xarray.backends.store import StoreBackendEntrypoint
 from xarray.core import indexing
 
 from saltpan import _dataset, _indexing
-from saltpan.array import Array
 from saltpan.errors import NotFound
 from saltpan.pool import Pool, connect
 from saltpan.snapshot import Snapshot
+from saltpan.xarray._lazy import LazyArray
 
 CHUNK_BYTES = 8 << 20
 """For `chunks={}`. Any chunks are right, because the pool has none of its own."""
@@ -32,35 +30,6 @@ _DECODERS = (
     "use_cftime",
     "decode_coords",
 )
-
-
-class _LazyArray(BackendArray):
-    def __init__(self, array: Array) -> None:
-        self.shape, self.dtype = array.shape, array.dtype
-        self._array = array
-
-    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
-        return indexing.explicit_indexing_adapter(
-            key, self.shape, indexing.IndexingSupport.OUTER_1VECTOR, self._read
-        )
-
-    async def async_getitem(self, key: indexing.ExplicitIndexer) -> Any:
-        return await asyncio.to_thread(self.__getitem__, key)
-
-    def _read(self, key: tuple[Any, ...]) -> Any:
-        """Reads only the positions that a list names, not all from its first to its last."""
-        listed = [axis for axis, part in enumerate(key) if isinstance(part, np.ndarray)]
-        if not listed:
-            try:
-                return self._array[(*key, ...)]
-            except MemoryError:  # Too large to copy even to flash, so it stays a read-only view.
-                with self._array.read((*key, ...)) as view:
-                    return view
-        (axis,) = listed
-        runs = np.split(key[axis], np.flatnonzero(np.diff(key[axis]) != 1) + 1)
-        spans = [slice(run[0], run[-1] + 1) if run.size else slice(0) for run in runs]
-        pieces = [self._array[(*key[:axis], span, *key[axis + 1 :])] for span in spans]
-        return np.concatenate(pieces, sum(isinstance(part, slice) for part in key[:axis]))
 
 
 class _Group(AbstractDataStore):
@@ -170,7 +139,7 @@ def _raw_variable(variable: _dataset.Variable, dims: tuple[str, ...]) -> xr.Vari
     first = next(_indexing.slabs(variable.shape, variable.dtype.itemsize, CHUNK_BYTES), ())
     chunks = [part.stop for part in first] + list(variable.shape[len(first) :])
     encoding = {"preferred_chunks": {d: n for d, n in zip(dims, chunks, strict=True) if n}}
-    data = indexing.LazilyIndexedArray(_LazyArray(variable.data))
+    data = indexing.LazilyIndexedArray(LazyArray(variable.data))
     raw = xr.Variable(dims, data, variable.attrs, encoding)
     if variable.dtype.kind == "b":
         raw.attrs.pop("_FillValue", None)  # Zarr format 2 has False, which is not a missing value.
