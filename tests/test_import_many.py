@@ -2,6 +2,7 @@
 
 import subprocess
 
+import distributed
 import numpy as np
 import pytest
 import xarray as xr
@@ -107,14 +108,24 @@ def test_an_import_that_was_killed_resumes_and_others_can_help(
 
     copied, copy = [], _joining.Join._copy
 
-    def copy_while_a_helper_does_the_rest(join, files, start, staged):
+    def copy_while_a_helper_does_the_rest(join, claim, start):
         copied.append(start)
         helper = [COMMAND, "import", *paths, "ocean", "--along=time"]
         subprocess.run(helper, env=stand_ins.env | {"SLURM_PROCID": "1"}, check=True)
-        copy(join, files, start, staged)
+        copy(join, claim, start)
 
     monkeypatch.setattr(_joining.Join, "_copy", copy_while_a_helper_does_the_rest)
     import_files(pool, paths, "ocean", along="time")
     assert copied == [32]
     xr.testing.assert_identical(loaded(pool), days(0, 100))
     assert pool.list(STAGING_PREFIX) == []
+
+
+def test_the_command_and_dask_spread_the_files_over_processes(stand_ins, pool, tmp_path):
+    paths = save(tmp_path, *(days(day, day + 1) for day in range(80)))
+    stand_ins.command("import", *paths[:40], "ocean", "--along=time")
+    cluster = {"n_workers": 2, "threads_per_worker": 1, "dashboard_address": None}
+    with distributed.Client(**cluster) as client:
+        executor = client.get_executor()
+        import_files(pool, paths[40:], "ocean", along="time", append=True, executor=executor)
+    xr.testing.assert_identical(loaded(pool), days(0, 80))

@@ -22,7 +22,7 @@ _LIMIT_FILES = {"": "memory.max", "memory": "memory.limit_in_bytes"}
 
 def spill_beyond_limit(connection: _native.Connection) -> None:
     """From now on, let any large array spill that would risk the process's memory limit."""
-    _native.spill_beyond(connection, _process_limit_bytes())
+    _native.spill_beyond(connection, process_limit_bytes())
 
 
 def spill_temporaries(connection: _native.Connection) -> _native.Spilling:
@@ -43,11 +43,11 @@ def empty_copy(
             f"a copy of {format_bytes(size)} is larger than this machine's memory; "
             "open a view instead: `with array.read() as x`"
         )
-    return _native.allocate_copy(connection, _process_limit_bytes(), lambda: np.empty(shape, dtype))
+    return _native.allocate_copy(connection, process_limit_bytes(), lambda: np.empty(shape, dtype))
 
 
 @functools.cache
-def _process_limit_bytes() -> int:
+def process_limit_bytes() -> int:
     """The most memory that the kernel would let this process have."""
     return min([_machine_bytes(), *_cgroup_limits()])
 

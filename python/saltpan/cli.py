@@ -1,17 +1,25 @@
 """`saltpan import` and `saltpan export`, which the native command hands to Python."""
 
 import argparse
+import contextlib
 import glob
 import logging
+import multiprocessing
 import os
 import signal
 import sys
+import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Executor, ProcessPoolExecutor
 from typing import NoReturn
 
 import saltpan
+from saltpan._memory import process_limit_bytes
 from saltpan.account import format_bytes
+
+_FILES_FOR_A_PROCESS = 16
+_PROCESS_BYTES = 512 << 20
 
 
 class _Parser(argparse.ArgumentParser):
@@ -54,7 +62,9 @@ def _parser() -> argparse.ArgumentParser:
     save.add_argument("--overwrite", action="store_true", help="replace FILE if it exists")
     for command in (load, save):
         command.add_argument("--pool", metavar="DIR", help="the default is $SALTPAN_POOL")
-        command.add_argument("--jobs", type=int, default=4, help="how many tiles to copy at once")
+        command.add_argument(
+            "--jobs", type=int, default=4, help="how many tiles or files to copy at once"
+        )
         command.add_argument(
             "--progress",
             action=argparse.BooleanOptionalAction,
@@ -73,6 +83,32 @@ def _matching(pattern: str) -> list[str]:
     return [pattern] if os.path.exists(pattern) else sorted(glob.glob(pattern)) or [pattern]
 
 
+@contextlib.contextmanager
+def _processes(jobs: int, files: int, is_helper: bool) -> Iterator[Executor | None]:
+    """The netCDF library serves one thread at a time, so small files need several processes."""
+    count = min(jobs, files // _FILES_FOR_A_PROCESS, process_limit_bytes() // _PROCESS_BYTES)
+    if count < 2 or is_helper:
+        yield None
+        return
+    executor = ProcessPoolExecutor(count, multiprocessing.get_context("spawn"), _follow_parent)
+    try:
+        yield executor
+    finally:
+        executor.shutdown(cancel_futures=True)
+
+
+def _follow_parent() -> None:
+    """Leave Ctrl-C to the command's own process, and end if that is killed."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    if parent := multiprocessing.parent_process():
+
+        def watch() -> None:
+            parent.join()
+            os._exit(1)
+
+        threading.Thread(target=watch, daemon=True).start()
+
+
 def _run(args: argparse.Namespace) -> str:
     from saltpan import transfer
 
@@ -85,7 +121,9 @@ def _run(args: argparse.Namespace) -> str:
         files = [each for pattern in args.files for each in _matching(pattern)]
         if args.along:
             options |= {"append": args.append, "drop": args.drop, "helper": args.helper}
-            names = transfer.import_files(pool, files, args.name, along=args.along, **options)
+            with _processes(args.jobs, len(files), args.helper) as executor:
+                options |= {"along": args.along, "executor": executor}
+                names = transfer.import_files(pool, files, args.name, **options)
             if args.helper:
                 return f"helped for {time.monotonic() - started:.1f} s"
         elif len(files) > 1 or args.append or args.drop:

@@ -8,6 +8,7 @@ import os
 import shutil
 import tempfile
 from collections.abc import Collection, Iterable, Iterator
+from concurrent.futures import Executor
 from pathlib import Path
 
 from saltpan import _dataset, _staging
@@ -42,6 +43,7 @@ def import_files(
     along: str,
     append: bool = False,
     drop: Collection[str] = (),
+    executor: Executor | None = None,
     helper: bool = False,
     jobs: int = 4,
     progress: bool = False,
@@ -59,6 +61,7 @@ def import_files(
         along: The dimension to join along.
         append: Add them to the end of the dataset that has that name.
         drop: Variables to leave out.
+        executor: Processes to check and copy the files, such as Dask's `client.get_executor()`.
         helper: Only copy files for another process, on any node, that makes the same call.
         jobs: How many tiles to copy at once.
         progress: Show progress bars.
@@ -66,13 +69,21 @@ def import_files(
     Returns:
         The names of the arrays that were made or lengthened; none for a helper.
     """
-    join = Join(pool, [*map(_existing, paths)], name.rstrip("/"), along, append, drop, jobs)
+    join = Join(
+        pool,
+        [_existing(each).absolute() for each in paths],
+        name.rstrip("/"),
+        along,
+        append,
+        drop,
+        jobs,
+    )
     if not join.paths:
         raise ValueError("name at least one file to import")
     if helper:
         join.help()
         return []
-    return join.lead(progress)
+    return join.lead(executor, progress)
 
 
 def export_dataset(

@@ -9,9 +9,11 @@ import contextlib
 import hashlib
 import os
 import time
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from concurrent.futures import Executor
 from dataclasses import dataclass, replace
-from itertools import pairwise
+from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -28,13 +30,17 @@ from saltpan.transfer import _formats
 from saltpan.transfer._copying import SourceError, Tile, copy_variables
 from saltpan.transfer._fitting import Coding, Summary, check_no_repeats, common_coding
 
-_TASK_BYTES = 256 << 20
+_TASK_BYTES = 128 << 20
 _TASK_FILES = 32
 """All the files of a task are open at once."""
+_CHECKED_FILES = 8
 _LEADER_WAIT_S = 30
 _APPENDED_BYTES = 4 << 20
 _VALID = ("valid_range", "valid_min", "valid_max")
 """Attributes that speak of raw values, and so are dropped if those are recoded."""
+
+Spread = Callable[..., Iterable[Any]]
+"""`map`, or an executor's."""
 
 
 @dataclass
@@ -49,29 +55,24 @@ class Join:
     drop: Collection[str]
     jobs: int
 
-    def lead(self, progress: bool) -> list[str]:
+    def lead(self, executor: Executor | None, progress: bool) -> list[str]:
         """Do all that is left of it, and return the arrays' names."""
+        spread: Spread = map if executor is None else executor.map
         with contextlib.ExitStack() as stack:
             if not self.append:
                 _staging.check_free(self.pool, self.name)
             claim = stack.enter_context(_staging.resumable(self.pool, self._key()))
             turn = stack.enter_context(contextlib.ExitStack())
             stored = self._lock_stored(turn) if self.append else None
-            summaries = [
-                self._summary(path)
-                for path in tqdm(self.paths, "checking", unit="file", disable=not progress)
-            ]
+            summaries = self._summarise(spread, progress)
             with self._reading(self.paths[0]) as first:
                 layout = self._layout(first, summaries, stored)
                 arrays = self._stage(claim, layout, summaries)
             done = self.pool.open(f"{claim}/done")
-            total = sum(each.nbytes for each in layout.variables if self._axis(each) is not None)
-            with tqdm(
-                total=total, unit="B", unit_scale=True, unit_divisor=1024, disable=not progress
-            ) as bar:
+            with tqdm(desc="copying", total=len(done), unit="task", disable=not progress) as bar:
                 for timeout in (0, None):  # What no helper has taken, then what they have left.
-                    for _ in self._work(claim, timeout):
-                        bar.update(total * int(done[:].sum()) // len(done) - bar.n)
+                    for _ in self._work(claim, timeout, spread):
+                        bar.update(int(done[:].sum()) - bar.n)
             names = [f"{self.name}/{each.path}" for each in layout.variables]
             if stored is None:
                 _staging.publish(self.pool, claim, arrays, names)
@@ -89,7 +90,7 @@ class Join:
                 return
             time.sleep(0.2)
         try:
-            for _ in self._work(claim, timeout=0):
+            for _ in self._work(claim, 0, map):
                 pass
         except Error:
             if f"{claim}/done" in self.pool and self.pool.list(f"{claim}/new"):
@@ -107,12 +108,21 @@ class Join:
             kept = [each for each in dataset.variables if each.path not in self.drop]
             yield replace(dataset, variables=kept)
 
-    def _summary(self, path: Path) -> Summary:
-        with self._reading(path) as dataset:
-            try:
-                return Summary.of(str(path), dataset, self.dim)
-            except (OSError, RuntimeError) as error:
-                raise OSError(f"cannot read {path}, so it is damaged: {error}") from error
+    def _summarise(self, spread: Spread, progress: bool) -> list[Summary]:
+        starts = range(0, len(self.paths), _CHECKED_FILES)
+        parts = [replace(self, paths=self.paths[at : at + _CHECKED_FILES]) for at in starts]
+        summaries = chain.from_iterable(spread(Join._summarise_all, parts))
+        return list(tqdm(summaries, "checking", len(self.paths), unit="file", disable=not progress))
+
+    def _summarise_all(self) -> list[Summary]:
+        summaries = []
+        for path in self.paths:
+            with self._reading(path) as dataset:
+                try:
+                    summaries.append(Summary.of(str(path), dataset, self.dim))
+                except (OSError, RuntimeError) as error:
+                    raise OSError(f"cannot read {path}, so it is damaged: {error}") from error
+        return summaries
 
     def _axis(self, variable: Variable | Array) -> int | None:
         dims = variable.dims or ()
@@ -179,26 +189,32 @@ class Join:
         self.pool.create(f"{claim}/done", len(cuts) - 1, "u1", attrs={"plan": plan}, mode=0o600)
         return arrays
 
-    def _work(self, claim: str, timeout: float | None) -> Iterator[None]:
+    def _work(self, claim: str, timeout: float | None, spread: Spread) -> Iterable[None]:
         """Do each task that is not done, and whose lock can be had. Yields after each."""
-        done, tasks = self.pool.open(f"{claim}/done"), self.pool.open(f"{claim}/tasks")[:].tolist()
-        arrays = map(self.pool.open, self.pool.list(f"{claim}/new"))
-        staged = _dataset.from_arrays(f"{claim}/new", arrays)
-        for task, ((first, start), (last, _)) in enumerate(pairwise(tasks)):
-            with contextlib.ExitStack() as stack:
-                try:
-                    turn = stack.enter_context(done.update(task, timeout=timeout).copying())
-                except Unavailable:
-                    if timeout is None:
-                        raise
-                    continue
-                turn.read_into(flag := np.zeros(1, "u1"))
-                if not flag[0]:
-                    self._copy(self.paths[first:last], start, staged)
-                    turn.write_from([1])
-            yield
+        cuts = self.pool.open(f"{claim}/tasks")[:].tolist()
+        left = np.flatnonzero(self.pool.open(f"{claim}/done")[:] == 0).tolist()
+        parts = [replace(self, paths=self.paths[cuts[n][0] : cuts[n + 1][0]]) for n in left]
+        do = partial(Join._do_task, claim=claim, timeout=timeout)
+        return spread(do, parts, left, [cuts[task][1] for task in left])
 
-    def _copy(self, paths: Sequence[Path], start: int, staged: Dataset) -> None:
+    def _do_task(self, task: int, start: int, *, claim: str, timeout: float | None) -> None:
+        """Copies all of `paths`, which are that task's."""
+        lock = self.pool.open(f"{claim}/done").update(task, timeout=timeout)
+        with contextlib.ExitStack() as stack:
+            try:
+                turn = stack.enter_context(lock.copying())
+            except Unavailable:
+                if timeout is None:
+                    raise
+                return
+            turn.read_into(flag := np.zeros(1, "u1"))
+            if not flag[0]:
+                self._copy(claim, start)
+                turn.write_from([1])
+
+    def _copy(self, claim: str, start: int) -> None:
+        arrays = map(self.pool.open, self.pool.list(f"{claim}/new"))
+        staged, paths = _dataset.from_arrays(f"{claim}/new", arrays), self.paths
         with contextlib.ExitStack() as stack:
             files = [stack.enter_context(self._reading(path)) for path in paths]
             sources, targets = [], []

@@ -148,7 +148,8 @@ class Codec:
 
     def _decode(self, raw: NDArray[Any], wanted: np.dtype[Any]) -> NDArray[Any]:
         unit: Any = np.datetime_data(wanted)[0] if wanted.kind == "M" else "ns"
-        times = CFDatetimeCoder(wanted.kind != "M", unit if unit in ("ms", "us", "ns") else "s")
+        use_cftime = None if wanted.kind == "M" else True
+        times = CFDatetimeCoder(use_cftime, unit if unit in ("ms", "us", "ns") else "s")
         variable = xr.Variable("element", raw, self.attrs)
         decoded = conventions.decode_cf_variable(
             self.path, variable, decode_times=times, decode_timedelta=wanted.kind == "m"
