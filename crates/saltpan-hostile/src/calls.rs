@@ -66,6 +66,14 @@ pub fn store(range: RangeRef, runs: impl IntoIterator<Item = Range<u64>>, slot: 
     Call::Store { range, packed: runs.into_iter().collect(), slot }
 }
 
+pub fn gather(range: RangeRef, runs: impl IntoIterator<Item = Range<u64>>, slot: u32) -> Call {
+    Call::Gather { range, packed: runs.into_iter().collect(), slot }
+}
+
+pub fn scatter(range: RangeRef, runs: impl IntoIterator<Item = Range<u64>>, slot: u32) -> Call {
+    Call::Scatter { range, packed: runs.into_iter().collect(), slot }
+}
+
 pub fn clear(range: RangeRef) -> Call {
     Call::Clear { range }
 }

@@ -1,6 +1,6 @@
 //! Loads, stores and commits that make a node hold memory or flash, or do much work for few bytes.
 
-use saltpan_proto::local::{Reply, ToNode};
+use saltpan_proto::local::{MAX_RUNS_OF_CALL, Reply, ToNode};
 use saltpan_proto::{ArraySpec, BLOCK_BYTES, Intent};
 use serde_json::json;
 
@@ -38,6 +38,8 @@ pub fn borrows(attacker: &mut Attacker) -> Attempt {
     note(&format!("wants at least {least}"));
     attacker.in_parallel(128, |attacker, node| {
         node.tell(&calls::want(least, least, u32::MAX.into()))?;
+        // The node cannot check how much of a program's own memory is copies of blocks.
+        node.tell(&ToNode::Private { slots: attacker.dice.extreme() as u32 })?;
         loop {
             let shifted = index(&[every(attacker.dice.below(64), 1), every(fresh() % 4096, 1)]);
             let txn = node.begin(vec![(bulk, Intent::Read(shifted))])?;
@@ -233,5 +235,52 @@ pub fn locations(attacker: &mut Attacker) -> Attempt {
         loop {
             node.flood(window, calls::locate(range(txn, 0), 0))?;
         }
+    })
+}
+
+/// As many runs as a call may have, each `len` bytes long and in a block of its own.
+fn far_apart(attacker: &mut Attacker, blocks: u64, len: u64) -> Vec<std::ops::Range<u64>> {
+    let count = MAX_RUNS_OF_CALL as u64;
+    let gap = blocks * BLOCK_BYTES / count;
+    let lead = attacker.dice.below(gap.min(BLOCK_BYTES) - len);
+    (0..count).map(|run| run * gap + lead..run * gap + lead + len).collect()
+}
+
+/// Small reads that each need a frame of their own, or many runs of the array.
+pub fn gathers(attacker: &mut Attacker) -> Attempt {
+    let (name, blocks) = attacker.dice.pick(&[("bulk", BULK_BLOCKS), ("pieces", 16)]);
+    let (array, step) = (attacker.victims(name)?, attacker.dice.pick(&[1, 1, 2, 4]));
+    let (len, window) = (attacker.dice.size(1, 4096), attacker.dice.size(1, 1024));
+    note(&format!("{window} at a time, in runs of {len} of every {step}th byte of {name}"));
+    attacker.in_parallel(16, |attacker, node| {
+        let txn = node.begin(vec![(array, Intent::Read(index(&[every(0, 1), every(0, step)])))])?;
+        loop {
+            let runs = far_apart(attacker, blocks / step, len);
+            node.flood(window, calls::gather(range(txn, 0), runs, 0))?;
+        }
+    })
+}
+
+/// Small stores all over a large range, which are sometimes read back or committed.
+pub fn scatters(attacker: &mut Attacker) -> Attempt {
+    let (len, blocks) =
+        (attacker.dice.size(1, 4096), 256 * attacker.dice.size(1, 1 << 12).next_power_of_two());
+    let calls_each = attacker.dice.size(1, 4096);
+    note(&format!("{calls_each} calls with runs of {len} over {blocks} blocks"));
+    attacker.in_parallel(8, |attacker, node| {
+        let array = node.create(calls::spec(&attacker.name(), &[blocks * BLOCK_BYTES]))?;
+        node.fill_slot(0, &attacker.dice.noise(BLOCK_BYTES as usize))?;
+        let txn = node.begin(vec![(array, Intent::Update(whole()))])?;
+        for number in 0..calls_each {
+            if number % (4096 / len) == 0 {
+                attacker.spend_block().or_else(|_| node.hold())?;
+            }
+            let runs = far_apart(attacker, blocks, len);
+            node.flood(64, calls::scatter(range(txn, 0), runs.clone(), 0))?;
+            if attacker.dice.one_in(8) {
+                node.flood(64, calls::gather(range(txn, 0), runs, 1))?;
+            }
+        }
+        node.call(calls::commit(txn)).map(drop)
     })
 }

@@ -29,6 +29,8 @@ pub const ALL: &[(&str, Attack)] = &[
     ("spills", data::spills),
     ("small-commits", data::small_commits),
     ("pins", data::pins),
+    ("gathers", data::gathers),
+    ("scatters", data::scatters),
     ("heirs", data::heirs),
     ("locations", data::locations),
     ("connections", socket::connections),

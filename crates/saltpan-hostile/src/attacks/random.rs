@@ -88,10 +88,12 @@ fn call(dice: &mut Dice, txn: Handle, arrays: &[ArrayId]) -> Call {
         let len = if dice.one_in(4) { dice.extreme() } else { dice.below(4096) };
         start..start.wrapping_add(len)
     };
-    match dice.below(12) {
+    match dice.below(14) {
         0 | 1 => calls::borrow(range, dice.extreme(), dice.one_in(2)),
         2 | 3 => calls::load(range, run(dice), slot),
         4..=6 => calls::store(range, (0..dice.below(3)).map(|_| run(dice)), slot),
+        12 => calls::gather(range, (0..dice.below(3)).map(|_| run(dice)), slot),
+        13 => calls::scatter(range, (0..dice.below(3)).map(|_| run(dice)), slot),
         7 => calls::clear(range),
         8 => calls::commit(txn),
         9 => {

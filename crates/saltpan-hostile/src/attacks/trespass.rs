@@ -132,6 +132,7 @@ fn look_into(node: &mut Connection, txn: Handle, begin: Call, what: &str) -> Att
     }
     drop(node.call(calls::store(range(txn, 0), std::iter::once(0..1), 0))?);
     drop(node.call(calls::load(range(txn, 0), 0..4096, 1))?);
+    drop(node.call(calls::gather(range(txn, 0), [0..1024, 2048..4096], 0))?);
     let lent = node.call(calls::borrow(range(txn, 0), 0, false))?;
     let mut found = holds_secret(&node.workspace, 0);
     if let Ok(Reply::Lent { slot }) = lent {
