@@ -5,8 +5,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use saltpan_proto::share::Payer;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::budget::{Budget, Reservation};
+use crate::shards::peer::SMALL_BYTES;
+
+/// Small extents take next to no memory, but each takes a place in the queues of three disks.
+const SMALL_PLACINGS_PER_PAYER: usize = 64;
 
 type Queues = Mutex<BTreeMap<Payer, Arc<tokio::sync::Mutex<()>>>>;
 
@@ -16,11 +21,17 @@ pub(crate) struct Outbox {
     room: Budget,
     /// Of the users who are waiting.
     queues: Queues,
+    /// One small entry for each user who has ever written.
+    small_placings: Mutex<BTreeMap<Payer, Arc<Semaphore>>>,
 }
 
 impl Outbox {
     pub fn new(bytes: u64) -> Self {
-        Self { room: Budget::new(bytes), queues: Mutex::default() }
+        Self {
+            room: Budget::new(bytes),
+            queues: Mutex::default(),
+            small_placings: Mutex::default(),
+        }
     }
 
     pub async fn reserve(&self, payer: Payer, bytes: u64) -> Reservation {
@@ -28,6 +39,16 @@ impl Outbox {
         let place = Place { queues: &self.queues, payer, queue };
         let _first = place.queue.as_ref().expect("it is there until dropped").lock().await;
         self.room.reserve(bytes).await
+    }
+
+    /// Waits until an extent of this size may go to its holders. Keep the result until it is there.
+    pub async fn turn_to_place(&self, payer: Payer, bytes: u64) -> Option<OwnedSemaphorePermit> {
+        if bytes > SMALL_BYTES {
+            return None;
+        }
+        let fresh = || Arc::new(Semaphore::new(SMALL_PLACINGS_PER_PAYER));
+        let turns = self.small_placings.lock().entry(payer).or_insert_with(fresh).clone();
+        turns.acquire_owned().await.ok()
     }
 
     /// Whether anyone is waiting.

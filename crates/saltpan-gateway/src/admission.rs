@@ -15,6 +15,8 @@ use saltpan_runtime::Counter;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use crate::threads::{ThreadShare, Threads};
+
 const MIB: u64 = 1 << 20;
 /// How long a call waits for its user's earlier calls to make room.
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(2);
@@ -32,6 +34,7 @@ pub(crate) enum Term {
 pub(crate) struct Admission {
     engine: Engine,
     memory_bytes: u64,
+    threads: Arc<Threads>,
     /// Locked for every change of it or of a user's part.
     held_bytes: Arc<Mutex<u64>>,
     /// One small entry for each user who has ever connected.
@@ -40,7 +43,9 @@ pub(crate) struct Admission {
 
 impl Admission {
     pub fn new(engine: Engine, memory_bytes: u64) -> Self {
-        Self { engine, memory_bytes, held_bytes: Arc::default(), shares: Mutex::default() }
+        let workers = tokio::runtime::Handle::current().metrics().num_workers();
+        let threads = Threads::new(engine.host().clone(), workers);
+        Self { engine, memory_bytes, threads, held_bytes: Arc::default(), shares: Mutex::default() }
     }
 
     pub fn share_of(&self, user: &User) -> Arc<Share> {
@@ -57,6 +62,7 @@ impl Admission {
                 held_bytes: Counter::default(),
                 waiting: tokio::sync::Mutex::default(),
                 reading: tokio::sync::Mutex::default(),
+                threads: self.threads.share_of(user.uid),
                 lookups: permits(128 * MIB, 2, 32),
                 loads: permits(8 * MIB, 32, 1024),
             })
@@ -76,6 +82,7 @@ pub(crate) struct Share {
     /// Its calls wait for room one at a time.
     waiting: tokio::sync::Mutex<()>,
     reading: tokio::sync::Mutex<()>,
+    pub threads: ThreadShare,
     /// For calls whose answers may be large, and cannot be charged until they have come.
     pub lookups: Semaphore,
     /// For copies into a workspace, which would otherwise fill the queues of disks and peers.

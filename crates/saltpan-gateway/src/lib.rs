@@ -15,6 +15,7 @@ mod programs;
 mod session;
 mod shared_memory;
 mod slots;
+mod threads;
 mod tiers;
 
 use std::io;

@@ -12,7 +12,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use saltpan_proto::local::{Call, Handle, MAX_FRAME_BYTES, PROTOCOL, Reply, ToNode, ToProgram};
-use saltpan_proto::{ArrayId, ArraySpec, BLOCK_BYTES, CatalogChange, Error, Result, TxnId, codec};
+use saltpan_proto::{
+    ArrayId, ArraySpec, BLOCK_BYTES, CatalogChange, Error, Result, TxnId, check_name, codec,
+};
 use serde_json::json;
 
 use crate::{calls, report};
@@ -160,20 +162,23 @@ impl Connection {
 
     /// Changes the catalog, and has it checked that a refusal changed nothing.
     pub fn change(&mut self, change: CatalogChange) -> Attempt<Result<Reply>> {
-        let short = |name: &&String| name.len() <= 512;
+        let is_valid = |name: &&String| check_name(name).is_ok();
         let trace = match &change {
             CatalogChange::Create { spec, .. } => {
-                Some(&spec.name).filter(short).map(|name| json!({ "array": name }))
+                Some(&spec.name).filter(is_valid).map(|name| json!({ "array": name }))
             }
             CatalogChange::Rename { names } => {
-                names.first().map(|(_, to)| to).filter(short).map(|to| json!({ "array": to }))
+                names.first().map(|(_, to)| to).filter(is_valid).map(|to| json!({ "array": to }))
             }
             CatalogChange::CreateSnapshot { name, .. } => {
-                Some(name).filter(short).map(|name| json!({ "snapshot": name }))
+                Some(name).filter(is_valid).map(|name| json!({ "snapshot": name }))
             }
             CatalogChange::SetAttrs { name, attrs, .. } => {
                 let tag = attrs.split([':', ',']).nth(1).and_then(|tag| tag.parse::<u64>().ok());
-                Some(name).filter(short).zip(tag).map(|(name, tag)| json!({"of": name, "tag": tag}))
+                Some(name)
+                    .filter(is_valid)
+                    .zip(tag)
+                    .map(|(name, tag)| json!({"of": name, "tag": tag}))
             }
             _ => None,
         };

@@ -2,7 +2,7 @@
 //!
 //! Connections and voters share themselves out among callers, so that one user's flood is that
 //! user's problem. The caller is a property of the task: whatever a program's call leads to is
-//! covered, except in tasks that it spawns.
+//! covered, the tasks that it [spawns](crate::Host::spawn) included.
 
 use serde::{Deserialize, Serialize};
 

@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::Metrics;
+use crate::{Caller, Metrics};
 
 /// What stands behind a [`Host`]: a real machine, or a simulated one.
 pub trait Platform: Send + Sync + 'static {
@@ -39,9 +39,9 @@ impl Host {
         Self::new(Arc::new(Machine { runtime, started: Instant::now() }), metrics)
     }
 
-    /// Runs a task until it ends or the node dies.
+    /// Runs a task until it ends or the node dies. It works for the same [`Caller`] as this one.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.platform.spawn(Box::pin(task));
+        self.platform.spawn(Box::pin(Caller::of_this_task().run(task)));
     }
 
     /// Runs a long computation where it holds up no task. Dropping the future does not stop it.

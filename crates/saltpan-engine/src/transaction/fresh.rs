@@ -141,6 +141,7 @@ impl Fresh {
 
     async fn place(&self, placed: Placed, bytes: Bytes) -> Result<Placed> {
         let (node, job) = (&*self.outgoing.node, self.outgoing.id);
+        let _turn = node.outbox.turn_to_place(self.outgoing.payer, bytes.len() as u64).await;
         if job.is_read_only() {
             return self.spill(placed, bytes).await;
         }

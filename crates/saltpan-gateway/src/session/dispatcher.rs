@@ -128,7 +128,8 @@ impl Dispatcher<'_> {
         let is_lookup = calls::is_lookup(&call);
         let work = on_behalf_of(self.session.user.uid, calls::start(self.session, call, cancel));
         let (answers, in_flight) = (self.answers.clone(), self.in_flight.clone());
-        self.calls.spawn(async move {
+        let owner = share.clone();
+        let answer = async move {
             let turn = if is_lookup { share.lookups.acquire().await.ok() } else { None };
             let mut frame = wire::frame(&ToProgram::Reply { id, reply: work.await });
             let bytes = charge.bytes().max(frame.len() as u64);
@@ -140,7 +141,8 @@ impl Dispatcher<'_> {
             drop(turn);
             let _ = answers.send(Answer { frame, _charge: charge, _in_flight: in_flight }).await;
             id
-        });
+        };
+        self.calls.spawn(async move { owner.threads.run(answer).await });
     }
 
     async fn turn_down(&self, id: u64, error: Error) {

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use saltpan_proto::local::{MAX_FRAME_BYTES, ToNode};
+use saltpan_proto::local::{Call, MAX_FRAME_BYTES, ToNode};
 use saltpan_proto::{Error, codec};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -50,8 +50,9 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         }
         let (message, bytes) = codec::decode_weighed(&frame, u64::MAX).map_err(invalid)?;
         let message = message.ok_or_else(|| invalid("a small frame is too heavy"))?;
-        if matches!(message, ToNode::Want { .. }) {
-            // It makes the node share out all the allowances again.
+        if matches!(message, ToNode::Want { .. } | ToNode::Call { call: Call::Inherit { .. }, .. })
+        {
+            // The node shares out all the allowances again, or copies a transaction's stores.
             self.work += WORK_PER_TURN;
         }
         Ok(Incoming::Message { message, bytes, charge: self.share.open() })

@@ -50,7 +50,7 @@ pub(crate) async fn run(gateway: Arc<Gateway>, mut socket: UnixStream) {
         Ok(session) => Arc::new(session),
         Err(error) => return tracing::debug!(%error, "a connection ended before it was welcomed"),
     };
-    let error = dispatcher::run(&session, &mut socket).await;
+    let error = session.share.threads.run(dispatcher::run(&session, &mut socket)).await;
     if error.kind() == io::ErrorKind::InvalidData {
         tracing::warn!(pid = session.pid, %error, "hanging up on a program that sent garbage");
         // It may still have slots mapped, which must keep their bytes until it hangs up too.
