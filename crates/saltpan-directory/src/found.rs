@@ -27,7 +27,7 @@ impl Directory {
             return None;
         }
         let places = extent.holders.iter().enumerate().filter(|&(position, holder)| {
-            extent.layout.shard_name(extent.id, position) == key.name
+            extent.shard_name(position) == key.name
                 && holder.is_none_or(|holder| is_away(holder.node))
         });
         let (position, _) = places.min_by_key(|(_, holder)| holder.is_some())?;
@@ -41,7 +41,7 @@ impl Directory {
     pub(crate) fn may_need(&self, key: ShardKey) -> bool {
         let Some(record) = self.extents.get(key.name.extent) else { return false };
         let (extent, standing) = (&record.extent, self.extents.standing());
-        let is_its_place = |position| extent.layout.shard_name(extent.id, position) == key.name;
+        let is_its_place = |position| extent.shard_name(position) == key.name;
         let mut places = extent.holders.iter().enumerate().filter(|&(at, _)| is_its_place(at));
         let left = standing.spares_left(extent);
         left < 0

@@ -4,6 +4,22 @@ use std::time::Duration;
 
 use saltpan_flash::MAX_SHARD_BYTES;
 use saltpan_proto::{BLOCK_BYTES, MAX_COMMIT_PIECES, NodeId};
+use serde::{Deserialize, Serialize};
+
+/// How a node's writers protect their large extents.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LayoutPolicy {
+    /// Whichever serves the writer best.
+    #[default]
+    Auto,
+    /// A writer's bytes stay whole on its own node.
+    Local,
+    /// Reed–Solomon stripes.
+    Striped,
+    /// Three copies.
+    Copies,
+}
 
 /// One node's settings. [`Config::new`] gives the defaults.
 #[derive(Clone, Debug)]
@@ -22,6 +38,8 @@ pub struct Config {
     pub pid: u32,
     /// Its flash directory, for status.
     pub dir: String,
+    /// How its writers protect their extents.
+    pub layout: LayoutPolicy,
     /// The most data shards in a Reed–Solomon stripe. With 1, everything is kept as three copies.
     pub data_shards: u8,
     /// The size of a full extent's shards.
@@ -50,6 +68,7 @@ impl Config {
             directory_bytes: memory_bytes / 4,
             pid: 0,
             dir: String::new(),
+            layout: LayoutPolicy::Auto,
             data_shards: 6,
             // Extents are built in memory. Large nodes can afford the 60 MiB ones that keep the map
             // of 60 TB under a million entries.
@@ -79,6 +98,11 @@ impl Config {
     /// The size from which an extent is compressed.
     pub(crate) fn compress_from_bytes(&self) -> u64 {
         if self.compress { self.least_coded_bytes } else { u64::MAX }
+    }
+
+    /// The most data shards that any of its extents has.
+    pub(crate) fn most_data_shards(&self) -> u8 {
+        if self.layout == LayoutPolicy::Copies { 1 } else { self.data_shards }
     }
 
     /// Room for extents that are being filled or sent.

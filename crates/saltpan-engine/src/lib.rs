@@ -19,7 +19,7 @@ mod transaction;
 mod upkeep;
 mod waiting;
 
-pub use config::Config;
+pub use config::{Config, LayoutPolicy};
 pub use engine::{Engine, Ticket};
 pub use saltpan_consensus::on_behalf_of;
 pub use shards::{Encoded, Urgency};

@@ -5,6 +5,7 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use saltpan_engine::LayoutPolicy;
 use saltpan_net::PoolKey;
 use saltpan_proto::{NodeId, Size};
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,8 @@ pub struct Config {
     pub metrics: Option<String>,
     /// Threads that move and code data. By default one for each 64 MiB, from 2 to 16.
     pub data_threads: Option<NonZeroUsize>,
+    /// How its writers protect their extents: `auto`, `local`, `striped` or `copies`.
+    pub layout: Option<LayoutPolicy>,
     /// The most data shards in a Reed–Solomon stripe. With 1, everything is kept as three copies.
     pub data_shards: Option<u8>,
     /// Whether to compress data that shrinks, on flash and in a crowded cache.

@@ -179,6 +179,7 @@ fn engine_config(config: &Config, dir: &FlashDir) -> saltpan_engine::Config {
         engine.domain.clone_from(domain);
     }
     engine.compress = config.compress.unwrap_or(engine.compress);
+    engine.layout = config.layout.unwrap_or_default();
     engine.data_shards = config.data_shards.unwrap_or(engine.data_shards);
     engine.shard_bytes = config.shard_size.map_or(engine.shard_bytes, |size| size.0);
     engine.scrub_bytes_per_s = config.scrub_rate.map_or(engine.scrub_bytes_per_s, |rate| rate.0);

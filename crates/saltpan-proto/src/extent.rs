@@ -75,6 +75,17 @@ pub struct Holder {
     pub placed_by: TxnId,
 }
 
+/// Whether one node has an extent's stored bytes in one piece, beside the shards that protect them.
+/// That node is the extent's *home*. It is the writer's, which then reads them without the network.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Arrangement {
+    /// No node is its home: the holders keep the shards of its [`Layout`].
+    #[default]
+    Striped,
+    /// The last holder keeps a whole copy in place of the last parity shard.
+    LocalCopy,
+}
+
 /// An extent's descriptor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
@@ -87,6 +98,8 @@ pub struct Extent {
     pub compressed_len: Option<NonZeroU32>,
     /// How it is cut.
     pub layout: Layout,
+    /// Whether it has a home.
+    pub arrangement: Arrangement,
     /// One for each shard; `None` where the holder reported that it no longer has it.
     pub holders: Vec<Option<Holder>>,
     /// Goes up whenever the layout or the holders change.
@@ -94,9 +107,52 @@ pub struct Extent {
 }
 
 impl Extent {
-    /// The size of each of its shards.
+    /// The size of each of its coded shards, or of each copy.
     pub fn shard_bytes(&self) -> u64 {
         self.layout.shard_bytes(self.stored_len())
+    }
+
+    /// The position of its home, if it has one.
+    pub fn home(&self) -> Option<usize> {
+        match self.arrangement {
+            Arrangement::Striped => None,
+            Arrangement::LocalCopy => Some(self.layout.width() - 1),
+        }
+    }
+
+    /// The name of the shard at a position.
+    pub fn shard_name(&self, position: usize) -> ShardName {
+        match self.arrangement {
+            Arrangement::LocalCopy if self.home() == Some(position) => {
+                Layout::copies(1).shard_name(self.id, 0)
+            }
+            _ => self.layout.shard_name(self.id, position),
+        }
+    }
+
+    /// The size of the shard at a position.
+    pub fn shard_len(&self, position: usize) -> u64 {
+        if self.home() == Some(position) { self.stored_len() } else { self.shard_bytes() }
+    }
+
+    /// Each holder's node and the size of its shard.
+    pub fn shard_lens(&self) -> impl Iterator<Item = (NodeId, u64)> + '_ {
+        let holders = self.holders.iter().enumerate();
+        holders.filter_map(|(position, holder)| Some(((*holder)?.node, self.shard_len(position))))
+    }
+
+    /// How many more losses it can take, counting only the holders that are `reachable`. Negative
+    /// if it has had too many.
+    pub fn spares(&self, reachable: impl Fn(NodeId) -> bool) -> i16 {
+        let present = |holder: &Option<Holder>| holder.is_some_and(|holder| reachable(holder.node));
+        let count = self.holders.iter().filter(|holder| present(holder)).count();
+        let spares = count as i16 - i16::from(self.layout.data);
+        // A home is enough by itself, however few of the others are left.
+        if self.home().is_some_and(|home| present(&self.holders[home])) {
+            spares.max(0)
+        } else {
+            spares
+        }
     }
 
     /// Its size after compression.
@@ -112,23 +168,27 @@ impl Extent {
     /// Each holder's node and what it keeps.
     pub fn shards(&self) -> impl Iterator<Item = (NodeId, ShardKey)> + '_ {
         self.holders.iter().enumerate().filter_map(|(position, holder)| {
-            let name = self.layout.shard_name(self.id, position);
+            let name = self.shard_name(position);
             holder.map(|Holder { node, placed_by }| (node, ShardKey { name, placed_by }))
         })
     }
 
     /// The nodes that hold its bytes as they are, each with about how many of any `bytes` of them.
     pub fn shares(&self, bytes: u64) -> impl Iterator<Item = (NodeId, u64)> + '_ {
-        let data = usize::from(self.layout.data);
-        let holders = if data == 1 { &self.holders[..] } else { &self.holders[..data] };
-        holders.iter().flatten().map(move |holder| (holder.node, bytes / data as u64))
+        let home = self.home().filter(|&home| self.holders[home].is_some());
+        let (holders, parts) = match (home, usize::from(self.layout.data)) {
+            (Some(home), _) => (&self.holders[home..=home], 1),
+            (None, 1) => (&self.holders[..], 1),
+            (None, data) => (&self.holders[..data], data as u64),
+        };
+        holders.iter().flatten().map(move |holder| (holder.node, bytes / parts))
     }
 
     /// The offsets in this extent that cannot be read from the nodes that are `reachable`.
     pub fn unreadable(&self, reachable: impl Fn(NodeId) -> bool) -> Vec<Range<u64>> {
         let present = |holder: &Option<Holder>| holder.is_some_and(|holder| reachable(holder.node));
         let data = usize::from(self.layout.data);
-        if self.holders.iter().filter(|holder| present(holder)).count() >= data {
+        if self.spares(&reachable) >= 0 {
             return Vec::new();
         }
         if self.compressed_len.is_some() {

@@ -202,6 +202,7 @@ impl Cluster {
         saltpan_engine::Config {
             record_pieces: if self.scenario.has_batches { 64 } else { usual.record_pieces },
             domain: format!("rack-{}", number % self.scenario.domains),
+            layout: self.scenario.layout,
             data_shards: self.scenario.data_shards,
             shard_bytes: self.scenario.shard_bytes,
             least_coded_bytes: self.scenario.least_coded_bytes,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{Answer, Query};
-use saltpan_proto::{CatalogChange, Error, ShardKey};
+use saltpan_proto::{Arrangement, CatalogChange, Error, ShardKey};
 use saltpan_runtime::fake::Chance;
 
 use crate::arrays::{Array, Purpose, Slice, Tile};
@@ -113,8 +113,8 @@ async fn find_missing_copy(cluster: &Cluster) -> Result<(), String> {
     let Ok(Answer::Extents(extents)) = answer else { return Err(format!("extents: {answer:?}")) };
     let is_protected = async |extent: &saltpan_proto::Extent| {
         let mut domains = BTreeSet::new();
-        for (holder, key) in extent.shards() {
-            if nodes[holder.0 as usize].store.verify(key).await == Ok(extent.shard_bytes()) {
+        for ((holder, key), (_, len)) in extent.shards().zip(extent.shard_lens()) {
+            if nodes[holder.0 as usize].store.verify(key).await == Ok(len) {
                 domains.insert(holder.0 as usize % scenario.domains);
             }
         }
@@ -126,7 +126,11 @@ async fn find_missing_copy(cluster: &Cluster) -> Result<(), String> {
     };
     join_all(extents.iter().map(is_protected)).await.into_iter().collect::<Result<(), _>>()?;
     for extent in extents {
-        let cut = if extent.layout.data > 1 { "coded" } else { "copied" };
+        let cut = match extent.arrangement {
+            Arrangement::Striped if extent.layout.data == 1 => "copied",
+            Arrangement::Striped => "coded",
+            Arrangement::LocalCopy => "with a local copy",
+        };
         let form = if extent.compressed_len.is_some() { "compressed" } else { "plain" };
         cluster.history().count(format!("extents at the end: {cut}, {form}"), 1);
     }

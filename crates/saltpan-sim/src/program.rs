@@ -19,6 +19,9 @@ use crate::script::{Action, Ending, Script, draw_bytes, draw_part};
 /// What a node allows an end call, so as to answer its program within ten seconds.
 const COMMIT_WITHIN: Duration = Duration::from_millis(9500);
 const PULSE_REST_MS: Range<u64> = 300..1200;
+const SWEEP_EVERY_MS: u64 = 1500;
+/// How many slabs the field is cut into for sweeps.
+const SLABS: usize = 8;
 
 #[derive(Clone, Copy)]
 enum Role {
@@ -30,6 +33,9 @@ enum Role {
 
 pub async fn start_all(cluster: Arc<Cluster>, node: Node) {
     let _ = cluster.arrays.subscribe().wait_for(Option::is_some).await;
+    if cluster.scenario.has_sweeps && node.number < SLABS {
+        node.engine.host().spawn(Program::new(cluster.clone(), node.clone()).sweep());
+    }
     if !cluster.scenario.competes(node.number) {
         return Program::new(cluster, node).run(Role::Pulse).await;
     }
@@ -91,6 +97,17 @@ impl Program {
                 false => self.perform(script).await,
             };
             sleep(self.chance.millis(rest_ms) + Duration::from_millis(1)).await;
+        }
+    }
+
+    /// Rewrites this node's slab of the field whenever the other nodes rewrite theirs.
+    async fn sweep(self) {
+        let rows = Array::Field.geometry().0 / SLABS;
+        let slab = Slice::of(self.node.number * rows..(self.node.number + 1) * rows);
+        while !self.cluster.is_winding_down() {
+            let now_ms = self.cluster.world.now().as_millis() as u64;
+            sleep(Duration::from_millis(SWEEP_EVERY_MS - now_ms % SWEEP_EVERY_MS)).await;
+            let _ = self.perform(Script::sweep(slab, &self.chance)).await;
         }
     }
 

@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 
+use saltpan_engine::LayoutPolicy;
 use saltpan_runtime::fake::Chance;
 
 /// As many as the largest pool that a seed draws.
@@ -11,11 +12,14 @@ const MOST_COMPETING: usize = 9;
 pub const FIRST_FILE_FAULT_SEED: u64 = 1_000_000;
 /// Likewise, seeds below this keep their programs.
 pub const FIRST_BATCH_SEED: u64 = 2_000_000;
+/// Seeds below this keep their stripes, for the same reason.
+pub const FIRST_LOCAL_LAYOUT_SEED: u64 = 3_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub nodes: usize,
     pub domains: usize,
+    pub layout: LayoutPolicy,
     pub data_shards: u8,
     /// Far below a real node's, so that small arrays make many extents, copied and coded.
     pub shard_bytes: u64,
@@ -35,6 +39,8 @@ pub struct Scenario {
     pub has_file_faults: bool,
     /// Whether some transactions are parts of batches, and all but tiny ones are staged.
     pub has_batches: bool,
+    /// Whether every node also rewrites a slab of its own, all at the same moments.
+    pub has_sweeps: bool,
     pub episodes: usize,
     /// Whether it ends by destroying more than the pool can survive.
     pub ends_in_ruin: bool,
@@ -48,9 +54,10 @@ impl Scenario {
             [5, 5, 6, 7, 7, 8, 8, 9][chance.index(8)]
         };
         let shard_bytes = [8, 16, 32, 96][chance.index(4)] << 10;
-        Self {
+        let drawn = Self {
             nodes,
             domains: if nodes > 6 && chance.percent(25) { 6 } else { nodes },
+            layout: LayoutPolicy::Striped,
             data_shards: [1, 2, 3, 6, 6][chance.index(5)],
             shard_bytes,
             least_coded_bytes: shard_bytes / 2,
@@ -64,8 +71,24 @@ impl Scenario {
             has_clones: seed.is_multiple_of(10),
             has_file_faults: seed >= FIRST_FILE_FAULT_SEED && seed.is_multiple_of(2),
             has_batches: seed >= FIRST_BATCH_SEED,
+            has_sweeps: false,
             episodes: 2 + chance.index(3),
             ends_in_ruin: chance.percent(10),
+        };
+        if seed < FIRST_LOCAL_LAYOUT_SEED { drawn } else { drawn.with_local_layout(chance) }
+    }
+
+    /// A node's slab then makes several full extents in each sweep.
+    fn with_local_layout(self, chance: &Chance) -> Self {
+        let shard_bytes = [4, 4, 8][chance.index(3)] << 10;
+        Self {
+            layout: [LayoutPolicy::Local, LayoutPolicy::Auto][chance.index(2)],
+            data_shards: [2, 3, 6, 6][chance.index(4)],
+            shard_bytes,
+            least_coded_bytes: shard_bytes / 2,
+            has_sweeps: true,
+            has_batches: chance.percent(40),
+            ..self
         }
     }
 

@@ -75,6 +75,23 @@ impl Script {
             actions
                 .extend(drawn.into_iter().map(|action| (chance.millis(pause_ms.clone()), action)));
         }
+        Self::ended_anyhow(tiles, actions, chance)
+    }
+
+    /// Writes some rows of the field, at times twice, and may stay open for long afterwards.
+    pub fn sweep(rows: Slice, chance: &Chance) -> Self {
+        let mut actions = vec![(Duration::ZERO, Action::WriteAll(0))];
+        if chance.percent(15) {
+            actions.push((chance.millis(0..300), Action::WriteAll(0)));
+        }
+        if chance.percent(30) {
+            let pause_ms = if chance.percent(15) { 0..16_000 } else { 0..1000 };
+            actions.push((chance.millis(pause_ms), Action::ReadAll(0)));
+        }
+        Self::ended_anyhow(vec![Tile::of_rows(Array::Field, Purpose::Write, rows)], actions, chance)
+    }
+
+    fn ended_anyhow(tiles: Vec<Tile>, actions: Vec<(Duration, Action)>, chance: &Chance) -> Self {
         let ending = match chance.index(20) {
             0..=1 => Ending::Abort,
             2 => Ending::Drop,

@@ -5,7 +5,8 @@ use std::sync::OnceLock;
 
 use saltpan_proto::planted::Bug;
 use saltpan_sim::{
-    FIRST_BATCH_SEED, FIRST_FILE_FAULT_SEED, Promise, Summary, run, run_all, run_with,
+    FIRST_BATCH_SEED, FIRST_FILE_FAULT_SEED, FIRST_LOCAL_LAYOUT_SEED, Promise, Summary, run,
+    run_all, run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -74,6 +75,16 @@ fn every_promise_holds_for_batches_and_staged_transactions() {
         "ends: batch published unheard",
         "ends: part staged",
     ] {
+        assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
+    }
+}
+
+#[test]
+fn every_promise_holds_when_bytes_stay_where_they_were_written() {
+    let summary = run_all((FIRST_LOCAL_LAYOUT_SEED..).take(100), threads(), run);
+    assert_all_pass(&summary);
+    let counts = summary.counts();
+    for path in ["extents at the end: with a local copy, plain"] {
         assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
     }
 }

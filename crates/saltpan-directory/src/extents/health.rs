@@ -32,8 +32,7 @@ impl Standing {
 
     /// How many more losses an extent can take. Negative if it has had too many.
     pub fn spares_left(&self, extent: &Extent) -> i16 {
-        let serving = extent.holders.iter().flatten().filter(|holder| self.serves(holder.node));
-        serving.count() as i16 - i16::from(extent.layout.data)
+        extent.spares(|node| self.serves(node))
     }
 
     pub fn leaving_holder(&self, extent: &Extent) -> Option<NodeId> {

@@ -38,9 +38,9 @@ impl Holdings {
         let new = (!is_filed).then(|| Copyset::from(&nodes[..]));
         self.extents.extend(new.clone().map(|copyset| (copyset, BTreeSet::from([extent.id]))));
         self.shards += nodes.len() as u64;
-        for node in nodes {
+        for (node, bytes) in extent.shard_lens() {
             let held = self.nodes.entry(node).or_default();
-            held.bytes += extent.shard_bytes();
+            held.bytes += bytes;
             self.all_bytes += extent.shard_bytes();
             held.copysets.extend(new.clone());
         }
@@ -55,12 +55,12 @@ impl Holdings {
             self.extents.remove(&nodes[..]);
         }
         self.shards -= nodes.len() as u64;
-        for node in &nodes {
-            let Some(held) = self.nodes.get_mut(node) else { continue };
-            held.bytes -= extent.shard_bytes();
+        for (node, bytes) in extent.shard_lens() {
+            let Some(held) = self.nodes.get_mut(&node) else { continue };
+            held.bytes -= bytes;
             self.all_bytes -= extent.shard_bytes();
             if was_last && held.copysets.remove(&nodes[..]) && held.copysets.is_empty() {
-                self.nodes.remove(node);
+                self.nodes.remove(&node);
             }
         }
     }

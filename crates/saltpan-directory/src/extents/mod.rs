@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 
-use saltpan_proto::{ArrayId, Extent, ExtentId, NodeId, ShardKey, Version};
+use saltpan_proto::{Arrangement, ArrayId, Extent, ExtentId, NodeId, ShardKey, Version};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use self::health::Health;
@@ -124,8 +124,13 @@ impl Extents {
 
     /// The flash that `bytes` of an extent take, spare shards included.
     pub fn flash_bytes(&self, id: ExtentId, bytes: u64) -> u64 {
-        let layout = self.get(id).map(|record| record.extent.layout);
-        layout.map_or(0, |layout| bytes * layout.width() as u64 / u64::from(layout.data))
+        self.get(id).map_or(0, |Record { extent, .. }| {
+            let (data, width) = (u64::from(extent.layout.data), extent.layout.width() as u64);
+            match extent.arrangement {
+                Arrangement::LocalCopy => bytes + bytes * (width - 1) / data,
+                _ => bytes * width / data,
+            }
+        })
     }
 
     pub fn take_freed(&mut self) -> Vec<(NodeId, ShardKey)> {

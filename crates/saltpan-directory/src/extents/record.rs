@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use saltpan_proto::{ArrayId, Error, Extent, Result, Version};
+use saltpan_proto::{Arrangement, ArrayId, Error, Extent, Result, Version};
 use serde::{Deserialize, Serialize};
 
 /// Fewer dead bytes than this are not worth rewriting an extent for.
@@ -51,6 +51,7 @@ pub(crate) fn check_shape(extent: &Extent) -> Result<()> {
     if !(1..=u64::from(u32::MAX)).contains(len)
         || compressed_len.is_some_and(|stored| u64::from(stored.get()) <= Extent::index_bytes(*len))
         || layout.data == 0
+        || (extent.arrangement != Arrangement::Striped && (layout.data < 2 || layout.spare != 2))
         || layout.width() != holders.len()
         || holders.len() > usize::from(u8::MAX)
     {

@@ -66,10 +66,7 @@ impl Repair {
 
     /// How many more losses an extent could take if the holders away for under `grace` came back.
     fn spares_hoped_for(&self, now: Duration, record: &Record, grace: Duration) -> i16 {
-        let holders = record.extent.holders.iter().flatten();
-        let hoped_for = holders
-            .filter(|holder| self.away.get(&holder.node).is_none_or(|&since| now < since + grace));
-        hoped_for.count() as i16 - i16::from(record.extent.layout.data)
+        record.extent.spares(|node| self.away.get(&node).is_none_or(|&since| now < since + grace))
     }
 
     /// Whether an extent has been unreadable for longer than a restart takes.

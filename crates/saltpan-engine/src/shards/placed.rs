@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::directory::{Membership, NodeState};
-use saltpan_proto::{Extent, ExtentId, Layout, Life, NodeId, ShardKey};
+use saltpan_proto::{Arrangement, Extent, ExtentId, Layout, Life, NodeId, ShardKey};
 
 use super::{Stored, peer};
 use crate::node::Node;
@@ -25,6 +25,7 @@ impl Placed {
             compressed_len: stored.compressed_len(),
             layout: Layout::copies(1),
             holders: vec![None],
+            arrangement: Arrangement::Striped,
             generation: 0,
         })
     }
@@ -67,7 +68,7 @@ impl Placed {
             if !doubt(holder.node, life) {
                 continue;
             }
-            let name = self.extent.layout.shard_name(self.extent.id, position);
+            let name = self.extent.shard_name(position);
             let key = ShardKey { name, placed_by: holder.placed_by };
             let is_up = node.roster.is_up(holder.node);
             let confirmed =
@@ -79,7 +80,15 @@ impl Placed {
         }
     }
 
+    /// A copy anywhere but at the writer would only cost flash, so parity takes a lost one's place.
+    pub(super) fn drop_vacant_home(&mut self) {
+        if self.extent.home().is_some_and(|home| self.extent.holders[home].is_none()) {
+            self.extent.arrangement = Arrangement::Striped;
+        }
+    }
+
     pub(super) fn recut(&mut self, layout: Layout) {
+        let home = self.extent.home().map(|home| (self.extent.holders[home], self.lives[home]));
         // Copies are the same whatever their number, so those that exist stay good.
         if layout.data != self.extent.layout.data {
             self.vacate(|_| true);
@@ -87,6 +96,13 @@ impl Placed {
         self.extent.layout = layout;
         self.extent.holders.resize(layout.width(), None);
         self.lives.resize(layout.width(), None);
+        if let Some(home) = home {
+            let last = layout.width() - 1;
+            (self.extent.holders[last], self.lives[last]) = home;
+            if layout.data == 1 {
+                self.extent.arrangement = Arrangement::Striped;
+            }
+        }
     }
 
     /// The holder of each position, if it has one.

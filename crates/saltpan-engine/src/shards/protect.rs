@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use saltpan_proto::share::{Limit, Payer};
-use saltpan_proto::{Error, ExtentId, Holder, NodeId, Result, ShardKey, TxnId};
+use saltpan_proto::{Arrangement, Error, ExtentId, Holder, NodeId, Result, ShardKey, TxnId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::peer::{self, Failure, SMALL_BYTES};
@@ -37,7 +37,9 @@ pub(crate) fn planned_extent_bytes(node: &Node, protection: Protection) -> u64 {
         turn: 0,
     };
     node.config.extent_bytes(
-        candidates.layout(protection, node.config.data_shards).map_or(1, |layout| layout.data),
+        candidates
+            .layout(protection, node.config.most_data_shards())
+            .map_or(1, |layout| layout.data),
     )
 }
 
@@ -60,6 +62,8 @@ pub(crate) struct Protector<'a> {
     pub protection: Protection,
     /// A node that should hold a shard if it can.
     pub near: NodeId,
+    /// Whether `near` should also be the home of a new extent, with a whole copy.
+    pub wants_home: bool,
     /// Nodes that must not be given one.
     pub shun: &'a [NodeId],
 }
@@ -118,6 +122,7 @@ impl Protector<'_> {
 
     fn choose_among(&self, candidates: &Candidates, placed: &mut Placed) -> Option<Vec<NodeId>> {
         let (config, random) = (&self.node.config, self.node.host.random());
+        placed.drop_vacant_home();
         let kept = placed.kept();
         let keeps_layout = kept.iter().any(Option::is_some)
             && placed.extent.layout.spare >= candidates.spares_due(self.protection);
@@ -126,14 +131,20 @@ impl Protector<'_> {
         }
         let len = placed.extent.stored_len();
         let worth_cutting_in =
-            (2 * len / config.least_coded_bytes).clamp(1, config.data_shards.into()) as u8;
+            (2 * len / config.least_coded_bytes).clamp(1, config.most_data_shards().into()) as u8;
         let mut recut = placed.clone();
         recut.recut(candidates.layout(self.protection, worth_cutting_in)?);
         let kept = recut.kept();
         let mut targets = candidates.fill(&kept, self.near, random)?;
         if recut.extent.layout.data > 1 && kept.iter().all(Option::is_none) {
             // Parity is rarely read, so it must not always fall to the same nodes.
-            targets.rotate_left(random as usize % kept.len());
+            let has_home = self.wants_home && targets[0] == self.near;
+            let coded = &mut targets[usize::from(has_home)..];
+            coded.rotate_left(random as usize % coded.len());
+            if has_home {
+                targets.rotate_left(1);
+                recut.extent.arrangement = Arrangement::LocalCopy;
+            }
         }
         *placed = recut;
         Some(targets)
@@ -147,16 +158,18 @@ impl Protector<'_> {
         bytes: &Bytes,
         failed_before: &[(NodeId, Failure)],
     ) -> Vec<(NodeId, Failure)> {
-        let (id, layout) = (placed.extent.id, placed.extent.layout);
         let synced = self.protection == Protection::Saved;
-        let mut puts: FuturesUnordered<_> = (coding::cut(bytes, layout).into_iter().enumerate())
+        let mut shards = coding::cut(bytes, placed.extent.layout);
+        if let Some(home) = placed.extent.home() {
+            shards[home] = bytes.clone();
+        }
+        let mut puts: FuturesUnordered<_> = (shards.into_iter().enumerate())
             .filter(|(position, _)| placed.extent.holders[*position].is_none())
-            .map(|(position, shard)| async move {
-                let key = ShardKey { name: layout.shard_name(id, position), placed_by: self.job };
-                (
-                    position,
-                    peer::put(self.node, targets[position], key, shard, synced, self.payer).await,
-                )
+            .map(|(position, shard)| {
+                let key =
+                    ShardKey { name: placed.extent.shard_name(position), placed_by: self.job };
+                let put = peer::put(self.node, targets[position], key, shard, synced, self.payer);
+                async move { (position, put.await) }
             })
             .collect();
         let (mut failed, started) = (Vec::new(), Instant::now());

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
-use saltpan_proto::{BLOCK_BYTES, Extent, NodeId};
+use saltpan_proto::{Arrangement, BLOCK_BYTES, Extent, NodeId};
 
 use super::peer::{Failure, SMALL_BYTES};
 use super::{Location, Route, coding};
@@ -43,24 +43,44 @@ impl Reader<'_> {
         try_join_all(reads).await
     }
 
+    /// Part of a data shard: from a holder that has it as it is, or else by decoding.
     async fn read_part(&self, position: usize, part: Range<u64>) -> Result<Bytes, Failure> {
-        if self.extent.layout.data == 1 {
-            return self.read_any_copy(part).await;
-        }
-        let doubted = self.doubt(position) != Doubt::None;
-        if !doubted && let Ok(bytes) = self.read_alone(position, part.clone()).await {
+        let (trusted, doubted): (Vec<_>, Vec<_>) = self
+            .sources(position, &part)
+            .partition(|&(source, _)| self.doubt(source) == Doubt::None);
+        if let Ok(bytes) = self.read_any(trusted).await {
             return Ok(bytes);
         }
         self.note_detour();
-        match self.rebuild(position, part.clone()).await {
-            Err(_) if doubted => self.read_alone(position, part).await,
-            result => result,
+        if self.extent.layout.data > 1
+            && let Ok(bytes) = self.rebuild(position, part).await
+        {
+            return Ok(bytes);
         }
+        self.read_any(doubted).await
     }
 
-    async fn read_any_copy(&self, part: Range<u64>) -> Result<Bytes, Failure> {
-        for position in self.by_preference() {
-            if let Ok(bytes) = self.read_alone(position, part.clone()).await {
+    /// The shards that have part of a data shard as it is, best first, and where in them it lies.
+    fn sources(
+        &self,
+        wanted: usize,
+        part: &Range<u64>,
+    ) -> impl Iterator<Item = (usize, Range<u64>)> {
+        let extent = self.extent;
+        let is_copy = move |position| self.is_local_copy(position);
+        let mut positions = self.by_preference();
+        positions.retain(|&at| at == wanted || extent.layout.data == 1 || is_copy(at));
+        // Readers elsewhere spread over the stripe, and leave the copy to its own node.
+        positions.sort_by_key(|&position| is_copy(position) && !self.is_local(position));
+        positions.into_iter().map(move |position| {
+            let start = if is_copy(position) { wanted as u64 * extent.shard_bytes() } else { 0 };
+            (position, start + part.start..start + part.end)
+        })
+    }
+
+    async fn read_any(&self, sources: Vec<(usize, Range<u64>)>) -> Result<Bytes, Failure> {
+        for (position, part) in sources {
+            if let Ok(bytes) = self.read_alone(position, part).await {
                 return Ok(bytes);
             }
             self.note_detour();
@@ -80,7 +100,7 @@ impl Reader<'_> {
         let aligned = part.start - part.start % coding::SYMBOL_BYTES
             ..part.end.next_multiple_of(coding::SYMBOL_BYTES);
         let _room = self.room_to_decode(&aligned).await;
-        let others = self.by_preference().into_iter().filter(|&position| position != wanted);
+        let others = self.coded_by_preference().into_iter().filter(|&position| position != wanted);
         let others = self.read_enough(others, &aligned).await?;
         self.node.count("degraded_read_bytes", part.end - part.start);
         let skip = (part.start - aligned.start) as usize;
@@ -88,11 +108,17 @@ impl Reader<'_> {
             .slice(skip..skip + (part.end - part.start) as usize))
     }
 
+    /// Whether all of the extent is best read by [`Self::read_stripes`].
+    pub fn is_best_read_by_stripes(&self) -> bool {
+        let has_home = self.extent.home().is_some_and(|home| self.doubt(home) == Doubt::None);
+        self.extent.layout.data > 1 && !has_home
+    }
+
     /// All of a coded extent. Reading shard by shard would fetch the others again for each one
     /// that is missing.
     pub async fn read_stripes(&self, whole: &mut [u8]) -> Result<(), Failure> {
         let (data, shard_bytes) = (usize::from(self.extent.layout.data), self.extent.shard_bytes());
-        let mut order = self.by_preference();
+        let mut order = self.coded_by_preference();
         order.sort_by_cached_key(|&position| (self.doubt(position), position >= data));
         for start in (0..shard_bytes).step_by(STRIPE_BYTES as usize) {
             let part = start..shard_bytes.min(start + STRIPE_BYTES);
@@ -142,7 +168,7 @@ impl Reader<'_> {
 
     async fn read_shard(&self, position: usize, part: Range<u64>) -> Result<Bytes, Failure> {
         let holder = self.holder(position).ok_or(Failure::Absent)?;
-        let name = self.extent.layout.shard_name(self.extent.id, position);
+        let name = self.extent.shard_name(position);
         self.route.read(self.node, holder, name, part).await
     }
 
@@ -177,6 +203,17 @@ impl Reader<'_> {
         positions.rotate_left(turn);
         positions.sort_by_cached_key(|&position| (self.doubt(position), !self.is_local(position)));
         positions
+    }
+
+    /// Those of them whose shards decoding can use.
+    fn coded_by_preference(&self) -> Vec<usize> {
+        let mut positions = self.by_preference();
+        positions.retain(|&position| !self.is_local_copy(position));
+        positions
+    }
+
+    fn is_local_copy(&self, position: usize) -> bool {
+        self.extent.arrangement == Arrangement::LocalCopy && self.extent.home() == Some(position)
     }
 
     fn doubt(&self, position: usize) -> Doubt {

@@ -16,6 +16,7 @@ use tokio::time::sleep;
 
 use super::outgoing::Outgoing;
 use crate::budget::Reservation;
+use crate::config::LayoutPolicy;
 use crate::shards::peer::Failure;
 use crate::shards::{
     Compressor, Encoded, FetchError, Filling, Limits, Location, Placed, Protection, Protector,
@@ -146,7 +147,8 @@ impl Fresh {
             return self.spill(placed, bytes).await;
         }
         let (payer, protection) = (self.outgoing.payer, self.protection);
-        Protector { node, job, payer, protection, near: node.config.node, shun: &[] }
+        let (near, wants_home) = (node.config.node, node.config.layout == LayoutPolicy::Local);
+        Protector { node, job, payer, protection, near, wants_home, shun: &[] }
             .protect(placed, &bytes)
             .await
     }

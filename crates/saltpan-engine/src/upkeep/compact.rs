@@ -55,8 +55,15 @@ pub(super) async fn compact(
         tokio::task::yield_now().await;
     }
     let stored = finish(node, id, filling);
-    let protector =
-        Protector { node, job: job.id(), payer, protection, near: node.config.node, shun: &[] };
+    let protector = Protector {
+        node,
+        job: job.id(),
+        payer,
+        protection,
+        near: node.config.node,
+        wants_home: false,
+        shun: &[],
+    };
     let placed = [protector.protect(Placed::nowhere(id, &stored), &stored.bytes).await?];
 
     let pieces = pieces_in(id, runs);

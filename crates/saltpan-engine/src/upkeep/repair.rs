@@ -29,8 +29,15 @@ pub(super) async fn reprotect(
     let near = prefer
         .or(placed.extent.shards().map(|(holder, _)| holder).next())
         .unwrap_or(node.config.node);
-    let protector =
-        Protector { node, job: job.id(), payer, protection, near, shun: vacate.as_slice() };
+    let protector = Protector {
+        node,
+        job: job.id(),
+        payer,
+        protection,
+        near,
+        wants_home: false,
+        shun: vacate.as_slice(),
+    };
     let placed = [protector.protect(placed, &bytes).await?];
 
     let (lives, [Placed { extent, .. }]) = (lives_of(&placed), placed);
