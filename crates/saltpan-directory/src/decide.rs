@@ -80,6 +80,7 @@ impl Directory {
                     Ok(Attempt::Busy) => return Ok(Applied::Busy),
                     Ok(Attempt::Staged) => return Ok(Applied::Staged(self.version)),
                     Ok(Attempt::Published(appended_at)) => {
+                        self.extents.release_held(txn..=txn);
                         Ok(Committed { version: self.version, appended_at })
                     }
                     Err(error) => Err(error),
@@ -115,6 +116,7 @@ impl Directory {
     pub(crate) fn close(&mut self, txn: TxnId) -> Result<Applied> {
         let outcome = self.settle(txn);
         self.outcomes.close(txn);
+        self.extents.release_held(txn..=txn);
         outcome
     }
 

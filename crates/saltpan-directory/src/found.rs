@@ -4,21 +4,23 @@ use saltpan_proto::directory::NodeState;
 use saltpan_proto::{Extent, Holder, NodeId, ShardKey};
 
 use crate::Directory;
+use crate::extents::Record;
 
 impl Directory {
     pub(crate) fn take_back(&mut self, node: NodeId, shards: &[ShardKey]) {
         for &key in shards {
-            if let Some(extent) = self.with_found(node, key) {
+            if let Some((extent, position)) = self.with_found(node, key) {
                 // Repair may since have used this node's domain. The bytes come first.
                 let shares_domain = self.nodes.holder_sharing_domain(&extent).is_some();
-                self.extents.replace(extent, shares_domain, None);
+                let holder = extent.holders[position];
+                self.extents.set_holder(key.name.extent, position, holder, shares_domain);
             }
         }
     }
 
-    /// The shard's extent with `node` as one more holder, if it is lost and that would help. The
-    /// bytes are right whatever the disk's age, since a name stands for the same bytes for ever.
-    pub(crate) fn with_found(&self, node: NodeId, key: ShardKey) -> Option<Extent> {
+    /// The shard's extent with `node` as one more holder, and at which position, if it is lost and that
+    /// would help. The bytes are right whatever the disk's age, since a name stands for the same bytes for ever.
+    pub(crate) fn with_found(&self, node: NodeId, key: ShardKey) -> Option<(Extent, usize)> {
         let extent = self.extents.unreadable(key.name.extent)?;
         let is_away = |node| {
             matches!(self.nodes.state(node), None | Some(NodeState::Down | NodeState::Drained))
@@ -33,13 +35,16 @@ impl Directory {
         let (position, _) = places.min_by_key(|(_, holder)| holder.is_some())?;
         let mut extent = extent.clone();
         extent.holders[position] = Some(Holder { node, placed_by: key.placed_by });
-        Some(extent)
+        Some((extent, position))
     }
 
     /// Whether an unlisted shard must be kept: its extent is lost, or the shard has no replacement
     /// yet, and one more loss could make it a last copy.
     pub(crate) fn may_need(&self, key: ShardKey) -> bool {
-        let Some(record) = self.extents.get(key.name.extent) else { return false };
+        self.extents.sharing(key.name.extent).any(|record| self.may_be_needed_by(record, key))
+    }
+
+    fn may_be_needed_by(&self, record: &Record, key: ShardKey) -> bool {
         let (extent, standing) = (&record.extent, self.extents.standing());
         let is_its_place = |position| extent.shard_name(position) == key.name;
         let mut places = extent.holders.iter().enumerate().filter(|&(at, _)| is_its_place(at));

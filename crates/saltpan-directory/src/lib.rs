@@ -34,6 +34,7 @@ mod purge;
 mod query;
 mod regions;
 mod relocate;
+mod seal;
 mod sets;
 mod shares;
 mod spans;

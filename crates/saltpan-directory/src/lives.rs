@@ -2,7 +2,7 @@
 
 use saltpan_proto::directory::{Applied, Member, NodeState};
 use saltpan_proto::planted::Bug;
-use saltpan_proto::{Error, Life, NodeId, Result};
+use saltpan_proto::{Error, Life, NodeId, Result, TxnId};
 
 use crate::Directory;
 use crate::nodes::Tenure;
@@ -75,6 +75,8 @@ impl Directory {
     fn end_life(&mut self, node: NodeId, life: Life) {
         if !Bug::NoFencing.is_planted() {
             self.outcomes.end_life(node, life);
+            let txn = |sequence| TxnId { node, life, sequence };
+            self.extents.release_held(txn(0)..=txn(u64::MAX));
         }
         self.locks.release_node(node);
         self.batches.abort_those_of(node);

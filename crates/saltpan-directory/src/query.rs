@@ -62,16 +62,14 @@ impl Directory {
     /// A shard is published only by the command that commits whoever placed it. So once that can no
     /// longer happen, a shard that is not listed is garbage, unless it may be a last copy.
     fn verdict(&self, node: NodeId, key: ShardKey) -> Verdict {
-        let txn = key.placed_by;
-        let life_ended =
-            txn.life <= self.nodes.last_life(txn.node) && !self.nodes.is_alive(txn.node, txn.life);
         if self.extents.is_listed(node, key) {
-            Verdict::Listed
+            let mut records = self.extents.sharing(key.name.extent);
+            if records.any(|it| it.held_for.is_some()) { Verdict::Held } else { Verdict::Listed }
         } else if self.with_found(node, key).is_some() {
             Verdict::Wanted
         } else if self.may_need(key) {
             Verdict::Undecided
-        } else if life_ended || self.outcomes.is_closed(txn) {
+        } else if self.is_closed(key.placed_by) {
             Verdict::Garbage
         } else {
             Verdict::Undecided

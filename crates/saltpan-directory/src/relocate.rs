@@ -27,6 +27,7 @@ impl Directory {
         let (placed, kept): (Vec<_>, Vec<_>) =
             extent.shards().partition(|(_, key)| key.placed_by == txn);
         if (extent.len, extent.compressed_len) != (record.extent.len, record.extent.compressed_len)
+            || extent.group().is_some()
             || kept.iter().any(|shard| !present.contains(shard))
         {
             return Err(malformed(
@@ -41,7 +42,7 @@ impl Directory {
         if stale.is_empty() && standing.spares_left(&extent) >= floor {
             let shares_domain =
                 record.shares_domain && self.nodes.holder_sharing_domain(&extent).is_some();
-            self.extents.replace(extent, shares_domain, Some(self.version));
+            self.extents.replace(extent, shares_domain, self.version);
             return Ok(Attempt::Published(Vec::new()));
         }
         stale.extend(kept.iter().map(|&(node, _)| node).filter(|&node| !standing.serves(node)));

@@ -65,6 +65,11 @@ impl Directory {
         fits(Level::Ordinary) || (fits(Level::Reserve) && replaced() >= pieces().count())
     }
 
+    /// Nobody is charged for a group until its members are committed, so it may not crowd others.
+    pub(crate) fn has_room_to_seal(&self, members: &[Extent]) -> bool {
+        self.footprint_bytes() + weight_of([].iter(), members) <= self.nodes.room_bytes / 2
+    }
+
     pub(crate) fn has_room_to_remap(&self, pieces: &[Piece], extents: &[Extent]) -> bool {
         self.footprint_bytes() + weight_of(pieces.iter(), extents) <= self.nodes.room_bytes
     }

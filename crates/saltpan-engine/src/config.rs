@@ -15,6 +15,8 @@ pub enum LayoutPolicy {
     Auto,
     /// A writer's bytes stay whole on its own node.
     Local,
+    /// Parity groups where there are enough writers, and otherwise stripes.
+    Grouped,
     /// Reed–Solomon stripes.
     Striped,
     /// Three copies.
@@ -103,6 +105,12 @@ impl Config {
     /// The most data shards that any of its extents has.
     pub(crate) fn most_data_shards(&self) -> u8 {
         if self.layout == LayoutPolicy::Copies { 1 } else { self.data_shards }
+    }
+
+    /// The stored size of a full member of a parity group. A node's extents wait for other nodes', so
+    /// its outbox must hold many.
+    pub(crate) fn member_bytes(&self) -> u64 {
+        2 * self.shard_bytes
     }
 
     /// Room for extents that are being filled or sent.

@@ -16,7 +16,7 @@ use crate::config::Config;
 use crate::membership::{Aborts, Ids, Lease, Pins, Roster};
 use crate::outbox::Outbox;
 use crate::refusals::Refusals;
-use crate::shards::{FlashShares, Inbox, IndexCache, Referrals};
+use crate::shards::{FlashShares, Grouping, Inbox, IndexCache, Referrals};
 use crate::transaction::{BeginQueue, MapCache};
 use crate::upkeep::Unjudged;
 use crate::waiting::Waiting;
@@ -46,6 +46,7 @@ pub(crate) struct Node {
     pub frame_indexes: IndexCache,
     /// Shards that others are sending here.
     pub inbox: Inbox,
+    pub grouping: Grouping,
     /// Shards that have arrived, and that the directory has not yet listed or condemned.
     pub unjudged: Unjudged,
     /// What each user has on this flash that is not committed.
@@ -89,6 +90,7 @@ impl Node {
             referrals: Mutex::new(Referrals::new(config.memory_bytes)),
             frame_indexes: IndexCache::new(config.memory_bytes),
             inbox: Inbox::new(config.transfer_bytes()),
+            grouping: Grouping::new(&config),
             unjudged: Unjudged::default(),
             flash_shares: FlashShares::default(),
             refusals: Refusals::default(),

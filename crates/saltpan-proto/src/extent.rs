@@ -84,6 +84,22 @@ pub enum Arrangement {
     Striped,
     /// The last holder keeps a whole copy in place of the last parity shard.
     LocalCopy,
+    /// It is one data shard of a parity group, and its holders are those of the whole group.
+    Grouped(Box<Group>),
+}
+
+/// Several writers' extents, each whole on its writer's node, and two parities over them all.
+///
+/// Its shards never move. When one is lost or must leave its node, every member is protected anew by
+/// itself, and the shards go when the last member has left.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    /// What its shards are named for.
+    pub id: ExtentId,
+    /// The stored size of each member. For coding, the shorter ones go on with zeros.
+    pub member_bytes: Vec<u32>,
+    /// Which of them this extent is.
+    pub position: u8,
 }
 
 /// An extent's descriptor.
@@ -109,13 +125,27 @@ pub struct Extent {
 impl Extent {
     /// The size of each of its coded shards, or of each copy.
     pub fn shard_bytes(&self) -> u64 {
-        self.layout.shard_bytes(self.stored_len())
+        match self.group().and_then(|group| group.member_bytes.iter().max()) {
+            Some(&longest) => u64::from(longest).next_multiple_of(PAGE_BYTES),
+            None => self.layout.shard_bytes(self.stored_len()),
+        }
+    }
+
+    /// Its parity group, if it is in one.
+    pub fn group(&self) -> Option<&Group> {
+        if let Arrangement::Grouped(group) = &self.arrangement { Some(group) } else { None }
+    }
+
+    /// What its shards are named for: its group, or itself.
+    pub fn shard_owner(&self) -> ExtentId {
+        self.group().map_or(self.id, |group| group.id)
     }
 
     /// The position of its home, if it has one.
     pub fn home(&self) -> Option<usize> {
-        match self.arrangement {
+        match &self.arrangement {
             Arrangement::Striped => None,
+            Arrangement::Grouped(group) => Some(group.position.into()),
             Arrangement::LocalCopy => Some(self.layout.width() - 1),
         }
     }
@@ -126,13 +156,17 @@ impl Extent {
             Arrangement::LocalCopy if self.home() == Some(position) => {
                 Layout::copies(1).shard_name(self.id, 0)
             }
-            _ => self.layout.shard_name(self.id, position),
+            _ => self.layout.shard_name(self.shard_owner(), position),
         }
     }
 
     /// The size of the shard at a position.
     pub fn shard_len(&self, position: usize) -> u64 {
-        if self.home() == Some(position) { self.stored_len() } else { self.shard_bytes() }
+        match self.group().and_then(|group| group.member_bytes.get(position)) {
+            Some(&member_bytes) => member_bytes.into(),
+            None if self.home() == Some(position) => self.stored_len(),
+            None => self.shard_bytes(),
+        }
     }
 
     /// Each holder's node and the size of its shard.
@@ -191,8 +225,9 @@ impl Extent {
         if self.spares(&reachable) >= 0 {
             return Vec::new();
         }
-        if self.compressed_len.is_some() {
-            // Only its index says which frames lie in which shard, and that may be among the lost.
+        if self.compressed_len.is_some() || self.group().is_some() {
+            // A member of a group is one shard. Of compressed bytes, only the index says which
+            // frames lie in which shard, and that may be among the lost.
             return std::iter::once(0..self.len).collect();
         }
         let shard_bytes = self.shard_bytes();

@@ -109,6 +109,19 @@ async fn find_missing_copy(cluster: &Cluster) -> Result<(), String> {
             after = Some(last);
         }
     }
+    // The shards of a parity group are not named for its members, so those are found in the maps.
+    let version = health::status(cluster, &cluster.world.chance()).await?.0.version;
+    for array in Array::ALL.map(|array| array.name()) {
+        let Ok(Answer::Array(array)) = ask(Query::Array { name: array }).await else { continue };
+        let mut next = 0;
+        while next < array.spec.bytes() {
+            let bytes = next..array.spec.bytes();
+            let answer = ask(Query::Map { array: array.id, version, bytes }).await;
+            let Ok(Answer::Map(page)) = answer else { return Err(format!("map: {answer:?}")) };
+            ids.extend(page.extents.iter().map(|extent| extent.id));
+            next = page.covers.end;
+        }
+    }
     let answer = ask(Query::Extents(ids.into_iter().collect())).await;
     let Ok(Answer::Extents(extents)) = answer else { return Err(format!("extents: {answer:?}")) };
     let is_protected = async |extent: &saltpan_proto::Extent| {
@@ -130,6 +143,7 @@ async fn find_missing_copy(cluster: &Cluster) -> Result<(), String> {
             Arrangement::Striped if extent.layout.data == 1 => "copied",
             Arrangement::Striped => "coded",
             Arrangement::LocalCopy => "with a local copy",
+            Arrangement::Grouped(_) => "grouped",
         };
         let form = if extent.compressed_len.is_some() { "compressed" } else { "plain" };
         cluster.history().count(format!("extents at the end: {cut}, {form}"), 1);

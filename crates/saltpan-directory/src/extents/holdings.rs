@@ -1,4 +1,4 @@
-//! Which extents each node holds a shard of.
+//! Which extents and parity groups each node holds a shard of.
 //!
 //! Placement uses few sets of holders, so an extent is filed once, under its set, rather than under
 //! each of its eight or ten nodes.
@@ -34,9 +34,11 @@ fn copyset_of(extent: &Extent) -> Vec<NodeId> {
 impl Holdings {
     pub fn add(&mut self, extent: &Extent) {
         let nodes = copyset_of(extent);
-        let is_filed = self.extents.get_mut(&nodes[..]).map(|ids| ids.insert(extent.id)).is_some();
+        let is_filed =
+            self.extents.get_mut(&nodes[..]).map(|ids| ids.insert(extent.shard_owner())).is_some();
         let new = (!is_filed).then(|| Copyset::from(&nodes[..]));
-        self.extents.extend(new.clone().map(|copyset| (copyset, BTreeSet::from([extent.id]))));
+        self.extents
+            .extend(new.clone().map(|copyset| (copyset, BTreeSet::from([extent.shard_owner()]))));
         self.shards += nodes.len() as u64;
         for (node, bytes) in extent.shard_lens() {
             let held = self.nodes.entry(node).or_default();
@@ -49,7 +51,7 @@ impl Holdings {
     pub fn remove(&mut self, extent: &Extent) {
         let nodes = copyset_of(extent);
         let Some(ids) = self.extents.get_mut(&nodes[..]) else { return };
-        ids.remove(&extent.id);
+        ids.remove(&extent.shard_owner());
         let was_last = ids.is_empty();
         if was_last {
             self.extents.remove(&nodes[..]);

@@ -59,7 +59,7 @@ impl Chores {
         }
         self.repair.poll(now, directory, &self.jobs);
         if self.compaction.queue.is_empty() {
-            let mut due = self.compaction.candidates(directory);
+            let mut due = self.compaction.candidates(now, directory);
             due.retain(|&job| self.jobs.is_open(now, job) && self.is_due(now, directory, job));
             self.compaction.queue = due.into();
         }
@@ -75,6 +75,7 @@ impl Chores {
         let quiet = self.version_aged(now, QUIET);
         match job {
             Job::Move(id) => self.repair.due(now, directory, id).is_some(),
+            Job::LeaveGroup(id) => directory.extents.groups().sparse().contains(&id),
             Job::Defragment(id, number) => compaction::is_window_due(directory, id, number, quiet),
             Job::Evacuate(id) => directory.extents.get(id).is_some_and(|record| {
                 if directory.extents.standing().spares_left(&record.extent) < 0 {
@@ -140,6 +141,12 @@ impl Chores {
             let chore = match job {
                 _ if !self.jobs.is_open(now, job) || !self.is_due(now, directory, job) => continue,
                 Job::Defragment(id, number) => compaction::defragment(directory, id, number),
+                Job::LeaveGroup(id) => directory.extents.get(id).map(|record| Chore::Reprotect {
+                    extent: record.extent.clone(),
+                    scratch: false,
+                    vacate: None,
+                    prefer: None,
+                }),
                 Job::Evacuate(id) | Job::Move(id) => directory
                     .extents
                     .get(id)
@@ -165,6 +172,7 @@ fn has_progressed(directory: &Directory, job: Job, given_at: Version) -> bool {
         Job::Evacuate(id) => {
             directory.extents.get(id).is_none_or(|record| record.touched > given_at)
         }
+        Job::LeaveGroup(id) => !directory.extents.groups().sparse().contains(&id),
         Job::Defragment(id, number) => !compaction::is_window_due(directory, id, number, given_at),
     }
 }

@@ -85,7 +85,7 @@ impl Rebalancing {
                 let held = extent.shard_lens().find(|&(holder, _)| holder == source);
                 let shard_bytes = held.map_or(0.0, |(_, bytes)| bytes as f64);
                 let source_left = fill(directory, source, source_due - shard_bytes);
-                self.cursors.insert(source, extent.id);
+                self.cursors.insert(source, extent.shard_owner());
                 if !record.scratch
                     && record.born < arrived
                     && record.touched <= settled

@@ -13,7 +13,7 @@ use saltpan_runtime::{Buffer, Handler, Message};
 use super::inbox::Offered;
 use super::peer::{self, Failure, Reply, Request, SMALL_BYTES, ShardPart};
 use super::referrals::Sharing;
-use super::{Load, ShardUse, check_room};
+use super::{Load, ShardUse, check_room, group};
 use crate::budget::Reservation;
 use crate::node::Node;
 use crate::status;
@@ -32,7 +32,7 @@ impl Handler for PeerHandler {
     }
 }
 
-async fn answer(node: &Node, request: Request, body: Bytes) -> Result<Message, Failure> {
+async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Message, Failure> {
     let reply = match request {
         Request::Offer { bytes, payer } => offer(node, bytes, payer).await?,
         Request::Put { key, synced, credit, payer } => {
@@ -48,6 +48,7 @@ async fn answer(node: &Node, request: Request, body: Bytes) -> Result<Message, F
             node.delete_shard(key);
             return Ok(Message::default());
         }
+        Request::Group(request) => return group::answer(node, request).await,
         Request::Report => Reply::Report(status::own_report(node)),
         Request::Whose { txn } => {
             Reply::Issued(node.ids.issued(txn, node.config.node, node.lease.life()))
@@ -68,7 +69,7 @@ async fn offer(node: &Node, bytes: u64, payer: Payer) -> Result<Reply, Failure> 
     }
 }
 
-async fn put(
+pub(super) async fn put(
     node: &Node,
     key: ShardKey,
     shard: Bytes,
@@ -95,12 +96,12 @@ fn acknowledge(node: &Node, key: ShardKey) -> Result<Reply, Failure> {
     if !node.store.contains(&key) {
         return Err(Failure::Absent);
     }
+    Ok(Reply::Stored { life, load: own_load(node) })
+}
+
+pub(super) fn own_load(node: &Node) -> Load {
     let full_percent = node.store.used_bytes() / (node.store.capacity_bytes() / 100).max(1);
-    let load = Load {
-        backlog_bytes: node.inbox.backlog_bytes(),
-        full_percent: full_percent.min(100) as u8,
-    };
-    Ok(Reply::Stored { life, load })
+    Load { backlog_bytes: node.inbox.backlog_bytes(), full_percent: full_percent.min(100) as u8 }
 }
 
 /// An earlier reader of the same block, if this node has sent it often enough.

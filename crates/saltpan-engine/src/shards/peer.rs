@@ -13,8 +13,8 @@ use saltpan_runtime::{Lane, Message, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::Load;
 use super::referrals::Sharing;
+use super::{Load, group};
 use crate::membership::Issued;
 use crate::node::Node;
 
@@ -57,6 +57,8 @@ pub(super) enum Request {
     Report,
     /// Answered by `Issued`.
     Whose { txn: TxnId },
+    /// A step in making a parity group.
+    Group(group::Request),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -76,6 +78,7 @@ pub(super) enum Reply {
     Report(NodeReport),
     Failed(Failure),
     Issued(Issued),
+    Group(group::Reply),
 }
 
 /// Why a holder is of no use just now.
@@ -145,7 +148,7 @@ pub(super) async fn confirm(node: &Node, holder: NodeId, key: ShardKey) -> Resul
     acknowledgement(node, holder, reply)
 }
 
-fn acknowledgement(node: &Node, holder: NodeId, reply: Reply) -> Result<Life, Failure> {
+pub(super) fn acknowledgement(node: &Node, holder: NodeId, reply: Reply) -> Result<Life, Failure> {
     let Reply::Stored { life, load } = reply else { return Err(Failure::Unresponsive) };
     node.roster.note_load(holder, load);
     Ok(life)
@@ -240,7 +243,7 @@ fn address_of(node: &Node, peer: NodeId) -> Option<String> {
     }
 }
 
-async fn call(
+pub(super) async fn call(
     node: &Node,
     peer: NodeId,
     lane: Lane,

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use saltpan_proto::directory::{Membership, NodeState};
 use saltpan_proto::{Arrangement, Extent, ExtentId, Layout, Life, NodeId, ShardKey};
+use serde::{Deserialize, Serialize};
 
 use super::{Stored, peer};
 use crate::node::Node;
 
 /// An extent's holders, and the life in which each acknowledged its shard.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Placed {
     pub extent: Extent,
     /// By position. `None` for a vacancy, and for a holder that the directory already lists.
@@ -77,6 +78,15 @@ impl Placed {
                 Some(later) if later > life => self.lives[position] = Some(later),
                 _ => self.vacate(|id| id == holder.node),
             }
+        }
+    }
+
+    /// A group's shards never move, so a member that needs other holders starts again from none.
+    pub(super) fn leave_group(&mut self) {
+        if self.extent.group().is_some() {
+            (self.extent.arrangement, self.extent.layout) =
+                (Arrangement::Striped, Layout::copies(1));
+            (self.extent.holders, self.lives) = (vec![None], vec![None]);
         }
     }
 

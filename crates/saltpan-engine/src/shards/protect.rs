@@ -27,7 +27,10 @@ const WAIT_WHILE_STRANDED: Duration = Duration::from_millis(1500);
 const MAX_LAG: Duration = Duration::from_millis(500);
 
 /// The stored size at which a new extent would be full, given the nodes that could take it now.
-pub(crate) fn planned_extent_bytes(node: &Node, protection: Protection) -> u64 {
+pub(crate) fn planned_extent_bytes(node: &Node, protection: Protection, payer: Payer) -> u64 {
+    if protection == Protection::Saved && node.grouping.has_company(payer) {
+        return node.config.member_bytes();
+    }
     let membership = node.roster.membership();
     let candidates = Candidates {
         membership: &membership,
@@ -72,6 +75,7 @@ impl Protector<'_> {
     /// Fills every vacancy of `placed`, whose stored bytes are `bytes`. A holder that fails is replaced
     /// at once. If too few nodes are left for the extent's layout, it is cut anew.
     pub async fn protect(&self, mut placed: Placed, bytes: &Bytes) -> Result<Placed> {
+        placed.leave_group();
         let mut failed: Vec<(NodeId, Failure)> = Vec::new();
         let mut stuck_since = None;
         loop {

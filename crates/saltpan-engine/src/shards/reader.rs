@@ -111,7 +111,7 @@ impl Reader<'_> {
     /// Whether all of the extent is best read by [`Self::read_stripes`].
     pub fn is_best_read_by_stripes(&self) -> bool {
         let has_home = self.extent.home().is_some_and(|home| self.doubt(home) == Doubt::None);
-        self.extent.layout.data > 1 && !has_home
+        self.extent.layout.data > 1 && !has_home && self.extent.group().is_none()
     }
 
     /// All of a coded extent. Reading shard by shard would fetch the others again for each one
@@ -153,7 +153,7 @@ impl Reader<'_> {
     ) -> Result<Vec<(usize, Bytes)>, Failure> {
         let needed = usize::from(self.extent.layout.data);
         let read = |position| async move {
-            self.read_shard(position, part.clone()).await.map(|bytes| (position, bytes))
+            self.read_padded(position, part).await.map(|bytes| (position, bytes))
         };
         let mut reads: FuturesUnordered<_> = untried.by_ref().take(needed).map(read).collect();
         let mut parts = Vec::new();
@@ -164,6 +164,17 @@ impl Reader<'_> {
             }
         }
         if parts.len() < needed { Err(Failure::Absent) } else { Ok(parts) }
+    }
+
+    /// Part of a shard, with the zeros that stand for the rest of a group's shorter members.
+    async fn read_padded(&self, position: usize, part: &Range<u64>) -> Result<Bytes, Failure> {
+        let stored = part.start..part.end.min(self.extent.shard_len(position));
+        let bytes = if stored.is_empty() {
+            Bytes::new()
+        } else {
+            self.read_shard(position, stored).await?
+        };
+        Ok(coding::padded_slice(&bytes, 0, (part.end - part.start) as usize))
     }
 
     async fn read_shard(&self, position: usize, part: Range<u64>) -> Result<Bytes, Failure> {
@@ -185,6 +196,7 @@ impl Reader<'_> {
         let probes = (0..self.extent.holders.len()).filter_map(|position| {
             let holder =
                 self.holder(position).filter(|&holder| self.node.roster.has_lease(holder))?;
+            let start = start.min(self.extent.shard_len(position) - 1);
             Some(async move { (holder, self.read_shard(position, start..start + 1).await) })
         });
         let answers = BTreeMap::from_iter(join_all(Vec::from_iter(probes)).await);
@@ -251,13 +263,14 @@ impl Reader<'_> {
 /// Cuts a range of stored bytes into ranges of its data shards, none longer than a block.
 fn parts_of(extent: &Extent, bytes: Range<u64>) -> impl Iterator<Item = (usize, Range<u64>)> {
     let shard_bytes = extent.shard_bytes();
+    let first = extent.group().map_or(0, |group| group.position.into());
     let mut next = bytes.start;
     std::iter::from_fn(move || {
         (next < bytes.end).then(|| {
             let (position, start) = (next / shard_bytes, next % shard_bytes);
             let len = (shard_bytes - start).min(bytes.end - next).min(BLOCK_BYTES);
             next += len;
-            (position as usize, start..start + len)
+            (first + position as usize, start..start + len)
         })
     })
 }

@@ -4,6 +4,7 @@
 //! replaced, and no holder ever has part of a shard.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use tokio::time::sleep;
 use super::outgoing::Outgoing;
 use crate::budget::Reservation;
 use crate::config::LayoutPolicy;
+use crate::shards::group::member;
 use crate::shards::peer::Failure;
 use crate::shards::{
     Compressor, Encoded, FetchError, Filling, Limits, Location, Placed, Protection, Protector,
@@ -31,6 +33,8 @@ pub(super) struct Fresh {
     protection: Protection,
     outgoing: Arc<Outgoing>,
     stage: Mutex<Stage>,
+    /// Whether the directory holds it for the transaction, even if it has left its group since.
+    was_grouped: AtomicBool,
     /// The commit and the background top-up take turns.
     mending: tokio::sync::Mutex<()>,
 }
@@ -52,7 +56,7 @@ impl Fresh {
     ) -> Arc<Self> {
         outgoing.give_way().await;
         let node = &outgoing.node;
-        let capacity = planned_extent_bytes(node, protection).min(most_bytes);
+        let capacity = planned_extent_bytes(node, protection, outgoing.payer).min(most_bytes);
         let bytes = protection.bytes_in_flight(capacity);
         let small_room =
             (capacity <= peer::SMALL_BYTES).then(|| node.small_outbox.try_reserve(bytes));
@@ -69,6 +73,7 @@ impl Fresh {
             protection,
             outgoing: outgoing.clone(),
             stage,
+            was_grouped: false.into(),
             mending: <_>::default(),
         });
         outgoing.enlist(&fresh);
@@ -131,13 +136,29 @@ impl Fresh {
         drop(stage);
         let this = self.clone();
         self.outgoing.node.host.spawn(async move {
-            let placed = this.place(Placed::nowhere(this.id, &stored), stored.bytes).await;
+            let placed = this.place_new(stored).await;
             *this.stage.lock() = match placed {
                 Ok(placed) => Stage::Placed(placed.clone(), Location::new(placed.extent)),
                 Err(error) => Stage::Failed(this.outgoing.fail(error)),
             };
             drop((room, in_flight));
         });
+    }
+
+    /// In a parity group if one can be made, and otherwise by itself.
+    async fn place_new(&self, stored: Stored) -> Result<Placed> {
+        let Outgoing { node, id: txn, payer, .. } = &*self.outgoing;
+        let placed = Placed::nowhere(self.id, &stored);
+        if self.protection == Protection::Saved
+            && !txn.is_read_only()
+            && member::is_worth_offering(node, placed.extent.stored_len())
+            && let Some(grouped) =
+                member::offer(node, *txn, *payer, &placed.extent, &stored.bytes).await
+        {
+            self.was_grouped.store(true, Ordering::Relaxed);
+            return Ok(grouped);
+        }
+        self.place(placed, stored.bytes).await
     }
 
     async fn place(&self, placed: Placed, bytes: Bytes) -> Result<Placed> {
@@ -201,6 +222,8 @@ impl Fresh {
                 )
             })?;
             placed = self.place(placed, bytes).await?;
+            // Repair may have moved what the directory holds of it, and readers have heard of that.
+            placed.extent.generation = location.extent().generation;
             node.count("topped_up_bytes", placed.extent.len);
         }
         location.update(placed.extent.clone());
@@ -249,13 +272,16 @@ impl Eq for Fresh {}
 impl Drop for Fresh {
     /// Overwritten or aborted. If no commit record ever named it, nobody else can know of it.
     fn drop(&mut self) {
-        if let Stage::Placed(placed, _) = self.stage.get_mut()
-            && !self.outgoing.was_proposed()
-        {
-            placed
-                .extent
-                .shards()
-                .for_each(|(holder, key)| peer::discard(&self.outgoing.node, holder, key));
+        let (node, stage) = (&self.outgoing.node, self.stage.get_mut());
+        let (Stage::Placed(placed, _), false) = (stage, self.outgoing.was_proposed()) else {
+            return;
+        };
+        if *self.was_grouped.get_mut() && self.outgoing.check_open().is_ok() {
+            member::release(node, self.outgoing.id, self.id);
+        }
+        // A group's shards are needed by its other members.
+        if placed.extent.group().is_none() {
+            placed.extent.shards().for_each(|(holder, key)| peer::discard(node, holder, key));
         }
     }
 }

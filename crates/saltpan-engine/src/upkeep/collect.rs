@@ -85,9 +85,10 @@ async fn judge(node: &Node, keys: &[ShardKey]) -> Result<Vec<ShardKey>> {
     verdicts.of(Verdict::Listed).into_iter().for_each(|key| node.flash_shares.release(key));
     // Those missing may be in quarantine, which only a later verdict ends.
     let missing = report_missing(node, verdicts.of(Verdict::Listed)).await?;
+    report_missing(node, verdicts.of(Verdict::Held)).await?;
     // Those found are judged once more, in case an earlier order to delete them crossed the report.
     let found = report_found(node, verdicts.of(Verdict::Wanted)).await?;
-    Ok([verdicts.of(Verdict::Undecided), missing, found].concat())
+    Ok([verdicts.of(Verdict::Undecided), verdicts.of(Verdict::Held), missing, found].concat())
 }
 
 struct Verdicts(Vec<(ShardKey, Verdict)>);

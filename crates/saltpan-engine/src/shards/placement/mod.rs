@@ -156,6 +156,22 @@ impl Candidates<'_> {
         })
     }
 
+    /// The nodes of `anchor`'s copyset on one ring that can take a shard, one of each domain.
+    pub fn copyset(&self, anchor: NodeId, ring: u64, width: usize) -> Vec<NodeId> {
+        let (by_domain, mut taken) = (self.has_enough_domains(), BTreeSet::new());
+        let copyset = self.rings.around(ring % RINGS, anchor, width).take(width);
+        copyset
+            .filter(|&id| self.is_eligible(id) && taken.insert(self.domain(id, by_domain)))
+            .collect()
+    }
+
+    /// Whether a node is so much fuller than the rest of a set that it should keep no whole extents.
+    pub fn is_overfull(&self, node: NodeId, set: &[NodeId]) -> bool {
+        let full = |id| usize::from((self.load)(id).full_percent);
+        let mean = set.iter().copied().map(full).sum::<usize>() / set.len().max(1);
+        full(node) > mean + usize::from(FULLNESS_MARGIN_PERCENT)
+    }
+
     /// Takes `anchor`, then the rest of its copyset, then the nodes that follow it on the ring.
     fn fill_from_ring(
         &self,

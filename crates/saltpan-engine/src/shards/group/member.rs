@@ -1,0 +1,114 @@
+//! A writer's part in a parity group: offering an extent, and letting go of one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use saltpan_proto::directory::Command;
+use saltpan_proto::share::Payer;
+use saltpan_proto::{Extent, ExtentId, TxnId};
+use saltpan_runtime::Lane;
+use tokio::time::sleep;
+
+use super::{Offer, Reply, Request, call, copyset};
+use crate::config::LayoutPolicy;
+use crate::node::Node;
+use crate::shards::peer::{self, Failure};
+use crate::shards::{Placed, holder};
+
+/// Extents that are overwritten within this time are released by one command,
+const RELEASE_AFTER: Duration = Duration::from_millis(100);
+/// up to this many.
+const MAX_RELEASED_AT_ONCE: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Offers {
+    /// The stored bytes of the extents that wait for a group. They count against the outbox.
+    bytes: Mutex<BTreeMap<ExtentId, Bytes>>,
+    with_company: Mutex<BTreeSet<Payer>>,
+    /// Overwritten extents that the directory has not been told of yet.
+    overwritten: Mutex<BTreeMap<TxnId, Vec<ExtentId>>>,
+}
+
+impl Offers {
+    pub fn bytes(&self, extent: ExtentId) -> Result<Bytes, Failure> {
+        self.bytes.lock().get(&extent).cloned().ok_or(Failure::Absent)
+    }
+
+    pub fn has_company(&self, payer: Payer) -> bool {
+        self.with_company.lock().contains(&payer)
+    }
+
+    fn set_company(&self, payer: Payer, has_company: bool) {
+        let mut with_company = self.with_company.lock();
+        if has_company {
+            with_company.insert(payer)
+        } else {
+            with_company.remove(&payer)
+        };
+    }
+}
+
+/// Whether extents of this size are worth offering. A short member would make its group's parity no
+/// shorter.
+pub(crate) fn is_worth_offering(node: &Node, stored_bytes: u64) -> bool {
+    let config = &node.config;
+    config.layout == LayoutPolicy::Grouped
+        && config.data_shards > 1
+        && 2 * stored_bytes >= config.member_bytes()
+}
+
+/// Tries to protect a new extent in a group. The future must be run to its end.
+pub(crate) async fn offer(
+    node: &Node,
+    txn: TxnId,
+    payer: Payer,
+    extent: &Extent,
+    bytes: &Bytes,
+) -> Option<Placed> {
+    let (offers, own) = (&node.grouping.offers, node.config.node);
+    let matchmaker = *copyset(node, payer, own).0.first()?;
+    // An extent that was planned for a stripe is too long, and only tells that this node is writing.
+    let fits = extent.stored_len() <= node.config.member_bytes() * 5 / 4;
+    let offer = fits.then(|| Offer { txn, extent: extent.clone() });
+    offers.bytes.lock().insert(extent.id, bytes.clone());
+    let request = Request::Match { node: own, payer, load: holder::own_load(node), offer };
+    let answer = call(node, matchmaker, Lane::Urgent, request).await;
+    offers.bytes.lock().remove(&extent.id);
+    let Ok((peer::Reply::Group(Reply::Matched { outcome, has_company }), _)) = answer else {
+        return None;
+    };
+    offers.set_company(payer, has_company);
+    match outcome {
+        Ok(placed) => {
+            node.count("grouped_bytes", extent.stored_len());
+            Some(placed)
+        }
+        Err(alone) => {
+            let silent = alone.silent.filter(|&silent| silent != own);
+            silent.inspect(|&silent| node.roster.suspect(silent, node.host.now()));
+            None
+        }
+    }
+}
+
+/// Tells the directory, soon, that an extent which it may hold for `txn` is no longer needed. If that
+/// is lost, the extent is kept until the transaction is over.
+pub(crate) fn release(node: &Arc<Node>, txn: TxnId, extent: ExtentId) {
+    let mut overwritten = node.grouping.offers.overwritten.lock();
+    let extents = overwritten.entry(txn).or_default();
+    extents.push(extent);
+    if extents.len() == 1 {
+        node.host.spawn(release_later(node.clone(), txn));
+    }
+}
+
+async fn release_later(node: Arc<Node>, txn: TxnId) {
+    sleep(RELEASE_AFTER).await;
+    let extents = node.grouping.offers.overwritten.lock().remove(&txn).unwrap_or_default();
+    for extents in extents.chunks(MAX_RELEASED_AT_ONCE) {
+        let _ = node.submit(Command::Release { txn, extents: extents.to_vec() }).await;
+    }
+}

@@ -1,0 +1,159 @@
+//! Parity groups: several writers' extents stay whole where they were written, and two other nodes
+//! keep Reed–Solomon parity over them all.
+//!
+//! A writer offers a full extent to its copyset's [`matchmaker`], who picks the other members and the
+//! parity nodes. The first of those, the [`encoder`], reads every member from its writer's memory,
+//! has all the shards synced, and seals the group in the directory. If any step fails or takes too
+//! long, each [`member`] is protected by itself, as if it had never been offered.
+
+mod encoder;
+mod matcher;
+mod matchmaker;
+pub(crate) mod member;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use saltpan_proto::share::Payer;
+use saltpan_proto::{Extent, ExtentId, NodeId, ShardKey, TxnId};
+use saltpan_runtime::{Lane, Message};
+use serde::{Deserialize, Serialize};
+
+use self::matchmaker::Matchmaker;
+use self::member::Offers;
+use super::peer::{self, Failure};
+use super::placement::Candidates;
+use super::{Load, Placed, holder};
+use crate::budget::Budget;
+use crate::config::Config;
+use crate::node::Node;
+
+const PARITIES: usize = saltpan_proto::TOLERATED_LOSSES as usize;
+
+/// A node's state in each of the three roles.
+pub(crate) struct Grouping {
+    offers: Offers,
+    matchmaker: Matchmaker,
+    /// Memory for the groups that are being encoded here.
+    encoding: Budget,
+}
+
+impl Grouping {
+    pub fn new(config: &Config) -> Self {
+        let encoding = Budget::new(2 * encoder::room_bytes(config.member_bytes()));
+        Self { offers: Offers::default(), matchmaker: Matchmaker::default(), encoding }
+    }
+
+    /// Whether enough other nodes were writing for `payer`, when this one last asked.
+    pub fn has_company(&self, payer: Payer) -> bool {
+        self.offers.has_company(payer)
+    }
+}
+
+/// An extent that has no holders yet, and the transaction that wrote it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    txn: TxnId,
+    extent: Extent,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// To the matchmaker: this node is writing, and may have an extent for a group. Answered by
+    /// `Matched`.
+    Match { node: NodeId, payer: Payer, load: Load, offer: Option<Offer> },
+    /// To the encoder, which keeps the first parity. Answered by `Encoded`.
+    Encode { payer: Payer, offers: Vec<Offer>, second_parity: NodeId },
+    /// To a member's node: sync the extent on its own flash. Answered as a put is.
+    Keep { extent: ExtentId, key: ShardKey, payer: Payer },
+    /// To a member's node: these stored bytes of the extent. Answered by `Fetched`.
+    Fetch { extent: ExtentId, bytes: Range<u64> },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Matched {
+        outcome: Result<Placed, Alone>,
+        has_company: bool,
+    },
+    Encoded(Result<Sealed, Alone>),
+    /// The bytes are in the body.
+    Fetched,
+}
+
+/// A group that the directory has listed.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Sealed {
+    members: Vec<Placed>,
+    /// How busy and how full each holder said it was.
+    loads: Vec<(NodeId, Load)>,
+}
+
+/// An extent has no group, and must be protected by itself.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Alone {
+    /// A node that did not answer, so that its writer need not find that out again.
+    silent: Option<NodeId>,
+}
+
+impl Alone {
+    fn after(node: NodeId, failure: Failure) -> Self {
+        Self { silent: (failure == Failure::Unresponsive).then_some(node) }
+    }
+}
+
+pub(super) async fn answer(node: &Arc<Node>, request: Request) -> Result<Message, Failure> {
+    let reply = match request {
+        Request::Match { node: writer, payer, load, offer } => {
+            node.roster.note_load(writer, load);
+            peer::Reply::Group(matchmaker::find_group(node, writer, payer, offer).await)
+        }
+        Request::Encode { payer, offers, second_parity } => {
+            let encoded = encoder::encode(node, payer, offers, second_parity).await;
+            peer::Reply::Group(Reply::Encoded(encoded))
+        }
+        Request::Keep { extent, key, payer } => {
+            holder::put(node, key, node.grouping.offers.bytes(extent)?, true, payer).await?
+        }
+        Request::Fetch { extent, bytes } => {
+            let whole = node.grouping.offers.bytes(extent)?;
+            let part =
+                whole.get(bytes.start as usize..bytes.end as usize).ok_or(Failure::Absent)?;
+            return Ok(Message::with_body(
+                &peer::Reply::Group(Reply::Fetched),
+                whole.slice_ref(part),
+            ));
+        }
+    };
+    Ok(Message::new(&reply))
+}
+
+async fn call(
+    node: &Node,
+    to: NodeId,
+    lane: Lane,
+    request: Request,
+) -> Result<(peer::Reply, Bytes), Alone> {
+    let answer = peer::call(node, to, lane, Message::new(&peer::Request::Group(request))).await;
+    answer.map_err(|failure| Alone::after(to, failure))
+}
+
+/// The nodes among which this one's groups for `payer` are made, less those that cannot take a shard
+/// now, and whether `writer` is too full to be a member. The first of them is the matchmaker.
+fn copyset(node: &Node, payer: Payer, writer: NodeId) -> (Vec<NodeId>, bool) {
+    let membership = node.roster.membership();
+    let candidates = Candidates {
+        membership: &membership,
+        rings: &node.roster.rings(&membership),
+        avoid: &node.roster.suspects(node.host.now()),
+        load: &|id| node.roster.load(id),
+        turn: 0,
+    };
+    // Writers can meet only if they agree on the ring.
+    let ring = if let Payer::User(uid) = payer { uid.into() } else { 0 };
+    let width = usize::from(node.config.data_shards) + PARITIES;
+    let copyset = candidates.copyset(node.config.node, ring, width);
+    let is_overfull = candidates.is_overfull(writer, &copyset);
+    (copyset, is_overfull)
+}
