@@ -21,7 +21,7 @@ _SHOWN = 8  # Violations of each promise.
 
 
 def _post(args: argparse.Namespace, records: Path, node: int) -> recorder.Post:
-    load = args.seed, args.workers, args.think, args.sync, args.sweeper, args.batches
+    load = args.seed, args.workers, args.think, args.sync, args.sweeper, args.batches, args.slabs
     return recorder.Post(records, node, args.nodes, *load)
 
 
@@ -46,10 +46,12 @@ def run(args: argparse.Namespace) -> int:
         print("no network faults: they need network namespaces, iproute2 and nftables")
     dir = args.dir.resolve()
     net = network.Network(args.nodes) if args.isolated else None
-    cluster = Cluster(dir, args.nodes, args.command, net, args.memory.split(","))
+    cluster = Cluster(dir, args.nodes, args.command, net, args.memory.split(","), args.layout)
     posts = [_post(args, dir / "records", node) for node in cluster.nodes]
     records = run_here(cluster, posts, args.seconds, args.faults)
-    return _report([records], 0, {"seed": args.seed, "nodes": args.nodes})
+    return _report(
+        [records], 0, {"seed": args.seed, "nodes": args.nodes, "groups_seen": cluster.groups_seen}
+    )
 
 
 def create(args: argparse.Namespace) -> None:
@@ -114,6 +116,7 @@ def _parser() -> argparse.ArgumentParser:
             command.add_argument("--think", type=float, default=0.05, help="their mean rest, in s")
             command.add_argument("--sweeper", action="store_true", help="one more, for the tiers")
             command.add_argument("--batches", action="store_true", help="one more, for batches")
+            command.add_argument("--slabs", action="store_true", help="one more, for parity groups")
             command.add_argument(
                 "--sync", action="store_true", help="keep records through power cuts"
             )
@@ -126,6 +129,7 @@ def _parser() -> argparse.ArgumentParser:
     option("--faults", type=lambda text: text.split(","), help="only these, such as kill,split")
     # Clients take most of the default, so that reads go to flash. With more, the caches are used.
     option("--memory", default="128MiB", help="of each node in turn, such as 160MiB,1GiB")
+    option("--layout", default="auto", help="the nodes' setting of that name")
     option("--command", help="the saltpan binary that the nodes run")
     option("--isolated", action="store_true", help=argparse.SUPPRESS)
     add(create)

@@ -44,11 +44,18 @@ def _write_settings(path: Path, settings: dict) -> None:
 
 class Cluster:
     def __init__(
-        self, dir: Path, size: int, command: str | None, net: Network | None, memory: list[str]
+        self,
+        dir: Path,
+        size: int,
+        command: str | None,
+        net: Network | None,
+        memory: list[str],
+        layout: str = "auto",
     ) -> None:
         self.dir = dir
         self.nodes = range(size)
         self.network = net
+        self.groups_seen = 0  # The most parity groups that the running nodes had ever made.
         self.command = (
             command or shutil.which("saltpan", path=Path(sys.executable).parent) or "saltpan"
         )
@@ -59,11 +66,11 @@ class Cluster:
         subprocess.run(
             ["cc", "-O2", "-shared", "-fPIC", source, "-o", dir / "spoiler.so", "-ldl"], check=True
         )
-        self._configure(memory)
+        self._configure(memory, layout)
         init = [self.command, "init", "--config", self._config(0)]
         subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
 
-    def _configure(self, memory: list[str]) -> None:
+    def _configure(self, memory: list[str], layout: str) -> None:
         addresses = [f"{network.address(node)}:{network.PORT}" for node in self.nodes]
         addresses = addresses if self.network else _free_addresses(len(self.nodes))
         for node in self.nodes:
@@ -78,6 +85,7 @@ class Cluster:
                 "memory": memory[node % len(memory)],
                 "flash": "2GiB",
                 "flash_cache": "32MiB" if node % 2 else "0B",
+                "layout": layout,
                 "log": "text",
             }
             _write_settings(self._config(node), settings)
@@ -165,6 +173,8 @@ class Cluster:
     def status(self, via: int) -> dict | None:
         printed = self.launch(via, "status", "--json").communicate()[0]
         status = json.loads(printed) if printed.startswith("{") else None
+        groups = sum(node.get("groups_sealed", 0) for node in (status or {}).get("nodes", []))
+        self.groups_seen = max(self.groups_seen, groups)
         return status if status and status["under_protected_bytes"] is not None else None
 
     def is_protected(self, gone: frozenset[int] = frozenset()) -> bool:

@@ -18,6 +18,7 @@ ARRAYS = {
     "grid": Layout(256, 517, "u8"),  # Hot, overlapping and strided tiles.
     "field": Layout(2048, 5003, "u8"),  # Up to tens of MiB, with a cold end.
     "smooth": Layout(512, 5003, "u8", repeats=300),  # The only one that can be compressed.
+    "slabs": Layout(1280, 5003, "u8"),  # Each node rewrites its own, when the others do.
     "scratch": Layout(64, 5003, "u8", scratch=True),
     "log": Layout(0, 5, "u8"),  # Grows by appends.
     "vault": Layout(1024, 375, "u8"),  # A row for each commit whose holders are attacked.

@@ -21,6 +21,7 @@ from . import shelf, workload
 from .client import Client
 from .record import Log
 
+_SLAB_EVERY_S = 1.5
 _GRACE_S = 12  # Longer than any end call may take.
 
 
@@ -37,6 +38,7 @@ class Post:
     sync: bool = False
     sweeper: bool = False
     batches: bool = False
+    slabs: bool = False
 
     def log(self, role: str) -> Log:
         return Log(self.records, self.node, f"{self.node}-{role}", sync=self.sync)
@@ -54,7 +56,7 @@ class Recorder:
         }
         self._stopping = threading.Event()
         roles = ["probes", "shelf", *(f"worker{n}" for n in range(post.workers))]
-        roles += ["sweeper"] * post.sweeper + ["batcher"] * post.batches
+        roles += ["sweeper"] * post.sweeper + ["batcher"] * post.batches + ["slabs"] * post.slabs
         self._threads = [threading.Thread(target=self._keep, args=[role]) for role in roles]
         for thread in self._threads:
             thread.start()
@@ -136,6 +138,12 @@ def _transact(next_plan: Callable, think_s: float, log: Log, draw: random.Random
             questions.popleft()
 
 
+def _next_slab(post: Post, draw: random.Random) -> workload.Plan:
+    """The clock stands in for a barrier, which a dead node would hold up."""
+    time.sleep(_SLAB_EVERY_S - time.time() % _SLAB_EVERY_S)
+    return workload.slab(draw, post.node, post.nodes)
+
+
 def _keep_shelf(log: Log, draw: random.Random, stop: threading.Event) -> None:
     owner = shelf.Owner(_connect(log), draw, stop)
     while not stop.wait(draw.uniform(0, 0.4)):
@@ -163,6 +171,8 @@ def serve(post: Post, role: str) -> None:
         loops = {
             role: partial(_transact, lambda client: workload.batch(draw, client.log_rows), 0.2)
         }
+    elif role == "slabs":
+        loops = {role: partial(_transact, lambda _: _next_slab(post, draw), 0)}
     elif role == "probes":
         loops = {
             "pulse": partial(_transact, lambda _: workload.pulse(post.node), 0.1),

@@ -188,6 +188,18 @@ def sweep(draw: random.Random) -> Plan:
     return Plan(steps, views=draw.random() < 0.8, hints={"sweeps": 30}, passes=4)
 
 
+def slab(draw: random.Random, node: int, nodes: int) -> Plan:
+    """One rank's turn in a stencil. Nodes that take theirs together share parity groups."""
+    rows = ARRAYS["slabs"].rows // nodes
+    other = draw.randrange(nodes)
+    own, read = (Tile.of_rows("slabs", rank * rows, (rank + 1) * rows) for rank in (node, other))
+    plan = Plan([_step(draw, "write", own), Step("read", read)], views=draw.random() < 0.5)
+    plan.abort = draw.random() < 0.1
+    plan.late_s = draw.uniform(0, 1) if plan.views and draw.random() < 0.1 else None
+    plan.die_after_s = draw.uniform(0, 0.05) if draw.random() < 0.02 else None
+    return plan if plan.die_after_s is not None else _maybe_frozen(draw, plan)
+
+
 def pulse(node: int) -> Plan:
     """A commit that waits for no lock: gaps between these are the pool's stalls."""
     return Plan([Step("update", Tile.of_rows("pulse", node, node + 1), (0, 1))], views=False)

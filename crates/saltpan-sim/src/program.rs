@@ -104,9 +104,12 @@ impl Program {
     async fn sweep(self) {
         let rows = Array::Field.geometry().0 / SLABS;
         let slab = Slice::of(self.node.number * rows..(self.node.number + 1) * rows);
-        while !self.cluster.is_winding_down() {
+        loop {
             let now_ms = self.cluster.world.now().as_millis() as u64;
             sleep(Duration::from_millis(SWEEP_EVERY_MS - now_ms % SWEEP_EVERY_MS)).await;
+            if self.cluster.is_winding_down() {
+                return;
+            }
             let _ = self.perform(Script::sweep(slab, &self.chance)).await;
         }
     }

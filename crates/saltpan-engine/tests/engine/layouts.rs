@@ -1,0 +1,176 @@
+//! Eight nodes rewrite their slabs at once, so that their bytes stay where they are written.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use saltpan_engine::{Config, Engine, LayoutPolicy, Transaction};
+use saltpan_proto::directory::NodeState;
+use saltpan_proto::status::DirectoryStatus;
+use saltpan_proto::{Intent, NodeId, Result};
+use saltpan_runtime::fake::World;
+use tokio::time::sleep;
+
+use crate::pool::{Node, Pool, begin, create, operator, read};
+
+const NODES: usize = 8;
+const SHARD_BYTES: usize = 8 << 10;
+/// Several extents, of which the last is short.
+const SLAB_BYTES: usize = 13 * SHARD_BYTES + 100;
+const LAYOUTS: [LayoutPolicy; 2] = [LayoutPolicy::Grouped, LayoutPolicy::Local];
+
+async fn found(world: World, layout: LayoutPolicy) -> (Pool, Vec<Node>) {
+    let shard_bytes = SHARD_BYTES as u64;
+    let configure =
+        move |config| Config { layout, shard_bytes, least_coded_bytes: shard_bytes / 2, ..config };
+    let (pool, nodes) = Pool::found(world, NODES, configure).await;
+    create(&nodes[0].engine, NODES * SLAB_BYTES).await;
+    // From these the nodes learn that they all write.
+    for _ in 0..2 {
+        assert!(sweep(&nodes, 0).await.iter().all(|&committed| committed));
+    }
+    (pool, nodes)
+}
+
+fn contents(slab: usize, sweep: usize) -> Vec<u8> {
+    (0..SLAB_BYTES).map(|at| (at % 251 + at / 509 + 7 * slab + 59 * sweep) as u8).collect()
+}
+
+async fn write(engine: &Engine, slab: usize, sweep: usize) -> Result<Transaction> {
+    let txn = begin(engine, Intent::Write, slab * SLAB_BYTES..(slab + 1) * SLAB_BYTES).await?;
+    txn.write(0, &[(0, &contents(slab, sweep))]).await?;
+    Ok(txn)
+}
+
+/// Says of each node whether its end call returned. A node that lives must commit.
+async fn sweep(nodes: &[Node], number: usize) -> Vec<bool> {
+    let ranks = nodes.iter().map(|node| {
+        let (engine, slab) = (node.engine.clone(), node.engine.node().0 as usize);
+        node.host.run(async move {
+            let txn = write(&engine, slab, number).await.unwrap();
+            txn.commit(Duration::from_millis(9500)).await.unwrap();
+        })
+    });
+    join_all(ranks).await.iter().map(Option::is_some).collect()
+}
+
+/// The sweep that each slab is wholly from.
+async fn sweeps_seen(node: &Node) -> Vec<usize> {
+    let txn = begin(&node.engine, Intent::Read, 0..NODES * SLAB_BYTES).await.unwrap();
+    let bytes = read(&txn).await.unwrap();
+    let sweep_of = |(slab, bytes)| (0..4).find(|&sweep| contents(slab, sweep) == bytes).unwrap();
+    bytes.chunks(SLAB_BYTES).enumerate().map(sweep_of).collect()
+}
+
+async fn status(node: &Node) -> DirectoryStatus {
+    node.engine.status().await.directory.unwrap()
+}
+
+fn total(nodes: &[Node], counter: &'static str) -> u64 {
+    nodes.iter().map(|node| node.engine.host().metrics().counter(counter).get()).sum()
+}
+
+#[test]
+fn two_losses_at_any_moment_of_a_sweep_lose_nothing_and_refuse_no_survivor() {
+    for layout in LAYOUTS {
+        let mut cut_short = 0;
+        for moment_ms in 0..120 {
+            cut_short += World::run(moment_ms, async |world| {
+                let (_pool, mut nodes) = found(world, layout).await;
+                let first = moment_ms as usize % NODES;
+                let victims = [first, (first + 1 + moment_ms as usize / NODES % 7) % NODES];
+                let kill = async {
+                    sleep(Duration::from_millis(moment_ms)).await;
+                    victims.iter().for_each(|&victim| nodes[victim].host.kill());
+                };
+                let (committed, ()) = futures::join!(sweep(&nodes, 1), kill);
+                nodes.retain(|node| !node.host.is_dead());
+                let seen = sweeps_seen(&nodes[0]).await;
+                for slab in 0..NODES {
+                    assert!(seen[slab] == 1 || !committed[slab], "{layout:?} at {moment_ms} ms");
+                }
+
+                // Once repair is over, the pool owes two more.
+                sleep(Duration::from_secs(40)).await;
+                assert_eq!(status(&nodes[0]).await.under_protected_bytes, 0);
+                let seen = sweeps_seen(&nodes[0]).await;
+                nodes[..2].iter().for_each(|node| node.host.kill());
+                assert_eq!(sweeps_seen(&nodes[2]).await, seen, "{layout:?} at {moment_ms} ms");
+                usize::from(committed.contains(&false))
+            });
+        }
+        assert!((10..120).contains(&cut_short), "the moments must span a sweep: {cut_short}");
+    }
+}
+
+#[test]
+fn members_whose_writers_abort_still_protect_the_others_until_they_are_compacted() {
+    for seed in 0..28 {
+        World::run(seed, async |world| {
+            let (_pool, nodes) = found(world, LayoutPolicy::Grouped).await;
+            let ranks = nodes.iter().enumerate().map(async |(slab, node)| {
+                let txn = write(&node.engine, slab, 1).await.unwrap();
+                sleep(Duration::from_secs(1)).await;
+                if slab < 2 {
+                    txn.commit(Duration::from_secs(9)).await.unwrap();
+                }
+            });
+            join_all(ranks).await;
+            sleep(Duration::from_secs(5)).await;
+            assert!(status(&nodes[0]).await.dead_bytes > SLAB_BYTES as u64);
+            if seed % 2 == 0 {
+                sleep(Duration::from_secs(20)).await;
+                let used: u64 = nodes.iter().map(|node| node.store.used_bytes()).sum();
+                assert!(status(&nodes[0]).await.dead_bytes < (NODES * SLAB_BYTES / 2) as u64);
+                assert!(used < 3 * (NODES * SLAB_BYTES) as u64, "{used}");
+            }
+            nodes[..2].iter().for_each(|node| node.host.kill());
+            assert_eq!(sweeps_seen(&nodes[2]).await, [1, 1, 0, 0, 0, 0, 0, 0]);
+        });
+    }
+}
+
+#[test]
+fn open_transactions_outlive_a_drain_and_two_losses() {
+    for (seed, layout) in (0..8).zip(LAYOUTS.into_iter().cycle()) {
+        World::run(seed, async |world| {
+            let (_pool, nodes) = found(world, layout).await;
+            let writes = (0..6).map(|slab| write(&nodes[slab].engine, slab, 1));
+            let open: Vec<_> =
+                join_all(writes).await.into_iter().map(|it| Arc::new(it.unwrap())).collect();
+            sleep(Duration::from_secs(1)).await;
+            nodes[0].engine.drain(&operator(), NodeId(7)).await.unwrap();
+            sleep(Duration::from_secs(30)).await;
+            assert_eq!(nodes[0].engine.status().await.nodes[7].state, NodeState::Drained);
+            nodes[7].host.kill();
+            sleep(Duration::from_secs(5)).await;
+            nodes[5..7].iter().for_each(|node| node.host.kill());
+            for txn in &open[..5] {
+                txn.commit(Duration::from_millis(9500)).await.unwrap();
+            }
+            assert_eq!(sweeps_seen(&nodes[0]).await, [1, 1, 1, 1, 1, 0, 0, 0]);
+        });
+    }
+}
+
+#[test]
+fn groups_that_a_transaction_overwrites_are_freed_while_it_is_open() {
+    World::run(0, async |world| {
+        let (_pool, nodes) = found(world, LayoutPolicy::Grouped).await;
+        let grouped_before = total(&nodes, "grouped_bytes");
+        let ranks = nodes.iter().enumerate().map(async |(slab, node)| {
+            let txn = write(&node.engine, slab, 1).await.unwrap();
+            for _ in 0..20 {
+                txn.write(0, &[(0, &contents(slab, 2))]).await.unwrap();
+                sleep(Duration::from_millis(100)).await;
+            }
+            txn
+        });
+        let _open = join_all(ranks).await;
+        sleep(Duration::from_secs(5)).await;
+        let field_bytes = (NODES * SLAB_BYTES) as u64;
+        assert!(total(&nodes, "grouped_bytes") - grouped_before > 10 * field_bytes);
+        let used: u64 = nodes.iter().map(|node| node.store.used_bytes()).sum();
+        assert!(used < 6 * field_bytes, "{used} bytes for a field of {field_bytes}");
+    });
+}

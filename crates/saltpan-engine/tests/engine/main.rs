@@ -1,0 +1,6 @@
+//! Whole engines on fake networks and disks, in situations that are set up by hand.
+#![allow(clippy::unwrap_used, reason = "helpers of tests")]
+
+mod layouts;
+mod own_writes;
+mod pool;

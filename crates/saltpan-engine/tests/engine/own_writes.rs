@@ -1,0 +1,60 @@
+//! A transaction reads back what it has sent to other nodes, and that the directory does not list.
+
+use std::time::Duration;
+
+use saltpan_engine::{Engine, Transaction};
+use saltpan_proto::{Error, Intent};
+use saltpan_runtime::fake::World;
+use tokio::time::{Instant, sleep};
+
+use crate::pool::{Pool, begin, create, read};
+
+const NODES: usize = 5;
+/// One coded extent, of which the writer holds too little to read it alone.
+const BYTES: usize = 900 << 10;
+
+fn contents() -> Vec<u8> {
+    (0..BYTES).map(|at| (at % 251) as u8).collect()
+}
+
+/// An open transaction whose bytes have all left its node's memory.
+async fn write(engine: &Engine) -> Transaction {
+    create(engine, BYTES).await;
+    let txn = begin(engine, Intent::Write, 0..BYTES).await.unwrap();
+    txn.write(0, &[(0, &contents())]).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    txn
+}
+
+#[test]
+fn a_read_of_own_writes_outlasts_a_restart_of_every_other_node() {
+    for seed in 0..8 {
+        World::run(seed, async |world| {
+            let (pool, nodes) = Pool::found(world, NODES, |config| config).await;
+            let txn = write(&nodes[0].engine).await;
+            nodes[1..].iter().for_each(|node| node.host.kill());
+            let restart = async {
+                sleep(Duration::from_secs(1)).await;
+                futures::future::join_all((1..NODES).map(|number| pool.start(number))).await
+            };
+            let (read, _restarted) = futures::join!(read(&txn), restart);
+            assert_eq!(read.map(|bytes| bytes == contents()), Ok(true), "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn a_read_of_own_writes_that_their_holders_have_dropped_fails_at_once() {
+    World::run(0, async |world| {
+        let (_pool, nodes) = Pool::found(world, NODES, |config| config).await;
+        let txn = write(&nodes[0].engine).await;
+        for node in &nodes {
+            for key in node.store.keys() {
+                node.store.delete(key);
+            }
+        }
+        let started = Instant::now();
+        assert!(matches!(read(&txn).await, Err(Error::Unavailable(_))));
+        assert!(started.elapsed() < Duration::from_secs(1));
+    });
+}

@@ -1,0 +1,106 @@
+//! A pool of engines, and short ways to use an array of bytes in it.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::future::join_all;
+use saltpan_consensus::Control;
+use saltpan_engine::{BeginRequest, Config, Engine, Transaction, Urgency};
+use saltpan_flash::{ShardStore, StoreConfig};
+use saltpan_proto::directory::LockOwner;
+use saltpan_proto::{
+    ArraySpec, Axis, CatalogChange, Declared, Index, Intent, NodeId, PoolId, Result, User,
+};
+use saltpan_runtime::fake::{FakeDisk, FakeHost, FakeNetwork, World};
+use tokio::time::sleep;
+
+const POOL: PoolId = PoolId(1);
+const ARRAY: &str = "field";
+
+pub struct Pool {
+    world: World,
+    network: FakeNetwork,
+    disks: Vec<FakeDisk>,
+    configure: Box<dyn Fn(Config) -> Config>,
+}
+
+pub struct Node {
+    pub host: FakeHost,
+    pub engine: Engine,
+    pub store: ShardStore,
+}
+
+pub fn operator() -> User {
+    User { uid: 0, gids: vec![0], operator: true }
+}
+
+fn address(number: usize) -> String {
+    format!("node-{number}:1")
+}
+
+fn seat(number: usize, nodes: usize) -> saltpan_consensus::Config {
+    let seeds = (0..nodes).filter(|&other| other != number).map(address).collect();
+    let (node, address) = (NodeId(number as u32), address(number));
+    saltpan_consensus::Config { pool: POOL, node, address, seeds }
+}
+
+impl Pool {
+    pub async fn found(
+        world: World,
+        nodes: usize,
+        configure: impl Fn(Config) -> Config + 'static,
+    ) -> (Self, Vec<Node>) {
+        let disks: Vec<_> = (0..nodes).map(|_| FakeDisk::new(&world)).collect();
+        saltpan_consensus::found(disks[0].mount(&world.boot()), &seat(0, nodes)).await.unwrap();
+        let (network, configure) = (FakeNetwork::new(&world), Box::new(configure));
+        let pool = Self { network, world, disks, configure };
+        let nodes = join_all((0..nodes).map(|number| pool.start(number))).await;
+        sleep(Duration::from_secs(20)).await;
+        (pool, nodes)
+    }
+
+    pub async fn start(&self, number: usize) -> Node {
+        let (host, seat) = (self.world.boot(), seat(number, self.disks.len()));
+        let network = self.network.attach(&host, &seat.address);
+        let disk = self.disks[number].mount(&host);
+        let flash = StoreConfig::new(POOL, 1 << 30);
+        let store = ShardStore::open(host.host(), disk.clone(), flash).await.unwrap();
+        let config = Config::new(seat.node, seat.address.clone(), 256 << 20);
+        let control = Control::start(host.host(), network.clone(), disk, seat).await.unwrap();
+        let config = (self.configure)(Config { compress: false, ..config });
+        let engine = Engine::start(host.host(), network, control, store.clone(), config);
+        Node { host, engine, store }
+    }
+}
+
+pub async fn create(engine: &Engine, bytes: usize) {
+    let spec = ArraySpec {
+        name: ARRAY.into(),
+        shape: vec![bytes as u64],
+        dtype: "|u1".into(),
+        item_bytes: 1,
+        scratch: false,
+        attrs: String::new(),
+        fill: Default::default(),
+    };
+    engine.catalog(&operator(), CatalogChange::Create { spec, mode: 0o600 }).await.unwrap();
+}
+
+pub async fn begin(
+    engine: &Engine,
+    intent: fn(Index) -> Intent,
+    bytes: Range<usize>,
+) -> Result<Transaction> {
+    let array = engine.array(ARRAY).await?.id;
+    let index = Index(vec![Axis::range(bytes.start as i64, bytes.end as i64)]);
+    let (ranges, owner) =
+        (vec![Declared { array, intent: intent(index) }], LockOwner { pid: 1, thread: 1 });
+    engine.begin(BeginRequest { user: operator(), owner, ranges, at: None, batch: None }).await
+}
+
+/// All of a transaction's one range.
+pub async fn read(txn: &Transaction) -> Result<Vec<u8>> {
+    let len = txn.ranges()[0].selection.len();
+    let (plan, mut out) = (txn.plan(0, 0..len).await?, vec![0; len as usize]);
+    txn.read(&plan, &mut out, Urgency::Demand).await.map(|()| out)
+}
