@@ -26,6 +26,9 @@ impl Directory {
         let mut new = self.check_new_extents(commit.txn, &commit.extents)?;
         self.check_record(&commit, &mut new, budget)?;
         self.check_flash_room(&commit)?;
+        if let Some(missing) = self.find_missing(&commit.extents) {
+            return Ok(missing);
+        }
         if let Some(stale) = self.unprotected(&commit.extents, &new, &commit.lives) {
             return Ok(Attempt::Stale(stale));
         }

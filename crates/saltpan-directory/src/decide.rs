@@ -2,7 +2,7 @@
 
 use saltpan_proto::directory::{Answer, Applied, Commit};
 use saltpan_proto::{
-    ArrayId, CatalogChange, Committed, Error, NodeId, Outcome, Result, TxnId, User,
+    ArrayId, CatalogChange, Committed, Error, NodeId, Outcome, Result, ShardKey, TxnId, User,
 };
 
 use crate::Directory;
@@ -15,6 +15,8 @@ pub(crate) enum Attempt {
     Published(Vec<u64>),
     /// Nothing changed, and it may be tried again with other holders.
     Stale(Vec<NodeId>),
+    /// Nothing changed, and it may be tried again with these shards on other nodes.
+    Missing(Vec<(NodeId, ShardKey)>),
     /// Nothing changed, and it may be tried again when the directory has shrunk.
     Crowded,
     /// Nothing changed, and it may be tried again with a larger allowance.
@@ -75,12 +77,13 @@ impl Directory {
             Fate::Undecided => {
                 let answer = match attempt(self) {
                     Ok(Attempt::Stale(nodes)) => return Ok(Applied::StaleHolders(nodes)),
+                    Ok(Attempt::Missing(shards)) => return Ok(Applied::MissingShards(shards)),
                     Ok(Attempt::Crowded) => return Ok(Applied::Crowded),
                     Ok(Attempt::OverBudget) => return Ok(Applied::OverBudget),
                     Ok(Attempt::Busy) => return Ok(Applied::Busy),
                     Ok(Attempt::Staged) => return Ok(Applied::Staged(self.version)),
                     Ok(Attempt::Published(appended_at)) => {
-                        self.extents.release_held(txn..=txn);
+                        self.extents.close(txn..=txn);
                         Ok(Committed { version: self.version, appended_at })
                     }
                     Err(error) => Err(error),
@@ -116,7 +119,7 @@ impl Directory {
     pub(crate) fn close(&mut self, txn: TxnId) -> Result<Applied> {
         let outcome = self.settle(txn);
         self.outcomes.close(txn);
-        self.extents.release_held(txn..=txn);
+        self.extents.close(txn..=txn);
         outcome
     }
 

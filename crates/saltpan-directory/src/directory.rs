@@ -131,7 +131,7 @@ impl Directory {
                 self.join(node, after, member, directory_bytes)
             }
             Command::Missing { node, shards } => {
-                shards.into_iter().for_each(|key| self.extents.forget_shard(node, key));
+                shards.into_iter().for_each(|key| self.lose_shard(node, key));
                 Ok(Applied::Done)
             }
             Command::Found { node, shards } => {

@@ -1,12 +1,29 @@
-//! Taking back the shards of lost extents from a disk that has returned.
+//! Shards that a node has lost, and taking back those of lost extents from a disk that has returned.
 
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::{Extent, Holder, NodeId, ShardKey};
 
 use crate::Directory;
+use crate::decide::Attempt;
 use crate::extents::Record;
+use crate::outcomes::Fate;
 
 impl Directory {
+    pub(crate) fn lose_shard(&mut self, node: NodeId, key: ShardKey) {
+        if self.outcomes.fate(key.placed_by) == Fate::Undecided {
+            self.extents.note_missing(node, key);
+        }
+        self.extents.forget_shard(node, key);
+    }
+
+    /// Turns down an attempt to publish these extents, if it counts on a shard that has been lost.
+    pub(crate) fn find_missing(&self, extents: &[Extent]) -> Option<Attempt> {
+        let shards = extents.iter().flat_map(Extent::shards);
+        let missing: Vec<_> =
+            shards.filter(|&(node, key)| self.extents.is_missing(node, key)).collect();
+        (!missing.is_empty()).then_some(Attempt::Missing(missing))
+    }
+
     pub(crate) fn take_back(&mut self, node: NodeId, shards: &[ShardKey]) {
         for &key in shards {
             if let Some((extent, position)) = self.with_found(node, key) {

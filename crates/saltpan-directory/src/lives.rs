@@ -76,7 +76,7 @@ impl Directory {
         if !Bug::NoFencing.is_planted() {
             self.outcomes.end_life(node, life);
             let txn = |sequence| TxnId { node, life, sequence };
-            self.extents.release_held(txn(0)..=txn(u64::MAX));
+            self.extents.close(txn(0)..=txn(u64::MAX));
         }
         self.locks.release_node(node);
         self.batches.abort_those_of(node);

@@ -34,6 +34,9 @@ impl Directory {
                 "it changes an extent's size, or lists a shard that is not there",
             ));
         }
+        if let Some(missing) = self.find_missing(std::slice::from_ref(&extent)) {
+            return Ok(missing);
+        }
         let mut stale = self.stale(placed.iter().map(|&(node, _)| node), lives);
         // A move may leave an extent short of spares, but never shorter than it found it.
         let standing = self.extents.standing();
@@ -80,6 +83,9 @@ impl Directory {
         new.check_pieces(pieces, array.spec.bytes(), array.spec.scratch)?;
         if read_at >= self.version {
             return Err(malformed("it read a version that does not exist"));
+        }
+        if let Some(missing) = self.find_missing(&extents) {
+            return Ok(missing);
         }
         if let Some(stale) = self.unprotected(&extents, &new, lives) {
             return Ok(Attempt::Stale(stale));

@@ -20,6 +20,9 @@ impl Directory {
     ) -> Result<Attempt> {
         let extents: Vec<_> = members.iter().map(|(_, extent)| extent.clone()).collect();
         self.check_group(txn, &extents)?;
+        if let Some(missing) = self.find_missing(&extents[..1]) {
+            return Ok(missing);
+        }
         let stale = self.stale(extents[0].shards().map(|(node, _)| node), lives);
         if !stale.is_empty() {
             return Ok(Attempt::Stale(stale));

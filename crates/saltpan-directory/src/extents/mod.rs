@@ -5,12 +5,12 @@ mod health;
 mod holdings;
 mod record;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range, RangeInclusive};
 use std::sync::Arc;
 
 use saltpan_proto::{
-    Arrangement, ArrayId, Extent, ExtentId, Holder, NodeId, ShardKey, TxnId, Version,
+    Arrangement, ArrayId, Extent, ExtentId, Holder, NodeId, ShardKey, ShardName, TxnId, Version,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -39,6 +39,8 @@ impl Keyed for Filed {
 pub(crate) struct Extents {
     records: Leaves<Filed>,
     standing: Standing,
+    /// Shards that their holders have lost, by the open transaction that placed them.
+    missing: BTreeMap<TxnId, BTreeSet<(NodeId, ShardName)>>,
     #[serde(skip)]
     holdings: Holdings,
     #[serde(skip)]
@@ -61,9 +63,10 @@ impl<'de> Deserialize<'de> for Extents {
         struct Stored {
             records: Leaves<Filed>,
             standing: Standing,
+            missing: BTreeMap<TxnId, BTreeSet<(NodeId, ShardName)>>,
         }
-        let Stored { records, standing } = Stored::deserialize(deserializer)?;
-        let mut extents = Self { standing, ..Self::default() };
+        let Stored { records, standing, missing } = Stored::deserialize(deserializer)?;
+        let mut extents = Self { standing, missing, ..Self::default() };
         for (_, record) in records.iter() {
             check_shape(&record.extent).map_err(serde::de::Error::custom)?;
             extents.index(record, true);
@@ -83,7 +86,8 @@ impl Extents {
 
     /// A copy that shares the records and has no indexes: good only for a snapshot.
     pub fn frozen(&self) -> Self {
-        Self { records: self.records.clone(), standing: self.standing.clone(), ..Self::default() }
+        let (records, standing) = (self.records.clone(), self.standing.clone());
+        Self { records, standing, missing: self.missing.clone(), ..Self::default() }
     }
 
     pub fn shards(&self) -> u64 {
@@ -191,11 +195,21 @@ impl Extents {
         self.get(id).filter(|record| record.held_for == Some(txn)).map(|record| &record.extent)
     }
 
-    /// Frees all that is held for these transactions.
-    pub fn release_held(&mut self, txns: RangeInclusive<TxnId>) {
+    /// Notes the loss of a shard that is not listed yet, so that it never will be.
+    pub fn note_missing(&mut self, node: NodeId, key: ShardKey) {
+        self.missing.entry(key.placed_by).or_default().insert((node, key.name));
+    }
+
+    pub fn is_missing(&self, node: NodeId, key: ShardKey) -> bool {
+        self.missing.get(&key.placed_by).is_some_and(|shards| shards.contains(&(node, key.name)))
+    }
+
+    /// Frees all that is held or noted for these transactions.
+    pub fn close(&mut self, txns: RangeInclusive<TxnId>) {
         let all = (*txns.start(), ExtentId(0))..=(*txns.end(), ExtentId(u128::MAX));
         let ids: Vec<_> = self.held.range(all).map(|&(_, id)| id).collect();
         ids.into_iter().for_each(|id| self.remove(id));
+        self.missing.extract_if(txns, |_, _| true).for_each(drop);
     }
 
     /// Drops a record that is indexed, and frees the shards that no other lists.

@@ -138,6 +138,10 @@ async fn protect_and_publish(
                 txn.outgoing.mend(&doubt).await?;
                 unsent.clear();
             }
+            Ok(Ok(Applied::MissingShards(missing))) => {
+                txn.node.count("commits_topped_up", 1);
+                txn.outgoing.replace_missing(&missing).await?;
+            }
             Ok(Ok(Applied::Crowded)) => {
                 // The floor moves up, or it would hold up the collection that makes the room.
                 held.floor = next_floor;

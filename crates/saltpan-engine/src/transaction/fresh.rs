@@ -158,10 +158,10 @@ impl Fresh {
             self.was_grouped.store(true, Ordering::Relaxed);
             return Ok(grouped);
         }
-        self.place(placed, stored.bytes).await
+        self.place(placed, stored.bytes, &[]).await
     }
 
-    async fn place(&self, placed: Placed, bytes: Bytes) -> Result<Placed> {
+    async fn place(&self, placed: Placed, bytes: Bytes, shun: &[NodeId]) -> Result<Placed> {
         let (node, job) = (&*self.outgoing.node, self.outgoing.id);
         let _turn = node.outbox.turn_to_place(self.outgoing.payer, bytes.len() as u64).await;
         if job.is_read_only() {
@@ -169,7 +169,7 @@ impl Fresh {
         }
         let (payer, protection) = (self.outgoing.payer, self.protection);
         let (near, wants_home) = (node.config.node, node.config.layout == LayoutPolicy::Local);
-        Protector { node, job, payer, protection, near, wants_home, shun: &[] }
+        Protector { node, job, payer, protection, near, wants_home, shun }
             .protect(placed, &bytes)
             .await
     }
@@ -211,8 +211,25 @@ impl Fresh {
     pub async fn mend(&self, doubt: impl Fn(NodeId, Life) -> bool) -> Result<()> {
         let _turn = self.mending.lock().await;
         let Some((mut placed, location)) = self.located() else { return Ok(()) };
+        placed.reconfirm(&self.outgoing.node, doubt).await;
+        self.top_up(placed, location, &[]).await
+    }
+
+    /// Takes its shards off these nodes.
+    pub async fn leave(&self, nodes: &[NodeId]) -> Result<()> {
+        let _turn = self.mending.lock().await;
+        let Some((mut placed, location)) = self.located() else { return Ok(()) };
+        placed.vacate(|holder| nodes.contains(&holder));
+        self.top_up(placed, location, nodes).await
+    }
+
+    async fn top_up(
+        &self,
+        mut placed: Placed,
+        location: Arc<Location>,
+        shun: &[NodeId],
+    ) -> Result<()> {
         let node = &self.outgoing.node;
-        placed.reconfirm(node, doubt).await;
         if !placed.is_full() {
             let room_bytes = self.protection.bytes_in_flight(placed.extent.stored_len());
             let _room = node.outbox.reserve(self.outgoing.payer, room_bytes).await;
@@ -221,7 +238,7 @@ impl Fresh {
                     "too many of the nodes that held its writes were lost while it was open".into(),
                 )
             })?;
-            placed = self.place(placed, bytes).await?;
+            placed = self.place(placed, bytes, shun).await?;
             // Repair may have moved what the directory holds of it, and readers have heard of that.
             placed.extent.generation = location.extent().generation;
             node.count("topped_up_bytes", placed.extent.len);

@@ -1,11 +1,12 @@
 //! All the extents that one transaction has sent, or is sending.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use saltpan_proto::share::Payer;
-use saltpan_proto::{Error, Life, NodeId, Result, TxnId};
+use saltpan_proto::{Error, Life, NodeId, Result, ShardKey, TxnId};
 use tokio::sync::watch;
 use tokio::time::{Duration, timeout};
 
@@ -128,6 +129,19 @@ impl Outgoing {
         };
         let extents: Vec<_> = self.extents().into_iter().filter(needs_it).collect();
         let mends = stream::iter(extents).map(|extent| async move { extent.mend(doubt).await });
+        mends.buffer_unordered(MENDED_AT_ONCE).try_collect().await
+    }
+
+    /// Places anew, on other nodes, these shards that their holders have lost.
+    pub async fn replace_missing(&self, missing: &[(NodeId, ShardKey)]) -> Result<()> {
+        let mut holders: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        missing
+            .iter()
+            .for_each(|(node, key)| holders.entry(key.name.extent).or_default().push(*node));
+        let with_holders = |extent: Arc<Fresh>| Some((holders.remove(&extent.id())?, extent));
+        let extents: Vec<_> = self.extents().into_iter().filter_map(with_holders).collect();
+        let mends =
+            stream::iter(extents).map(|(nodes, extent)| async move { extent.leave(&nodes).await });
         mends.buffer_unordered(MENDED_AT_ONCE).try_collect().await
     }
 }

@@ -57,6 +57,7 @@ fn delete(node: &Node, garbage: &[ShardKey]) {
 }
 
 pub(super) async fn judge_for_ever(node: Arc<Node>) {
+    let mut unreported = Vec::new();
     loop {
         sleep(JUDGE_EVERY).await;
         let (damaged, now) = (node.store.take_damaged(), node.host.now());
@@ -66,9 +67,16 @@ pub(super) async fn judge_for_ever(node: Arc<Node>) {
                 "quarantined damaged shards; they will be repaired from others"
             );
             node.count("damaged_shards", damaged.len() as u64);
+            unreported.extend(damaged.iter().filter(|key| !key.placed_by.is_read_only()));
             node.unjudged.ask_at(damaged, now);
             // A pass that is under way is not made to start again by its own finds.
             node.damage_found.notify_waiters();
+        }
+        // Listed or not: a transaction that is still open must not commit on the strength of these.
+        while let Some(keys) = unreported.rchunks(BATCH).next().map(<[_]>::to_vec)
+            && report_missing(&node, keys.clone()).await.is_ok()
+        {
+            unreported.truncate(unreported.len() - keys.len());
         }
         node.unjudged.ask_at(node.store.take_recovered(), now);
         for keys in node.unjudged.take_due(now).chunks(BATCH) {

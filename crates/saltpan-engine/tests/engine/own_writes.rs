@@ -58,3 +58,24 @@ fn a_read_of_own_writes_that_their_holders_have_dropped_fails_at_once() {
         assert!(started.elapsed() < Duration::from_secs(1));
     });
 }
+
+#[test]
+fn a_shard_that_is_lost_while_its_transaction_is_open_is_replaced_before_the_commit() {
+    World::run(0, async |world| {
+        let (pool, nodes) = Pool::found(world, 8, |config| config).await;
+        let txn = write(&nodes[0].engine).await;
+        let mut holders = (1..8).filter(|&node| nodes[node].store.shard_count() > 0);
+        let [damaged, others @ ..] = [(); 3].map(|()| holders.next().unwrap());
+        let disk = &pool.disks[damaged];
+        disk.files()
+            .iter()
+            .filter(|(file, _)| file.ends_with(".slab"))
+            .for_each(|(file, _)| disk.delete(file));
+        sleep(Duration::from_secs(10)).await;
+
+        txn.commit(Duration::from_secs(9)).await.unwrap();
+        others.iter().for_each(|&node| nodes[node].host.kill());
+        let reader = begin(&nodes[0].engine, Intent::Read, 0..BYTES).await.unwrap();
+        assert_eq!(read(&reader).await.map(|bytes| bytes == contents()), Ok(true));
+    });
+}

@@ -20,7 +20,7 @@ const ARRAY: &str = "field";
 pub struct Pool {
     world: World,
     network: FakeNetwork,
-    disks: Vec<FakeDisk>,
+    pub disks: Vec<FakeDisk>,
     configure: Box<dyn Fn(Config) -> Config>,
 }
 

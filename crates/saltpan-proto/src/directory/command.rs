@@ -26,7 +26,8 @@ pub enum Command {
         /// The memory that it would give the directory as a voter.
         directory_bytes: u64,
     },
-    /// The node no longer has these shards, or they are damaged.
+    /// The node no longer has these shards, or they are damaged. One that an open transaction has
+    /// placed can then not be committed.
     Missing { node: NodeId, shards: Vec<ShardKey> },
     /// The node has reported every missing shard, and counts from now on. If a drain was under way
     /// when its last life ended, the drain goes on.
@@ -174,6 +175,9 @@ pub enum Applied {
     /// These holders are gone, or not in the life given. The transaction is still undecided:
     /// replace them and send it again.
     StaleHolders(Vec<NodeId>),
+    /// Their holders have lost these shards since acknowledging them. The transaction is still
+    /// undecided: place them on other nodes, and send it again.
+    MissingShards(Vec<(NodeId, ShardKey)>),
     Outcome(Outcome),
     /// The voters have no memory for this record. The transaction is still undecided: send it again
     /// once compaction and collection have had time to make room.

@@ -8,7 +8,7 @@ use saltpan_proto::NodeId;
 /// No end call waits longer than this for other writers.
 pub(super) const MAX_WAIT: Duration = Duration::from_millis(50);
 /// A node counts as a writer for this long after it was last heard from.
-const WRITING_FOR: Duration = Duration::from_secs(1);
+const WRITING_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Decision<T> {
