@@ -26,11 +26,8 @@ impl Directory {
         let mut new = self.check_new_extents(commit.txn, &commit.extents)?;
         self.check_record(&commit, &mut new, budget)?;
         self.check_flash_room(&commit)?;
-        if let Some(missing) = self.find_missing(&commit.extents) {
-            return Ok(missing);
-        }
-        if let Some(stale) = self.unprotected(&commit.extents, &new, &commit.lives) {
-            return Ok(Attempt::Stale(stale));
+        if let Some(unprotected) = self.unprotected(&commit.extents, &new, &commit.lives) {
+            return Ok(unprotected);
         }
         if !self.has_room_to_commit(&commit) {
             return Ok(Attempt::Crowded);

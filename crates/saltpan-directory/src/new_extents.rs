@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use saltpan_proto::{Extent, ExtentId, Life, NodeId, Piece, Result, Source, TxnId};
 
 use crate::Directory;
+use crate::decide::Attempt;
 use crate::extents::{check_shape, malformed};
 use crate::spans::length;
 
@@ -88,14 +89,17 @@ impl Directory {
         good.into_iter().filter(|&(_, good)| good != Some(true)).map(|(node, _)| node).collect()
     }
 
-    /// The holders to replace, if the extents are not safe to publish. The list is empty when they
-    /// only need more holders, as when the pool has grown since they were placed.
+    /// The shards or holders to replace, if the extents are not safe to publish. The list is empty when
+    /// they only need more holders, as when the pool has grown since they were placed.
     pub(crate) fn unprotected(
         &self,
         extents: &[Extent],
         new: &NewExtents,
         lives: &[(NodeId, Life)],
-    ) -> Option<Vec<NodeId>> {
+    ) -> Option<Attempt> {
+        if let Some(missing) = self.find_missing(extents) {
+            return Some(missing);
+        }
         let (members, alone): (Vec<_>, Vec<_>) =
             extents.iter().partition(|it| it.group().is_some());
         let holders = alone.iter().flat_map(|extent| extent.shards()).map(|(node, _)| node);
@@ -107,7 +111,7 @@ impl Directory {
         let too_few = |extent: &Extent| {
             standing.spares_left(extent) < standing.wanted_spares(new.is_scratch(extent.id))
         };
-        (!stale.is_empty() || extents.iter().any(too_few)).then_some(stale)
+        (!stale.is_empty() || extents.iter().any(too_few)).then_some(Attempt::Stale(stale))
     }
 
     /// The holders that a member's writer must not count on, if the extent is short of spares. The

@@ -84,11 +84,8 @@ impl Directory {
         if read_at >= self.version {
             return Err(malformed("it read a version that does not exist"));
         }
-        if let Some(missing) = self.find_missing(&extents) {
-            return Ok(missing);
-        }
-        if let Some(stale) = self.unprotected(&extents, &new, lives) {
-            return Ok(Attempt::Stale(stale));
+        if let Some(unprotected) = self.unprotected(&extents, &new, lives) {
+            return Ok(unprotected);
         }
         let pieces = joined(pieces.to_vec());
         if !self.has_room_to_remap(&pieces, &extents) {

@@ -96,8 +96,8 @@ impl Directory {
         let claims =
             is_part.then(|| self.locks.claims_to_stage(commit.txn, id, budget)).transpose()?;
         let memory_bytes = self.check_stagings(id, &commit, &writes)?;
-        if let Some(stale) = self.unprotected(&commit.extents, &new, &commit.lives) {
-            return Ok(Attempt::Stale(stale));
+        if let Some(unprotected) = self.unprotected(&commit.extents, &new, &commit.lives) {
+            return Ok(unprotected);
         } else if !self.has_room_to_stage(&commit.user, memory_bytes) {
             return Ok(Attempt::Crowded);
         }
