@@ -141,6 +141,7 @@ async fn protect_and_publish(
             Ok(Ok(Applied::MissingShards(missing))) => {
                 txn.node.count("commits_topped_up", 1);
                 txn.outgoing.replace_missing(&missing).await?;
+                unsent.clear();
             }
             Ok(Ok(Applied::Crowded)) => {
                 // The floor moves up, or it would hold up the collection that makes the room.
