@@ -188,7 +188,9 @@ impl Directory {
                 self.locks.release_ticket(request.ticket);
             } else {
                 let why = format!("its batch, {id}, ended while it was still open");
-                self.refuse(request.asked.txn, Error::Refused(why));
+                // One that still waits for its locks is told what a later begin would be.
+                let kind = if request.granted.is_some() { Error::Refused } else { Error::NotFound };
+                self.refuse(request.asked.txn, kind(why));
             }
         }
         let version = self.version;

@@ -110,7 +110,7 @@ impl Config {
     /// The stored size of a full member of a parity group. A node's extents wait for other nodes', so
     /// its outbox must hold many.
     pub(crate) fn member_bytes(&self) -> u64 {
-        2 * self.shard_bytes
+        self.shard_bytes
     }
 
     /// Room for extents that are being filled or sent.

@@ -15,8 +15,8 @@ use crate::pool::{Node, Pool, begin, create, operator, read};
 
 const NODES: usize = 8;
 const SHARD_BYTES: usize = 8 << 10;
-/// Three members, of which the last is short. More would be compacted as fragments.
-const SLAB_BYTES: usize = 5 * SHARD_BYTES + 100;
+/// Three members, of which the last is shorter. More would be compacted as fragments.
+const SLAB_BYTES: usize = 3 * SHARD_BYTES - 100;
 const LAYOUTS: [LayoutPolicy; 2] = [LayoutPolicy::Grouped, LayoutPolicy::Local];
 
 async fn found(world: World, layout: LayoutPolicy) -> (Pool, Vec<Node>) {
