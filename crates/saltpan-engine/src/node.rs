@@ -11,7 +11,7 @@ use saltpan_proto::{Error, ExtentId, Result, ShardKey};
 use saltpan_runtime::{Counter, Host, Network};
 use tokio::sync::Notify;
 
-use crate::budget::Budget;
+use crate::budget::{Budget, UserBudgets};
 use crate::config::Config;
 use crate::membership::{Aborts, Ids, Lease, Pins, Roster};
 use crate::outbox::Outbox;
@@ -62,6 +62,8 @@ pub(crate) struct Node {
     pub fetching: Budget,
     /// Likewise for batches of small reads, whose readers may already hold some of `fetching`.
     pub batching: Budget,
+    /// What is fetched for plans that are put together from many parts.
+    pub assembling: UserBudgets,
     /// Blocks that are compressed before they have room in the outbox.
     pub compressing: Budget,
     /// Bytes read from this flash for others.
@@ -99,6 +101,7 @@ impl Node {
             small_outbox: Budget::new(config.outbox_bytes() / 32),
             compressing: Budget::new(2 * config.transfer_bytes()),
             fetching: Budget::new(2 * config.transfer_bytes()),
+            assembling: UserBudgets::new(2 * config.transfer_bytes()),
             batching: Budget::new(config.transfer_bytes()),
             serving: Budget::new(config.transfer_bytes()),
             lookups: host.metrics().counter("lookups"),

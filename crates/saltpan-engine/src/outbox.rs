@@ -5,13 +5,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use saltpan_proto::share::Payer;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::budget::{Budget, Reservation};
+use crate::budget::{Budget, Reservation, UserBudgets};
 use crate::shards::peer::SMALL_BYTES;
 
 /// Small extents take next to no memory, but each takes a place in the queues of three disks.
-const SMALL_PLACINGS_PER_PAYER: usize = 64;
+const SMALL_PLACINGS_PER_PAYER: u64 = 64;
 
 type Queues = Mutex<BTreeMap<Payer, Arc<tokio::sync::Mutex<()>>>>;
 
@@ -21,8 +20,7 @@ pub(crate) struct Outbox {
     room: Budget,
     /// Of the users who are waiting.
     queues: Queues,
-    /// One small entry for each user who has ever written.
-    small_placings: Mutex<BTreeMap<Payer, Arc<Semaphore>>>,
+    small_placings: UserBudgets,
 }
 
 impl Outbox {
@@ -30,7 +28,7 @@ impl Outbox {
         Self {
             room: Budget::new(bytes),
             queues: Mutex::default(),
-            small_placings: Mutex::default(),
+            small_placings: UserBudgets::new(SMALL_PLACINGS_PER_PAYER),
         }
     }
 
@@ -42,13 +40,8 @@ impl Outbox {
     }
 
     /// Waits until an extent of this size may go to its holders. Keep the result until it is there.
-    pub async fn turn_to_place(&self, payer: Payer, bytes: u64) -> Option<OwnedSemaphorePermit> {
-        if bytes > SMALL_BYTES {
-            return None;
-        }
-        let fresh = || Arc::new(Semaphore::new(SMALL_PLACINGS_PER_PAYER));
-        let turns = self.small_placings.lock().entry(payer).or_insert_with(fresh).clone();
-        turns.acquire_owned().await.ok()
+    pub async fn turn_to_place(&self, payer: Payer, bytes: u64) -> Option<Reservation> {
+        if bytes <= SMALL_BYTES { Some(self.small_placings.reserve(payer, 1).await) } else { None }
     }
 
     /// Whether anyone is waiting.

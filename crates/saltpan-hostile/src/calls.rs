@@ -17,11 +17,12 @@ pub struct Begin {
     /// By default each transaction has a thread of its own, so that none is a deadlock.
     pub thread: Option<u64>,
     pub hints: Hints,
+    pub batch: Option<TxnId>,
 }
 
 impl Begin {
     pub fn call(self, txn: Handle, ranges: Ranges) -> Call {
-        let Self { at, timeout_ms, thread, hints } = self;
+        let Self { at, timeout_ms, thread, hints, batch } = self;
         let ranges = ranges.into_iter().map(|(array, intent)| (Declared { array, intent }, hints));
         Call::Begin {
             txn,
@@ -29,13 +30,17 @@ impl Begin {
             at,
             timeout_ms,
             thread: thread.unwrap_or(txn),
-            batch: None,
+            batch,
         }
     }
 }
 
 pub fn begin(txn: Handle, ranges: Ranges) -> Call {
     Begin::default().call(txn, ranges)
+}
+
+pub fn batch(txn: Handle) -> Call {
+    Call::BeginBatch { txn, thread: txn }
 }
 
 pub fn spill(txn: Handle, bytes: u64) -> Call {

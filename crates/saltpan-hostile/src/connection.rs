@@ -209,6 +209,12 @@ impl Connection {
         Ok(txn)
     }
 
+    pub fn open_batch(&mut self) -> Attempt<(Handle, TxnId)> {
+        let txn = fresh();
+        let Reply::Begun { id, .. } = self.call(calls::batch(txn))?? else { return Err(Stopped) };
+        Ok((txn, id))
+    }
+
     pub fn fill_slot(&self, slot: u32, bytes: &[u8]) -> Attempt {
         self.workspace.write_all_at(bytes, u64::from(slot) * BLOCK_BYTES).map_err(|_| Stopped)
     }

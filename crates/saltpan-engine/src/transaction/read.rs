@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use saltpan_proto::planted::Bug;
-use saltpan_proto::{BLOCK_BYTES, Error, Result};
+use saltpan_proto::{BLOCK_BYTES, Error, FRAME_BYTES, Result};
 use saltpan_runtime::Buffer;
 
 use super::plan::{Origin, Part, Plan};
@@ -28,12 +28,23 @@ struct Window<'a> {
     bytes: Range<u64>,
 }
 
+fn is_scattered(plan: &Plan) -> bool {
+    plan.parts.len() > MOST_UNDECODED_PARTS || plan.parts.iter().any(|part| part.strided)
+}
+
+/// About the most memory that reading a plan takes, if that can be far more than its length.
+pub(super) fn working_bytes(plan: &Plan) -> Option<u64> {
+    let fetched_bytes = |part: &Part| match plan.range.selection.span_of(part.packed.clone()) {
+        span if part.strided => (span.end - span.start).clamp(FRAME_BYTES, MOST_FETCHED_BYTES),
+        _ => FRAME_BYTES,
+    };
+    let at_once = plan.parts.iter().take(MOST_FETCHES).map(fetched_bytes);
+    is_scattered(plan).then(|| at_once.sum::<u64>().min(MOST_FETCHED_BYTES))
+}
+
 /// A plan's bytes: as they are stored if its parts are few and contiguous, and otherwise verbatim.
 pub(super) async fn read(node: &Arc<Node>, plan: &Plan, route: &Route<'_>) -> Result<Encoded> {
-    if plan.parts.len() > MOST_UNDECODED_PARTS
-        || plan.parts.iter().any(|part| part.strided)
-        || plan.has_unwritten()
-    {
+    if is_scattered(plan) || plan.has_unwritten() {
         let mut plain = Buffer::new(plan.len() as usize);
         assemble(node, plan, &mut plain, route).await?;
         return Ok(Encoded::verbatim(plain.freeze()));

@@ -17,6 +17,8 @@ use crate::account::Figure;
 
 /// A program may be this far over its allowance, which it may not have heard of yet.
 const GRACE_SLOTS: u32 = 4;
+/// Each run of a gather may be a read of its own, so this many count as one more load.
+const RUNS_PER_LOAD: usize = 64;
 
 pub(super) fn borrow(session: Arc<Session>, at: RangeRef, block: u64, ahead: bool) -> Result<Work> {
     let (txn, range) = session.transactions.range(at)?;
@@ -95,7 +97,8 @@ pub(super) fn gather(
     let open = &txn.ranges[range];
     let stored = open.turns.after_writes_to(&open.blocks_of(&packed));
     let work = async move {
-        let _turn = session.share.loads.acquire().await;
+        let loads = 1 + packed.len() / RUNS_PER_LOAD;
+        let _turn = session.share.loads.acquire_many(loads as u32).await;
         let _room = session.make_room_in(&slot, 0..bytes).await?;
         stored.await;
         small_reads::read(&session, (&shared, range), &packed, slot.bytes_mut(0..bytes)).await?;

@@ -1,5 +1,6 @@
 //! The attacks, grouped by what they try to use up.
 
+mod batches;
 mod catalog;
 mod data;
 mod locks;
@@ -33,6 +34,8 @@ pub const ALL: &[(&str, Attack)] = &[
     ("scatters", data::scatters),
     ("heirs", data::heirs),
     ("locations", data::locations),
+    ("open-batches", batches::open_batches),
+    ("large-batches", batches::large_batches),
     ("connections", socket::connections),
     ("reconnects", socket::reconnects),
     ("half-frames", socket::half_frames),

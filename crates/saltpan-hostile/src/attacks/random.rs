@@ -17,6 +17,7 @@ pub fn random(attacker: &mut Attacker) -> Attempt {
             arrays.extend(node.create(spec(&mut attacker.dice, &name)).ok());
         }
         node.fill_slot(0, &attacker.dice.noise(4096))?;
+        let (batch_handle, batch) = node.open_batch()?;
         let mut open = vec![fresh()];
         for _ in 0..2000 {
             let (txn, dice) = (attacker.dice.pick(&open), &mut attacker.dice);
@@ -26,7 +27,7 @@ pub fn random(attacker: &mut Attacker) -> Attempt {
                 2 => node.tell(&ToNode::GiveBack { slots: vec![dice.below(64) as u32] })?,
                 3..=6 => {
                     let txn = fresh();
-                    if node.call(begin(dice, txn, &arrays))?.is_ok() {
+                    if node.call(begin(dice, txn, &arrays, batch))?.is_ok() {
                         open.push(txn);
                     }
                 }
@@ -36,7 +37,7 @@ pub fn random(attacker: &mut Attacker) -> Attempt {
                 node.forget(open.remove(0))?;
             }
         }
-        Ok(())
+        node.call(calls::commit(batch_handle)).map(drop)
     })
 }
 
@@ -60,7 +61,7 @@ fn index(dice: &mut Dice) -> Index {
     Index((0..dice.below(3)).map(|_| axis(dice)).collect())
 }
 
-fn begin(dice: &mut Dice, txn: Handle, arrays: &[ArrayId]) -> Call {
+fn begin(dice: &mut Dice, txn: Handle, arrays: &[ArrayId], batch: TxnId) -> Call {
     if dice.one_in(8) {
         return calls::spill(txn, dice.extreme());
     }
@@ -76,6 +77,7 @@ fn begin(dice: &mut Dice, txn: Handle, arrays: &[ArrayId]) -> Call {
         timeout_ms: Some(dice.below(3)),
         thread: Some(dice.extreme()),
         hints: Hints { sweeps: dice.extreme() as u32, random: dice.one_in(2) },
+        batch: dice.one_in(3).then_some(batch),
     };
     begin.call(txn, (0..dice.pick(&[0, 1, 1, 1, 2, 3])).map(|_| range(dice)).collect())
 }

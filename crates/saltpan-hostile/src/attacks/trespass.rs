@@ -87,7 +87,7 @@ pub fn secrets(attacker: &mut Attacker) -> Attempt {
     let public = attacker.victims("pieces")?;
     attacker.in_parallel(4, |attacker, node| {
         let mut early = attacker.connect()?;
-        let mut versions = Vec::new();
+        let (mut versions, mut batches) = (Vec::new(), Vec::new());
         for _ in 0..50 {
             let Reply::Begun { version, .. } =
                 node.call(calls::begin(fresh(), vec![(public, Intent::Read(whole()))]))??
@@ -95,11 +95,19 @@ pub fn secrets(attacker: &mut Attacker) -> Attempt {
                 return Err(Stopped);
             };
             versions.push(version);
+            // Its own batch sees every array at the version at which it began.
+            batches.extend(node.open_batch().ok().map(|(_, id)| id));
             let arrays = private_arrays(node)?;
             for &array in &arrays {
                 // A begin that will be refused may pin its version first.
                 early.flood(64, calls::begin(fresh(), vec![(array, Intent::Read(whole()))]))?;
                 let recent = Version(version.0.saturating_sub(attacker.dice.size(1, 2048)));
+                if !batches.is_empty() {
+                    let (txn, batch) = (fresh(), Some(attacker.dice.pick(&batches)));
+                    let part = Begin { batch, ..Begin::default() };
+                    let ranges = vec![(array, Intent::Read(whole()))];
+                    look_into(node, txn, part.call(txn, ranges), "an older batch")?;
+                }
                 for at in [None, Some(recent), Some(attacker.dice.pick(&versions))] {
                     let part = attacker.dice.pick(&[whole(), index(&[every(1, 1)])]);
                     let kinds = [Intent::Read, Intent::Read, Intent::Write, Intent::Update];
@@ -112,6 +120,12 @@ pub fn secrets(attacker: &mut Attacker) -> Attempt {
             for from in locking_transactions(node)? {
                 let txn = fresh();
                 look_into(node, txn, calls::inherit(txn, from), "an heir")?;
+                let (txn, part) = (fresh(), Begin { batch: Some(from), ..Begin::default() });
+                let ranges = vec![(
+                    attacker.dice.pick(&[&arrays[..], &[public]].concat()),
+                    Intent::Read(whole()),
+                )];
+                look_into(node, txn, part.call(txn, ranges), "another's batch")?;
             }
             let txn = fresh();
             look_into(node, txn, calls::spill(txn, BLOCK_BYTES), "a temporary")?;
