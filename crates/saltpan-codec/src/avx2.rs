@@ -270,7 +270,7 @@ mod tests {
             (along, across, row_words) in (0u8..=2, 0u8..=2, 8u16..150),
             groups in prop::collection::vec((0u32..=32, any::<[u32; 32]>()), 0..14),
         ) {
-            let recipe = Recipe { word_bytes: 4, along, across, row_words, packed: true };
+            let recipe = Recipe { word_bytes: 4, along, across, row_words, packed: true, masked: false };
             // Made from residues, so that every width occurs with every prediction.
             let narrow = |(width, words): (u32, [u32; 32])| words.map(|word| word.unbounded_shr(32 - width));
             let residues: Vec<u32> = groups.into_iter().flat_map(narrow).collect();

@@ -3,6 +3,7 @@
 use bytemuck::{cast_slice, try_cast_slice_mut};
 use multiversion::multiversion;
 
+use crate::masked::Mask;
 use crate::recipe::{RECIPE_BYTES, Recipe};
 use crate::word::{Word, as_words, with_word};
 use crate::{packed, planes, predict};
@@ -12,6 +13,7 @@ use crate::{packed, planes, predict};
 pub struct Decoder {
     aligned: Vec<u64>,
     plane: Vec<u8>,
+    unmasked: Vec<u8>,
 }
 
 impl Decoder {
@@ -19,6 +21,28 @@ impl Decoder {
     /// `None` if that is not what an [`Encoder`](crate::Encoder) makes.
     pub fn decode(&mut self, encoded: &mut &[u8], frame: &mut [u8]) -> Option<()> {
         let recipe = Recipe::from_bytes(encoded.split_off(..RECIPE_BYTES)?.try_into().ok()?)?;
+        if !recipe.masked {
+            return self.decode_residues(recipe, encoded, frame);
+        }
+        let mask = Mask::read(encoded, recipe.word_bytes.into(), frame.len())?;
+        let mut values = std::mem::take(&mut self.unmasked);
+        values.resize(values.len().max(mask.values_len()), 0);
+        self.decode_residues(recipe, encoded, &mut values[..mask.values_len()])?;
+        let applied = match recipe.word_bytes {
+            2 => mask.apply::<2>(&values, frame),
+            4 => mask.apply::<4>(&values, frame),
+            _ => mask.apply::<8>(&values, frame),
+        };
+        self.unmasked = values;
+        applied
+    }
+
+    fn decode_residues(
+        &mut self,
+        recipe: Recipe,
+        encoded: &mut &[u8],
+        frame: &mut [u8],
+    ) -> Option<()> {
         #[cfg(target_arch = "x86_64")]
         if let Some(avx2) = crate::avx2::Avx2::new(recipe, frame.len()) {
             return avx2.decode(encoded, frame);

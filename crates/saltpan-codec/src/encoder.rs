@@ -5,7 +5,7 @@ use multiversion::multiversion;
 
 use crate::recipe::{RECIPE_BYTES, Recipe, WORD_BYTES};
 use crate::word::{Word, as_words, with_word};
-use crate::{FRAME_BYTES, Grain, LARGEST_ENCODED_BYTES, packed, planes, predict};
+use crate::{FRAME_BYTES, Grain, LARGEST_ENCODED_BYTES, masked, packed, planes, predict};
 
 /// The sizes of word are tried on this much of a frame.
 const SAMPLE_BYTES: usize = 4 << 10;
@@ -41,6 +41,8 @@ pub struct Learnt {
 struct Work {
     words: Words,
     plane: Vec<u8>,
+    /// The words that a mask leaves.
+    unmasked: Vec<u8>,
     encoded: Vec<u8>,
 }
 
@@ -56,7 +58,8 @@ impl Encoder {
     pub fn new(grain: Grain, learnt: Learnt) -> Self {
         // LZ4 asks for room for its worst case.
         let encoded = vec![0; 2 * FRAME_BYTES];
-        let work = Work { words: Words::default(), plane: Vec::new(), encoded };
+        let work =
+            Work { words: Words::default(), plane: Vec::new(), unmasked: Vec::new(), encoded };
         Self { grain, learnt, searches: 0, work }
     }
 
@@ -103,8 +106,14 @@ impl Encoder {
 impl Work {
     /// Settles the word, then the prediction, then the way to store.
     fn search(&mut self, frame: &[u8], Grain { item_bytes, row_bytes }: Grain) -> Recipe {
-        let plain =
-            |word_bytes| Recipe { word_bytes, along: 1, across: 0, row_words: 0, packed: false };
+        let plain = |word_bytes| Recipe {
+            word_bytes,
+            along: 1,
+            across: 0,
+            row_words: 0,
+            packed: false,
+            masked: false,
+        };
         let middle = frame.len() / 2 / SAMPLE_BYTES * SAMPLE_BYTES;
         let sample = &frame[middle..frame.len().min(middle + SAMPLE_BYTES)];
         let plain = match WORD_BYTES.into_iter().find(|&bytes| u64::from(bytes) == item_bytes) {
@@ -123,22 +132,42 @@ impl Work {
             with_word!(recipe.word_bytes, packed_len(self, recipe, frame))
         });
 
-        // Planes are several times slower, so they must be clearly smaller.
-        least([packed, plain], |recipe| {
+        // A mask is a little slower, and planes several times, so they must be smaller by more.
+        let masked = [1, 2].map(|along| Recipe { along, packed: true, masked: true, ..plain });
+        least([packed, plain].into_iter().chain(masked), |recipe| {
             let len = self.encode(recipe, frame);
-            if recipe.packed { len } else { len.saturating_add(len / 16) }
+            let penalty = if recipe.masked {
+                len / 64
+            } else if recipe.packed {
+                0
+            } else {
+                len / 16
+            };
+            len.saturating_add(penalty)
         })
     }
 
     /// Fills `encoded`, and says how far. That is `usize::MAX` if it does not fit.
     fn encode(&mut self, recipe: Recipe, frame: &[u8]) -> usize {
+        self.encoded[..RECIPE_BYTES].copy_from_slice(&recipe.to_bytes());
+        if !recipe.masked {
+            return self.encode_residues(recipe, frame, RECIPE_BYTES).unwrap_or(usize::MAX);
+        }
+        let mask_len = with_word!(recipe.word_bytes, mask(self, frame));
+        let values = std::mem::take(&mut self.unmasked);
+        let end =
+            mask_len.and_then(|len| self.encode_residues(recipe, &values, RECIPE_BYTES + len));
+        self.unmasked = values;
+        end.unwrap_or(usize::MAX)
+    }
+
+    /// Fills `encoded` from `start` on, and says how far.
+    fn encode_residues(&mut self, recipe: Recipe, frame: &[u8], start: usize) -> Option<usize> {
         #[cfg(target_arch = "x86_64")]
         if let Some(avx2) = crate::avx2::Avx2::new(recipe, frame.len()) {
-            let (header, body) = self.encoded.split_at_mut(RECIPE_BYTES);
-            header.copy_from_slice(&recipe.to_bytes());
-            return avx2.encode(frame, body).map_or(usize::MAX, |len| RECIPE_BYTES + len);
+            return Some(start + avx2.encode(frame, &mut self.encoded[start..])?);
         }
-        with_word!(recipe.word_bytes, encode(self, recipe, frame)).unwrap_or(usize::MAX)
+        Some(start + with_word!(recipe.word_bytes, encode(self, recipe, frame, start))?)
     }
 }
 
@@ -150,19 +179,29 @@ fn least(
     costed.min_by_key(|&(cost, _)| cost).expect("there is always a recipe to try").1
 }
 
-/// A frame is its recipe, its residues, and the bytes that make no whole word.
+/// `None` for single bytes, whose positions a mask cannot hold, and for a frame that ends in part of
+/// a word.
 #[multiversion(targets("x86_64+avx2"))]
-fn encode<W: Word>(work: &mut Work, recipe: Recipe, frame: &[u8]) -> Option<usize> {
+fn mask<W: Word>(work: &mut Work, frame: &[u8]) -> Option<usize> {
+    if W::BYTES == 1 || !frame.len().is_multiple_of(W::BYTES) {
+        return None;
+    }
+    let words = aligned::<W>(frame, &mut work.words.aligned);
+    masked::write(words, &mut work.unmasked, &mut work.encoded[RECIPE_BYTES..])
+}
+
+/// A frame is its recipe, perhaps a mask, its residues, and the bytes that make no whole word.
+#[multiversion(targets("x86_64+avx2"))]
+fn encode<W: Word>(work: &mut Work, recipe: Recipe, frame: &[u8], start: usize) -> Option<usize> {
     let residues = work.words.residues::<W>(recipe, frame);
-    let (header, body) = work.encoded.split_at_mut(RECIPE_BYTES);
-    header.copy_from_slice(&recipe.to_bytes());
+    let body = &mut work.encoded[start..];
     let len = match recipe.packed {
         true => packed::write(residues, body)?,
         false => planes::write(residues, &mut work.plane, body)?,
     };
     let rest = &frame[size_of_val(residues)..];
     body.get_mut(len..len + rest.len())?.copy_from_slice(rest);
-    Some(RECIPE_BYTES + len + rest.len())
+    Some(len + rest.len())
 }
 
 #[multiversion(targets("x86_64+avx2"))]
@@ -174,14 +213,19 @@ impl Words {
     #[inline(always)]
     fn residues<W: Word>(&mut self, recipe: Recipe, frame: &[u8]) -> &[W] {
         let count = frame.len() / W::BYTES;
-        let whole = &frame[..count * W::BYTES];
-        let words = try_cast_slice(whole).unwrap_or_else(|_| {
-            let aligned = as_words::<W>(&mut self.aligned, count);
-            cast_slice_mut(aligned).copy_from_slice(whole);
-            aligned
-        });
+        let words = aligned(&frame[..count * W::BYTES], &mut self.aligned);
         let residues = as_words(&mut self.residues, count);
         predict::to_residues(recipe, words, as_words(&mut self.spare, count), residues);
         residues
     }
+}
+
+/// Whole words, copied to `room` if they are not aligned where they lie.
+#[inline(always)]
+fn aligned<'a, W: Word>(bytes: &'a [u8], room: &'a mut Vec<u64>) -> &'a [W] {
+    try_cast_slice(bytes).unwrap_or_else(|_| {
+        let words = as_words::<W>(room, bytes.len() / W::BYTES);
+        cast_slice_mut(words).copy_from_slice(bytes);
+        words
+    })
 }

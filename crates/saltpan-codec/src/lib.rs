@@ -3,12 +3,14 @@
 //! A frame is read as integers, whatever its dtype. Each is replaced by what its neighbours, along
 //! its row and in the rows before, fail to predict of it. Those residues are small in a smooth field,
 //! and are stored in one of two ways: *packed* into as few bits as each group needs, which is the
-//! faster, or as byte *planes* under LZ4, which copes with coastlines and fill values.
+//! faster, or as byte *planes* under LZ4, which copes with values that repeat. Before packing,
+//! a fill value may be *masked* out, so that coastlines cost little.
 
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 mod decoder;
 mod encoder;
+mod masked;
 mod packed;
 mod planes;
 mod predict;

@@ -5,7 +5,7 @@ use bitpacking::{BitPacker, BitPacker1x};
 
 use crate::word::Word;
 
-const GROUP: usize = BitPacker1x::BLOCK_LEN;
+pub(crate) const GROUP: usize = BitPacker1x::BLOCK_LEN;
 const HALF_BITS: usize = u32::BITS as usize;
 
 #[inline(always)]

@@ -14,22 +14,26 @@ pub(crate) struct Recipe {
     pub row_words: u16,
     /// Otherwise the residues are stored as planes.
     pub packed: bool,
+    /// A mask comes first, and the rest applies to the words that it leaves.
+    pub masked: bool,
 }
 
 impl Recipe {
     pub fn to_bytes(self) -> [u8; RECIPE_BYTES] {
-        let steps = self.along | self.across << 2 | u8::from(self.packed) << 4;
+        let steps =
+            self.along | self.across << 2 | u8::from(self.packed) << 4 | u8::from(self.masked) << 5;
         let [low, high] = self.row_words.to_le_bytes();
         [self.word_bytes, steps, low, high]
     }
 
     pub fn from_bytes([word_bytes, steps, low, high]: [u8; RECIPE_BYTES]) -> Option<Self> {
-        let (along, across, packed) = (steps & 3, steps >> 2 & 3, steps >> 4 == 1);
+        let (along, across) = (steps & 3, steps >> 2 & 3);
+        let (packed, masked) = (steps >> 4 & 1 == 1, steps >> 5 & 1 == 1);
         let row_words = u16::from_le_bytes([low, high]);
         let is_known = WORD_BYTES.contains(&word_bytes)
             && along.max(across) <= MAX_ORDER
-            && steps >> 4 <= 1
+            && steps >> 6 == 0
             && (across == 0 || row_words > 0);
-        is_known.then_some(Self { word_bytes, along, across, row_words, packed })
+        is_known.then_some(Self { word_bytes, along, across, row_words, packed, masked })
     }
 }

@@ -5,7 +5,7 @@ use bytemuck::Pod;
 // Frames are copied to and from words as they lie.
 const _: () = assert!(cfg!(target_endian = "little"));
 
-pub(crate) trait Word: Pod + Default {
+pub(crate) trait Word: Pod + Default + Ord {
     const BYTES: usize = size_of::<Self>();
 
     fn plus(self, other: Self) -> Self;

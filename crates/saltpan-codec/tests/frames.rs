@@ -9,8 +9,9 @@ struct Field {
     item_bytes: usize,
     row_items: u64,
     noise_bits: u32,
-    /// One item in this many is a fill value.
+    /// One stretch of `coast` items in this many is a fill value.
     land: Option<u64>,
+    coast: u64,
 }
 
 impl Field {
@@ -19,7 +20,7 @@ impl Field {
         let hash = |at: u64| xxh3_64(&at.to_le_bytes());
         let profile = |at: u64| hash(at % self.row_items);
         let item = |at: u64| match self.land {
-            Some(land) if hash(at) % land == 0 => 0xf3d0_7e31_f3d0_7e31,
+            Some(land) if hash(at / self.coast) % land == 0 => 0xf3d0_7e31_f3d0_7e31,
             _ => (profile(at) % 4096 + at / self.row_items * (profile(at) >> 58))
                 .wrapping_add(hash(!at).unbounded_shr(64 - self.noise_bits)),
         };
@@ -34,13 +35,14 @@ impl Field {
 }
 
 fn any_field() -> impl Strategy<Value = Field> {
-    let land = prop::option::of(1u64..300);
-    (1usize..=8, prop_oneof![1u64..40, 1u64..9000], 0u32..40, land).prop_map(
-        |(item_bytes, row_items, noise_bits, land)| Field {
+    let land = prop::option::of(prop_oneof![1u64..5, 1u64..300]);
+    (1usize..=8, prop_oneof![1u64..40, 1u64..9000], 0u32..40, land, 1u64..200).prop_map(
+        |(item_bytes, row_items, noise_bits, land, coast)| Field {
             item_bytes,
             row_items,
             noise_bits,
             land,
+            coast,
         },
     )
 }
@@ -52,7 +54,7 @@ fn encoded_len(field: &Field, grain: Grain) -> Option<usize> {
 #[test]
 fn rows_are_predicted_from_the_last_and_noise_is_turned_down() {
     for item_bytes in [2, 4, 8] {
-        let field = Field { item_bytes, row_items: 100, noise_bits: 2, land: None };
+        let field = Field { item_bytes, row_items: 100, noise_bits: 2, land: None, coast: 1 };
         let along_only = encoded_len(&field, Grain::default()).unwrap_or(FRAME_BYTES);
         assert!(encoded_len(&field, field.grain()).unwrap() < along_only / 2, "{field:?}");
         let noise = Field { noise_bits: 64, ..field };
@@ -62,8 +64,19 @@ fn rows_are_predicted_from_the_last_and_noise_is_turned_down() {
 
 #[test]
 fn scattered_fill_values_do_not_spoil_their_neighbours() {
-    let field = Field { item_bytes: 4, row_items: 1, noise_bits: 3, land: Some(30) };
+    let field = Field { item_bytes: 4, row_items: 1, noise_bits: 3, land: Some(30), coast: 1 };
     assert!(encoded_len(&field, field.grain()).unwrap() < FRAME_BYTES * 6 / 10);
+}
+
+#[test]
+fn land_takes_almost_no_room_beside_a_noisy_sea() {
+    for item_bytes in [2, 4, 8] {
+        let sea = Field { item_bytes, row_items: 1, noise_bits: 9, land: None, coast: 90 };
+        let half_land = Field { land: Some(2), ..sea };
+        let [sea, half_land] =
+            [sea, half_land].map(|field| encoded_len(&field, field.grain()).unwrap());
+        assert!(half_land < sea * 62 / 100, "{half_land} and {sea}, for items of {item_bytes}");
+    }
 }
 
 proptest! {
@@ -71,7 +84,7 @@ proptest! {
 
     #[test]
     fn frames_come_back_at_any_alignment_and_with_any_hint(
-        fields in prop::collection::vec((any_field(), 0..=FRAME_BYTES), 1..4),
+        fields in prop::collection::vec((any_field(), prop_oneof![0..=FRAME_BYTES, Just(FRAME_BYTES)]), 1..4),
         wrong_hint in prop::option::of((0u64..20, prop_oneof![0u64..70_000, any::<u64>()])),
         (from, to) in (0usize..9, 0usize..9),
     ) {
