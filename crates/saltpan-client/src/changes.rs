@@ -33,20 +33,25 @@ impl Baseline {
     /// The runs of `bytes` to store, as offsets that count from `start`.
     pub(crate) fn changes(&self, bytes: &[u8], start: u64) -> Vec<Range<u64>> {
         let mut runs: Vec<Range<u64>> = Vec::new();
-        let end = start + bytes.len() as u64;
-        match self {
-            Self::Zeros if bytes.chunks(PAGE).all(|page| *page == [0; PAGE][..page.len()]) => {}
-            Self::Zeros => runs.push(start..end),
-            Self::Hashes(before) => {
-                let offsets = (start..).step_by(PAGE);
-                for ((page, &before), at) in bytes.chunks(PAGE).zip(before).zip(offsets) {
-                    match runs.last_mut() {
-                        _ if hash(page) == before => {}
-                        Some(run) if run.end == at => run.end += page.len() as u64,
-                        _ => runs.push(at..at + page.len() as u64),
-                    }
-                }
+        let has_changed = |nth: usize, page: &[u8]| match self {
+            Self::Zeros => *page != [0; PAGE][..page.len()],
+            Self::Hashes(before) => hash(page) != before[nth],
+        };
+        for (nth, page) in
+            bytes.chunks(PAGE).enumerate().filter(|&(nth, page)| has_changed(nth, page))
+        {
+            let at = start + (nth * PAGE) as u64;
+            match runs.last_mut() {
+                Some(run) if run.end == at => run.end += page.len() as u64,
+                _ => runs.push(at..at + page.len() as u64),
             }
+        }
+        // New data with some pages of zeros, such as land, is best kept in one run. A page here and
+        // there is probably one column of many, and the zeros between would have to be fetched again.
+        let is_column = runs.iter().all(|run| run.end - run.start <= 2 * PAGE_BYTES);
+        if matches!(self, Self::Zeros) && !is_column {
+            runs.truncate(1);
+            runs[0] = start..start + bytes.len() as u64;
         }
         if runs.len() > MAX_RUNS {
             runs[0].end = runs[runs.len() - 1].end;
@@ -80,6 +85,11 @@ mod tests {
         let mut bytes = vec![0; 3 * PAGE + 1];
         assert!(Baseline::Zeros.changes(&bytes, 0).is_empty());
         bytes[3 * PAGE] = 1;
+        assert_eq!(
+            Baseline::Zeros.changes(&bytes, 0).pop(),
+            Some(3 * PAGE_BYTES..bytes.len() as u64)
+        );
+        bytes[PAGE..].fill(1);
         assert_eq!(Baseline::Zeros.changes(&bytes, 0).pop(), Some(0..bytes.len() as u64));
     }
 

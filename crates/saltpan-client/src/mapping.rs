@@ -145,7 +145,7 @@ pub(crate) unsafe fn forbid(addresses: Range<usize>) -> Result<()> {
     unsafe { mm::mmap_anonymous(start, addresses.len(), Rights::None.flags(), flags) }.map(drop)
 }
 
-/// Replaces what is at some addresses with a part of a file, or with zeros.
+/// Replaces what is at some addresses with a part of a file, or with zeros. Children inherit it.
 ///
 /// # Safety
 /// The caller must own the addresses.
@@ -164,8 +164,8 @@ pub(crate) unsafe fn place(
             }
             None => mm::mmap_anonymous(start, bytes, rights.flags(), flags | UNRESERVED),
         }
-    }?;
-    hide_from_children(addresses)
+    }
+    .map(drop)
 }
 
 /// Fills in page tables, so that the program takes no faults there. Reading is enough: shared

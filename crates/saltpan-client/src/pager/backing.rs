@@ -88,6 +88,12 @@ impl Backing {
         self.at_node.insert(offsets);
     }
 
+    /// Likewise for runs as the node counts them.
+    pub(super) fn note_stored_packed(&mut self, runs: &[Range<u64>]) {
+        let lead = self.range.grid.lead;
+        runs.iter().for_each(|run| self.note_stored(lead + run.start..lead + run.end));
+    }
+
     /// Dooms the transaction, because the node would not take some of its bytes.
     pub(super) fn fail(&mut self, error: Error) {
         self.range.txn.fail(&error);

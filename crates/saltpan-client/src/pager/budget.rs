@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use saltpan_proto::BLOCK_BYTES;
 
 use super::piece_window::PieceLimits;
-use super::streams::Reach;
+use super::streams::{MAX_DEPTH, Reach};
 use super::threads::BLOCKS_PER_INSTRUCTION;
 use super::trail::TrailLimits;
 use super::walk::{MAX_PIECE_BYTES, Walk};
@@ -42,6 +42,8 @@ pub(super) struct Shares {
     pub(super) limit: usize,
     /// How many threads can run without pushing out what the others need.
     pub(super) seats: usize,
+    /// Fetches, and likewise stores of an end call, that may be under way at once.
+    pub(super) most_calls: usize,
     /// Streams that have not moved since this tick get no more blocks.
     pub(super) busy_since: u64,
 }
@@ -53,7 +55,7 @@ impl Budget {
         let max_slots = max_map_count.unwrap_or(DEFAULT_MAX_MAP_COUNT) / 3;
         let node_slots = u64::from(node_slots);
         Self {
-            ahead_slots: (node_slots / 16).clamp(4, 64),
+            ahead_slots: (node_slots / 16).clamp(4, 2048),
             trail: TrailLimits {
                 moving: (node_slots / 8).min(max_slots / 2),
                 whole: (node_slots * 2 / 3).min(max_slots),
@@ -81,13 +83,21 @@ impl Budget {
         let busy_since = now.saturating_sub(4 * streams + 8);
         let fetching = windows.iter().filter(|window| window.reach.slow);
         let busy: usize = fetching.map(|window| window.streams.active_since(busy_since)).sum();
-        let slow_depth = (self.ahead_slots / busy.max(1) as u64).max(2);
+        let slow_depth = (self.ahead_slots / busy.max(1) as u64).clamp(2, MAX_DEPTH);
         // Zeros take no time to come: these only space the tripwires.
-        let quick_depth = (self.ahead_slots / 8).clamp(2, 4);
+        let quick_depth =
+            (self.ahead_slots / 8).clamp(2, 4).max(self.ahead_slots / 8 / streams.max(1)).min(16);
 
         let pinned = pinned_slots(windows.iter().map(|window| &**window));
         let room = u64::from(room).min(self.max_slots);
         choose_resident(windows);
+        let (write_behind, eviction_batch) = self.batches();
+        for window in windows.iter_mut() {
+            window.write_behind = write_behind;
+            // What a writer keeps is work for its end call, and a view that has ended keeps nothing.
+            let is_prompt = window.frames.is_writable() || window.ended;
+            window.eviction_batch = if is_prompt { 1 } else { eviction_batch };
+        }
         let reach_of = |window: &Window| {
             let slow = window.reach.slow;
             Reach { depth: if slow { slow_depth } else { quick_depth }, slow }
@@ -115,8 +125,16 @@ impl Budget {
         let least = if windows.is_empty() { 0 } else { floor };
         let slots = |count: u64| count.max(least).min(self.max_slots) as u32;
         let want = Want { least: slots(least), flowing: slots(flowing), most: slots(most) };
+        let most_calls = (self.ahead_slots / 2).max(96) as usize;
         let seats = seats_for_walks(windows).unwrap_or(limit / SLOTS_PER_THREAD).max(1) as usize;
-        Shares { want, limit: limit as usize, seats, busy_since }
+        Shares { want, limit: limit as usize, seats, most_calls, busy_since }
+    }
+
+    /// How many evicted blocks a writer may have on their way to the node, and how many blocks a reader
+    /// evicts at once. The node's outbox is the buffer that keeps flash busy: on a small node a longer
+    /// queue here only shrinks the cache. Each eviction costs a round trip between two threads.
+    fn batches(&self) -> (u64, u64) {
+        ((self.ahead_slots / 16).clamp(4, 64), (self.ahead_slots.saturating_sub(16) / 2).max(1))
     }
 
     /// How much each window would like for its pieces. All rows of all walks get the same.

@@ -9,7 +9,9 @@ use saltpan_proto::local::{Call, Reply, ToNode};
 
 use super::backing::{Backing, must};
 use super::event::{BlockRef, Event};
+use super::parallel;
 use super::pieces::Pieces;
+use super::threads::Threading;
 use crate::changes::Baseline;
 use crate::link::unexpected;
 use crate::memory::Slot;
@@ -26,6 +28,10 @@ const VACATED_BLOCKS: usize = 2048;
 /// Likewise in a vast view, where each may have three tables to itself.
 const VAST_VACATED_BLOCKS: usize = 8;
 
+/// How many blocks are worth a thread: to hash or clear, and to take out of the page tables.
+const SCANS_OF_THREAD: usize = 4;
+const UNMAPS_OF_THREAD: usize = 32;
+
 enum Frame {
     Fetching {
         ahead: bool,
@@ -34,6 +40,10 @@ enum Frame {
     Lent(u32),
     /// Read-only zeros.
     Zeros,
+    /// A workspace slot that has yet to be cleared.
+    Blank(Slot),
+    /// A workspace slot with the same bytes as the node, which the program has not seen.
+    Loaded(Slot),
     /// A workspace slot, and what the node has for the block.
     Own(Slot, Baseline),
     /// The slot is with a `Store`.
@@ -131,13 +141,7 @@ impl Frames {
         let (range, memory) = (self.backing.range.name(), &self.backing.range.txn.link.memory);
         let frame = match (self.is_at_node(block), self.is_writable()) {
             (false, false) => Frame::Zeros,
-            (false, true) => {
-                let mut slot = memory.take_slot()?;
-                if !slot.fresh {
-                    self.with_bytes(&mut slot, block, |bytes| bytes.fill(0));
-                }
-                Frame::Own(slot, Baseline::Zeros)
-            }
+            (false, true) => Frame::Blank(memory.take_slot()?),
             (true, false) => {
                 self.borrowed += 1;
                 self.call(block, Call::Borrow { range, block, ahead }, None);
@@ -170,7 +174,7 @@ impl Frames {
         self.fetching -= 1;
         self.borrowed -= usize::from(slot.is_none() && !matches!(reply, Ok(Reply::Lent { .. })));
         held.frame = match (reply, slot) {
-            (Ok(Reply::Done), Some(slot)) => self.own(slot, block),
+            (Ok(Reply::Done), Some(slot)) => Frame::Loaded(slot),
             (Ok(Reply::Lent { slot }), None) => Frame::Lent(slot),
             (Ok(Reply::Zeros), None) => Frame::Zeros,
             (Ok(Reply::Declined), _) => return Answered::NotFetched { ahead, error: None },
@@ -194,7 +198,7 @@ impl Frames {
         self.storing -= 1;
         let frame = match reply {
             Ok(_) if !wanted && held.mapped.is_none() => return,
-            Ok(_) => self.own(slot, block),
+            Ok(_) => Frame::Loaded(slot),
             Err(error) => {
                 self.backing.fail(error);
                 Frame::Unsaved(slot)
@@ -203,32 +207,51 @@ impl Frames {
         self.blocks.insert(block, Block { frame, ..held });
     }
 
-    /// Maps a block if it has arrived, and says whether it is mapped now.
-    pub(super) fn map(&mut self, block: u64) -> bool {
-        let (addresses, in_slot) = self.place_of(block);
-        let Some(held) = self.blocks.get_mut(&block) else { return false };
-        let source = match &held.frame {
-            _ if held.mapped.is_some() => return true,
-            Frame::Fetching { .. } | Frame::Storing => return false,
-            Frame::Zeros => None,
-            Frame::Lent(slot) => Some(self.backing.range.txn.link.memory.cache_slot(*slot)),
-            Frame::Own(slot, _) | Frame::Unsaved(slot) => Some(slot.source()),
+    /// Maps those of some blocks that have arrived.
+    pub(super) fn map(&mut self, blocks: impl IntoIterator<Item = u64>) {
+        let is_ready = |block: &u64| {
+            let held = self.blocks.get(block).filter(|held| held.mapped.is_none());
+            held.is_some_and(|held| !matches!(held.frame, Frame::Fetching { .. } | Frame::Storing))
         };
-        must(
-            self.backing.span.show(addresses, source.map(|(file, start)| (file, start + in_slot))),
-        );
-        self.mappings += 1;
-        self.bare.push(block);
-        (held.mapped, held.shown) = (Some(self.mappings), true);
-        held.exposed = self.backing.span.is_writable();
-        true
+        let blocks: BTreeSet<u64> = blocks.into_iter().filter(is_ready).collect();
+        let mut taken = self.take_out(blocks);
+        let backing = &self.backing;
+        let unprepared = |(_, held): &&mut (u64, Block)| {
+            matches!(held.frame, Frame::Blank(_) | Frame::Loaded(_))
+        };
+        let mut unprepared: Vec<_> = taken.iter_mut().filter(unprepared).collect();
+        parallel::for_each(&mut unprepared, SCANS_OF_THREAD, |(block, held)| {
+            held.frame = prepare(backing, *block, std::mem::replace(&mut held.frame, Frame::Zeros));
+        });
+        let parts = taken.iter().map(|(block, held)| {
+            let (addresses, in_slot) = self.place_of(*block);
+            let source = match &held.frame {
+                Frame::Zeros => None,
+                Frame::Lent(slot) => Some(backing.link().memory.cache_slot(*slot)),
+                Frame::Own(slot, _) | Frame::Unsaved(slot) => Some(slot.source()),
+                _ => unreachable!("it has arrived, and was prepared"),
+            };
+            (addresses, source.map(|(file, start)| (file, start + in_slot)))
+        });
+        must(backing.span.show(parts.collect()));
+        for (block, held) in taken {
+            self.mappings += 1;
+            self.bare.push(block);
+            let (mapped, exposed) = (Some(self.mappings), self.is_writable());
+            self.blocks.insert(block, Block { mapped, shown: true, exposed, ..held });
+        }
+    }
+
+    fn take_out(&mut self, blocks: impl IntoIterator<Item = u64>) -> Vec<(u64, Block)> {
+        blocks.into_iter().filter_map(|block| self.blocks.remove_entry(&block)).collect()
     }
 
     /// Fills in the page tables of the blocks that were just mapped. It is most of the cost of
-    /// mapping, so a thread that waits for one of them is woken first.
-    pub(super) fn populate(&mut self) {
+    /// mapping, so a thread that waits for one of them is woken first. `Many` threads are quicker to
+    /// do it for themselves, as they go.
+    pub(super) fn populate(&mut self, threads: Threading) {
         for block in std::mem::take(&mut self.bare) {
-            if self.is_mapped(block) {
+            if threads == Threading::Few && self.is_mapped(block) {
                 mapping::populate(self.place_of(block).0);
             }
         }
@@ -244,12 +267,20 @@ impl Frames {
     /// that were changed stay held until the node has them.
     pub(super) fn evict(&mut self, blocks: &[u64], pieces: &Pieces) -> Vec<bool> {
         let was_mapped = |block: &u64| self.blocks.get_mut(block)?.mapped.take().map(|_| *block);
-        let unmapped = blocks.iter().filter_map(was_mapped).collect();
+        let mut unmapped: Vec<_> = blocks.iter().filter_map(was_mapped).collect();
+        if unmapped.len() >= 2 * UNMAPS_OF_THREAD {
+            // Emptying the page tables is most of the work, and many threads can do that at once.
+            parallel::for_each(&mut unmapped, UNMAPS_OF_THREAD, |&mut block| {
+                // SAFETY: a mapped block shows a shared file or read-only zeros, so it keeps its bytes.
+                let _ = unsafe { mapping::drop_pages(self.place_of(block).0) };
+            });
+        }
         self.hide_around(unmapped, pieces);
+        self.store_changes(blocks);
         let (mut used, mut unused) = (Vec::new(), Vec::new());
         let mut evict = |&block: &u64| {
             let shown = self.blocks[&block].shown;
-            if !self.store_changes(block) {
+            if !matches!(self.blocks[&block].frame, Frame::Storing) {
                 match self.blocks.remove(&block).map(|held| held.frame) {
                     Some(Frame::Lent(slot)) if shown => used.push(slot),
                     Some(Frame::Lent(slot)) => unused.push(slot),
@@ -276,10 +307,14 @@ impl Frames {
     /// Stores the changes in a view whose writes were revoked, with at most `limit` stores under
     /// way, and says whether all are answered.
     pub(super) fn flush(&mut self, limit: usize) -> bool {
-        while self.storing < limit
-            && let Some((&block, _)) = self.blocks.iter().find(|(_, held)| held.exposed)
-        {
-            self.store_changes(block);
+        while self.storing < limit {
+            let exposed = self.blocks.iter().filter(|(_, held)| held.exposed);
+            let next: Vec<_> =
+                exposed.map(|(&block, _)| block).take(limit - self.storing).collect();
+            if next.is_empty() {
+                break;
+            }
+            self.store_changes(&next);
         }
         self.storing == 0
     }
@@ -399,56 +434,35 @@ impl Frames {
         }
     }
 
-    /// Sends the node what changed in a block that can no longer be written, if anything did.
-    fn store_changes(&mut self, block: u64) -> bool {
-        let mut held = self.blocks.remove(&block).expect("only held blocks are stored");
-        let exposed = std::mem::take(&mut held.exposed);
-        held.frame = match held.frame {
-            Frame::Own(mut slot, baseline) if exposed => {
-                let start = self.backing.range.grid.packed(block).start;
-                let packed =
-                    self.with_bytes(&mut slot, block, |bytes| baseline.changes(bytes, start));
-                if packed.is_empty() {
-                    Frame::Own(slot, baseline)
-                } else {
+    /// Sends the node what changed in blocks that can no longer be written.
+    fn store_changes(&mut self, blocks: &[u64]) {
+        let exposed: Vec<_> =
+            blocks.iter().copied().filter(|block| self.blocks[block].exposed).collect();
+        let mut taken: Vec<_> =
+            self.take_out(exposed).into_iter().map(|held| (held, Vec::new())).collect();
+        let backing = &self.backing;
+        parallel::for_each(&mut taken, SCANS_OF_THREAD, |((block, held), changes)| {
+            if let Frame::Own(slot, baseline) = &mut held.frame {
+                let start = backing.range.grid.packed(*block).start;
+                *changes =
+                    with_bytes(backing, slot, *block, |bytes| baseline.changes(bytes, start));
+            }
+        });
+        for ((block, held), packed) in taken {
+            let frame = match held.frame {
+                Frame::Own(slot, _) if !packed.is_empty() => {
+                    self.backing.note_stored_packed(&packed);
                     let store =
                         Call::Store { range: self.backing.range.name(), packed, slot: slot.number };
                     self.call(block, store, Some(slot));
-                    self.backing.note_stored(self.backing.block(block));
                     self.storing += 1;
                     Frame::Storing
                 }
-            }
-            other => other,
-        };
-        let storing = matches!(held.frame, Frame::Storing);
-        self.blocks.insert(block, held);
-        storing
-    }
-
-    /// The frame for a slot that has the same bytes as the node.
-    fn own(&self, mut slot: Slot, block: u64) -> Frame {
-        let baseline = match self.is_writable() {
-            true => self.with_bytes(&mut slot, block, |bytes| Baseline::of(bytes)),
-            // It will never be compared.
-            false => Baseline::Zeros,
-        };
-        Frame::Own(slot, baseline)
-    }
-
-    /// Lends the view's bytes in a block's slot. The program must not be able to write them.
-    fn with_bytes<T>(
-        &self,
-        slot: &mut Slot,
-        block: u64,
-        visitor: impl FnOnce(&mut [u8]) -> T,
-    ) -> T {
-        let packed = self.backing.range.grid.packed(block);
-        let start = self.backing.range.grid.locate(packed.start).1 as usize;
-        let len = (packed.end - packed.start) as usize;
-        // SAFETY: a slot is only in hand while no call names it, and every caller has it unmapped
-        // or has revoked writes, in which case it only reads.
-        unsafe { slot.visit(|bytes| visitor(&mut bytes[start..][..len])) }
+                other => other,
+            };
+            self.blocks.insert(block, Block { frame, exposed: false, ..held });
+        }
+        self.backing.link().flush();
     }
 
     /// A block's addresses, and where in its slot they start.
@@ -461,8 +475,41 @@ impl Frames {
         let answer =
             move |view, reply| Event::Answer { block: BlockRef { view, block }, reply, slot };
         self.backing.call(call, answer);
-        self.backing.link().flush();
     }
+}
+
+/// Makes a frame fit to be mapped.
+fn prepare(backing: &Backing, block: u64, frame: Frame) -> Frame {
+    match frame {
+        Frame::Blank(mut slot) => {
+            if !slot.fresh {
+                with_bytes(backing, &mut slot, block, |bytes| bytes.fill(0));
+            }
+            Frame::Own(slot, Baseline::Zeros)
+        }
+        // It will never be compared.
+        Frame::Loaded(slot) if !backing.is_writable() => Frame::Own(slot, Baseline::Zeros),
+        Frame::Loaded(mut slot) => {
+            let baseline = with_bytes(backing, &mut slot, block, |bytes| Baseline::of(bytes));
+            Frame::Own(slot, baseline)
+        }
+        ready => ready,
+    }
+}
+
+/// Lends the view's bytes in a block's slot. The program must not be able to write them.
+fn with_bytes<T>(
+    backing: &Backing,
+    slot: &mut Slot,
+    block: u64,
+    visitor: impl FnOnce(&mut [u8]) -> T,
+) -> T {
+    let packed = backing.range.grid.packed(block);
+    let start = backing.range.grid.locate(packed.start).1 as usize;
+    let len = (packed.end - packed.start) as usize;
+    // SAFETY: a slot is only in hand while no call names it, and every caller has it unmapped or has
+    // revoked writes, in which case it only reads.
+    unsafe { slot.visit(|bytes| visitor(&mut bytes[start..][..len])) }
 }
 
 fn give_back(range: &RemoteRange, used: Vec<u32>, unused: Vec<u32>) {

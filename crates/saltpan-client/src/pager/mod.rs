@@ -7,6 +7,7 @@ mod backing;
 mod budget;
 mod event;
 mod frames;
+mod parallel;
 mod piece_window;
 mod pieces;
 mod predictor;

@@ -24,8 +24,6 @@ use crate::memory::Slot;
 use crate::trap::Fault;
 use crate::{BLOCK_BYTES, Error, Result, background};
 
-/// Fetches, and likewise stores of an end call, that may be under way at once.
-const MAX_CALLS: usize = 96;
 /// How soon to look again when only time can make room.
 const RECHECK: Duration = Duration::from_micros(500);
 
@@ -268,16 +266,16 @@ impl Server {
         let is_stalled = |thread| self.waiting.iter().any(|waiter| waiter.fault.thread == thread);
         let queued = self.turns.poll(shares.seats, is_stalled, Instant::now());
         self.fetch_demanded(&shares);
-        self.windows.values_mut().for_each(Window::map_ahead);
+        self.map_ahead();
 
         let walks = self.windows.values().map(|w| w.pieces.predictor.walks().len()).sum();
         for window in self.windows.values_mut() {
-            window.streams.retire(self.now, |block| window.frames.is_mapped(block));
+            window.streams.retire(self.now, window.reach, |block| window.frames.is_mapped(block));
             window.pieces.predictor.retire(self.now, walks);
             if window.whole {
                 window.pieces.reset();
             }
-            window.continue_saving(MAX_CALLS);
+            window.continue_saving(shares.most_calls);
         }
         self.read_ahead(&shares);
         let guarded = self.threads.guarded();
@@ -308,7 +306,8 @@ impl Server {
         let windows = &mut self.windows;
         let has_arrived = |Waiter { at, offset, .. }: &mut Waiter| {
             windows.get_mut(&at.view).is_some_and(|window| {
-                window.frames.map(at.block)
+                window.frames.map([at.block]);
+                window.frames.is_mapped(at.block)
                     || window.pieces.pieces.installation_at(*offset).is_some()
             })
         };
@@ -320,13 +319,12 @@ impl Server {
         }
         for window in self.windows.values_mut() {
             for pin in window.pins.values_mut().filter(|pin| pin.done.is_some()) {
-                let unmapped =
-                    pin.blocks.clone().filter(|&block| !window.frames.map(block)).count();
-                if unmapped == 0 {
+                window.frames.map(pin.blocks.clone());
+                if pin.blocks.clone().all(|block| window.frames.is_mapped(block)) {
                     let _ = pin.done.take().map(|done| done.try_send(Ok(())));
                 }
             }
-            window.frames.populate();
+            window.frames.populate(self.threads.threading());
         }
     }
 
@@ -363,7 +361,7 @@ impl Server {
     /// How many more fetches can start now.
     fn free_slots(&self, shares: &Shares) -> usize {
         let fetching: usize = self.windows.values().map(|window| window.frames.fetching).sum();
-        shares.limit.saturating_sub(self.held()).min(MAX_CALLS.saturating_sub(fetching))
+        shares.limit.saturating_sub(self.held()).min(shares.most_calls.saturating_sub(fetching))
     }
 
     /// Starts to fetch the blocks that are waited for. Says whether some must wait longer.
@@ -378,6 +376,7 @@ impl Server {
             }
         }
         if !self.waiting.is_empty() || !demanded.is_empty() {
+            self.link.flush();
             self.serve_waiters();
         }
         unserved
@@ -405,7 +404,6 @@ impl Server {
                 }
             }
         }
-        self.link.flush();
         failures.into_iter().for_each(|(at, error)| self.give_up(at, &error));
         unserved
     }
@@ -429,12 +427,20 @@ impl Server {
             return;
         }
         let (now, free) = (self.now, self.free_slots(shares));
-        for at in self.expected(shares).into_iter().take(free) {
-            let window = self.window(at.view);
+        let expected = if free == 0 { Vec::new() } else { self.expected(shares) };
+        for at in expected.iter().take(free) {
             // If the program does come to this block, it hears of the failure then.
-            let _ = window.fetch(at.block, true, now);
-            window.map_ahead();
+            let _ = self.window(at.view).fetch(at.block, true, now);
         }
+        if !expected.is_empty() {
+            self.link.flush();
+            self.map_ahead();
+        }
+    }
+
+    fn map_ahead(&mut self) {
+        let threading = self.threads.threading();
+        self.windows.values_mut().for_each(|window| window.map_ahead(threading));
     }
 
     /// Evicts what windows have moved past, and then what must go to stay within the limit. Says

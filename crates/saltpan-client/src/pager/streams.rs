@@ -10,8 +10,10 @@ const MAX_STRAYS: usize = 64;
 /// A stream is forgotten after this many faults elsewhere.
 const EXPIRY_TICKS: u64 = 512;
 const FIRST_DEPTH: u64 = 2;
-/// More blocks between tripwires would save few stalls, and blur the program's position.
-const MAX_STRIDE: u64 = 4;
+/// The most blocks ahead of one stream.
+pub(super) const MAX_DEPTH: u64 = 128;
+/// With little memory, more blocks between tripwires would only blur the program's position.
+const SHORT_STRIDE: u64 = 4;
 
 /// Something in the program that moves through the blocks at a steady step.
 #[derive(Clone, Debug)]
@@ -35,6 +37,16 @@ pub(super) struct Reach {
     pub(super) depth: u64,
     /// Whether they take time to come, so that most must stay beyond the tripwire.
     pub(super) slow: bool,
+}
+
+impl Reach {
+    /// How many blocks a stream that has earned some depth goes from one tripwire to the next.
+    fn stride(self, earned_depth: u64) -> u64 {
+        let depth = earned_depth.min(self.depth);
+        let most =
+            if self.slow { depth.div_ceil(3).min(SHORT_STRIDE.max(depth / 4)) } else { depth };
+        most.clamp(1, MAX_DEPTH / 4)
+    }
 }
 
 /// The streams of one view. Time is in ticks, one for each fault of the connection.
@@ -151,10 +163,10 @@ impl Streams {
 
     /// Forgets streams that have stopped, and those that have only mapped blocks ahead of them and
     /// so will never be heard from.
-    pub(super) fn retire(&mut self, now: u64, is_mapped: impl Fn(u64) -> bool) {
+    pub(super) fn retire(&mut self, now: u64, reach: Reach, is_mapped: impl Fn(u64) -> bool) {
         self.streams.retain(|stream| {
             // One that is near the end stays, or the last blocks would be evicted before their use.
-            let horizon = 2 * MAX_STRIDE;
+            let horizon = 2 * reach.stride(MAX_DEPTH).max(SHORT_STRIDE);
             let mapped = stream.path(self.blocks, horizon).take_while(|&block| is_mapped(block));
             now - stream.active_at < EXPIRY_TICKS && mapped.count() as u64 <= horizon
         });
@@ -187,9 +199,7 @@ impl Streams {
     /// The blocks to map before the program gets to them. The next is left as a tripwire.
     pub(super) fn before_tripwires(&self, reach: Reach) -> impl Iterator<Item = u64> {
         self.streams.iter().filter(|stream| stream.started).flat_map(move |stream| {
-            let depth = stream.earned_depth.min(reach.depth);
-            let stride = if reach.slow { depth.div_ceil(3) } else { depth };
-            stream.path(self.blocks, stride.clamp(1, MAX_STRIDE) - 1).skip(1)
+            stream.path(self.blocks, reach.stride(stream.earned_depth) - 1).skip(1)
         })
     }
 }

@@ -18,6 +18,14 @@ const SETTLED: Duration = Duration::from_millis(2);
 /// A thread that has not run in this time is stopped, and can fault again when it goes on.
 const FORGOTTEN: Duration = Duration::from_secs(1);
 
+/// How many of the program's threads use views.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Threading {
+    Few,
+    /// More than the pager's one thread could keep up with.
+    Many,
+}
+
 /// What a thread faulted on: a block, or one page of it if it is served in pieces.
 pub(super) type Place = (BlockRef, Option<u64>);
 
@@ -55,6 +63,10 @@ pub(super) struct Threads(HashMap<u32, Thread>);
 impl Threads {
     pub(super) fn len(&self) -> usize {
         self.0.len()
+    }
+
+    pub(super) fn threading(&self) -> Threading {
+        if self.len() > 2 { Threading::Many } else { Threading::Few }
     }
 
     /// Takes in a fault, and says whether it was on one of the thread's last few blocks.

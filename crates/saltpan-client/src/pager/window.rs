@@ -12,6 +12,7 @@ use super::frames::Frames;
 use super::piece_window::PieceWindow;
 use super::predictor::{Fetch, Miss, Predictor, Room};
 use super::streams::{Reach, Streams};
+use super::threads::Threading;
 use super::trail::{Refault, Stamp, Trail, TrailLimits};
 use super::walk::Step;
 use crate::view_spec::{RESIDENT_BLOCKS, ViewSpec};
@@ -19,9 +20,6 @@ use crate::{Error, Hints, Opened, Result};
 
 /// The most that an end call may find dirty, so that it stays short.
 pub(super) const MAX_DIRTY_BLOCKS: u64 = 512;
-/// Evicted blocks that a writer may have on their way to the node. The node's outbox is the buffer
-/// that keeps flash busy: a longer queue here only shrinks the cache and lengthens the end call.
-const WRITE_BEHIND_BLOCKS: u64 = 4;
 /// How long a fault waits for a pool that is unavailable: several elections' worth.
 const RETRY_FOR: Duration = Duration::from_secs(30);
 const RETRY_EVERY: Duration = Duration::from_millis(100);
@@ -48,6 +46,9 @@ pub(super) struct Window {
     /// Who waits for a checkpoint.
     pub(super) checkpoints: Vec<SyncSender<Result<()>>>,
     pub(super) reach: Reach,
+    /// How many stores it may have under way, and how many surplus blocks it evicts at once.
+    pub(super) write_behind: u64,
+    pub(super) eviction_batch: u64,
     /// There is room for all of it.
     pub(super) whole: bool,
     /// It is small, and is kept mapped as a matter of course.
@@ -97,6 +98,8 @@ impl Window {
             flushed: None,
             checkpoints: Vec::new(),
             reach: Reach { depth: 0, slow: frames.is_at_node(0) },
+            write_behind: 1,
+            eviction_batch: 1,
             whole: false,
             resident: false,
             ended: false,
@@ -247,7 +250,7 @@ impl Window {
     }
 
     fn is_backed_up(&self) -> bool {
-        self.frames.is_writable() && self.frames.storing as u64 >= WRITE_BEHIND_BLOCKS
+        self.frames.is_writable() && self.frames.storing as u64 >= self.write_behind
     }
 
     /// The end call: no more writes, and no more reason to hold memory.
@@ -275,7 +278,7 @@ impl Window {
         if self.flushed.is_none() && self.checkpoints.is_empty() {
             return;
         }
-        let few = WRITE_BEHIND_BLOCKS as usize;
+        let few = self.write_behind as usize;
         let mut is_over = self.pieces.pieces.checkpoint(&mut self.frames.backing, few);
         is_over &=
             if self.ended { self.frames.flush(most_stores) } else { self.frames.checkpoint(few) };
@@ -325,11 +328,9 @@ impl Window {
     }
 
     /// Maps what has arrived in front of the streams, up to their tripwires.
-    pub(super) fn map_ahead(&mut self) {
-        for block in self.streams.before_tripwires(self.reach) {
-            self.frames.map(block);
-            self.frames.populate();
-        }
+    pub(super) fn map_ahead(&mut self, threading: Threading) {
+        self.frames.map(self.streams.before_tripwires(self.reach));
+        self.frames.populate(threading);
     }
 
     /// The blocks to fetch for the streams that have moved since a tick, each after its distance.
@@ -345,8 +346,9 @@ impl Window {
             return self.blocks;
         }
         let streams = self.streams.len() as u64;
-        let write_behind = if self.frames.is_writable() { WRITE_BEHIND_BLOCKS } else { 0 };
-        (streams * (reach.depth + 1) + self.trail.length() + write_behind).min(self.blocks)
+        let write_behind = if self.frames.is_writable() { self.write_behind } else { 0 };
+        (streams * (reach.depth + 1) + self.trail.length() + write_behind + self.eviction_batch - 1)
+            .min(self.blocks)
     }
 
     /// How many slots it takes wholly mapped, if it should be.
@@ -367,6 +369,13 @@ impl Window {
     /// more stores, what is here is all that there is, and none goes without need.
     pub(super) fn surplus(&self) -> Vec<u64> {
         if self.whole || self.resident || self.frames.backing.is_stranded() {
+            return Vec::new();
+        }
+        let most_ahead = self.streams.len() as u64 * (self.reach.depth + 1);
+        if self.eviction_batch > 1
+            && (self.trail.len() as u64)
+                < most_ahead + self.trail.length() + self.eviction_batch - 1
+        {
             return Vec::new();
         }
         let ahead = self.held_ahead(0);

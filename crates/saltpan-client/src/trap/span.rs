@@ -12,6 +12,9 @@ use crate::fork::{self, InChild};
 use crate::mapping::{self, Mapping, Rights};
 use crate::{Error, Result, lock, preload, system_error};
 
+/// Some addresses, and the file and offset that they show, unless that is zeros.
+pub(crate) type Shown<'a> = (Range<usize>, Option<(&'a PrivateFd, u64)>);
+
 /// Reserved addresses. At every instant each of them either shows the right bytes or traps.
 pub(crate) struct Span {
     trap: &'static Trap,
@@ -61,15 +64,25 @@ impl Span {
         self.rights == Rights::ReadWrite
     }
 
-    /// Shows a part of a file, or zeros.
-    pub(crate) fn show(
-        &self,
-        part: Range<usize>,
-        source: Option<(&PrivateFd, u64)>,
-    ) -> SystemResult<()> {
-        let source = source.map(|(file, at)| file.get().map(|file| (file, at))).transpose()?;
-        // SAFETY: the part is this span's.
-        unsafe { mapping::place(self.own(part), source, self.rights) }
+    /// Shows parts of files, or zeros, at parts of the span that are in order.
+    pub(crate) fn show(&self, mut parts: Vec<Shown<'_>>) -> SystemResult<()> {
+        parts.dedup_by(|(next, next_source), (part, source)| {
+            let continues = part.end == next.start
+                && source.map(|(file, at)| (file.number(), at + part.len() as u64))
+                    == next_source.map(|(file, at)| (file.number(), at));
+            part.end = if continues { next.end } else { part.end };
+            continues
+        });
+        for adjacent in parts.chunk_by(|(part, _), (next, _)| part.end == next.start) {
+            for (part, source) in adjacent {
+                let source =
+                    source.map(|(file, at)| file.get().map(|file| (file, at))).transpose()?;
+                // SAFETY: the part is this span's.
+                unsafe { mapping::place(self.own(part.clone()), source, self.rights) }?;
+            }
+            mapping::hide_from_children(adjacent[0].0.start..adjacent[adjacent.len() - 1].0.end)?;
+        }
+        Ok(())
     }
 
     /// Makes a part trap again, and frees its page tables. When this returns, no thread can reach
@@ -116,7 +129,7 @@ impl Span {
             (Mechanism::Userfault(userfault), Some(bytes)) => userfault.copy(part.start, bytes),
             (Mechanism::Userfault(userfault), None) => (part.clone().step_by(ZEROS.len()))
                 .try_for_each(|at| userfault.copy(at, &ZEROS[..ZEROS.len().min(part.end - at)])),
-            (Mechanism::Signal(_), None) => self.show(part, None),
+            (Mechanism::Signal(_), None) => self.show(vec![(part, None)]),
             (Mechanism::Signal(_), Some(bytes)) => {
                 let copy = Mapping::anonymous(part.len(), Rights::ReadWrite)?;
                 mapping::hide_from_children(copy.addresses())?;
@@ -158,7 +171,8 @@ impl Span {
     pub(crate) fn poison(&self, part: Range<usize>) -> SystemResult<()> {
         let empty = rustix::fs::memfd_create("saltpan-unreachable", MemfdFlags::CLOEXEC)?;
         // SAFETY: the part is this span's.
-        unsafe { mapping::place(self.own(part), Some((empty.as_fd(), 0)), self.rights) }
+        unsafe { mapping::place(self.own(part.clone()), Some((empty.as_fd(), 0)), self.rights) }?;
+        mapping::hide_from_children(part)
     }
 
     /// Takes away the right to write, for good. `shown` is all that is shown now.
