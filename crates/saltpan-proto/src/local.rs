@@ -198,8 +198,9 @@ pub enum Call {
     /// Copies runs into a workspace slot, end to end, without caching their blocks. They are in
     /// order, and each lies in one block. Answers `Done`.
     Gather { range: RangeRef, packed: Vec<Range<u64>>, slot: u32 },
-    /// Like `Store`, for runs that lie in the slot as after a `Gather`.
-    Scatter { range: RangeRef, packed: Vec<Range<u64>>, slot: u32 },
+    /// Like `Store`, for runs that lie in the slot as after a `Gather`. The node may overwrite the
+    /// slot. If there is `leisure`, it first joins thin runs to their neighbours.
+    Scatter { range: RangeRef, packed: Vec<Range<u64>>, slot: u32, leisure: bool },
 }
 
 /// From a node to a program.

@@ -214,7 +214,7 @@ impl Pieces {
         }
         let mut unsaved: Vec<u64> = resident.iter().rev().map(|victim| victim.start).collect();
         while !unsaved.is_empty() {
-            self.store_changes(backing, &mut unsaved);
+            self.store_changes(backing, &mut unsaved, backing.is_writable());
         }
         must(backing.span.uninstall(&joined));
         victims.iter().for_each(|victim| self.remove(victim.start));
@@ -231,7 +231,7 @@ impl Pieces {
     pub(super) fn checkpoint(&mut self, backing: &mut Backing, limit: usize) -> bool {
         let mut unchecked = std::mem::take(&mut self.unchecked);
         while self.storing.len() < limit && !unchecked.is_empty() {
-            self.store_changes(backing, &mut unchecked);
+            self.store_changes(backing, &mut unchecked, false);
         }
         self.unchecked = unchecked;
         self.storing.is_empty()
@@ -239,7 +239,7 @@ impl Pieces {
 
     /// Takes pieces off the end of `starts`, and stores up to a slot of their changes. The program
     /// may be writing them, so it is a copy that is compared, sent, and taken for the new baseline.
-    fn store_changes(&mut self, backing: &mut Backing, starts: &mut Vec<u64>) {
+    fn store_changes(&mut self, backing: &mut Backing, starts: &mut Vec<u64>, leisure: bool) {
         let (mut slot, mut runs, mut filled) = (None, Vec::new(), 0);
         while let Some(start) = starts.pop() {
             let Some(Piece { end, state: State::Resident(_, Some(baseline)), .. }) =
@@ -284,14 +284,15 @@ impl Pieces {
             filled += kept;
         }
         if let Some(slot) = slot.filter(|_| !runs.is_empty()) {
-            self.send(backing, runs, slot);
+            self.send(backing, runs, slot, leisure);
         }
     }
 
-    fn send(&mut self, backing: &mut Backing, runs: Vec<Range<u64>>, slot: Slot) {
+    fn send(&mut self, backing: &mut Backing, runs: Vec<Range<u64>>, slot: Slot, leisure: bool) {
         self.serial += 1;
         let (number, packed) = (self.serial, runs.iter().map(|run| backing.packed(run)).collect());
-        let scatter = Call::Scatter { range: backing.range.name(), packed, slot: slot.number };
+        let scatter =
+            Call::Scatter { range: backing.range.name(), packed, slot: slot.number, leisure };
         backing.call(scatter, move |view, reply| {
             drop(slot);
             Event::Scattered { view, number, reply }

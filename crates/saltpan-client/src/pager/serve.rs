@@ -49,6 +49,8 @@ pub(super) struct Server {
     orphans: usize,
     /// How many slots of pieces the node was last told of.
     private_slots: u32,
+    /// A slow program is told why, once.
+    has_warned: bool,
     /// The clock of streams and trails. It ticks once for each fault, and each pin of one block.
     now: u64,
 }
@@ -66,6 +68,7 @@ impl Server {
             turns: Turns::default(),
             orphans: 0,
             private_slots: 0,
+            has_warned: false,
             now: 0,
         }
     }
@@ -162,6 +165,12 @@ impl Server {
         self.now += 1;
         let (mut fetch, refault) = window.handle_fault(fault.thread, offset, self.now);
         self.stalls.count_fault(refault);
+        if !self.has_warned
+            && let Some(diagnosis) = window.diagnosis()
+        {
+            self.has_warned = true;
+            background::complain(&diagnosis);
+        }
         let (page, lost_row) = match &mut fetch {
             Fetch::Block => (None, false),
             Fetch::Pieces(_, step) => (Some(offset - offset % PAGE_BYTES), step.refault),

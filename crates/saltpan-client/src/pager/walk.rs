@@ -17,6 +17,8 @@ const WIDENING: u64 = 8;
 const FIRST_REACH_ROWS: i64 = 16;
 /// How many rows are fetched at once when a strip does not fit, and is streamed.
 const STREAMED_ROWS: i64 = 256;
+/// The longest run of each row that a strip grows to, for a loop that takes such runs row by row.
+const MAX_RUN_BYTES: i64 = 256 << 10;
 /// Rows that no fault has been near for this many strips are no longer part of the walk.
 const REMEMBERED_STRIPS: usize = 8;
 
@@ -50,12 +52,16 @@ pub(super) struct Walk {
     /// The columns that the strip must have, relative to the origin.
     columns: Range<i64>,
     piece_bytes: u64,
+    /// How far the thread has been seen to go along a row before it takes the next.
+    run_bytes: u64,
     /// The rows that faults have shown to be in use, and how far beyond them to fetch.
     used: Range<i64>,
     margin: i64,
     /// The rows that were asked for in this strip, and how far around the next fault to ask.
     covered: RangeSet<i64>,
     reach: i64,
+    /// The row of the last fault.
+    last_row: Option<i64>,
     /// The used rows of each of the last few strips.
     history: VecDeque<Range<i64>>,
 }
@@ -78,10 +84,12 @@ impl Walk {
             origin: offset as i64,
             columns: 0..1,
             piece_bytes: PAGE_BYTES,
+            run_bytes: 0,
             used: -rows_before..0,
             margin: FIRST_REACH_ROWS / 2,
             covered: RangeSet::new(),
             reach: FIRST_REACH_ROWS,
+            last_row: None,
             history: VecDeque::new(),
         }
     }
@@ -100,7 +108,8 @@ impl Walk {
     pub(super) fn row_bytes(&self) -> Range<u64> {
         let widest = (self.piece_bytes * WIDENING).min(MAX_PIECE_BYTES);
         let least = PAGE_BYTES + if self.is_aligned(PAGE_BYTES) { 0 } else { PAGE_BYTES / 8 };
-        least..self.footprint(widest).min(self.stride_bytes()).max(least)
+        let least = least + self.run_bytes;
+        least..(self.footprint(widest) + self.run_bytes).min(self.stride_bytes()).max(least)
     }
 
     /// The bytes from its first row to its last.
@@ -133,7 +142,10 @@ impl Walk {
         next_strip: impl FnOnce() -> StripId,
     ) -> Step {
         let mut step = Step::default();
-        if !self.columns.contains(&column) {
+        let is_beside_last = self.last_row.replace(row).is_some_and(|last| last.abs_diff(row) <= 1);
+        if !self.columns.contains(&column) && is_beside_last && self.lengthen_to(column) {
+            self.covered.clear();
+        } else if !self.columns.contains(&column) {
             self.move_to(column, row_bytes, next_strip());
             step.kept = self.used.clone().filter_map(|row| self.strip_of(row)).collect();
         } else if !on_its_way && self.covered.contains(&row) {
@@ -163,13 +175,28 @@ impl Walk {
     fn widen(&mut self, row: i64) -> Range<i64> {
         let (mut before, mut after) = (0, 0);
         if !self.used.contains(&row) {
-            self.margin = (2 * self.margin).max(2);
+            self.margin =
+                (2 * self.margin).clamp(2, (self.used.end - self.used.start).max(FIRST_REACH_ROWS));
             *if row < self.used.start { &mut before } else { &mut after } = self.margin;
             self.used = self.used.start.min(row)..self.used.end.max(row + 1);
         }
         let reach = self.reach;
         self.reach = (4 * reach).min(1 << 20);
         (row - reach).max(self.used.start - before)..(row + reach).min(self.used.end + after)
+    }
+
+    /// Makes the strip take in a column, for a thread that has gone along its row instead of down the
+    /// column. Says whether it could.
+    fn lengthen_to(&mut self, column: i64) -> bool {
+        let more = (self.run_bytes / 4).max(PAGE_BYTES / 2) as i64;
+        let Range { start, end } = self.columns;
+        let columns = if column < start { column..end } else { start..column + more };
+        let width = columns.end - columns.start;
+        let fits = width <= MAX_RUN_BYTES.min(self.stride.abs() * 3 / 4);
+        if fits {
+            (self.columns, self.run_bytes, self.reach) = (columns, width as u64, FIRST_REACH_ROWS);
+        }
+        fits
     }
 
     fn move_to(&mut self, column: i64, row_bytes: u64, strip: StripId) {
@@ -192,7 +219,7 @@ impl Walk {
         self.columns = if backwards { 1 - lookahead..1 } else { 0..lookahead };
         (self.origin, self.strip) = (self.origin + column, strip);
         (self.margin, self.reach, self.covered) = (0, FIRST_REACH_ROWS, RangeSet::new());
-        self.moves += 1;
+        (self.moves, self.run_bytes) = (self.moves + 1, 0);
     }
 
     fn widest_piece(&self, row_bytes: u64) -> u64 {

@@ -6,7 +6,7 @@ use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
 use rangemap::RangeSet;
-use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
+use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES, Size};
 
 use super::frames::Frames;
 use super::piece_window::PieceWindow;
@@ -28,6 +28,10 @@ const RETRY_EVERY: Duration = Duration::from_millis(100);
 const EDGE_BYTES: u64 = 4 * PAGE_BYTES;
 /// How many separate runs of blocks that it has had a view remembers.
 const MAX_VISITED_RUNS: usize = 1 << 16;
+
+/// So many faults of either kind have cost the program several seconds.
+const SLOW_STRIP_REFAULTS: u64 = 2_000;
+const SLOW_LOOSE_FAULTS: u64 = 30_000;
 
 /// Blocks that a program wants to stay mapped.
 pub(super) struct Pin {
@@ -57,8 +61,8 @@ pub(super) struct Window {
     pub(super) ended: bool,
 
     /// Faults that fitted no pattern, and faults on rows of a strip that did not fit in memory.
-    pub(super) loose_faults: u64,
-    pub(super) strip_refaults: u64,
+    loose_faults: u64,
+    strip_refaults: u64,
 
     trail: Trail,
     /// The blocks that the program has used, and that were evicted.
@@ -319,6 +323,31 @@ impl Window {
     pub(super) fn calls(&self) -> usize {
         let pieces = &self.pieces.pieces;
         self.frames.fetching + self.frames.storing + pieces.loading() + pieces.storing()
+    }
+
+    /// Why the program is slow, and what to do about it, if it fetches far more than it uses.
+    pub(super) fn diagnosis(&self) -> Option<String> {
+        let walks = self.pieces.predictor.walks().iter();
+        let longest = walks.max_by_key(|walk| walk.rows());
+        if let Some(walk) = longest.filter(|_| self.strip_refaults > SLOW_STRIP_REFAULTS) {
+            return Some(format!(
+                "this program is slow because it walks across {} rows of {}, {} apart, and the {} \
+                 that it needs of them at once do not fit in the node's memory; put the last axis \
+                 in the innermost loop, take fewer rows at a time, or use a larger node",
+                walk.rows(),
+                self.name(),
+                Size(walk.stride_bytes()),
+                Size(walk.rows() * walk.row_bytes().start),
+            ));
+        }
+        (self.loose_faults > SLOW_LOOSE_FAULTS && !self.whole).then(|| {
+            format!(
+                "this program is slow because it has waited for {} pages of {} one at a time, in no \
+                 order that can be foreseen; sort the indices, or use a node that can hold the array",
+                self.loose_faults,
+                self.name(),
+            )
+        })
     }
 
     /// The array, or the temporary, in words.

@@ -285,13 +285,14 @@ impl Connection {
             Call::Store { range, packed, slot } => {
                 self.store(range, packed, |run| place(slot, run.start), state)?;
             }
-            Call::Scatter { range, packed, slot } => {
+            Call::Scatter { range, packed, slot, .. } => {
                 let mut end = place(slot, 0);
                 let next = |run: &Range<u64>| {
                     end += run.end - run.start;
                     end - (run.end - run.start)
                 };
                 self.store(range, packed, next, state)?;
+                scribble(&self.workspace, slot);
             }
             Call::Clear { range } => {
                 let txn = self.txns.get_mut(&range.txn).unwrap();

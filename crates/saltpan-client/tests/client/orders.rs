@@ -34,6 +34,26 @@ fn a_walk_down_columns_fetches_each_byte_about_once() {
 }
 
 #[test]
+fn a_loop_that_takes_a_short_run_of_each_row_fetches_little_else() {
+    check(|| {
+        let (node, pool) = Node::start(100);
+        let (rows, row_words, run_words) = (1500, 30_011, 2500);
+        let view = begin(&pool, Intent::Read, 0..rows * row_words * 8).view(0).unwrap();
+        for first in (0..row_words).step_by(run_words as usize) {
+            for start in (0..rows).map(|row| row * row_words) {
+                for word in (start + first..start + (first + run_words).min(row_words)).step_by(64)
+                {
+                    assert_eq!(load(&view, word), original(word));
+                }
+            }
+        }
+        let (faults, fetched) = (pool.account().unwrap()["faults"], node.state().fetched_bytes);
+        assert!(fetched < 3 * view.len() as u64, "{fetched} of {} bytes", view.len());
+        assert!(faults < 2 * rows, "{faults} faults");
+    });
+}
+
+#[test]
 fn one_time_series_and_random_points_cost_a_page_each() {
     check(|| {
         let (node, pool) = Node::start(40);

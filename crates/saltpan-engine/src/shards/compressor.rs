@@ -20,11 +20,18 @@ thread_local! {
 pub(crate) struct Compressor {
     grain: Grain,
     learnt: Arc<Mutex<Learnt>>,
+    /// Whether an extent that is filled through it should stay plain.
+    pub(super) is_off: bool,
 }
 
 impl Compressor {
     pub fn new(grain: Grain) -> Self {
-        Self { grain, learnt: Arc::default() }
+        Self { grain, learnt: Arc::default(), is_off: false }
+    }
+
+    /// One for an extent that will be read in parts much smaller than a frame.
+    pub fn off(&self) -> Self {
+        Self { is_off: true, ..self.clone() }
     }
 
     /// `None` if no frame shrinks. Noise is only sampled, so it costs almost nothing.

@@ -45,9 +45,9 @@ impl Filling {
     pub fn new(limits: Limits, compressor: Compressor) -> Self {
         Self {
             buffer: Buffer::new(limits.stored_bytes.min(limits.plain_bytes) as usize),
-            compressor,
             max_len: limits.plain_bytes.min(MAX_RATIO * limits.stored_bytes) as usize,
-            compress_from: limits.compress_from_bytes,
+            compress_from: if compressor.is_off { u64::MAX } else { limits.compress_from_bytes },
+            compressor,
             len: 0,
             ends: Vec::new(),
             block_bytes: 0,

@@ -18,6 +18,10 @@ use crate::shards::{Compressor, Encoded, Protection};
 /// Zeros over another fill value cost an entry of the map for each 2 GiB, so they have a bound.
 const MAX_MAPPED_ZEROS_BYTES: u64 = 1 << 47;
 
+/// A write of at least this many runs, each this short on average, is a strip of many rows.
+const STRIP_RUNS: usize = 16;
+const STRIP_RUN_BYTES: usize = 16 << 10;
+
 /// Where written bytes are.
 #[derive(Clone, PartialEq, Eq)]
 pub(super) enum Written {
@@ -39,6 +43,9 @@ pub(super) struct Draft {
     written: Mutex<RangeMap<u64, Written>>,
     /// The extent that takes the next bytes. Locked for a whole write, so writes keep their order.
     filling: tokio::sync::Mutex<Option<Arc<Fresh>>>,
+    /// Likewise for thin strips, and locked after `filling`. They are read back a few pages at a time,
+    /// so they are not compressed, and are often merged, which frees whole extents of them.
+    strips: tokio::sync::Mutex<Option<Arc<Fresh>>>,
 }
 
 impl Draft {
@@ -51,6 +58,7 @@ impl Draft {
             taken_bytes: AtomicU64::new(0),
             written: Mutex::default(),
             filling: tokio::sync::Mutex::default(),
+            strips: tokio::sync::Mutex::default(),
         }
     }
 
@@ -77,7 +85,9 @@ impl Draft {
             &[(offset, bytes)] if node.config.compress && is_block(bytes) => (offset, bytes),
             _ => {
                 let mut filling = in_turn.await;
-                return self.write_runs(&mut filling, outgoing, runs).await.map(|()| None);
+                let mut strips = self.strips.lock().await;
+                let filling = if is_strip(runs) { &mut strips } else { &mut filling };
+                return self.write_runs(filling, outgoing, runs).await.map(|()| None);
             }
         };
         // Blocks queue in their order, and are compressed side by side meanwhile if there is room.
@@ -86,7 +96,7 @@ impl Draft {
         let (mut filling, early) = futures::join!(in_turn, early);
         outgoing.check_open()?;
         if !filling.as_ref().is_some_and(|extent| extent.is_filling()) {
-            self.open_next(&mut filling, outgoing, bytes).await?;
+            self.open_next(&mut filling, outgoing, bytes, false).await?;
         }
         if let Some(block) = early.unwrap_or_else(|| self.compressor.compress(bytes)) {
             let append = |extent: &Arc<Fresh>| Some((extent.clone(), extent.append_block(&block)?));
@@ -95,7 +105,7 @@ impl Draft {
                 && let Some(full) = filling.take_if(|extent| !extent.is_empty())
             {
                 full.seal();
-                self.open_next(&mut filling, outgoing, bytes).await?;
+                self.open_next(&mut filling, outgoing, bytes, false).await?;
                 taken = filling.as_ref().and_then(append);
             }
             if let Some((extent, taken)) = taken {
@@ -122,7 +132,7 @@ impl Draft {
                     .as_ref()
                     .and_then(|extent| Some((extent.clone(), extent.append(bytes)?)))
                 else {
-                    self.open_next(filling, outgoing, bytes).await?;
+                    self.open_next(filling, outgoing, bytes, is_strip(runs)).await?;
                     continue;
                 };
                 let len = taken.end - taken.start;
@@ -138,9 +148,11 @@ impl Draft {
         filling: &mut Option<Arc<Fresh>>,
         outgoing: &Arc<Outgoing>,
         next: &[u8],
+        for_strips: bool,
     ) -> Result<()> {
         *filling = None;
-        let (compressor, rest) = (self.compressor.clone(), self.likely_rest(next));
+        let compressor = if for_strips { self.compressor.off() } else { self.compressor.clone() };
+        let rest = self.likely_rest(next);
         *filling = Some(Fresh::open(outgoing, self.protection, compressor, rest).await);
         outgoing.check_open()
     }
@@ -175,9 +187,17 @@ impl Draft {
 
     /// Waits for the writes under way, and sends the last extent off.
     pub async fn finish(&self) {
-        if let Some(extent) = self.filling.lock().await.take() {
-            extent.seal();
+        for filling in [&self.filling, &self.strips] {
+            if let Some(extent) = filling.lock().await.take() {
+                extent.seal();
+            }
         }
+    }
+
+    pub fn stored_runs(&self, packed: Range<u64>) -> Vec<Range<u64>> {
+        let is_stored =
+            |(_, written): &(_, Option<Written>)| matches!(written, Some(Written::In { .. }));
+        self.look_up(packed).into_iter().filter(is_stored).map(|(run, _)| run).collect()
     }
 
     /// Cuts `packed` into runs, each with where it was written, if it was.
@@ -235,6 +255,11 @@ fn too_many_zeros(array: &str) -> Error {
     Error::Refused(format!(
         "it writes over 128 TiB of zeros to {array:?}, which has another fill value; declare less"
     ))
+}
+
+fn is_strip(runs: &[(u64, &[u8])]) -> bool {
+    let bytes: usize = runs.iter().map(|(_, bytes)| bytes.len()).sum();
+    runs.len() >= STRIP_RUNS && bytes <= runs.len() * STRIP_RUN_BYTES
 }
 
 /// Shorter runs of zeros cost less on flash than as entries of the map.

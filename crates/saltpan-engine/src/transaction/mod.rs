@@ -235,6 +235,11 @@ impl Transaction {
         self.ranges.get(range).map_or(0, |range| range.draft.runs())
     }
 
+    /// The separate runs in which some of a range's bytes have been written, apart from zeros.
+    pub fn stored_runs(&self, range: usize, packed: Range<u64>) -> Vec<Range<u64>> {
+        self.ranges.get(range).map_or(Vec::new(), |range| range.draft.stored_runs(packed))
+    }
+
     /// About how many extents hold its writes. Each takes some memory.
     pub fn extents(&self) -> u64 {
         self.outgoing.extent_count()

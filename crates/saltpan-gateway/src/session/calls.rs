@@ -39,7 +39,9 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
         Call::Locate { range, from } => reading::locate(&shared, range, from),
         Call::Store { range, packed, slot } => writing::store(shared, range, packed, slot),
         Call::Gather { range, packed, slot } => reading::gather(shared, range, packed, slot),
-        Call::Scatter { range, packed, slot } => writing::scatter(shared, range, packed, slot),
+        Call::Scatter { range, packed, slot, leisure } => {
+            writing::scatter(shared, range, packed, slot, leisure)
+        }
         Call::Clear { range } => writing::clear(&shared, range),
         Call::Commit { txn, within_ms } => {
             writing::commit(&shared, txn, Duration::from_millis(within_ms))

@@ -11,6 +11,7 @@ mod dispatcher;
 mod inheritance;
 mod intake;
 mod loans;
+mod merging;
 mod range;
 mod reading;
 mod request;

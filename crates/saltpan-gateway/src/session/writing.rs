@@ -12,6 +12,7 @@ use saltpan_proto::local::{Handle, RangeRef, Reply};
 use saltpan_proto::{BLOCK_BYTES, Error, Result};
 use tokio::time::{Instant, timeout};
 
+use super::merging;
 use super::range::OpenRange;
 use super::request::Request;
 use super::state::Session;
@@ -69,23 +70,28 @@ pub(super) fn scatter(
     at: RangeRef,
     packed: Vec<Range<u64>>,
     slot: u32,
+    leisure: bool,
 ) -> Result<Work> {
     let (txn, range) = session.transactions.range(at)?;
     let open = &txn.ranges[range];
     let measured = check_writable(open).and_then(|()| open.measure(&packed));
     let checked = measured.and_then(|bytes| Ok((bytes, session.workspace_slot(slot)?)));
-    let (bytes, slot) = checked.inspect_err(|error| spoil_if_writable(&txn, range, error))?;
-    let turn = open.turns.take(open.blocks_of(&packed));
+    let (bytes, mut slot) = checked.inspect_err(|error| spoil_if_writable(&txn, range, error))?;
+    let blocks = open.blocks_of(&packed);
+    let turn = open.turns.take(blocks.clone());
     let shared = txn.clone();
     let work = async move {
         turn.come().await;
         let written = async {
-            let _room = session.make_room_in(&slot, 0..bytes).await?;
-            let mut rest = slot.bytes(0..bytes);
-            let mut take = |len: u64| rest.split_off(..len as usize).expect("they were measured");
-            let runs: Vec<_> =
-                packed.iter().map(|run| (run.start, take(run.end - run.start))).collect();
-            shared.write(range, &runs, async {}).await
+            let room = session.make_room_in(&slot, 0..bytes).await?;
+            shared
+                .write(range, &merging::end_to_end(&packed, slot.bytes(0..bytes)), async {})
+                .await?;
+            drop(room);
+            match leisure {
+                true => merging::merge(&session, (&shared, range), blocks, &mut slot).await,
+                false => Ok(()),
+            }
         };
         written.await.inspect_err(|error| shared.spoil(error))?;
         turn.fulfil();
