@@ -195,11 +195,13 @@ impl PieceWindow {
         Ok(())
     }
 
-    /// Makes whatever is held of a run part of a strip.
+    /// Makes whatever is held of a run part of a strip. A piece that is larger than the run is from a
+    /// time of more room, and is left to be evicted.
     fn adopt(&mut self, run: Range<u64>, strip: StripId) {
-        let mut rest = run;
+        let mut rest = run.clone();
         while let Some(piece) = { self.pieces.overlapping(rest.clone()).next() } {
-            match self.pieces.reassign(piece.start, strip) {
+            let is_larger = piece.end - piece.start > run.end - run.start;
+            match if is_larger { Some(strip) } else { self.pieces.reassign(piece.start, strip) } {
                 Some(before) if before == strip => {}
                 before => {
                     if before.is_none() {

@@ -21,7 +21,7 @@ const GROWTH: u64 = 8;
 const NEARBY_BYTES: u64 = 4 * PAGE_BYTES;
 const WALKS_OF_THREAD: usize = 4;
 /// A walk is forgotten after this many faults elsewhere, and some more for each walk that there is.
-const EXPIRY_TICKS: u64 = 512;
+const EXPIRY_TICKS: u64 = 256;
 
 /// A fault, and what the view knows about its place.
 #[derive(Clone, Copy)]
@@ -115,8 +115,8 @@ impl Predictor {
 
     /// Forgets the walks that have stopped.
     pub(super) fn retire(&mut self, now: u64, walks_in_all: usize) {
-        let expiry = EXPIRY_TICKS + 32 * walks_in_all as u64;
-        self.walks.retain(|walk| now - walk.active_at < expiry);
+        let expiry = EXPIRY_TICKS + 8 * walks_in_all as u64;
+        self.walks.retain(|walk| now.saturating_sub(walk.active_at) < expiry);
     }
 
     pub(super) fn reset(&mut self) {

@@ -51,7 +51,8 @@ pub(super) struct Server {
     private_slots: u32,
     /// A slow program is told why, once.
     has_warned: bool,
-    /// The clock of streams and trails. It ticks once for each fault, and each pin of one block.
+    /// The clock of streams and trails. It ticks once for each fault, but only once for each strip of a
+    /// walk, and once for each pin of one block.
     now: u64,
 }
 
@@ -162,8 +163,7 @@ impl Server {
             background::complain(&format!("the view of {} is read-only", window.describe(block)));
             return fault.disown();
         }
-        self.now += 1;
-        let (mut fetch, refault) = window.handle_fault(fault.thread, offset, self.now);
+        let (fetch, refault) = window.handle_fault(fault.thread, offset, self.now + 1);
         self.stalls.count_fault(refault);
         if !self.has_warned
             && let Some(diagnosis) = window.diagnosis()
@@ -171,10 +171,14 @@ impl Server {
             self.has_warned = true;
             background::complain(&diagnosis);
         }
-        let (page, lost_row) = match &mut fetch {
-            Fetch::Block => (None, false),
-            Fetch::Pieces(_, step) => (Some(offset - offset % PAGE_BYTES), step.refault),
+        let (page, lost_row, is_news) = match &fetch {
+            Fetch::Block => (None, false, true),
+            Fetch::Pieces(strip, step) => {
+                let page = offset - offset % PAGE_BYTES;
+                (Some(page), step.refault, strip.is_none() || !step.kept.is_empty())
+            }
         };
+        self.now += u64::from(is_news);
         let at = BlockRef { view, block };
         let again = self.threads.handle_fault(fault.thread, (at, page));
         self.turns.handle_fault(fault.thread, again || lost_row, Instant::now());

@@ -11,6 +11,8 @@ use saltpan_proto::PAGE_BYTES;
 
 /// The largest piece. Wider strips would save nothing, and take longer to come.
 pub(super) const MAX_PIECE_BYTES: u64 = 256 << 10;
+/// With less, the work of moving a strip on would outweigh the memory saved.
+const LEAST_LOOKAHEAD_BYTES: u64 = 128;
 /// How much wider each strip may be than the last. A single time series costs a page of each row.
 const WIDENING: u64 = 8;
 /// How many rows on each side of a strip's first fault are fetched.
@@ -141,17 +143,20 @@ impl Walk {
         row_bytes: u64,
         next_strip: impl FnOnce() -> StripId,
     ) -> Step {
-        let mut step = Step::default();
+        let (mut step, is_lost) = (Step::default(), !on_its_way && self.covered.contains(&row));
+        // The room changes a little all the time.
+        let row_bytes = row_bytes / 8 * 7;
         let is_beside_last = self.last_row.replace(row).is_some_and(|last| last.abs_diff(row) <= 1);
         if !self.columns.contains(&column) && is_beside_last && self.lengthen_to(column) {
             self.covered.clear();
         } else if !self.columns.contains(&column) {
             self.move_to(column, row_bytes, next_strip());
             step.kept = self.used.clone().filter_map(|row| self.strip_of(row)).collect();
-        } else if !on_its_way && self.covered.contains(&row) {
+        } else if is_lost && self.is_too_wide(row_bytes) {
+            self.move_to(column, row_bytes, next_strip());
+        } else if is_lost {
             step.refault = true;
             self.covered.remove(row..row + STREAMED_ROWS);
-            self.piece_bytes = self.piece_bytes.min(self.widest_piece(row_bytes));
         }
         let rows = if step.refault {
             row..self.used.end.max(row + 1) + self.margin
@@ -215,11 +220,20 @@ impl Walk {
         // Rows whose pieces end at different columns would fault one by one. So each strip reaches
         // some way ahead, and takes in all the pieces that begin before there.
         let spare = row_bytes.saturating_sub(self.piece_bytes) * 3 / 4;
-        let lookahead = spare.clamp(PAGE_BYTES / 32, self.piece_bytes / 2) as i64;
+        let lookahead = spare.clamp(LEAST_LOOKAHEAD_BYTES, self.piece_bytes / 2) as i64;
         self.columns = if backwards { 1 - lookahead..1 } else { 0..lookahead };
         (self.origin, self.strip) = (self.origin + column, strip);
         (self.margin, self.reach, self.covered) = (0, FIRST_REACH_ROWS, RangeSet::new());
         (self.moves, self.run_bytes) = (self.moves + 1, 0);
+    }
+
+    /// Whether the strip does not fit, and a narrower one could.
+    fn is_too_wide(&self, row_bytes: u64) -> bool {
+        let lookahead = (self.columns.end - self.columns.start) as u64;
+        let can_narrow = self.piece_bytes > PAGE_BYTES || lookahead > 2 * LEAST_LOOKAHEAD_BYTES;
+        let bytes =
+            self.piece_bytes + if self.is_aligned(self.piece_bytes) { 0 } else { lookahead };
+        self.run_bytes == 0 && can_narrow && bytes > row_bytes
     }
 
     fn widest_piece(&self, row_bytes: u64) -> u64 {

@@ -134,7 +134,7 @@ impl Window {
             // No stream may start from here: it would fetch the whole of every row.
             return (Fetch::Block, false);
         }
-        let refault = self.look_for_ghost(block);
+        let refault = if walking { Refault::No } else { self.look_for_ghost(block) };
         let on_its_way = self.pieces.pieces.holds(offset);
         let fetch = if self.takes_pieces() && (walking || !self.expects_block(offset, refault)) {
             let miss =
