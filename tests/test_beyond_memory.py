@@ -126,3 +126,33 @@ def test_xarray_works_on_more_than_memory_without_dask(stand_ins, pool):
     """
     stand_ins.run(0, code + PEAK)
     assert stand_ins.total("oom_kills") == 0
+
+
+def test_columns_of_many_rows_are_cumulated_in_place_and_into_a_temporary(stand_ins, pool):
+    """Strips this thin would take more entries in the directory than a range can afford."""
+    rows, columns = 6000, 12_345
+    field = pool.create("field", (rows, columns), "u4")
+    field[:] = np.arange(columns, dtype="u4") * 2654435761
+    code = """
+        with pool.open("field").update() as y:
+            np.cumsum(y, axis=0, out=y)
+            print(int(np.cumsum(y[:, :3000], axis=0, dtype="u4")[-1].sum()))
+    """
+    printed = stand_ins.run(0, code)
+    expected = np.outer(np.arange(1, rows + 1, dtype="u4"), np.arange(columns, dtype="u4"))
+    expected *= 2654435761
+    assert np.array_equal(field[:], expected)
+    assert int(printed) == expected[:, :3000].sum(axis=0, dtype="u4").sum()
+    assert stand_ins.status()["map_entries"] < expected.nbytes / 4096 / 2
+
+
+def test_a_program_that_fetches_far_more_than_it_uses_is_told_why_once(stand_ins, pool):
+    pool.create("ocean/temp", (70_000, 1 << 20), "u1")
+    code = """
+        with pool.open("ocean/temp").read() as x:
+            assert [x[:, column].sum() for column in range(70_000, 70_007)] == [0] * 7
+    """
+    program = stand_ins.start(0, code)
+    assert program.wait() == 0
+    [warning] = program.stderr.read().splitlines()
+    assert all(words in warning for words in ("ocean/temp", "1 MiB apart", "innermost loop"))

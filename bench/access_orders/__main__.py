@@ -51,7 +51,8 @@ def describe(case: dict[str, Any], figures: dict[str, Any]) -> str:
         plain, first = figures["plain_seconds"], figures["just_written_seconds"]
         rate = figures["fill_flash_written_bytes"] / figures["fill_seconds"] / 1e9
         return (
-            f"{label}: plain {plain:.3f} s, just written {first:.3f} s, later {seconds:.3f} s; "
+            f"{label}: plain {plain:.3f} s, just written {first:.3f} s, later {seconds:.3f} s "
+            f"({figures['faults']} faults, {figures['stalled_us'] / 1e6:.2f} s stalled); "
             f"filled in {figures['fill_seconds']:.1f} s, flash {rate:.2f} GB/s"
         )
     flows = "fetched_bytes", "flash_read_bytes", "flash_written_bytes"

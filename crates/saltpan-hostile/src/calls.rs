@@ -76,7 +76,7 @@ pub fn gather(range: RangeRef, runs: impl IntoIterator<Item = Range<u64>>, slot:
 }
 
 pub fn scatter(range: RangeRef, runs: impl IntoIterator<Item = Range<u64>>, slot: u32) -> Call {
-    Call::Scatter { range, packed: runs.into_iter().collect(), slot }
+    Call::Scatter { range, packed: runs.into_iter().collect(), slot, leisure: true }
 }
 
 pub fn clear(range: RangeRef) -> Call {

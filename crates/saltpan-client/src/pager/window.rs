@@ -29,8 +29,8 @@ const EDGE_BYTES: u64 = 4 * PAGE_BYTES;
 /// How many separate runs of blocks that it has had a view remembers.
 const MAX_VISITED_RUNS: usize = 1 << 16;
 
-/// So many faults of either kind have cost the program several seconds.
-const SLOW_STRIP_REFAULTS: u64 = 2_000;
+/// So many faults of either kind have cost the program seconds.
+const SLOW_STRIP_REFAULTS: u64 = 500;
 const SLOW_LOOSE_FAULTS: u64 = 30_000;
 
 /// Blocks that a program wants to stay mapped.
