@@ -18,7 +18,7 @@ def bench(dir, *arguments):
     return report["figures"]
 
 
-@pytest.mark.parametrize("way", [[], ["--last-moment"]])
+@pytest.mark.parametrize("way", [[], ["--last-moment"], ["--batch"]])
 def test_hazard_10_a_storm_commits_and_is_spread_evenly(tmp_path, way):
     figures = bench(tmp_path, "storm", "--writers=64", "--each=2MiB", *way)
     assert figures["committed"] == 64

@@ -87,8 +87,8 @@ class Transaction(_native.Scope, Generic[Views_co]):
     Attributes:
         committed_version: The first version that has its writes, once it has committed.
         appended_at: The first row of each of its appends, once it has committed.
-
-    A part of a `Batch` is only staged by its end call, so it has no `committed_version`.
+        staged_version: For a part of a `Batch`, in place of `committed_version`: the version at
+            which its end call staged it. Of two parts that overlap, the later one wins.
     """
 
     def __init__(
@@ -108,6 +108,7 @@ class Transaction(_native.Scope, Generic[Views_co]):
         self._open: _Open | None = None
         self._begun: tuple[str, int, list[list[int]]] | None = None
         self.committed_version: int | None = None
+        self.staged_version: int | None = None
         self.appended_at: tuple[int, ...] = ()
 
     @property
@@ -186,6 +187,7 @@ class Transaction(_native.Scope, Generic[Views_co]):
                 "others; nest two transactions instead"
             )
         self._begun, self.committed_version, self.appended_at = None, None, ()
+        self.staged_version = None
         connection = self._pool._connection()
         at = next(iter(versions), None)
         native = connection.begin(self._ranges, at, self._timeout, self._batch)
@@ -231,6 +233,7 @@ class Transaction(_native.Scope, Generic[Views_co]):
         elif commit:
             version, appended_at = opened.native.commit()
             self.committed_version = None if self._batch else version
+            self.staged_version = version if self._batch else None
             self.appended_at = tuple(appended_at)
         else:
             opened.native.abort()

@@ -211,7 +211,8 @@ class Attempt:
     def _committed(self) -> None:
         appended_at = list(self._txn.appended_at or ())
         self._client.log_rows = max([self._client.log_rows, *appended_at])
-        self._finish(result="ok", version=self._txn.committed_version, appended_at=appended_at)
+        version = self._txn.staged_version if self._batch else self._txn.committed_version
+        self._finish(result="ok", version=version, appended_at=appended_at)
 
     def _finish(self, **fields: object) -> None:
         self.result = fields["result"]

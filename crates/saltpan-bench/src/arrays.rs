@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use saltpan_client::{
-    ArrayId, Axis, BeginOptions, Declared, Hints, Index, Intent, Pool, Result, Transaction,
+    ArrayId, Axis, BeginOptions, Declared, Hints, Index, Intent, Pool, Result, Transaction, TxnId,
 };
 
 const CHUNK_BYTES: u64 = 1 << 20;
@@ -14,7 +14,17 @@ pub fn index(bytes: &Range<u64>) -> Index {
 }
 
 pub fn begin(pool: &Pool, array: ArrayId, intent: Intent) -> Result<Transaction> {
-    pool.begin(&[(Declared { array, intent }, Hints::default())], BeginOptions::default())
+    begin_in(pool, None, array, intent)
+}
+
+pub fn begin_in(
+    pool: &Pool,
+    batch: Option<TxnId>,
+    array: ArrayId,
+    intent: Intent,
+) -> Result<Transaction> {
+    let options = BeginOptions { batch, ..BeginOptions::default() };
+    pool.begin(&[(Declared { array, intent }, Hints::default())], options)
 }
 
 /// The word that belongs at an offset. It is never zero, never repeats, and does not compress.

@@ -6,11 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use saltpan_client::{ArrayId, Error, Intent, Pool, Transaction};
+use saltpan_client::{ArrayId, Error, Intent, Pool, Transaction, TxnId};
 use saltpan_proto::Size;
 use serde::{Deserialize, Serialize};
 
-use crate::arrays::{Found, begin, commit_pattern, index, inspect, write_pattern};
+use crate::arrays::{Found, begin_in, commit_pattern, index, inspect, write_pattern};
 use crate::log::Log;
 use crate::losses::{self, STALL_LIMIT_MS, Victims};
 use crate::report::Report;
@@ -39,11 +39,15 @@ pub struct Storm {
     /// Kill the leader and another voter, this many milliseconds after the barrier.
     #[arg(long, value_name = "MS", num_args = 0..=1, default_missing_value = "0")]
     kill_two: Option<u64>,
+    /// Make the writers parts of one batch, and publish it when they have all ended.
+    #[arg(long, conflicts_with = "kill_two")]
+    batch: bool,
 }
 
 /// What one worker's threads share.
 struct Stage {
     field: ArrayId,
+    batch: Option<TxnId>,
     /// The writers and the worker pass it together: to start, on being ready, and on release.
     gate: Barrier,
 }
@@ -81,7 +85,10 @@ impl Storm {
         let bystander = team.connect()?;
         std::thread::scope(|scope| {
             let reads = scope.spawn(|| stand_by(&bystander, aside, workers, &is_over));
-            let stormed = self.storm(team, field, &victims, &mut log);
+            let stormed = match self.batch {
+                true => self.storm_as_batch(team, field, &victims, &mut log),
+                false => self.storm(team, field, None, &victims, &mut log),
+            };
             is_over.store(true, Ordering::Relaxed);
             log.merge(reads.join().unwrap_or_default());
             stormed
@@ -99,16 +106,34 @@ impl Storm {
         Ok(log)
     }
 
-    fn storm(
+    fn storm_as_batch(
         &self,
         team: &mut Team,
         field: ArrayId,
         victims: &Victims,
         log: &mut Log,
     ) -> Result<()> {
+        let mut batch = None;
+        let id = team.announce("batch", |pool| Ok(batch.insert(pool.batch()?).id()))?;
+        self.storm(team, field, Some(id), victims, log)?;
+        let unseen = inspect(&team.pool, field, &self.range_of(team.worker % self.writers))?;
+        log.check(unseen == Found::Zeros, || "a part was seen before its batch ended".into());
+        team.meet()?;
+        batch.map(|batch| log.time("publish", || batch.commit())).transpose()?;
+        Ok(())
+    }
+
+    fn storm(
+        &self,
+        team: &mut Team,
+        field: ArrayId,
+        batch: Option<TxnId>,
+        victims: &Victims,
+        log: &mut Log,
+    ) -> Result<()> {
         let writers = team.share(self.writers).map(|writer| Ok((writer, team.connect()?)));
         let writers: Vec<_> = writers.collect::<Result<_>>()?;
-        let stage = Stage { field, gate: Barrier::new(writers.len() + 1) };
+        let stage = Stage { field, batch, gate: Barrier::new(writers.len() + 1) };
         std::thread::scope(|scope| {
             let written = scope.spawn(|| {
                 Log::of_threads(writers, |(writer, pool), log| {
@@ -135,7 +160,8 @@ impl Storm {
         let bytes = self.range_of(writer);
         let write = |txn: Transaction| write_pattern(&txn, &bytes).map(|()| txn);
         stage.gate.wait();
-        let mut txn = log.time("begin", || begin(pool, stage.field, Intent::Write(index(&bytes))));
+        let intent = Intent::Write(index(&bytes));
+        let mut txn = log.time("begin", || begin_in(pool, stage.batch, stage.field, intent));
         if !self.last_moment {
             txn = txn.and_then(write);
         }
@@ -230,7 +256,8 @@ mod tests {
     use super::*;
     use crate::experiment::Experiment;
 
-    const STORM: Storm = Storm { writers: 1000, each: Size(8), last_moment: false, kill_two: None };
+    const STORM: Storm =
+        Storm { writers: 1000, each: Size(8), last_moment: false, kill_two: None, batch: false };
 
     #[test]
     fn four_writers_in_five_are_in_the_hot_fiftieth_and_none_overlap() {

@@ -6,7 +6,7 @@
 #[allow(dead_code, reason = "the tests use the rest")]
 mod pool;
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pool::*;
 use saltpan_proto::directory::*;
@@ -34,7 +34,31 @@ fn scatter(pool: &mut Pool, array: ArrayId, count: u64) -> Command {
     Command::Commit(commit)
 }
 
+/// Stages 1,000 parts over as much old data, and times the entries that publish them. What they cost
+/// does not depend on the length of an extent.
+fn publish(extents_of_part: u64) {
+    let pool = &mut Pool::new(3);
+    let array = pool.create(spec("field", &[1000 * extents_of_part]));
+    for what in ["publish", "overwrite"] {
+        let txn = pool.open_batch(0);
+        (0..1000)
+            .for_each(|part| pool.stage(txn, array, part * extents_of_part, 1, extents_of_part));
+        let (mut times, mut command) = (Vec::new(), Command::Publish { txn });
+        while times.is_empty() || pool.directory.users_with_unfinished_batches().count() > 0 {
+            let started = Instant::now();
+            pool.log(command).expect("the batch is open");
+            times.push(started.elapsed());
+            command = Command::Upkeep(Upkeep::FinishBatches { uid: 1 });
+        }
+        let what = format!("{what} 1,000 parts of {extents_of_part} extents");
+        let (all, longest) = (times.iter().sum::<Duration>(), times.iter().max().expect("one"));
+        println!("{what:<52} {all:>9.1?}  {} entries, the longest {longest:.1?}", times.len());
+    }
+}
+
 fn main() {
+    // 200 MiB in extents of 6 MiB; and 60 TB in all, in extents of 60 MiB.
+    [34, 1000].into_iter().for_each(publish);
     let pool = &mut Pool::new(3);
     let grid = pool.create(spec("grid", &[4096, 1 << 20]));
     for rank in 0..8 {
