@@ -16,6 +16,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [consensus-library](consensus-library.md) | Which Raft library, and what is built around it? |
 | [directory-scale](directory-scale.md) | Does one directory carry 60 TB and 512 nodes? |
 | [returning-voters](returning-voters.md) | How does a voter come back, when its disk may be old? |
+| [batches](batches.md) | How do 1,000 parts appear at one version, if each log entry may do only so much? |
 | [failing-closed](failing-closed.md) | Which checks could be passed by making them slow, and who may read an old version? |
 | [user-shares](user-shares.md) | How does one user leave enough for the others? |
 | [duplicate-nodes](duplicate-nodes.md) | How is a clone of a node told from its restart? |

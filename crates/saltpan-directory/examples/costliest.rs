@@ -40,9 +40,11 @@ fn publish(extents_of_part: u64) {
     let pool = &mut Pool::new(3);
     let array = pool.create(spec("field", &[1000 * extents_of_part]));
     for what in ["publish", "overwrite"] {
-        let txn = pool.open_batch(0);
+        let (txn, started) = (pool.open_batch(0), Instant::now());
         (0..1000)
             .for_each(|part| pool.stage(txn, array, part * extents_of_part, 1, extents_of_part));
+        let staging = format!("stage 1,000 parts of {extents_of_part} extents");
+        println!("{staging:<52} {:>9.1?}", started.elapsed());
         let (mut times, mut command) = (Vec::new(), Command::Publish { txn });
         while times.is_empty() || pool.directory.users_with_unfinished_batches().count() > 0 {
             let started = Instant::now();

@@ -187,10 +187,9 @@ impl Directory {
             if request.is_staged {
                 self.locks.release_ticket(request.ticket);
             } else {
+                // What a begin that is still waiting raises. An end call says `Refused`.
                 let why = format!("its batch, {id}, ended while it was still open");
-                // One that still waits for its locks is told what a later begin would be.
-                let kind = if request.granted.is_some() { Error::Refused } else { Error::NotFound };
-                self.refuse(request.asked.txn, kind(why));
+                self.refuse(request.asked.txn, Error::NotFound(why));
             }
         }
         let version = self.version;

@@ -12,7 +12,7 @@ use saltpan_sim::{
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
 const ONCE_FAILED: &[u64] = &[
     145, 189, 268, 356, 363, 441, 446, 528, 531, 634, 711, 771, 831, 841, 891, 1001, 1021, 1024,
-    1229, 1506, 1995, 2117, 4405, 4492, 4635, 6069, 6653, 21181,
+    1229, 1506, 1995, 2117, 4405, 4492, 4635, 6069, 6653, 21181, 2_000_037,
 ];
 
 fn threads() -> usize {
