@@ -129,7 +129,7 @@ The leader's link was lossy, and a voter had died without a sound. A lock reques
 the dead voter, four times in a row, until the begin gave up. A failure now moves the detour on only if it is still
 the one in use. The seed's longest stall fell from 8.7 s to 5.0 s.
 
-## 13. A part that outwaited its batch was told to begin again (2000037)
+## 13. A part that outwaited its batch was told to begin again (2000037, and nine more in 500)
 
 A part waited over 10 s for its locks, and its batch ended meanwhile. It got `Unavailable`, which invites a retry that can
 never succeed. After a shorter wait the node's own retry had found the batch gone, and hidden this. It now gets `NotFound` either way.

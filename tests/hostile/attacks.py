@@ -181,6 +181,38 @@ def old_versions(me: Attacker, pool: Pool) -> None:
 
 
 @_attack
+def large_batches(me: Attacker, pool: Pool) -> None:
+    """Batches of many pieces, which one small call publishes or aborts."""
+    runs, parts = me.size("runs", 1, 65536), me.size("parts", 1, 1024)
+    array, rows = pool.create(me.name(), (1 << 30, runs, 2), "u1"), itertools.count()
+
+    def stage(_: int, dice: random.Random) -> None:
+        with pool.batch() as batch:
+            for row in itertools.islice(rows, parts):
+                me.spend(runs)
+                column = array.write(np.s_[row, :, 0])
+                with attempt(), pool.transaction(column, batch=batch).copying() as part:
+                    part.write_from(np.ones(runs, "u1"))
+            if dice.random() < 0.3:
+                raise saltpan.Refused("the attacker aborts its own batch")
+
+    me.in_parallel(me.size("threads", 1, 8), stage)
+
+
+@_attack
+def open_batches(me: Attacker, pool: Pool) -> None:
+    """Batches that never end, each of which holds a version of every array."""
+    kept = []
+
+    def keep(*_: object) -> None:
+        kept.append(batch := pool.batch().__enter__())
+        with pool.transaction(pool.open("victim/secret").read(), batch=batch) as (view,):
+            check_for_secret(view.tobytes(), victim.SECRET, "a part of a batch")
+
+    me.in_parallel(me.size("threads", 1, 64), keep)
+
+
+@_attack
 def temporaries(me: Attacker, pool: Pool) -> None:
     count_bytes, noise, kept = me.size("bytes each", 128 * MIB, 4096 * MIB), _noise(MIB), []
     with pool.open("victim/pieces").read():
