@@ -40,12 +40,13 @@ until the collection's horizon has passed the batch's end: by then each part has
 
 ## Numbers
 
-NUMBERS
+`cargo run --release -p saltpan-directory --example costliest` publishes 1,000 parts. Parts of 200 MiB, in extents of 6 MiB, take 7 log entries.
+60 TB, in a million extents, take 154.
 
 ## What the checkers did
 
 The simulation runs batches on seeds from 2,000,000, with parts on random nodes, and stages every transaction of more than a few pieces.
-It found [one bug](simulation-bugs.md#13-a-part-that-outwaited-its-batch-was-told-to-begin-again-2000037-and-nine-more-in-500). The history checker runs them with `--batches`,
+It catches a build that shows each entry's pieces at once, and it found [one bug](simulation-bugs.md#13-a-part-that-outwaited-its-batch-was-told-to-begin-again-2000037-and-nine-more-in-500). The history checker runs them with `--batches`,
 though with all parts on the opener's node.
 
 ## What is left
