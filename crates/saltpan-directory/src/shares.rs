@@ -14,13 +14,15 @@ use crate::Directory;
 use crate::arrays::{Array, Epoch};
 use crate::footprint::weight_of;
 use crate::spans::length;
-use crate::usage::Account;
+use crate::usage::{Account, Cost};
 
 /// A user may have this many times the directory's memory that is still free.
 const MEMORY_FACTOR: u64 = 3;
 /// However full the pool is, a user's readers may keep this much of old versions.
 const LEAST_PINNED_DATA_BYTES: u64 = 64 << 20;
 const LEAST_PINNED_MEMORY_BYTES: u64 = 1 << 20;
+/// A user may open this many batches, however much other users overwrite meanwhile.
+const ASSURED_BATCHES: usize = 2;
 
 /// How far something may fill the directory, in sixteenths of its room. Compaction may fill it all.
 #[derive(Clone, Copy)]
@@ -152,21 +154,24 @@ impl Directory {
         Ok(())
     }
 
-    /// A batch keeps old versions as a reader does.
+    /// A batch keeps old versions as a reader does, but of arrays that it may never read.
     pub(crate) fn check_may_hold_versions(&self, user: &User) -> Result<()> {
-        if user.operator || self.may_pin_more(user.uid) {
+        let (uid, usage) = (user.uid, &self.arrays.usage);
+        if user.operator
+            || self.may_keep(uid, usage.of(uid, Account::Pins) + usage.of(uid, Account::Batches))
+            || (self.may_pin_more(uid) && self.arrays.holds.open_count_of(uid) < ASSURED_BATCHES)
+        {
             return Ok(());
         }
-        Err(Error::NoSpace(Limit::OldVersions.reached_by(user.uid)))
+        Err(Error::NoSpace(Limit::OldVersions.reached_by(uid)))
     }
 
     /// A user whose readers keep too much of old versions may go on reading those, but no others.
     pub(crate) fn check_may_pin(&self, user: &User, array: &Array, epoch: Epoch) -> Result<()> {
-        if array.is_pinned_by(user.uid, epoch) {
-            Ok(())
-        } else {
-            self.check_may_hold_versions(user)
+        if user.operator || array.is_pinned_by(user.uid, epoch) || self.may_pin_more(user.uid) {
+            return Ok(());
         }
+        Err(Error::NoSpace(Limit::OldVersions.reached_by(user.uid)))
     }
 
     pub(crate) fn user_statuses(&self) -> BTreeMap<u32, UserStatus> {
@@ -178,7 +183,8 @@ impl Directory {
                 (usage.total_of(uid), usage.of(uid, Account::Arrays).data_bytes);
             UserStatus {
                 stored_bytes,
-                old_version_bytes: total.data_bytes - stored_bytes,
+                old_version_bytes: total.data_bytes - stored_bytes
+                    + usage.of(uid, Account::Batches).data_bytes,
                 quota_bytes: self.quota(uid),
                 directory_bytes: total.memory_bytes,
                 at_limit: self.limits_reached(uid),
@@ -233,7 +239,10 @@ impl Directory {
     }
 
     fn may_pin_more(&self, uid: u32) -> bool {
-        let pinned = self.arrays.usage.of(uid, Account::Pins);
+        self.may_keep(uid, self.arrays.usage.of(uid, Account::Pins))
+    }
+
+    fn may_keep(&self, uid: u32, pinned: Cost) -> bool {
         let free_memory = self.room_bytes(Level::Ordinary).saturating_sub(self.footprint_bytes());
         let free_flash = self.flash_bytes().saturating_sub(self.extents.all_held_bytes());
         let most_data_bytes = free_flash.min(self.quota(uid).unwrap_or(u64::MAX));

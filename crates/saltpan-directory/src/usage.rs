@@ -34,6 +34,9 @@ pub(crate) enum Account {
     Snapshots,
     /// For the old versions that its programs are reading.
     Pins,
+    /// For the old versions of other users' arrays that its batches keep, in case a part reads them.
+    /// Those users decide how much that is, so it is no part of its share, and only limits its batches.
+    Batches,
 }
 
 /// A user, and why it pays.
@@ -62,7 +65,7 @@ impl Usage {
         self.costs.get(&(uid, account)).copied().unwrap_or_default()
     }
 
-    /// All that a user pays for.
+    /// All that counts against a user's share.
     pub fn total_of(&self, uid: u32) -> Cost {
         let accounts = self.costs.range((uid, Account::Arrays)..=(uid, Account::Pins));
         accounts.fold(Cost::default(), |sum, (_, &cost)| sum + cost)

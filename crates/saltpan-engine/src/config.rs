@@ -77,7 +77,8 @@ impl Config {
             shard_bytes: (memory_bytes / 256 / BLOCK_BYTES).clamp(1, 10) * BLOCK_BYTES,
             compress: true,
             least_coded_bytes: 512 << 10,
-            record_pieces: MAX_COMMIT_PIECES,
+            // Every other commit waits while a record is logged and applied.
+            record_pieces: MAX_COMMIT_PIECES / 8,
             scrub_bytes_per_s: 16 << 20,
             scrub_rest: Duration::from_secs(300),
         }

@@ -225,8 +225,7 @@ impl Array {
     }
 
     /// Who keeps old epochs, given the versions that each user has pinned.
-    pub(super) fn find_keepers(&self, pins: impl Iterator<Item = (Version, u32)>) -> Keepers {
-        let pins = pins.map(|(version, uid)| (version, (uid, Account::Pins)));
+    pub(super) fn find_keepers(&self, pins: impl Iterator<Item = (Version, Payer)>) -> Keepers {
         let snapshots = self.snapshots.iter().map(|(&at, &uid)| (at, (uid, Account::Snapshots)));
         let keep = |(version, payer)| {
             self.epoch(version).filter(|it| it.until != FOR_EVER).map(|it| (it.from, payer))
@@ -262,7 +261,7 @@ impl Array {
         let base = Cost { memory_bytes: description_bytes, data_bytes: 0 };
         let mut costs: BTreeMap<_, _> = self.keepers.iter().map(|&(_, it)| (it, base)).collect();
         let keepers_of = |from: Version| {
-            let all = (from, (0, Account::Arrays))..=(from, (u32::MAX, Account::Pins));
+            let all = (from, (0, Account::Arrays))..=(from, (u32::MAX, Account::Batches));
             self.keepers.range(all).map(|&(_, payer)| payer)
         };
         for (ends, cost) in self.map.retired.parked() {

@@ -3,11 +3,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use saltpan_proto::directory::Pin;
 use saltpan_proto::{User, Version};
 use serde::{Deserialize, Serialize};
 
 use super::Array;
+use crate::usage::{Account, Payer};
 
 /// Each is compared with every array that has old versions.
 const MAX_GROUPS: usize = 1024;
@@ -53,8 +53,19 @@ impl Holds {
         }
     }
 
-    pub fn pins_on<'a>(&'a self, array: &'a Array) -> impl Iterator<Item = Pin> + 'a {
+    /// Not counting those that have ended.
+    pub fn open_count_of(&self, uid: u32) -> usize {
+        let is_own = |version| self.users.get(version).is_some_and(|user| user.uid == uid);
+        let ended = self.ended.iter().filter(|(_, version)| is_own(version)).count();
+        self.count_of(uid).saturating_sub(ended)
+    }
+
+    /// The versions of `array` that are held, and who pays for each.
+    pub fn on<'a>(&'a self, array: &'a Array) -> impl Iterator<Item = (Version, Payer)> + 'a {
         let readers = self.users.iter().filter(|(_, user)| array.check_may_read(user).is_ok());
-        readers.map(|(&version, user)| Pin { array: array.id, version, uid: user.uid })
+        readers.map(|(&version, user)| {
+            let is_own = user.uid == array.access.owner;
+            (version, (user.uid, if is_own { Account::Pins } else { Account::Batches }))
+        })
     }
 }

@@ -175,11 +175,17 @@ impl Arrays {
     }
 
     /// Those of the nodes' `pins` that are on an array, and those that batches hold.
-    fn pins_on(&self, array: &Array, pins: &BTreeSet<Pin>, budget: &Budget) -> Vec<Pin> {
+    fn pins_on(
+        &self,
+        array: &Array,
+        pins: &BTreeSet<Pin>,
+        budget: &Budget,
+    ) -> Vec<(Version, Payer)> {
         budget.try_spend(4 * self.holds.len() as u64);
         let at = |version, uid| Pin { array: array.id, version: Version(version), uid };
-        let reported = pins.range(at(0, 0)..=at(u64::MAX, u32::MAX)).copied();
-        reported.chain(self.holds.pins_on(array)).collect()
+        let reported = pins.range(at(0, 0)..=at(u64::MAX, u32::MAX));
+        let reported = reported.map(|pin| (pin.version, (pin.uid, Account::Pins)));
+        reported.chain(self.holds.on(array)).collect()
     }
 
     fn charge_keepers(&mut self, id: ArrayId) {
@@ -198,10 +204,10 @@ fn owner_of(array: &Array) -> Payer {
     (array.access.owner, Account::Arrays)
 }
 
-fn held_epochs(array: &Array, pins: &[Pin]) -> BTreeSet<Version> {
-    array.held_epochs(pins.iter().map(|pin| pin.version))
+fn held_epochs(array: &Array, pins: &[(Version, Payer)]) -> BTreeSet<Version> {
+    array.held_epochs(pins.iter().map(|&(version, _)| version))
 }
 
-fn keepers(array: &Array, pins: &[Pin]) -> Keepers {
-    array.find_keepers(pins.iter().map(|pin| (pin.version, pin.uid)))
+fn keepers(array: &Array, pins: &[(Version, Payer)]) -> Keepers {
+    array.find_keepers(pins.iter().copied())
 }

@@ -107,6 +107,26 @@ fn a_reader_that_keeps_too_much_may_read_only_what_it_keeps() {
 }
 
 #[test]
+fn what_others_overwrite_during_a_batch_limits_only_further_batches() {
+    let mut pool = Pool::new(3);
+    let array = public(&mut pool, 100 * MIB);
+    pool.catalog(0, CatalogChange::SetQuota { uid: 7, bytes: Some(MIB) }).unwrap();
+    let open_batch = |pool: &mut Pool| {
+        let txn = pool.txn(0);
+        let owner = LockOwner { pid: 8, thread: txn.sequence };
+        pool.apply(Command::OpenBatch { txn, user: user(7), owner })
+    };
+    open_batch(&mut pool).unwrap();
+    pool.write(array, 0..100 * MIB);
+    pool.collect(&[]);
+    assert_eq!(pool.status().users[&7].old_version_bytes, 100 * MIB);
+    assert_eq!(pool.status().users[&7].at_limit, []);
+    begin_as(&pool, 7, array, None).unwrap();
+    open_batch(&mut pool).unwrap();
+    assert!(matches!(open_batch(&mut pool), Err(Error::NoSpace(_))));
+}
+
+#[test]
 fn listings_come_in_bounded_pages_that_miss_nothing() {
     let mut pool = Pool::new(3);
     let mut names: Vec<_> = (0..3000).map(|at| format!("a/{at}")).chain(["a".into()]).collect();
