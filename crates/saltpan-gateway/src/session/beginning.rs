@@ -7,7 +7,7 @@ use futures::{FutureExt, future};
 use saltpan_engine::{BeginRequest, Transaction};
 use saltpan_proto::directory::LockOwner;
 use saltpan_proto::local::{Handle, Hints, Reply};
-use saltpan_proto::{Declared, Intent, Result, TxnId, Version};
+use saltpan_proto::{Declared, Intent, Result, TxnId, Version, check_ranges};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::range::{OpenRange, RangeUse};
@@ -23,6 +23,8 @@ pub(super) fn begin(
     thread: u64,
     lock_wait_ms: Option<u64>,
 ) -> Result<Work> {
+    // First, since a call that can never succeed must not be told to wait for room.
+    check_ranges(ranges.iter().map(|(declared, _)| declared))?;
     let reservation = session.transactions.reserve(handle, ranges.len())?;
     let use_of = |(Declared { intent, .. }, hints): &(Declared, Hints)| RangeUse {
         hints: *hints,
