@@ -29,7 +29,7 @@ the remedy. Where `/proc` cannot show this, kernel faults are not asked for.
 
 **MPI.** A message cannot be cut up without its receiver knowing, so MPI gets a copy of the whole. A large one is in a nameless file,
 which the kernel can write out. Pinning would be quicker, but fails for a message larger than memory. The library is built without
-any MPI's header and passes arguments on as machine words, so that one build serves MPICH and Open MPI. Only MPICH has been tried.
+any MPI's header and passes arguments on as machine words, so that one build serves MPICH and Open MPI. The tests use MPICH 5.0; their program also passed once under Open MPI 5.0, on one machine.
 Datatypes with gaps are passed on untouched: copying the gaps back would undo a second receive that is interleaved with the first.
 
 **`malloc`.** Allocations of 2 MiB or more get the heap until they hold an eighth of the node's memory, and further ones spill. The client's own
@@ -47,4 +47,4 @@ notebook that was not started by `saltpan exec` still needs them.
 - One-sided and persistent MPI calls, nonblocking collectives, `io_uring` and POSIX AIO are not covered. They work if they copy in
   user space, and otherwise fail loudly.
 - A statically linked program has no preloaded library.
-- The first spill starts threads. If that happened inside a library's constructor, under the loader's lock, it would hang.
+- A library's constructor cannot spill. The first spill starts threads, which need the loader's lock, and a test showed that this hung.

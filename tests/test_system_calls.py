@@ -325,3 +325,19 @@ def test_mpi_passes_views(stand_ins, pool, settings):
 
 def test_mpi_passes_a_view_larger_than_memory(stand_ins, pool):
     pass_rows(stand_ins, pool, (1, 300 * MIB))
+
+
+def test_a_librarys_constructor_may_make_the_first_large_allocation(stand_ins, pool, public_dir):
+    """The loader holds a lock meanwhile, which the threads that serve a spill need to start."""
+    source = """
+        #include <stdlib.h>
+        #include <string.h>
+        char *kept;
+        __attribute__((constructor)) static void start(void) {
+            memset(kept = malloc(40 << 20), 1, 40 << 20);
+        }
+    """
+    library = public_dir / "greedy.so"
+    compile = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library]
+    subprocess.run(compile, input=source, text=True, check=True)
+    assert stand_ins.start(0, "import ctypes; ctypes.CDLL(sys.argv[1])", library).wait(60) == 0

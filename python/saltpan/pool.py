@@ -236,7 +236,7 @@ class Pool:
     def __contains__(self, name: str) -> bool:
         try:
             self.open(name)
-        except NotFound:
+        except (NotFound, ValueError):  # No array has a name that is not valid.
             return False
         return True
 

@@ -85,7 +85,7 @@ pub(crate) struct Share {
     pub threads: ThreadShare,
     /// For calls whose answers may be large, and cannot be charged until they have come.
     pub lookups: Semaphore,
-    /// For copies into a workspace, which would otherwise fill the queues of disks and peers.
+    /// For reads, which would otherwise fill the node's memory, and the queues of disks and peers.
     pub loads: Semaphore,
 }
 

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicPtr, AtomicUsize};
 use saltpan_proto::PAGE_BYTES;
 use saltpan_proto::preload::{LEAST_SPILLED_BYTES, Spiller};
 
+use crate::loader;
 use crate::next::Next;
 use crate::spans::{self, Span};
 
@@ -105,11 +106,10 @@ fn spill(bytes: usize, freed: isize) -> Option<Address> {
     if keep_on_heap(true) {
         return None;
     }
-    let spill = (spiller.allocate)(bytes);
+    // A spill may need threads to be started.
+    let spill = (!loader::is_calling()).then(|| (spiller.allocate)(bytes));
     keep_on_heap(false);
-    if spill.address.is_null() {
-        return None;
-    }
+    let spill = spill.filter(|spill| !spill.address.is_null())?;
     let Some(span) = spans::starting_at(spill.address.addr()) else {
         // SAFETY: the table of spans is full, so nobody has seen this spill.
         unsafe { (spiller.free)(spill.handle) };

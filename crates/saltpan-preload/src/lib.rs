@@ -9,6 +9,7 @@
 
 mod bounce;
 mod heap;
+mod loader;
 mod mpi;
 mod next;
 mod spans;

@@ -9,6 +9,7 @@ use saltpan_memory::{Claim, Direction};
 use saltpan_proto::local::{RangeRef, Reply};
 use saltpan_proto::{Error, Result};
 
+use super::loans::Fetching;
 use super::request::Request;
 use super::small_reads;
 use super::state::Session;
@@ -23,16 +24,27 @@ const RUNS_PER_LOAD: usize = 64;
 pub(super) fn borrow(session: Arc<Session>, at: RangeRef, block: u64, ahead: bool) -> Result<Work> {
     let (txn, range) = session.transactions.range(at)?;
     let packed = txn.ranges[range].grid.packed(block);
-    let request = Request::prepare(txn.clone(), range, packed)?;
+    let request = Request::prepare(txn.clone(), range, packed.clone())?;
+    let shared = txn.clone();
     let work = async move {
+        // A plan and a fetch take far more memory than the call is charged, so few run at once.
+        let turn = session.share.loads.acquire().await;
         let mut request = request.await?;
         if request.is_zeros() {
             session.account.add(Figure::ZeroBytes, request.len_bytes());
             return Ok(Reply::Zeros);
         }
-        let lent = match ahead {
-            true => borrow_ahead(&session, &mut request).await?,
-            false => Some(borrow_now(&session, &mut request).await?),
+        let promise = || session.loans.promise(session.allowance() + GRACE_SLOTS);
+        let lent = if ahead {
+            borrow_ahead(&session, &mut request).await?
+        } else if let Some(promise) = promise() {
+            Some(borrow_now(&session, &mut request, promise).await?)
+        } else {
+            drop((request, turn));
+            let promise = session.wait_for_slot(promise).await?;
+            let _turn = session.share.loads.acquire().await;
+            let mut request = Request::plan(shared, range, packed).await?;
+            Some(borrow_now(&session, &mut request, promise).await?)
         };
         let Some(slot) = lent else {
             session.account.add(Figure::PrefetchDeclinedBlocks, 1);
@@ -54,9 +66,11 @@ async fn borrow_ahead(session: &Session, request: &mut Request) -> Result<Option
     Ok(Some(promise.lend(lease)))
 }
 
-async fn borrow_now(session: &Session, request: &mut Request) -> Result<u32> {
-    let promise =
-        session.wait_for_slot(|| session.loans.promise(session.allowance() + GRACE_SLOTS)).await?;
+async fn borrow_now(
+    session: &Session,
+    request: &mut Request,
+    promise: Fetching<'_>,
+) -> Result<u32> {
     request.visit(session, Direction::Reading);
     let lease = request.reserve(session, Claim::Owed).ok_or_else(|| {
         Error::Unavailable("the user's programs hold every slot of the node's cache".into())
@@ -77,8 +91,8 @@ pub(super) fn load(
     let request = Request::prepare(txn.clone(), range, packed)?;
     let mut slot = session.workspace_slot(slot)?;
     let work = async move {
-        let _turn = session.share.loads.acquire().await;
         let _room = session.make_room_in(&slot, in_slot).await?;
+        let _turn = session.share.loads.acquire().await;
         request.await?.load(&session, &mut slot).await?;
         Ok(Reply::Done)
     };
@@ -97,9 +111,9 @@ pub(super) fn gather(
     let open = &txn.ranges[range];
     let stored = open.turns.after_writes_to(&open.blocks_of(&packed));
     let work = async move {
+        let _room = session.make_room_in(&slot, 0..bytes).await?;
         let loads = 1 + packed.len() / RUNS_PER_LOAD;
         let _turn = session.share.loads.acquire_many(loads as u32).await;
-        let _room = session.make_room_in(&slot, 0..bytes).await?;
         stored.await;
         small_reads::read(&session, (&shared, range), &packed, slot.bytes_mut(0..bytes)).await?;
         Ok(Reply::Done)
