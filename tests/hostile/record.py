@@ -83,7 +83,7 @@ class Record:
         """A gap in the victim's commits, beside what the machine did meanwhile."""
         start, end = gap["end"] - gap["seconds"], gap["end"]
         beside = {"seconds": gap["seconds"], "slowest": gap["slowest"]}
-        for probe in ("cpu", "disk"):
+        for probe in ("cpu", "disk", "nodes"):
             lates = [late for late in self.bodies("late") if late["probe"] == probe]
             overlaps = (
                 min(end, late["end"]) - max(start, late["end"] - late["seconds"]) for late in lates

@@ -146,9 +146,10 @@ class Run:
                 if any(victim.process.poll() is not None for victim in victims):
                     record.fatal.set()
 
-        with ThreadPoolExecutor(4) as threads:
+        with ThreadPoolExecutor(5) as threads:
             watchers = [
                 threads.submit(watch_victims),
+                threads.submit(watch.starvation, record, pids, stop),
                 threads.submit(watch.nodes, record, pids, self._memory_mib, stop),
                 threads.submit(watch.commands, record, self._saltpan, OPERATOR, self._nodes, stop),
                 threads.submit(watch.commands, record, self._saltpan, VICTIM, self._nodes, stop),

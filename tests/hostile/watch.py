@@ -1,5 +1,6 @@
 """Watches the nodes: their lives, their memory, and whether status and listings work."""
 
+import contextlib
 import itertools
 import json
 import subprocess
@@ -11,6 +12,7 @@ from pathlib import Path
 from .record import Record
 
 _MEMORY_EVERY_S = 0.02
+_WAITS_EVERY_S = 0.2
 _COMMAND_EVERY_S = 0.25
 _COMMAND_WITHIN_S = 10
 _RECORDED = "flash_used_bytes", "directory_bytes", "memory_used_bytes"
@@ -45,6 +47,27 @@ def nodes(record: Record, pids: list[int], budget_mib: int, stop: threading.Even
                 what = f"{mib} MiB of memory, with a budget of {budget_mib} MiB"
                 record.violation(f"node {node}", "memory", what, fatal=True)
                 return
+
+
+def _waits_for_a_core_s(pid: int) -> dict[Path, float]:
+    """How long each of a process's threads has been ready to run without running."""
+    waits = {}
+    with contextlib.suppress(OSError):
+        for stat in Path(f"/proc/{pid}/task").glob("*/schedstat"):
+            waits[stat] = int(stat.read_text().split()[1]) / 1e9
+    return waits
+
+
+def starvation(record: Record, pids: list[int], stop: threading.Event) -> None:
+    """A busy node can be short of a core while the light control probe is not."""
+    before: dict[Path, float] = {}
+    while not stop.wait(_WAITS_EVERY_S):
+        waits = {thread: s for pid in pids for thread, s in _waits_for_a_core_s(pid).items()}
+        worst = max((s - before.get(thread, s) for thread, s in waits.items()), default=0)
+        if worst > _WAITS_EVERY_S / 4:
+            late = {"probe": "nodes", "end": time.monotonic(), "seconds": round(worst, 3)}
+            record.add("control", "late", late)
+        before = waits
 
 
 def _problem_in_status(record: Record, text: str) -> str | None:
