@@ -29,7 +29,7 @@ on every node, with no quota or one of 1 or 64 MiB. Up to three episodes build o
 The operator then deletes those while the victim is still timed, since deleting is costly too. Every five
 minutes and at the end, the pool restarts with the leftovers in its log. A seed fixes the episodes and every
 draw within them. It cannot fix the order in which real processes run, so a replay repeats the load, and not
-always the exact failure.
+always the exact failure. It needs the same commit, since a new attack changes the deck.
 
 **A pause is the time from one of the victim's commits to the next,** with the reads between them. Timing
 only the end call would have missed a pool in which begins stall.
@@ -39,7 +39,8 @@ computes, and one writes a synced page to the same disk. Their lateness is print
 considered discounting pauses during which they were late, and did not: stand-ins share one disk, so a pool
 that lets one user fill the disk's queue makes the probe late as well. On 0.1, with a load average of 60 to 90
 on 32 cores, the processor probe was never late during a run's longest pause, and the disk probe by at most
-0.31 s during pauses of up to 11.5 s.
+0.31 s during pauses of up to 11.5 s. A light probe gets a core sooner than a busy node does, so the record also
+has the longest that any node's thread waited for one.
 
 **Memory is read from `/proc`,** as a node's peak resident set less its code, so the check needs no cgroup and
 does not take the node's word. The attackers run outside the nodes' caps. Inside, the kernel would kill
@@ -78,7 +79,39 @@ Each of the first 45 attacks ran alone for 12 s, and three ran again for longer 
 | Messages that have no answer | `raw-chatter` | A pause of 2 s |
 | Renames of many arrays; floods of questions and of small commits | `renames`, `raw-queries`, `raw-small-commits` | Pauses of 1.5 to 2.2 s |
 
+## What it found after the first fixes
+
+Work per log entry was by then bounded, and memory and flash were charged to their users. The fuzzer still
+broke the pool, nearly always in a queue that was first come, first served and that nobody had thought of as a
+resource. Each row is `--only ATTACK --seed 14 --seconds 12`, which attacks every node at once, on 32 cores
+with a load average of 40 to 160. They are single runs, and show the size of a change and no more.
+
+| Attack | Cause | Fix | Longest pause |
+|---|---|---|---|
+| `raw-deadlock-chains`, `raw-lock-waiters` | A connection between nodes carried 1,024 calls. One user's waiters took them all, so heartbeats queued too, and nodes lost their leases. | Each caller has turns of its own (`net/turns.rs`). A user's waiters count apart from the calls that would release them. | 7.8 and 11.8 s, then 1.2 and 1.1 s |
+| The same | A user's window in the log was counted in steps, and held up to 140 ms of work. A transaction waits behind it four times. | The window also shrinks to 15 ms of measured time (`consensus/replica/proposals.rs`). | Then 0.35 and 0.47 s |
+| `raw-heirs`, `raw-strided-reads`, `raw-reconnects`, `raw-tiny-stores` | A commit wakes dozens of times, and each time queued behind all of the attacker's runnable calls. | While two users are active, each runs on at most three quarters of the threads (`gateway/threads.rs`). | Up to 1.6 s, then at most 0.85 s |
+| `raw-small-commits` | Thousands of one-byte shards in each disk's queue. Tasks that a call spawned also counted as the pool's own. | 64 small extents at a time for each user on a node. A task inherits its caller. | 2.3 s, then 0.79 s |
+| `raw-gathers` | 32 calls of 256 strided runs, each run with fetches of its own that were too small to be budgeted. | A budget for each user's scattered reads, and a gather counts as up to five loads. | A node killed, then 0.40 s |
+| `raw-clears` | One record of 262,144 pieces. | A transaction is staged in parts from 32,768 pieces on. | 1.4 s |
+| Any large delete | An open batch keeps a version of every readable array. Its user was charged for the attacker's deleted arrays, and then could not read. | That is a separate account, which limits only a third open batch. | The victim's calls refused |
+
+Two of these could have hit a pool with no attacker in it: a job with over a thousand threads waiting on one node,
+and a long batch beside a busy neighbour.
+
+Options that we did not take:
+
+- **Limit the calls in the directory's client, and not on the connection.** A call that is given up keeps its
+  place on the connection until it is answered, so an attacker would only have had to cancel its calls.
+- **Pause a user whose entries are slow for as long again.** That halves the leader's rate for a lone user.
+  A smaller window costs that user nothing, as long as it covers a round trip.
+- **Always keep a thread free.** A lone user would lose up to a quarter of a node, or half of one with two threads.
+- **Charge an array's owner for what another user's batch keeps.** The attack then works the other way round.
+
 ## Our wrong guesses
+
+We took the first of these pauses for a search that had escaped its budget, because the profile showed little but
+that search. A log of slow entries then showed none over 20 ms. The leader was busy, and nobody could reach it.
 
 The first victim wrote constant values, which compress to almost nothing. With every node's flash full of
 temporaries it still committed, in the last 3 MiB, and the fuzzer passed a bug that we knew was there. It now
