@@ -21,6 +21,9 @@ wrongly, so a model in memory says what was meant. We may refuse a write only if
 found two wrong values in the new code: −1 given for an `_Unsigned` variable became missing, and a missing string in a character array
 came back as its fill value.
 
+The test's earliest date is 1800. With 1700, xarray's own coders overflow their nanoseconds (the units count from 2000), and whether
+they raise depends on which other values share the slab. We then refuse some writes that Zarr happens to take.
+
 ## Where we differ from Zarr on purpose
 
 - Coordinates that say where values belong must equal the stored ones. Zarr ignores them in a region, and overwrites them in an append,
