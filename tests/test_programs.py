@@ -18,8 +18,8 @@ SUBSETS = {
     "sklearn": ["pca"],
     "xarray": ["monthly_anomaly", "moorings"],
     "numba": ["parallel_stencil"],
-    "files": ["save"],
-    "mpi": ["allreduce"],
+    "files": ["save", "tofile", "h5py_read", "netcdf_write"],
+    "mpi": ["allreduce", "send_recv"],
 }
 
 
