@@ -95,12 +95,12 @@ def test_any_writes_leave_what_numpy_would_at_every_version(pool, steps):
 
 def test_compaction_keeps_zeros_and_unwritten_elements_apart(start_pool):
     stand_ins = start_pool(3)
-    array = stand_ins.connect().create("a", (300, 4), "f4", fill_value=np.nan)
-    array[:, 0] = 1
-    with array.write(np.s_[:, 1]):
+    array = stand_ins.connect().create("a", (150, 8), "f4", fill_value=np.nan)
+    array[:, 0::4] = 1  # With steps, or each would be one tile, and need no compaction.
+    with array.write(np.s_[:, 1::4]):
         pass
     wait_until(lambda: stand_ins.total("compacted_bytes") >= 300 * 8, "compaction")
-    assert_array_equal(stand_ins.connect(1).open("a")[:], [[1, 0, np.nan, np.nan]] * 300)
+    assert_array_equal(stand_ins.connect(1).open("a")[:], [[1, 0, np.nan, np.nan] * 2] * 150)
 
 
 @pytest.mark.parametrize("file", ["half.nc", "half.zarr"])

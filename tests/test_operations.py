@@ -555,11 +555,12 @@ def test_a_mostly_overwritten_extent_does_not_pin_its_flash(start_pool):
 @pytest.mark.parametrize("overwrite_half", [False, True])
 def test_hazard_7_compacting_65536_single_bytes_kills_no_node(start_pool, overwrite_half):
     stand_ins = start_pool(5)
-    array = stand_ins.connect().create("a", (65_536, 4), "u1")
+    array = stand_ins.connect().create("a", (32_768, 8), "u1")
     expected = np.zeros(array.shape, "u1")
-    array[:, 1] = expected[:, 1] = np.arange(65_536) % 251 + 1
+    # With a step, since a range without one would be a single tile.
+    array[:, 1::4] = expected[:, 1::4] = (np.arange(65_536) % 251 + 1).reshape(-1, 2)
     if overwrite_half:  # No two neighbours in an extent are then both alive.
-        array[::2, :3] = expected[::2, :3] = 7
+        array[:, :3] = expected[:, :3] = 7
     wait_until(lambda: stand_ins.total("compacted_bytes") or stand_ins.total("oom_kills"), "either")
     assert stand_ins.total("oom_kills") == 0
     assert max(stand_ins.counters("memory_peak_bytes")) < 128 * MIB

@@ -60,7 +60,8 @@ impl Node {
             source: Source::Extent { id: extent(number).id, offset: 0 },
         };
         let pieces = (0..extents).map(piece).collect();
-        let writes = vec![ArrayWrite { array: ARRAY, appended_rows: Some(extents), pieces }];
+        let writes =
+            vec![ArrayWrite { array: ARRAY, appended_rows: Some(extents), pieces, tiles: vec![] }];
         let (extents, lives) = ((0..extents).map(extent).collect(), lives.to_vec());
         let commit = Command::Commit(Commit { txn, user: operator(), writes, extents, lives });
         let started = Instant::now();

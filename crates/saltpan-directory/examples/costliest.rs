@@ -86,6 +86,40 @@ fn main() {
     let collect = Upkeep::Collect { horizon: pool.version(), pins: Vec::new() };
     time("collect some", pool, Command::Upkeep(collect));
 
+    let field = pool.create(spec("field", &[512, 1024, 1024]));
+    let tile = |y: i64, x: i64, side: i64| {
+        let stretch = |at| Axis::range(at * side, (at + 1) * side);
+        Index(vec![Axis::ALL, stretch(y), stretch(x)])
+    };
+    for (what, side) in [
+        ("commit 4,096 tiles", 16),
+        ("overwrite each", 16),
+        ("cut each in two", 24),
+        ("overwrite them with one", 1023),
+    ] {
+        let places =
+            (0..(1024i64 / side).pow(2)).map(|n| tile(n / (1024 / side), n % (1024 / side), side));
+        let places: Vec<_> = places.collect();
+        let declare =
+            |index: &Index| Declared { array: field, intent: Intent::Write(index.clone()) };
+        let txn = pool.lock(0, &places.iter().map(declare).collect::<Vec<_>>());
+        let packed = 0..512 * (side * side) as u64;
+        let records =
+            places.iter().map(|index| pool.tile_record(txn, field, index, packed.clone(), false));
+        let commit = records.reduce(|mut all, one| {
+            all.writes.extend(one.writes);
+            all.extents.extend(one.extents);
+            all
+        });
+        time(what, pool, Command::Commit(commit.expect("there are tiles")));
+    }
+    let txn = pool.lock(0, &[update(field, 0..1)]);
+    let extent = pool.extent(txn, 50_000, 1, &[0, 1, 2]);
+    let mut commit = pool.record(txn, field, 0, &extent);
+    commit.writes[0].pieces =
+        (0..50_000).map(|at| piece(2 * at..2 * at + 1, &extent, at)).collect();
+    time("put 50,000 single bytes into a tile", pool, Command::Commit(commit));
+
     let read = |n| Declared { array: grid, intent: Intent::Read(Index(vec![Axis::At(n % 4096)])) };
     let ranges = (0..MAX_RANGES as i64).map(|n| (read(n), None)).collect();
     let query = Query::Begin(vec![BeginQuery { user: user(1), ranges, at: None, batch: None }]);

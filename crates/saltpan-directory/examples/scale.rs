@@ -127,7 +127,7 @@ impl Bench {
             generation: 0,
         }];
         let pieces = vec![Piece { bytes, source: Source::Extent { id, offset: 0 } }];
-        let writes = vec![ArrayWrite { array: FIELD, appended_rows: None, pieces }];
+        let writes = vec![ArrayWrite { array: FIELD, appended_rows: None, pieces, tiles: vec![] }];
         let applied =
             self.apply(Command::Commit(Commit { txn, user: operator(), writes, extents, lives }));
         assert!(matches!(applied, Applied::Committed(_)));
@@ -135,7 +135,12 @@ impl Bench {
 
     fn look_up(&mut self, version: Version, slots: u64) {
         let start = self.random() % slots * EXTENT_BYTES;
-        let query = Query::Map { array: FIELD, version, bytes: start..start + BLOCK_BYTES };
+        let query = Query::Map {
+            array: FIELD,
+            version,
+            bytes: start..start + BLOCK_BYTES,
+            tiles_from: None,
+        };
         let answer = self.directory.query(&query);
         assert!(matches!(answer, Ok(Answer::Map(page)) if page.pieces.len() == 1));
     }

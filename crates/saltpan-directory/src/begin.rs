@@ -89,10 +89,14 @@ impl Directory {
             let span = opened.selection.span();
             let is_cached = id == array.id && *cached == Some(map_version);
             let needs_map = reads && !is_cached && pages.wants(id, map_version, span.start);
-            let page = needs_map.then(|| self.page(&map, span.clone()));
-            if let Some(MapPage { covers, pieces, .. }) = &page {
+            let page = needs_map.then(|| self.page(&map, span.clone(), None));
+            if let Some(MapPage { covers, pieces, tiles, more_tiles, .. }) = &page {
                 pages.given.push((id, map_version, covers.clone()));
-                pages.pieces += if covers.end < span.end { PAGE_PIECES } else { pieces.len() };
+                pages.pieces += if covers.end < span.end || more_tiles.is_some() {
+                    PAGE_PIECES
+                } else {
+                    pieces.len() + tiles.len()
+                };
             }
             begun.first_pages.push(page);
             begun.map_versions.push(map_version);
@@ -127,7 +131,13 @@ impl Directory {
         }
     }
 
-    pub(crate) fn map(&self, id: ArrayId, version: Version, bytes: &Range<u64>) -> Result<MapPage> {
+    pub(crate) fn map(
+        &self,
+        id: ArrayId,
+        version: Version,
+        bytes: &Range<u64>,
+        tiles_from: Option<u64>,
+    ) -> Result<MapPage> {
         if bytes.is_empty() {
             return Err(Error::BadValue("the map of no bytes was asked for".into()));
         }
@@ -140,17 +150,15 @@ impl Directory {
             Some(target) => MapAt { array: at(target)?, staged: Some(named) },
             None => MapAt { array: named, staged: None },
         };
-        Ok(self.page(&map, bytes.clone()))
+        Ok(self.page(&map, bytes.clone(), tiles_from))
     }
 
-    fn page(&self, map: &MapAt, bytes: Range<u64>) -> MapPage {
-        let (covers, pieces) = map.page(bytes);
-        let ids = pieces.iter().filter_map(|piece| match piece.source {
-            Source::Extent { id, .. } => Some(id),
-            Source::Hole => None,
-        });
-        let extents = self.descriptors(ids.collect::<BTreeSet<_>>());
-        MapPage { covers, pieces, extents }
+    fn page(&self, map: &MapAt, bytes: Range<u64>, tiles_from: Option<u64>) -> MapPage {
+        let page = map.page(bytes, tiles_from);
+        let tiles = page.tiles.iter().chain(&page.overlay).map(|it| it.source);
+        let sources = page.pieces.iter().map(|it| it.source).chain(tiles);
+        let ids: BTreeSet<_> = sources.filter_map(Source::extent).collect();
+        MapPage { extents: self.descriptors(ids), ..page }
     }
 }
 

@@ -20,7 +20,7 @@ pub(crate) const LOCKING: Limit = Limit {
     steps: 3 << 20,
     refusal: "these ranges cross too many others to be checked in good time; declare fewer and larger ranges, or use several transactions",
 };
-pub(crate) const PUBLISHING: Limit = Limit { steps: 12 << 20, refusal: TOO_MANY_PIECES };
+pub(crate) const PUBLISHING: Limit = Limit { steps: 16 << 20, refusal: TOO_MANY_PIECES };
 pub(crate) const ANSWERING: Limit = Limit {
     steps: 2 << 20,
     refusal: "these ranges are too many to be opened in good time; declare fewer and larger ranges, or use several transactions",
@@ -34,6 +34,8 @@ pub(crate) const RANGE_STEPS: u64 = 48;
 pub(crate) const PIECE_STEPS: u64 = 20;
 /// To retire an entry of a map, or to free a retired one.
 pub(crate) const RETIRE_STEPS: u64 = 20;
+/// To check a tile and index it, or to cut one out of another, for each axis of the array.
+pub(crate) const TILE_STEPS: u64 = 40;
 /// To check an extent and index it.
 pub(crate) const EXTENT_STEPS: u64 = 64;
 /// A collection stops here, and the next one goes on.
@@ -48,9 +50,10 @@ pub fn first_allowance(command: &Command) -> u64 {
         Command::Lock(request) => request.ranges.len() as u64 * 3 * RANGE_STEPS,
         Command::Commit(commit) | Command::Stage(Stage { commit, .. }) => {
             let pieces = commit.writes.iter().map(|write| write.pieces.len() + 1).sum();
-            record(pieces, commit.extents.len())
+            let tiles = commit.writes.iter().map(|write| write.tiles.len() as u64).sum::<u64>();
+            record(pieces, commit.extents.len()) + tiles * 64 * TILE_STEPS
         }
-        Command::Remap { pieces, extents, .. } => record(pieces.len() + 1024, extents.len()),
+        Command::Remap(remap) => record(remap.pieces.len() + 1024, remap.extents.len()),
         // These take no budget. They touch as many arrays as their user's quota allows.
         Command::Catalog { change, .. } if change.touches_many_arrays() => LOCKING.steps,
         Command::Upkeep(Upkeep::ReviewWaiters { .. }) => 32 * BASE_STEPS,
@@ -84,6 +87,11 @@ impl Budget {
             is_at_limit: allowance >= limit.steps,
             limit,
         }
+    }
+
+    /// For work that has been paid for already.
+    pub fn unlimited() -> Self {
+        Self::full(Limit { steps: u64::MAX, ..PUBLISHING })
     }
 
     pub fn full(limit: Limit) -> Self {

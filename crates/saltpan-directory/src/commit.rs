@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use saltpan_proto::directory::{ArrayWrite, Commit};
 use saltpan_proto::planted::Bug;
-use saltpan_proto::{ArrayId, Error, Piece, Result, Selection, TxnId};
+use saltpan_proto::{ArrayId, Error, Piece, Result, Selection, Source, Tile, TxnId};
 
 use crate::Directory;
 use crate::arrays::{Array, Edit, joined};
-use crate::budget::{Budget, EXTENT_STEPS, PIECE_STEPS};
+use crate::budget::{Budget, EXTENT_STEPS, PIECE_STEPS, TILE_STEPS};
 use crate::decide::Attempt;
 use crate::extents::malformed;
 use crate::new_extents::NewExtents;
@@ -25,11 +25,12 @@ impl Directory {
         budget.spend(commit.extents.len() as u64 * EXTENT_STEPS)?;
         let mut new = self.check_new_extents(commit.txn, &commit.extents)?;
         self.check_record(&commit, &mut new, budget)?;
+        let tile_entries = self.charge_for_tiles(commit.writes.iter(), budget)?;
         self.check_flash_room(&commit)?;
         if let Some(unprotected) = self.unprotected(&commit.extents, &new, &commit.lives) {
             return Ok(unprotected);
         }
-        if !self.has_room_to_commit(&commit) {
+        if !self.has_room_to_commit(&commit, tile_entries) {
             return Ok(Attempt::Crowded);
         }
 
@@ -48,13 +49,23 @@ impl Directory {
         new: &mut NewExtents,
         budget: &Budget,
     ) -> Result<()> {
-        let mut by_array: BTreeMap<ArrayId, Vec<&ArrayWrite>> = BTreeMap::new();
-        for write in &commit.writes {
-            by_array.entry(write.array).or_default().push(write);
-        }
-        by_array
+        by_array(commit.writes.iter())
             .iter()
             .try_for_each(|(&id, writes)| self.check_writes(commit, id, writes, new, budget))
+    }
+
+    /// Charges for the tiles that some writes are or cut, and says how many entries that adds.
+    pub(crate) fn charge_for_tiles<'a>(
+        &self,
+        writes: impl Iterator<Item = &'a ArrayWrite>,
+        budget: &Budget,
+    ) -> Result<u64> {
+        let in_place = by_array(writes.filter(|write| write.appended_rows.is_none()));
+        let charge = |(&id, writes): (_, &Vec<&ArrayWrite>)| {
+            let writes = writes.iter().map(|write| (&write.pieces[..], &write.tiles[..]));
+            self.arrays.get(id).map_or(Ok(0), |array| array.map.charge_for_tiles(writes, budget))
+        };
+        in_place.iter().map(charge).sum()
     }
 
     fn check_writes(
@@ -80,15 +91,40 @@ impl Directory {
                 array.spec.bytes()
             };
             new.check_pieces(&write.pieces, limit, array.spec.scratch)?;
+            if write.appended_rows.is_some() && !write.tiles.is_empty() {
+                return Err(malformed("an append has tiles"));
+            }
+            new.check_tiles(&write.tiles, array, budget)?;
         }
         if !Bug::NoFencing.is_planted() {
             self.check_fence(commit.txn, array, &in_place, budget)?;
+            let mut tiles = writes.iter().flat_map(|write| &write.tiles);
+            tiles.try_for_each(|tile| self.check_fence_around(commit.txn, array, tile, budget))?;
         }
         in_place.sort_by_key(|bytes| bytes.start);
         if in_place.windows(2).any(|pair| pair[0].end > pair[1].start) {
             return Err(malformed("two of its writes overlap"));
         }
         Ok(())
+    }
+
+    /// Checks that a tile lies within one range of which the transaction holds the lock.
+    fn check_fence_around(
+        &self,
+        txn: TxnId,
+        array: &Array,
+        tile: &Tile,
+        budget: &Budget,
+    ) -> Result<()> {
+        let grid = array.map.live.grid();
+        let held = self.locks.held_at(txn, (array.id, &array.spec), tile.span.start, budget);
+        budget.spend(TILE_STEPS)?;
+        let locked = held.and_then(|held| grid.tile_of(held, Source::Hole));
+        let inside = locked.and_then(|it| grid.restrict(tile, &grid.bounds(&it), &it.span));
+        if inside.is_some_and(|inside| grid.len(&inside) == grid.len(tile)) {
+            return Ok(());
+        }
+        Err(not_locked(array, &tile.span))
     }
 
     /// Checks that the transaction holds a lock on every byte of `runs`.
@@ -107,15 +143,8 @@ impl Directory {
                 let held = || self.locks.held_at(txn, (array.id, &array.spec), rest.start, budget);
                 likely = likely.filter(|it| it.touches(rest.start..rest.start + 1)).or_else(held);
                 budget.spend(1)?;
-                let locked =
-                    likely.and_then(|it| it.runs_of(it.packed_within(rest.clone())).next());
-                let Some(locked) = locked else {
-                    return Err(Error::Refused(format!(
-                        "it does not hold the lock on bytes {run:?} of array {:?}; run it again",
-                        array.spec.name
-                    )));
-                };
-                rest.start = locked.end;
+                let locked = likely.and_then(|it| it.first_run_within(rest.clone()));
+                rest.start = locked.ok_or_else(|| not_locked(array, run))?.1.end;
             }
         }
         Ok(())
@@ -132,10 +161,11 @@ impl Directory {
                 let piece = Piece { bytes: base + bytes.start..base + bytes.end, source };
                 array.map.put(&mut edit, &piece, version);
             }
+            write.tiles.iter().for_each(|tile| array.map.put_tile(&mut edit, tile, version));
             if let Some(rows @ 1..) = write.appended_rows {
                 array.spec.shape[0] += rows;
                 array.last_append = version;
-            } else if write.pieces.is_empty() {
+            } else if write.pieces.is_empty() && write.tiles.is_empty() {
                 return;
             }
             array.last_write = version;
@@ -143,4 +173,19 @@ impl Directory {
         });
         first_row
     }
+}
+
+fn by_array<'a>(
+    writes: impl Iterator<Item = &'a ArrayWrite>,
+) -> BTreeMap<ArrayId, Vec<&'a ArrayWrite>> {
+    let mut by_array: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    writes.for_each(|write| by_array.entry(write.array).or_default().push(write));
+    by_array
+}
+
+fn not_locked(array: &Array, bytes: &Range<u64>) -> Error {
+    Error::Refused(format!(
+        "it does not hold the lock on bytes {bytes:?} of array {:?}; run it again",
+        array.spec.name
+    ))
 }

@@ -21,6 +21,8 @@ pub(crate) enum Attempt {
     Crowded,
     /// Nothing changed, and it may be tried again with a larger allowance.
     OverBudget,
+    /// Nothing changed, and no allowance would be enough.
+    TooCostly,
     /// It may be tried again when a batch has been published.
     Busy,
     /// One of its records is staged, and it is still undecided.
@@ -33,6 +35,7 @@ impl Directory {
         let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some()).count();
         let attempt = |directory: &mut Self| match directory.commit(commit, budget) {
             Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
+            Err(_) if budget.is_spent() => Ok(Attempt::TooCostly),
             attempt => attempt,
         };
         match self.decide(txn, attempt)? {
@@ -80,6 +83,7 @@ impl Directory {
                     Ok(Attempt::Missing(shards)) => return Ok(Applied::MissingShards(shards)),
                     Ok(Attempt::Crowded) => return Ok(Applied::Crowded),
                     Ok(Attempt::OverBudget) => return Ok(Applied::OverBudget),
+                    Ok(Attempt::TooCostly) => return Ok(Applied::TooCostly),
                     Ok(Attempt::Busy) => return Ok(Applied::Busy),
                     Ok(Attempt::Staged) => return Ok(Applied::Staged(self.version)),
                     Ok(Attempt::Published(appended_at)) => {

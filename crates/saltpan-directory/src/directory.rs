@@ -101,10 +101,7 @@ impl Directory {
         self.version = version;
         let publishes = matches!(
             command,
-            Command::Commit(_)
-                | Command::Stage(_)
-                | Command::Publish { .. }
-                | Command::Remap { .. }
+            Command::Commit(_) | Command::Stage(_) | Command::Publish { .. } | Command::Remap(_)
         );
         let budget = Budget::new(allowance, if publishes { PUBLISHING } else { LOCKING });
         let applied = self.dispatch(command, &budget);
@@ -163,13 +160,10 @@ impl Directory {
             Command::Relocate { txn, extent, lives } => {
                 self.decide(txn, |directory| directory.relocate(txn, extent, &lives))
             }
-            Command::Remap { txn, array, read_at, pieces, extents, lives } => {
-                self.decide(txn, |directory| {
-                    match directory.charge_for_remap(array, &pieces, extents.len(), budget) {
-                        Ok(()) => directory.remap(txn, array, read_at, &pieces, extents, &lives),
-                        Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
-                        Err(error) => Err(error),
-                    }
+            Command::Remap(remap) => {
+                self.decide(remap.txn, |directory| match directory.remap(remap, budget) {
+                    Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
+                    attempt => attempt,
                 })
             }
             Command::Upkeep(upkeep) => Ok(self.upkeep(upkeep, budget)),

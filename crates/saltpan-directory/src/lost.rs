@@ -2,14 +2,27 @@
 
 use std::ops::Range;
 
+use itertools::Itertools;
 use rangemap::RangeSet;
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::{Error, NodeId, Piece, Result, Selection, Source, Version};
+use saltpan_proto::{Error, Grid, NodeId, Piece, Result, Selection, Source, Tile, Version};
 
 use crate::Directory;
 use crate::arrays::Array;
-use crate::budget::Budget;
+use crate::budget::{Budget, TILE_STEPS};
 use crate::spans::{intersection, length};
+
+/// Some runs that ascend, with those of some tiles among them. Ends early if the budget runs out.
+pub(crate) fn with_runs_of<'a>(
+    runs: impl Iterator<Item = Range<u64>>,
+    tiles: Vec<Tile>,
+    grid: &'a Grid,
+    budget: &'a Budget,
+) -> impl Iterator<Item = Range<u64>> {
+    let of_tiles = tiles.into_iter().map(|tile| grid.runs(&tile).map(|run| run.bytes));
+    let of_tiles = of_tiles.kmerge_by(|a, b| a.start < b.start).take_while(|_| budget.try_spend(8));
+    runs.merge_by(of_tiles, |a, b| a.start < b.start)
+}
 
 impl Directory {
     /// `RangeLost` names the first lost run, unless nodes that are joining may yet have them all.
@@ -22,7 +35,12 @@ impl Directory {
     ) -> Result<()> {
         let first_lost = |counts: fn(NodeState) -> bool| {
             let reachable = move |node| self.nodes.state(node).is_some_and(counts);
-            let lost = self.unreadable(array, version, selection.span(), reachable, budget);
+            let (runs, tiles) =
+                self.unreadable(array, version, selection.span(), reachable, budget);
+            let grid = array.map.live.grid();
+            let near =
+                |tile| grid.restrict(tile, &grid.bounds_around(selection), &selection.span());
+            let lost = with_runs_of(runs, tiles.iter().filter_map(near).collect(), grid, budget);
             let mut selected = lost.map(|bytes| selection.packed_within(bytes));
             let mut packed = selected.find(|packed| !packed.is_empty())?;
             for next in selected {
@@ -46,9 +64,9 @@ impl Directory {
         })
     }
 
-    /// The runs within `bytes` that the `reachable` nodes cannot give, ascending. Every node that
-    /// serves must be `reachable`. Looks only where an unreadable extent is used, and ends early if
-    /// the budget runs out.
+    /// The runs and the tiles within `bytes` that the `reachable` nodes cannot give. The runs ascend.
+    /// Every node that serves must be `reachable`. Looks only where an unreadable extent is used, and
+    /// finds too little if the budget runs out.
     pub(crate) fn unreadable<'a>(
         &'a self,
         array: &'a Array,
@@ -56,14 +74,29 @@ impl Directory {
         bytes: Range<u64>,
         reachable: impl Fn(NodeId) -> bool + 'a,
         budget: &'a Budget,
-    ) -> impl Iterator<Item = Range<u64>> + 'a {
+    ) -> (impl Iterator<Item = Range<u64>> + 'a, Vec<Tile>) {
         let index = self.extents.health().unreadable.get(&array.id).into_iter();
         let near = index.flat_map(|index| index.visit(bytes.clone()));
         let near = near.take_while(|_| budget.try_spend(4)).flatten();
         let suspect: RangeSet<_> = near.map(|(span, _)| intersection(&span, &bytes)).collect();
+        let (grid, mut tiles) = (array.map.live.grid(), Vec::new());
+        for span in suspect.iter() {
+            for tile in array.map.all_tiles(version, span.clone(), budget) {
+                let record = tile.source.extent().and_then(|id| self.extents.unreadable(id));
+                let (Some(extent), Source::Extent { offset, .. }) = (record, tile.source) else {
+                    continue;
+                };
+                budget.try_spend(TILE_STEPS);
+                let lost = extent.unreadable(&reachable).into_iter().filter_map(|lost| {
+                    let lost = lost.start.saturating_sub(offset)..lost.end.saturating_sub(offset);
+                    grid.clip(&grid.clip_in_source(tile, lost)?, span)
+                });
+                tiles.extend(lost);
+            }
+        }
         let pieces =
             suspect.into_iter().flat_map(move |span| array.map.pieces(version, span, budget));
-        pieces.flat_map(move |piece| self.unreadable_in(&piece, &reachable))
+        (pieces.flat_map(move |piece| self.unreadable_in(&piece, &reachable)), tiles)
     }
 
     /// The runs of one piece that the `reachable` nodes cannot give, as offsets in the array.

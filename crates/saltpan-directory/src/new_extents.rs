@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use saltpan_proto::{Extent, ExtentId, Life, NodeId, Piece, Result, Source, TxnId};
+use saltpan_proto::{Extent, ExtentId, Life, NodeId, Piece, Result, Source, Tile, TxnId};
 
 use crate::Directory;
+use crate::arrays::Array;
+use crate::budget::{Budget, TILE_STEPS};
 use crate::decide::Attempt;
 use crate::extents::{check_shape, malformed};
 use crate::spans::length;
@@ -21,13 +23,31 @@ impl NewExtents {
                 return Err(malformed("its pieces are out of order or out of bounds"));
             }
             floor = bytes.end;
-            if let Source::Extent { id, offset } = *source {
-                let end = offset.saturating_add(length(bytes));
-                match self.0.get_mut(&id) {
-                    Some((len, only_scratch)) if end <= *len => *only_scratch &= scratch,
-                    None if id == ExtentId::ZEROS && end <= ExtentId::ZEROS_BYTES => {}
-                    _ => return Err(malformed("a piece lies outside its extents")),
-                }
+            self.check_source(*source, length(bytes), scratch)?;
+        }
+        Ok(())
+    }
+
+    /// Checks that `tiles` are well formed, and lie inside the array and inside new extents.
+    pub fn check_tiles(&mut self, tiles: &[Tile], array: &Array, budget: &Budget) -> Result<()> {
+        let grid = array.map.live.grid();
+        for tile in tiles {
+            budget.spend(TILE_STEPS)?;
+            if !grid.is_valid(tile, array.spec.bytes()) || grid.as_run(tile).is_some() {
+                return Err(malformed("a tile is out of shape or out of bounds"));
+            }
+            self.check_source(tile.source, grid.source_len(tile), array.spec.scratch)?;
+        }
+        Ok(())
+    }
+
+    fn check_source(&mut self, source: Source, len: u64, scratch: bool) -> Result<()> {
+        if let Source::Extent { id, offset } = source {
+            let end = offset.saturating_add(len);
+            match self.0.get_mut(&id) {
+                Some((len, only_scratch)) if end <= *len => *only_scratch &= scratch,
+                None if id == ExtentId::ZEROS && end <= ExtentId::ZEROS_BYTES => {}
+                _ => return Err(malformed("a piece lies outside its extents")),
             }
         }
         Ok(())

@@ -8,16 +8,21 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::directory::Applied;
-use saltpan_proto::{Committed, Error, ExtentId, Piece, Result, Source, TxnId};
+use saltpan_proto::{Committed, Error, ExtentId, Piece, Result, Source, Tile, TxnId};
 
 use crate::Directory;
-use crate::arrays::Edit;
+use crate::arrays::{Array, Edit};
 use crate::batches::{Batch, Phase, Staging};
-use crate::budget::{Budget, EXTENT_STEPS, PIECE_STEPS, RANGE_STEPS, RETIRE_STEPS};
+use crate::budget::{
+    Budget, EXTENT_STEPS, PIECE_STEPS, PUBLISHING, RANGE_STEPS, RETIRE_STEPS, TILE_STEPS,
+};
 use crate::decide::Attempt;
 
 /// To take a piece out of a staging array, and to collect it there later.
 const MOVE_STEPS: u64 = PIECE_STEPS + 2 * RETIRE_STEPS;
+
+/// A staged entry that would take more steps than this to move is moved in parts.
+const MOST_STEPS_PER_MOVE: u64 = 1 << 20;
 
 impl Directory {
     /// The users who have batches that only [`Upkeep::FinishBatches`] will get on with.
@@ -68,7 +73,9 @@ impl Directory {
                 target.check_append(staged.spec.rows())?;
             }
             let serves = |node| self.extents.standing().serves(node);
-            if self.unreadable(staged, self.version, 0..u64::MAX, serves, budget).next().is_some() {
+            let (mut runs, tiles) =
+                self.unreadable(staged, self.version, 0..u64::MAX, serves, budget);
+            if runs.next().is_some() || !tiles.is_empty() {
                 return Err(Error::Refused(format!(
                     "too many of the nodes that held its writes to {:?} were lost; run it again",
                     target.spec.name
@@ -127,6 +134,9 @@ impl Directory {
         else {
             return true;
         };
+        if !staging.appends && to.map.live.tiles().len() > 0 {
+            return self.move_tiles(staging, budget);
+        }
         let shift = if staging.appends { to.spec.bytes() } else { 0 };
         let (mut pieces, mut is_all) = (Vec::new(), true);
         for segment in from.map.live.within(0..u64::MAX) {
@@ -134,16 +144,14 @@ impl Directory {
                 is_all = false;
                 break;
             }
-            let Piece { bytes, mut source } = segment.piece();
-            if matches!(source, Source::Extent { id: ExtentId::ZEROS, .. })
-                && to.spec.fill.is_zeros()
-            {
-                source = Source::Hole;
-            }
-            let piece = Piece { bytes: shift + bytes.start..shift + bytes.end, source };
-            let _ = to.map.charge_for(std::slice::from_ref(&piece), !staging.appends, budget);
+            let Piece { bytes, source } = segment.piece();
+            let piece = [Piece {
+                bytes: shift + bytes.start..shift + bytes.end,
+                source: source_for(to, source),
+            }];
+            let _ = to.map.charge_for(&piece, !staging.appends, budget);
             budget.try_spend(MOVE_STEPS);
-            pieces.push(piece);
+            pieces.extend(piece);
         }
         // Out before in, so that an extent is charged to one map at a time.
         let version = self.version;
@@ -154,7 +162,38 @@ impl Directory {
         self.arrays.update(staging.target, |array| {
             pieces.iter().for_each(|piece| array.map.put(&mut edit, piece, version));
         });
-        is_all
+        is_all && self.move_tiles(staging, budget)
+    }
+
+    /// Moves what is or may cut tiles. That goes an entry at a time, since each cut changes what the
+    /// next costs. Moves something, if there is anything.
+    fn move_tiles(&mut self, staging: Staging, budget: &Budget) -> bool {
+        let version = self.version;
+        for moved in 0.. {
+            let arrays = self.arrays.get(staging.id).zip(self.arrays.get(staging.target));
+            let Some((staged, to)) =
+                arrays.and_then(|(from, to)| Some((from.map.live.first()?, to)))
+            else {
+                break;
+            };
+            if moved > 0 && budget.is_spent() {
+                return false;
+            }
+            let mut tile = affordable_start(to, staged, budget);
+            tile.source = source_for(to, tile.source);
+            let run = to.map.live.grid().as_run(&tile);
+            let mut edit = Edit { array: staging.id, version, extents: &mut self.extents };
+            self.arrays.update(staging.id, |array| {
+                run.iter().for_each(|run| array.map.retire(&mut edit, &run.bytes));
+                array.map.retire_tile(&mut edit, &tile);
+            });
+            edit.array = staging.target;
+            self.arrays.update(staging.target, |array| match &run {
+                Some(run) => array.map.put(&mut edit, run, version),
+                None => array.map.put_tile(&mut edit, &tile, version),
+            });
+        }
+        true
     }
 
     /// Lets readers see what a staging array held. Returns the first of its rows if they are appended.
@@ -207,5 +246,27 @@ impl Directory {
             });
         }
         false
+    }
+}
+
+/// Staged zeros are a hole again, where that reads as zeros.
+fn source_for(target: &Array, staged: Source) -> Source {
+    let is_hole = staged.extent() == Some(ExtentId::ZEROS) && target.spec.fill.is_zeros();
+    if is_hole { Source::Hole } else { staged }
+}
+
+/// As much of a tile as can be put into `target` in good time. Charges for that.
+fn affordable_start(target: &Array, mut tile: Tile, budget: &Budget) -> Tile {
+    let (map, grid) = (&target.map, target.map.live.grid());
+    loop {
+        let (trial, run) = (Budget::new(MOST_STEPS_PER_MOVE, PUBLISHING), grid.as_run(&tile));
+        let tiles = if run.is_some() { &[][..] } else { std::slice::from_ref(&tile) };
+        let fits = map.charge_for(run.as_slice(), true, &trial).is_ok()
+            && map.charge_for_tiles([(run.as_slice(), tiles)].into_iter(), &trial).is_ok();
+        budget.try_spend(8 * TILE_STEPS + MOST_STEPS_PER_MOVE - trial.left());
+        match grid.clip_in_source(&tile, 0..grid.source_len(&tile) / 16) {
+            Some(start) if !fits => tile = start,
+            _ => return tile,
+        }
     }
 }

@@ -20,7 +20,9 @@ impl Directory {
             Query::Begin(begins) => Answer::Begin(self.begin_all(begins)),
             Query::Granted { txn } => self.granted(*txn)?,
             Query::Outcome { txn } => self.outcome(*txn)?,
-            Query::Map { array, version, bytes } => Answer::Map(self.map(*array, *version, bytes)?),
+            Query::Map { array, version, bytes, tiles_from } => {
+                Answer::Map(self.map(*array, *version, bytes, *tiles_from)?)
+            }
             Query::Extents(ids) => Answer::Extents(self.descriptors(ids.iter().copied())),
             Query::Changed { user, array, index, since } => {
                 self.changed(user, *array, index, *since)?

@@ -7,6 +7,8 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use crate::budget::Budget;
 use crate::spans::SpanIndex;
 
@@ -15,17 +17,18 @@ const MAX_INDEXED_AXES: usize = 3;
 /// A search walks only the byte spans for this long, which is all that slabs need.
 const HEAD_START: usize = 6;
 
-/// The spans under which a region is filed. All regions of one array have equally many.
+/// The spans under which a region is filed, given its extent along the axes after the first,
+/// innermost first. All regions of one array have equally many.
 pub(crate) fn keys(
     bytes: Range<u64>,
-    axes: impl DoubleEndedIterator<Item = Range<u64>> + ExactSizeIterator,
+    inner_axes: impl Iterator<Item = Range<u64>>,
 ) -> impl Iterator<Item = Range<u64>> {
-    std::iter::once(bytes).chain(axes.skip(1).rev().take(MAX_INDEXED_AXES))
+    std::iter::once(bytes).chain(inner_axes.take(MAX_INDEXED_AXES))
 }
 
 /// Regions that are not empty, each with a key. `K::default()` must be the least key.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct RegionIndex<K: Ord>(Vec<SpanIndex<K>>);
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RegionIndex<K: Copy + Ord>(Vec<SpanIndex<K>>);
 
 impl<K: Copy + Default + Ord> RegionIndex<K> {
     pub fn insert(&mut self, spans: impl Iterator<Item = Range<u64>>, key: K) {
@@ -58,5 +61,24 @@ impl<K: Copy + Default + Ord> RegionIndex<K> {
         let turns = std::iter::repeat_n(0, HEAD_START).chain((0..walks.len()).cycle());
         let visits = turns.map_while(move |turn| walks.get_mut(turn)?.next());
         visits.take_while(|_| budget.try_spend(1)).flatten().map(|(_, key)| key)
+    }
+
+    /// Every region that meets `spans`, once, and as few others as any one index gives. For a caller
+    /// that needs them all. None if the budget runs out.
+    pub fn fewest_candidates(
+        &self,
+        spans: impl Iterator<Item = Range<u64>>,
+        budget: &Budget,
+    ) -> Vec<K> {
+        let walks = self.0.iter().zip(spans).map(|(index, span)| (index.visit(span), Vec::new()));
+        let mut walks: Vec<_> = walks.collect();
+        for turn in (0..walks.len()).cycle().take_while(|_| budget.try_spend(HEAD_START as u64)) {
+            let (walk, found) = &mut walks[turn];
+            for _ in 0..HEAD_START {
+                let Some(visited) = walk.next() else { return std::mem::take(found) };
+                found.extend(visited.map(|(_, key)| key));
+            }
+        }
+        Vec::new()
     }
 }

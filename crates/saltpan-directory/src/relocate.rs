@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use saltpan_proto::{ArrayId, Error, Extent, Life, NodeId, Piece, Result, Source, TxnId, Version};
+use saltpan_proto::directory::Remap;
+use saltpan_proto::{Error, Extent, Life, NodeId, Result, Source, TxnId};
 
 use crate::Directory;
 use crate::arrays::{Edit, joined};
@@ -52,26 +53,9 @@ impl Directory {
         Ok(Attempt::Stale(stale))
     }
 
-    pub(crate) fn charge_for_remap(
-        &self,
-        id: ArrayId,
-        pieces: &[Piece],
-        extents: usize,
-        budget: &Budget,
-    ) -> Result<()> {
-        budget.spend(extents as u64 * EXTENT_STEPS)?;
-        self.arrays.get(id).map_or(Ok(()), |array| array.map.charge_for_remap(pieces, budget))
-    }
-
-    pub(crate) fn remap(
-        &mut self,
-        txn: TxnId,
-        id: ArrayId,
-        read_at: Version,
-        pieces: &[Piece],
-        extents: Vec<Extent>,
-        lives: &[(NodeId, Life)],
-    ) -> Result<Attempt> {
+    pub(crate) fn remap(&mut self, remap: Remap, budget: &Budget) -> Result<Attempt> {
+        let Remap { txn, array: id, read_at, pieces, tiles, extents, lives } = remap;
+        budget.spend(extents.len() as u64 * EXTENT_STEPS)?;
         let array = self.arrays.existing(id).map_err(|gone| Error::Refused(gone.to_string()))?;
         if array.target.is_some() {
             return Err(malformed("it compacts a staging array"));
@@ -80,15 +64,19 @@ impl Directory {
         }
         let read_at = array.last_shown_by(read_at);
         let mut new = self.check_new_extents(txn, &extents)?;
-        new.check_pieces(pieces, array.spec.bytes(), array.spec.scratch)?;
+        new.check_pieces(&pieces, array.spec.bytes(), array.spec.scratch)?;
+        new.check_tiles(&tiles, array, budget)?;
+        array.map.charge_for_remap(&pieces, budget)?;
+        let tile_entries =
+            array.map.charge_for_tiles([(&pieces[..], &tiles[..])].into_iter(), budget)?;
         if read_at >= self.version {
             return Err(malformed("it read a version that does not exist"));
         }
-        if let Some(unprotected) = self.unprotected(&extents, &new, lives) {
+        if let Some(unprotected) = self.unprotected(&extents, &new, &lives) {
             return Ok(unprotected);
         }
-        let pieces = joined(pieces.to_vec());
-        if !self.has_room_to_remap(&pieces, &extents) {
+        let pieces = joined(pieces);
+        if !self.has_room_to_remap(&pieces, &extents, tile_entries) {
             return Ok(Attempt::Crowded);
         }
 
@@ -96,12 +84,15 @@ impl Directory {
             self.stage(extents, &new).into_iter().map(|extent| (extent, 0)).collect();
         let mut edit = Edit { array: id, version: self.version, extents: &mut self.extents };
         self.arrays.update(id, |array| {
-            for piece in &pieces {
-                let outdated = array.map.remap(&mut edit, piece, read_at);
-                if let Source::Extent { id, .. } = piece.source {
-                    *outdated_bytes.entry(id).or_default() += outdated;
+            let mut note = |source: Source, outdated| {
+                if let Some(extent) = source.extent() {
+                    *outdated_bytes.entry(extent).or_default() += outdated;
                 }
-            }
+            };
+            pieces.iter().for_each(|it| note(it.source, array.map.remap(&mut edit, it, read_at)));
+            tiles
+                .iter()
+                .for_each(|it| note(it.source, array.map.remap_tile(&mut edit, it, read_at)));
             array.open_epoch(edit.version);
         });
         for (extent, outdated) in outdated_bytes {

@@ -12,7 +12,8 @@ use saltpan_proto::{Error, Extent, Piece, Result, Size, Source, User};
 
 use crate::Directory;
 use crate::arrays::{Array, Epoch};
-use crate::footprint::weight_of;
+use crate::budget::Budget;
+use crate::footprint::{ENTRY_BYTES, weight_of};
 use crate::spans::length;
 use crate::usage::{Account, Cost};
 
@@ -55,16 +56,17 @@ impl Directory {
     }
 
     /// A commit that replaces at least as many entries as it adds may use the reserve.
-    pub(crate) fn has_room_to_commit(&self, commit: &Commit) -> bool {
+    pub(crate) fn has_room_to_commit(&self, commit: &Commit, tile_entries: u64) -> bool {
         let Commit { user, writes, extents, .. } = commit;
         let pieces = || writes.iter().flat_map(|write| &write.pieces);
-        let added_bytes = weight_of(pieces(), extents);
+        let added_bytes = weight_of(pieces(), extents) + tile_entries * ENTRY_BYTES;
         let arrays = || writes.iter().filter_map(|write| self.arrays.get(write.array));
         let fits = |level| {
             arrays().all(|it| self.has_memory(it.access.owner, user.operator, added_bytes, level))
         };
+        let tiles = writes.iter().map(|write| write.tiles.len()).sum::<usize>();
         let replaced = || writes.iter().map(|write| self.entries_replaced(write)).sum::<usize>();
-        fits(Level::Ordinary) || (fits(Level::Reserve) && replaced() >= pieces().count())
+        fits(Level::Ordinary) || (fits(Level::Reserve) && replaced() >= pieces().count() + tiles)
     }
 
     /// Nobody is charged for a group until its members are committed, so it may not crowd others.
@@ -72,8 +74,14 @@ impl Directory {
         self.footprint_bytes() + weight_of([].iter(), members) <= self.nodes.room_bytes / 2
     }
 
-    pub(crate) fn has_room_to_remap(&self, pieces: &[Piece], extents: &[Extent]) -> bool {
-        self.footprint_bytes() + weight_of(pieces.iter(), extents) <= self.nodes.room_bytes
+    pub(crate) fn has_room_to_remap(
+        &self,
+        pieces: &[Piece],
+        extents: &[Extent],
+        tile_entries: u64,
+    ) -> bool {
+        self.footprint_bytes() + weight_of(pieces.iter(), extents) + tile_entries * ENTRY_BYTES
+            <= self.nodes.room_bytes
     }
 
     /// A commit that does not add to an owner's stored bytes passes even when they are over a limit.
@@ -260,11 +268,14 @@ impl Directory {
         usage.of(uid, Account::Arrays).data_bytes + usage.of(uid, Account::Snapshots).data_bytes
     }
 
-    /// How many entries lie wholly under the pieces of a write.
+    /// How many entries lie wholly under the pieces of a write and under its tiles.
     fn entries_replaced(&self, write: &ArrayWrite) -> usize {
         let array = self.arrays.get(write.array).filter(|_| write.appended_rows.is_none());
         let covered = |piece: &Piece| array.map_or(0, |array| array.map.live.covered(&piece.bytes));
-        write.pieces.iter().map(covered).sum()
+        let under = |tile| {
+            array.map_or(0, |array| array.map.live.under(tile, &Budget::unlimited()).covered)
+        };
+        write.pieces.iter().map(covered).chain(write.tiles.iter().map(under)).sum()
     }
 }
 
@@ -276,9 +287,14 @@ fn growth_bytes(array: &Array, write: &ArrayWrite) -> i128 {
             growth += i128::from(length(&piece.bytes));
         }
         if write.appended_rows.is_none() {
-            let replaced = array.map.live.within(piece.bytes.clone());
-            growth -= replaced.map(|segment| i128::from(segment.len)).sum::<i128>();
+            growth -= i128::from(array.map.live.stored_within(&piece.bytes));
         }
+    }
+    for tile in &write.tiles {
+        if tile.source != Source::Hole {
+            growth += i128::from(array.map.live.grid().len(tile));
+        }
+        growth -= i128::from(array.map.live.under(tile, &Budget::unlimited()).bytes);
     }
     growth
 }

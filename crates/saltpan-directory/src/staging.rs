@@ -9,12 +9,12 @@ use saltpan_proto::{
 };
 
 use crate::Directory;
-use crate::arrays::Array;
+use crate::arrays::{Array, ENTRIES_PER_TILE};
 use crate::batches::{Batch, Staging};
-use crate::budget::{Budget, EXTENT_STEPS, PIECE_STEPS};
+use crate::budget::{Budget, EXTENT_STEPS, PIECE_STEPS, TILE_STEPS};
 use crate::decide::Attempt;
 use crate::extents::malformed;
-use crate::footprint::{weight_of, weight_of_array};
+use crate::footprint::{ENTRY_BYTES, weight_of, weight_of_array};
 use crate::new_extents::NewExtents;
 use crate::outcomes::Fate;
 use crate::spans::length;
@@ -33,6 +33,8 @@ struct StagedWrite {
     added_bytes: i128,
     /// The stored bytes of the target that it is the first to cover.
     replaced_bytes: u64,
+    /// About how many entries it will add to the target's map by being or cutting tiles.
+    tile_entries: u64,
 }
 
 impl Directory {
@@ -93,9 +95,11 @@ impl Directory {
         self.check_record(&commit, &mut new, budget)?;
         let writes = commit.writes.iter().map(|write| self.redirect(id, write, budget));
         let writes = writes.collect::<Result<Vec<_>>>()?;
+        let tile_entries = self.charge_for_tiles(writes.iter().map(|it| &it.write), budget)?
+            + writes.iter().map(|it| it.tile_entries).sum::<u64>();
         let claims =
             is_part.then(|| self.locks.claims_to_stage(commit.txn, id, budget)).transpose()?;
-        let memory_bytes = self.check_stagings(id, &commit, &writes)?;
+        let memory_bytes = self.check_stagings(id, &commit, &writes)? + tile_entries * ENTRY_BYTES;
         if let Some(unprotected) = self.unprotected(&commit.extents, &new, &commit.lives) {
             return Ok(unprotected);
         } else if !self.has_room_to_stage(&commit.user, memory_bytes) {
@@ -121,9 +125,8 @@ impl Directory {
     fn allow_own_extents(&self, commit: &Commit, new: &mut NewExtents) {
         for write in commit.writes.iter().filter(|_| self.batches.get(commit.txn).is_some()) {
             let staging = ArrayId::staging(commit.txn, write.array, write.appended_rows.is_some());
-            for piece in &write.pieces {
-                if let Source::Extent { id, .. } = piece.source
-                    && let Some(record) = self.extents.get(id)
+            for id in write.sources().filter_map(Source::extent) {
+                if let Some(record) = self.extents.get(id)
                     && record.uses.iter().any(|&(array, _)| array == staging)
                 {
                     new.allow(&record.extent);
@@ -146,19 +149,40 @@ impl Directory {
                 pieces.push(piece.clone());
             }
         }
-        staging.map_or(Ok(()), |staging| staging.map.charge_for(&pieces, !appends, budget))?;
-        let staged_in = |bytes| staging.map_or(0, |staging| staging.map.stored_bytes_in(bytes));
-        let (mut added_bytes, mut replaced_bytes) = (0, 0);
-        for piece in pieces.iter().filter(|piece| piece.source != Source::Hole) {
-            added_bytes += i128::from(length(&piece.bytes));
-            if !appends {
-                added_bytes -= i128::from(staged_in(piece.bytes.clone()));
-                let replaced = target.map.live.within(piece.bytes.clone()).map(|it| it.bytes());
-                replaced_bytes += replaced.map(|it| length(&it) - staged_in(it)).sum::<u64>();
+        let (grid, appended_rows) = (target.map.live.grid(), write.appended_rows);
+        let mut staged = ArrayWrite { array: id, appended_rows, pieces, tiles: Vec::new() };
+        for tile in &write.tiles {
+            if tile.source == Source::Hole {
+                budget.spend(8 * TILE_STEPS * grid.len(tile).div_ceil(ExtentId::ZEROS_BYTES))?;
+                grid.zeros(tile).for_each(|zeros| staged.push_tile(grid, zeros));
+            } else {
+                staged.tiles.push(tile.clone());
             }
         }
-        let write = ArrayWrite { array: id, appended_rows: write.appended_rows, pieces };
-        Ok(StagedWrite { staging: id, target: target.id, write, added_bytes, replaced_bytes })
+        staging.map_or(Ok(()), |it| it.map.charge_for(&staged.pieces, !appends, budget))?;
+        let (below, above) = (&target.map.live, staging.map(|staging| &staging.map.live));
+        let (mut added_bytes, mut replaced_bytes, mut cut) = (0, 0, staged.tiles.len());
+        let pieces = staged.pieces.iter().filter(|piece| piece.source != Source::Hole);
+        for tile in pieces.map(|it| grid.tile_of_run(it)).chain(staged.tiles.iter().cloned()) {
+            added_bytes += i128::from(grid.len(&tile));
+            if !appends {
+                let staged_bytes = above.map_or(0, |above| above.under(&tile, budget).bytes);
+                added_bytes -= i128::from(staged_bytes);
+                // Too few, if an earlier part covered a hole here. Then the batch is charged more.
+                let under = below.under(&tile, budget);
+                replaced_bytes += under.bytes.saturating_sub(staged_bytes);
+                cut += if grid.as_run(&tile).is_some() { 0 } else { 2 * under.cut };
+            }
+        }
+        budget.spend(8 * TILE_STEPS * staged.tiles.len() as u64)?;
+        Ok(StagedWrite {
+            tile_entries: (cut * ENTRIES_PER_TILE) as u64,
+            staging: id,
+            target: target.id,
+            write: staged,
+            added_bytes,
+            replaced_bytes,
+        })
     }
 
     /// Checks that the batch and its user can take these writes, and gives the memory they need.

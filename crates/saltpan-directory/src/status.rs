@@ -7,6 +7,7 @@ use saltpan_proto::status::{DirectoryStatus, LockStatus, OldVersion};
 
 use crate::Directory;
 use crate::budget::{ANSWERING, Budget};
+use crate::lost::with_runs_of;
 use crate::spans::length;
 
 /// Where the lists are cut short.
@@ -37,19 +38,22 @@ impl Directory {
     fn lost(&self) -> (u64, Vec<(String, Range<u64>)>) {
         let (mut lost_bytes, mut lost) = (0, Vec::<(String, Range<u64>)>::new());
         // If the budget runs out, the loss is at least what has been counted.
-        let budget = Budget::full(ANSWERING);
+        let (budget, listing) = (Budget::full(ANSWERING), Budget::full(ANSWERING));
         let damaged = self.extents.health().unreadable.keys();
         for array in damaged.filter_map(|&id| self.arrays.existing(id).ok()) {
             let serves = |node| self.extents.standing().serves(node);
-            for bytes in self.unreadable(array, self.version, 0..u64::MAX, serves, &budget) {
-                lost_bytes += length(&bytes);
+            let (runs, tiles) = self.unreadable(array, self.version, 0..u64::MAX, serves, &budget);
+            let (runs, grid) = (Vec::from_iter(runs), array.map.live.grid());
+            lost_bytes +=
+                runs.iter().map(length).chain(tiles.iter().map(|it| grid.len(it))).sum::<u64>();
+            for bytes in with_runs_of(runs.into_iter(), tiles, grid, &listing) {
                 let has_room = lost.len() < MAX_LISTED;
                 match lost.last_mut() {
                     Some((name, run)) if run.end == bytes.start && *name == array.spec.name => {
                         run.end = bytes.end;
                     }
                     _ if has_room => lost.push((array.spec.name.clone(), bytes)),
-                    _ => {}
+                    _ => break,
                 }
             }
         }

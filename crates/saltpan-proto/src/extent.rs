@@ -254,6 +254,24 @@ pub enum Source {
     Extent { id: ExtentId, offset: u64 },
 }
 
+impl Source {
+    /// Its extent, unless it is a hole.
+    pub fn extent(self) -> Option<ExtentId> {
+        match self {
+            Self::Hole => None,
+            Self::Extent { id, .. } => Some(id),
+        }
+    }
+
+    /// The place this many bytes further on.
+    pub fn advanced_by(self, bytes: u64) -> Self {
+        match self {
+            Self::Hole => Self::Hole,
+            Self::Extent { id, offset } => Self::Extent { id, offset: offset + bytes },
+        }
+    }
+}
+
 /// A run of an array's bytes and where they come from.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Piece {
@@ -288,12 +306,7 @@ impl Piece {
         if clipped.is_empty() {
             return None;
         }
-        let source = match self.source {
-            Source::Hole => Source::Hole,
-            Source::Extent { id, offset } => {
-                Source::Extent { id, offset: offset + (clipped.start - self.bytes.start) }
-            }
-        };
+        let source = self.source.advanced_by(clipped.start - self.bytes.start);
         Some(Self { bytes: clipped, source })
     }
 }

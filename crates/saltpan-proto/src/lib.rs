@@ -15,6 +15,7 @@ mod selection;
 pub mod share;
 mod size;
 pub mod status;
+mod tile;
 mod transaction;
 
 pub use array::{
@@ -28,6 +29,7 @@ pub use index::{Axis, Index};
 pub use listing::{ArrayListing, Page, SnapshotSummary};
 pub use selection::Selection;
 pub use size::Size;
+pub use tile::{Bounds, Grid, Tile};
 pub use transaction::{Committed, Declared, Intent, MAX_RANGES, Opened, Outcome, check_ranges};
 
 /// The unit of direct I/O and of memory mapping.
@@ -48,7 +50,7 @@ pub const VOTERS: usize = 2 * TOLERATED_LOSSES as usize + 1;
 /// A drain must leave the other nodes' flash no fuller than this.
 pub const MAX_DRAIN_FILL_PERCENT: u128 = 90;
 
-/// The most separate runs that one write range may have.
+/// The most separate runs that a write range with steps may have. One without steps is a [`Tile`].
 pub const MAX_WRITE_RUNS: u64 = 65_536;
 
 /// The most pieces in one commit's record.

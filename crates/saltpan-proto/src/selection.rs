@@ -112,6 +112,14 @@ impl Selection {
         })
     }
 
+    /// The first run within `bytes` of the array, clipped to them, after its packed offset.
+    pub fn first_run_within(&self, bytes: Range<u64>) -> Option<(u64, Range<u64>)> {
+        let packed = Some(self.selected_before(bytes.start)).filter(|&at| at < self.len())?;
+        let start = self.array_offset(packed);
+        let end = bytes.end.min(start + self.run_bytes - packed % self.run_bytes);
+        (start < end).then_some((packed, start..end))
+    }
+
     /// The array offsets of all the bytes, run by run.
     pub fn runs(&self) -> impl Iterator<Item = Range<u64>> + '_ {
         self.runs_of(0..self.len())

@@ -116,7 +116,8 @@ async fn find_missing_copy(cluster: &Cluster) -> Result<(), String> {
         let mut next = 0;
         while next < array.spec.bytes() {
             let bytes = next..array.spec.bytes();
-            let answer = ask(Query::Map { array: array.id, version, bytes }).await;
+            let answer =
+                ask(Query::Map { array: array.id, version, bytes, tiles_from: None }).await;
             let Ok(Answer::Map(page)) = answer else { return Err(format!("map: {answer:?}")) };
             ids.extend(page.extents.iter().map(|extent| extent.id));
             next = page.covers.end;

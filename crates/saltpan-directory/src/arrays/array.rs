@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use saltpan_proto::{Access, ArrayId, ArrayInfo, ArraySpec, Error, Intent, Result, User, Version};
+use saltpan_proto::{
+    Access, ArrayId, ArrayInfo, ArraySpec, Error, Grid, Intent, Result, User, Version,
+};
 use serde::{Deserialize, Serialize};
 
 use super::map::VersionedMap;
@@ -59,9 +61,9 @@ impl Array {
         Self {
             id,
             attrs: std::mem::take(&mut spec.attrs),
+            map: VersionedMap::new(Grid::of(&spec)),
             spec,
             access,
-            map: VersionedMap::default(),
             last_write: Version(0),
             last_append: Version(0),
             target: None,

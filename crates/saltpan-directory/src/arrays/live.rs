@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use saltpan_proto::{ExtentId, Piece, Source, Version};
+use saltpan_proto::{ExtentId, Grid, Piece, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
+use super::tiles::{self, ENTRIES_PER_TILE, LiveTiles, TileSegment};
+use crate::budget::{ANSWERING, Budget, TILE_STEPS};
 use crate::leaves::{Keyed, Leaves};
 use crate::spans::{hull, intersection, length};
 
@@ -61,10 +63,14 @@ impl Segment {
         Piece { bytes: self.bytes(), source }
     }
 
-    /// What compaction made is never a fragment, so compaction comes to an end.
     fn is_fragment(&self) -> bool {
-        self.born == self.written && u64::from(self.len) < FRAGMENT_BYTES
+        is_fragment(self.len, self.born, self.written)
     }
+}
+
+/// What compaction made is never a fragment, so compaction comes to an end.
+fn is_fragment(len: u32, born: Version, written: Version) -> bool {
+    born == written && u64::from(len) < FRAGMENT_BYTES
 }
 
 /// Those of some disjoint segments that lie within `bytes`, ascending and clipped.
@@ -85,25 +91,55 @@ pub(crate) struct Window {
     pub commits: u32,
 }
 
-/// Disjoint segments. Bytes in none of them hold the fill value.
+/// What a tile lies over.
+#[derive(Default)]
+pub(crate) struct Under {
+    /// How many of its bytes are stored.
+    pub bytes: u64,
+    /// How many entries it covers wholly, and how many in part.
+    pub covered: usize,
+    pub cut: usize,
+}
+
+/// Disjoint segments and tiles. Bytes in none of them hold the fill value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LiveMap {
+    grid: Grid,
     segments: Leaves<Segment>,
+    tiles: LiveTiles,
     bytes: u64,
     windows: BTreeMap<u64, Window>,
     fragmented: BTreeSet<u64>,
 }
 
 impl LiveMap {
+    pub fn new(grid: Grid) -> Self {
+        Self { grid, ..Self::default() }
+    }
+
+    pub fn grid(&self) -> &Grid {
+        &self.grid
+    }
+
+    pub fn tiles(&self) -> &Leaves<TileSegment> {
+        &self.tiles.all
+    }
+
+    /// Any one entry, as a tile.
+    pub fn first(&self) -> Option<Tile> {
+        let run = self.segments.iter().next().map(|run| self.grid.tile_of_run(&run.piece()));
+        run.or_else(|| Some(self.tiles.all.iter().next()?.tile.clone()))
+    }
+
     pub fn entries(&self) -> usize {
-        self.segments.len()
+        self.segments.len() + ENTRIES_PER_TILE * self.tiles.all.len()
     }
 
     pub fn bytes(&self) -> u64 {
         self.bytes
     }
 
-    /// The segments within `bytes`, ascending and clipped.
+    /// The segments within `bytes`, ascending and clipped. Tiles are not among them.
     pub fn within(&self, bytes: Range<u64>) -> impl Iterator<Item = Segment> + '_ {
         within(&self.segments, bytes)
     }
@@ -115,25 +151,120 @@ impl LiveMap {
         ending.filter(|segment| segment.start >= bytes.start).count()
     }
 
+    /// The tiles that share a byte with `tile`, each with the part that it shares.
+    pub fn tiles_under(&self, tile: &Tile, budget: &Budget) -> Vec<(&TileSegment, Tile)> {
+        self.tiles.touching(&self.grid, tile, budget)
+    }
+
+    /// Likewise for a run.
+    pub fn tiles_within(&self, bytes: &Range<u64>, budget: &Budget) -> Vec<(&TileSegment, Tile)> {
+        if self.tiles.all.len() == 0 || bytes.is_empty() {
+            return Vec::new();
+        }
+        let run = Piece { bytes: bytes.clone(), source: Source::Hole };
+        self.tiles_under(&self.grid.tile_of_run(&run), budget)
+    }
+
+    /// The whole segments that share a byte with `tile`, each with how many.
+    fn segments_under(&self, tile: &Tile, budget: &Budget) -> Vec<(&Segment, u64)> {
+        let near = self.segments.from(tile.span.start + 1);
+        let mut near =
+            near.take_while(|it| it.start < tile.span.end && budget.try_spend(2)).peekable();
+        let Some((mask, _)) = near.peek().map(|_| self.grid.selection(tile)) else {
+            return Vec::new();
+        };
+        let shared =
+            |it: &Segment| length(&mask.packed_within(intersection(&it.bytes(), &tile.span)));
+        near.map(|it| (it, shared(it))).filter(|&(_, shared)| shared > 0).collect()
+    }
+
+    /// How many of these bytes are stored, in runs or in tiles.
+    pub fn stored_within(&self, bytes: &Range<u64>) -> u64 {
+        let in_tiles = self.tiles_within(bytes, &Budget::unlimited());
+        let in_tiles = in_tiles.iter().map(|(_, part)| self.grid.len(part));
+        self.within(bytes.clone()).map(|it| u64::from(it.len)).chain(in_tiles).sum()
+    }
+
+    pub fn under(&self, tile: &Tile, budget: &Budget) -> Under {
+        let runs =
+            self.segments_under(tile, budget).into_iter().map(|(it, shared)| (it.len, shared));
+        let tiles = self.tiles_under(tile, budget).into_iter();
+        let mut under = Under::default();
+        for (len, shared) in runs.chain(tiles.map(|(it, part)| (it.len, self.grid.len(&part)))) {
+            under.bytes += shared;
+            *if shared == u64::from(len) { &mut under.covered } else { &mut under.cut } += 1;
+        }
+        under
+    }
+
     /// Adds a segment where there is none.
     pub fn insert(&mut self, segment: Segment) {
-        self.bytes += u64::from(segment.len);
-        if segment.is_fragment() {
-            let number = segment.start / WINDOW_BYTES;
+        self.count(segment.start, segment.len, segment.born, segment.written);
+        self.segments.insert(segment);
+    }
+
+    /// Adds a tile where there is nothing. One that is a single run is kept as that.
+    pub fn insert_tile(&mut self, segment: TileSegment) {
+        if let Some(run) = segment.as_run() {
+            return self.insert(run);
+        }
+        self.count(segment.tile.span.start, segment.len, segment.born, segment.written);
+        self.tiles.insert(&self.grid, segment);
+    }
+
+    fn count(&mut self, start: u64, len: u32, born: Version, written: Version) {
+        self.bytes += u64::from(len);
+        if is_fragment(len, born, written) {
+            let number = start / WINDOW_BYTES;
             let window = self.windows.entry(number).or_default();
             window.fragments += 1;
-            if segment.born > window.touched {
-                window.touched = segment.born;
+            if born > window.touched {
+                window.touched = born;
                 window.commits = window.commits.saturating_add(1);
             }
             if window.fragments == FRAGMENTED {
                 self.fragmented.insert(number);
             }
         }
-        self.segments.insert(segment);
     }
 
-    /// Takes out exactly `bytes`. What is left of a segment stays as old as it was.
+    /// What a [cut](Self::cut_tile) would touch, as tiles, each with whether it would take all of
+    /// it. A cutter that is a run touches only tiles.
+    pub fn touched_by(&self, cutter: &Tile, budget: &Budget) -> Vec<(TileSegment, bool)> {
+        let is_run = self.grid.as_run(cutter).is_some();
+        let runs = if is_run { Vec::new() } else { self.segments_under(cutter, budget) };
+        let runs = runs.into_iter().take_while(|_| budget.try_spend(4));
+        let runs = runs.map(|(run, shared)| (TileSegment::of_run(&self.grid, run), shared));
+        let tiles = self.tiles_under(cutter, budget).into_iter();
+        let tiles = tiles.map(|(whole, part)| (whole.clone(), self.grid.len(&part)));
+        runs.chain(tiles).map(|(it, shared)| (it.clone(), shared == u64::from(it.len))).collect()
+    }
+
+    /// Takes exactly the bytes of `cutter` out of the tiles, and out of the segments too unless it is
+    /// a run. What is left stays as old as it was. Stops half done if the budget runs out.
+    pub fn cut_tile(&mut self, cutter: &Tile, budget: &Budget) -> Vec<TileSegment> {
+        let (mut taken, steps) = (Vec::new(), TILE_STEPS * self.grid.lengths().len() as u64);
+        for (whole, is_covered) in self.touched_by(cutter, budget) {
+            let parts = if is_covered { None } else { self.grid.split(&whole.tile, cutter) };
+            let (inside, rest) = parts.unwrap_or((whole.tile.clone(), Vec::new()));
+            if !budget.try_spend(steps * (1 + rest.len() as u64)) {
+                break;
+            }
+            match whole.as_run() {
+                Some(run) => drop(self.segments.remove(run.key())),
+                None => self.tiles.remove(&self.grid, whole.key()),
+            }
+            let TileSegment { len, born, written, .. } = whole;
+            for part in rest {
+                self.insert_tile(TileSegment::new(&self.grid, part, born, written));
+            }
+            self.uncount(whole.tile.span.start, len, is_fragment(len, born, written));
+            taken.push(TileSegment::new(&self.grid, inside, born, written));
+        }
+        taken
+    }
+
+    /// Takes exactly `bytes` out of the segments. What is left of a segment stays as old as it was.
     pub fn cut(&mut self, bytes: &Range<u64>) -> Vec<Segment> {
         let taken: Vec<_> = self.within(bytes.clone()).collect();
         for part in &taken {
@@ -142,7 +273,7 @@ impl LiveMap {
             for rest in [0..bytes.start, bytes.end..u64::MAX] {
                 whole.clip(&rest).into_iter().for_each(|rest| self.insert(rest));
             }
-            self.uncount(&whole);
+            self.uncount(whole.start, whole.len, whole.is_fragment());
         }
         taken
     }
@@ -153,20 +284,22 @@ impl LiveMap {
         let first = first.map(Segment::key).filter(|&first| first <= bytes.end);
         let taken = first.map(|first| self.segments.split_off(first..=bytes.end));
         let taken = taken.unwrap_or_default();
-        taken.iter().for_each(|segment| self.uncount(segment));
+        taken
+            .iter()
+            .for_each(|segment| self.uncount(segment.start, segment.len, segment.is_fragment()));
         taken
     }
 
-    pub fn into_segments(self) -> Leaves<Segment> {
-        self.segments
+    /// Takes out everything at once.
+    pub fn take_all(&mut self) -> (Leaves<Segment>, Leaves<TileSegment>) {
+        let all = std::mem::replace(self, Self::new(self.grid.clone()));
+        (all.segments, all.tiles.all)
     }
 
-    fn uncount(&mut self, segment: &Segment) {
-        self.bytes -= u64::from(segment.len);
-        let number = segment.start / WINDOW_BYTES;
-        if segment.is_fragment()
-            && let Some(window) = self.windows.get_mut(&number)
-        {
+    fn uncount(&mut self, start: u64, len: u32, is_fragment: bool) {
+        self.bytes -= u64::from(len);
+        let number = start / WINDOW_BYTES;
+        if is_fragment && let Some(window) = self.windows.get_mut(&number) {
             window.fragments -= 1;
             if window.fragments + 1 == FRAGMENTED {
                 self.fragmented.remove(&number);
@@ -204,5 +337,25 @@ impl LiveMap {
             .filter(|segment| segment.is_fragment())
             .map(Segment::bytes)
             .reduce(|span, bytes| hull(&span, &bytes))
+    }
+
+    /// Bytes of a window, from its first small tile on, that have no hole and so could be one run.
+    /// They are few enough for one compaction to list all their runs.
+    pub fn mergeable_span(&self, number: u64) -> Option<Range<u64>> {
+        let window = number * WINDOW_BYTES..(number + 1) * WINDOW_BYTES;
+        let starting = tiles::near(&self.tiles.all, &window, window.start).flatten();
+        let small = starting.filter(|it| is_fragment(it.len, it.born, it.written));
+        let small = small.take(MAX_COMPACTED_SEGMENTS).map(|it| it.tile.span.clone());
+        let mut span = intersection(&small.reduce(|a, b| hull(&a, &b))?, &window);
+        let budget = Budget::full(ANSWERING);
+        let tiles = self.tiles_within(&span, &budget);
+        budget.check().ok()?;
+        let run_bytes = |(_, part): &(_, Tile)| length(&self.grid.bounds(part)[0]);
+        let most_bytes = MAX_COMPACTED_SEGMENTS as u64 * tiles.iter().map(run_bytes).min()?;
+        span.end = span.end.min(span.start.saturating_add(most_bytes));
+        if let Some(beyond) = self.within(span.clone()).nth(MAX_COMPACTED_SEGMENTS) {
+            span.end = beyond.start;
+        }
+        (self.stored_within(&span) == length(&span)).then_some(span)
     }
 }

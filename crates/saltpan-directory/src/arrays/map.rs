@@ -4,18 +4,25 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rangemap::RangeMap;
-use saltpan_proto::{ArrayId, Piece, Result, Selection, Source, Version};
+use saltpan_proto::{ArrayId, ExtentId, Grid, Piece, Result, Selection, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
 use super::live::{LiveMap, Segment};
 use super::retired::Retired;
-use crate::budget::{Budget, PIECE_STEPS, RETIRE_STEPS};
-use crate::extents::Extents;
+use super::tiles::{self, TileSegment};
+use crate::budget::{Budget, PIECE_STEPS, RETIRE_STEPS, TILE_STEPS};
+use crate::extents::{Extents, malformed};
 use crate::footprint::{CHARGED_EXTENT_BYTES, ENTRY_BYTES, HOLE_BYTES};
+use crate::leaves::Keyed;
 use crate::spans::length;
 
 /// The most pieces in a page.
 pub(crate) const PAGE_PIECES: usize = 1024;
+/// One answer looks at about this many tiles of each size class.
+const PAGE_TILES: usize = 2048;
+/// A page is not cut shorter than this for its tiles' sake, since the next would have most of the
+/// same. They come in several answers instead.
+const LEAST_TILED_PAGE_BYTES: u64 = 1 << 20;
 /// A piece that covers this many segments retires them in bulk.
 const BULK_SEGMENTS: usize = 256;
 /// Beyond this many, the records of zeroed runs are merged in pairs.
@@ -55,6 +62,10 @@ pub(crate) fn joined(mut pieces: Vec<Piece>) -> Vec<Piece> {
 }
 
 impl VersionedMap {
+    pub fn new(grid: Grid) -> Self {
+        Self { live: LiveMap::new(grid), ..Self::default() }
+    }
+
     /// The memory of the newest version, and of the older ones that the horizon has yet to pass.
     pub fn unparked_memory_bytes(&self) -> u64 {
         let entries = (self.live.entries() + self.retired.recent_entries()) as u64;
@@ -74,6 +85,67 @@ impl VersionedMap {
             budget.spend(replaced.min(BULK_SEGMENTS) as u64 * RETIRE_STEPS)?;
         }
         Ok(())
+    }
+
+    /// Likewise for putting `tiles`, and for what `pieces` cut out of the map's own tiles. Says how
+    /// many entries that adds. One cut makes more work for the next, so they are all tried, on a copy
+    /// of the entries that they touch.
+    pub fn charge_for_tiles<'a>(
+        &self,
+        writes: impl Iterator<Item = (&'a [Piece], &'a [Tile])> + Clone,
+        budget: &Budget,
+    ) -> Result<u64> {
+        const NEW: Version = Version(u64::MAX);
+        let has_tiles = writes.clone().any(|(_, tiles)| !tiles.is_empty());
+        if self.live.tiles().len() == 0 && !has_tiles {
+            return Ok(0);
+        }
+        let grid = self.live.grid();
+        let cutters = || {
+            writes.clone().flat_map(|(pieces, tiles)| {
+                pieces.iter().map(|piece| grid.tile_of_run(piece)).chain(tiles.iter().cloned())
+            })
+        };
+        let (mut copy, mut copied) = (LiveMap::new(grid.clone()), BTreeSet::new());
+        let (steps, mut added) = (TILE_STEPS * grid.lengths().len() as u64, 0);
+        for cutter in cutters() {
+            for (touched, is_covered) in self.live.touched_by(&cutter, budget) {
+                if is_covered {
+                    budget.spend(if touched.as_run().is_some() { RETIRE_STEPS } else { steps })?;
+                } else if !has_tiles {
+                    // A run leaves what was before it and what was after it, and nothing else.
+                    budget.spend(steps + TILE_STEPS)?;
+                    added += 1;
+                } else if copied.insert(touched.key()) && budget.try_spend(steps) {
+                    copy.insert_tile(touched);
+                }
+            }
+            budget.spend(PIECE_STEPS)?;
+        }
+        if !has_tiles {
+            return Ok(added);
+        }
+        let (before, mut retired) = (copy.entries(), 0);
+        for cutter in cutters() {
+            let taken = copy.cut_tile(&cutter, budget);
+            budget.check()?;
+            let new = TileSegment::new(grid, cutter, NEW, Version(0));
+            let runs = new.as_run().map(|run| copy.cut(&run.bytes())).unwrap_or_default();
+            if taken
+                .iter()
+                .map(|it| it.born)
+                .chain(runs.iter().map(|it| it.born))
+                .any(|it| it == NEW)
+            {
+                return Err(malformed("two of its writes overlap"));
+            }
+            retired += taken.len() * tiles::ENTRIES_PER_TILE;
+            if new.as_run().is_none() {
+                budget.spend(steps)?;
+                copy.insert_tile(new);
+            }
+        }
+        Ok((copy.entries() + retired).saturating_sub(before) as u64)
     }
 
     /// Likewise for [`Self::remap`], which may put a piece for each segment that it finds.
@@ -102,7 +174,7 @@ impl VersionedMap {
 
     /// Retires everything, at no cost for now.
     pub fn clear(&mut self, version: Version) {
-        self.retired.insert_in_bulk(std::mem::take(&mut self.live).into_segments(), version);
+        self.retired.insert_in_bulk(self.live.take_all(), version);
         (self.zeroed, self.last_death) = (RangeMap::new(), version);
     }
 
@@ -110,48 +182,103 @@ impl VersionedMap {
     /// the same version, and its extent must exist.
     pub fn put(&mut self, edit: &mut Edit, piece: &Piece, written: Version) {
         if self.live.within(piece.bytes.clone()).nth(BULK_SEGMENTS).is_some() {
-            self.retired.insert_in_bulk(self.live.cut_in_bulk(&piece.bytes), edit.version);
+            let segments = self.live.cut_in_bulk(&piece.bytes);
+            self.retired.insert_in_bulk((segments, Default::default()), edit.version);
             self.last_death = edit.version;
         }
         self.retire(edit, &piece.bytes);
+        if self.live.tiles().len() > 0 {
+            self.retire_tile(edit, &self.live.grid().tile_of_run(piece));
+        }
         match piece.source {
             Source::Hole => self.note_zeroed(piece.bytes.clone(), edit.version),
             Source::Extent { id, offset } => {
-                if edit.extents.get(id).is_some_and(|record| record.live_bytes == 0) {
-                    self.live_extents += 1;
-                }
-                edit.extents.refer(id, edit.array, &piece.bytes);
-                self.live.insert(Segment {
-                    start: piece.bytes.start,
-                    extent: id,
-                    offset: offset as u32,
-                    len: length(&piece.bytes) as u32,
-                    born: edit.version,
-                    written,
-                });
+                let (start, len) = (piece.bytes.start, length(&piece.bytes) as u32);
+                self.note_referred(edit, id, &piece.bytes, len);
+                let (offset, born) = (offset as u32, edit.version);
+                self.live.insert(Segment { start, extent: id, offset, len, born, written });
             }
         }
     }
 
-    /// Unmaps `bytes`, a segment at a time.
+    /// Unmaps the segments in `bytes`, one at a time. Tiles stay.
     pub fn retire(&mut self, edit: &mut Edit, bytes: &Range<u64>) {
         for segment in self.live.cut(bytes) {
-            if edit.extents.retire(segment.extent, segment.len.into(), edit.version) {
-                self.live_extents = self.live_extents.saturating_sub(1);
-            }
+            self.note_retired(edit, segment.extent, segment.len);
             self.retired.insert(segment, edit.version);
-            self.last_death = edit.version;
         }
     }
 
-    /// How many of `bytes` the newest version has in extents.
-    pub fn stored_bytes_in(&self, bytes: Range<u64>) -> u64 {
-        self.live.within(bytes).map(|segment| length(&segment.bytes())).sum()
+    /// [`Self::put`], for a tile of more than one run.
+    pub fn put_tile(&mut self, edit: &mut Edit, tile: &Tile, written: Version) {
+        self.retire_tile(edit, tile);
+        match tile.source {
+            Source::Hole => self.note_zeroed(tile.span.clone(), edit.version),
+            Source::Extent { id, .. } => {
+                let segment =
+                    TileSegment::new(self.live.grid(), tile.clone(), edit.version, written);
+                self.note_referred(edit, id, &tile.span, segment.len);
+                self.live.insert_tile(segment);
+            }
+        }
+    }
+
+    /// Unmaps a tile, or the parts of tiles that a run covers.
+    pub fn retire_tile(&mut self, edit: &mut Edit, cutter: &Tile) {
+        for segment in self.live.cut_tile(cutter, &Budget::unlimited()) {
+            self.note_retired(edit, segment.place().0, segment.len);
+            self.retired.insert_tile(segment, edit.version);
+        }
+    }
+
+    fn note_retired(&mut self, edit: &mut Edit, extent: ExtentId, len: u32) {
+        if edit.extents.retire(extent, len.into(), edit.version) {
+            self.live_extents = self.live_extents.saturating_sub(1);
+        }
+        self.last_death = edit.version;
+    }
+
+    fn note_referred(&mut self, edit: &mut Edit, extent: ExtentId, span: &Range<u64>, len: u32) {
+        if edit.extents.get(extent).is_some_and(|record| record.live_bytes == 0) {
+            self.live_extents += 1;
+        }
+        edit.extents.refer(extent, edit.array, span, len.into());
+    }
+
+    /// Moves a tile, if all of it is mapped as it was at `read_at`. Otherwise returns its length.
+    pub fn remap_tile(&mut self, edit: &mut Edit, tile: &Tile, read_at: Version) -> u64 {
+        let (grid, budget) = (self.live.grid(), Budget::unlimited());
+        let under = self.live.tiles_under(tile, &budget);
+        let old = under.iter().filter(|(whole, _)| whole.born <= read_at);
+        let written = old.clone().map(|(whole, _)| whole.written).max().unwrap_or_default();
+        let len = grid.len(tile);
+        if old.map(|(_, part)| grid.len(part)).sum::<u64>() != len {
+            return len;
+        }
+        self.put_tile(edit, tile, written);
+        0
+    }
+
+    /// When a run that has tiles in it was last written, if it is all mapped as it was at `read_at`.
+    fn written_if_unchanged(&self, bytes: &Range<u64>, read_at: Version) -> Option<Version> {
+        let tiles = self.live.tiles_within(bytes, &Budget::unlimited());
+        tiles.first()?;
+        let tiles =
+            tiles.iter().map(|(it, part)| (it.born, it.written, self.live.grid().len(part)));
+        let runs = self.live.within(bytes.clone()).map(|it| (it.born, it.written, it.len.into()));
+        let old = tiles.chain(runs).filter(|&(born, ..)| born <= read_at);
+        let (written, len) = old.fold((Version(0), 0), |all, it| (all.0.max(it.1), all.1 + it.2));
+        (len == length(bytes)).then_some(written)
     }
 
     /// Moves the bytes of `piece` that are mapped as they were at `read_at`. Returns how many
-    /// others it covers that are not zeros.
+    /// others it covers that are not zeros. Tiles are moved only if nothing at all has changed.
     pub fn remap(&mut self, edit: &mut Edit, piece: &Piece, read_at: Version) -> u64 {
+        if let Some(written) = self.written_if_unchanged(&piece.bytes, read_at) {
+            self.put(edit, piece, written);
+            self.live.compacted(piece.bytes.start);
+            return 0;
+        }
         let mut runs: Vec<(Range<u64>, Version)> = Vec::new();
         let mut outdated_bytes = 0;
         for segment in self.live.within(piece.bytes.clone()) {
@@ -191,11 +318,71 @@ impl VersionedMap {
         let mut live = self.live.within(span).take_while(|_| budget.try_spend(1));
         zeroed.any(|(bytes, &written)| written > since && selection.touches(bytes.clone()))
             || live.any(|segment| segment.written > since && selection.touches(segment.bytes()))
+            || self.tile_written_since(selection, since, budget)
             || budget.is_spent()
     }
 
+    fn tile_written_since(&self, selection: &Selection, since: Version, budget: &Budget) -> bool {
+        let (grid, span) = (self.live.grid(), selection.span());
+        let whole = grid.tile_of(selection, Source::Hole);
+        let tiles = match whole {
+            Some(whole) => self.live.tiles_under(&whole, budget),
+            None => self.live.tiles_within(&span, budget),
+        };
+        tiles.iter().any(|(it, part)| it.written > since && selection.touches(part.span.clone()))
+    }
+
+    /// The tiles that start at `from` or later, and that a kept version may have within `bytes`. If
+    /// they are too many, it moves the end of `bytes` down, or says from where to go on.
+    pub fn tiles(
+        &self,
+        version: Version,
+        bytes: &mut Range<u64>,
+        from: u64,
+    ) -> (Vec<Tile>, Option<u64>) {
+        let retired = (version < self.last_death).then(|| self.retired.tiles(version));
+        let (mut found, mut next) = (Vec::new(), u64::MAX);
+        for tiles in retired.into_iter().flatten().chain([self.live.tiles()]) {
+            for class in tiles::near(tiles, bytes, from) {
+                for (looked_at, it) in class.enumerate() {
+                    let span = &it.tile.span;
+                    if looked_at == PAGE_TILES {
+                        next = next.min(span.start + 1);
+                    }
+                    if span.start >= next {
+                        break;
+                    } else if it.is_seen_by(version) && span.end > bytes.start {
+                        found.push(&it.tile);
+                    }
+                }
+            }
+        }
+        found.sort_unstable_by_key(|tile| tile.span.start);
+        next = found.get(PAGE_TILES).map_or(next, |beyond| next.min(beyond.span.start));
+        if next >= bytes.start.saturating_add(LEAST_TILED_PAGE_BYTES) {
+            bytes.end = bytes.end.min(next);
+        }
+        let found = found.into_iter().take_while(|tile| tile.span.start < next).cloned();
+        (found.collect(), Some(next).filter(|&next| next < bytes.end))
+    }
+
+    /// Every tile that a kept version may have within `bytes`. Ends early if the budget runs out.
+    pub fn all_tiles<'a>(
+        &'a self,
+        version: Version,
+        bytes: Range<u64>,
+        budget: &'a Budget,
+    ) -> impl Iterator<Item = &'a Tile> {
+        let retired = (version < self.last_death).then(|| self.retired.tiles(version));
+        let all = retired.into_iter().flatten().chain([self.live.tiles()]);
+        let near = all.flat_map(move |tiles| tiles::near(tiles, &bytes, 0).flatten());
+        near.take_while(|_| budget.try_spend(4))
+            .filter(move |it| it.is_seen_by(version))
+            .map(|it| &it.tile)
+    }
+
     /// The start of `bytes`, which is not empty, at a version that is kept: how far the answer
-    /// reaches, and its pieces. Neighbours are joined, so later splits do not show.
+    /// reaches, and its pieces, without the tiles. Neighbours are joined, so later splits do not show.
     pub fn page(&self, version: Version, mut bytes: Range<u64>) -> (Range<u64>, Vec<Piece>) {
         let mut found: Vec<_> = self.live.within(bytes.clone()).take(PAGE_PIECES + 1).collect();
         if let Some(beyond) = found.get(PAGE_PIECES) {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use saltpan_proto::directory::MapPage;
 use saltpan_proto::{ArrayId, Piece, Version};
 
 use super::Array;
@@ -24,21 +25,42 @@ impl MapAt<'_> {
         self.staged.into_iter().chain([self.array])
     }
 
-    /// The start of `bytes`, which is not empty: how far the answer reaches, and its pieces.
-    pub fn page(&self, bytes: Range<u64>) -> (Range<u64>, Vec<Piece>) {
-        let (covers, below) = self.array.0.map.page(self.array.1, bytes);
-        let Some((staging, from)) = self.staged else { return (covers, below) };
-        let (covers, mut pieces) = staging.map.page(from, covers);
-        let starts = [covers.start].into_iter().chain(pieces.iter().map(|piece| piece.bytes.end));
-        let ends = pieces.iter().map(|piece| piece.bytes.start).chain([covers.end]);
-        let showing = |gap: Range<u64>| {
-            let first = below.partition_point(|piece| piece.bytes.end <= gap.start);
-            below[first..].iter().map_while(move |piece| piece.clip(&gap))
+    /// The start of `bytes`, which is not empty, without the descriptors of its extents.
+    pub fn page(&self, mut covers: Range<u64>, tiles_from: Option<u64>) -> MapPage {
+        let mut runs_of = |layer: Option<(&Array, Version)>| {
+            let (array, from) = layer.filter(|_| tiles_from.is_none())?;
+            let pieces;
+            (covers, pieces) = array.map.page(from, covers.clone());
+            Some(pieces)
         };
-        let showing: Vec<_> =
-            starts.zip(ends).flat_map(|(start, end)| showing(start..end)).collect();
-        pieces.extend(showing);
-        pieces.sort_unstable_by_key(|piece| piece.bytes.start);
-        (covers, pieces)
+        let [below, staged] =
+            [Some(self.array), self.staged].map(|it| runs_of(it).unwrap_or_default());
+        let mut tiles_of = |(array, from): (&Array, Version)| {
+            array.map.tiles(from, &mut covers, tiles_from.unwrap_or(0))
+        };
+        let (tiles, more) = tiles_of(self.array);
+        let (mut overlay, more_staged) = self.staged.map(tiles_of).unwrap_or_default();
+        let more_tiles = more.into_iter().chain(more_staged).min().filter(|&it| it < covers.end);
+        let staged: Vec<_> = staged.iter().filter_map(|piece| piece.clip(&covers)).collect();
+        let grid = self.array.0.map.live.grid().clone();
+        if !tiles.is_empty() || more_tiles.is_some() {
+            overlay.extend(staged.iter().map(|piece| grid.tile_of_run(piece)));
+        }
+        let pieces = lay_over(&below, staged, &covers);
+        MapPage { covers, pieces, tiles, overlay, more_tiles, grid, extents: Vec::new() }
     }
+}
+
+/// The `pieces`, which lie within `covers`, and what shows there of those `below`.
+fn lay_over(below: &[Piece], mut pieces: Vec<Piece>, covers: &Range<u64>) -> Vec<Piece> {
+    let starts = [covers.start].into_iter().chain(pieces.iter().map(|piece| piece.bytes.end));
+    let ends = pieces.iter().map(|piece| piece.bytes.start).chain([covers.end]);
+    let showing = |gap: Range<u64>| {
+        let first = below.partition_point(|piece| piece.bytes.end <= gap.start);
+        below[first..].iter().map_while(move |piece| piece.clip(&gap))
+    };
+    let showing: Vec<_> = starts.zip(ends).flat_map(|(start, end)| showing(start..end)).collect();
+    pieces.extend(showing);
+    pieces.sort_unstable_by_key(|piece| piece.bytes.start);
+    pieces
 }

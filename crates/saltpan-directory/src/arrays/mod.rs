@@ -6,6 +6,7 @@ mod live;
 mod map;
 mod map_at;
 mod retired;
+mod tiles;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +20,7 @@ use self::holds::Holds;
 pub(crate) use self::live::{MAX_COMPACTED_SEGMENTS, Segment, WINDOW_BYTES};
 pub(crate) use self::map::{Edit, PAGE_PIECES, joined};
 pub(crate) use self::map_at::MapAt;
+pub(crate) use self::tiles::ENTRIES_PER_TILE;
 use crate::budget::{Budget, COLLECTION_STEPS, PUBLISHING};
 use crate::extents::Extents;
 use crate::sets::set_member;

@@ -7,6 +7,7 @@ use saltpan_proto::{ExtentId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::live::{Segment, within};
+use super::tiles::{ENTRIES_PER_TILE, TileSegment};
 use crate::budget::{Budget, EXTENT_STEPS, RETIRE_STEPS};
 use crate::extents::Extents;
 use crate::footprint::{CHARGED_EXTENT_BYTES, ENTRY_BYTES};
@@ -64,6 +65,7 @@ struct Parked {
 struct Bulk {
     died: Version,
     segments: Leaves<Segment>,
+    tiles: Leaves<TileSegment>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +74,8 @@ pub(crate) struct Retired {
     bulks: VecDeque<Bulk>,
     entries_in_bulks: usize,
     segments: Leaves<Dead>,
+    /// No tile has the key of a segment: their first bytes would be the same byte of one version.
+    tiles: Leaves<TileSegment>,
     /// Those that the horizon has not passed, in order of death.
     recent: VecDeque<(Version, Key)>,
     /// The others, by the first and last pin that see them. They are not looked at again until one
@@ -81,15 +85,44 @@ pub(crate) struct Retired {
 
 impl Retired {
     pub fn entries(&self) -> usize {
-        self.segments.len() + self.entries_in_bulks
+        self.segments.len() + ENTRIES_PER_TILE * self.tiles.len() + self.entries_in_bulks
     }
 
     /// Takes no longer for many segments than for few.
-    pub fn insert_in_bulk(&mut self, segments: Leaves<Segment>, died: Version) {
-        if segments.len() > 0 {
-            self.entries_in_bulks += segments.len();
-            self.bulks.push_back(Bulk { died, segments });
+    pub fn insert_in_bulk(
+        &mut self,
+        (segments, tiles): (Leaves<Segment>, Leaves<TileSegment>),
+        died: Version,
+    ) {
+        if segments.len() + tiles.len() > 0 {
+            self.entries_in_bulks += segments.len() + ENTRIES_PER_TILE * tiles.len();
+            self.bulks.push_back(Bulk { died, segments, tiles });
         }
+    }
+
+    /// The collections of tiles in which `version` may see some.
+    pub fn tiles(&self, version: Version) -> impl Iterator<Item = &Leaves<TileSegment>> {
+        let bulks = self.bulks.iter().rev().take_while(move |bulk| version < bulk.died);
+        bulks.map(|bulk| &bulk.tiles).chain([&self.tiles])
+    }
+
+    pub fn insert_tile(&mut self, segment: TileSegment, died: Version) {
+        if let Some(run) = segment.as_run() {
+            return self.insert(run, died);
+        }
+        self.recent.push_back((died, segment.key()));
+        self.tiles.insert(TileSegment { died: Some(died), ..segment });
+    }
+
+    /// What collection needs to know of a segment or a tile, and how many entries it counts as.
+    fn get(&self, key: Key) -> Option<(Dead, u64)> {
+        self.segments.get(key).map(|dead| (dead.clone(), 1)).or_else(|| {
+            let tile = self.tiles.get(key)?;
+            let TileSegment { len, born, died, .. } = *tile;
+            let dead =
+                Dead { start: key.1, extent: tile.place().0, offset: 0, len, born, died: died? };
+            Some((dead, ENTRIES_PER_TILE as u64))
+        })
     }
 
     pub fn recent_entries(&self) -> usize {
@@ -174,7 +207,7 @@ impl Retired {
         while !budget.is_spent()
             && let Some(key) = self.next_passed(horizon, extents, &mut no_longer_live)
         {
-            let Some(segment) = self.segments.get(key) else { continue };
+            let Some((segment, entries)) = self.get(key) else { continue };
             let mut seeing = pins.range(segment.born..segment.died);
             if let Some(&first) = seeing.next() {
                 let last = seeing.next_back().map_or(first, |&last| last);
@@ -184,16 +217,18 @@ impl Retired {
                 let record = extents.get(segment.extent);
                 let part_of_extent =
                     record.map_or(0, |it| CHARGED_EXTENT_BYTES * data_bytes / it.extent.len);
-                parked.cost =
-                    parked.cost + Cost { memory_bytes: ENTRY_BYTES + part_of_extent, data_bytes };
+                parked.cost = parked.cost
+                    + Cost { memory_bytes: entries * ENTRY_BYTES + part_of_extent, data_bytes };
                 parked.flash_bytes += extents.flash_bytes(segment.extent, segment.len.into());
             } else {
                 let count = extents.count();
                 extents.release(segment.extent, segment.len.into());
                 budget.try_spend((count - extents.count()) * EXTENT_STEPS);
-                self.segments.remove(key);
+                if self.segments.remove(key).is_none() {
+                    self.tiles.remove(key);
+                }
             }
-            budget.try_spend(RETIRE_STEPS);
+            budget.try_spend(entries * RETIRE_STEPS);
         }
         budget.try_spend(4 * self.parked.len() as u64);
         if self.recent.capacity() > 4 * self.recent.len() {
@@ -213,15 +248,22 @@ impl Retired {
             return self.recent.pop_front().map(|(_, key)| key);
         }
         let bulk = self.bulks.front_mut().filter(|bulk| bulk.died <= horizon)?;
-        let first = bulk.segments.iter().next().map(Segment::key)?;
-        let dead = Dead::new(bulk.segments.remove(first)?, bulk.died);
-        self.entries_in_bulks -= 1;
-        if bulk.segments.len() == 0 {
+        let key = if let Some(first) = { bulk.segments.iter().next().map(Segment::key) } {
+            let dead = Dead::new(bulk.segments.remove(first)?, bulk.died);
+            let key = dead.key();
+            self.segments.insert(dead);
+            key
+        } else {
+            let key = bulk.tiles.iter().next()?.key();
+            self.tiles.insert(TileSegment { died: Some(bulk.died), ..bulk.tiles.remove(key)? });
+            key
+        };
+        if bulk.segments.len() + bulk.tiles.len() == 0 {
             self.bulks.pop_front();
         }
+        let (dead, entries) = self.get(key)?;
+        self.entries_in_bulks -= entries as usize;
         *no_longer_live += u64::from(extents.retire(dead.extent, dead.len.into(), horizon));
-        let key = dead.key();
-        self.segments.insert(dead);
         Some(key)
     }
 

@@ -21,7 +21,7 @@ use self::holdings::Holdings;
 pub(crate) use self::record::{Record, check_shape, malformed};
 use crate::leaves::{Keyed, Leaves};
 use crate::sets::set_member;
-use crate::spans::{hull, length};
+use crate::spans::hull;
 
 /// The id is repeated beside the pointer, so that a search reads no record but the one it wants.
 type Filed = (ExtentId, Arc<Record>);
@@ -226,8 +226,8 @@ impl Extents {
         self.freed.extend(unlisted);
     }
 
-    /// Notes that `bytes` of `array` are now mapped to an extent.
-    pub fn refer(&mut self, id: ExtentId, array: ArrayId, bytes: &Range<u64>) {
+    /// Notes that `len` of these `bytes` of `array` are now mapped to an extent.
+    pub fn refer(&mut self, id: ExtentId, array: ArrayId, bytes: &Range<u64>, len: u64) {
         let Some((_, record)) = self.records.get_mut(id) else { return };
         let record = Arc::make_mut(record);
         // A batch refers to extents long after they were indexed, and may have lost some meanwhile.
@@ -235,8 +235,8 @@ impl Extents {
         if is_lost {
             self.health.count(record, &self.standing, false);
         }
-        record.live_bytes += length(bytes);
-        record.kept_bytes += length(bytes);
+        record.live_bytes += len;
+        record.kept_bytes += len;
         match record.uses.iter_mut().find(|(user, _)| *user == array) {
             Some((_, span)) => *span = hull(span, bytes),
             None => record.uses.push((array, bytes.clone())),

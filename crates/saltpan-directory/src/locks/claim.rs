@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use saltpan_proto::{ArrayId, ArraySpec, Axis, Error, Index, MAX_WRITE_RUNS, Result, Selection};
+use saltpan_proto::{
+    ArrayId, ArraySpec, Axis, Error, Grid, Index, MAX_WRITE_RUNS, Result, Selection, Source,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::budget::Budget;
@@ -67,9 +69,10 @@ impl Claim {
         if selection.is_empty() {
             return Ok(None);
         }
-        if selection.run_count() > MAX_WRITE_RUNS {
+        let is_tile = || Grid::of(spec).tile_of(&selection, Source::Hole).is_some();
+        if selection.run_count() > MAX_WRITE_RUNS && !is_tile() {
             return Err(Error::BadValue(format!(
-                "a write range of array {:?} has {} separate runs, and the most is {MAX_WRITE_RUNS}; write a larger block, or several ranges",
+                "a write range of array {:?} has steps and {} separate runs, and the most is {MAX_WRITE_RUNS}; write a range without steps, or several ranges",
                 spec.name,
                 selection.run_count()
             )));
@@ -85,7 +88,7 @@ impl Claim {
 
     /// The spans under which it is indexed.
     pub(super) fn keys(&self) -> impl Iterator<Item = Range<u64>> {
-        regions::keys(self.selection.span(), self.axes.iter().map(Positions::span))
+        regions::keys(self.selection.span(), self.axes.iter().skip(1).rev().map(Positions::span))
     }
 
     /// Meaningless once the budget has run out.
@@ -119,7 +122,7 @@ pub(super) fn keys_of_byte(spec: &ArraySpec, offset: u64) -> impl Iterator<Item 
         let position = rest % length.max(1);
         (*axis, rest) = (position..position + 1, rest / length.max(1));
     }
-    regions::keys(offset..offset + 1, axes.into_iter())
+    regions::keys(offset..offset + 1, axes.into_iter().skip(1).rev())
 }
 
 #[cfg(test)]

@@ -5,14 +5,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use saltpan_proto::directory::Chore;
-use saltpan_proto::{ArrayId, ExtentId, Version};
+use saltpan_proto::directory::{Chore, Rewrite};
+use saltpan_proto::{ArrayId, ExtentId, Source, Version};
 
 use super::jobs::Job;
 use crate::Directory;
-use crate::arrays::{MAX_COMPACTED_SEGMENTS, Segment, WINDOW_BYTES};
+use crate::arrays::{Array, MAX_COMPACTED_SEGMENTS, Segment, WINDOW_BYTES};
+use crate::budget::{ANSWERING, Budget};
 use crate::extents::Record;
-use crate::spans::length;
+use crate::spans::{intersection, length};
 
 /// A window that this many commits have fragmented is compacted without waiting for quiet.
 const BUSY_COMMITS: u32 = 512;
@@ -86,17 +87,59 @@ pub(super) fn is_window_due(
 
 pub(super) fn defragment(directory: &Directory, id: ArrayId, number: u64) -> Option<Chore> {
     let array = directory.arrays.get(id)?;
-    let bytes = array.map.live.fragments_span(number)?;
-    Some(Chore::Compact { array: id, bytes, scratch: array.spec.scratch })
+    let live = &array.map.live;
+    let all = live.mergeable_span(number).map(|bytes| (bytes, Rewrite::All));
+    let (bytes, rewrite) = all.or_else(|| Some((live.fragments_span(number)?, Rewrite::Runs)))?;
+    Some(Chore::Compact { array: id, bytes, scratch: array.spec.scratch, rewrite })
 }
 
 /// A chore for the first readable bytes that still map to an extent.
 pub(super) fn evacuate(directory: &Directory, record: &Record) -> Option<Chore> {
     record.uses.iter().find_map(|(id, span)| {
         let array = directory.arrays.get(*id).filter(|array| array.target.is_none())?;
-        let run = first_run(directory, array.map.live.within(span.clone()), record.extent.id)?;
+        let (live, extent) = (&array.map.live, record.extent.id);
+        let run = first_run(directory, live.within(span.clone()), extent);
+        let Some(run) = run else {
+            let (bytes, scratch) =
+                (first_tiled_span(directory, array, span, extent)?, array.spec.scratch);
+            return Some(Chore::Compact {
+                array: *id,
+                bytes,
+                scratch,
+                rewrite: Rewrite::TilesIn(extent),
+            });
+        };
         let bytes = run.start..run.end.min(run.start + WINDOW_BYTES);
-        Some(Chore::Compact { array: *id, bytes, scratch: array.spec.scratch })
+        Some(Chore::Compact {
+            array: *id,
+            bytes,
+            scratch: array.spec.scratch,
+            rewrite: Rewrite::Runs,
+        })
+    })
+}
+
+/// A span in which the tiles that lie in `extent` are readable, and hold about a window's bytes at
+/// most.
+fn first_tiled_span(
+    directory: &Directory,
+    array: &Array,
+    within: &Range<u64>,
+    extent: ExtentId,
+) -> Option<Range<u64>> {
+    let (grid, budget) = (array.map.live.grid(), Budget::full(ANSWERING));
+    let serves = |node| directory.extents.standing().serves(node);
+    let lost = directory.extents.get(extent)?.extent.unreadable(serves);
+    let tiles = array.map.all_tiles(directory.version(), within.clone(), &budget);
+    tiles.filter(|tile| tile.source.extent() == Some(extent)).find_map(|tile| {
+        let Source::Extent { offset, .. } = tile.source else { return None };
+        let used = offset..offset + grid.source_len(tile);
+        let lost = lost.iter().map(|lost| intersection(lost, &used)).filter(|it| !it.is_empty());
+        let readable = first_gap(used.clone(), &lost.collect::<Vec<_>>());
+        let run_bytes = length(&grid.bounds(tile)[0]);
+        let most_bytes = WINDOW_BYTES.min(run_bytes.saturating_mul(MAX_COMPACTED_SEGMENTS as u64));
+        let end = readable.end.min(readable.start + most_bytes);
+        Some(grid.clip_in_source(tile, readable.start - offset..end - offset)?.span)
     })
 }
 

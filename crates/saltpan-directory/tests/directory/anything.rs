@@ -28,6 +28,9 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
         Declared { array: grid, intent: Intent::Write(strided.clone()) },
         Declared { array: grid, intent: Intent::Append(2) },
     ];
+    let column = Index(vec![Axis::range(1, 7), Axis::range(1, 3), Axis::At(0)]);
+    let tiler = pool.lock(0, &[Declared { array: grid, intent: Intent::Write(column.clone()) }]);
+    let tiled = pool.tile_record(tiler, grid, &column, 0..12, false);
     let owner = LockOwner { pid: 1, thread: 1 };
     let (batch, staged) = (pool.open_batch(4), pool.create(spec("d", &[100])));
     pool.stage(batch, staged, 0, 1, 50);
@@ -55,6 +58,7 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
         Command::Commit(pool.record(txn, array, 10, &extent)),
         Command::Commit(pool.append_record(array, 5)),
         Command::Commit(pool.append_record(grid, 1)),
+        Command::Commit(tiled),
         Command::Close { txn },
         Command::Relocate { txn: repair, extent: moved, lives: pool.lives() },
         pool.remap(array, pool.version(), &[piece(5..50, &extent, 0)]).0,
@@ -99,8 +103,10 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
             array: ArrayId::staging(batch, staged, false),
             version: pool.version(),
             bytes: 3..70,
+            tiles_from: None,
         },
-        Query::Map { array, version: pool.version(), bytes: 3..70 },
+        Query::Map { array, version: pool.version(), bytes: 3..70, tiles_from: None },
+        Query::Map { array: grid, version: Version(40), bytes: 3..70, tiles_from: Some(2) },
         Query::Changed { user: user(1), array: grid, index: strided, since: version },
         Query::Changed { user: user(1), array, index: index(3..9), since: version },
         Query::Holdings { node, after: Some(key) },

@@ -131,11 +131,11 @@ fn a_begin_of_5000_columns_gets_one_page_of_the_map() {
 }
 
 #[test]
-fn a_record_of_too_many_pieces_is_refused() {
+fn a_record_of_too_many_pieces_is_sent_back() {
     let mut pool = Pool::new(3);
     let array = pool.create(spec("a", &[1 << 30]));
-    assert!(matches!(scatter(&mut pool, array, 0, 700_000), Err(Error::BadValue(_))));
-    assert_eq!((pool.status().map_entries, pool.status().locks), (0, vec![]));
+    assert_eq!(scatter(&mut pool, array, 0, 900_000), Ok(Applied::TooCostly));
+    assert_eq!(pool.status().map_entries, 0);
 }
 
 #[test]

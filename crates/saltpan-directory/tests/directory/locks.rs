@@ -100,8 +100,9 @@ fn a_waiter_learns_that_its_array_is_gone() {
 #[test]
 fn bad_requests_lock_nothing() {
     let mut pool = Pool::new(4);
-    let array = pool.create(spec("a", &[MAX_WRITE_RUNS + 1, 2]));
-    let column = Declared { array, intent: Intent::Write(Index(vec![Axis::ALL, Axis::At(0)])) };
+    let array = pool.create(spec("a", &[MAX_WRITE_RUNS + 1, 4]));
+    let odd = Axis::Slice { start: Some(1), stop: None, step: 2 };
+    let column = Declared { array, intent: Intent::Write(Index(vec![Axis::ALL, odd])) };
     for ranges in [vec![column], vec![update(array, 0..10), update(array, 9..20)]] {
         let txn = pool.txn(0);
         assert!(matches!(pool.lock_as(txn, 1, &ranges), Err(Error::BadValue(_))));

@@ -12,3 +12,4 @@ mod locks;
 mod model;
 mod pool;
 mod shares;
+mod tiles;

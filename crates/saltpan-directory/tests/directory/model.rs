@@ -133,7 +133,12 @@ impl Model {
             Step::Zero(bytes) => {
                 let txn = self.pool.lock(0, &[update(self.array, bytes.clone())]);
                 let pieces = vec![Piece { bytes: bytes.clone(), source: Source::Hole }];
-                let writes = vec![ArrayWrite { array: self.array, appended_rows: None, pieces }];
+                let writes = vec![ArrayWrite {
+                    array: self.array,
+                    appended_rows: None,
+                    pieces,
+                    tiles: vec![],
+                }];
                 let commit = Commit { txn, user: user(1), writes, extents: vec![], lives: vec![] };
                 self.pool.must(Command::Commit(commit));
                 self.wrote(bytes, None);

@@ -224,8 +224,35 @@ impl Pool {
     /// The record of a write of one whole extent at `start`.
     pub fn record(&self, txn: TxnId, array: ArrayId, start: u64, extent: &Extent) -> Commit {
         let pieces = vec![piece(start..start + extent.len, extent, 0)];
-        let writes = vec![ArrayWrite { array, appended_rows: None, pieces }];
+        let writes = vec![ArrayWrite { array, appended_rows: None, pieces, tiles: vec![] }];
         Commit { txn, user: user(1), writes, extents: vec![extent.clone()], lives: self.lives() }
+    }
+
+    /// The record of a write of these `packed` bytes of a range without steps: one extent, or a hole.
+    pub fn tile_record(
+        &mut self,
+        txn: TxnId,
+        array: ArrayId,
+        index: &Index,
+        packed: Range<u64>,
+        is_hole: bool,
+    ) -> Commit {
+        let Opened { array: info, selection, .. } =
+            self.begin(array, index.clone(), None).expect("it exists").ranges.remove(0);
+        let extent = self.extent(txn, packed.end - packed.start, 1, &[0, 1, 2]);
+        let source =
+            if is_hole { Source::Hole } else { Source::Extent { id: extent.id, offset: 0 } };
+        let grid = Grid::of(&info.spec);
+        let whole = grid.tile_of(&selection, Source::Hole).expect("it has no steps");
+        let tile = grid.repacked(
+            &grid.clip(&whole, &selection.span_of(packed)).expect("it has bytes"),
+            source,
+        );
+        let mut commit = self.record(txn, array, 0, &extent);
+        let run = grid.as_run(&tile);
+        commit.writes[0].tiles = run.is_none().then_some(tile).into_iter().collect();
+        commit.writes[0].pieces = run.into_iter().collect();
+        commit
     }
 
     pub fn write_on(
@@ -269,7 +296,18 @@ impl Pool {
             extent.len += bytes.end - bytes.start;
         }
         let (extents, lives) = (vec![extent.clone()], self.lives());
-        (Command::Remap { txn, array, read_at, pieces: packed, extents, lives }, extent)
+        (
+            Command::Remap(Remap {
+                txn,
+                array,
+                read_at,
+                pieces: packed,
+                tiles: vec![],
+                extents,
+                lives,
+            }),
+            extent,
+        )
     }
 
     pub fn collect(&mut self, pins: &[Pin]) {
@@ -298,7 +336,7 @@ impl Pool {
     ) -> Result<Vec<Piece>> {
         let mut pieces = Vec::new();
         while !bytes.is_empty() {
-            let query = Query::Map { array, version, bytes: bytes.clone() };
+            let query = Query::Map { array, version, bytes: bytes.clone(), tiles_from: None };
             let Answer::Map(page) = self.directory.query(&query)? else { panic!("not a map") };
             assert!(page.covers.start == bytes.start && !page.covers.is_empty());
             assert!(page.covers.end <= bytes.end);

@@ -12,7 +12,7 @@ use saltpan_proto::{
 use saltpan_runtime::Counter;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::staged::{PIECES_PER_EXTENT, place_appends, split};
+use super::staged::{PIECES_PER_EXTENT, PIECES_PER_TILE, place_appends, split};
 use super::{Role, Transaction};
 use crate::membership::{Floor, Job, Pinned};
 use crate::node::unexpected;
@@ -36,7 +36,7 @@ pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Commit
         return Ok(Committed { version: txn.version, appended_at: Vec::new() });
     };
     // A view that outlives the transaction goes on reading its extents, at the commit's version.
-    let mut held = Held { floor: txn.node.pins.floor(), staged: None };
+    let mut held = Held { floor: txn.node.pins.floor(), staged: None, is_costly: false };
     let stop_at = deadline - LAST_WORD.min(within / 2);
     let published = timeout_at(stop_at, protect_and_publish(txn, job, &mut held, stop_at)).await;
     let too_slow = || {
@@ -48,7 +48,7 @@ pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Commit
         Ok(committed) => committed,
         Err(error) => {
             txn.pins.lock().extend(held.staged.take());
-            give_up(txn, job, error, deadline).await?
+            give_up(txn, job, error, held.is_costly, deadline).await?
         }
     };
     job.mark_committed();
@@ -64,6 +64,8 @@ struct Held {
     floor: Floor,
     /// The records of a large transaction that have been staged so far.
     staged: Option<Pinned>,
+    /// The directory has found its one record too costly, so it is staged in small ones.
+    is_costly: bool,
 }
 
 /// Pins the arrays that a transaction has written, or else their staging arrays in `batch`.
@@ -109,7 +111,7 @@ async fn protect_and_publish(
             ));
         }
         if unsent.is_empty() {
-            unsent = commands(txn)?.into_iter().skip(staged_records).collect();
+            unsent = commands(txn, held.is_costly)?.into_iter().skip(staged_records).collect();
         }
         let command = unsent.pop_front().ok_or_else(|| unexpected("too many staged records"))?;
         let vouched = match &command {
@@ -143,6 +145,7 @@ async fn protect_and_publish(
                 txn.outgoing.replace_missing(&missing).await?;
                 unsent.clear();
             }
+            Ok(Ok(Applied::TooCostly)) if !held.is_costly => held.is_costly = true,
             Ok(Ok(Applied::Crowded)) => {
                 // The floor moves up, or it would hold up the collection that makes the room.
                 held.floor = next_floor;
@@ -178,6 +181,7 @@ async fn give_up(
     txn: &Transaction,
     job: &Job,
     error: Error,
+    is_costly: bool,
     deadline: Instant,
 ) -> Result<Committed> {
     txn.node.count("commits_failed", 1);
@@ -196,7 +200,7 @@ async fn give_up(
         _ if !txn.outgoing.was_proposed() => Err(refusal),
         // Sending a record that has landed again only fetches its result.
         Ok(Ok(Applied::Outcome(Outcome::Committed))) => {
-            let mut commands = commands(txn)?;
+            let mut commands = commands(txn, is_costly)?;
             let last = commands.pop().ok_or(Error::OutcomeUnknown(txn.id))?;
             match txn.node.control.submit(last, left()).await {
                 Ok(Ok(Applied::Committed(committed))) if !commands.is_empty() => {
@@ -211,7 +215,7 @@ async fn give_up(
 }
 
 /// What to log, in order. The last one commits.
-fn commands(txn: &Transaction) -> Result<Vec<Command>> {
+fn commands(txn: &Transaction, is_costly: bool) -> Result<Vec<Command>> {
     let (config, publish) = (&txn.node.config, Command::Publish { txn: txn.id });
     Ok(match txn.role {
         Role::Batch => vec![publish],
@@ -221,11 +225,18 @@ fn commands(txn: &Transaction) -> Result<Vec<Command>> {
         }
         Role::Alone => {
             let commit = record(txn, config.transaction_pieces())?;
-            let pieces: usize = commit.writes.iter().map(|write| write.pieces.len()).sum();
-            if pieces + PIECES_PER_EXTENT * commit.extents.len() <= config.record_pieces {
+            let pieces: usize = commit
+                .writes
+                .iter()
+                .map(|write| write.pieces.len() + PIECES_PER_TILE * write.tiles.len())
+                .sum();
+            if pieces + PIECES_PER_EXTENT * commit.extents.len() <= config.record_pieces
+                && !is_costly
+            {
                 return Ok(vec![Command::Commit(commit)]);
             }
-            let records = split(commit, config.record_pieces.div_ceil(8));
+            let records =
+                split(commit, config.record_pieces.div_ceil(if is_costly { 64 } else { 8 }));
             records.into_iter().map(Command::Stage).chain([publish]).collect()
         }
     })
@@ -244,8 +255,8 @@ fn with_own_appends(txn: &Transaction, committed: Committed) -> Result<Committed
 fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
     let writes: Vec<_> = (txn.ranges.iter().filter(|range| range.intent.writes()))
         .map(|range| {
-            let pieces = range.draft.pieces(&range.opened, pieces_left)?;
-            pieces_left = pieces_left.saturating_sub(pieces.len());
+            let (pieces, tiles) = range.draft.pieces(&range.opened, pieces_left)?;
+            pieces_left = pieces_left.saturating_sub(pieces.len() + tiles.len());
             Ok(ArrayWrite {
                 array: range.opened.array.id,
                 appended_rows: if let Intent::Append(rows) = range.intent {
@@ -254,14 +265,12 @@ fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
                     None
                 },
                 pieces,
+                tiles,
             })
         })
         .collect::<Result<_>>()?;
-    let named: BTreeSet<_> = (writes.iter().flat_map(|write| &write.pieces))
-        .filter_map(
-            |piece| if let Source::Extent { id, .. } = piece.source { Some(id) } else { None },
-        )
-        .collect();
+    let sources = writes.iter().flat_map(ArrayWrite::sources);
+    let named: BTreeSet<_> = sources.filter_map(Source::extent).collect();
     let extents = txn.outgoing.extents().into_iter().filter(|extent| named.contains(&extent.id()));
     let placed: Vec<_> = extents
         .map(|extent| extent.placed())

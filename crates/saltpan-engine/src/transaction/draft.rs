@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rangemap::RangeMap;
 use saltpan_codec::Grain;
 use saltpan_proto::{
-    BLOCK_BYTES, Error, Opened, PAGE_BYTES, Piece, Result, Source, TOO_MANY_PIECES,
+    BLOCK_BYTES, Error, Grid, Opened, PAGE_BYTES, Piece, Result, Source, TOO_MANY_PIECES, Tile,
 };
 
 use super::fresh::Fresh;
@@ -220,34 +220,48 @@ impl Draft {
         runs
     }
 
-    /// Everything written, by array offset. Fails rather than make more than `most` pieces.
-    pub fn pieces(&self, opened: &Opened, most: usize) -> Result<Vec<Piece>> {
+    /// Everything written, by array offset. Fails rather than make more than `most` pieces and tiles.
+    pub fn pieces(&self, opened: &Opened, most: usize) -> Result<(Vec<Piece>, Vec<Tile>)> {
         let Opened { array, selection, .. } = opened;
-        let mut zeros_left = MAX_MAPPED_ZEROS_BYTES;
-        let mut pieces = Vec::new();
-        for (packed, written) in self.written.lock().iter() {
-            let mut next = packed.start;
-            for bytes in selection.runs_of(packed.clone()) {
-                if pieces.len() >= most {
-                    return Err(Error::BadValue(TOO_MANY_PIECES.into()));
+        let (grid, mut zeros_left) = (Grid::of(&array.spec), MAX_MAPPED_ZEROS_BYTES);
+        let whole = grid.tile_of(selection, Source::Hole).filter(|_| !selection.is_contiguous());
+        let (mut pieces, mut tiles) = (Vec::new(), Vec::new());
+        let mut push = |packed: Range<u64>, source: Source| {
+            let tile =
+                whole.as_ref().and_then(|it| grid.clip(it, &selection.span_of(packed.clone())));
+            if let Some(tile) = tile.filter(|tile| grid.as_run(tile).is_none()) {
+                tiles.push(grid.repacked(&tile, source));
+            } else {
+                let mut source = source;
+                for bytes in selection.runs_of(packed).take(most.saturating_add(1)) {
+                    let next = source.advanced_by(bytes.end - bytes.start);
+                    pieces.push(Piece { bytes, source: std::mem::replace(&mut source, next) });
                 }
-                let source = match written {
-                    Written::Zeros if array.spec.fill.is_zeros() => Source::Hole,
-                    Written::Zeros => {
-                        let left = zeros_left.checked_sub(bytes.end - bytes.start);
-                        zeros_left = left.ok_or_else(|| too_many_zeros(&array.spec.name))?;
-                        pieces.extend(Piece::zeros(bytes));
-                        continue;
+            }
+            let fits = pieces.len() + tiles.len() <= most;
+            if fits { Ok(()) } else { Err(Error::BadValue(TOO_MANY_PIECES.into())) }
+        };
+        for (packed, written) in self.written.lock().iter() {
+            match written {
+                Written::Zeros if array.spec.fill.is_zeros() => push(packed.clone(), Source::Hole)?,
+                Written::Zeros => {
+                    let left = zeros_left.checked_sub(packed.end - packed.start);
+                    zeros_left = left.ok_or_else(|| too_many_zeros(&array.spec.name))?;
+                    // Shifted, so that the zeros of contiguous ranges continue each other.
+                    let shift = selection.span().start;
+                    for Piece { bytes, source } in
+                        Piece::zeros(packed.start + shift..packed.end + shift)
+                    {
+                        push(bytes.start - shift..bytes.end - shift, source)?;
                     }
-                    Written::In { extent, shift } => {
-                        Source::Extent { id: extent.id(), offset: next.wrapping_add_signed(*shift) }
-                    }
-                };
-                next += bytes.end - bytes.start;
-                pieces.push(Piece { bytes, source });
+                }
+                Written::In { extent, shift } => {
+                    let offset = packed.start.wrapping_add_signed(*shift);
+                    push(packed.clone(), Source::Extent { id: extent.id(), offset })?;
+                }
             }
         }
-        Ok(pieces)
+        Ok((pieces, tiles))
     }
 }
 

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{Answer, MapPage, Query};
-use saltpan_proto::{ArrayId, ExtentId, Result, Source, Version};
+use saltpan_proto::{ArrayId, ExtentId, Grid, Result, Source, Version};
 
+use super::TilePart;
 use crate::node::{Node, unexpected};
 use crate::shards::{KEEP_TRYING_FOR, Location};
 
@@ -63,7 +64,7 @@ impl MapCache {
                 map
             }
         };
-        if let Some(page) = page.and_then(Page::of) {
+        if let Some(page) = page.filter(|page| page.more_tiles.is_none()).and_then(Page::of) {
             map.insert(page);
         }
         map
@@ -158,13 +159,30 @@ impl ArrayMap {
     }
 
     async fn fetch(&self, node: &Node, version: Version, bytes: Range<u64>) -> Result<Page> {
+        let mut page = self.ask(node, version, bytes, None).await?;
+        while let Some(from) = page.more_tiles {
+            let more = self.ask(node, version, page.covers.clone(), Some(from)).await?;
+            (page.covers, page.more_tiles) = (more.covers, more.more_tiles);
+            page.tiles.extend(more.tiles);
+            page.overlay.extend(more.overlay);
+            page.extents.extend(more.extents);
+        }
+        page.pieces = page.pieces.iter().filter_map(|piece| piece.clip(&page.covers)).collect();
+        Page::of(page).ok_or_else(|| unexpected("a map without its extents"))
+    }
+
+    async fn ask(
+        &self,
+        node: &Node,
+        version: Version,
+        bytes: Range<u64>,
+        tiles_from: Option<u64>,
+    ) -> Result<MapPage> {
         node.count("map_pages_fetched", 1);
         let start = bytes.start;
-        let query = Query::Map { array: self.array, version, bytes };
+        let query = Query::Map { array: self.array, version, bytes, tiles_from };
         match node.control.ask(query, Freshness::AtLeast(version), KEEP_TRYING_FOR).await? {
-            Answer::Map(page) if page.covers.contains(&start) => {
-                Page::of(page).ok_or_else(|| unexpected("a map without its extents"))
-            }
+            Answer::Map(page) if page.covers.contains(&start) => Ok(page),
             other => Err(unexpected(other)),
         }
     }
@@ -197,6 +215,11 @@ pub(crate) struct Page {
     entries: Vec<Entry>,
     /// Zeros that were written to an array with another fill value, ascending.
     zeros: Vec<Range<u64>>,
+    /// By start. Two may have some of the same bytes.
+    tiles: Vec<TilePart>,
+    /// For each of `tiles`, the furthest that it or an earlier one reaches.
+    tiles_reach: Vec<u64>,
+    pub grid: Grid,
 }
 
 /// A run of an array's bytes that lies in an extent.
@@ -224,7 +247,49 @@ impl Page {
                 offset,
             })),
         });
-        Some(Self { covers: page.covers, entries: entries.collect::<Option<_>>()?, zeros })
+        let entries = entries.collect::<Option<_>>()?;
+        let tiles = page.tiles.into_iter().map(|tile| (tile, false));
+        let tiles = tiles.chain(page.overlay.into_iter().map(|tile| (tile, true))).map(
+            |(tile, is_on_top)| {
+                let location = match tile.source.extent()? {
+                    ExtentId::ZEROS => None,
+                    id => Some(locations.get(&id)?.clone()),
+                };
+                Some(TilePart { tile, location, is_on_top })
+            },
+        );
+        let mut tiles: Vec<_> = tiles.collect::<Option<_>>()?;
+        tiles.sort_by_key(|part| part.tile.span.start);
+        let further = |reach: &mut u64, part: &TilePart| {
+            *reach = part.tile.span.end.max(*reach);
+            Some(*reach)
+        };
+        let tiles_reach = tiles.iter().scan(0, further).collect();
+        Some(Self { covers: page.covers, entries, zeros, tiles, tiles_reach, grid: page.grid })
+    }
+
+    /// The parts of its tiles that lie within `bytes`, and within a box if one is given.
+    pub fn tiles_in(
+        &self,
+        bytes: Range<u64>,
+        bounds: Option<&[Range<u64>]>,
+    ) -> impl Iterator<Item = TilePart> {
+        let Range { start, end } = bytes;
+        let (start, end) = (start.max(self.covers.start), end.min(self.covers.end));
+        let near = &self.tiles[self.tiles_reach.partition_point(|&reach| reach <= start)..];
+        let near = near.iter().take_while(move |part| part.tile.span.start < end);
+        near.filter(move |part| part.tile.span.end > start).filter_map(move |part| {
+            let tile = match bounds {
+                Some(bounds) if !self.grid.may_meet(&part.tile, bounds) => None,
+                Some(bounds) => self.grid.restrict(&part.tile, bounds, &(start..end)),
+                None => self.grid.clip(&part.tile, &(start..end)),
+            };
+            Some(TilePart { tile: tile?, location: part.location.clone(), ..*part })
+        })
+    }
+
+    pub fn has_tiles(&self) -> bool {
+        !self.tiles.is_empty()
     }
 
     /// The entries that share a byte with `bytes`.
@@ -241,6 +306,6 @@ impl Page {
     }
 
     fn weight(&self) -> usize {
-        self.entries.len() + self.zeros.len() + 1
+        self.entries.len() + self.zeros.len() + self.tiles.len() + 1
     }
 }

@@ -12,6 +12,7 @@ mod plan;
 mod read;
 mod staged;
 mod stall;
+mod tile_parts;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -31,6 +32,7 @@ use self::draft::Draft;
 pub(crate) use self::map::{ArrayMap, MapCache};
 use self::outgoing::Outgoing;
 pub use self::plan::{Outline, Plan};
+pub(crate) use self::tile_parts::TilePart;
 use crate::membership::{Job, Pinned};
 use crate::node::Node;
 use crate::shards::{Batch, Encoded, Urgency};

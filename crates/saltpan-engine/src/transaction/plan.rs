@@ -9,12 +9,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rangemap::RangeSet;
-use saltpan_proto::{ExtentId, FRAME_BYTES, Opened, Result, Version};
+use saltpan_proto::{ExtentId, FRAME_BYTES, Grid, Opened, Result, Source, Version};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::ArrayMap;
 use super::draft::Written;
 use super::fresh::Fresh;
+use super::{ArrayMap, TilePart};
 use crate::node::Node;
 use crate::shards::Location;
 
@@ -27,6 +27,8 @@ pub struct Plan {
     pub(super) packed: Range<u64>,
     /// Ascending.
     pub(super) parts: Vec<Part>,
+    /// These lie between the `parts`, and over `unwritten`.
+    pub(super) tiles: Vec<TilePart>,
     /// The packed offsets that were never written. Empty if the fill value is zeros.
     unwritten: RangeSet<u64>,
 }
@@ -78,7 +80,7 @@ impl Origin {
 
 impl Plan {
     pub(super) fn new(range: Arc<Opened>, packed: Range<u64>) -> Self {
-        Self { range, packed, parts: Vec::new(), unwritten: RangeSet::new() }
+        Self { range, packed, parts: Vec::new(), tiles: Vec::new(), unwritten: RangeSet::new() }
     }
 
     /// Equal keys mean equal bytes, on any node and for ever. A block that a transaction wrote has
@@ -96,6 +98,10 @@ impl Plan {
             }
         }
         let spec = &self.range.array.spec;
+        if !self.tiles.is_empty() {
+            (Grid::of(spec), &self.range.selection, self.packed.start).hash(&mut hasher);
+            self.tiles.iter().for_each(|part| (&part.tile, part.is_on_top).hash(&mut hasher));
+        }
         for run in self.unwritten.iter() {
             (run.start - self.packed.start, run.end - self.packed.start).hash(&mut hasher);
             (&spec.fill, spec.item_bytes, run.start % spec.item_bytes).hash(&mut hasher);
@@ -125,7 +131,7 @@ impl Plan {
 
     /// Whether all of them are zeros that need no reading.
     pub fn is_zeros(&self) -> bool {
-        self.parts.is_empty() && self.unwritten.is_empty()
+        self.parts.is_empty() && self.tiles.is_empty() && self.unwritten.is_empty()
     }
 
     /// If its first byte lies in a compressed extent, the packed offsets of that byte's whole frame:
@@ -154,7 +160,7 @@ impl Plan {
     /// None for bytes that are strided, hold a fill value, or are in so many parts that a cache
     /// should not keep the list.
     pub fn outline(&self) -> Option<Outline> {
-        if !self.unwritten.is_empty() {
+        if !self.unwritten.is_empty() || !self.tiles.is_empty() {
             return None;
         }
         let start = self.packed.start;
@@ -201,6 +207,10 @@ impl Plan {
             for zeros in page.zeros_in(span.clone()) {
                 self.mark_written(planned(zeros));
             }
+            if page.has_tiles() {
+                let bounds = page.grid.bounds_around(selection);
+                self.tiles.extend(page.tiles_in(span.clone(), Some(&bounds)));
+            }
             for entry in page.entries_in(span) {
                 let packed = planned(entry.bytes.clone());
                 self.mark_written(packed.clone());
@@ -214,8 +224,29 @@ impl Plan {
             }
             next = selection.packed_within(page.covers.clone()).end;
         }
+        self.simplify_lone_tile();
         node.lookups.add(1);
         Ok(())
+    }
+
+    /// A tile that is read just as it was written is an ordinary part, with the key that it had then.
+    fn simplify_lone_tile(&mut self) {
+        let ([TilePart { tile, location: Some(location), .. }], []) =
+            (&self.tiles[..], &self.parts[..])
+        else {
+            return;
+        };
+        let (grid, selection) = (Grid::of(&self.range.array.spec), &self.range.selection);
+        if let Source::Extent { offset, .. } = tile.source
+            && [grid.len(tile), grid.source_len(tile)] == [self.len(); 2]
+            && grid.tile_of(selection, Source::Hole).is_some()
+        {
+            let (packed, origin) = (self.packed.clone(), Origin::Committed(location.clone()));
+            let shift = offset as i64 - packed.start as i64;
+            self.tiles.clear();
+            self.mark_written(packed.clone());
+            self.push(Part { packed, origin, shift, strided: false });
+        }
     }
 
     fn mark_written(&mut self, packed: Range<u64>) {

@@ -7,15 +7,14 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use saltpan_proto::planted::Bug;
-use saltpan_proto::{BLOCK_BYTES, Error, FRAME_BYTES, Result};
+use saltpan_proto::{BLOCK_BYTES, Error, FRAME_BYTES, Grid, Result};
 use saltpan_runtime::Buffer;
 
 use super::plan::{Origin, Part, Plan};
+use super::tile_parts::{BRIDGED_GAP_BYTES, Run, TilePart, TileWindow};
 use crate::node::Node;
 use crate::shards::{Encoded, FetchError, Route, fetch};
 
-/// Runs that lie closer than this are cheaper to fetch together, gap and all.
-const BRIDGED_GAP_BYTES: u64 = 32 << 10;
 /// A plan of more parts is decoded as they come, since each may bring a frame for a few bytes.
 const MOST_UNDECODED_PARTS: usize = 8;
 const MOST_FETCHES: usize = 32;
@@ -29,7 +28,9 @@ struct Window<'a> {
 }
 
 fn is_scattered(plan: &Plan) -> bool {
-    plan.parts.len() > MOST_UNDECODED_PARTS || plan.parts.iter().any(|part| part.strided)
+    plan.parts.len() > MOST_UNDECODED_PARTS
+        || plan.parts.iter().any(|part| part.strided)
+        || !plan.tiles.is_empty()
 }
 
 /// About the most memory that reading a plan takes, if that can be far more than its length.
@@ -39,6 +40,11 @@ pub(super) fn working_bytes(plan: &Plan) -> Option<u64> {
         _ => FRAME_BYTES,
     };
     let at_once = plan.parts.iter().take(MOST_FETCHES).map(fetched_bytes);
+    let of_tiles = plan.tiles.iter().take(MOST_FETCHES).map(|part| &part.tile.span);
+    let at_once = at_once.chain(
+        of_tiles
+            .map(|span| (span.end - span.start).clamp(FRAME_BYTES, plan.len().max(FRAME_BYTES))),
+    );
     is_scattered(plan).then(|| at_once.sum::<u64>().min(MOST_FETCHED_BYTES))
 }
 
@@ -47,6 +53,10 @@ pub(super) async fn read(node: &Arc<Node>, plan: &Plan, route: &Route<'_>) -> Re
     if is_scattered(plan) || plan.has_unwritten() {
         let mut plain = Buffer::new(plan.len() as usize);
         assemble(node, plan, &mut plain, route).await?;
+        for is_on_top in [false, true] {
+            let tiles = plan.tiles.iter().filter(|part| part.is_on_top == is_on_top).collect();
+            add_tiles(node, plan, tiles, &mut plain, route).await?;
+        }
         return Ok(Encoded::verbatim(plain.freeze()));
     }
     let mut windows = Vec::new();
@@ -92,6 +102,48 @@ async fn assemble(node: &Arc<Node>, plan: &Plan, out: &mut [u8], route: &Route<'
             ..(window.packed.end - plan.packed.start) as usize;
         let copied = fetched.and_then(|fetched| scatter(plan, window, fetched, &mut out[place]));
         copied.map_err(|error| explain(plan, window, error))?;
+    }
+}
+
+/// Puts the bytes of some of the plan's tiles into `out`, with a bounded number of fetches under way.
+async fn add_tiles(
+    node: &Arc<Node>,
+    plan: &Plan,
+    tiles: Vec<&TilePart>,
+    out: &mut [u8],
+    route: &Route<'_>,
+) -> Result<()> {
+    let (grid, selection) = (Grid::of(&plan.range.array.spec), &plan.range.selection);
+    let place = |run: &Run| {
+        let start = (run.packed - plan.packed.start) as usize;
+        start..start + run.len as usize
+    };
+    for zeros in tiles.iter().filter(|part| part.location.is_none()) {
+        zeros.runs(&grid, selection).for_each(|run| out[place(&run)].fill(0));
+    }
+    let stored = tiles.iter().filter_map(|part| Some((part, part.location.as_ref()?)));
+    let mut untried = stored.flat_map(|(part, location)| {
+        part.windows(&grid, selection).into_iter().map(move |window| (location, window))
+    });
+    let (mut fetches, mut fetching_bytes) = (FuturesUnordered::new(), 0);
+    loop {
+        while fetches.len() < MOST_FETCHES
+            && fetching_bytes < MOST_FETCHED_BYTES
+            && let Some((location, window)) = untried.next()
+        {
+            fetching_bytes += window.bytes.end - window.bytes.start;
+            fetches.push(async move {
+                (fetch(node, location, window.bytes.clone(), route).await, window)
+            });
+        }
+        let Some((fetched, window)) = fetches.next().await else { return Ok(()) };
+        fetching_bytes -= window.bytes.end - window.bytes.start;
+        let fetched = fetched.and_then(|it| it.into_bytes().ok_or_else(FetchError::undecodable));
+        let fetched = fetched.map_err(|error| explain_tile(plan, &window, error))?;
+        for run in &window.runs {
+            let start = (run.offset - window.bytes.start) as usize;
+            out[place(run)].copy_from_slice(&fetched[start..start + run.len as usize]);
+        }
     }
 }
 
@@ -171,6 +223,26 @@ fn explain(plan: &Plan, window: &Window, error: FetchError) -> Error {
         FetchError::Unavailable(why) => {
             let bytes = selection.span_of(window.packed.clone());
             Error::Unavailable(format!("bytes {bytes:?} of array {array:?} cannot be read: {why}"))
+        }
+    }
+}
+
+fn explain_tile(plan: &Plan, window: &TileWindow, error: FetchError) -> Error {
+    let array = plan.range.array.spec.name.clone();
+    let span_of = |run: &Run, offsets: Range<u64>| {
+        let start = offsets.start.saturating_sub(run.offset);
+        let end = offsets.end.saturating_sub(run.offset).min(run.len.into());
+        plan.range.selection.span_of(run.packed + start..run.packed + end)
+    };
+    let first = span_of(&window.runs[0], window.bytes.clone());
+    match error {
+        FetchError::Lost(lost) => {
+            let is_lost = |run: &&Run| run.offset + u64::from(run.len) > lost.start;
+            let run = window.runs.iter().find(is_lost).filter(|run| run.offset < lost.end);
+            Error::RangeLost { array, bytes: run.map_or(first, |run| span_of(run, lost)) }
+        }
+        FetchError::Unavailable(why) => {
+            Error::Unavailable(format!("bytes {first:?} of array {array:?} cannot be read: {why}"))
         }
     }
 }

@@ -8,6 +8,8 @@ use saltpan_proto::{ArrayId, Source};
 
 /// About what an extent's descriptor takes in the log, in pieces.
 pub(super) const PIECES_PER_EXTENT: usize = 4;
+/// About what a tile takes to apply, in pieces.
+pub(super) const PIECES_PER_TILE: usize = 32;
 
 /// Each record weighs about `most` pieces. Where the cuts fall does not depend on the extents' holders,
 /// so the records that are left can be made again after a holder has been replaced.
@@ -20,26 +22,31 @@ pub(super) fn split(whole: Commit, most: usize) -> Vec<Stage> {
         Stage { commit, batch: txn, number, continues_append }
     };
     let (mut full, mut record, mut weight) = (Vec::new(), empty(0, false), 0);
-    for ArrayWrite { array, appended_rows, pieces } in writes {
-        let mut taken = Vec::new();
-        for piece in pieces {
+    for ArrayWrite { array, appended_rows, pieces, tiles } in writes {
+        let nothing = || ArrayWrite { array, appended_rows, pieces: Vec::new(), tiles: Vec::new() };
+        let mut taken = nothing();
+        let mut make_room = |taken: &mut ArrayWrite, source: Source, more| {
             if weight >= most {
-                let pieces = std::mem::take(&mut taken);
-                record.commit.writes.push(ArrayWrite { array, appended_rows, pieces });
+                record.commit.writes.push(std::mem::replace(taken, nothing()));
                 let next = empty(record.number + 1, appended_rows.is_some());
                 full.push(std::mem::replace(&mut record, next));
                 weight = 0;
             }
-            if let Source::Extent { id, .. } = piece.source
-                && let Some(extent) = unsent.remove(&id)
-            {
+            if let Some(extent) = source.extent().and_then(|id| unsent.remove(&id)) {
                 record.commit.extents.push(extent);
                 weight += PIECES_PER_EXTENT;
             }
-            taken.push(piece);
-            weight += 1;
+            weight += more;
+        };
+        for piece in pieces {
+            make_room(&mut taken, piece.source, 1);
+            taken.pieces.push(piece);
         }
-        record.commit.writes.push(ArrayWrite { array, appended_rows, pieces: taken });
+        for tile in tiles {
+            make_room(&mut taken, tile.source, PIECES_PER_TILE);
+            taken.tiles.push(tile);
+        }
+        record.commit.writes.push(taken);
     }
     full.push(record);
     full

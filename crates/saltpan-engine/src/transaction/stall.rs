@@ -51,8 +51,9 @@ fn is_out_of_reach(node: &Node, plan: &Plan) -> bool {
 }
 
 fn extents_of(plan: &Plan) -> impl Iterator<Item = Arc<Extent>> {
-    plan.parts.iter().filter_map(|part| match &part.origin {
+    let of_tiles = plan.tiles.iter().filter_map(|part| Some(part.location.as_ref()?.extent()));
+    of_tiles.chain(plan.parts.iter().filter_map(|part| match &part.origin {
         Origin::Committed(location) => Some(location.extent()),
         Origin::Own(fresh) => fresh.placed().map(|placed| placed.extent.into()),
-    })
+    }))
 }

@@ -90,8 +90,8 @@ async fn run(node: &Arc<Node>, chore: Chore) {
         Chore::Reprotect { extent, scratch, vacate, prefer } => {
             repair::reprotect(node, extent, scratch, vacate, prefer).await
         }
-        Chore::Compact { array, scratch, bytes } => {
-            compact::compact(node, array, scratch, bytes).await
+        Chore::Compact { array, scratch, bytes, rewrite } => {
+            compact::compact(node, array, scratch, bytes, rewrite).await
         }
     };
     if let Err(error) = result {

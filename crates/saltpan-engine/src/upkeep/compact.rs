@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use saltpan_codec::Grain;
-use saltpan_proto::directory::{Command, Pin};
+use saltpan_proto::directory::{Command, Pin, Remap, Rewrite};
 use saltpan_proto::share::Payer;
 use saltpan_proto::{
-    ArrayId, BLOCK_BYTES, Error, ExtentId, PAGE_BYTES, Piece, Result, Source, Version,
+    ArrayId, BLOCK_BYTES, Error, ExtentId, Grid, MAX_COMMIT_PIECES, PAGE_BYTES, Piece, Result,
+    Source, Tile, Version,
 };
 use saltpan_runtime::Buffer;
 
@@ -19,6 +20,7 @@ use crate::shards::{
     Compressor, FetchError, Filling, Limits, Location, Placed, Protection, Protector, Route,
     Urgency, fetch, finish, lives_of,
 };
+use crate::transaction::TilePart;
 
 const FETCHED_AT_ONCE: usize = 16;
 
@@ -30,13 +32,14 @@ pub(super) async fn compact(
     array: ArrayId,
     scratch: bool,
     window: Range<u64>,
+    rewrite: Rewrite,
 ) -> Result<()> {
     let floor = node.pins.floor();
     let read_at = floor.version;
     let _pinned = node.pins.pin([Pin { array, version: read_at, uid: 0 }], node.config.pid);
     drop(floor);
 
-    let runs = written_runs(node, array, read_at, window).await?;
+    let Entries { grid, runs, tiles } = entries(node, array, read_at, window, rewrite).await?;
     let (protection, len) =
         (Protection::of(scratch), runs.iter().map(|(bytes, ..)| bytes.end - bytes.start).sum());
     if len == 0 {
@@ -66,9 +69,22 @@ pub(super) async fn compact(
     };
     let placed = [protector.protect(Placed::nowhere(id, &stored), &stored.bytes).await?];
 
-    let pieces = pieces_in(id, runs);
+    let (pieces, tiles) = if tiles.is_empty() {
+        (pieces_in(id, runs), Vec::new())
+    } else {
+        tiles_in(id, &grid, &tiles)
+    };
     let (lives, extents) = (lives_of(&placed), placed.map(|placed| placed.extent).into());
-    job.publish(Command::Remap { txn: job.id(), array, read_at, pieces, extents, lives }).await?;
+    job.publish(Command::Remap(Remap {
+        txn: job.id(),
+        array,
+        read_at,
+        pieces,
+        tiles,
+        extents,
+        lives,
+    }))
+    .await?;
     node.count("compacted_bytes", len);
     Ok(())
 }
@@ -87,26 +103,80 @@ fn pieces_in(id: ExtentId, runs: Vec<Run>) -> Vec<Piece> {
     pieces
 }
 
-async fn written_runs(
+/// The map's new entries, once the tiles lie end to end in extent `id`.
+fn tiles_in(id: ExtentId, grid: &Grid, old: &[Tile]) -> (Vec<Piece>, Vec<Tile>) {
+    let (mut pieces, mut tiles, mut offset) = (Vec::new(), Vec::new(), 0);
+    for tile in old {
+        let tile = grid.repacked(tile, Source::Extent { id, offset });
+        offset += grid.len(&tile);
+        match grid.as_run(&tile) {
+            Some(piece) => pieces.push(piece),
+            None => tiles.push(tile),
+        }
+    }
+    pieces.sort_by_key(|piece| piece.bytes.start);
+    (pieces, tiles)
+}
+
+/// What is to be rewritten.
+#[derive(Default)]
+struct Entries {
+    grid: Grid,
+    /// In the order that they will have in the new extent.
+    runs: Vec<Run>,
+    /// The tiles that the runs make up, if they are to stay tiles.
+    tiles: Vec<Tile>,
+}
+
+async fn entries(
     node: &Node,
     array: ArrayId,
     version: Version,
     window: Range<u64>,
-) -> Result<Vec<Run>> {
+    rewrite: Rewrite,
+) -> Result<Entries> {
     let map = node.maps.lock().private(array);
-    let (mut runs, mut next) = (Vec::new(), window.start);
+    let (mut found, mut next) = (Entries::default(), window.start);
     while next < window.end {
         let page = map.page(node, version, next..window.end).await?;
-        for entry in page.entries_in(next..window.end) {
-            let bytes = entry.bytes.start.max(next)..entry.bytes.end.min(window.end);
-            let offset = entry.offset + (bytes.start - entry.bytes.start);
-            runs.push((bytes, Some(entry.location.clone()), offset));
+        found.grid.clone_from(&page.grid);
+        if !matches!(rewrite, Rewrite::TilesIn(_)) {
+            for entry in page.entries_in(next..window.end) {
+                let bytes = entry.bytes.start.max(next)..entry.bytes.end.min(window.end);
+                let offset = entry.offset + (bytes.start - entry.bytes.start);
+                found.runs.push((bytes, Some(entry.location.clone()), offset));
+            }
+            found.runs.extend(page.zeros_in(next..window.end).map(|bytes| (bytes, None, 0)));
         }
-        runs.extend(page.zeros_in(next..window.end).map(|bytes| (bytes, None, 0)));
+        for TilePart { tile, location, .. } in page.tiles_in(next..window.end, None) {
+            let stays_tile = tile.source.extent().map(Rewrite::TilesIn) == Some(rewrite);
+            if !stays_tile && rewrite != Rewrite::All {
+                continue;
+            }
+            let before = found.runs.len();
+            let runs = page.grid.runs(&tile).take(MAX_COMMIT_PIECES.saturating_sub(before) + 1);
+            found.runs.extend(runs.map(|Piece { bytes, source }| {
+                let offset = if let Source::Extent { offset, .. } = source { offset } else { 0 };
+                (bytes, location.clone(), offset)
+            }));
+            if found.runs.len() > MAX_COMMIT_PIECES {
+                found.runs.truncate(before);
+            } else if stays_tile {
+                found.tiles.push(tile);
+            }
+        }
         next = page.covers.end;
     }
-    runs.sort_by_key(|(bytes, ..)| bytes.start);
-    Ok(runs)
+    if found.tiles.is_empty() {
+        found.runs.sort_unstable_by_key(|(bytes, ..)| bytes.start);
+        // Two tiles of a page may have some of the same bytes.
+        found.runs.dedup_by(|(next, _, offset), (last, ..)| {
+            let repeated = last.end.clamp(next.start, next.end) - next.start;
+            (next.start, *offset) = (next.start + repeated, *offset + repeated);
+            next.is_empty()
+        });
+    }
+    Ok(found)
 }
 
 /// Runs that lie close together in one extent, to be fetched as one.

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Pin;
 use crate::{
-    ArrayId, CatalogChange, Committed, Declared, Extent, ExtentId, Life, NodeId, Outcome, Piece,
-    ShardKey, TxnId, User, Version,
+    ArrayId, CatalogChange, Committed, Declared, Extent, ExtentId, Grid, Life, NodeId, Outcome,
+    Piece, ShardKey, Source, Tile, TxnId, User, Version,
 };
 
 /// One entry of the directory's log.
@@ -63,16 +63,8 @@ pub enum Command {
     /// Holders placed by `txn` are vouched for by `lives`; the others must be present holders.
     /// Answers as `Commit` does.
     Relocate { txn: TxnId, extent: Extent, lives: Vec<(NodeId, Life)> },
-    /// Points `pieces` of an array at compacted `extents`, but only the bytes that have not been
-    /// written or remapped since `read_at`. Answers as `Commit` does.
-    Remap {
-        txn: TxnId,
-        array: ArrayId,
-        read_at: Version,
-        pieces: Vec<Piece>,
-        extents: Vec<Extent>,
-        lives: Vec<(NodeId, Life)>,
-    },
+    /// Publishes a compaction. Answers as `Commit` does.
+    Remap(Remap),
     /// What the leader decides by its clock and the heartbeats.
     Upkeep(Upkeep),
     /// The node has these shards after all, as when its own disk is put back. Those that are still
@@ -149,6 +141,19 @@ pub struct Stage {
     pub continues_append: bool,
 }
 
+/// Points `pieces` and `tiles` of an array at compacted `extents`, but only the bytes that have not
+/// been written or remapped since `read_at`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remap {
+    pub txn: TxnId,
+    pub array: ArrayId,
+    pub read_at: Version,
+    pub pieces: Vec<Piece>,
+    pub tiles: Vec<Tile>,
+    pub extents: Vec<Extent>,
+    pub lives: Vec<(NodeId, Life)>,
+}
+
 /// What a transaction wrote to one of its ranges.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArrayWrite {
@@ -157,6 +162,23 @@ pub struct ArrayWrite {
     pub appended_rows: Option<u64>,
     /// Ascending and disjoint.
     pub pieces: Vec<Piece>,
+    /// Disjoint from each other and from `pieces`. An append has none.
+    pub tiles: Vec<Tile>,
+}
+
+impl ArrayWrite {
+    /// Adds a tile, or a piece if it is one run. The caller keeps the pieces in order.
+    pub fn push_tile(&mut self, grid: &Grid, tile: Tile) {
+        match grid.as_run(&tile) {
+            Some(piece) => self.pieces.push(piece),
+            None => self.tiles.push(tile),
+        }
+    }
+
+    /// Where each of its pieces and tiles comes from.
+    pub fn sources(&self) -> impl Iterator<Item = Source> {
+        self.pieces.iter().map(|it| it.source).chain(self.tiles.iter().map(|it| it.source))
+    }
 }
 
 /// What a command did.
@@ -188,4 +210,6 @@ pub enum Applied {
     /// Nothing changed, because the entry's allowance of work ran out. The leader logs the command
     /// again with more, so no caller sees this.
     OverBudget,
+    /// The commit is too costly for any one entry. It is still undecided: stage it in small records.
+    TooCostly,
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
-use crate::{ArrayId, Extent, Life, NodeId, ShardKey, Version};
+use crate::{ArrayId, Extent, ExtentId, Life, NodeId, ShardKey, Version};
 
 /// A disk that serves its calls sooner than this is never called slow.
 pub const SLOW_FLASH_LATENCY: Duration = Duration::from_millis(100);
@@ -75,5 +75,16 @@ pub enum Chore {
     /// on `prefer` if possible. This is repair, drain and rebalancing.
     Reprotect { extent: Extent, scratch: bool, vacate: Option<NodeId>, prefer: Option<NodeId> },
     /// Rewrite the written bytes of this window of an array as few extents.
-    Compact { array: ArrayId, scratch: bool, bytes: Range<u64> },
+    Compact { array: ArrayId, scratch: bool, bytes: Range<u64>, rewrite: Rewrite },
+}
+
+/// Which entries of a window's map a compaction rewrites.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rewrite {
+    /// The runs. Tiles stay as they are: one with holes beside it would become many runs.
+    Runs,
+    /// The runs and the tiles, which leave no hole between them, as one run.
+    All,
+    /// Only the tiles that lie in this extent, as tiles.
+    TilesIn(ExtentId),
 }

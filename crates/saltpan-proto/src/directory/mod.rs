@@ -8,7 +8,9 @@ mod heartbeat;
 mod membership;
 mod query;
 
-pub use command::{Applied, ArrayWrite, Command, Commit, LockOwner, LockRequest, Stage, Upkeep};
-pub use heartbeat::{Chore, Heartbeat, HeartbeatReply, Pin, SLOW_FLASH_LATENCY};
+pub use command::{
+    Applied, ArrayWrite, Command, Commit, LockOwner, LockRequest, Remap, Stage, Upkeep,
+};
+pub use heartbeat::{Chore, Heartbeat, HeartbeatReply, Pin, Rewrite, SLOW_FLASH_LATENCY};
 pub use membership::{Member, Membership, NodeState};
 pub use query::{Answer, BeginQuery, Begun, MapPage, PartSources, Query, Verdict};

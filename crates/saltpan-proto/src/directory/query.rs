@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::Membership;
 use crate::status::DirectoryStatus;
 use crate::{
-    ArrayId, ArrayInfo, ArrayListing, Declared, Extent, ExtentId, Index, NodeId, Opened, Outcome,
-    Page, Piece, Result, ShardKey, SnapshotSummary, TxnId, User, Version,
+    ArrayId, ArrayInfo, ArrayListing, Declared, Extent, ExtentId, Grid, Index, NodeId, Opened,
+    Outcome, Page, Piece, Result, ShardKey, SnapshotSummary, Tile, TxnId, User, Version,
 };
 
 /// A question. Each is answered by the [`Answer`] of the same name.
@@ -28,8 +28,9 @@ pub enum Query {
     /// What became of a transaction. *Pending* while it is undecided: asking changes nothing.
     Outcome { txn: TxnId },
     /// The map of `bytes` at `version`, or as much of it as fits in a page. `Unavailable` if that
-    /// version has been collected.
-    Map { array: ArrayId, version: Version, bytes: Range<u64> },
+    /// version has been collected. To get the rest of a page's tiles, ask again for what it covers,
+    /// with its [`MapPage::more_tiles`] as `tiles_from`.
+    Map { array: ArrayId, version: Version, bytes: Range<u64>, tiles_from: Option<u64> },
     /// The present descriptors of those extents that still exist.
     Extents(Vec<ExtentId>),
     /// The newest version, once a commit later than `since` has written to the range or appended to
@@ -110,7 +111,16 @@ pub struct MapPage {
     pub covers: Range<u64>,
     /// Ascending, and clipped to `covers`. Bytes in no piece hold the fill value.
     pub pieces: Vec<Piece>,
-    /// The descriptor of every extent that `pieces` name.
+    /// The tiles that may have bytes within `covers`, whole and in no order. Those that come with
+    /// `tiles_from` may repeat bytes of earlier ones.
+    pub tiles: Vec<Tile>,
+    /// What a batch has staged, where it hides `tiles` or is in tiles itself. It lies over the rest.
+    pub overlay: Vec<Tile>,
+    /// Present if there are too many tiles for one answer.
+    pub more_tiles: Option<u64>,
+    /// The array's, by which to interpret `tiles`.
+    pub grid: Grid,
+    /// The descriptor of every extent that the page names.
     pub extents: Vec<Extent>,
 }
 

@@ -1,0 +1,257 @@
+//! Tiles in the map, against a plain vector for every version.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use proptest::prelude::*;
+use saltpan_proto::directory::*;
+use saltpan_proto::{Result, *};
+
+use crate::leader::Leader;
+use crate::pool::*;
+
+const SHAPE: [u64; 3] = [4, 5, 6];
+const BYTES: u64 = 120;
+
+type Places = Vec<Option<(ExtentId, u64)>>;
+
+fn write_tile(
+    pool: &mut Pool,
+    array: ArrayId,
+    index: &Index,
+    packed: Range<u64>,
+    is_hole: bool,
+) -> ExtentId {
+    let txn = pool.lock(0, &[Declared { array, intent: Intent::Write(index.clone()) }]);
+    let commit = pool.tile_record(txn, array, index, packed, is_hole);
+    let id = commit.extents[0].id;
+    assert!(matches!(pool.must(Command::Commit(commit)), Applied::Committed(_)));
+    id
+}
+
+/// One page, with all its tiles, and how many answers that took.
+fn page(
+    pool: &Pool,
+    array: ArrayId,
+    version: Version,
+    bytes: Range<u64>,
+) -> Result<(MapPage, u32)> {
+    let ask = |bytes, tiles_from| match pool.directory.query(&Query::Map {
+        array,
+        version,
+        bytes,
+        tiles_from,
+    })? {
+        Answer::Map(page) => Ok::<_, Error>(page),
+        other => panic!("{other:?}"),
+    };
+    let (mut page, mut answers) = (ask(bytes, None)?, 1);
+    while let Some(from) = page.more_tiles {
+        let more = ask(page.covers.clone(), Some(from))?;
+        assert!(more.tiles.len() <= 2048);
+        (page.covers, page.more_tiles, answers) = (more.covers, more.more_tiles, answers + 1);
+        page.tiles.extend(more.tiles);
+    }
+    Ok((page, answers))
+}
+
+fn read(pool: &Pool, array: ArrayId, version: Version, bytes: Range<u64>) -> Result<Places> {
+    let (page, _) = page(pool, array, version, bytes.clone())?;
+    assert_eq!(page.covers, bytes);
+    let mut places = vec![None; bytes.clone().count()];
+    let runs = page.tiles.iter().flat_map(|tile| page.grid.runs(tile)).chain(page.pieces);
+    for Piece { bytes: run, source } in runs.filter_map(|run| run.clip(&bytes)) {
+        let Source::Extent { id, offset } = source else { continue };
+        for (offset, at) in (offset..).zip(run) {
+            assert_eq!(places[(at - bytes.start) as usize].replace((id, offset)), None);
+        }
+    }
+    Ok(places)
+}
+
+fn tile() -> impl Strategy<Value = Index> {
+    let stretch = |length: u64| {
+        let part =
+            (0..length as i64, 1..6i64).prop_map(|(start, len)| Axis::range(start, start + len));
+        prop_oneof![2 => part, 1 => Just(Axis::ALL)]
+    };
+    SHAPE.map(stretch).prop_map(|axes| Index(axes.into()))
+}
+
+/// The record of a compaction that read `version`: of its first tile, or of `bytes` as one run.
+fn remap(
+    pool: &mut Pool,
+    array: ArrayId,
+    version: Version,
+    bytes: Option<Range<u64>>,
+) -> Option<(Remap, Vec<u64>)> {
+    let (page, txn) = (page(pool, array, version, 0..BYTES).expect("it is pinned").0, pool.txn(0));
+    let run = |bytes| page.grid.tile_of_run(&Piece { bytes, source: Source::Hole });
+    let tile = bytes.map(run).or(page.tiles.first().cloned())?;
+    let places: Vec<_> = page.grid.runs(&tile).flat_map(|run| run.bytes).collect();
+    let old = read(pool, array, version, 0..BYTES).expect("it is pinned");
+    places.iter().try_for_each(|&at| old[at as usize].map(drop))?;
+    let extent = pool.extent(txn, places.len() as u64, 1, &[0, 1, 2]);
+    let tile = page.grid.repacked(&tile, Source::Extent { id: extent.id, offset: 0 });
+    let pieces = Vec::from_iter(page.grid.as_run(&tile));
+    let tiles = Vec::from_iter(pieces.is_empty().then_some(tile));
+    let (extents, lives) = (vec![extent], pool.lives());
+    Some((Remap { txn, array, read_at: version, pieces, tiles, extents, lives }, places))
+}
+
+proptest! {
+    #[test]
+    fn every_version_of_a_tiled_array_matches_a_plain_vector(
+        steps in prop::collection::vec((0..12u8, tile(), 0..BYTES, 1..BYTES, tile()), 1..40),
+    ) {
+        let mut pool = Pool::new(3);
+        let array = pool.create(spec("a", &SHAPE));
+        let mut history = BTreeMap::from([(pool.version(), vec![None; BYTES as usize])]);
+        let (mut pins, mut written) = (vec![pool.version()], vec![Version(0); BYTES as usize]);
+        for (kind, index, start, len, watched) in steps {
+            let mut places: Places = history.values().next_back().unwrap().clone();
+            let selection = index.resolve(&SHAPE, 1).unwrap().0;
+            match kind {
+                0..7 => {
+                    let start = if kind < 3 { 0 } else { start % selection.len() };
+                    let packed = start..selection.len().min(start + len);
+                    let id = write_tile(&mut pool, array, &index, packed.clone(), kind == 6);
+                    for (offset, at) in (0..).zip(selection.runs_of(packed).flatten()) {
+                        places[at as usize] = (kind != 6).then_some((id, offset));
+                        written[at as usize] = pool.version();
+                    }
+                }
+                7 | 8 => {
+                    let read_at = *pins.last().unwrap();
+                    let run = (kind == 7).then(|| start..BYTES.min(start + len % 40 + 1));
+                    let Some((remap, moved)) = remap(&mut pool, array, read_at, run) else { continue };
+                    let id = remap.extents[0].id;
+                    pool.must(Command::Remap(remap));
+                    // Whatever it has moved must not have been written since it was read.
+                    let now = read(&pool, array, pool.version(), 0..BYTES).unwrap();
+                    let is_quiet = history.range(Version(read_at.0 + 1)..).next().is_none();
+                    for (offset, at) in (0..).zip(moved) {
+                        if now[at as usize] == Some((id, offset)) {
+                            prop_assert!(written[at as usize] <= read_at);
+                            places[at as usize] = Some((id, offset));
+                        } else {
+                            prop_assert!(!is_quiet);
+                        }
+                    }
+                }
+                9 => pins.push(pool.version()),
+                10 if pins.len() > 1 => drop(pins.remove(start as usize % pins.len())),
+                _ => {
+                    let held = pins.iter().map(|&version| Pin { array, version, uid: 1 });
+                    pool.collect(&held.collect::<Vec<_>>());
+                    pool.restore();
+                    let kept = pins.iter().map(|&pin| history.range(..=pin).next_back().unwrap().1);
+                    let needed: BTreeSet<_> = kept.chain([&places]).flatten().flatten().map(|it| it.0).collect();
+                    prop_assert_eq!(pool.status().extents, needed.len() as u64);
+                }
+            }
+            prop_assert_eq!(pool.status().stored_bytes, places.iter().flatten().count() as u64);
+            if kind < 9 {
+                history.insert(pool.version(), places);
+            }
+            for version in pins.iter().copied().chain([pool.version()]) {
+                let expected = history.range(..=version).next_back().unwrap().1;
+                let part = start..BYTES.min(start + len);
+                prop_assert_eq!(&read(&pool, array, version, 0..BYTES).unwrap(), expected);
+                prop_assert_eq!(&read(&pool, array, version, part.clone()).unwrap()[..], &expected[part.start as usize..part.end as usize]);
+                let bytes = watched.resolve(&SHAPE, 1).unwrap().0;
+                let query = Query::Changed { user: user(1), array, index: watched.clone(), since: version };
+                if bytes.runs().flatten().any(|at| written[at as usize] > version) {
+                    prop_assert_ne!(pool.directory.query(&query), Ok(Answer::Pending));
+                }
+            }
+        }
+        let (before, places) = (pool.version(), history.into_values().next_back().unwrap());
+        pool.catalog(1, CatalogChange::Delete { name: "a".into() }).unwrap();
+        prop_assert_eq!(read(&pool, array, before, 0..BYTES), Ok(places));
+        pool.collect(&[]);
+        prop_assert_eq!((pool.status().extents, pool.status().map_entries), (0, 0));
+    }
+}
+
+fn quarter(y: i64, x: i64) -> Index {
+    Index(vec![Axis::ALL, Axis::range(y * 500, y * 500 + 500), Axis::range(x * 500, x * 500 + 500)])
+}
+
+#[test]
+fn a_tile_of_half_a_million_rows_is_one_entry_and_replaces_what_was_under_it() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[1000, 1000, 1000]));
+    write_tile(&mut pool, array, &Index::default(), 0..1_000_000_000, false);
+    for _sweep in 0..2 {
+        for (y, x) in [(0, 0), (1, 1), (0, 1), (1, 0)] {
+            write_tile(&mut pool, array, &quarter(y, x), 0..250_000_000, false);
+        }
+        pool.collect(&[]);
+        assert_eq!((pool.status().extents, pool.status().stored_bytes), (4, 1_000_000_000));
+        assert_eq!(page(&pool, array, pool.version(), 0..1 << 30).unwrap().0.tiles.len(), 4);
+    }
+    let since = pool.version();
+    write_tile(&mut pool, array, &quarter(0, 0), 0..250_000_000, false);
+    let changed =
+        |index| pool.directory.query(&Query::Changed { user: user(1), array, index, since });
+    assert_eq!(changed(quarter(0, 1)), Ok(Answer::Pending));
+    assert_ne!(changed(quarter(0, 0)), Ok(Answer::Pending));
+}
+
+#[test]
+fn a_tile_that_reaches_beyond_its_lock_is_refused() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[2, 1000, 1000]));
+    let txn = pool.lock(0, &[Declared { array, intent: Intent::Write(quarter(0, 0)) }]);
+    let wider = Index(vec![Axis::ALL, Axis::range(0, 500), Axis::range(0, 501)]);
+    let commit = pool.tile_record(txn, array, &wider, 0..2000, false);
+    assert!(matches!(pool.apply(Command::Commit(commit)), Err(Error::Refused(_))));
+}
+
+#[test]
+fn a_lost_tile_is_loud_until_it_is_overwritten_and_its_neighbours_stay_readable() {
+    let mut pool = Pool::new(6);
+    let array = pool.create(spec("a", &[2, 1000, 1000]));
+    let write_on = |pool: &mut Pool, index: Index, first: u32| {
+        let txn = pool.lock(3, &[Declared { array, intent: Intent::Write(index.clone()) }]);
+        let at = pool.create(spec(&format!("like-{}", pool.version()), &[2, 1000, 1000]));
+        let mut commit = pool.tile_record(txn, at, &index, 0..500_000, false);
+        commit.writes[0].array = array;
+        commit.extents[0].holders.iter_mut().flatten().for_each(|it| it.node.0 += first);
+        pool.must(Command::Commit(commit));
+    };
+    write_on(&mut pool, quarter(0, 0), 3);
+    write_on(&mut pool, quarter(0, 1), 0);
+    (0..3).for_each(|node| pool.expire(node));
+    let lost = Error::RangeLost { array: "a".into(), bytes: 500..1000 };
+    assert_eq!(pool.begin(array, Index::default(), None).err(), Some(lost));
+    assert!(pool.begin(array, quarter(0, 0), None).is_ok());
+    assert_eq!(pool.status().lost_bytes, 500_000);
+    pool.start(0);
+    write_on(&mut pool, quarter(0, 1), 3);
+    pool.expire(0);
+    assert!(pool.begin(array, Index::default(), None).is_ok());
+}
+
+#[test]
+fn thousands_of_columns_come_in_several_answers_and_are_merged_once_they_leave_no_hole() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[10, 5000]));
+    let write_column = |pool: &mut Pool, column| {
+        write_tile(pool, array, &Index(vec![Axis::ALL, Axis::At(column)]), 0..10, false);
+    };
+    (1..5000).for_each(|column| write_column(&mut pool, column));
+    assert_eq!(page(&pool, array, pool.version(), 20_000..50_000).unwrap().1, 3);
+    let places = read(&pool, array, pool.version(), 20_000..50_000).unwrap();
+    assert_eq!(places.iter().flatten().count(), 6 * 4999);
+
+    let mut leader = Leader::new(pool);
+    leader.working = false;
+    leader.run_ms(5000);
+    assert_eq!(leader.chores, []);
+    write_column(&mut leader.pool, 0);
+    leader.run_ms(60_000);
+    let all = Chore::Compact { array, scratch: false, bytes: 0..50_000, rewrite: Rewrite::All };
+    assert_eq!(leader.chores[0].1, all);
+}
