@@ -210,7 +210,7 @@ saltpan_status saltpan_end(saltpan_txn *txn);
 /* Opens a batch, which is a transaction with no ranges of its own. Give its saltpan_id to the other
  * processes. saltpan_end or saltpan_commit publishes every part that has ended, all at one version,
  * and refuses those that are still open. saltpan_release, or the death of this process, aborts them
- * all. */
+ * all. The `appended_at` of a part counts among the batch's rows; that of a batch is left alone. */
 saltpan_status saltpan_begin_batch(saltpan_pool *pool, saltpan_txn **batch);
 
 /* saltpan_begin, for a part of the batch with this id, in any process of the same user on any node.
