@@ -57,4 +57,4 @@ pub const MAX_WRITE_RUNS: u64 = 65_536;
 pub const MAX_COMMIT_PIECES: usize = 256 << 10;
 
 /// What a writer is told whose record would be too slow to apply.
-pub const TOO_MANY_PIECES: &str = "the transaction writes or replaces too many separate pieces for one commit; write longer runs, or use several transactions";
+pub const TOO_MANY_PIECES: &str = "the transaction writes or replaces too many separate pieces for one commit; write longer runs, or split it into the parts of a batch";
