@@ -46,7 +46,7 @@ until the collection's horizon has passed the batch's end: by then each part has
 ## What the checkers did
 
 The simulation runs batches on seeds from 2,000,000, with parts on random nodes, and stages every transaction of more than a few pieces.
-It catches a build that shows each entry's pieces at once, and it found [one bug](simulation-bugs.md#13-a-part-that-outwaited-its-batch-was-told-to-begin-again-2000037-and-nine-more-in-500). The history checker runs them with `--batches`,
+It catches a build that shows each entry's pieces at once, and it found [two bugs](simulation-bugs.md). The history checker runs them with `--batches`,
 though with all parts on the opener's node.
 
 ## What is left

@@ -134,6 +134,11 @@ the one in use. The seed's longest stall fell from 8.7 s to 5.0 s.
 A part waited over 10 s for its locks, and its batch ended meanwhile. It got `Unavailable`, which invites a retry that can
 never succeed. After a shorter wait the node's own retry had found the batch gone, and hidden this. It now gets `NotFound` either way.
 
+## 14. A staged transaction kept the members that it had overwritten (3000514)
+
+The directory holds a parity group's member for its writer until that commits. A transaction that was too large for one record
+commits by another path, which did not let go. So what it had written and then overwritten stayed on flash until its node restarted.
+
 ## Before the simulation: the shard store
 
 Its own property test lost an acknowledged shard on the first run. See [extent-store.md](extent-store.md).
