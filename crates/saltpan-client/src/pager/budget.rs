@@ -208,8 +208,8 @@ impl Budget {
 
 /// How many loads of pieces a window may have under way, and as many stores. Each takes a slot.
 fn piece_calls(window: &Window, bytes: u64) -> u64 {
-    let most = if window.pieces.predictor.walks().is_empty() { 2 } else { 16 };
-    (bytes / (16 * BLOCK_BYTES)).clamp(2, most)
+    let is_walked = !window.pieces.predictor.walks().is_empty();
+    if is_walked { (bytes / (12 * BLOCK_BYTES)).clamp(3, 16) } else { 2 }
 }
 
 /// The slots that a window takes for `bytes` of pieces, with those that carry them.

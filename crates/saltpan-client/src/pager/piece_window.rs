@@ -22,6 +22,9 @@ const LOOSE_PIECES: usize = 14;
 /// How many evictions back a fault on a loose piece can show that it should have been kept.
 const LOOSE_GHOSTS: u64 = 1 << 15;
 
+/// The most that is evicted at once for a thread that has caught up.
+const MOST_URGENT_BYTES: u64 = 8 * BLOCK_BYTES;
+
 /// Whether a thread that has just been served may still need a piece.
 pub(super) type IsGuarded<'a> = &'a dyn Fn(&Range<u64>) -> bool;
 
@@ -42,8 +45,9 @@ pub(super) struct PieceWindow {
     pub(super) limits: PieceLimits,
     /// Runs to fetch ahead, the most urgent first.
     queue: VecDeque<(Range<u64>, StripId)>,
-    /// A thread has caught up with the queue, so its front is worth more than a current strip's pieces.
-    urgent: bool,
+    /// A thread has caught up with the queue, so this much of its front is worth more than a current
+    /// strip's pieces.
+    urgent_bytes: u64,
     /// The starts of each strip's pieces, oldest first. Some have since left it.
     strips: BTreeMap<StripId, VecDeque<u64>>,
     /// The starts of the loose pieces.
@@ -60,7 +64,7 @@ impl PieceWindow {
             predictor,
             limits: PieceLimits::default(),
             queue: VecDeque::new(),
-            urgent: false,
+            urgent_bytes: 0,
             strips: BTreeMap::new(),
             loose: Trail::new(u64::MAX, ghosts, false),
             vacated: BTreeSet::new(),
@@ -90,7 +94,11 @@ impl PieceWindow {
     /// Takes in what a walk expects to need next.
     pub(super) fn expect(&mut self, strip: StripId, step: &mut Step, on_its_way: bool) {
         std::mem::take(&mut step.kept).into_iter().for_each(|run| self.adopt(run, strip));
-        self.urgent |= !on_its_way && !step.ahead.is_empty();
+        if !on_its_way && !step.ahead.is_empty() {
+            let missing = step.ahead.iter().filter(|run| !self.pieces.holds(run.end - 1));
+            let bytes: u64 = missing.map(|run| run.end - run.start).sum();
+            self.urgent_bytes = bytes.min(self.limits.bytes / 6).min(MOST_URGENT_BYTES);
+        }
         step.ahead.drain(..).rev().for_each(|run| self.queue.push_front((run, strip)));
     }
 
@@ -116,14 +124,20 @@ impl PieceWindow {
 
     /// Starts to fetch what is queued, as far as there is room.
     pub(super) fn read_ahead(&mut self, frames: &mut Frames, is_guarded: IsGuarded<'_>, now: u64) {
+        // All at once: later, the newest pieces would be those that the thread is about to need.
+        if self.urgent_bytes > 0 && !self.is_backed_up() {
+            let bytes = std::mem::take(&mut self.urgent_bytes);
+            let (excess, count) = self.excess((bytes, (bytes / PAGE_BYTES).min(256) as usize));
+            self.evict_excess(frames, (excess.min(bytes), count), true, is_guarded);
+        }
         while !self.queue.is_empty()
             && self.pieces.loading() < self.limits.calls
             && !self.is_backed_up()
         {
             let mut batch = self.next_batch(frames);
             let size = |batch: &[Run]| batch.iter().map(|(run, _)| run.end - run.start).sum();
-            let urgent = std::mem::take(&mut self.urgent);
-            self.make_room(frames, (size(&batch), batch.len()), urgent, is_guarded);
+            let (bytes, count) = self.excess((size(&batch), batch.len()));
+            self.evict_excess(frames, (bytes.min(2 * BLOCK_BYTES), count), false, is_guarded);
             let (mut bytes, whole) = (size(&batch), batch.len());
             while self.excess((bytes, batch.len())) != (0, 0)
                 && let Some((run, strip)) = batch.pop()
@@ -258,17 +272,6 @@ impl PieceWindow {
         }
         self.free_page_tables(frames);
         self.excess((0, 0)) != (0, 0)
-    }
-
-    fn make_room(
-        &mut self,
-        frames: &mut Frames,
-        incoming: (u64, usize),
-        urgent: bool,
-        is_guarded: IsGuarded<'_>,
-    ) {
-        let (bytes, count) = self.excess(incoming);
-        self.evict_excess(frames, (bytes.min(2 * BLOCK_BYTES), count), urgent, is_guarded);
     }
 
     /// Takes from current strips only if `at_any_cost`, and then their newest pieces. A strip that

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use saltpan_proto::PAGE_BYTES;
+use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 
 use super::walk::{MAX_PIECE_BYTES, Step, StripId, Walk};
 
@@ -19,6 +19,11 @@ const LEAST_STRIDE_BYTES: u64 = 2 * PAGE_BYTES;
 const GROWTH: u64 = 8;
 /// How far from a piece a fault in a new block may be, and still count as going on from it.
 const NEARBY_BYTES: u64 = 4 * PAGE_BYTES;
+/// A walk over no more rows than this, that has moved this often, is better served by a stream of
+/// blocks for each row. Its stride is then ignored for so many faults, while the streams form.
+const FEW_ROWS: u64 = 32;
+const LASTING_MOVES: u64 = 8;
+const SHUNNED_FAULTS: u64 = 8 * FEW_ROWS;
 const WALKS_OF_THREAD: usize = 4;
 /// A walk is forgotten after this many faults elsewhere, and some more for each walk that there is.
 const EXPIRY_TICKS: u64 = 256;
@@ -68,12 +73,23 @@ pub(super) struct Predictor {
     strips: StripId,
     /// Where a walk turned out to be short enough for whole blocks.
     compact: Range<u64>,
+    /// A stride that starts no walk, and until which tick.
+    shunned: (u64, u64),
 }
 
 impl Predictor {
     pub(super) fn new(view: Range<u64>, axis_strides: Vec<u64>) -> Self {
         let (strays, walks) = Default::default();
-        Self { view, axis_strides, last_stride: None, strays, walks, strips: 0, compact: 0..0 }
+        Self {
+            view,
+            axis_strides,
+            last_stride: None,
+            strays,
+            walks,
+            strips: 0,
+            compact: 0..0,
+            shunned: (0, 0),
+        }
     }
 
     pub(super) fn walks(&self) -> &[Walk] {
@@ -92,7 +108,13 @@ impl Predictor {
             } else if let Some(fetch) = self.go_on(miss) {
                 return fetch;
             }
-            let Some(stride) = self.find_stride(miss) else { return self.add_stray(miss) };
+            let (shunned, until) = self.shunned;
+            let is_welcome = |&(stride, _): &(i64, i64)| {
+                now > until || !stride.unsigned_abs().is_multiple_of(shunned)
+            };
+            let Some(stride) = self.find_stride(miss).filter(is_welcome) else {
+                return self.add_stray(miss);
+            };
             self.add_walk(miss, stride);
         }
         let (at, place) = self.find_walk(miss.thread, miss.offset).expect("it has a walk by now");
@@ -107,6 +129,11 @@ impl Predictor {
         if (moves, walk.moves) == (0, 1) && extent.end - extent.start <= room.trail_bytes / 2 {
             self.walks.remove(at);
             self.compact = extent;
+            return Fetch::Block;
+        } else if walk.moves >= LASTING_MOVES
+            && walk.rows() <= FEW_ROWS.min(room.trail_bytes / BLOCK_BYTES * 2 / 3)
+        {
+            self.shunned = (self.walks.remove(at).stride_bytes(), now + SHUNNED_FAULTS);
             return Fetch::Block;
         }
         (walk.active_at, step.demand) = (now, walk.piece_at(miss.offset));

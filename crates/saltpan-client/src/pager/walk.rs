@@ -15,10 +15,10 @@ pub(super) const MAX_PIECE_BYTES: u64 = 256 << 10;
 const LEAST_LOOKAHEAD_BYTES: u64 = 128;
 /// How much wider each strip may be than the last. A single time series costs a page of each row.
 const WIDENING: u64 = 8;
-/// How many rows on each side of a strip's first fault are fetched.
+/// How many rows are fetched for a walk's first fault.
 const FIRST_REACH_ROWS: i64 = 16;
-/// How many rows are fetched at once when a strip does not fit, and is streamed.
-const STREAMED_ROWS: i64 = 256;
+/// How much is fetched at once when a strip does not fit, and is streamed.
+const STREAMED_BYTES: u64 = 8 << 20;
 /// The longest run of each row that a strip grows to, for a loop that takes such runs row by row.
 const MAX_RUN_BYTES: i64 = 256 << 10;
 /// Rows that no fault has been near for this many strips are no longer part of the walk.
@@ -154,26 +154,28 @@ impl Walk {
             step.kept = self.used.clone().filter_map(|row| self.strip_of(row)).collect();
         } else if is_lost && self.is_too_wide(row_bytes) {
             self.move_to(column, row_bytes, next_strip());
-        } else if is_lost {
-            step.refault = true;
-            self.covered.remove(row..row + STREAMED_ROWS);
-        }
-        let rows = if step.refault {
-            row..self.used.end.max(row + 1) + self.margin
         } else {
-            self.widen(row)
-        };
+            step.refault = is_lost;
+        }
+        let rows = if step.refault { self.uncover(row) } else { self.widen(row) };
         let missing = |rows: Range<i64>| self.covered.gaps(&rows).flatten().collect::<Vec<_>>();
-        let end = if step.refault { rows.end.min(row + STREAMED_ROWS) } else { rows.end };
-        let order = [missing(row..end), missing(rows.start..row)].concat();
+        let order = [missing(row..rows.end), missing(rows.start..row)].concat();
         step.ahead = order.into_iter().filter_map(|row| self.strip_of(row)).collect();
-        self.covered.insert(rows.start..end);
+        self.covered.insert(rows);
         step
     }
 
     /// The piece that holds an offset.
     pub(super) fn piece_at(&self, offset: u64) -> Range<u64> {
         self.pieces_over(offset..offset + 1)
+    }
+
+    /// Takes in that a row was evicted, and returns the rows that probably were too.
+    fn uncover(&mut self, row: i64) -> Range<i64> {
+        let most = (STREAMED_BYTES / (self.piece_bytes + self.run_bytes)) as i64;
+        let rows = row..(row + most).min(self.used.end.max(row + 1) + self.margin);
+        self.covered.remove(rows.clone());
+        rows
     }
 
     /// Notes that a row is in use, and returns the rows to fetch around it.
@@ -186,8 +188,11 @@ impl Walk {
             self.used = self.used.start.min(row)..self.used.end.max(row + 1);
         }
         let reach = self.reach;
-        self.reach = (4 * reach).min(1 << 20);
-        (row - reach).max(self.used.start - before)..(row + reach).min(self.used.end + after)
+        self.reach = (2 * reach).min(1 << 20);
+        // Rows whose pieces end earlier fault earlier, so the faults of a strip may go backwards.
+        let goes_back = self.covered.first().is_some_and(|first| row < first.start);
+        (row - if goes_back { reach } else { 0 }).max(self.used.start - before)
+            ..(row + reach).min(self.used.end + after)
     }
 
     /// Makes the strip take in a column, for a thread that has gone along its row instead of down the
@@ -223,7 +228,8 @@ impl Walk {
         let lookahead = spare.clamp(LEAST_LOOKAHEAD_BYTES, self.piece_bytes / 2) as i64;
         self.columns = if backwards { 1 - lookahead..1 } else { 0..lookahead };
         (self.origin, self.strip) = (self.origin + column, strip);
-        (self.margin, self.reach, self.covered) = (0, FIRST_REACH_ROWS, RangeSet::new());
+        self.reach = FIRST_REACH_ROWS.max((last - first) / 8);
+        (self.margin, self.covered) = (0, RangeSet::new());
         (self.moves, self.run_bytes) = (self.moves + 1, 0);
     }
 

@@ -29,8 +29,8 @@ const EDGE_BYTES: u64 = 4 * PAGE_BYTES;
 /// How many separate runs of blocks that it has had a view remembers.
 const MAX_VISITED_RUNS: usize = 1 << 16;
 
-/// So many faults of either kind have cost the program seconds.
-const SLOW_STRIP_REFAULTS: u64 = 500;
+/// So many of either have cost the program seconds.
+const SLOW_STRIP_REFAULTS: u64 = 100_000;
 const SLOW_LOOSE_FAULTS: u64 = 30_000;
 
 /// Blocks that a program wants to stay mapped.
@@ -60,7 +60,7 @@ pub(super) struct Window {
     /// Its transaction has ended.
     pub(super) ended: bool,
 
-    /// Faults that fitted no pattern, and faults on rows of a strip that did not fit in memory.
+    /// Faults that fitted no pattern, and rows that were fetched again since their strip did not fit.
     loose_faults: u64,
     strip_refaults: u64,
 
@@ -156,7 +156,7 @@ impl Window {
             }
             Fetch::Pieces(Some(_), step) => {
                 self.streams.reset();
-                self.strip_refaults += u64::from(step.refault);
+                self.strip_refaults += if step.refault { step.ahead.len() as u64 } else { 0 };
                 step.refault
             }
         };
