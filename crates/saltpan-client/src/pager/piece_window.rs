@@ -48,6 +48,8 @@ pub(super) struct PieceWindow {
     /// A thread has caught up with the queue, so this much of its front is worth more than a current
     /// strip's pieces.
     urgent_bytes: u64,
+    /// There was no room for the front of the queue.
+    is_full: bool,
     /// The starts of each strip's pieces, oldest first. Some have since left it.
     strips: BTreeMap<StripId, VecDeque<u64>>,
     /// The starts of the loose pieces.
@@ -65,6 +67,7 @@ impl PieceWindow {
             limits: PieceLimits::default(),
             queue: VecDeque::new(),
             urgent_bytes: 0,
+            is_full: false,
             strips: BTreeMap::new(),
             loose: Trail::new(u64::MAX, ghosts, false),
             vacated: BTreeSet::new(),
@@ -84,6 +87,11 @@ impl PieceWindow {
     /// Takes in a fault that fits no pattern, and says whether its page was evicted lately.
     pub(super) fn handle_loose_fault(&mut self, page: u64) -> bool {
         self.loose.handle_fault(page) != Refault::No
+    }
+
+    /// Whether a page that a walk has asked for is being fetched, or soon will be.
+    pub(super) fn is_on_its_way(&self, offset: u64) -> bool {
+        self.pieces.holds(offset) || !(self.queue.is_empty() || self.is_full)
     }
 
     /// Whether new pieces must wait for stores to catch up.
@@ -145,11 +153,12 @@ impl PieceWindow {
                 bytes -= run.end - run.start;
                 self.queue.push_front((run, strip.expect("only strips are fetched ahead")));
             }
+            self.is_full = batch.len() < whole;
             if !batch.is_empty() && self.load(&frames.backing, &batch, true, now).is_err() {
                 self.queue.clear();
             }
             frames.backing.link().flush();
-            if batch.len() < whole || whole == 0 {
+            if self.is_full || whole == 0 {
                 return;
             }
         }
@@ -167,7 +176,11 @@ impl PieceWindow {
                 gaps.iter().flat_map(|gap| taken.gaps(gap).collect::<Vec<_>>()).collect();
             bytes += gaps.iter().map(|gap| gap.end - gap.start).sum::<u64>();
             let is_full = bytes > BLOCK_BYTES || batch.len() + gaps.len() > MAX_RUNS_OF_CALL;
-            if is_full || gaps.iter().any(|gap| self.pieces.is_being_stored(gap)) {
+            if is_full && batch.is_empty() {
+                // It could never be sent. The thread will ask for what it needs of it.
+                bytes = 0;
+                continue;
+            } else if is_full || gaps.iter().any(|gap| self.pieces.is_being_stored(gap)) {
                 self.queue.push_front((run, strip));
                 break;
             }

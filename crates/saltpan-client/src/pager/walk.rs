@@ -20,7 +20,9 @@ const FIRST_REACH_ROWS: i64 = 16;
 /// How much is fetched at once when a strip does not fit, and is streamed.
 const STREAMED_BYTES: u64 = 8 << 20;
 /// The longest run of each row that a strip grows to, for a loop that takes such runs row by row.
-const MAX_RUN_BYTES: i64 = 256 << 10;
+const MAX_RUN_BYTES: i64 = 128 << 10;
+/// A thread that has turned back this often from one strip is going the other way.
+const MOST_TURNS: u32 = 4;
 /// Rows that no fault has been near for this many strips are no longer part of the walk.
 const REMEMBERED_STRIPS: usize = 8;
 
@@ -62,6 +64,10 @@ pub(super) struct Walk {
     /// The rows that were asked for in this strip, and how far around the next fault to ask.
     covered: RangeSet<i64>,
     reach: i64,
+    /// The columns of the faults that have lengthened this strip, and how many were behind it.
+    run: Range<i64>,
+    turns: u32,
+    goes_backwards: bool,
     /// The row of the last fault.
     last_row: Option<i64>,
     /// The used rows of each of the last few strips.
@@ -91,6 +97,9 @@ impl Walk {
             margin: FIRST_REACH_ROWS / 2,
             covered: RangeSet::new(),
             reach: FIRST_REACH_ROWS,
+            run: 0..1,
+            turns: 0,
+            goes_backwards: false,
             last_row: None,
             history: VecDeque::new(),
         }
@@ -110,8 +119,8 @@ impl Walk {
     pub(super) fn row_bytes(&self) -> Range<u64> {
         let widest = (self.piece_bytes * WIDENING).min(MAX_PIECE_BYTES);
         let least = PAGE_BYTES + if self.is_aligned(PAGE_BYTES) { 0 } else { PAGE_BYTES / 8 };
-        let least = least + self.run_bytes;
-        least..(self.footprint(widest) + self.run_bytes).min(self.stride_bytes()).max(least)
+        let least = least + 2 * self.run_bytes;
+        least..(self.footprint(widest) + 2 * self.run_bytes).min(self.stride_bytes()).max(least)
     }
 
     /// The bytes from its first row to its last.
@@ -147,11 +156,17 @@ impl Walk {
         // The room changes a little all the time.
         let row_bytes = row_bytes / 8 * 7;
         let is_beside_last = self.last_row.replace(row).is_some_and(|last| last.abs_diff(row) <= 1);
-        if !self.columns.contains(&column) && is_beside_last && self.lengthen_to(column) {
-            self.covered.clear();
-        } else if !self.columns.contains(&column) {
-            self.move_to(column, row_bytes, next_strip());
-            step.kept = self.used.clone().filter_map(|row| self.strip_of(row)).collect();
+        if !self.columns.contains(&column) {
+            // A thread that goes along its row, or comes back to a column, takes a run of each row.
+            let turns_back = (column < self.columns.start) != self.goes_backwards;
+            self.turns += u32::from(turns_back);
+            let takes_runs = if turns_back { self.turns <= MOST_TURNS } else { is_beside_last };
+            if !(takes_runs && self.lengthen_to(column)) {
+                self.run_bytes = if turns_back { 0 } else { self.run_bytes / 8 * 7 };
+                self.goes_backwards ^= turns_back;
+                self.move_to(column, row_bytes, next_strip());
+                step.kept = self.used.clone().filter_map(|row| self.strip_of(row)).collect();
+            }
         } else if is_lost && self.is_too_wide(row_bytes) {
             self.move_to(column, row_bytes, next_strip());
         } else {
@@ -195,42 +210,50 @@ impl Walk {
             ..(row + reach).min(self.used.end + after)
     }
 
-    /// Makes the strip take in a column, for a thread that has gone along its row instead of down the
-    /// column. Says whether it could.
+    /// Makes the strip take in a column, and says whether it could.
     fn lengthen_to(&mut self, column: i64) -> bool {
-        let more = (self.run_bytes / 4).max(PAGE_BYTES / 2) as i64;
+        let run = self.run.start.min(column)..self.run.end.max(column + 1);
+        let more = ((run.end - run.start) / 4).max(PAGE_BYTES as i64 / 2);
         let Range { start, end } = self.columns;
-        let columns = if column < start { column..end } else { start..column + more };
-        let width = columns.end - columns.start;
-        let fits = width <= MAX_RUN_BYTES.min(self.stride.abs() * 3 / 4);
+        let columns = if column < start { column - more..end } else { start..column + more };
+        let fits = run.end - run.start <= MAX_RUN_BYTES.min(self.stride.abs() / 2);
         if fits {
-            (self.columns, self.run_bytes, self.reach) = (columns, width as u64, FIRST_REACH_ROWS);
+            self.run_bytes = self.run_bytes.max((run.end - run.start) as u64);
+            (self.columns, self.run) = (columns, run);
+            self.start_over();
         }
         fits
     }
 
-    fn move_to(&mut self, column: i64, row_bytes: u64, strip: StripId) {
+    /// Forgets which rows were asked for, since they are needed anew.
+    fn start_over(&mut self) {
         let covered = self.covered.first().zip(self.covered.last());
         let (first, last) = covered.map_or((0, 0), |(first, last)| (first.start, last.end));
         if self.history.len() == REMEMBERED_STRIPS {
             self.history.pop_front();
         }
         self.history.push_back(first.max(self.used.start)..last.min(self.used.end));
+        self.reach = FIRST_REACH_ROWS.max((last - first) / 8);
+        self.covered.clear();
+    }
+
+    fn move_to(&mut self, column: i64, row_bytes: u64, strip: StripId) {
+        self.start_over();
         let hull = |a: Range<i64>, b: Range<i64>| a.start.min(b.start)..a.end.max(b.end);
         let rows = self.history.iter().filter(|rows| !rows.is_empty()).cloned().reduce(hull);
         self.used = rows.unwrap_or(self.used.clone());
 
-        let backwards = column < self.columns.start;
+        let row_bytes = row_bytes.saturating_sub(2 * self.run_bytes);
         self.piece_bytes = self.widest_piece(row_bytes).min(self.piece_bytes * WIDENING);
         // Rows whose pieces end at different columns would fault one by one. So each strip reaches
         // some way ahead, and takes in all the pieces that begin before there.
         let spare = row_bytes.saturating_sub(self.piece_bytes) * 3 / 4;
         let lookahead = spare.clamp(LEAST_LOOKAHEAD_BYTES, self.piece_bytes / 2) as i64;
-        self.columns = if backwards { 1 - lookahead..1 } else { 0..lookahead };
-        (self.origin, self.strip) = (self.origin + column, strip);
-        self.reach = FIRST_REACH_ROWS.max((last - first) / 8);
-        (self.margin, self.covered) = (0, RangeSet::new());
-        (self.moves, self.run_bytes) = (self.moves + 1, 0);
+        // The fault may be anywhere in its run.
+        let (behind, ahead) = (self.run_bytes as i64, self.run_bytes as i64 + lookahead);
+        self.columns = if self.goes_backwards { 1 - ahead..1 + behind } else { -behind..ahead };
+        (self.origin, self.strip, self.moves) = (self.origin + column, strip, self.moves + 1);
+        (self.margin, self.run, self.turns) = (0, 0..1, 0);
     }
 
     /// Whether the strip does not fit, and a narrower one could.

@@ -135,7 +135,7 @@ impl Window {
             return (Fetch::Block, false);
         }
         let refault = if walking { Refault::No } else { self.look_for_ghost(block) };
-        let on_its_way = self.pieces.pieces.holds(offset);
+        let on_its_way = self.pieces.is_on_its_way(offset);
         let fetch = if self.takes_pieces() && (walking || !self.expects_block(offset, refault)) {
             let miss =
                 Miss { thread, offset, on_its_way, revisited: self.visited.contains(&block) };
