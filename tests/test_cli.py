@@ -270,6 +270,31 @@ def test_top_shows_who_holds_and_who_waits(stand_ins, pool, public_dir):
     waiter.finish()
 
 
+def test_top_shows_how_much_more_a_program_fetches_than_it_declared(stand_ins, pool, public_dir):
+    def tmux(*args):
+        command = ["tmux", "-S", public_dir / "tmux", *args]
+        return subprocess.run(command, env=stand_ins.env, capture_output=True, text=True)
+
+    pool.create("a", 300 * MIB, "u1")[:] = 1
+    code = """
+        with pool.open("a").read() as x:
+            print(x.min() + x.max() + x.min()); input()
+    """
+    program = stand_ins.start(1, code)
+    assert program.hear() == "3"
+    [listed] = [p for p in stand_ins.status()["nodes"][1]["programs"] if p["pid"] == program.pid]
+    assert listed["declared_bytes"] == 300 * MIB
+    assert listed["stalled_us"] > 0
+    tmux("new-session", "-d", "-x", "80", "-y", "24", f"{COMMAND} top")
+    try:
+        wait_until(lambda: str(program.pid) in tmux("capture-pane", "-p").stdout, "its row")
+        rows = [line.split() for line in tmux("capture-pane", "-p").stdout.splitlines()]
+        [row] = [row for row in rows if row[2:3] == [str(program.pid)]]
+        assert 2.9 < float(row[-1]) < 3.3
+    finally:
+        tmux("kill-server")
+
+
 def test_a_copy_of_a_pool_does_not_start_while_the_original_runs(start_pool):
     original = start_pool(5)
     original.connect().create("a", (MIB,), "u1")[:] = noise(1, MIB)

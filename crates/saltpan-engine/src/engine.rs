@@ -7,7 +7,7 @@ use saltpan_consensus::Control;
 use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{Answer, Applied, Command, LockOwner, NodeState, Query};
 use saltpan_proto::share::Limit;
-use saltpan_proto::status::PoolStatus;
+use saltpan_proto::status::{PoolStatus, ProgramStatus};
 use saltpan_proto::{
     ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Error, Index, Intent, NodeId,
     Outcome, Page, Result, SnapshotSummary, TxnId, User, Version, check_name, check_name_length,
@@ -124,6 +124,14 @@ impl Engine {
     /// `held` says now.
     pub fn note_refusal(&self, uid: u32, limit: Limit, held: &Counter) {
         self.0.refusals.note(uid, limit, held, self.0.host.now());
+    }
+
+    /// Sets where this node's status gets its programs from.
+    pub fn list_programs_with(
+        &self,
+        list: impl Fn() -> Vec<ProgramStatus> + Send + Sync + 'static,
+    ) {
+        self.0.programs.get_or_init(|| Box::new(list));
     }
 
     /// Changes the catalog.

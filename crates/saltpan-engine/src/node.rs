@@ -1,12 +1,13 @@
 //! The state that all of an engine's tasks share.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltpan_consensus::{Control, Freshness};
 use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{Answer, Applied, Command, Query};
+use saltpan_proto::status::ProgramStatus;
 use saltpan_proto::{Error, ExtentId, Result, ShardKey};
 use saltpan_runtime::{Counter, Host, Network};
 use tokio::sync::Notify;
@@ -52,6 +53,8 @@ pub(crate) struct Node {
     /// What each user has on this flash that is not committed.
     pub flash_shares: FlashShares,
     pub refusals: Refusals,
+    /// Lists its programs, for status.
+    pub programs: OnceLock<Box<dyn Fn() -> Vec<ProgramStatus> + Send + Sync>>,
     /// Wakes the scrub.
     pub damage_found: Notify,
     /// Extents being filled or sent.
@@ -95,6 +98,7 @@ impl Node {
             grouping: Grouping::new(&config),
             unjudged: Unjudged::default(),
             flash_shares: FlashShares::default(),
+            programs: OnceLock::new(),
             refusals: Refusals::default(),
             damage_found: Notify::new(),
             outbox: Outbox::new(config.outbox_bytes()),

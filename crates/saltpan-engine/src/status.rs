@@ -55,6 +55,7 @@ pub(crate) fn own_report(node: &Node) -> NodeReport {
         voter: role.voter,
         leader: role.leader,
         counters,
+        programs: node.programs.get().map_or(Vec::new(), |list| list()),
         at_limit: node.refusals.at_limit(node.host.now()),
     }
 }

@@ -34,19 +34,23 @@ const NAMES: [&str; 10] = [
     "prefetch_declined_blocks",
 ];
 
+#[derive(Default)]
 pub(crate) struct Account {
     counters: [Counter; NAMES.len()],
     node: Option<Arc<Account>>,
+    /// These are a connection's only. A program could make them wrap round, and spoil only its own.
+    pub declared_bytes: Counter,
+    pub stalled_us: Counter,
 }
 
 impl Account {
     pub fn of_node(metrics: &Metrics) -> Self {
-        Self { counters: NAMES.map(|name| metrics.counter(name)), node: None }
+        Self { counters: NAMES.map(|name| metrics.counter(name)), ..Self::default() }
     }
 
     /// An account whose entries also go to the node's.
     pub fn of_connection(node: Arc<Account>) -> Self {
-        Self { counters: Default::default(), node: Some(node) }
+        Self { node: Some(node), ..Self::default() }
     }
 
     pub fn add(&self, figure: Figure, amount: u64) {
@@ -54,6 +58,16 @@ impl Account {
         if let Some(node) = &self.node {
             node.add(figure, amount);
         }
+    }
+
+    /// The bytes from all tiers.
+    pub fn fetched_bytes(&self) -> u64 {
+        let hits = NAMES.iter().zip(&self.counters).filter(|(name, _)| name.starts_with("hit_"));
+        hits.map(|(_, bytes)| bytes.get()).sum()
+    }
+
+    pub fn get(&self, figure: Figure) -> u64 {
+        self.counters[figure as usize].get()
     }
 
     pub fn read(&self) -> Counters {

@@ -40,6 +40,8 @@ impl Gateway {
         let tiers = Tiers::start(&engine, &blocks, cache_disk, &config).await?;
         let account = Arc::new(Account::of_node(host.metrics()));
         let admission = Admission::new(engine.clone(), config.memory_bytes);
+        let listed = Arc::downgrade(&programs);
+        engine.list_programs_with(move || listed.upgrade().map_or(Vec::new(), |all| all.busiest()));
         let inheritable = Inheritable::default();
         Ok((
             Self { config, engine, blocks, tiers, programs, admission, inheritable, account },

@@ -7,10 +7,15 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use parking_lot::Mutex;
 use saltpan_memory::{Want, allowances_by_user};
 use saltpan_proto::BLOCK_BYTES;
+use saltpan_proto::status::ProgramStatus;
 use tokio::sync::watch;
 
+use crate::account::{Account, Figure};
 use crate::shared_memory::Workspace;
 use crate::slots::Slots;
+
+/// How many programs a node lists in its status.
+const LISTED_PROGRAMS: usize = 16;
 
 /// One connection, as the budget sees it.
 #[derive(Clone)]
@@ -21,6 +26,7 @@ pub(crate) struct Program {
     /// Whether its memory is counted in the node's cgroup.
     pub in_cgroup: bool,
     pub workspace: Arc<Workspace>,
+    pub account: Arc<Account>,
     /// How much of its allowance it says that it holds in its own memory.
     pub private_slots: Arc<AtomicU32>,
 }
@@ -83,6 +89,27 @@ impl Programs {
         let register = self.register.lock();
         let measured = register.shares.values().filter(|share| is_measured(&share.program));
         measured.map(|share| u64::from(slots(share)) * BLOCK_BYTES).sum()
+    }
+
+    /// The programs that have moved bytes: first those that have views open, then by how many.
+    pub fn busiest(&self) -> Vec<ProgramStatus> {
+        let status = |(&connection, Share { program, want, .. }): (&u64, &Share)| {
+            let Program { uid, pid, ref account, .. } = *program;
+            let status = ProgramStatus {
+                connection,
+                uid,
+                pid,
+                declared_bytes: account.declared_bytes.get(),
+                fetched_bytes: account.fetched_bytes(),
+                written_bytes: account.get(Figure::StoredBytes),
+                stalled_us: account.stalled_us.get(),
+            };
+            ((want.flowing > 1, status.fetched_bytes + status.written_bytes), status)
+        };
+        let mut all: Vec<_> = self.register.lock().shares.iter().map(status).collect();
+        all.retain(|&((_, bytes), _)| bytes > 0);
+        all.sort_unstable_by_key(|&(rank, _)| std::cmp::Reverse(rank));
+        all.into_iter().take(LISTED_PROGRAMS).map(|(_, status)| status).collect()
     }
 
     pub fn list(&self) -> Vec<Program> {

@@ -121,6 +121,8 @@ pub enum ToNode {
     /// How much of its allowance the program now holds as copies in its own memory, which the node
     /// could not otherwise tell from the rest of that memory.
     Private { slots: u32 },
+    /// For how much longer some thread of the program has waited for a view.
+    Stalled { us: u64 },
 }
 
 impl ToNode {

@@ -51,6 +51,27 @@ pub struct NodeReport {
     pub counters: Counters,
     /// The users who have reached one of its limits.
     pub at_limit: Vec<(u32, Limit)>,
+    /// The programs that have used it most lately.
+    pub programs: Vec<ProgramStatus>,
+}
+
+/// What a program has done on one connection, from its start.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramStatus {
+    /// The connection's number on its node.
+    pub connection: u64,
+    /// The user.
+    pub uid: u32,
+    /// The process.
+    pub pid: u32,
+    /// The size of all its ranges and temporaries, times the sweeps that it has announced.
+    pub declared_bytes: u64,
+    /// What it has been given, from any tier.
+    pub fetched_bytes: u64,
+    /// What it has written.
+    pub written_bytes: u64,
+    /// How long at least one of its threads has waited for a view, by its own word.
+    pub stalled_us: u64,
 }
 
 /// The directory's account of the pool. Long lists are cut short; the totals are exact.

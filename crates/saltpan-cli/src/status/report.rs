@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use saltpan_node::{Config, Presence};
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::share::Limit;
-use saltpan_proto::status::{Counters, DirectoryStatus, NodeReport, NodeStatus, PoolStatus};
+use saltpan_proto::status::{
+    Counters, DirectoryStatus, NodeReport, NodeStatus, PoolStatus, ProgramStatus,
+};
 use saltpan_proto::{NodeId, VOTERS};
 use serde::{Serialize, Serializer};
 
@@ -78,6 +80,8 @@ pub struct Node {
     pub domain: String,
     /// The users who have reached one of its limits.
     pub at_limit: Vec<(u32, Limit)>,
+    /// Its busiest programs.
+    pub programs: Vec<ProgramStatus>,
     #[serde(flatten)]
     pub counters: Counters,
 }
@@ -96,13 +100,26 @@ fn totals_or_nulls<S: Serializer>(
 impl Node {
     fn new(NodeStatus { id, state, address, domain, report }: NodeStatus) -> Self {
         let answering = report.is_some();
-        let NodeReport { pid, dir, voter, leader, mut counters, at_limit } =
+        let NodeReport { pid, dir, voter, leader, mut counters, at_limit, programs } =
             report.unwrap_or_default();
         for name in PROMISED_COUNTERS {
             counters.entry(name.into()).or_default();
         }
         let (pid, dir) = (answering.then_some(pid), answering.then_some(dir));
-        Self { id, state, pid, dir, voter, leader, answering, address, domain, at_limit, counters }
+        Self {
+            id,
+            state,
+            pid,
+            dir,
+            voter,
+            leader,
+            answering,
+            address,
+            domain,
+            at_limit,
+            programs,
+            counters,
+        }
     }
 
     fn unheard_of(config: &Config) -> Self {

@@ -7,9 +7,9 @@ use ratatui::layout::{Constraint, Layout};
 use ratatui::style::{Color, Stylize};
 use ratatui::text::Line;
 use ratatui::widgets::{Block, Borders, Paragraph, Row, Table};
-use saltpan_proto::Size;
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::status::LockStatus;
+use saltpan_proto::status::{LockStatus, ProgramStatus};
+use saltpan_proto::{NodeId, Size};
 
 use crate::accounts::user_name;
 use crate::status::{Health, Node, Report};
@@ -65,14 +65,20 @@ impl Screen {
             self.overview(),
             report.directory.as_ref().map_or(&[][..], |directory| &directory.locks),
         );
-        let spare_rows = usize::from(frame.area().height).saturating_sub(overview.len() + 5);
-        let node_rows = report.nodes.len().min(spare_rows - locks.len().min(spare_rows / 3));
-        let heights = [overview.len(), node_rows + 2].map(|rows| Constraint::Length(rows as u16));
-        let [top, nodes, ranges, keys] =
-            Layout::vertical([heights[0], heights[1], Constraint::Fill(1), Constraint::Length(1)])
+        let programs = self.programs();
+        let spare_rows = usize::from(frame.area().height).saturating_sub(overview.len() + 7);
+        let lock_rows = locks.len().min(spare_rows / 3);
+        let node_rows =
+            report.nodes.len().min(spare_rows - lock_rows - programs.len().min(spare_rows / 3));
+        let program_rows = programs.len().min(spare_rows - lock_rows - node_rows);
+        let [a, b, c] = [overview.len(), node_rows + 2, program_rows + 2]
+            .map(|rows| Constraint::Length(rows as u16));
+        let [top, nodes, running, ranges, keys] =
+            Layout::vertical([a, b, c, Constraint::Fill(1), Constraint::Length(1)])
                 .areas(frame.area());
         frame.render_widget(Paragraph::new(overview), top);
         frame.render_widget(self.nodes().block(section("nodes")), nodes);
+        frame.render_widget(program_table(&programs).block(section("programs")), running);
         frame.render_widget(lock_table(locks).block(section("ranges")), ranges);
         frame.render_widget("q quits   ↑ ↓ scroll the nodes".dim(), keys);
     }
@@ -142,6 +148,40 @@ impl Screen {
         Table::new(rows, [4, 8, 6, 7, 7, 7, 7, 7, 7, 7]).header(header.bold())
     }
 
+    /// The programs of all nodes, the fastest first.
+    fn programs(&self) -> Vec<Running<'_>> {
+        let of_nodes = self.newest.report.nodes.iter();
+        let all =
+            of_nodes.flat_map(|node| node.programs.iter().map(move |status| (node.id, status)));
+        let mut programs: Vec<_> = all
+            .map(|(node, status)| {
+                let earlier = self.before.as_ref().and_then(|before| {
+                    let is_same = |other: &&ProgramStatus| {
+                        (other.connection, other.pid) == (status.connection, status.pid)
+                    };
+                    let earlier = before.report.node(node)?.programs.iter().find(is_same)?;
+                    Some((earlier, (self.newest.taken - before.taken).as_secs_f64()))
+                });
+                let rate = |count: fn(&ProgramStatus) -> u64| {
+                    let rate = |(earlier, seconds)| {
+                        count(status).saturating_sub(count(earlier)) as f64 / seconds
+                    };
+                    earlier.map_or(0.0, rate) as u64
+                };
+                let flows =
+                    [rate(|status| status.fetched_bytes), rate(|status| status.written_bytes)];
+                Running {
+                    node,
+                    status,
+                    flows,
+                    stalled_percent: (rate(|status| status.stalled_us) / 10_000).min(100),
+                }
+            })
+            .collect();
+        programs.sort_by_key(|program| std::cmp::Reverse(program.flows[0] + program.flows[1]));
+        programs
+    }
+
     /// How fast a counter grew. Zero for a node that was restarted or did not answer.
     fn rate(&self, node: &Node, name: &str) -> u64 {
         let grown = self.before.as_ref().and_then(|before| {
@@ -164,6 +204,29 @@ fn node_row(words: [String; 3], figures: impl Iterator<Item = String>) -> Row<'s
             .into_iter()
             .chain(figures.map(|text| Line::from(text).right_aligned())),
     )
+}
+
+/// A program, and what it has done since the sample before.
+struct Running<'a> {
+    node: NodeId,
+    status: &'a ProgramStatus,
+    /// Bytes fetched and written, each second.
+    flows: [u64; 2],
+    stalled_percent: u64,
+}
+
+fn program_table(programs: &[Running<'_>]) -> Table<'static> {
+    let rows = programs.iter().map(|&Running { node, status, flows, stalled_percent }| {
+        let fetched_share = status.fetched_bytes as f64 / status.declared_bytes.max(1) as f64;
+        let figures = flows
+            .map(short)
+            .into_iter()
+            .chain([format!("{stalled_percent}%"), format!("{fetched_share:.2}")]);
+        node_row([node.to_string(), user_name(status.uid), status.pid.to_string()], figures)
+    });
+    let figures = ["READ/s", "WRITE/s", "STALLED", "FETCHED/DECLARED"].map(String::from);
+    let header = node_row(["NODE", "USER", "PID"].map(String::from), figures.into_iter());
+    Table::new(rows, [4, 8, 7, 7, 7, 7, 16]).header(header.bold())
 }
 
 fn lock_table(locks: &[LockStatus]) -> Table<'static> {

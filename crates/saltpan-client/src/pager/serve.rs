@@ -15,7 +15,7 @@ use super::event::{BlockRef, Event};
 use super::frames::{Answered, Frames};
 use super::pieces::Batch;
 use super::predictor::Fetch;
-use super::stalls::Stalls;
+use super::stalls::{StallClock, Stalls};
 use super::threads::{Futile, Place, Threads};
 use super::turns::Turns;
 use super::window::{Pin, Window};
@@ -49,6 +49,7 @@ pub(super) struct Server {
     orphans: usize,
     /// How many slots of pieces the node was last told of.
     private_slots: u32,
+    stall_clock: StallClock,
     /// A slow program is told why, once.
     has_warned: bool,
     /// The clock of streams and trails. It ticks once for each fault, but only once for each strip of a
@@ -69,6 +70,7 @@ impl Server {
             turns: Turns::default(),
             orphans: 0,
             private_slots: 0,
+            stall_clock: StallClock::default(),
             has_warned: false,
             now: 0,
         }
@@ -327,6 +329,10 @@ impl Server {
         for mut waiter in self.waiting.extract_if(.., has_arrived).collect::<Vec<_>>() {
             self.window(waiter.at.view).expect_rest(&mut waiter.fetch, waiter.offset);
             self.stalls.count_wait(waiter.fault.since.elapsed());
+            if let Some(stalled) = self.stall_clock.handle_wait(waiter.fault.since..Instant::now())
+            {
+                self.link.tell(&ToNode::Stalled { us: stalled.as_micros() as u64 });
+            }
             self.threads.handle_waking(waiter.fault.thread);
             waiter.fault.resume();
         }

@@ -90,6 +90,10 @@ fn open(
     let ranges = (txn.ranges().iter().zip(uses))
         .map(|(opened, &usage)| OpenRange::new(session.user.uid, opened, usage))
         .collect();
+    for (opened, usage) in txn.ranges().iter().zip(uses) {
+        let sweeps = u64::from(usage.hints.sweeps.max(1));
+        session.account.declared_bytes.add(opened.selection.len().saturating_mul(sweeps));
+    }
     let txn = reservation.fill(txn, ranges, session.gateway.blocks.clone())?;
     session.gateway.inheritable.add(session.user.uid, &txn);
     Ok(begun)

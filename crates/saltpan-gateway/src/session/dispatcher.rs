@@ -92,6 +92,7 @@ impl Dispatcher<'_> {
                 ToNode::GiveBack { slots } => self.session.loans.take_back(&slots, true),
                 ToNode::GiveBackUnused { slots } => self.session.loans.take_back(&slots, false),
                 ToNode::Want { least, flowing, most } => self.want(Want { least, flowing, most }),
+                ToNode::Stalled { us } => self.session.account.stalled_us.add(us),
                 ToNode::Private { slots } => self.session.note_private(slots),
                 ToNode::Forget { txn } => self.session.transactions.forget(txn),
             }

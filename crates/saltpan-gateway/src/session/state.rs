@@ -54,7 +54,9 @@ impl Session {
         let cgroup = gateway.config.cgroup.as_deref();
         let in_cgroup = cgroup.is_some_and(|dir| keeper::contains_process(dir, pid));
         let private_slots = Arc::<AtomicU32>::default();
+        let account = Arc::new(Account::of_connection(gateway.account.clone()));
         let program = Program {
+            account: account.clone(),
             uid: user.uid,
             is_operator: user.operator,
             pid,
@@ -64,7 +66,7 @@ impl Session {
         };
         Ok(Self {
             attachment: gateway.programs.attach(program),
-            account: Arc::new(Account::of_connection(gateway.account.clone())),
+            account,
             loans: Loans::new(slots.clone()),
             tickets: Tickets::default(),
             transactions: Transactions::new(share.clone()),
