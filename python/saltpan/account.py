@@ -13,7 +13,7 @@ _LABELS = {
     "prefetch_wasted_blocks": "  and never used",
     "prefetch_declined_blocks": "blocks not fetched ahead, for want of room",
     "faults": "faults",
-    "refaults": "  on blocks evicted just before",
+    "refaults": "  on bytes evicted just before",
     "stalled_us": "stalled, summed over threads",
 }
 
