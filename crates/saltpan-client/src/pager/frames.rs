@@ -269,11 +269,7 @@ impl Frames {
         let was_mapped = |block: &u64| self.blocks.get_mut(block)?.mapped.take().map(|_| *block);
         let mut unmapped: Vec<_> = blocks.iter().filter_map(was_mapped).collect();
         if unmapped.len() >= 2 * UNMAPS_OF_THREAD {
-            // Emptying the page tables is most of the work, and many threads can do that at once.
-            parallel::for_each(&mut unmapped, UNMAPS_OF_THREAD, |&mut block| {
-                // SAFETY: a mapped block shows a shared file or read-only zeros, so it keeps its bytes.
-                let _ = unsafe { mapping::drop_pages(self.place_of(block).0) };
-            });
+            self.depopulate(&mut unmapped);
         }
         self.hide_around(unmapped, pieces);
         self.store_changes(blocks);
@@ -294,6 +290,19 @@ impl Frames {
         self.borrowed -= used.len() + unused.len();
         give_back(&self.backing.range, used, unused);
         shown
+    }
+
+    /// Empties the page tables of mapped blocks. That is most of the work of unmapping them, and many
+    /// threads can do it at once. Each call interrupts every processor that runs the program.
+    fn depopulate(&self, blocks: &mut [u64]) {
+        blocks.sort_unstable();
+        let adjacent = blocks.chunk_by(|a, b| a + 1 == *b);
+        let mut runs: Vec<_> = adjacent.flat_map(|run| run.chunks(UNMAPS_OF_THREAD)).collect();
+        parallel::for_each(&mut runs, 1, |run| {
+            let addresses = self.place_of(run[0]).0.start..self.place_of(run[run.len() - 1]).0.end;
+            // SAFETY: a mapped block shows a shared file or read-only zeros, so it keeps its bytes.
+            let _ = unsafe { mapping::drop_pages(addresses) };
+        });
     }
 
     /// Takes away the right to write. From here on no block can change.
