@@ -129,3 +129,11 @@ def test_the_command_and_dask_spread_the_files_over_processes(stand_ins, pool, t
         executor = client.get_executor()
         import_files(pool, paths[40:], "ocean", along="time", append=True, executor=executor)
     xr.testing.assert_identical(loaded(pool), days(0, 80))
+
+
+def test_appended_bounds_get_their_own_stored_units_not_those_of_the_times(pool, tmp_path):
+    first, second = days(0, 2), days(2, 4)
+    first.time_bnds.encoding["units"] = second.time.encoding["units"] = "days since 2000-06-01"
+    for number, path in enumerate(save(tmp_path, first, second)):
+        import_files(pool, [path], "ocean", along="time", append=bool(number))
+    xr.testing.assert_identical(loaded(pool), days(0, 4))

@@ -392,3 +392,21 @@ def test_lists_of_positions_are_read_however_far_apart_they_lie(pool):
         {"t": np.array([], int), "x": [1]},
     ]:
         assert_array_equal(opened.isel(picks), expected.isel(picks))
+
+
+def test_a_computation_outlives_the_node_of_a_worker(start_pool):
+    stand_ins = start_pool(6, memory="512MiB")
+    pool = stand_ins.connect(0)
+    expected = xr.Dataset({"v": (("t", "x"), np.arange(6000.0).reshape(60, 100))})
+    write_dataset(expected, "ocean", pool=pool)
+    chunked = open_ocean(pool, chunks={"t": 1})
+
+    with workers_on(stand_ins, [4, 5]) as client:
+        assert chunked.v.sum().compute() == expected.v.sum()
+        stand_ins.kill(5)
+        write_dataset(chunked + 1, "ocean", mode="r+", pool=pool)
+        xr.testing.assert_identical(open_ocean(pool, chunks={"t": 1}).compute(), expected + 1)
+        assert len(client.nthreads()) == 1
+        stand_ins.kill(4)
+        with pytest.raises(saltpan.Unavailable):
+            chunked.v.max().compute()

@@ -139,9 +139,7 @@ def resumable(pool: Pool, key: str) -> Iterator[str]:
     try:
         claim = pool.create(name, 1, "u1", attrs=attrs, mode=0o600)
     except AlreadyExists:
-        claim = pool.open(name)
-        if claim.owner != os.geteuid():
-            raise PermissionDenied(f"another user has made {name!r}; ask an operator") from None
+        claim = open_own(pool, name)
         claim.attrs = attrs
     remove_abandoned(pool)
     with contextlib.ExitStack() as stack:
@@ -159,6 +157,14 @@ def resumable(pool: Pool, key: str) -> Iterator[str]:
             if not is_kept:
                 with contextlib.suppress(Error):
                     _remove(pool, name)
+
+
+def open_own(pool: Pool, name: str) -> Array:
+    """A resumable claim's name can be guessed, so another user may have put an array there."""
+    array = pool.open(name)
+    if array.owner != os.geteuid():
+        raise PermissionDenied(f"another user has made {name!r}; ask an operator to delete it")
+    return array
 
 
 def is_held(pool: Pool, claim: str) -> bool:

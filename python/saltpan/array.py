@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from saltpan import _encoding, _indexing, _memory, _native
+from saltpan._dask import moving_off_a_dead_node
 from saltpan.account import format_bytes
 from saltpan.attributes import Attributes, Edit
 from saltpan.errors import Error, NotFound, Unavailable
@@ -228,7 +229,7 @@ class Array:
 
     def __getitem__(self, index: Any) -> Any:
         """A copy of a range, made in a transaction of its own."""
-        with self.read(index).copying() as transaction:
+        with moving_off_a_dead_node(self.pool), self.read(index).copying() as transaction:
             copy = _memory.empty_copy(self.pool._connection(), transaction.shapes[0], self.dtype)
             transaction.read_into(copy)
         return copy[()] if transaction._ranges[0].index.is_element else copy
@@ -281,7 +282,7 @@ class Array:
 
     def _assign(self, write: Transaction[Any], values: Any) -> None:
         source = values if isinstance(values, np.ndarray) else np.asarray(values, self.dtype)
-        with write.copying() as transaction:
+        with moving_off_a_dead_node(self.pool), write.copying() as transaction:
             source = _broadcast(source, transaction.shapes[0])
             if source.dtype == self.dtype and source.flags.c_contiguous:
                 transaction.write_from(source)

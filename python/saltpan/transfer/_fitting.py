@@ -21,7 +21,7 @@ class Coding:
 
     dtype: np.dtype[Any]
     text: str
-    """Its attributes of `CODING_ATTRS`, encoded, so that NaN equals NaN."""
+    """Its attributes of `CODING_ATTRS`, encoded, so that they can be compared and hashed."""
 
     @classmethod
     def of(cls, variable: Variable, dataset: Dataset) -> "Coding":
@@ -36,8 +36,11 @@ class Coding:
 
     @classmethod
     def with_attrs(cls, dtype: np.dtype[Any], attrs: Mapping[str, Any]) -> "Coding":
-        """The coding that these attributes give."""
-        return cls(dtype, _encoding.encode_attrs({k: attrs[k] for k in CODING_ATTRS if k in attrs}))
+        """The coding that these attributes give. NaN is missing whether they say so or not."""
+        kept = {key: attrs[key] for key in CODING_ATTRS if key in attrs}
+        if dtype.kind == "f" and np.isnan(kept.get("_FillValue", 0)):
+            del kept["_FillValue"]
+        return cls(dtype, _encoding.encode_attrs(kept))
 
     @property
     def attrs(self) -> dict[str, Any]:
@@ -167,8 +170,7 @@ def common_coding(codings: Sequence[Coding], path: str) -> Coding:
         dtype = np.dtype("i8")
     else:
         dtype = np.dtype("f8")
-    missing = {"_FillValue": dtype.type(np.nan)} if dtype.kind == "f" else {}
-    return Coding.with_attrs(dtype, attrs | missing)
+    return Coding.with_attrs(dtype, attrs)
 
 
 def _checksum(variable: Variable) -> int:

@@ -68,7 +68,7 @@ class Join:
             with self._reading(self.paths[0]) as first:
                 layout = self._layout(first, summaries, stored)
                 arrays = self._stage(claim, layout, summaries)
-            done = self.pool.open(f"{claim}/done")
+            done = _staging.open_own(self.pool, f"{claim}/done")
             with tqdm(desc="copying", total=len(done), unit="task", disable=not progress) as bar:
                 for timeout in (0, None):  # What no helper has taken, then what they have left.
                     for _ in self._work(claim, timeout, spread):
@@ -153,8 +153,9 @@ class Join:
         for variable in first.variables:
             if (axis := self._axis(variable)) is not None:
                 coding, attrs = codings[variable.path], variable.attrs
-                if coding != files[0].codings[variable.path]:
+                if old or coding != files[0].codings[variable.path]:
                     attrs = {k: v for k, v in attrs.items() if k not in CODING_ATTRS + _VALID}
+                    attrs |= {"_FillValue": np.nan} if coding.dtype.kind == "f" else {}
                     attrs |= coding.attrs
                 shape = (*variable.shape[:axis], length, *variable.shape[axis + 1 :])
                 variables.append(replace(variable, shape=shape, dtype=coding.dtype, attrs=attrs))
@@ -172,8 +173,11 @@ class Join:
         ]
         plan = hashlib.sha256(_encoding.encode_attrs({"arrays": specs}).encode()).hexdigest()
         with contextlib.suppress(NotFound):
-            if self.pool.open(f"{claim}/done").attrs["plan"] == plan:
-                return [self.pool.open(f"{claim}/new/{each.path}") for each in layout.variables]
+            if _staging.open_own(self.pool, f"{claim}/done").attrs["plan"] == plan:
+                return [
+                    _staging.open_own(self.pool, f"{claim}/new/{each.path}")
+                    for each in layout.variables
+                ]
         _staging.clear(self.pool, claim)
         arrays = _staging.create(self.pool, claim, layout)
         constant = [n for n, each in enumerate(layout.variables) if self._axis(each) is None]
@@ -191,15 +195,15 @@ class Join:
 
     def _work(self, claim: str, timeout: float | None, spread: Spread) -> Iterable[None]:
         """Do each task that is not done, and whose lock can be had. Yields after each."""
-        cuts = self.pool.open(f"{claim}/tasks")[:].tolist()
-        left = np.flatnonzero(self.pool.open(f"{claim}/done")[:] == 0).tolist()
+        cuts = _staging.open_own(self.pool, f"{claim}/tasks")[:].tolist()
+        left = np.flatnonzero(_staging.open_own(self.pool, f"{claim}/done")[:] == 0).tolist()
         parts = [replace(self, paths=self.paths[cuts[n][0] : cuts[n + 1][0]]) for n in left]
         do = partial(Join._do_task, claim=claim, timeout=timeout)
         return spread(do, parts, left, [cuts[task][1] for task in left])
 
     def _do_task(self, task: int, start: int, *, claim: str, timeout: float | None) -> None:
         """Copies all of `paths`, which are that task's."""
-        lock = self.pool.open(f"{claim}/done").update(task, timeout=timeout)
+        lock = _staging.open_own(self.pool, f"{claim}/done").update(task, timeout=timeout)
         with contextlib.ExitStack() as stack:
             try:
                 turn = stack.enter_context(lock.copying())
@@ -213,7 +217,7 @@ class Join:
                 turn.write_from([1])
 
     def _copy(self, claim: str, start: int) -> None:
-        arrays = map(self.pool.open, self.pool.list(f"{claim}/new"))
+        arrays = [_staging.open_own(self.pool, name) for name in self.pool.list(f"{claim}/new")]
         staged, paths = _dataset.from_arrays(f"{claim}/new", arrays), self.paths
         with contextlib.ExitStack() as stack:
             files = [stack.enter_context(self._reading(path)) for path in paths]
