@@ -123,7 +123,6 @@ impl Directory {
         }
         let stagings = self.batches.get(id).map(|batch| batch.staging.clone()).unwrap_or_default();
         let appended_at = stagings.iter().filter_map(|&staging| self.reveal(staging)).collect();
-        self.extents.close(id..=id);
         self.outcomes.decide(id, Ok(Committed { version: self.version, appended_at }));
         self.extents.close(id..=id);
         self.batches.set_phase(id, Phase::Ending);
