@@ -57,12 +57,12 @@ def test_the_promises_hold_for_batches():
     assert summary["batches"] > 100
 
 
-@pytest.mark.parametrize("layout", ["grouped", "local"])
+@pytest.mark.parametrize("layout", ["auto", "local"])
 def test_the_promises_hold_while_all_nodes_write_slabs(layout):
     kinds = [*faults.OF_NODES, "kill-all", "three-down"]
     summary = run(kinds, "--workers", "1", "--slabs", "--layout", layout)
     assert summary["violations"] == {}
-    assert summary["groups_seen"] > 10 or layout == "local"
+    assert summary["groups_seen"] > 10
 
 
 @needs_network

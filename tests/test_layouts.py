@@ -1,8 +1,108 @@
 """Where each layout puts a writer's bytes, and how a job finds them."""
 
 import numpy as np
+import pytest
 
-from standins import MIB, noise
+from standins import MIB, noise, wait_until
+
+SLAB = 48 * MIB
+REWRITE = """
+    rank, slab = pool.node, int(sys.argv[1])
+    own = np.s_[rank * slab : (rank + 1) * slab]
+    while input() != "stop":
+        with pool.open("field").update(own) as cells:
+            cells += np.uint8(1)
+        print("done")
+"""
+
+
+def load_noise(stand_ins, slabs):
+    field = stand_ins.connect().create("field", (slabs * SLAB,), "u1")
+    for rank in range(slabs):
+        field[rank * SLAB : (rank + 1) * SLAB] = noise(rank, SLAB)
+    return field
+
+
+def sweep(ranks):
+    for rank in ranks:
+        rank.tell()
+    for rank in ranks:
+        rank.hear()
+
+
+def per_stored_byte(stand_ins, work, *names):
+    before = [stand_ins.total(name) for name in ("extents_stored_bytes", *names)]
+    work()
+    stored, *rest = np.subtract(
+        [stand_ins.total(name) for name in ("extents_stored_bytes", *names)], before
+    )
+    return [amount / stored for amount in rest]
+
+
+def check(field, slabs, sweeps):
+    for rank in range(slabs):
+        expected = noise(rank, SLAB) + np.uint8(sweeps)
+        np.testing.assert_array_equal(field[rank * SLAB : (rank + 1) * SLAB], expected)
+
+
+def test_ranks_that_rewrite_their_slabs_keep_them_and_survive_two_losses(start_pool):
+    stand_ins = start_pool(8)
+    field = load_noise(stand_ins, 8)
+    ranks = [stand_ins.start(node, REWRITE, SLAB) for node in range(8)]
+    sweep(ranks)
+    sweep(ranks)
+    assert stand_ins.total("groups_sealed") > 0
+    for node in range(8):
+        assert field.locate(np.s_[node * SLAB : (node + 1) * SLAB]) == {node: SLAB}
+    stand_ins.kill(3, 6, wipe=True)
+    check(field, 8, sweeps=2)
+    wait_until(lambda: stand_ins.status()["nodes"][3]["state"] == "down", "the losses to show")
+    wait_until(lambda: stand_ins.status()["under_protected_bytes"] == 0, "repair", 120)
+    stand_ins.kill(1, 2, wipe=True)
+    check(field, 8, sweeps=2)
+
+
+@pytest.mark.parametrize(
+    ("layout", "sent", "flash"),
+    [
+        ("auto", 7 / 6, 13 / 6),
+        ("local", 7 / 6, 13 / 6),
+        ("striped", 7 / 6, 8 / 6),
+        ("copies", 2, 3),
+    ],
+)
+def test_what_each_layout_costs_a_lone_rank(start_pool, layout, sent, flash):
+    stand_ins = start_pool(8, "--set", f"layout={layout}")
+    field = load_noise(stand_ins, 1)
+    rank = [stand_ins.start(0, REWRITE, SLAB)]
+    sweep(rank)
+    counters = "data_sent_bytes", "shards_received_bytes"
+    costs = per_stored_byte(stand_ins, lambda: sweep(rank), *counters)
+    assert costs == pytest.approx([sent, flash], rel=0.03)
+    assert (field.locate().get(0) == SLAB) == (layout != "striped")
+    check(field, 1, sweeps=2)
+
+
+def test_data_that_is_only_loaded_is_striped(start_pool):
+    stand_ins = start_pool(8)
+    (flash,) = per_stored_byte(stand_ins, lambda: load_noise(stand_ins, 1), "shards_received_bytes")
+    assert flash == pytest.approx(8 / 6, rel=0.03)
+
+
+def test_a_node_that_fills_up_turns_its_local_copies_into_parity(start_pool):
+    stand_ins = start_pool(8, "--flash", "160MiB", "--set", "layout=local")
+    pool = stand_ins.connect()
+    slabs = [pool.create(f"slab{node}", (12 * MIB,), "u1") for node in range(8)]
+    for node in range(8):
+        stand_ins.connect(node).open(f"slab{node}")[:] = noise(node, 12 * MIB)
+    assert slabs[0].locate() == {0: 12 * MIB}
+    stand_ins.command("down")
+    stand_ins.up("--flash", "32MiB")  # Each node holds 26 MiB.
+    wait_until(lambda: max(stand_ins.counters("flash_used_bytes")) < 23 * MIB, "copies to go")
+    stand_ins.wait_for_health()
+    stand_ins.kill(1, 2, wipe=True)
+    for node in range(8):
+        np.testing.assert_array_equal(slabs[node][:], noise(node, 12 * MIB))
 
 
 def test_locate_names_the_nodes_that_hold_a_range(start_pool):

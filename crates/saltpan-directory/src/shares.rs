@@ -69,9 +69,10 @@ impl Directory {
         fits(Level::Ordinary) || (fits(Level::Reserve) && replaced() >= pieces().count() + tiles)
     }
 
-    /// Nobody is charged for a group until its members are committed, so it may not crowd others.
+    /// Members are smaller than striped extents, and nobody is charged for them until they are
+    /// committed. So groups are made only while most of the directory's memory is free.
     pub(crate) fn has_room_to_seal(&self, members: &[Extent]) -> bool {
-        self.footprint_bytes() + weight_of([].iter(), members) <= self.nodes.room_bytes / 2
+        self.footprint_bytes() + weight_of([].iter(), members) <= self.nodes.room_bytes / 4
     }
 
     pub(crate) fn has_room_to_remap(

@@ -10,17 +10,27 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum LayoutPolicy {
-    /// Whichever serves the writer best.
+    /// Parity groups where enough nodes write at once. Otherwise a local copy for a transaction that
+    /// also reads, as a job's sweeps do, and stripes for one that only loads data.
     #[default]
     Auto,
-    /// A writer's bytes stay whole on its own node.
+    /// A writer's bytes stay whole on its own node: in parity groups, or else as a local copy.
     Local,
-    /// Parity groups where there are enough writers, and otherwise stripes.
-    Grouped,
     /// Reed–Solomon stripes.
     Striped,
     /// Three copies.
     Copies,
+}
+
+impl LayoutPolicy {
+    pub(crate) fn has_groups(self) -> bool {
+        matches!(self, Self::Auto | Self::Local)
+    }
+
+    /// Whether an extent that is in no group should have a local copy.
+    pub(crate) fn has_local_copy(self, writer_reads: bool) -> bool {
+        self == Self::Local || (self == Self::Auto && writer_reads)
+    }
 }
 
 /// One node's settings. [`Config::new`] gives the defaults.
@@ -111,7 +121,9 @@ impl Config {
     /// The stored size of a full member of a parity group. A node's extents wait for other nodes', so
     /// its outbox must hold many.
     pub(crate) fn member_bytes(&self) -> u64 {
-        self.shard_bytes
+        const IN_THE_OUTBOX: u64 = 24;
+        let shards = (self.outbox_bytes() / IN_THE_OUTBOX / self.shard_bytes).clamp(1, 4);
+        (shards * self.shard_bytes).min(MAX_SHARD_BYTES as u64 * 3 / 4)
     }
 
     /// Room for extents that are being filled or sent.

@@ -82,8 +82,7 @@ impl Scenario {
     fn with_local_layout(self, chance: &Chance) -> Self {
         let shard_bytes = [4, 4, 8][chance.index(3)] << 10;
         Self {
-            layout: [LayoutPolicy::Local, LayoutPolicy::Grouped, LayoutPolicy::Grouped]
-                [chance.index(3)],
+            layout: [LayoutPolicy::Local, LayoutPolicy::Auto, LayoutPolicy::Auto][chance.index(3)],
             data_shards: [2, 3, 6, 6][chance.index(4)],
             shard_bytes,
             least_coded_bytes: shard_bytes / 2,

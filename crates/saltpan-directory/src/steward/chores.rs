@@ -1,4 +1,4 @@
-//! Hands out background work: repair first, then compaction, then rebalancing.
+//! Hands out background work: repair first, then compaction, dropping local copies, and rebalancing.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -8,6 +8,7 @@ use saltpan_proto::{NodeId, Version};
 
 use super::compaction::{self, Compaction};
 use super::jobs::{Job, Jobs};
+use super::local_copies::LocalCopies;
 use super::rebalancing::Rebalancing;
 use super::repair::Repair;
 use crate::Directory;
@@ -25,6 +26,7 @@ pub(super) struct Chores {
     jobs: Jobs,
     repair: Repair,
     compaction: Compaction,
+    local_copies: LocalCopies,
     rebalancing: Rebalancing,
     membership: Version,
     /// The newest version at each recent survey: how versions are given an age.
@@ -37,6 +39,7 @@ impl Chores {
             jobs: Jobs::new(directory),
             repair: Repair::default(),
             compaction: Compaction::default(),
+            local_copies: LocalCopies::default(),
             rebalancing: Rebalancing::default(),
             membership: directory.membership().changed,
             history: VecDeque::new(),
@@ -130,10 +133,13 @@ impl Chores {
         if repair.is_some() || self.jobs.out_on(node) >= MAX_UNURGENT_PER_NODE {
             return repair;
         }
-        self.next_compaction(now, directory).or_else(|| {
-            let settled = self.version_aged(now, SETTLED);
-            self.rebalancing.next(now, directory, &self.jobs, node, settled)
-        })
+        let compaction = self.next_compaction(now, directory);
+        compaction.or_else(|| self.local_copies.next(now, directory, &self.jobs, node)).or_else(
+            || {
+                let settled = self.version_aged(now, SETTLED);
+                self.rebalancing.next(now, directory, &self.jobs, node, settled)
+            },
+        )
     }
 
     fn next_compaction(&mut self, now: Duration, directory: &Directory) -> Option<(Job, Chore)> {

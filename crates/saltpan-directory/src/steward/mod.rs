@@ -5,6 +5,7 @@ mod chores;
 mod compaction;
 mod jobs;
 mod leases;
+mod local_copies;
 mod overtaking;
 mod rebalancing;
 mod repair;

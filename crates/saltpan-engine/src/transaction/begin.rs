@@ -81,6 +81,7 @@ pub(crate) async fn begin(
     node.count("begins", 1);
 
     let id = job.as_ref().map_or_else(|| read_only_id(node), Job::id);
+    let reads = request.ranges.iter().any(|range| range.intent.reads());
     let ranges = (begun.ranges.iter().zip(request.ranges).zip(maps))
         .map(|((opened, Declared { intent, .. }), map)| OpenRange {
             version: version_of(&begun, &intent),
@@ -92,7 +93,7 @@ pub(crate) async fn begin(
         id,
         version: begun.part.map_or(begun.version, |part| part.batch_version),
         role: request.batch.map_or(Role::Alone, |batch| Role::Part(batch, begun.version)),
-        outgoing: Outgoing::new(node.clone(), id, Payer::of(&request.user)),
+        outgoing: Outgoing::new(node.clone(), id, Payer::of(&request.user), reads),
         user: request.user,
         pid: request.owner.pid,
         opened: begun.ranges,
@@ -139,7 +140,7 @@ pub(crate) async fn begin_batch(
         opened: Vec::new(),
         ranges: Vec::new(),
         pins: Vec::new().into(),
-        outgoing: Outgoing::new(node.clone(), job.id(), Payer::of(user)),
+        outgoing: Outgoing::new(node.clone(), job.id(), Payer::of(user), false),
         job: Some(job),
     })
 }
@@ -168,7 +169,7 @@ pub(crate) fn begin_spill(node: &Arc<Node>, user: &User, bytes: u64) -> Result<T
         ranges: vec![OpenRange::new(opened.clone(), Intent::Write(Index::default()), None)],
         opened: vec![opened],
         pins: Vec::new().into(),
-        outgoing: Outgoing::new(node.clone(), id, Payer::of(user)),
+        outgoing: Outgoing::new(node.clone(), id, Payer::of(user), false),
         job: None,
     })
 }
@@ -196,7 +197,7 @@ impl Transaction {
             opened: vec![Opened::clone(opened)],
             ranges: vec![range],
             pins: self.pins.lock().clone().into(),
-            outgoing: Outgoing::new(self.node.clone(), id, self.outgoing.payer),
+            outgoing: Outgoing::new(self.node.clone(), id, self.outgoing.payer, false),
             job: None,
         })
     }

@@ -17,7 +17,6 @@ use tokio::time::sleep;
 
 use super::outgoing::Outgoing;
 use crate::budget::Reservation;
-use crate::config::LayoutPolicy;
 use crate::shards::group::member;
 use crate::shards::peer::Failure;
 use crate::shards::{
@@ -168,7 +167,7 @@ impl Fresh {
             return self.spill(placed, bytes).await;
         }
         let (payer, protection) = (self.outgoing.payer, self.protection);
-        let (near, wants_home) = (node.config.node, node.config.layout == LayoutPolicy::Local);
+        let (near, wants_home) = (node.config.node, self.outgoing.wants_local_copy());
         Protector { node, job, payer, protection, near, wants_home, shun }
             .protect(placed, &bytes)
             .await

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use saltpan_proto::share::Payer;
+use saltpan_proto::share::{LOCAL_COPIES_FLASH_PERCENT, Payer};
 use saltpan_proto::{Error, Life, NodeId, Result, ShardKey, TxnId};
 use tokio::sync::watch;
 use tokio::time::{Duration, timeout};
@@ -23,6 +23,8 @@ pub(super) struct Outgoing {
     pub node: Arc<Node>,
     pub id: TxnId,
     pub payer: Payer,
+    /// Whether the transaction reads as well.
+    reads: bool,
     state: Mutex<State>,
     in_flight: watch::Sender<usize>,
     topping_up: watch::Sender<bool>,
@@ -48,9 +50,17 @@ impl Drop for InFlight {
 }
 
 impl Outgoing {
-    pub fn new(node: Arc<Node>, id: TxnId, payer: Payer) -> Arc<Self> {
+    pub fn new(node: Arc<Node>, id: TxnId, payer: Payer, reads: bool) -> Arc<Self> {
         let (in_flight, topping_up) = (watch::Sender::new(0), watch::Sender::new(false));
-        Arc::new(Self { node, id, payer, state: Mutex::default(), in_flight, topping_up })
+        Arc::new(Self { node, id, payer, reads, state: Mutex::default(), in_flight, topping_up })
+    }
+
+    /// Whether its extents that are in no parity group should have a whole copy on this node.
+    pub fn wants_local_copy(&self) -> bool {
+        let store = &self.node.store;
+        let has_room =
+            store.used_bytes() < store.capacity_bytes() / 100 * LOCAL_COPIES_FLASH_PERCENT;
+        has_room && self.node.config.layout.has_local_copy(self.reads)
     }
 
     /// Fails if the transaction has ended, or can no longer commit.

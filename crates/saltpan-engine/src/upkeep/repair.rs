@@ -29,6 +29,8 @@ pub(super) async fn reprotect(
     let near = prefer
         .or(placed.extent.shards().map(|(holder, _)| holder).next())
         .unwrap_or(node.config.node);
+    // A node that gives up a local copy may keep the parity that replaces it.
+    let shun = vacate.filter(|&id| Some(id) != prefer);
     let protector = Protector {
         node,
         job: job.id(),
@@ -36,7 +38,7 @@ pub(super) async fn reprotect(
         protection,
         near,
         wants_home: false,
-        shun: vacate.as_slice(),
+        shun: shun.as_slice(),
     };
     let placed = [protector.protect(placed, &bytes).await?];
 

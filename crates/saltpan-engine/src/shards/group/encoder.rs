@@ -7,13 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream, try_join};
-use saltpan_proto::directory::Command;
+use saltpan_proto::directory::{Applied, Command};
 use saltpan_proto::share::Payer;
 use saltpan_proto::{Arrangement, Extent, Group, Holder, Layout, Life, NodeId, ShardKey};
 use saltpan_runtime::{Buffer, Lane};
 use tokio::time::timeout;
 
-use super::{Alone, Offer, PARITIES, Reply, Request, Sealed, call};
+use super::{Alone, Offer, PARITIES, Reply, Request, Sealed, call, longest_member_bytes};
 use crate::membership::Job;
 use crate::node::Node;
 use crate::shards::{Placed, coding, peer};
@@ -36,11 +36,15 @@ pub(super) async fn encode(
     offers: Vec<Offer>,
     second_parity: NodeId,
 ) -> Result<Sealed, Alone> {
+    let longest_bytes = longest_member_bytes(node.config.member_bytes());
+    if offers.iter().any(|offer| offer.extent.stored_len() > longest_bytes) {
+        return Err(Alone::NoRoom);
+    }
     let encoding = async {
         // The shards are placed in this job's name. Unless it seals them, they are garbage.
-        let job = Job::start_chore(node).await.map_err(|_| Alone::default())?;
+        let job = Job::start_chore(node).await.map_err(|_| Alone::NoGroup)?;
         let members = describe(node, &job, &offers, second_parity);
-        let shards: Vec<_> = members.first().ok_or(Alone::default())?.shards().collect();
+        let shards: Vec<_> = members.first().ok_or(Alone::NoGroup)?.shards().collect();
         let lives = place(node, payer, &members, &shards).await?;
 
         let holders = || shards.iter().map(|&(holder, _)| holder);
@@ -50,13 +54,17 @@ pub(super) async fn encode(
             members: writers.zip(members.iter().cloned()).collect(),
             lives: holders().zip(lives.iter().copied()).collect(),
         };
-        job.publish(seal).await.map_err(|_| Alone::default())?;
+        match node.submit(seal).await {
+            Ok(Applied::Committed(_)) => job.mark_committed(),
+            Ok(Applied::Crowded) => return Err(Alone::NoRoom),
+            _ => return Err(Alone::NoGroup),
+        }
         let lives: Vec<_> = lives.into_iter().map(Some).collect();
         let placed = members.into_iter().map(|extent| Placed { extent, lives: lives.clone() });
         let loads = holders().map(|id| (id, node.roster.load(id))).collect();
         Ok(Sealed { members: placed.collect(), loads })
     };
-    let encoded = timeout(ENCODE_WITHIN, encoding).await.unwrap_or(Err(Alone::default()));
+    let encoded = timeout(ENCODE_WITHIN, encoding).await.unwrap_or(Err(Alone::NoGroup));
     node.count(if encoded.is_ok() { "groups_sealed" } else { "groups_failed" }, 1);
     encoded
 }
@@ -141,7 +149,7 @@ async fn fetch(
         let len = bytes.end - bytes.start;
         match call(node, from, Lane::Read, Request::Fetch { extent: member.id, bytes }).await? {
             (peer::Reply::Group(Reply::Fetched), body) if body.len() as u64 == len => body,
-            _ => return Err(Alone::default()),
+            _ => return Err(Alone::NoGroup),
         }
     };
     Ok(coding::padded_slice(&fetched, 0, (strip.end - strip.start) as usize))

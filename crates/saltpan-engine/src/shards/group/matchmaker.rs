@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltpan_proto::NodeId;
@@ -18,6 +19,9 @@ use super::{Alone, Offer, PARITIES, Reply, Request, Sealed, call, copyset};
 use crate::node::Node;
 use crate::shards::{Placed, peer};
 
+/// How long no groups are made after there was no room for one.
+const PAUSE: Duration = Duration::from_secs(30);
+
 type Waiter = (Offer, oneshot::Sender<Result<Placed, Alone>>);
 
 #[derive(Default)]
@@ -25,17 +29,22 @@ pub(super) struct Matchmaker {
     matchers: Mutex<BTreeMap<Payer, Matcher<Waiter>>>,
     /// How many groups each node is encoding. It receives all their members, so this is its load.
     encoding: Mutex<BTreeMap<NodeId, u32>>,
+    paused_until: Mutex<Duration>,
 }
 
 pub(super) async fn find_group(
     node: &Arc<Node>,
     writer: NodeId,
     payer: Payer,
+    member_bytes: u64,
     offer: Option<Offer>,
 ) -> Reply {
     let (copyset, is_overfull) = copyset(node, payer, writer);
-    if is_overfull || !copyset.contains(&writer) {
-        return Reply::Matched { outcome: Err(Alone::default()), has_company: false };
+    let is_paused = node.host.now() < *node.grouping.matchmaker.paused_until.lock();
+    // Parity is as long as the longest member, so nodes of another size stay apart.
+    let is_alike = member_bytes == node.config.member_bytes();
+    if is_paused || is_overfull || !is_alike || !copyset.contains(&writer) {
+        return Reply::Matched { outcome: Err(Alone::NoGroup), has_company: false };
     }
     let (answer, mut outcome) = oneshot::channel();
     let has_company = {
@@ -48,7 +57,7 @@ pub(super) async fn find_group(
     let outcome = loop {
         start_groups(node, payer, &copyset);
         if let Ok(outcome) = timeout(MAX_WAIT, &mut outcome).await {
-            break outcome.unwrap_or(Err(Alone::default()));
+            break outcome.unwrap_or(Err(Alone::NoGroup));
         }
     };
     Reply::Matched { outcome, has_company }
@@ -99,7 +108,7 @@ async fn have_encoded(
     let encoded =
         call(&node, encoder, Lane::Urgent, request).await.and_then(|answer| match answer {
             (peer::Reply::Group(Reply::Encoded(encoded)), _) => encoded,
-            _ => Err(Alone::default()),
+            _ => Err(Alone::NoGroup),
         });
     node.grouping.matchmaker.encoding.lock().entry(encoder).and_modify(|count| *count -= 1);
     match encoded {
@@ -108,7 +117,11 @@ async fn have_encoded(
             answers.into_iter().zip(members).for_each(|(to, placed)| drop(to.send(Ok(placed))));
         }
         Err(alone) => {
-            alone.silent.inspect(|&silent| node.roster.suspect(silent, node.host.now()));
+            match (alone, node.host.now()) {
+                (Alone::Silent(silent), now) => node.roster.suspect(silent, now),
+                (Alone::NoRoom, now) => *node.grouping.matchmaker.paused_until.lock() = now + PAUSE,
+                (Alone::NoGroup, _) => {}
+            }
             answers.into_iter().for_each(|to| drop(to.send(Err(alone))));
         }
     }

@@ -12,8 +12,7 @@ use saltpan_proto::{Extent, ExtentId, TxnId};
 use saltpan_runtime::Lane;
 use tokio::time::sleep;
 
-use super::{Offer, Reply, Request, call, copyset};
-use crate::config::LayoutPolicy;
+use super::{Alone, Offer, Reply, Request, call, copyset, longest_member_bytes};
 use crate::node::Node;
 use crate::shards::peer::{self, Failure};
 use crate::shards::{Placed, holder};
@@ -55,7 +54,7 @@ impl Offers {
 /// shorter.
 pub(crate) fn is_worth_offering(node: &Node, stored_bytes: u64) -> bool {
     let config = &node.config;
-    config.layout == LayoutPolicy::Grouped
+    config.layout.has_groups()
         && config.data_shards > 1
         && 2 * stored_bytes >= config.member_bytes()
 }
@@ -71,10 +70,12 @@ pub(crate) async fn offer(
     let (offers, own) = (&node.grouping.offers, node.config.node);
     let matchmaker = *copyset(node, payer, own).0.first()?;
     // An extent that was planned for a stripe is too long, and only tells that this node is writing.
-    let fits = extent.stored_len() <= node.config.member_bytes() * 5 / 4;
+    let member_bytes = node.config.member_bytes();
+    let fits = extent.stored_len() <= longest_member_bytes(member_bytes);
     let offer = fits.then(|| Offer { txn, extent: extent.clone() });
     offers.bytes.lock().insert(extent.id, bytes.clone());
-    let request = Request::Match { node: own, payer, load: holder::own_load(node), offer };
+    let request =
+        Request::Match { node: own, payer, load: holder::own_load(node), member_bytes, offer };
     let answer = call(node, matchmaker, Lane::Urgent, request).await;
     offers.bytes.lock().remove(&extent.id);
     let Ok((peer::Reply::Group(Reply::Matched { outcome, has_company }), _)) = answer else {
@@ -86,11 +87,11 @@ pub(crate) async fn offer(
             node.count("grouped_bytes", extent.stored_len());
             Some(placed)
         }
-        Err(alone) => {
-            let silent = alone.silent.filter(|&silent| silent != own);
-            silent.inspect(|&silent| node.roster.suspect(silent, node.host.now()));
+        Err(Alone::Silent(silent)) if silent != own => {
+            node.roster.suspect(silent, node.host.now());
             None
         }
+        Err(_) => None,
     }
 }
 

@@ -62,7 +62,7 @@ pub(crate) struct Offer {
 pub(crate) enum Request {
     /// To the matchmaker: this node is writing, and may have an extent for a group. Answered by
     /// `Matched`.
-    Match { node: NodeId, payer: Payer, load: Load, offer: Option<Offer> },
+    Match { node: NodeId, payer: Payer, load: Load, member_bytes: u64, offer: Option<Offer> },
     /// To the encoder, which keeps the first parity. Answered by `Encoded`.
     Encode { payer: Payer, offers: Vec<Offer>, second_parity: NodeId },
     /// To a member's node: sync the extent on its own flash. Answered as a put is.
@@ -91,23 +91,28 @@ pub(crate) struct Sealed {
 }
 
 /// An extent has no group, and must be protected by itself.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Alone {
-    /// A node that did not answer, so that its writer need not find that out again.
-    silent: Option<NodeId>,
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Alone {
+    NoGroup,
+    /// This node did not answer, which the writer then need not find out again.
+    Silent(NodeId),
+    /// The directory or the encoder has no memory for such groups, so the next would fail too.
+    NoRoom,
 }
 
 impl Alone {
     fn after(node: NodeId, failure: Failure) -> Self {
-        Self { silent: (failure == Failure::Unresponsive).then_some(node) }
+        if failure == Failure::Unresponsive { Self::Silent(node) } else { Self::NoGroup }
     }
 }
 
 pub(super) async fn answer(node: &Arc<Node>, request: Request) -> Result<Message, Failure> {
     let reply = match request {
-        Request::Match { node: writer, payer, load, offer } => {
+        Request::Match { node: writer, payer, load, member_bytes, offer } => {
             node.roster.note_load(writer, load);
-            peer::Reply::Group(matchmaker::find_group(node, writer, payer, offer).await)
+            peer::Reply::Group(
+                matchmaker::find_group(node, writer, payer, member_bytes, offer).await,
+            )
         }
         Request::Encode { payer, offers, second_parity } => {
             let encoded = encoder::encode(node, payer, offers, second_parity).await;
@@ -127,6 +132,11 @@ pub(super) async fn answer(node: &Arc<Node>, request: Request) -> Result<Message
         }
     };
     Ok(Message::new(&reply))
+}
+
+/// An extent that is filled to `member_bytes` ends with a whole frame and its index.
+fn longest_member_bytes(member_bytes: u64) -> u64 {
+    (member_bytes + member_bytes / 4).next_multiple_of(saltpan_proto::PAGE_BYTES)
 }
 
 async fn call(
