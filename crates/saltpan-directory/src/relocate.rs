@@ -76,7 +76,7 @@ impl Directory {
             return Ok(unprotected);
         }
         let pieces = joined(pieces);
-        if !self.has_room_to_remap(&pieces, &extents, tile_entries) {
+        if !self.has_room_to_remap(array, &pieces, &extents, tile_entries) {
             return Ok(Attempt::Crowded);
         }
 

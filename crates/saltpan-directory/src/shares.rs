@@ -22,6 +22,8 @@ const MEMORY_FACTOR: u64 = 3;
 /// However full the pool is, a user's readers may keep this much of old versions.
 const LEAST_PINNED_DATA_BYTES: u64 = 64 << 20;
 const LEAST_PINNED_MEMORY_BYTES: u64 = 1 << 20;
+/// A rewrite of this many pieces adds next to nothing, and may be what frees flash or repairs a range.
+const FEW_PIECES: usize = 64;
 /// A user may open this many batches, however much other users overwrite meanwhile.
 const ASSURED_BATCHES: usize = 2;
 
@@ -75,14 +77,22 @@ impl Directory {
         self.footprint_bytes() + weight_of([].iter(), members) <= self.nodes.room_bytes / 4
     }
 
+    /// The entries that compaction replaces stay until they are collected, or for as long as a reader
+    /// likes. So in the last quarter of the room it may only turn many entries into few.
     pub(crate) fn has_room_to_remap(
         &self,
+        array: &Array,
         pieces: &[Piece],
         extents: &[Extent],
         tile_entries: u64,
     ) -> bool {
-        self.footprint_bytes() + weight_of(pieces.iter(), extents) + tile_entries * ENTRY_BYTES
-            <= self.nodes.room_bytes
+        let total_bytes =
+            self.footprint_bytes() + weight_of(pieces.iter(), extents) + tile_entries * ENTRY_BYTES;
+        let added = pieces.len() + tile_entries as usize;
+        let replaced = || pieces.iter().map(|it| array.map.live.covered(&it.bytes)).sum::<usize>();
+        total_bytes <= self.nodes.room_bytes / 4 * 3
+            || (total_bytes <= self.nodes.room_bytes
+                && (added <= FEW_PIECES || replaced() >= 8 * added))
     }
 
     /// A commit that does not add to an owner's stored bytes passes even when they are over a limit.
@@ -225,6 +235,21 @@ impl Directory {
         };
         let total_bytes = self.footprint_bytes() + added_bytes;
         is_within_share(held_bytes, total_bytes, self.room_bytes(level), MEMORY_FACTOR)
+            || self.has_assured_memory(uid, added_bytes)
+    }
+
+    /// Old versions can overfill the directory, because keeping one is never refused. Users who hold
+    /// little must not stop for that, so together they always have a part of the room.
+    fn has_assured_memory(&self, uid: u32, added_bytes: u64) -> bool {
+        let (usage, most_bytes) = (&self.arrays.usage, self.nodes.room_bytes / 16);
+        let held_bytes = |uid| usage.total_of(uid).memory_bytes;
+        let all_who_hold_little = || {
+            let users = BTreeSet::from_iter(usage.users());
+            users.into_iter().map(held_bytes).filter(|&bytes| bytes <= most_bytes).sum::<u64>()
+        };
+        held_bytes(uid) + added_bytes <= most_bytes
+            && all_who_hold_little() + added_bytes <= 2 * most_bytes
+            && self.footprint_bytes() <= self.nodes.room_bytes / 2 * 3
     }
 
     fn room_bytes(&self, level: Level) -> u64 {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::map::VersionedMap;
 use crate::budget::Budget;
 use crate::extents::Extents;
-use crate::footprint::weight_of_array;
+use crate::footprint::{ENTRY_BYTES, weight_of_array};
 use crate::usage::{Account, Cost, Payer};
 
 const FOR_EVER: Version = Version(u64::MAX);
@@ -245,7 +245,11 @@ impl Array {
 
     /// The memory that it takes besides its map entries and extents.
     pub(super) fn description_bytes(&self) -> u64 {
-        weight_of_array(&self.spec, &self.attrs) + self.map.holes_memory_bytes()
+        // Publishing copies each staged entry, and cannot be refused. So the copy is paid for now.
+        let to_publish = self.target.as_ref().map_or(0, |_| self.map.live.entries() as u64);
+        weight_of_array(&self.spec, &self.attrs)
+            + self.map.holes_memory_bytes()
+            + to_publish * ENTRY_BYTES
     }
 
     /// What its owner pays for.

@@ -127,6 +127,30 @@ fn what_others_overwrite_during_a_batch_limits_only_further_batches() {
 }
 
 #[test]
+fn a_user_who_holds_little_goes_on_when_another_has_overfilled_the_directory() {
+    let mut pool = Pool::new(3);
+    let mine = pool.create(spec("mine", &[1000]));
+    (0..12).for_each(|at| _ = pool.catalog(7, create(&at.to_string(), MIB)).unwrap());
+    limit_room(&mut pool, 32 * MIB);
+    assert!(pool.directory.footprint_bytes() > 32 * MIB);
+    assert!(matches!(pool.catalog(7, create("more", 0)), Err(Error::NoSpace(_))));
+    pool.write(mine, 0..10);
+    pool.catalog(1, create("small", 100)).unwrap();
+    assert!(matches!(pool.catalog(1, create("large", MIB)), Err(Error::NoSpace(_))));
+}
+
+#[test]
+fn a_staged_entry_is_charged_for_the_copy_that_publishing_makes() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[10_000]));
+    let batch = pool.open_batch(0);
+    pool.stage(batch, array, 0, 1, 1000);
+    let staged_bytes = pool.directory.footprint_bytes();
+    pool.must(Command::Publish { txn: batch });
+    assert!(pool.directory.footprint_bytes() <= staged_bytes);
+}
+
+#[test]
 fn listings_come_in_bounded_pages_that_miss_nothing() {
     let mut pool = Pool::new(3);
     let mut names: Vec<_> = (0..3000).map(|at| format!("a/{at}")).chain(["a".into()]).collect();
