@@ -137,3 +137,12 @@ def test_appended_bounds_get_their_own_stored_units_not_those_of_the_times(pool,
     for number, path in enumerate(save(tmp_path, first, second)):
         import_files(pool, [path], "ocean", along="time", append=bool(number))
     xr.testing.assert_identical(loaded(pool), days(0, 4))
+
+
+@pytest.mark.parametrize("suffix", ["nc", "zarr"])
+def test_an_export_that_is_split_can_be_joined_again(stand_ins, pool, tmp_path, suffix):
+    import_files(pool, save(tmp_path, days(0, 21)), "whole", along="time")
+    stand_ins.command("export", "whole", tmp_path / f"out.{suffix}", "--split", "time=2")
+    xr.testing.assert_identical(xr.load_dataset(tmp_path / f"out-10.{suffix}"), days(20, 21))
+    stand_ins.command("import", tmp_path / "out-*", "ocean", "--along", "time")
+    xr.testing.assert_identical(loaded(pool), days(0, 21))

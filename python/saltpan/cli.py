@@ -59,6 +59,9 @@ def _parser() -> argparse.ArgumentParser:
         "file", metavar="FILE", help="a Zarr store if it ends in .zarr, else netCDF-4"
     )
     save.add_argument("--snapshot", help="export this named snapshot, not the newest version")
+    save.add_argument(
+        "--split", metavar="DIM=STEPS", type=_split, help="a numbered file for each so many steps"
+    )
     save.add_argument("--overwrite", action="store_true", help="replace FILE if it exists")
     for command in (load, save):
         command.add_argument("--pool", metavar="DIR", help="the default is $SALTPAN_POOL")
@@ -72,6 +75,13 @@ def _parser() -> argparse.ArgumentParser:
             help="show a progress bar; the default on a terminal",
         )
     return parser
+
+
+def _split(text: str) -> tuple[str, int]:
+    dim, _, steps = text.rpartition("=")
+    if not (dim and steps.isdigit()):
+        raise argparse.ArgumentTypeError(f"expected something like time=12, not {text!r}")
+    return dim, int(steps)
 
 
 def _count(arrays: Sequence[str]) -> str:
@@ -133,9 +143,11 @@ def _run(args: argparse.Namespace) -> str:
         size = format_bytes(sum(pool.open(name).nbytes for name in names))
         done = f"imported {_count(names)} ({size}) under {args.name.rstrip('/')}/"
     else:
-        options |= {"snapshot": args.snapshot, "overwrite": args.overwrite}
+        options |= {"snapshot": args.snapshot, "split": args.split, "overwrite": args.overwrite}
         names = transfer.export_dataset(pool, args.name, args.file, **options)
-        done = f"exported {_count(names)} to {args.file}"
+        done = (
+            f"exported {_count(names)} to {'files numbered after ' * bool(args.split)}{args.file}"
+        )
     return f"{done} in {time.monotonic() - started:.1f} s"
 
 

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from saltpan import _dataset, _staging
 from saltpan.pool import Pool
-from saltpan.transfer import _formats
+from saltpan.transfer import _formats, _splitting
 from saltpan.transfer._copying import copy_variables
 from saltpan.transfer._joining import Join
 
@@ -92,29 +92,34 @@ def export_dataset(
     path: str | os.PathLike[str],
     *,
     snapshot: str | None = None,
+    split: tuple[str, int] | None = None,
     overwrite: bool = False,
     jobs: int = 4,
     progress: bool = False,
 ) -> list[str]:
     """Write the arrays under `name`, at one version, to a Zarr store (`*.zarr`) or a netCDF-4 file.
 
-    `path` appears once it is complete, or not at all. Returns the arrays' names.
+    With `split`, such as `("time", 12)`, each 12 steps go to a file of their own, whose number is
+    put before the suffix: `ocean-0.nc`, `ocean-1.nc`. A file appears once it is complete, or not at
+    all. Returns the arrays' names.
     """
     path, name = Path(path), name.rstrip("/")
-    if path.exists() and not overwrite:
-        raise FileExistsError(f"{str(path)!r} exists; pick another path, or pass --overwrite")
     if not path.parent.is_dir():
         raise FileNotFoundError(f"there is no directory {str(path.parent)!r}; make it first")
     if not os.access(path.parent, os.W_OK):
         raise PermissionError(f"you cannot write in {str(path.parent)!r}; pick another directory")
     with pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot) as fixed:
         arrays = fixed.under(name)
-        dataset = _dataset.from_arrays(name, arrays)
-        with (
-            _replacing(path) as partial,
-            _formats.writing(partial, dataset, is_zarr=path.suffix == ".zarr") as targets,
-        ):
-            copy_variables(pool, dataset.variables, targets, jobs, progress)
+        whole = _dataset.from_arrays(name, arrays)
+        files = {path: whole} if split is None else _splitting.split(whole, path, *split)
+        if not overwrite and (taken := next(filter(Path.exists, files), None)):
+            raise FileExistsError(f"{str(taken)!r} exists; pick another path, or pass --overwrite")
+        for file, dataset in files.items():
+            with (
+                _replacing(file) as partial,
+                _formats.writing(partial, dataset, is_zarr=path.suffix == ".zarr") as targets,
+            ):
+                copy_variables(pool, dataset.variables, targets, jobs, progress)
     return [array.name for array in arrays]
 
 

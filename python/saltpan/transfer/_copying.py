@@ -4,6 +4,7 @@ import itertools
 import math
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -23,6 +24,25 @@ _LEAST_RUN_BYTES = 256 << 10
 
 class SourceError(OSError):
     """A file cannot be loaded, and the message says which."""
+
+
+@dataclass(frozen=True)
+class Shifted:
+    """An array from `start` on along one axis."""
+
+    array: Any
+    axis: int
+    start: int
+
+    def __getitem__(self, tile: Tile) -> Any:
+        return self.array[self._shift(tile)]
+
+    def __setitem__(self, tile: Tile, values: Any) -> None:
+        self.array[self._shift(tile)] = values
+
+    def _shift(self, tile: Tile) -> Tile:
+        span = slice(tile[self.axis].start + self.start, tile[self.axis].stop + self.start)
+        return (*tile[: self.axis], span, *tile[self.axis + 1 :])
 
 
 def copy_variables(

@@ -27,7 +27,7 @@ from saltpan.array import Array
 from saltpan.errors import Error, NotFound, Refused, Unavailable
 from saltpan.pool import STAGING_PREFIX, Pool
 from saltpan.transfer import _formats
-from saltpan.transfer._copying import SourceError, Tile, copy_variables
+from saltpan.transfer._copying import Shifted, SourceError, Tile, copy_variables
 from saltpan.transfer._fitting import Coding, Summary, check_no_repeats, common_coding
 
 _TASK_BYTES = 128 << 20
@@ -229,7 +229,7 @@ class Join:
                     sources.append(
                         replace(target, shape=joined.shape, data=joined, storage=storage)
                     )
-                    targets.append(_Shifted(target.data, axis, start))
+                    targets.append(Shifted(target.data, axis, start))
             copy_variables(self.pool, sources, targets, self.jobs, False, is_to_pool=True)
 
     def _append(self, staged: Sequence[Array], to: Dataset, turn: contextlib.ExitStack) -> None:
@@ -252,7 +252,7 @@ class Join:
                     for old, new in zip(olds, staged, strict=True)
                 ]
                 targets = [
-                    _Shifted(new, axis, old.shape[axis])
+                    Shifted(new, axis, old.shape[axis])
                     for new, old, axis in zip(longer, olds, axes, strict=True)
                 ]
                 copy_variables(self.pool, sources, targets, self.jobs, False, is_to_pool=True)
@@ -296,19 +296,6 @@ class _Joined:
                     ) from error
             start, stop = start - variable.shape[axis], stop - variable.shape[axis]
         return pieces[0] if len(pieces) == 1 else np.concatenate(pieces, axis)
-
-
-@dataclass(frozen=True)
-class _Shifted:
-    """An array from `start` on along one axis."""
-
-    array: Array
-    axis: int
-    start: int
-
-    def __setitem__(self, tile: Tile, values: Any) -> None:
-        span = slice(tile[self.axis].start + self.start, tile[self.axis].stop + self.start)
-        self.array[(*tile[: self.axis], span, *tile[self.axis + 1 :])] = values
 
 
 def _cut(offsets_bytes: Sequence[float] | np.ndarray[Any, Any]) -> list[int]:
