@@ -265,14 +265,14 @@ def test_a_staged_part_outlives_its_node_and_is_repaired_and_drained(start_pool)
 def test_a_transaction_too_large_for_one_record_is_staged_and_appears_whole(start_pool):
     stand_ins = start_pool(3, memory="4GiB")
     pool = stand_ins.connect()
-    array, log = pool.create("a", (12, 65536, 2), "u1"), pool.create("log", 0, "u1")
+    array, log = pool.create("a", (12, 2 * 65536), "u1"), pool.create("log", 0, "u1")
     values = noise(1, 12 * 65536).reshape(12, 65536) | 1
-    columns = [array.write(np.s_[plane, :, 0]) for plane in range(12)]
+    columns = [array.write(np.s_[plane, ::2]) for plane in range(12)]
     transaction = pool.transaction(log.append(2), *columns, log.append(3))
     with transaction as (first, *views, second):
         first[:], second[:] = 1, 2
         for view, plane in zip(views, values, strict=True):
             view[:] = plane
     assert transaction.appended_at == (0, 2)
-    np.testing.assert_array_equal(array[:][..., 0], values)
+    np.testing.assert_array_equal(array[:][:, ::2], values)
     assert log[:].tolist() == [1, 1, 2, 2, 2]

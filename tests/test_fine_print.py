@@ -163,8 +163,8 @@ def test_a_snapshot_that_was_made_is_never_reported_as_unavailable(pool, monkeyp
 def test_a_commit_whose_record_is_too_large_is_turned_down_and_changes_nothing(start_pool):
     stand_ins = start_pool(3, memory="1GiB")
     pool = stand_ins.connect()
-    array = pool.create("combs", (20, 60_000, 2), "u1")
-    transaction = pool.transaction(*(array.write(np.s_[row, :, 0]) for row in range(20)))
+    array = pool.create("combs", (20, 120_000), "u1")
+    transaction = pool.transaction(*(array.write(np.s_[row, ::2]) for row in range(20)))
 
     def fill():
         with transaction as views:
@@ -174,7 +174,7 @@ def test_a_commit_whose_record_is_too_large_is_turned_down_and_changes_nothing(s
     with pytest.raises(ValueError, match="split it"):
         fill()
     assert (pool.outcome(transaction.id), array[:].any()) == ("refused", False)
-    array[0, :, 0] = 1
+    array[0, ::2] = 1
 
 
 def test_a_drain_goes_on_when_its_command_is_interrupted(start_pool):

@@ -184,14 +184,14 @@ def old_versions(me: Attacker, pool: Pool) -> None:
 def large_batches(me: Attacker, pool: Pool) -> None:
     """Batches of many pieces, which one small call publishes or aborts."""
     runs, parts = me.size("runs", 1, 65536), me.size("parts", 1, 1024)
-    array, rows = pool.create(me.name(), (1 << 30, runs, 2), "u1"), itertools.count()
+    array, rows = pool.create(me.name(), (1 << 30, 2 * runs), "u1"), itertools.count()
 
     def stage(_: int, dice: random.Random) -> None:
         with pool.batch() as batch:
             for row in itertools.islice(rows, parts):
                 me.spend(runs)
-                column = array.write(np.s_[row, :, 0])
-                with attempt(), pool.transaction(column, batch=batch).copying() as part:
+                comb = array.write(np.s_[row, ::2])
+                with attempt(), pool.transaction(comb, batch=batch).copying() as part:
                     part.write_from(np.ones(runs, "u1"))
             if dice.random() < 0.3:
                 raise saltpan.Refused("the attacker aborts its own batch")
