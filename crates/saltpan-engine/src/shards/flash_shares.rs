@@ -38,32 +38,64 @@ struct State {
 }
 
 impl FlashShares {
-    pub fn charge(&self, payer: Payer, key: ShardKey, bytes: u64) {
-        let Payer::User(uid) = payer else { return };
-        let (held, mut state) = (self.held_by(uid), self.0.lock());
-        if state.shards.insert(key, (held.clone(), bytes)).is_none() {
-            held.add(bytes);
-        }
-    }
-
     pub fn release(&self, key: ShardKey) {
         let mut state = self.0.lock();
         if let Some((held, bytes)) = state.shards.remove(&key) {
             held.set(held.get().saturating_sub(bytes));
         }
     }
+}
 
-    fn held_by(&self, uid: u32) -> Counter {
-        self.0.lock().bytes_by_user.entry(uid).or_default().clone()
+/// A charge for a shard that is being put. It is taken back unless it is [kept](Self::keep).
+pub(crate) struct Admitted<'a> {
+    shares: &'a FlashShares,
+    key: Option<ShardKey>,
+}
+
+impl Admitted<'_> {
+    pub fn keep(mut self) {
+        self.key = None;
     }
 }
 
-/// Whether `payer` may put a shard of `bytes` here.
-pub(crate) fn check_room(
+impl Drop for Admitted<'_> {
+    fn drop(&mut self) {
+        self.key.into_iter().for_each(|key| self.shares.release(key));
+    }
+}
+
+/// Charges `payer` for a shard before it is put, so that puts which run together cannot all take
+/// the last of a share.
+pub(crate) fn admit(
     node: &Node,
-    payer: Payer,
+    (payer, shard_use): (Payer, ShardUse),
+    key: ShardKey,
     bytes: u64,
-    shard_use: ShardUse,
+) -> Result<Admitted<'_>, Failure> {
+    let mut state = node.flash_shares.0.lock();
+    check(node, &mut state, (payer, shard_use), bytes)?;
+    let mut admitted = Admitted { shares: &node.flash_shares, key: None };
+    if let Payer::User(uid) = payer
+        && !state.shards.contains_key(&key)
+    {
+        let held = state.bytes_by_user.entry(uid).or_default().clone();
+        held.add(bytes);
+        state.shards.insert(key, (held, bytes));
+        admitted.key = Some(key);
+    }
+    Ok(admitted)
+}
+
+/// Whether a shard of `bytes` for a commit would be admitted now.
+pub(crate) fn check_room(node: &Node, payer: Payer, bytes: u64) -> Result<(), Failure> {
+    check(node, &mut node.flash_shares.0.lock(), (payer, ShardUse::Commit), bytes)
+}
+
+fn check(
+    node: &Node,
+    state: &mut State,
+    (payer, shard_use): (Payer, ShardUse),
+    bytes: u64,
 ) -> Result<(), Failure> {
     let percent = match payer {
         Payer::Repair => 100,
@@ -75,7 +107,7 @@ pub(crate) fn check_room(
     let Payer::User(uid) = payer else {
         return if total_bytes <= room_bytes { Ok(()) } else { Err(Failure::Full) };
     };
-    let held = node.flash_shares.held_by(uid);
+    let held = state.bytes_by_user.entry(uid).or_default();
     let held_bytes = held.get().saturating_add(bytes);
     let factor = if shard_use == ShardUse::Temporary { TEMPORARY_FACTOR } else { FLASH_FACTOR };
     let quota_bytes = node.roster.membership().quotas.get(&uid).copied().unwrap_or(u64::MAX);
@@ -86,7 +118,7 @@ pub(crate) fn check_room(
     } else if held.get() == 0 {
         Err(Failure::Full)
     } else {
-        node.refusals.note(uid, Limit::UncommittedFlash, &held, node.host.now());
+        node.refusals.note(uid, Limit::UncommittedFlash, held, node.host.now());
         Err(Failure::OverShare)
     }
 }

@@ -13,7 +13,7 @@ use saltpan_runtime::{Buffer, Handler, Message};
 use super::inbox::Offered;
 use super::peer::{self, Failure, Reply, Request, SMALL_BYTES, ShardPart};
 use super::referrals::Sharing;
-use super::{Load, ShardUse, check_room, group};
+use super::{Load, ShardUse, admit, check_room, group};
 use crate::budget::Reservation;
 use crate::node::Node;
 use crate::status;
@@ -61,7 +61,7 @@ async fn offer(node: &Node, bytes: u64, payer: Payer) -> Result<Reply, Failure> 
     if bytes > LARGEST_SHARD_BYTES {
         return Err(Failure::Full);
     }
-    check_room(node, payer, bytes, ShardUse::Commit)?;
+    check_room(node, payer, bytes)?;
     match node.inbox.offer(bytes, || node.host.now()).await {
         Offered::Credit(credit) => Ok(Reply::Credit(credit)),
         Offered::Busy => Ok(Reply::Busy),
@@ -77,11 +77,11 @@ pub(super) async fn put(
     payer: Payer,
 ) -> Result<Reply, Failure> {
     let bytes = shard.len() as u64;
-    check_room(node, payer, bytes, ShardUse::Commit)?;
+    let admitted = admit(node, (payer, ShardUse::Commit), key, bytes)?;
     let synced = synced && !Bug::AckBeforeSync.is_planted();
     let durability = if synced { Durability::Synced } else { Durability::Unsynced };
     node.store.put(key, shard, durability).await?;
-    node.flash_shares.charge(payer, key, bytes);
+    admitted.keep();
     node.unjudged.add([key], node.host.now());
     if bytes > SMALL_BYTES {
         node.lease.expect_garbage(node.host.now());

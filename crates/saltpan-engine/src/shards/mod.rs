@@ -28,7 +28,7 @@ pub(crate) use compressor::Compressor;
 pub use encoded::Encoded;
 pub(crate) use fetch::{FetchError, KEEP_TRYING_FOR, fetch, fetch_whole};
 pub(crate) use filling::{Filling, Limits};
-pub(crate) use flash_shares::{FlashShares, ShardUse, check_room};
+pub(crate) use flash_shares::{FlashShares, ShardUse, admit, check_room};
 pub(crate) use group::Grouping;
 pub(crate) use holder::PeerHandler;
 pub(crate) use inbox::Inbox;

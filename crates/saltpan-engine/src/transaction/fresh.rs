@@ -21,7 +21,7 @@ use crate::shards::group::member;
 use crate::shards::peer::Failure;
 use crate::shards::{
     Compressor, Encoded, FetchError, Filling, Limits, Location, Placed, Protection, Protector,
-    Route, ShardUse, Stored, check_room, fetch, fetch_whole, finish, peer, planned_extent_bytes,
+    Route, ShardUse, Stored, admit, fetch, fetch_whole, finish, peer, planned_extent_bytes,
 };
 
 /// An extent that has not grown for this long gives its room up to writers who wait.
@@ -179,7 +179,8 @@ impl Fresh {
         let key = ShardKey { name: placed.extent.layout.shard_name(self.id, 0), placed_by };
         let (payer, len) = (self.outgoing.payer, bytes.len() as u64);
         let full = || Error::NoSpace("this node's flash has no room for a temporary".into());
-        check_room(node, payer, len, ShardUse::Temporary).map_err(|why| match (why, payer) {
+        let admitted = admit(node, (payer, ShardUse::Temporary), key, len);
+        let admitted = admitted.map_err(|why| match (why, payer) {
             (Failure::OverShare, Payer::User(uid)) => {
                 Error::NoSpace(Limit::UncommittedFlash.reached_by(uid))
             }
@@ -189,7 +190,7 @@ impl Fresh {
             StoreError::Full => full(),
             error => Error::Unavailable(format!("a temporary could not spill to flash: {error}")),
         })?;
-        node.flash_shares.charge(payer, key, len);
+        admitted.keep();
         placed.extent.holders[0] = Some(Holder { node: node.config.node, placed_by });
         Ok(placed)
     }

@@ -79,6 +79,7 @@ impl Dispatcher<'_> {
             }
             let (message, bytes, charge) = match incoming {
                 Incoming::Message { message, bytes, charge } => (message, bytes, charge),
+                Incoming::Dropped => continue,
                 Incoming::Unread { id, error } => {
                     // It may have been a store, without which no commit may go ahead.
                     self.session.transactions.spoil_writers(&error);

@@ -11,6 +11,8 @@ use crate::admission::{Charge, Share, Term};
 
 /// A frame up to this long is covered by its connection's charge.
 const SMALL_FRAME_BYTES: usize = 512;
+/// So is one of up to this length that is no call: it is dealt with at once.
+const GIVE_BACK_BYTES: usize = 16 << 10;
 /// How much work a connection does before it gives way, in small messages.
 const WORK_PER_TURN: u64 = 64;
 
@@ -19,6 +21,8 @@ pub(super) enum Incoming {
     Message { message: ToNode, bytes: u64, charge: Charge },
     /// A call that there was no room to look at.
     Unread { id: u64, error: Error },
+    /// Likewise a list of slots to give back, far longer than a program's ever is.
+    Dropped,
 }
 
 pub(super) struct Intake<R> {
@@ -59,16 +63,17 @@ impl<R: AsyncRead + Unpin> Intake<R> {
     }
 
     async fn finish_large(&mut self, mut frame: Vec<u8>, len: usize) -> io::Result<Incoming> {
-        let unread = |head: &[u8], error| match ToNode::call_id(head) {
-            Some(id) => Ok(Incoming::Unread { id, error }),
-            None => Err(invalid(error)),
-        };
+        let call = ToNode::call_id(&frame);
+        let unread =
+            |error| Ok(call.map_or(Incoming::Dropped, |id| Incoming::Unread { id, error }));
         // A program can take for ever to send the rest.
         let mut charge = self.share.open();
-        if let Err(error) = charge.wait_to_resize(len as u64, Term::Long).await {
+        // A user whose share is full must still be able to give slots back.
+        let is_covered = call.is_none() && len <= GIVE_BACK_BYTES;
+        if !is_covered && let Err(error) = charge.wait_to_resize(len as u64, Term::Long).await {
             let mut rest = (&mut self.socket).take((len - SMALL_FRAME_BYTES) as u64);
             tokio::io::copy(&mut rest, &mut tokio::io::sink()).await?;
-            return unread(&frame, error);
+            return unread(error);
         }
         frame.reserve_exact(len - SMALL_FRAME_BYTES);
         frame.resize(len, 0);
@@ -78,15 +83,15 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             let decoded = self.share.in_turn(|| codec::decode_weighed(&frame, most_bytes)).await;
             let (Some(message), bytes) = decoded.map_err(invalid)? else {
                 let advice = "the call is too large for this node; split it into several";
-                return unread(&frame, Error::BadValue(advice.into()));
+                return unread(Error::BadValue(advice.into()));
             };
-            if charge.try_resize(bytes, Some(Term::Short)) {
+            if is_covered || charge.try_resize(bytes, Some(Term::Short)) {
                 return Ok(Incoming::Message { message, bytes, charge });
             }
             // It waits as a frame, which is charged for.
             drop(message);
             if let Err(error) = charge.wait_to_resize(bytes, Term::Short).await {
-                return unread(&frame, error);
+                return unread(error);
             }
         }
     }
