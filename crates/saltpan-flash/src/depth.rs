@@ -9,8 +9,8 @@ use std::time::Duration;
 
 const MAX_DEPTH: usize = 32;
 /// In multiples of the best time.
-const DEEPEN_BELOW: f64 = 2.0;
-const BACK_OFF_ABOVE: f64 = 3.0;
+const DEEPEN_BELOW: f64 = 1.5;
+const BACK_OFF_ABOVE: f64 = 2.0;
 /// The best time grows by this factor with each transfer, so that one lucky one is forgotten.
 const FORGETTING: f64 = 1.0002;
 
@@ -76,8 +76,8 @@ mod tests {
     #[test]
     fn the_depth_follows_the_parallelism_of_the_device() {
         let mut depth = Depth::new(2);
-        assert!((8..=24).contains(&settle(&mut depth, 8)));
-        assert!((2..=4).contains(&settle(&mut depth, 1)));
+        assert!((8..=16).contains(&settle(&mut depth, 8)));
+        assert!(settle(&mut depth, 1) == 2);
         assert_eq!(settle(&mut depth, 100), MAX_DEPTH);
     }
 }

@@ -15,7 +15,7 @@ use super::guard::Guard;
 use super::{Device, PAGE_BYTES};
 
 /// A bulk transfer reaches the device in pieces of about this size.
-pub(super) const PIECE_BYTES: usize = 2 << 20;
+const PIECE_BYTES: usize = 2 << 20;
 /// The kernel takes no more than 1,024.
 const MAX_SLICES: usize = 512;
 

@@ -19,16 +19,18 @@ use rustix::io::Errno;
 use saltpan_runtime::{Counter, Disk, File, Metrics, Tampering};
 use tokio::sync::Semaphore;
 
-use self::descriptor::{Descriptor, PIECE_BYTES};
+use self::descriptor::Descriptor;
 use self::guard::{Guard, Link};
 use self::ring::Ring;
 
 const PAGE_BYTES: usize = saltpan_proto::PAGE_BYTES as usize;
+/// A larger read gains nothing from the ring, and would hold up the task that serves it.
+const MAX_RING_READ_BYTES: usize = 256 << 10;
 /// Each takes a thread. The store's queue keeps large transfers to far fewer.
 const CALLS_AT_ONCE: usize = 64;
 
 /// A directory on a real file system. Calls must come from a tokio runtime, whose blocking threads
-/// carry them out. Most reads go through io_uring instead, where there is one.
+/// carry them out. Small reads go through io_uring instead, where there is one.
 pub struct DirectDisk(Arc<Device>);
 
 struct Device {
@@ -174,7 +176,7 @@ impl DirectFile {
 impl File for DirectFile {
     async fn read_at(&self, offset: u64, len: usize) -> io::Result<Bytes> {
         if self.0.is_direct
-            && len <= PIECE_BYTES
+            && len <= MAX_RING_READ_BYTES
             && let ring = self.0.device.ring.get_or_init(Ring::start)
             && let Some(bytes) = ring.read(&self.0, offset, len).await
         {
