@@ -24,7 +24,10 @@ use crate::programs::Programs;
 /// Blocks freed between two measurements: this many, or this fraction of the cache.
 const SHRINK_STEP_BLOCKS: u64 = 8;
 const SHRINK_STEP_SHARE: u64 = 512;
-const TRIM_BUFFERS_EVERY: Duration = Duration::from_millis(250);
+/// Transfer buffers that go unused for this long are freed. A large node can afford to wait, and has
+/// more of them to fault in again.
+const KEEP_BUFFERS_PER_GIB: Duration = Duration::from_secs(1);
+const MAX_KEEP_BUFFERS: Duration = Duration::from_secs(30);
 
 /// Stops the thread when dropped.
 pub(crate) struct Keeper {
@@ -46,6 +49,9 @@ impl Keeper {
             // Where nothing enforces the budget, a program that is over it on its own gains
             // nothing from being starved of a cache as well.
             floor_bytes: if config.cgroup.is_some() { 0 } else { config.memory_bytes / 8 },
+            keep_buffers_for: KEEP_BUFFERS_PER_GIB
+                .mul_f64(config.memory_bytes as f64 / f64::from(1 << 30))
+                .min(MAX_KEEP_BUFFERS),
             buffers_trimmed_at: host.now(),
             used: host.metrics().counter("memory_used_bytes"),
             peak: host.metrics().counter("memory_peak_bytes"),
@@ -76,6 +82,7 @@ struct Watch {
     gauge: Gauge,
     budget: Budget,
     floor_bytes: u64,
+    keep_buffers_for: Duration,
     buffers_trimmed_at: Duration,
     blocks: Arc<Blocks>,
     programs: Arc<Programs>,
@@ -96,7 +103,7 @@ impl Watch {
         let more_to_free = self.blocks.resize(capacity_bytes, step as usize);
         if self.budget.is_tight() && self.gauge.is_enforced() {
             Buffer::release_idle();
-        } else if now >= self.buffers_trimmed_at + TRIM_BUFFERS_EVERY {
+        } else if now >= self.buffers_trimmed_at + self.keep_buffers_for {
             Buffer::release_unused();
             self.buffers_trimmed_at = now;
         }
