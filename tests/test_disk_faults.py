@@ -26,7 +26,7 @@ SIZES = [7 * MIB, 5, 200_000, 4096] * 3
 @contextlib.contextmanager
 def running(size: int) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory(prefix="saltpan-test-", dir=_ROOT) as dir:
-        cluster = Cluster(Path(dir), size, os.environ.get("SALTPAN_COMMAND"), None, ["256MiB"])
+        cluster = Cluster(Path(dir), size, None, None, ["256MiB"])
         try:
             cluster.start(*cluster.nodes)
             wait_until(cluster.is_protected, "the pool to start")

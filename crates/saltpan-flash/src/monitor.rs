@@ -9,7 +9,7 @@ use saltpan_proto::directory::SLOW_FLASH_LATENCY;
 use saltpan_runtime::{Buffer, File, Tampering};
 
 use crate::error::Result;
-use crate::quarantine::Backoff;
+use crate::quarantine::{Backoff, Round};
 use crate::reader::Held;
 use crate::shared::Shared;
 use crate::slab::{SlabId, SlotId};
@@ -52,22 +52,32 @@ async fn watch_file(shared: &Shared, id: SlabId, file: Arc<dyn File>) {
 }
 
 pub async fn retry_failures(shared: Weak<Shared>) {
-    loop {
-        tokio::time::sleep(TICK).await;
-        let Some(shared) = shared.upgrade() else { return };
-        recover::retry(&shared).await;
-        let suspects = shared.catalog.lock().quarantine.take_due(shared.host.now());
-        for of_one_slab in suspects.chunk_by(|a, b| a.slab == b.slab) {
-            for &id in of_one_slab {
-                if let Err(error) = recheck(&shared, id).await {
-                    tracing::debug!(slab = %id.slab, %error, "a shard still fails");
-                }
-            }
-            // A deleted file takes up flash for as long as it is open.
-            close_lost_slabs(&shared).await;
+    let mut tries_all = false;
+    for number in 0.. {
+        if !tries_all {
+            tokio::time::sleep(TICK).await;
         }
+        let Some(shared) = shared.upgrade() else { return };
+        let round = Round { now: shared.host.now(), number, tries_all };
+        tries_all = recover::retry(&shared, round).await | recheck_suspects(&shared, round).await;
         close_lost_slabs(&shared).await;
     }
+}
+
+/// Returns whether any of them has been cleared.
+async fn recheck_suspects(shared: &Arc<Shared>, round: Round) -> bool {
+    let (suspects, mut has_cleared) = (shared.catalog.lock().quarantine.take_due(round), false);
+    for of_one_slab in suspects.chunk_by(|a, b| a.slab == b.slab) {
+        for &id in of_one_slab {
+            match recheck(shared, id).await {
+                Ok(()) => has_cleared |= !shared.catalog.lock().quarantine.is_suspect(id),
+                Err(error) => tracing::debug!(slab = %id.slab, %error, "a shard still fails"),
+            }
+        }
+        // A deleted file takes up flash for as long as it is open.
+        close_lost_slabs(shared).await;
+    }
+    has_cleared
 }
 
 async fn recheck(shared: &Arc<Shared>, id: SlotId) -> Result<()> {

@@ -23,13 +23,32 @@ impl Backoff {
         Self { since: now, due: now + MIN_RETRY_PAUSE }
     }
 
-    /// Whether it is time to try again. If so, the try after that is scheduled.
-    pub fn take_turn(&mut self, now: Duration) -> bool {
-        let is_due = now >= self.due;
+    fn take_turn(&mut self, now: Duration, is_hurried: bool) -> bool {
+        let is_due = now >= if is_hurried { self.since + MIN_RETRY_PAUSE } else { self.due };
         if is_due {
             self.due = now + ((now - self.since) / 4).clamp(MIN_RETRY_PAUSE, MAX_RETRY_PAUSE);
         }
         is_due
+    }
+}
+
+/// One round of trying again.
+#[derive(Clone, Copy)]
+pub struct Round {
+    pub now: Duration,
+    pub number: usize,
+    /// The last round had a success, so the trouble may be over.
+    pub tries_all: bool,
+}
+
+impl Round {
+    /// What to try: all that is due, and one more in turn, so that a recovery is seen at once.
+    pub fn choose<K: Copy>(self, failing: &mut BTreeMap<K, Backoff>) -> Vec<K> {
+        let extra = self.number % failing.len().max(1);
+        let chosen = failing.iter_mut().enumerate().filter_map(|(at, (&key, backoff))| {
+            backoff.take_turn(self.now, self.tries_all || at == extra).then_some(key)
+        });
+        chosen.collect()
     }
 }
 
@@ -84,8 +103,7 @@ impl Quarantine {
     }
 
     /// The suspects that should be read again now.
-    pub fn take_due(&mut self, now: Duration) -> Vec<SlotId> {
-        let suspects = self.suspects.iter_mut();
-        suspects.filter_map(|(&id, backoff)| backoff.take_turn(now).then_some(id)).collect()
+    pub fn take_due(&mut self, round: Round) -> Vec<SlotId> {
+        round.choose(&mut self.suspects)
     }
 }

@@ -13,7 +13,7 @@ use saltpan_runtime::File;
 
 use crate::catalog::Catalog;
 use crate::error::{Result, StoreError};
-use crate::quarantine::Backoff;
+use crate::quarantine::{Backoff, Round};
 use crate::reader::{Held, RETRY_PAUSES, Stored};
 use crate::record::{self, EMPTY, Record, SLOT_BYTES, Slot};
 use crate::shared::Shared;
@@ -25,6 +25,7 @@ const SLABS_AT_ONCE: usize = 4;
 /// After this long, a few bad pages of a table count as lost, so that the others' shards return.
 const BAD_PAGES_LOST_AFTER: Duration = Duration::from_secs(600);
 const MAX_LOST_PAGES: usize = 8;
+const UNREADABLE_FILES: &str = "flash_files_unreadable";
 
 /// What one slab's file holds.
 struct Found {
@@ -51,23 +52,29 @@ pub async fn recover(shared: &Arc<Shared>) -> Result<()> {
             }
         }
     }
-    drop_twins(shared, |_| true).await;
+    let twins = shared.catalog.lock().twins.keys().copied().collect();
+    drop_twins(shared, twins).await;
+    let unread = shared.catalog.lock().unread.len();
+    shared.host.metrics().counter(UNREADABLE_FILES).set(unread as u64);
     Ok(())
 }
 
-/// Tries again what start-up, or an earlier call, had to leave.
-pub async fn retry(shared: &Arc<Shared>) {
-    let now = shared.host.now();
-    let due: Vec<_> = (shared.catalog.lock().unread.iter_mut())
-        .filter_map(|(&id, backoff)| backoff.take_turn(now).then_some((id, now - backoff.since)))
-        .collect();
-    for (id, age) in due {
+/// Tries again what start-up, or an earlier call, had to leave. Returns whether a slab could be read.
+pub async fn retry(shared: &Arc<Shared>, round: Round) -> bool {
+    let (due, mut has_read) = (round.choose(&mut shared.catalog.lock().unread), false);
+    for id in due {
+        let age = round.now.saturating_sub(shared.catalog.lock().unread[&id].since);
         let lost_pages = if age >= BAD_PAGES_LOST_AFTER { MAX_LOST_PAGES } else { 0 };
-        if let Err(error) = recover_late(shared, id, lost_pages).await {
-            tracing::debug!(slab = %id, %error, "still cannot read a file of shards");
+        match recover_late(shared, id, lost_pages).await {
+            Ok(()) => has_read = true,
+            Err(error) => tracing::debug!(slab = %id, %error, "still cannot read a file of shards"),
         }
     }
-    drop_twins(shared, |backoff| backoff.take_turn(now)).await;
+    let unread = shared.catalog.lock().unread.len();
+    shared.host.metrics().counter(UNREADABLE_FILES).set(unread as u64);
+    let twins = round.choose(&mut shared.catalog.lock().twins);
+    drop_twins(shared, twins).await;
+    has_read
 }
 
 async fn recover_late(shared: &Shared, id: SlabId, max_lost_pages: usize) -> Result<()> {
@@ -224,9 +231,9 @@ fn note_free_pages(slab: &mut Slab, id: SlabId, file_size: u64, records: &[(u16,
     slab.cold.give(file_end..pages.end);
 }
 
-async fn drop_twins(shared: &Arc<Shared>, is_due: impl Fn(&mut Backoff) -> bool) {
-    let due: Vec<_> = shared.catalog.lock().twins.extract_if(.., |_, it| is_due(it)).collect();
-    for (mut twin, backoff) in due {
+async fn drop_twins(shared: &Arc<Shared>, twins: Vec<SlotId>) {
+    for mut twin in twins {
+        let Some(backoff) = shared.catalog.lock().twins.remove(&twin) else { continue };
         let result = supersede(shared, &mut twin).await;
         let mut catalog = shared.catalog.lock();
         match result {

@@ -112,7 +112,7 @@ impl Report {
             "with a slow disk, which reads and writes go round: if it lasts, `saltpan drain` and replace it",
         );
         complain(
-            |node| node.counter("quarantined_shards") > 0,
+            |node| node.counter("quarantined_shards") + node.counter("flash_files_unreadable") > 0,
             "with shards that are damaged, unreadable or deleted: repair replaces them; look at the disk",
         );
     }

@@ -92,8 +92,9 @@ fn a_shard_leaves_quarantine_when_it_reads_well_again() {
             sleep(Duration::from_secs(5)).await;
             assert_eq!(rig.store.take_damaged(), [key(2)]);
             put_all(&rig.store, 10).await;
+            sleep(Duration::from_secs(200)).await;
             rig.disk.set_bad_reads(0, 0);
-            sleep(Duration::from_secs(3)).await;
+            sleep(Duration::from_secs(1)).await;
             assert_eq!(rig.store.take_recovered(), [key(2)]);
             check_all(&rig.store, 0).await;
         });
@@ -107,9 +108,9 @@ fn a_table_that_cannot_be_read_at_start_up_is_left_alone_until_it_can() {
             put_all(&rig.store, 0).await;
             rig.restart(|disk| disk.set_bad_reads(failing, garbled)).await;
             put_all(&rig.store, 10).await;
-            sleep(Duration::from_secs(20)).await;
+            sleep(Duration::from_secs(200)).await;
             rig.disk.set_bad_reads(0, 0);
-            sleep(Duration::from_secs(10)).await;
+            sleep(Duration::from_secs(1)).await;
             check_all(&rig.store, 0).await;
             rig.restart(FakeDisk::cut_power).await;
             check_all(&rig.store, 0).await;
