@@ -11,8 +11,6 @@ const MAX_DEPTH: usize = 32;
 /// In multiples of the best time.
 const DEEPEN_BELOW: f64 = 1.5;
 const BACK_OFF_ABOVE: f64 = 2.0;
-/// The best time grows by this factor with each transfer, so that one lucky one is forgotten.
-const FORGETTING: f64 = 1.0002;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
@@ -23,7 +21,8 @@ pub enum Step {
 pub struct Depth {
     least: usize,
     depth: usize,
-    /// Seconds for each byte, by size in half octaves.
+    /// Seconds for each byte, by size in half octaves. It is never forgotten: under a steady load
+    /// it would creep up, and the depth with it.
     best: BTreeMap<u32, f64>,
     /// Quick transfers less slow ones, since the last step.
     balance: isize,
@@ -42,7 +41,7 @@ impl Depth {
     pub fn handle_transfer(&mut self, bytes: usize, took: Duration, queued: bool) -> Option<Step> {
         let pace = took.as_secs_f64() / bytes as f64;
         let best = self.best.entry((bytes as u64).saturating_pow(2).ilog2()).or_insert(pace);
-        *best = pace.min(*best * FORGETTING);
+        *best = pace.min(*best);
         self.balance += isize::from(queued && pace < *best * DEEPEN_BELOW);
         self.balance -= isize::from(pace > *best * BACK_OFF_ABOVE);
         // At most one step for each round of transfers, since a step shows only in the next round.
@@ -77,7 +76,7 @@ mod tests {
     fn the_depth_follows_the_parallelism_of_the_device() {
         let mut depth = Depth::new(2);
         assert!((8..=16).contains(&settle(&mut depth, 8)));
-        assert!(settle(&mut depth, 1) == 2);
+        assert_eq!(settle(&mut depth, 1), 2);
         assert_eq!(settle(&mut depth, 100), MAX_DEPTH);
     }
 }
