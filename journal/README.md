@@ -26,7 +26,8 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | Entry | The question |
 |---|---|
 | [extent-store](extent-store.md) | A file for each shard, or slabs? |
-| [disk-faults](disk-faults.md) | What happens when files vanish, or reads fail for a while? |
+| [disk-faults](disk-faults.md) | What happens when files vanish, reads fail for a while, or one disk crawls? |
+| [disk-queues](disk-queues.md) | Threads or io_uring, how deep a queue, and what does a holder's processor do? |
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
 | [compression](compression.md) | How are numeric fields made smaller, cheaply and without loss? |
 | [frame-index](frame-index.md) | How is a frame found, without padding and without the directory? |

@@ -43,7 +43,25 @@ The store now deletes only what the directory tells it to. That was not enough, 
   now read until it comes out the same twice.
 - Checksums that were misread were cached, and condemned good blocks later.
 
+Backing off alone was a mistake, which the simulation found (seeds 1000206, and 1001170 on one node): bytes stayed lost for seconds
+after the errors had passed. One failure is now tried in every round whatever its age, and a success has all the others tried at once.
+
 Quarantine is not written down. After a restart a bad shard is merely unlisted, and the directory's verdict deals with it.
+
+## A slow disk
+
+In 0.1 every stripe on eight nodes included the slow one, and only small shards were ever moved for lagging. Timing holders from the
+writer's side cannot tell a slow disk from a queue at a barrier, and each of 512 nodes would have to learn it for itself. Ending the node's
+lease would turn slowness into a loss. So each store times its own calls, from the moment that they leave its queue, and sends the figure with its
+heartbeat. The leader names the nodes that are over 100 ms and eight times the median. Stand-ins that share one overloaded disk are thus left alone.
+
+A healthy disk under load has a tail of hundreds of milliseconds. So the figure is the *quickest* of the last eight calls, unless one
+has stalled for 700 ms, finished or not. Writers and readers treat a named node as a last resort, and give up calls to it that are under way.
+It then gets no work, so it probes itself to see its recovery.
+
+`python bench/slow_disk.py striped`, with one of eight disks at 1.5 s an operation, gave 28 rounds a second before and 28 after. In the first
+three seconds it gave 13, and the worst write took 1.2 s. The other layouts behaved alike (`bench/results/disk-queues.txt`; a busy machine, one run each).
+A temporary that spills on the slow node itself still waits for that disk, and a pool of three has nowhere else to go.
 
 ## A fault test that did nothing
 

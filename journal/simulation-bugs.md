@@ -139,6 +139,11 @@ never succeed. After a shorter wait the node's own retry had found the batch gon
 The directory holds a parity group's member for its writer until that commits. A transaction that was too large for one record
 commits by another path, which did not let go. So what it had written and then overwritten stayed on flash until its node restarted.
 
+## Bytes stayed lost after read errors had passed (1000206; 1001170 with `--nodes 1`)
+
+A node started while its disk gave errors. When they ended, it joined and reported its shards missing, because it was
+still backing off from their file, or reading its table page by page. See [disk-faults.md](disk-faults.md).
+
 ## Before the simulation: the shard store
 
 Its own property test lost an acknowledged shard on the first run. See [extent-store.md](extent-store.md).

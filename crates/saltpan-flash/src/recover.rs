@@ -25,6 +25,8 @@ const SLABS_AT_ONCE: usize = 4;
 /// After this long, a few bad pages of a table count as lost, so that the others' shards return.
 const BAD_PAGES_LOST_AFTER: Duration = Duration::from_secs(600);
 const MAX_LOST_PAGES: usize = 8;
+/// If a table cannot be read at once, this many pages are read singly before the rest is tried again.
+const PAGES_READ_SINGLY: usize = 8;
 const UNREADABLE_FILES: &str = "flash_files_unreadable";
 
 /// What one slab's file holds.
@@ -125,11 +127,15 @@ async fn read_table(
     pool: PoolId,
     mut max_lost_pages: usize,
 ) -> Result<Vec<u8>> {
-    let mut table = vec![0; TABLE_BYTES.min(size) as usize];
-    let whole = file.read_at(0, table.len()).await.unwrap_or_default();
+    let table_bytes = TABLE_BYTES.min(size) as usize;
+    let mut table = vec![0; table_bytes];
+    let mut rest = Bytes::new();
     for (number, page) in table.chunks_mut(PAGE_BYTES as usize).enumerate() {
         let offset = number * PAGE_BYTES as usize;
-        let first = whole.get(offset..offset + page.len()).map(|read| whole.slice_ref(read));
+        if rest.is_empty() && number.is_multiple_of(PAGES_READ_SINGLY) {
+            rest = file.read_at(offset as u64, table_bytes - offset).await.unwrap_or_default();
+        }
+        let first = (!rest.is_empty()).then(|| rest.split_to(page.len().min(rest.len())));
         match read_page(file, offset as u64, page.len(), pool, first).await {
             Ok(read) => page[..read.len()].copy_from_slice(&read),
             Err(error) => max_lost_pages = max_lost_pages.checked_sub(1).ok_or(error)?,

@@ -104,6 +104,7 @@ fn every_promise_holds_in_a_larger_pool_too() {
 #[test]
 fn seeds_that_once_failed_pass() {
     assert_all_pass(&run_all(ONCE_FAILED.iter().copied(), threads(), run));
+    assert_all_pass(&run_all([1_001_170].into_iter(), 1, |seed| run_with(seed, Some(1))));
 }
 
 #[test]
