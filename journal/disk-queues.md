@@ -16,8 +16,8 @@ disk, three runs of each, alternately. Commands and raw output are in `bench/res
 
 The second column also reads 4 KiB where the first read 16. Without that difference, a thread's plain 4 KiB read of a bare
 file took 90 to 108 µs, and 117 to 121 µs of processor in batches. So a checked read now costs what an unchecked one did, and
-a batch a fourteenth of the processor time. Large reads lost, probably because one task then submits them all, so since the next commit the
-ring takes reads of up to 256 KiB only.
+a batch under a tenth of the processor time. Large reads lost, probably because one task then submits them all, so the
+ring now takes reads of up to 256 KiB only.
 
 Writes stay on threads, and no ring was built for them. Each is fenced by two `stat` calls that may block
 ([disk-faults](disk-faults.md)), the kernel runs a ring's `fdatasync` on a thread anyway, and a bare large write costs only 0.06 s a GB.
@@ -54,7 +54,7 @@ machine, and no device with many channels was at hand:** that case is shown only
 ## The holder's processor time
 
 The aim was half of a node's processor time for each GiB committed. **This layer cannot give that.** Eight stand-ins writing noise
-spent 4.6 to 5.1 s a GiB before, and 4.2 to 4.9 s after. The profile was flat: the kernel's TCP 17%, AES 8%, the cipher's copies 8%,
+spent 4.6 to 5.1 s a GiB before, and 4.2 to 4.9 s after. The profile, from a busy Xeon, was flat: the kernel's TCP 17%, AES 8%, the cipher's copies 8%,
 checksums 5%, waking threads 5%, and the rest in the writer's own copies and page faults.
 
 - `snow` copies each record before it opens it. Its keys now go to `ring` directly, and a body is received straight into its
@@ -68,7 +68,7 @@ checksums 5%, waking threads 5%, and the rest in the writer's own copies and pag
 Data threads now grow to one a core, allocator arenas with them, and a busy peer gets a connection for every four threads, since one
 connection carries 2 to 2.4 GB/s. The inbox and the serving budget already grew, to 512 MiB. None of this showed as a gain
 on one machine. Sixteen threads assigning noise on one node of 14 GiB wrote 1.6 to 2.7 GB/s before and 1.8 to 2.5 after, which is
-0.3 to 0.5 of the bare disk's best; the store alone reaches 0.7. The profile puts the rest above the store: 36% of the node's time went to
+0.3 to 0.5 of the bare disk's best; the store alone reaches 0.7. A profile on the Xeon puts the rest above the store: 36% of the node's time went to
 giving fresh pages to the cache, and 24% to faulting in transfer buffers that had been freed after 250 ms without use. A node now
 keeps those for a second for each GiB that it has, and the second item has left the profile.
 
