@@ -45,6 +45,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [system-calls-on-views](system-calls-on-views.md) | How can a view be handed to anything, and any allocation spill? |
 | [view-window](view-window.md) | Which blocks does a view keep mapped? |
 | [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |
+| [read-path](read-path.md) | How does a block get from flash to a program with the least work? Why was one sweep slow? |
 | [eviction](eviction.md) | What is evicted, when LRU hits nothing? |
 | [pooled-memory](pooled-memory.md) | How does a job use the memory of idle nodes? |
 | [numpy-temporaries](numpy-temporaries.md) | Where does `x.std()` put its temporary? |

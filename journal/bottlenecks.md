@@ -59,7 +59,7 @@ compressed copies made way. Reusing the slot that a range had just left (`a5edd0
 against 18.5, 19.6 and 21.5 s, and the slow sweep stayed.
 
 In the release's runs the same showed once in twelve jobs: sweeps of 0.12 s, and then 0.33 and 0.36 s for the last two. Another
-job had such a bump at its 14th sweep, so it is not growth with time. Its cause is still not known.
+job had such a bump at its 14th sweep, so it is not growth with time. Its cause was [found later](read-path.md#the-slow-sweep-of-k-means).
 
 ## What is left
 

@@ -43,6 +43,8 @@ and searched for a recipe again for every extent. The price is that up to 8 MiB 
 | Levitus salinity | 1.99 | 3.12 |
 | Small messages for each block of a smooth field that is written | 5.85 | 3.04 |
 
+A [mask for land](read-path.md#the-codec) has since raised the first two to 2.68 and 3.71.
+
 ## What it costs
 
 - **A round trip.** The first read of an extent on another node fetches the index and then the frames. That is once for each 6
