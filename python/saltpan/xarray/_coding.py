@@ -46,14 +46,13 @@ class Codec:
     ) -> Codec:
         """`given` may be undecoded in part, as from `mask_and_scale=False`."""
         attrs = {key: stored.attrs[key] for key in CODING_ATTRS if key in stored.attrs}
-        is_time = given.dtype.kind in "mM" or contains_cftime_datetimes(given)
         counts_time = any(" since " in str(each.attrs.get("units")) for each in (given, stored))
         for key in CODING_ATTRS:
-            if key in _TIMES and (is_time or not counts_time):
+            if key in _TIMES and (is_time(given) or not counts_time):
                 continue
             if key in given.attrs and not _same(given.attrs[key], attrs.pop(key, ())):
                 raise ValueError(f"{path!r} is encoded with another {key}; decode it first")
-        if not is_time:
+        if not is_time(given):
             attrs = {key: value for key, value in attrs.items() if key not in _TIMES}
         is_spelled = stored.dtype == "S1" and stored.ndim == given.ndim + 1
         return cls(path, stored.dtype, attrs, stored.shape[-1] if is_spelled else None, may_round)
@@ -185,14 +184,19 @@ class Codec:
         return any(key in self.attrs for key in _PACKING)
 
 
+def is_time(variable: xr.Variable) -> bool:
+    """Whether it holds dates or durations, and not numbers that stand for them."""
+    return variable.dtype.kind in "mM" or contains_cftime_datetimes(variable)
+
+
 def fill_value(dtype: np.dtype[Any], attrs: Mapping[Any, Any]) -> Any:
     """A raw value that xarray reads as missing, where the attribute `_FillValue` gives none."""
     if "_FillValue" in attrs or dtype.kind not in "iuf":
         return None
     if "missing_value" in attrs:
         return np.ravel(attrs["missing_value"])[0]
-    is_time = " since " in str(attrs.get("units")) or "timedelta" in str(attrs.get("dtype"))
-    return np.iinfo(np.int64).min if is_time and dtype == np.int64 else None
+    has_nat = " since " in str(attrs.get("units")) or "timedelta" in str(attrs.get("dtype"))
+    return np.iinfo(np.int64).min if has_nat and dtype == np.int64 else None
 
 
 def fixed_width(variable: xr.Variable, path: str) -> xr.Variable:

@@ -12,14 +12,13 @@ import xarray as xr
 from xarray import conventions
 from xarray.backends.common import NONE_VAR_NAME, WritableCFDataStore
 from xarray.coding import strings
-from xarray.core.common import contains_cftime_datetimes
 
 from saltpan import _dataset
 from saltpan.errors import NotFound
 from saltpan.pool import Pool
 from saltpan.xarray import _coding
 from saltpan.xarray._backend import flat_variables
-from saltpan.xarray._coding import Codec
+from saltpan.xarray._coding import Codec, is_time
 from saltpan.xarray._writer import Source, Writer
 
 Mode = Literal["w", "w-", "a", "a-", "r+"]
@@ -57,8 +56,10 @@ class SaltpanStore(WritableCFDataStore):
         self._region: dict[Hashable, slice] = {}
         self._stored: dict[Any, xr.Variable] = {}
         self._layout = _dataset.Dataset([], {"": _dataset.Group()})
-        if mode not in ("w", "w-"):
-            with contextlib.suppress(*[NotFound] * (mode != "r+" and append_dim is None)):
+        if mode == "r+" or append_dim is not None:
+            self._read_layout()
+        elif mode in ("a", "a-"):
+            with contextlib.suppress(NotFound):
                 self._read_layout()
 
     def get_variables(self) -> dict[Any, xr.Variable]:
@@ -126,10 +127,11 @@ class SaltpanStore(WritableCFDataStore):
 
     def _find_region(self, dataset: xr.Dataset) -> dict[Hashable, slice]:
         asked = self._asked_region or {}
-        parts: dict[Hashable, Any] = dict.fromkeys(dataset.dims, "auto") if asked == "auto" else {}
-        parts |= {} if isinstance(asked, str) else asked
         if not isinstance(asked, Mapping) and asked != "auto":
             raise TypeError(f"region must be a dict or 'auto', not {asked!r}")
+        parts: dict[Hashable, Any] = (
+            dict(asked) if isinstance(asked, Mapping) else dict.fromkeys(dataset.dims, "auto")
+        )
         if unknown := parts.keys() - set(dataset.dims):
             raise ValueError(f"the region names dimensions that the dataset lacks: {list(unknown)}")
         for dim, part in parts.items():
@@ -244,7 +246,7 @@ class SaltpanStore(WritableCFDataStore):
             if each.dtype.kind in "SU" and variables[name].encoding.get("dtype") == "S1":
                 given[name] = _spelled_out(each.copy(deep=False), name)
         # Only times need their values to choose an encoding. The others may be too large to copy.
-        samples = {name: each if _is_time(each) else _corner(each) for name, each in given.items()}
+        samples = {name: each if is_time(each) else _corner(each) for name, each in given.items()}
         try:
             encoded, _ = self.encode(samples, {})  # type: ignore[no-untyped-call]
         except (KeyError, OverflowError) as error:
@@ -309,22 +311,15 @@ def _spelled_out(variable: xr.Variable, name: str) -> xr.Variable:
     return variable
 
 
-def _is_time(variable: xr.Variable) -> bool:
-    return variable.dtype.kind in "mM" or contains_cftime_datetimes(variable)
-
-
 def _corner(variable: xr.Variable) -> xr.Variable:
     """A variable of the same type, attributes and encoding, with no values to speak of."""
-    dtype = variable.dtype
-    values = np.zeros((0,) * variable.ndim, dtype) if isinstance(dtype, np.dtype) else None
-    if values is None:
-        return variable
+    values = np.zeros((0,) * variable.ndim, variable.dtype)
     return xr.Variable(variable.dims, values, variable.attrs, variable.encoding)
 
 
 def _without_objects(variable: xr.Variable, name: str) -> xr.Variable:
     conventions.ensure_not_multiindex(variable, name=name)
-    if variable.dtype.kind not in "OT" or _is_time(variable):
+    if variable.dtype.kind not in "OT" or is_time(variable):
         return variable
     if variable.chunks is not None:
         warnings.warn(
