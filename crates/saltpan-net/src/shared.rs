@@ -17,9 +17,7 @@ use crate::turns::CALLS_PER_CALLER;
 /// The most frames that wait for one connection. Beyond it, notices and pings are dropped.
 pub const MAX_QUEUED_FRAMES: usize = 2 * CALLS_PER_CALLER;
 /// A bulk lane may have one connection to a peer for every so many data threads.
-const THREADS_PER_WRITE_LINK: usize = 4;
-/// A job that reads another's results gets each slab from one peer, so reads may have more.
-const THREADS_PER_READ_LINK: usize = 2;
+const THREADS_PER_LINK: usize = 4;
 
 pub struct Shared {
     pub key: PoolKey,
@@ -59,11 +57,11 @@ impl Shared {
 
     /// How many connections a lane may have to one peer.
     pub fn max_links(&self, lane: Lane) -> usize {
-        let threads = self.data.metrics().num_workers();
         match lane {
             Lane::Control | Lane::Urgent => 1,
-            Lane::Read => (threads / THREADS_PER_READ_LINK).max(1),
-            Lane::Write => (threads / THREADS_PER_WRITE_LINK).max(1),
+            Lane::Read | Lane::Write => {
+                (self.data.metrics().num_workers() / THREADS_PER_LINK).max(1)
+            }
         }
     }
 
