@@ -14,7 +14,8 @@ pub enum LayoutPolicy {
     /// also reads, as a job's sweeps do, and stripes for one that only loads data.
     #[default]
     Auto,
-    /// A writer's bytes stay whole on its own node: in parity groups, or else as a local copy.
+    /// A local copy of every extent. It takes more flash than a group, and readers elsewhere get a
+    /// stripe's speed.
     Local,
     /// Reed–Solomon stripes.
     Striped,
@@ -23,10 +24,6 @@ pub enum LayoutPolicy {
 }
 
 impl LayoutPolicy {
-    pub(crate) fn has_groups(self) -> bool {
-        matches!(self, Self::Auto | Self::Local)
-    }
-
     /// Whether an extent that is in no group should have a local copy.
     pub(crate) fn has_local_copy(self, writer_reads: bool) -> bool {
         self == Self::Local || (self == Self::Auto && writer_reads)

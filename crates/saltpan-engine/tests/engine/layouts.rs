@@ -17,37 +17,21 @@ const NODES: usize = 8;
 const SHARD_BYTES: usize = 8 << 10;
 /// Three members, of which the last is shorter. More would be compacted as fragments.
 const SLAB_BYTES: usize = 3 * SHARD_BYTES - 100;
+const GROUPS: LayoutPolicy = LayoutPolicy::Auto;
+const LAYOUTS: [LayoutPolicy; 2] = [GROUPS, LayoutPolicy::Local];
 
-/// How a pool's slabs are protected.
-#[derive(Clone, Copy, Debug)]
-enum Layout {
-    Groups,
-    LocalCopies,
-}
-
-const LAYOUTS: [Layout; 2] = [Layout::Groups, Layout::LocalCopies];
-
-async fn found(world: World, layout: Layout) -> (Pool, Vec<Node>) {
-    // Extents much smaller than a shard are not offered for groups.
-    let shard_bytes = match layout {
-        Layout::Groups => SHARD_BYTES as u64,
-        Layout::LocalCopies => 8 * SHARD_BYTES as u64,
-    };
-    let least_coded_bytes = SHARD_BYTES as u64 / 2;
-    let configure = move |config| Config {
-        layout: LayoutPolicy::Local,
-        shard_bytes,
-        least_coded_bytes,
-        memory_bytes: 2 << 20,
-        ..config
-    };
+async fn found(world: World, layout: LayoutPolicy) -> (Pool, Vec<Node>) {
+    let shard_bytes = SHARD_BYTES as u64;
+    let (least_coded_bytes, memory_bytes) = (shard_bytes / 2, 2 << 20);
+    let configure =
+        move |config| Config { layout, shard_bytes, least_coded_bytes, memory_bytes, ..config };
     let (pool, nodes) = Pool::found(world, NODES, configure).await;
     create(&nodes[0].engine, NODES * SLAB_BYTES).await;
     // From these the nodes learn that they all write.
     for _ in 0..2 {
         assert!(sweep(&nodes, 0).await.iter().all(|&committed| committed));
     }
-    assert_eq!(total(&nodes, "groups_sealed") > 0, matches!(layout, Layout::Groups));
+    assert_eq!(total(&nodes, "groups_sealed") > 0, layout == GROUPS);
     (pool, nodes)
 }
 
@@ -127,7 +111,7 @@ fn members_whose_writers_abort_still_protect_the_others_until_they_are_compacted
     let mut with_dead_members = 0;
     for seed in 0..28 {
         World::run(seed, async |world| {
-            let (_pool, nodes) = found(world, Layout::Groups).await;
+            let (_pool, nodes) = found(world, GROUPS).await;
             let ranks = nodes.iter().enumerate().map(async |(slab, node)| {
                 let txn = write(&node.engine, slab, 1).await.unwrap();
                 sleep(Duration::from_secs(1)).await;
@@ -178,7 +162,7 @@ fn open_transactions_outlive_a_drain_and_two_losses() {
 #[test]
 fn groups_that_a_transaction_overwrites_are_freed_while_it_is_open() {
     World::run(0, async |world| {
-        let (_pool, nodes) = found(world, Layout::Groups).await;
+        let (_pool, nodes) = found(world, GROUPS).await;
         let grouped_before = total(&nodes, "grouped_bytes");
         let ranks = nodes.iter().enumerate().map(async |(slab, node)| {
             let txn = write(&node.engine, slab, 1).await.unwrap();

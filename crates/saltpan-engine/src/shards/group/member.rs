@@ -13,6 +13,7 @@ use saltpan_runtime::Lane;
 use tokio::time::sleep;
 
 use super::{Alone, Offer, Reply, Request, call, copyset, longest_member_bytes};
+use crate::config::LayoutPolicy;
 use crate::node::Node;
 use crate::shards::peer::{self, Failure};
 use crate::shards::{Placed, holder};
@@ -54,7 +55,7 @@ impl Offers {
 /// shorter.
 pub(crate) fn is_worth_offering(node: &Node, stored_bytes: u64) -> bool {
     let config = &node.config;
-    config.layout.has_groups()
+    config.layout == LayoutPolicy::Auto
         && config.data_shards > 1
         && 2 * stored_bytes >= config.member_bytes()
 }
