@@ -122,7 +122,7 @@ def test_repair_has_room_when_writers_have_none(start_pool):
 FILL_DIRECTORY = {
     "attributes": 'pool.create(f"hog/{turn}", 1, "u1", attrs={"text": "x" * 1_000_000})',
     "snapshots": 'pool.create_snapshot(f"hog-{turn}", "large")',
-    "scattered writes": "combs[turn, :, 0] = 1",
+    "scattered writes": "combs[turn, ::2] = 1",
 }
 
 
@@ -131,7 +131,7 @@ def test_a_user_who_fills_the_directory_stops_nobody_else(start_pool, second_use
     stand_ins = start_pool(3)
     code = f"""
         pool.create("large", 1, "u1", attrs={{"text": "x" * 1_000_000}})
-        combs = pool.create("combs", (1000, 5000, 2), "u1")
+        combs = pool.create("combs", (1000, 10_000), "u1")
         try:
             for turn in range(1000):
                 {FILL_DIRECTORY[what]}
@@ -141,7 +141,7 @@ def test_a_user_who_fills_the_directory_stops_nobody_else(start_pool, second_use
     with neighbour_commits(stand_ins):
         assert "directory" in stand_ins.run(1, code, uid=second_user)
         assert_named(stand_ins, "directory's memory")
-        stand_ins.run(1, 'pool.create("more", (5000, 2), "u1")[:, 0] = 1', uid=NEIGHBOUR)
+        stand_ins.run(1, 'pool.create("more", 10_000, "u1")[::2] = 1', uid=NEIGHBOUR)
     for name in stand_ins.connect().list_snapshots():
         stand_ins.command("snapshot", "rm", name)
     stand_ins.command("rm", *stand_ins.connect().list())
