@@ -6,6 +6,7 @@ mod data;
 mod locks;
 mod random;
 mod socket;
+mod tiles;
 mod trespass;
 
 use crate::attacker::Attack;
@@ -32,6 +33,7 @@ pub const ALL: &[(&str, Attack)] = &[
     ("pins", data::pins),
     ("gathers", data::gathers),
     ("scatters", data::scatters),
+    ("crossing-tiles", tiles::crossing_tiles),
     ("heirs", data::heirs),
     ("locations", data::locations),
     ("open-batches", batches::open_batches),
