@@ -16,8 +16,9 @@ use saltpan_proto::{
 use saltpan_runtime::{Counter, Host, Network, Service};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::calls::unexpected;
 use crate::membership::{Issued, Job, keep_lease};
-use crate::node::{Node, PATIENCE, RETRY_PAUSE, unexpected};
+use crate::node::{Node, PATIENCE, RETRY_PAUSE};
 use crate::shards::{PeerHandler, peer};
 use crate::{BeginRequest, Config, Transaction, status, transaction, upkeep};
 

@@ -7,6 +7,7 @@
 //! - `upkeep`: collection, scrubbing, repair and compaction.
 
 mod budget;
+mod calls;
 mod config;
 mod engine;
 mod membership;

@@ -1,4 +1,7 @@
 //! The state that all of an engine's tasks share.
+//!
+//! Each part is a type that knows nothing of [`Node`], and is imported from its own file. The code that
+//! works on several parts takes a `Node`, and so stands above this file: imports run one way.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -14,12 +17,21 @@ use tokio::sync::Notify;
 
 use crate::budget::{Budget, UserBudgets};
 use crate::config::Config;
-use crate::membership::{Aborts, Ids, Lease, Pins, Roster};
+use crate::membership::aborts::Aborts;
+use crate::membership::ids::Ids;
+use crate::membership::lease::Lease;
+use crate::membership::pins::Pins;
+use crate::membership::roster::Roster;
 use crate::outbox::Outbox;
 use crate::refusals::Refusals;
-use crate::shards::{FlashShares, Grouping, Inbox, IndexCache, Referrals};
-use crate::transaction::{BeginQueue, MapCache};
-use crate::upkeep::Unjudged;
+use crate::shards::flash_shares::FlashShares;
+use crate::shards::group::state::Grouping;
+use crate::shards::inbox::Inbox;
+use crate::shards::index_cache::IndexCache;
+use crate::shards::referrals::Referrals;
+use crate::transaction::begin_queue::BeginQueue;
+use crate::transaction::map::MapCache;
+use crate::upkeep::unjudged::Unjudged;
 use crate::waiting::Waiting;
 
 /// How long a call waits for the directory. It outlasts a failover, and leaves time to answer
@@ -91,7 +103,7 @@ impl Node {
             pins: Pins::default(),
             begins: BeginQueue::default(),
             waiting: Waiting::default(),
-            maps: Mutex::new(MapCache::new(config.memory_bytes)),
+            maps: Mutex::new(MapCache::new(config.memory_bytes, &control, host.metrics())),
             referrals: Mutex::new(Referrals::new(config.memory_bytes)),
             frame_indexes: IndexCache::new(config.memory_bytes),
             inbox: Inbox::new(config.transfer_bytes()),
@@ -142,9 +154,4 @@ impl Node {
     pub fn count(&self, name: &'static str, amount: u64) {
         self.host.metrics().counter(name).add(amount);
     }
-}
-
-/// The error for an answer of the wrong kind, which only a peer of another release could give.
-pub(crate) fn unexpected(answer: impl std::fmt::Debug) -> Error {
-    Error::Unavailable(format!("unexpected answer from the pool: {:.80}", format!("{answer:?}")))
 }

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use saltpan_proto::share::Payer;
 
 use crate::budget::{Budget, Reservation, UserBudgets};
-use crate::shards::peer::SMALL_BYTES;
+use crate::calls::SMALL_BYTES;
 
 /// Small extents take next to no memory, but each takes a place in the queues of three disks.
 const SMALL_PLACINGS_PER_PAYER: u64 = 64;

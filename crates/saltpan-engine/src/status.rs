@@ -8,7 +8,8 @@ use saltpan_proto::directory::{Answer, NodeState, Query};
 use saltpan_proto::status::{NodeReport, NodeStatus, PoolStatus};
 use tokio::time::{Instant, timeout};
 
-use crate::node::{Node, unexpected};
+use crate::calls::unexpected;
+use crate::node::Node;
 use crate::shards::peer;
 
 /// Status is asked for when things are broken, so it never waits long.

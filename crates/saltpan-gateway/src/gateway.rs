@@ -12,7 +12,7 @@ use crate::blocks::Blocks;
 use crate::config::GatewayConfig;
 use crate::keeper::Keeper;
 use crate::programs::Programs;
-use crate::session::Inheritable;
+use crate::session::inheritance::Inheritable;
 use crate::tiers::Tiers;
 
 pub(crate) struct Gateway {

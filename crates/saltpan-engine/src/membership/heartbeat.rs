@@ -10,7 +10,8 @@ use saltpan_proto::{Life, Result};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
-use crate::node::{Node, RETRY_PAUSE, unexpected};
+use crate::calls::unexpected;
+use crate::node::{Node, RETRY_PAUSE};
 use crate::upkeep::{self, Chores};
 
 const INTERVAL: Duration = Duration::from_millis(400);

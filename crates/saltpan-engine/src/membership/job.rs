@@ -12,7 +12,8 @@ use saltpan_runtime::Counter;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::aborts::Backlog;
-use crate::node::{Node, PATIENCE, RETRY_PAUSE, unexpected};
+use crate::calls::unexpected;
+use crate::node::{Node, PATIENCE, RETRY_PAUSE};
 
 /// An id that can commit. Unless it did, dropping it closes it in the directory, which frees its
 /// locks and turns its shards into garbage.

@@ -1,18 +1,15 @@
 //! This node's standing in the pool, and its picture of the others.
 
-mod aborts;
+pub(crate) mod aborts;
 mod heartbeat;
-mod ids;
+pub(crate) mod ids;
 mod job;
-mod lease;
-mod pins;
-mod roster;
+pub(crate) mod lease;
+pub(crate) mod pins;
+pub(crate) mod roster;
 mod slow_disks;
 
-pub(crate) use aborts::Aborts;
 pub(crate) use heartbeat::{keep_lease, refresh_membership};
-pub(crate) use ids::{Ids, Issued};
+pub(crate) use ids::Issued;
 pub(crate) use job::Job;
-pub(crate) use lease::Lease;
-pub(crate) use pins::{Floor, Pinned, Pins};
-pub(crate) use roster::Roster;
+pub(crate) use pins::{Floor, Pinned};

@@ -11,7 +11,7 @@ use saltpan_proto::{NodeId, Version};
 use tokio::sync::watch;
 
 use super::slow_disks::SlowDisks;
-use crate::shards::{Load, Rings};
+use crate::shards::placement::{Load, Rings};
 
 /// How long a peer that failed a call is passed over. A dead one loses its lease meanwhile.
 const SUSPECT_FOR: Duration = Duration::from_secs(3);

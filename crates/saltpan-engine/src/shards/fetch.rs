@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use saltpan_proto::BLOCK_BYTES;
@@ -12,13 +11,10 @@ use tokio::time::{Instant, sleep};
 use super::encoded::UNDECODABLE;
 use super::frame_index::FrameIndex;
 use super::peer::Failure;
-use super::reader::Reader;
+use super::reader::{Reader, refresh};
 use super::{Encoded, Location, Route, Urgency};
+use crate::calls::KEEP_TRYING_FOR;
 use crate::node::{Node, RETRY_PAUSE};
-
-/// A read that fails kills a program with an open view. So while the holders may yet answer, it
-/// outlasts a partition or a restart of the pool.
-pub(crate) const KEEP_TRYING_FOR: Duration = Duration::from_secs(60);
 
 const COLLECTED: &str =
     "its version is gone, because this node was out of touch with the pool for too long";
@@ -89,7 +85,7 @@ impl Retry {
         if std::mem::replace(&mut self.refreshed, true) {
             sleep(RETRY_PAUSE).await;
         }
-        let why = match reader.location.refresh(reader.node).await {
+        let why = match refresh(reader.node, reader.location).await {
             Ok(listed) if *reader.location.extent() == *reader.extent => {
                 if let Some(lost) = reader.first_lost(&self.bytes) {
                     return Err(FetchError::Lost(lost));

@@ -1,4 +1,4 @@
-//! Who may put more on this node's flash.
+//! What each user has on this node's flash that is not committed.
 //!
 //! The directory charges users for what they have committed. Temporaries and the shards of open
 //! transactions are unknown to it, so the node that holds them keeps that account.
@@ -7,34 +7,16 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use saltpan_proto::ShardKey;
-use saltpan_proto::share::{
-    FLASH_FACTOR, Limit, OPERATOR_FLASH_PERCENT, Payer, USERS_FLASH_PERCENT, is_within_share,
-};
 use saltpan_runtime::Counter;
-
-use super::peer::Failure;
-use crate::node::Node;
-
-/// A user's temporaries take at most as much flash as they leave free, since repair may need it.
-const TEMPORARY_FACTOR: u64 = 1;
-/// However small a user's quota is, it allows this much on each node that is not committed.
-const LEAST_QUOTA_BYTES: u64 = 32 << 20;
-
-/// What a new shard is for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum ShardUse {
-    Commit,
-    Temporary,
-}
 
 /// The shards that users have put here, until they are deleted or known to be committed.
 #[derive(Default)]
-pub(crate) struct FlashShares(Mutex<State>);
+pub(crate) struct FlashShares(pub(super) Mutex<State>);
 
 #[derive(Default)]
-struct State {
-    shards: BTreeMap<ShardKey, (Counter, u64)>,
-    bytes_by_user: BTreeMap<u32, Counter>,
+pub(super) struct State {
+    pub shards: BTreeMap<ShardKey, (Counter, u64)>,
+    pub bytes_by_user: BTreeMap<u32, Counter>,
 }
 
 impl FlashShares {
@@ -43,82 +25,5 @@ impl FlashShares {
         if let Some((held, bytes)) = state.shards.remove(&key) {
             held.set(held.get().saturating_sub(bytes));
         }
-    }
-}
-
-/// A charge for a shard that is being put. It is taken back unless it is [kept](Self::keep).
-pub(crate) struct Admitted<'a> {
-    shares: &'a FlashShares,
-    key: Option<ShardKey>,
-}
-
-impl Admitted<'_> {
-    pub fn keep(mut self) {
-        self.key = None;
-    }
-}
-
-impl Drop for Admitted<'_> {
-    fn drop(&mut self) {
-        self.key.into_iter().for_each(|key| self.shares.release(key));
-    }
-}
-
-/// Charges `payer` for a shard before it is put, so that puts which run together cannot all take
-/// the last of a share.
-pub(crate) fn admit(
-    node: &Node,
-    (payer, shard_use): (Payer, ShardUse),
-    key: ShardKey,
-    bytes: u64,
-) -> Result<Admitted<'_>, Failure> {
-    let mut state = node.flash_shares.0.lock();
-    check(node, &mut state, (payer, shard_use), bytes)?;
-    let mut admitted = Admitted { shares: &node.flash_shares, key: None };
-    if let Payer::User(uid) = payer
-        && !state.shards.contains_key(&key)
-    {
-        let held = state.bytes_by_user.entry(uid).or_default().clone();
-        held.add(bytes);
-        state.shards.insert(key, (held, bytes));
-        admitted.key = Some(key);
-    }
-    Ok(admitted)
-}
-
-/// Whether a shard of `bytes` for a commit would be admitted now.
-pub(crate) fn check_room(node: &Node, payer: Payer, bytes: u64) -> Result<(), Failure> {
-    check(node, &mut node.flash_shares.0.lock(), (payer, ShardUse::Commit), bytes)
-}
-
-fn check(
-    node: &Node,
-    state: &mut State,
-    (payer, shard_use): (Payer, ShardUse),
-    bytes: u64,
-) -> Result<(), Failure> {
-    let percent = match payer {
-        Payer::Repair => 100,
-        Payer::Operator => OPERATOR_FLASH_PERCENT,
-        Payer::User(_) => USERS_FLASH_PERCENT,
-    };
-    let room_bytes = node.store.capacity_bytes() / 100 * percent;
-    let total_bytes = (node.store.capacity_bytes() - node.store.free_bytes()).saturating_add(bytes);
-    let Payer::User(uid) = payer else {
-        return if total_bytes <= room_bytes { Ok(()) } else { Err(Failure::Full) };
-    };
-    let held = state.bytes_by_user.entry(uid).or_default();
-    let held_bytes = held.get().saturating_add(bytes);
-    let factor = if shard_use == ShardUse::Temporary { TEMPORARY_FACTOR } else { FLASH_FACTOR };
-    let quota_bytes = node.roster.membership().quotas.get(&uid).copied().unwrap_or(u64::MAX);
-    // Twice, because the shards of a commit are counted until this node hears of it.
-    let is_within_quota = held_bytes <= quota_bytes.max(LEAST_QUOTA_BYTES).saturating_mul(2);
-    if is_within_quota && is_within_share(held_bytes, total_bytes, room_bytes, factor) {
-        Ok(())
-    } else if held.get() == 0 {
-        Err(Failure::Full)
-    } else {
-        node.refusals.note(uid, Limit::UncommittedFlash, held, node.host.now());
-        Err(Failure::OverShare)
     }
 }

@@ -5,10 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use saltpan_proto::directory::{Answer, Query};
-use saltpan_proto::{Extent, ExtentId, Result};
-
-use crate::node::Node;
+use saltpan_proto::{Extent, ExtentId};
 
 /// How often a reader who has to work round a missing holder asks whether repair has been by.
 const REFRESH_EVERY: Duration = Duration::from_secs(2);
@@ -44,18 +41,6 @@ impl Location {
         if extent.generation >= state.extent.generation {
             state.extent = Arc::new(extent);
         }
-    }
-
-    /// Asks where the extent is now and who is up. False if the directory does not list it: it is
-    /// either not yet committed, or collected.
-    pub(super) async fn refresh(&self, node: &Node) -> Result<bool> {
-        let (extents, membership) =
-            futures::join!(node.ask(Query::Extents(vec![self.id])), node.ask(Query::Membership));
-        if let Answer::Membership(membership) = membership? {
-            node.roster.update(membership);
-        }
-        let Answer::Extents(mut extents) = extents? else { return Ok(false) };
-        Ok(extents.pop().map(|extent| self.update(extent)).is_some())
     }
 
     /// Whether it is time to ask the directory again. Says so to one caller only.

@@ -15,11 +15,10 @@ use tokio::time::timeout;
 
 use super::referrals::Sharing;
 use super::{Load, group};
+pub(crate) use crate::calls::SMALL_BYTES;
 use crate::membership::Issued;
 use crate::node::Node;
 
-/// Transfers up to this size need no credit, and take the urgent lane.
-pub(crate) const SMALL_BYTES: u64 = 64 << 10;
 /// The network notices a silent peer sooner. This catches a live peer whose disk hangs.
 const DISK_WITHIN: Duration = Duration::from_secs(6);
 

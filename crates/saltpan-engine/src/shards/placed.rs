@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::directory::{Membership, NodeState};
-use saltpan_proto::{Arrangement, Extent, ExtentId, Layout, Life, NodeId, ShardKey};
+use saltpan_proto::{Arrangement, Extent, ExtentId, Layout, Life, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::{Stored, peer};
-use crate::node::Node;
+use super::stored::Stored;
 
 /// An extent's holders, and the life in which each acknowledged its shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,29 +53,6 @@ impl Placed {
         for (holder, life) in self.extent.holders.iter_mut().zip(&mut self.lives) {
             if holder.is_some_and(|holder| unfit(holder.node)) {
                 (*holder, *life) = (None, None);
-            }
-        }
-    }
-
-    /// Asks the holders that are in `doubt` whether they still have their shards. One that has
-    /// restarted and does is kept, which is far cheaper than sending the shard again.
-    pub async fn reconfirm(&mut self, node: &Node, doubt: impl Fn(NodeId, Life) -> bool) {
-        for position in 0..self.lives.len() {
-            let (Some(holder), Some(life)) = (self.extent.holders[position], self.lives[position])
-            else {
-                continue;
-            };
-            if !doubt(holder.node, life) {
-                continue;
-            }
-            let name = self.extent.shard_name(position);
-            let key = ShardKey { name, placed_by: holder.placed_by };
-            let is_up = node.roster.is_up(holder.node);
-            let confirmed =
-                if is_up { peer::confirm(node, holder.node, key).await.ok() } else { None };
-            match confirmed {
-                Some(later) if later > life => self.lives[position] = Some(later),
-                _ => self.vacate(|id| id == holder.node),
             }
         }
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use saltpan_proto::share::{Limit, Payer};
-use saltpan_proto::{Arrangement, Error, ExtentId, Holder, NodeId, Result, ShardKey, TxnId};
+use saltpan_proto::{Arrangement, Error, ExtentId, Holder, Life, NodeId, Result, ShardKey, TxnId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::peer::{self, Failure, SMALL_BYTES};
@@ -229,6 +229,31 @@ impl Protector<'_> {
             }
         }
         true
+    }
+}
+
+impl Placed {
+    /// Asks the holders that are in `doubt` whether they still have their shards. One that has
+    /// restarted and does is kept, which is far cheaper than sending the shard again.
+    pub async fn reconfirm(&mut self, node: &Node, doubt: impl Fn(NodeId, Life) -> bool) {
+        for position in 0..self.lives.len() {
+            let (Some(holder), Some(life)) = (self.extent.holders[position], self.lives[position])
+            else {
+                continue;
+            };
+            if !doubt(holder.node, life) {
+                continue;
+            }
+            let name = self.extent.shard_name(position);
+            let key = ShardKey { name, placed_by: holder.placed_by };
+            let is_up = node.roster.is_up(holder.node);
+            let confirmed =
+                if is_up { peer::confirm(node, holder.node, key).await.ok() } else { None };
+            match confirmed {
+                Some(later) if later > life => self.lives[position] = Some(later),
+                _ => self.vacate(|id| id == holder.node),
+            }
+        }
     }
 }
 

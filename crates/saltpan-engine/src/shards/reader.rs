@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
+use saltpan_proto::directory::{Answer, Query};
 use saltpan_proto::{Arrangement, BLOCK_BYTES, Extent, NodeId};
 
 use super::peer::{Failure, SMALL_BYTES};
@@ -255,9 +256,21 @@ impl Reader<'_> {
     fn note_detour(&self) {
         if self.location.claim_refresh(self.node.host.now()) {
             let (node, location) = (self.node.clone(), self.location.clone());
-            self.node.host.spawn(async move { drop(location.refresh(&node).await) });
+            self.node.host.spawn(async move { drop(refresh(&node, &location).await) });
         }
     }
+}
+
+/// Asks where an extent is now and who is up. False if the directory does not list it: it is either
+/// not yet committed, or collected.
+pub(super) async fn refresh(node: &Node, location: &Location) -> saltpan_proto::Result<bool> {
+    let extents = node.ask(Query::Extents(vec![location.id()]));
+    let (extents, membership) = futures::join!(extents, node.ask(Query::Membership));
+    if let Answer::Membership(membership) = membership? {
+        node.roster.update(membership);
+    }
+    let Answer::Extents(mut extents) = extents? else { return Ok(false) };
+    Ok(extents.pop().map(|extent| location.update(extent)).is_some())
 }
 
 /// Cuts a range of stored bytes into ranges of its data shards, none longer than a block.

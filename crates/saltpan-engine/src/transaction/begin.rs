@@ -12,11 +12,12 @@ use saltpan_proto::{
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::begin_queue::{ask_at, ask_in_batch};
+use super::begin_query::{ask_at, ask_in_batch};
 use super::outgoing::Outgoing;
 use super::{ArrayMap, Draft, OpenRange, Role, Transaction};
+use crate::calls::unexpected;
 use crate::membership::{Floor, Job, refresh_membership};
-use crate::node::{Node, PATIENCE, RETRY_PAUSE, unexpected};
+use crate::node::{Node, PATIENCE, RETRY_PAUSE};
 
 /// What a program asks for at begin.
 #[derive(Clone, Debug)]

@@ -14,8 +14,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::staged::{PIECES_PER_EXTENT, PIECES_PER_TILE, place_appends, split};
 use super::{Role, Transaction};
+use crate::calls::unexpected;
 use crate::membership::{Floor, Job, Pinned};
-use crate::node::unexpected;
 use crate::shards::lives_of;
 
 /// The end of the time allowed is kept for getting the directory's last word.

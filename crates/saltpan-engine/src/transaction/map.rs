@@ -6,13 +6,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use saltpan_consensus::Freshness;
+use saltpan_consensus::{Control, Freshness};
 use saltpan_proto::directory::{Answer, MapPage, Query};
 use saltpan_proto::{ArrayId, ExtentId, Grid, Result, Source, Version};
+use saltpan_runtime::{Counter, Metrics};
 
-use super::TilePart;
-use crate::node::{Node, unexpected};
-use crate::shards::{KEEP_TRYING_FOR, Location};
+use super::tile_parts::TilePart;
+use crate::calls::{KEEP_TRYING_FOR, unexpected};
+use crate::shards::location::Location;
 
 const MAX_ARRAYS: usize = 128;
 /// A piece and its extent's descriptor take a few hundred bytes, so this allows about 3% of memory.
@@ -23,6 +24,14 @@ pub(crate) struct MapCache {
     arrays: BTreeMap<ArrayId, Cached>,
     max_pieces: usize,
     clock: u64,
+    directory: Directory,
+}
+
+/// Where pages come from.
+#[derive(Clone)]
+struct Directory {
+    control: Control,
+    pages_fetched: Counter,
 }
 
 struct Cached {
@@ -32,9 +41,11 @@ struct Cached {
 }
 
 impl MapCache {
-    pub fn new(memory_bytes: u64) -> Self {
+    pub fn new(memory_bytes: u64, control: &Control, metrics: &Metrics) -> Self {
         let max_pieces = (memory_bytes / MEMORY_BYTES_PER_PIECE).max(1024) as usize;
-        Self { arrays: BTreeMap::new(), max_pieces, clock: 0 }
+        let pages_fetched = metrics.counter("map_pages_fetched");
+        let directory = Directory { control: control.clone(), pages_fetched };
+        Self { arrays: BTreeMap::new(), max_pieces, clock: 0, directory }
     }
 
     pub(super) fn cached_version(&self, array: ArrayId) -> Option<Version> {
@@ -54,11 +65,11 @@ impl MapCache {
                 cached.last_used = self.clock;
                 cached.map.clone()
             }
-            Some(cached) if cached.version > version => ArrayMap::new(array, self.max_pieces),
+            Some(cached) if cached.version > version => self.private(array),
             _ => {
                 self.arrays.remove(&array);
                 self.make_room();
-                let map = ArrayMap::new(array, self.max_pieces);
+                let map = self.private(array);
                 self.arrays
                     .insert(array, Cached { version, map: map.clone(), last_used: self.clock });
                 map
@@ -72,7 +83,7 @@ impl MapCache {
 
     /// An empty map that is not shared.
     pub fn private(&self, array: ArrayId) -> Arc<ArrayMap> {
-        ArrayMap::new(array, self.max_pieces)
+        ArrayMap::new(array, self.max_pieces, self.directory.clone())
     }
 
     fn make_room(&mut self) {
@@ -91,6 +102,7 @@ impl MapCache {
 pub(crate) struct ArrayMap {
     array: ArrayId,
     max_pieces: usize,
+    directory: Directory,
     pages: Mutex<Pages>,
     /// So that readers who miss the same page ask for it once.
     fetching: tokio::sync::Mutex<()>,
@@ -118,10 +130,11 @@ impl Pages {
 }
 
 impl ArrayMap {
-    fn new(array: ArrayId, max_pieces: usize) -> Arc<Self> {
+    fn new(array: ArrayId, max_pieces: usize, directory: Directory) -> Arc<Self> {
         Arc::new(Self {
             array,
             max_pieces,
+            directory,
             pages: Mutex::default(),
             fetching: tokio::sync::Mutex::default(),
         })
@@ -129,12 +142,7 @@ impl ArrayMap {
 
     /// A page that covers `wanted.start`. If one must be fetched, it reaches towards `wanted.end`.
     /// The caller pins `version`.
-    pub async fn page(
-        &self,
-        node: &Node,
-        version: Version,
-        wanted: Range<u64>,
-    ) -> Result<Arc<Page>> {
+    pub async fn page(&self, version: Version, wanted: Range<u64>) -> Result<Arc<Page>> {
         if let Some(page) = self.cached(wanted.start) {
             return Ok(page);
         }
@@ -144,7 +152,7 @@ impl ArrayMap {
                 return Ok(page);
             }
             let bytes = self.pages.lock().gap_around(&wanted);
-            let page = self.fetch(node, version, bytes.clone()).await?;
+            let page = self.fetch(version, bytes.clone()).await?;
             let covers = page.covers.clone();
             let page = self.insert(page);
             if covers.contains(&wanted.start) {
@@ -158,10 +166,10 @@ impl ArrayMap {
         }
     }
 
-    async fn fetch(&self, node: &Node, version: Version, bytes: Range<u64>) -> Result<Page> {
-        let mut page = self.ask(node, version, bytes, None).await?;
+    async fn fetch(&self, version: Version, bytes: Range<u64>) -> Result<Page> {
+        let mut page = self.ask(version, bytes, None).await?;
         while let Some(from) = page.more_tiles {
-            let more = self.ask(node, version, page.covers.clone(), Some(from)).await?;
+            let more = self.ask(version, page.covers.clone(), Some(from)).await?;
             (page.covers, page.more_tiles) = (more.covers, more.more_tiles);
             page.tiles.extend(more.tiles);
             page.overlay.extend(more.overlay);
@@ -173,15 +181,19 @@ impl ArrayMap {
 
     async fn ask(
         &self,
-        node: &Node,
         version: Version,
         bytes: Range<u64>,
         tiles_from: Option<u64>,
     ) -> Result<MapPage> {
-        node.count("map_pages_fetched", 1);
+        self.directory.pages_fetched.add(1);
         let start = bytes.start;
         let query = Query::Map { array: self.array, version, bytes, tiles_from };
-        match node.control.ask(query, Freshness::AtLeast(version), KEEP_TRYING_FOR).await? {
+        match self
+            .directory
+            .control
+            .ask(query, Freshness::AtLeast(version), KEEP_TRYING_FOR)
+            .await?
+        {
             Answer::Map(page) if page.covers.contains(&start) => Ok(page),
             other => Err(unexpected(other)),
         }

@@ -1,12 +1,13 @@
 //! A transaction, from begin to end.
 
 mod begin;
-mod begin_queue;
+mod begin_query;
+pub(crate) mod begin_queue;
 mod commit;
 mod draft;
 mod fresh;
 mod locate;
-mod map;
+pub(crate) mod map;
 mod outgoing;
 mod plan;
 mod read;
@@ -27,9 +28,8 @@ use saltpan_proto::{
 
 pub use self::begin::BeginRequest;
 pub(crate) use self::begin::{begin, begin_batch, begin_spill};
-pub(crate) use self::begin_queue::BeginQueue;
 use self::draft::Draft;
-pub(crate) use self::map::{ArrayMap, MapCache};
+pub(crate) use self::map::ArrayMap;
 use self::outgoing::Outgoing;
 pub use self::plan::{Outline, Plan};
 pub(crate) use self::tile_parts::TilePart;

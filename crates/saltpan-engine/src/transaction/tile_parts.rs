@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use saltpan_proto::{BLOCK_BYTES, Grid, Selection, Source, Tile};
 
-use crate::shards::Location;
+use crate::shards::location::Location;
 
 /// Runs that lie closer than this are cheaper to fetch together, gap and all.
 pub(super) const BRIDGED_GAP_BYTES: u64 = 32 << 10;

@@ -1,48 +1,26 @@
 //! Keeping this node's flash and the directory's list of it in step. A shard is deleted only when
 //! the directory says so; silence is never a reason.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{Answer, Command, Query, Verdict};
 use saltpan_proto::{Result, ShardKey};
 use tokio::time::sleep;
 use tracing::{debug, warn};
 
-use crate::node::{Node, PATIENCE, unexpected};
+use crate::calls::unexpected;
+use crate::node::{Node, PATIENCE};
 
 const JUDGE_EVERY: Duration = Duration::from_millis(500);
-/// Most shards are committed by then, so one question settles them.
-const FIRST_ASKED_AFTER: Duration = Duration::from_secs(1);
 const ASKED_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const BATCH: usize = 4096;
 
 /// An audit costs the directory in proportion to the shards held, so it is as rare as they are many.
 const LEAST_AUDIT_INTERVAL: Duration = Duration::from_secs(15);
 const AUDIT_INTERVAL_PER_SHARD: Duration = Duration::from_millis(10);
-
-/// Shards to ask the directory about, each with when. They are, or lately were, on this flash.
-#[derive(Default)]
-pub(crate) struct Unjudged(Mutex<BTreeMap<ShardKey, Duration>>);
-
-impl Unjudged {
-    /// For shards that have just arrived.
-    pub fn add(&self, keys: impl IntoIterator<Item = ShardKey>, now: Duration) {
-        self.ask_at(keys, now + FIRST_ASKED_AFTER);
-    }
-
-    fn ask_at(&self, keys: impl IntoIterator<Item = ShardKey>, when: Duration) {
-        let known_to_the_directory = keys.into_iter().filter(|key| !key.placed_by.is_read_only());
-        self.0.lock().extend(known_to_the_directory.map(|key| (key, when)));
-    }
-
-    fn take_due(&self, now: Duration) -> Vec<ShardKey> {
-        self.0.lock().extract_if(.., |_, when| *when <= now).map(|(key, _)| key).collect()
-    }
-}
 
 /// For a caller that must not be held up by a long list.
 pub(crate) fn delete_in_background(node: &Arc<Node>, garbage: Vec<ShardKey>) {

@@ -138,7 +138,7 @@ async fn entries(
     let map = node.maps.lock().private(array);
     let (mut found, mut next) = (Entries::default(), window.start);
     while next < window.end {
-        let page = map.page(node, version, next..window.end).await?;
+        let page = map.page(version, next..window.end).await?;
         found.grid.clone_from(&page.grid);
         if !matches!(rewrite, Rewrite::TilesIn(_)) {
             for entry in page.entries_in(next..window.end) {

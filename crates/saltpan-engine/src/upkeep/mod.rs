@@ -6,11 +6,12 @@ mod collect;
 mod compact;
 mod repair;
 mod scrub;
+pub(crate) mod unjudged;
 
 use std::sync::Arc;
 
 pub(crate) use self::chores::Chores;
-pub(crate) use self::collect::{Unjudged, audit, delete_in_background};
+pub(crate) use self::collect::{audit, delete_in_background};
 use crate::node::Node;
 
 pub(crate) fn start(node: &Arc<Node>) {

@@ -8,7 +8,7 @@ mod beginning;
 mod calls;
 mod credentials;
 mod dispatcher;
-mod inheritance;
+pub(crate) mod inheritance;
 mod intake;
 mod loans;
 mod merging;
@@ -34,7 +34,6 @@ use saltpan_proto::{Error, Result};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 
-pub(crate) use self::inheritance::Inheritable;
 use self::intake::{Incoming, Intake};
 use self::state::Session;
 use crate::admission::Term;

@@ -13,6 +13,7 @@ use saltpan_proto::{Arrangement, Extent, Group, Holder, Layout, Life, NodeId, Sh
 use saltpan_runtime::{Buffer, Lane};
 use tokio::time::timeout;
 
+use super::state::{STRIPS, STRIPS_AT_ONCE, room_bytes};
 use super::{Alone, Offer, PARITIES, Reply, Request, Sealed, call, longest_member_bytes};
 use crate::membership::Job;
 use crate::node::Node;
@@ -20,16 +21,6 @@ use crate::shards::{Placed, coding, peer};
 
 /// Its members are told that they are alone before their own calls time out.
 const ENCODE_WITHIN: Duration = Duration::from_secs(5);
-/// Each member is read in this many strips,
-const STRIPS: u64 = 8;
-/// with this many on their way at once.
-const STRIPS_AT_ONCE: usize = 3;
-
-/// About the memory that a group takes here: its parities, and the strips of six members.
-pub(super) fn room_bytes(shard_bytes: u64) -> u64 {
-    shard_bytes * PARITIES as u64 + 6 * STRIPS_AT_ONCE as u64 * shard_bytes / STRIPS
-}
-
 pub(super) async fn encode(
     node: &Arc<Node>,
     payer: Payer,

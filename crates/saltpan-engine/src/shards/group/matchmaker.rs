@@ -3,34 +3,23 @@
 //! A group has one user's extents only. They tend to be overwritten together, and no user's data
 //! then waits for another's, or takes flash for it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use saltpan_proto::NodeId;
 use saltpan_proto::share::Payer;
 use saltpan_runtime::Lane;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::matcher::{Decision, MAX_WAIT, Matcher};
+use super::matcher::{Decision, MAX_WAIT};
+use super::state::Waiter;
 use super::{Alone, Offer, PARITIES, Reply, Request, Sealed, call, copyset};
 use crate::node::Node;
-use crate::shards::{Placed, peer};
+use crate::shards::peer;
 
 /// How long no groups are made after there was no room for one.
 const PAUSE: Duration = Duration::from_secs(30);
-
-type Waiter = (Offer, oneshot::Sender<Result<Placed, Alone>>);
-
-#[derive(Default)]
-pub(super) struct Matchmaker {
-    matchers: Mutex<BTreeMap<Payer, Matcher<Waiter>>>,
-    /// How many groups each node is encoding. It receives all their members, so this is its load.
-    encoding: Mutex<BTreeMap<NodeId, u32>>,
-    paused_until: Mutex<Duration>,
-}
 
 pub(super) async fn find_group(
     node: &Arc<Node>,

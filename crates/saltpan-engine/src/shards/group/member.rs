@@ -1,11 +1,9 @@
 //! A writer's part in a parity group: offering an extent, and letting go of one.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use saltpan_proto::directory::Command;
 use saltpan_proto::share::Payer;
 use saltpan_proto::{Extent, ExtentId, TxnId};
@@ -15,41 +13,13 @@ use tokio::time::sleep;
 use super::{Alone, Offer, Reply, Request, call, copyset, longest_member_bytes};
 use crate::config::LayoutPolicy;
 use crate::node::Node;
-use crate::shards::peer::{self, Failure};
+use crate::shards::peer;
 use crate::shards::{Placed, holder};
 
 /// Extents that are overwritten within this time are released by one command,
 const RELEASE_AFTER: Duration = Duration::from_millis(100);
 /// up to this many.
 const MAX_RELEASED_AT_ONCE: usize = 256;
-
-#[derive(Default)]
-pub(super) struct Offers {
-    /// The stored bytes of the extents that wait for a group. They count against the outbox.
-    bytes: Mutex<BTreeMap<ExtentId, Bytes>>,
-    with_company: Mutex<BTreeSet<Payer>>,
-    /// Overwritten extents that the directory has not been told of yet.
-    overwritten: Mutex<BTreeMap<TxnId, Vec<ExtentId>>>,
-}
-
-impl Offers {
-    pub fn bytes(&self, extent: ExtentId) -> Result<Bytes, Failure> {
-        self.bytes.lock().get(&extent).cloned().ok_or(Failure::Absent)
-    }
-
-    pub fn has_company(&self, payer: Payer) -> bool {
-        self.with_company.lock().contains(&payer)
-    }
-
-    fn set_company(&self, payer: Payer, has_company: bool) {
-        let mut with_company = self.with_company.lock();
-        if has_company {
-            with_company.insert(payer)
-        } else {
-            with_company.remove(&payer)
-        };
-    }
-}
 
 /// Whether extents of this size are worth offering. A short member would make its group's parity no
 /// shorter.

@@ -10,53 +10,22 @@ mod encoder;
 mod matcher;
 mod matchmaker;
 pub(crate) mod member;
+pub(crate) mod state;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use saltpan_proto::share::Payer;
-use saltpan_proto::{Extent, ExtentId, NodeId, ShardKey, TxnId};
+use saltpan_proto::{ExtentId, NodeId, ShardKey};
 use saltpan_runtime::{Lane, Message};
 use serde::{Deserialize, Serialize};
 
-use self::matchmaker::Matchmaker;
-use self::member::Offers;
+use self::state::{Alone, Offer, PARITIES};
 use super::peer::{self, Failure};
 use super::placement::Candidates;
 use super::{Load, Placed, holder};
-use crate::budget::Budget;
-use crate::config::Config;
 use crate::node::Node;
-
-const PARITIES: usize = saltpan_proto::TOLERATED_LOSSES as usize;
-
-/// A node's state in each of the three roles.
-pub(crate) struct Grouping {
-    offers: Offers,
-    matchmaker: Matchmaker,
-    /// Memory for the groups that are being encoded here.
-    encoding: Budget,
-}
-
-impl Grouping {
-    pub fn new(config: &Config) -> Self {
-        let encoding = Budget::new(2 * encoder::room_bytes(config.member_bytes()));
-        Self { offers: Offers::default(), matchmaker: Matchmaker::default(), encoding }
-    }
-
-    /// Whether enough other nodes were writing for `payer`, when this one last asked.
-    pub fn has_company(&self, payer: Payer) -> bool {
-        self.offers.has_company(payer)
-    }
-}
-
-/// An extent that has no holders yet, and the transaction that wrote it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Offer {
-    txn: TxnId,
-    extent: Extent,
-}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -90,16 +59,6 @@ pub(crate) struct Sealed {
     loads: Vec<(NodeId, Load)>,
 }
 
-/// An extent has no group, and must be protected by itself.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Alone {
-    NoGroup,
-    /// This node did not answer, which the writer then need not find out again.
-    Silent(NodeId),
-    /// The directory or the encoder has no memory for such groups, so the next would fail too.
-    NoRoom,
-}
-
 impl Alone {
     fn after(node: NodeId, failure: Failure) -> Self {
         if failure == Failure::Unresponsive { Self::Silent(node) } else { Self::NoGroup }
@@ -119,10 +78,17 @@ pub(super) async fn answer(node: &Arc<Node>, request: Request) -> Result<Message
             peer::Reply::Group(Reply::Encoded(encoded))
         }
         Request::Keep { extent, key, payer } => {
-            holder::put(node, key, node.grouping.offers.bytes(extent)?, true, payer).await?
+            holder::put(
+                node,
+                key,
+                node.grouping.offers.bytes(extent).ok_or(Failure::Absent)?,
+                true,
+                payer,
+            )
+            .await?
         }
         Request::Fetch { extent, bytes } => {
-            let whole = node.grouping.offers.bytes(extent)?;
+            let whole = node.grouping.offers.bytes(extent).ok_or(Failure::Absent)?;
             let part =
                 whole.get(bytes.start as usize..bytes.end as usize).ok_or(Failure::Absent)?;
             return Ok(Message::with_body(

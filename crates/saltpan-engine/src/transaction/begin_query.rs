@@ -1,0 +1,65 @@
+//! Asking the directory what a begin's ranges are.
+
+use std::sync::Arc;
+
+use saltpan_consensus::{Freshness, on_behalf_of};
+use saltpan_proto::directory::{Answer, BeginQuery, Begun, Query};
+use saltpan_proto::planted::Bug;
+use saltpan_proto::{Error, Result, Version};
+use tokio::sync::oneshot;
+
+use crate::calls::unexpected;
+use crate::node::{Node, PATIENCE};
+
+/// Resolves ranges with the newest permissions, and at the newest version unless they name one.
+pub(super) async fn ask_in_batch(node: &Arc<Node>, query: BeginQuery) -> Result<Begun> {
+    let (uid, (reply, answer)) = (query.user.uid, oneshot::channel());
+    if node.begins.push(uid, (query, reply)) {
+        node.host.spawn(on_behalf_of(uid, send_batches(node.clone(), uid)));
+    }
+    answer.await.unwrap_or_else(|_| Err(unexpected("too few answers")))
+}
+
+/// Resolves ranges at a version that is known, which any voter that has reached it can do.
+pub(super) async fn ask_at(node: &Node, query: BeginQuery, version: Version) -> Result<Begun> {
+    match node.control.ask(Query::Begin(vec![query]), Freshness::AtLeast(version), PATIENCE).await?
+    {
+        Answer::Begin(mut answers) => {
+            answers.pop().unwrap_or_else(|| Err(unexpected("too few answers")))
+        }
+        other => Err(unexpected(other)),
+    }
+}
+
+async fn send_batches(node: Arc<Node>, uid: u32) {
+    while let Some(batch) = node.begins.next_batch(uid) {
+        let (queries, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+        node.count("begin_batches", 1);
+        let freshness = if Bug::StaleBegin.is_planted() {
+            Freshness::AtLeast(node.pins.newest_known())
+        } else {
+            Freshness::Newest
+        };
+        match node.control.ask(Query::Begin(queries), freshness, PATIENCE).await {
+            Ok(Answer::Begin(answers)) => {
+                for (reply, answer) in replies.into_iter().zip(answers) {
+                    let _ = reply.send(answer);
+                }
+            }
+            Ok(other) => fail_all(replies, &unexpected(other)),
+            Err(error) => {
+                // Those that came meanwhile have watched the same silence, and decide for
+                // themselves whether to try again.
+                let later = node.begins.take_all(uid);
+                fail_all(
+                    replies.into_iter().chain(later.into_iter().map(|(_, reply)| reply)),
+                    &error,
+                );
+            }
+        }
+    }
+}
+
+fn fail_all(replies: impl IntoIterator<Item = oneshot::Sender<Result<Begun>>>, error: &Error) {
+    replies.into_iter().for_each(|reply| drop(reply.send(Err(error.clone()))));
+}
