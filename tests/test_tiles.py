@@ -72,6 +72,38 @@ def test_any_mix_of_tiles_runs_and_steps_reads_back_at_every_version(pool, seed,
     assert all(np.array_equal(x, then) for x, then in kept)
 
 
+@pytest.mark.parametrize("shape", [(48, 512, 512), (512, 512, 48)])
+def test_reading_a_tile_with_its_halo_fetches_little_more_than_the_tile(start_pool, shape):
+    stand_ins = start_pool(4)
+    array = stand_ins.connect().create("a", shape, "f4")
+    expected = np.random.default_rng(1).integers(1000, size=shape).astype("f4")
+    # The field compresses to under a half. Without edges, a halo costs twice that again, or more.
+    around = lambda tile: tile if shape[0] == 48 else tile[1:]  # noqa: E731
+    nine = tiles((1, 512, 512), 3)
+    for tile in nine:
+        with array.write(around(tile)) as y:
+            y[:] = expected[around(tile)]
+
+    def bytes_read(node: int, index: tuple[slice, ...]) -> int:
+        before = stand_ins.total("flash_read_bytes")
+        with stand_ins.connect(node).open("a").read(index) as x:
+            assert np.array_equal(x, expected[index])
+        return stand_ins.total("flash_read_bytes") - before
+
+    halo = bytes_read(1, around(with_halo(nine[4], 1)))
+    assert 0 < halo < 0.8 * expected[around(nine[4])].nbytes
+    assert np.array_equal(array[:], expected)
+
+    # Bytes that are written twice must not be read from the first copy of their edge.
+    with array.write(around(nine[4])).copying() as transaction:
+        transaction.write_from(expected[around(nine[4])] + 1)
+        transaction.write_from(np.full(100_000, -1, "f4"), start=777)
+    changed = expected[around(nine[4])] + 1
+    changed.flat[777:100_777] = -1
+    expected[around(nine[4])] = changed
+    assert np.array_equal(array[:], expected)
+
+
 def test_parts_of_a_batch_write_tiles_and_see_them_over_the_arrays_own(stand_ins, pool):
     shape = (40, 200, 200)
     array, expected = pool.create("a", shape, "u1"), noise(1, 1_600_000).reshape(shape).copy()

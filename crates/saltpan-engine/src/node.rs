@@ -81,6 +81,8 @@ pub(crate) struct Node {
     pub assembling: UserBudgets,
     /// Blocks that are compressed before they have room in the outbox.
     pub compressing: Budget,
+    /// The edges of tiles, until they fill an extent.
+    pub gathering_edges: Budget,
     /// Bytes read from this flash for others.
     pub serving: Budget,
     /// Range lookups, which are too frequent to count by name.
@@ -115,6 +117,7 @@ impl Node {
             damage_found: Notify::new(),
             outbox: Outbox::new(config.outbox_bytes()),
             small_outbox: Budget::new(config.outbox_bytes() / 32),
+            gathering_edges: Budget::new(config.memory_bytes / 32),
             compressing: Budget::new(2 * config.transfer_bytes()),
             fetching: Budget::new(2 * config.transfer_bytes()),
             assembling: UserBudgets::new(2 * config.transfer_bytes()),

@@ -8,9 +8,11 @@ use parking_lot::Mutex;
 use rangemap::RangeMap;
 use saltpan_codec::Grain;
 use saltpan_proto::{
-    BLOCK_BYTES, Error, Grid, Opened, PAGE_BYTES, Piece, Result, Source, TOO_MANY_PIECES, Tile,
+    BLOCK_BYTES, Error, ExtentId, Grid, Opened, PAGE_BYTES, Piece, Result, Source, TOO_MANY_PIECES,
+    Tile,
 };
 
+use super::edge_copier::EdgeCopier;
 use super::fresh::Fresh;
 use super::outgoing::Outgoing;
 use crate::shards::{Compressor, Encoded, Protection};
@@ -46,6 +48,7 @@ pub(super) struct Draft {
     /// Likewise for thin strips, and locked after `filling`. They are read back a few pages at a time,
     /// so they are not compressed, and are often merged, which frees whole extents of them.
     strips: tokio::sync::Mutex<Option<Arc<Fresh>>>,
+    edges: Option<Box<EdgeCopier>>,
 }
 
 impl Draft {
@@ -59,6 +62,7 @@ impl Draft {
             written: Mutex::default(),
             filling: tokio::sync::Mutex::default(),
             strips: tokio::sync::Mutex::default(),
+            edges: EdgeCopier::new(opened),
         }
     }
 
@@ -81,22 +85,41 @@ impl Draft {
             self.filling.lock().await
         };
         let is_block = |bytes: &[u8]| bytes.len() as u64 == BLOCK_BYTES && !is_worth_a_hole(bytes);
-        let (offset, bytes) = match runs {
-            &[(offset, bytes)] if node.config.compress && is_block(bytes) => (offset, bytes),
-            _ => {
-                let mut filling = in_turn.await;
-                let mut strips = self.strips.lock().await;
-                let filling = if is_strip(runs) { &mut strips } else { &mut filling };
-                return self.write_runs(filling, outgoing, runs).await.map(|()| None);
-            }
+        let block = match runs {
+            &[(offset, bytes)] if node.config.compress && is_block(bytes) => Some((offset, bytes)),
+            _ => None,
         };
         // Blocks queue in their order, and are compressed side by side meanwhile if there is room.
-        let room = node.compressing.try_reserve(BLOCK_BYTES);
-        let early = async { room.is_some().then(|| self.compressor.compress(bytes)) };
+        let room = block.and_then(|_| node.compressing.try_reserve(BLOCK_BYTES));
+        let early = async { room.as_ref().and(block).map(|(_, it)| self.compressor.compress(it)) };
         let (mut filling, early) = futures::join!(in_turn, early);
+        self.edges.iter().for_each(|edges| edges.before_write(runs));
+        let kept = match block {
+            Some(block) => self.write_block(&mut filling, outgoing, block, early).await?,
+            None => {
+                let mut strips = self.strips.lock().await;
+                let filling = if is_strip(runs) { &mut strips } else { &mut filling };
+                self.write_runs(filling, outgoing, runs).await.map(|()| None)?
+            }
+        };
+        if let Some(edges) = self.edges.as_ref().filter(|edges| edges.after_write(outgoing, runs)) {
+            filling.take().inspect(|extent| extent.seal());
+            edges.send(outgoing).await;
+        }
+        Ok(kept)
+    }
+
+    /// `early` is the result of compressing the block, if that has been tried.
+    async fn write_block(
+        &self,
+        filling: &mut Option<Arc<Fresh>>,
+        outgoing: &Arc<Outgoing>,
+        (offset, bytes): (u64, &[u8]),
+        early: Option<Option<Encoded>>,
+    ) -> Result<Option<(Written, Encoded)>> {
         outgoing.check_open()?;
         if !filling.as_ref().is_some_and(|extent| extent.is_filling()) {
-            self.open_next(&mut filling, outgoing, bytes, false).await?;
+            self.open_next(filling, outgoing, bytes, false).await?;
         }
         if let Some(block) = early.unwrap_or_else(|| self.compressor.compress(bytes)) {
             let append = |extent: &Arc<Fresh>| Some((extent.clone(), extent.append_block(&block)?));
@@ -105,14 +128,14 @@ impl Draft {
                 && let Some(full) = filling.take_if(|extent| !extent.is_empty())
             {
                 full.seal();
-                self.open_next(&mut filling, outgoing, bytes, false).await?;
+                self.open_next(filling, outgoing, bytes, false).await?;
                 taken = filling.as_ref().and_then(append);
             }
             if let Some((extent, taken)) = taken {
                 return Ok(Some((self.note_taken(offset, extent, taken), block)));
             }
         }
-        self.write_runs(&mut filling, outgoing, runs).await.map(|()| None)
+        self.write_runs(filling, outgoing, &[(offset, bytes)]).await.map(|()| None)
     }
 
     async fn write_runs(
@@ -151,6 +174,9 @@ impl Draft {
         for_strips: bool,
     ) -> Result<()> {
         *filling = None;
+        if let Some(edges) = self.edges.as_ref().filter(|edges| !for_strips && edges.has_enough()) {
+            edges.send(outgoing).await;
+        }
         let compressor = if for_strips { self.compressor.off() } else { self.compressor.clone() };
         let rest = self.likely_rest(next);
         *filling = Some(Fresh::open(outgoing, self.protection, compressor, rest).await);
@@ -230,7 +256,15 @@ impl Draft {
             let tile =
                 whole.as_ref().and_then(|it| grid.clip(it, &selection.span_of(packed.clone())));
             if let Some(tile) = tile.filter(|tile| grid.as_run(tile).is_none()) {
-                tiles.push(grid.repacked(&tile, source));
+                let tile = grid.repacked(&tile, source);
+                let is_stored = source.extent().is_some_and(|id| id != ExtentId::ZEROS);
+                let edges = self.edges.as_ref().filter(|_| is_stored);
+                for tile in edges.map_or_else(|| vec![tile.clone()], |edges| edges.divide(&tile)) {
+                    match grid.as_run(&tile) {
+                        Some(run) => pieces.push(run),
+                        None => tiles.push(tile),
+                    }
+                }
             } else {
                 let mut source = source;
                 for bytes in selection.runs_of(packed).take(most.saturating_add(1)) {
@@ -261,6 +295,7 @@ impl Draft {
                 }
             }
         }
+        pieces.sort_by_key(|piece| piece.bytes.start);
         Ok((pieces, tiles))
     }
 }

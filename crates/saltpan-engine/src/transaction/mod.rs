@@ -5,6 +5,8 @@ mod begin_query;
 pub(crate) mod begin_queue;
 mod commit;
 mod draft;
+mod edge_copier;
+mod edges;
 mod fresh;
 mod locate;
 pub(crate) mod map;
