@@ -12,6 +12,8 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [small-commits](small-commits.md) | Where does the time of a 4 KiB commit go? |
 | [versioned-map](versioned-map.md) | How is a map of a million entries kept at many versions? |
 | [range-locks](range-locks.md) | How are locks exact to the byte, fair, and cheap? |
+| [bounded-work](bounded-work.md) | How is the work of any log entry bounded, and shared among users? |
+| [tiles](tiles.md) | How is a tile of a million rows one entry of the map, and its halo cheap to read? |
 | [collection](collection.md) | When may an old version go, if reads are not logged? |
 | [consensus-library](consensus-library.md) | Which Raft library, and what is built around it? |
 | [directory-scale](directory-scale.md) | Does one directory carry 60 TB and 512 nodes? |

@@ -77,7 +77,6 @@ def test_reading_a_tile_with_its_halo_fetches_little_more_than_the_tile(start_po
     stand_ins = start_pool(4)
     array = stand_ins.connect().create("a", shape, "f4")
     expected = np.random.default_rng(1).integers(1000, size=shape).astype("f4")
-    # The field compresses to under a half. Without edges, a halo costs twice that again, or more.
     around = lambda tile: tile if shape[0] == 48 else tile[1:]  # noqa: E731
     nine = tiles((1, 512, 512), 3)
     for tile in nine:
@@ -91,7 +90,8 @@ def test_reading_a_tile_with_its_halo_fetches_little_more_than_the_tile(start_po
         return stand_ins.total("flash_read_bytes") - before
 
     halo = bytes_read(1, around(with_halo(nine[4], 1)))
-    assert 0 < halo < 0.8 * expected[around(nine[4])].nbytes
+    own = bytes_read(2, around(nine[4]))
+    assert 0 < halo < 1.75 * own
     assert np.array_equal(array[:], expected)
 
     # Bytes that are written twice must not be read from the first copy of their edge.

@@ -112,6 +112,24 @@ impl Selection {
         })
     }
 
+    /// The runs of the `packed` bytes in groups: the first of each, how many it has, and how far
+    /// apart they lie. Far quicker than one by one, when they are short.
+    pub fn run_groups(
+        &self,
+        mut packed: Range<u64>,
+    ) -> impl Iterator<Item = (Range<u64>, u64, u64)> + use<> {
+        let this = self.clone();
+        let (count, stride) = self.repeats.first().copied().unwrap_or((1, 0));
+        std::iter::from_fn(move || {
+            let first = this.runs_of(packed.clone()).next()?;
+            let len = first.end - first.start;
+            let whole = if len == this.run_bytes { (packed.end - packed.start) / len } else { 1 };
+            let runs = whole.min(count - packed.start / this.run_bytes % count);
+            packed.start += runs * len;
+            Some((first, runs, stride))
+        })
+    }
+
     /// The first run within `bytes` of the array, clipped to them, after its packed offset.
     pub fn first_run_within(&self, bytes: Range<u64>) -> Option<(u64, Range<u64>)> {
         let packed = Some(self.selected_before(bytes.start)).filter(|&at| at < self.len())?;

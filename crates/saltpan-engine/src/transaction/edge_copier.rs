@@ -22,7 +22,6 @@ const BYTES_PER_BLOCK: u64 = BLOCK_BYTES / 4;
 pub(super) struct EdgeCopier {
     len: u64,
     protection: Protection,
-    compressor: Compressor,
     edges: Mutex<Edges<Arc<Fresh>>>,
     /// The memory of what is being gathered, and the most that one extent will take.
     room: Mutex<Option<(Reservation, u64)>>,
@@ -35,7 +34,6 @@ impl EdgeCopier {
             edges: Edges::new(opened)?.into(),
             len: opened.selection.len(),
             protection: Protection::of(opened.array.spec.scratch),
-            compressor: Compressor::new(Grain::of(opened)),
             room: Mutex::default(),
         }))
     }
@@ -76,7 +74,8 @@ impl EdgeCopier {
         if bytes.is_empty() {
             return;
         }
-        let (compressor, len) = (self.compressor.clone(), bytes.len() as u64);
+        // Each block of a reader takes a little of a dozen edges, which must not cost a frame each.
+        let (compressor, len) = (Compressor::new(Grain::default()).off(), bytes.len() as u64);
         let extent = Fresh::open(outgoing, self.protection, compressor, len).await;
         let is_whole = extent.append(&bytes) == Some(0..len);
         extent.seal();

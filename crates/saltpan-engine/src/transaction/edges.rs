@@ -25,7 +25,6 @@ const LONG_BYTES: u64 = 32 * FRAME_BYTES;
 struct Shape {
     grid: Grid,
     selection: Selection,
-    /// Each byte's offset in its source is its packed offset.
     whole: Tile,
     interior: Bounds,
     edges: Vec<Bounds>,
@@ -37,7 +36,7 @@ impl Shape {
             return None;
         }
         let grid = Grid::of(&array.spec);
-        let whole = grid.tile_of(selection, Source::Extent { id: ExtentId::ZEROS, offset: 0 })?;
+        let whole = grid.tile_of(selection, Source::Hole)?;
         let (own, mut edges) = (grid.bounds(&whole), Vec::new());
         let mut interior = own.clone();
         for (axis, Range { start, end }) in own.iter().cloned().enumerate().rev() {
@@ -120,9 +119,13 @@ impl<E: Clone + Eq> Edges<E> {
         gathered.packed.end = packed.end;
         for (edge, out) in shape.edges.iter().zip(&mut gathered.bytes) {
             let Some(tile) = shape.part(edge, packed.clone()) else { continue };
-            for run in shape.grid.runs(&tile) {
-                let Source::Extent { offset: at, .. } = run.source else { continue };
-                out.extend_from_slice(&bytes[(at - offset) as usize..][..run.bytes.count()]);
+            let (mask, own) = shape.grid.selection(&tile);
+            let place = |at| (shape.selection.packed_within(0..at).end - offset) as usize;
+            for (run, count, stride) in mask.run_groups(own) {
+                let (start, len) = (place(run.start), run.clone().count());
+                let step = if count > 1 { place(run.start + stride) - start } else { 0 };
+                (0..count as usize)
+                    .for_each(|it| out.extend_from_slice(&bytes[start + it * step..][..len]));
             }
         }
     }

@@ -11,7 +11,7 @@ use saltpan_proto::{BLOCK_BYTES, Error, FRAME_BYTES, Grid, Result};
 use saltpan_runtime::Buffer;
 
 use super::plan::{Origin, Part, Plan};
-use super::tile_parts::{BRIDGED_GAP_BYTES, Run, TilePart, TileWindow};
+use super::tile_parts::{BRIDGED_GAP_BYTES, Runs, TilePart, TileWindow};
 use crate::node::Node;
 use crate::shards::{Encoded, FetchError, Route, fetch};
 
@@ -114,12 +114,12 @@ async fn add_tiles(
     route: &Route<'_>,
 ) -> Result<()> {
     let (grid, selection) = (Grid::of(&plan.range.array.spec), &plan.range.selection);
-    let place = |run: &Run| {
-        let start = (run.packed - plan.packed.start) as usize;
-        start..start + run.len as usize
+    let place = |packed: Range<u64>| {
+        (packed.start - plan.packed.start) as usize..(packed.end - plan.packed.start) as usize
     };
     for zeros in tiles.iter().filter(|part| part.location.is_none()) {
-        zeros.runs(&grid, selection).for_each(|run| out[place(&run)].fill(0));
+        let runs = zeros.runs(&grid, selection).into_iter().flat_map(Runs::each);
+        runs.for_each(|(_, packed)| out[place(packed)].fill(0));
     }
     let stored = tiles.iter().filter_map(|part| Some((part, part.location.as_ref()?)));
     let mut untried = stored.flat_map(|(part, location)| {
@@ -140,10 +140,10 @@ async fn add_tiles(
         fetching_bytes -= window.bytes.end - window.bytes.start;
         let fetched = fetched.and_then(|it| it.into_bytes().ok_or_else(FetchError::undecodable));
         let fetched = fetched.map_err(|error| explain_tile(plan, &window, error))?;
-        for run in &window.runs {
-            let start = (run.offset - window.bytes.start) as usize;
-            out[place(run)].copy_from_slice(&fetched[start..start + run.len as usize]);
-        }
+        window.each_run().for_each(|(offset, packed)| {
+            let out = &mut out[place(packed)];
+            out.copy_from_slice(&fetched[(offset - window.bytes.start) as usize..][..out.len()]);
+        });
     }
 }
 
@@ -229,17 +229,17 @@ fn explain(plan: &Plan, window: &Window, error: FetchError) -> Error {
 
 fn explain_tile(plan: &Plan, window: &TileWindow, error: FetchError) -> Error {
     let array = plan.range.array.spec.name.clone();
-    let span_of = |run: &Run, offsets: Range<u64>| {
-        let start = offsets.start.saturating_sub(run.offset);
-        let end = offsets.end.saturating_sub(run.offset).min(run.len.into());
-        plan.range.selection.span_of(run.packed + start..run.packed + end)
+    let first_within = |offsets: &Range<u64>| {
+        window.each_run().find_map(|(offset, packed)| {
+            let at = |edge: u64| packed.end.min(packed.start + edge.saturating_sub(offset));
+            let part = Some(at(offsets.start)..at(offsets.end)).filter(|part| !part.is_empty());
+            part.map(|part| plan.range.selection.span_of(part))
+        })
     };
-    let first = span_of(&window.runs[0], window.bytes.clone());
+    let first = first_within(&window.bytes).unwrap_or_default();
     match error {
         FetchError::Lost(lost) => {
-            let is_lost = |run: &&Run| run.offset + u64::from(run.len) > lost.start;
-            let run = window.runs.iter().find(is_lost).filter(|run| run.offset < lost.end);
-            Error::RangeLost { array, bytes: run.map_or(first, |run| span_of(run, lost)) }
+            Error::RangeLost { array, bytes: first_within(&lost).unwrap_or(first) }
         }
         FetchError::Unavailable(why) => {
             Error::Unavailable(format!("bytes {first:?} of array {array:?} cannot be read: {why}"))
