@@ -8,8 +8,7 @@ use parking_lot::Mutex;
 use rangemap::RangeMap;
 use saltpan_codec::Grain;
 use saltpan_proto::{
-    BLOCK_BYTES, Error, ExtentId, Grid, Opened, PAGE_BYTES, Piece, Result, Source, TOO_MANY_PIECES,
-    Tile,
+    BLOCK_BYTES, Error, Grid, Opened, PAGE_BYTES, Piece, Result, Source, TOO_MANY_PIECES, Tile,
 };
 
 use super::edge_copier::EdgeCopier;
@@ -256,15 +255,7 @@ impl Draft {
             let tile =
                 whole.as_ref().and_then(|it| grid.clip(it, &selection.span_of(packed.clone())));
             if let Some(tile) = tile.filter(|tile| grid.as_run(tile).is_none()) {
-                let tile = grid.repacked(&tile, source);
-                let is_stored = source.extent().is_some_and(|id| id != ExtentId::ZEROS);
-                let edges = self.edges.as_ref().filter(|_| is_stored);
-                for tile in edges.map_or_else(|| vec![tile.clone()], |edges| edges.divide(&tile)) {
-                    match grid.as_run(&tile) {
-                        Some(run) => pieces.push(run),
-                        None => tiles.push(tile),
-                    }
-                }
+                tiles.push(grid.repacked(&tile, source));
             } else {
                 let mut source = source;
                 for bytes in selection.runs_of(packed).take(most.saturating_add(1)) {
@@ -295,7 +286,11 @@ impl Draft {
                 }
             }
         }
-        pieces.sort_by_key(|piece| piece.bytes.start);
+        if let Some(edges) = &self.edges {
+            tiles = edges.divide(tiles);
+            tiles.retain(|tile| grid.as_run(tile).map(|run| pieces.push(run)).is_none());
+            pieces.sort_by_key(|piece| piece.bytes.start);
+        }
         Ok((pieces, tiles))
     }
 }

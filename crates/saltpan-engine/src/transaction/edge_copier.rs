@@ -87,7 +87,7 @@ impl EdgeCopier {
     }
 
     /// See [`Edges::divide`].
-    pub fn divide(&self, tile: &Tile) -> Vec<Tile> {
-        self.edges.lock().divide(tile)
+    pub fn divide(&self, written: Vec<Tile>) -> Vec<Tile> {
+        self.edges.lock().divide(written)
     }
 }

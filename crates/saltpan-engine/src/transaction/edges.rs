@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 use saltpan_proto::{
     BLOCK_BYTES, Bounds, ExtentId, FRAME_BYTES, Grid, Opened, Selection, Source, Tile,
 };
@@ -150,22 +150,31 @@ impl<E: Clone + Eq> Edges<E> {
         self.copied.insert(gathered.packed.clone(), Copied { extent, tiles: tiles.collect() });
     }
 
-    /// The tiles that map `tile`, which is some of the range just as it was written.
-    pub fn divide(&self, tile: &Tile) -> Vec<Tile> {
+    /// Tiles that map the same bytes as those that were `written`, with the copies for their edges.
+    pub fn divide(&self, written: Vec<Tile>) -> Vec<Tile> {
         let Shape { grid, selection, interior, .. } = &self.shape;
-        let (packed, mut tiles) = (selection.packed_within(tile.span.clone()), Vec::new());
-        let mut next = tile.span.start;
-        for (copied, Copied { tiles: edges, .. }) in self.copied.overlapping(&packed) {
-            let span =
-                selection.span_of(copied.start.max(packed.start)..copied.end.min(packed.end));
-            // Some of every extent stays mapped, since a view that outlives the commit reads it.
-            let Some(inside) = grid.restrict(tile, interior, &span) else { continue };
-            tiles.extend(grid.clip(tile, &(next..span.start)));
-            tiles.push(inside);
-            tiles.extend(edges.iter().filter_map(|edge| grid.clip(edge, &span)));
-            next = span.end;
+        let (mut tiles, mut divided) = (Vec::new(), RangeSet::new());
+        for tile in written {
+            let (packed, mut next) = (selection.packed_within(tile.span.clone()), tile.span.start);
+            let is_stored = tile.source.extent().is_some_and(|id| id != ExtentId::ZEROS);
+            for (copied, _) in self.copied.overlapping(&packed).filter(|_| is_stored) {
+                let both = copied.start.max(packed.start)..copied.end.min(packed.end);
+                let span = selection.span_of(both.clone());
+                // Some of every extent stays mapped, since a view that outlives the commit reads it.
+                let Some(inside) = grid.restrict(&tile, interior, &span) else { continue };
+                tiles.extend(grid.clip(&tile, &(next..span.start)).into_iter().chain([inside]));
+                divided.insert(both);
+                next = span.end;
+            }
+            tiles.extend(grid.clip(&tile, &(next..tile.span.end)));
         }
-        tiles.extend(grid.clip(tile, &(next..tile.span.end)));
+        for packed in divided {
+            for (copied, Copied { tiles: edges, .. }) in self.copied.overlapping(&packed) {
+                let span =
+                    selection.span_of(copied.start.max(packed.start)..copied.end.min(packed.end));
+                tiles.extend(edges.iter().filter_map(|edge| grid.clip(edge, &span)));
+            }
+        }
         tiles
     }
 }
