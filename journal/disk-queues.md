@@ -77,5 +77,6 @@ keeps those for a second for each GiB that it has, and the second item has left 
 A shard waits one round trip for credit before it is sent, which looked like stop-and-wait. `bench/wire.py` puts eight nodes behind
 shaped links, with time slowed eightfold to stand for 420 MB/s and 2.5 ms. A lone node's link was 0.86 to 0.92 full while writing, start and
 commit included, because the next extents' shards wait for their credit while this one's travel. So credit was left as it is. With all
-eight writing, links were 0.71 full over a run of a few seconds, and about 0.9 in the middle of it. Reading gave 0.75 to 0.86 for one node and
-only 0.54 to 0.57 for all; that was not looked into. These runs were on a busy machine, with striped extents.
+eight busy, links were only 0.71 full writing and 0.54 to 0.57 reading, over runs of about ten seconds. Sampled twice a second, they were
+mostly 0.7 to 1.0 full in mid-run; the rest went to a slow start and to nodes finishing at different times. A lone node's reading gave 0.75 to 0.86.
+These runs were on a busy machine, with striped extents. One run with parity groups gave 0.67 and 0.62.
