@@ -45,6 +45,8 @@ pub(crate) struct Staging {
     pub appends: bool,
     /// What publishing it adds to the target's stored bytes.
     pub growth_bytes: i128,
+    /// How many times its tiles meet an entry of the target, and its runs meet a tile.
+    pub crossings: u64,
 }
 
 impl Batch {

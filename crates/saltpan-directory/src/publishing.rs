@@ -11,12 +11,13 @@ use saltpan_proto::directory::Applied;
 use saltpan_proto::{Committed, Error, ExtentId, Piece, Result, Source, Tile, TxnId};
 
 use crate::Directory;
-use crate::arrays::{Array, Edit};
+use crate::arrays::{Array, ENTRIES_PER_TILE, Edit};
 use crate::batches::{Batch, Phase, Staging};
 use crate::budget::{
     Budget, EXTENT_STEPS, PIECE_STEPS, PUBLISHING, RANGE_STEPS, RETIRE_STEPS, TILE_STEPS,
 };
 use crate::decide::Attempt;
+use crate::footprint::ENTRY_BYTES;
 
 /// To take a piece out of a staging array, and to collect it there later.
 const MOVE_STEPS: u64 = PIECE_STEPS + 2 * RETIRE_STEPS;
@@ -59,7 +60,7 @@ impl Directory {
         let Some(batch) = self.batches.get(txn).filter(|batch| batch.phase == Phase::Open) else {
             return Err(Error::Refused(format!("transaction {txn} is not an open batch")));
         };
-        let mut growth = BTreeMap::new();
+        let (mut growth, mut promised) = (BTreeMap::new(), Vec::new());
         for staging in &batch.staging {
             let target = self.arrays.existing(staging.target);
             let target = target.map_err(|gone| Error::Refused(gone.to_string()))?;
@@ -81,9 +82,15 @@ impl Directory {
                     target.spec.name
                 )));
             }
+            let entries = entries_from_cuts(staging, staged, target, budget)?;
+            promised.push((staging.id, entries));
             let (data_bytes, memory_bytes) = growth.entry(target.access.owner).or_insert((0, 0));
             *data_bytes += staging.growth_bytes;
-            *memory_bytes += staged.map.unparked_memory_bytes();
+            *memory_bytes += staged.map.unparked_memory_bytes() + entries * ENTRY_BYTES;
+        }
+        let promised_bytes = promised.iter().map(|&(_, entries)| entries * ENTRY_BYTES).sum();
+        if promised_bytes > 0 && !self.has_room_to_stage(&batch.user, promised_bytes) {
+            return Ok(Attempt::Crowded);
         }
         // The batch's own user has been paying all along.
         for (&owner, &(data_bytes, memory_bytes)) in
@@ -98,6 +105,9 @@ impl Directory {
         // A transaction that staged itself must keep its locks even if its node is lost now.
         self.locks.hand_to_batch(txn, (txn, owner), claims);
         staging.iter().for_each(|it| self.arrays.update(it.target, |it| it.hide_changes(version)));
+        for (id, entries) in promised {
+            self.arrays.update(id, |staged| staged.promised_entries = entries);
+        }
         self.batches.set_phase(txn, Phase::Publishing);
         Ok(Attempt::Busy)
     }
@@ -183,6 +193,7 @@ impl Directory {
             let mut tile = affordable_start(to, staged, budget);
             tile.source = source_for(to, tile.source);
             let run = to.map.live.grid().as_run(&tile);
+            let entries_before = self.arrays.map_entries();
             let mut edit = Edit { array: staging.id, version, extents: &mut self.extents };
             self.arrays.update(staging.id, |array| {
                 run.iter().for_each(|run| array.map.retire(&mut edit, &run.bytes));
@@ -192,6 +203,10 @@ impl Directory {
             self.arrays.update(staging.target, |array| match &run {
                 Some(run) => array.map.put(&mut edit, run, version),
                 None => array.map.put_tile(&mut edit, &tile, version),
+            });
+            let added = self.arrays.map_entries().saturating_sub(entries_before);
+            self.arrays.update(staging.id, |staged| {
+                staged.promised_entries = staged.promised_entries.saturating_sub(added);
             });
         }
         true
@@ -254,6 +269,32 @@ impl Directory {
 fn source_for(target: &Array, staged: Source) -> Source {
     let is_hole = staged.extent() == Some(ExtentId::ZEROS) && target.spec.fill.is_zeros();
     if is_hole { Source::Hole } else { staged }
+}
+
+/// How many entries publishing adds by cutting those of the target. It cannot be stopped once it has
+/// begun, and each cut may multiply what the next adds, so the cuts of tiles are all tried first.
+fn entries_from_cuts(
+    staging: &Staging,
+    staged: &Array,
+    target: &Array,
+    budget: &Budget,
+) -> Result<u64> {
+    let live = &staged.map.live;
+    if staging.crossings == 0 || live.tiles().len() == 0 {
+        // A run leaves what was before it and what was after it, and what it replaces is kept.
+        return Ok(staging.crossings * 2 * ENTRIES_PER_TILE as u64);
+    }
+    let tried = budget.spend(live.entries() as u64).and_then(|()| {
+        let pieces: Vec<_> = live.within(0..u64::MAX).map(|segment| segment.piece()).collect();
+        let tiles: Vec<_> = live.tiles().iter().map(|segment| segment.tile.clone()).collect();
+        target.map.charge_for_tiles([(&pieces[..], &tiles[..])].into_iter(), budget)
+    });
+    tried.map_err(|_| {
+        Error::BadValue(format!(
+            "its tiles cut across too many earlier writes to {:?}; use several transactions or batches, or write to a new array",
+            target.spec.name
+        ))
+    })
 }
 
 /// As much of a tile as can be put into `target` in good time. Charges for that.

@@ -35,6 +35,8 @@ struct StagedWrite {
     replaced_bytes: u64,
     /// About how many entries it will add to the target's map by being or cutting tiles.
     tile_entries: u64,
+    /// See [`Staging::crossings`].
+    crossings: u64,
 }
 
 impl Directory {
@@ -162,6 +164,7 @@ impl Directory {
         staging.map_or(Ok(()), |it| it.map.charge_for(&staged.pieces, !appends, budget))?;
         let (below, above) = (&target.map.live, staging.map(|staging| &staging.map.live));
         let (mut added_bytes, mut replaced_bytes, mut cut) = (0, 0, staged.tiles.len());
+        let mut crossings = 0;
         let pieces = staged.pieces.iter().filter(|piece| piece.source != Source::Hole);
         for tile in pieces.map(|it| grid.tile_of_run(it)).chain(staged.tiles.iter().cloned()) {
             added_bytes += i128::from(grid.len(&tile));
@@ -171,7 +174,13 @@ impl Directory {
                 // Too few, if an earlier part covered a hole here. Then the batch is charged more.
                 let under = below.under(&tile, budget);
                 replaced_bytes += under.bytes.saturating_sub(staged_bytes);
-                cut += if grid.as_run(&tile).is_some() { 0 } else { 2 * under.cut };
+                let is_run = grid.as_run(&tile).is_some();
+                cut += if is_run { 0 } else { 2 * under.cut };
+                crossings += match is_run {
+                    true if below.tiles().len() == 0 => 0,
+                    true => under.cut as u64,
+                    false => (under.covered + under.cut) as u64,
+                };
             }
         }
         budget.spend(8 * TILE_STEPS * staged.tiles.len() as u64)?;
@@ -182,6 +191,7 @@ impl Directory {
             write: staged,
             added_bytes,
             replaced_bytes,
+            crossings,
         })
     }
 
@@ -238,7 +248,13 @@ impl Directory {
             }
             if self.arrays.get(*staging).is_none() {
                 let appends = write.appended_rows.is_some();
-                made.push(Staging { id: *staging, target: target.id, appends, growth_bytes: 0 });
+                made.push(Staging {
+                    id: *staging,
+                    target: target.id,
+                    appends,
+                    growth_bytes: 0,
+                    crossings: 0,
+                });
                 self.arrays.insert(staging_array(*staging, target, appends, user, self.version));
             }
             if let Some(rows) = write.appended_rows.filter(|_| place == 0 && continues_append) {
@@ -247,13 +263,16 @@ impl Directory {
                     .update(*staging, |it| it.spec.shape[0] = it.spec.rows().saturating_sub(rows));
             }
             appended_at.extend(self.write(write));
-            *growth.entry(*staging).or_insert(0) +=
-                staged.added_bytes - i128::from(staged.replaced_bytes);
+            let (growth_bytes, crossings) = growth.entry(*staging).or_insert((0, 0));
+            *growth_bytes += staged.added_bytes - i128::from(staged.replaced_bytes);
+            *crossings += staged.crossings;
         }
         if let Some(batch) = self.batches.get_mut(id) {
             batch.staging.extend(made);
             for staging in &mut batch.staging {
-                staging.growth_bytes += growth.get(&staging.id).unwrap_or(&0);
+                let (growth_bytes, crossings) = growth.get(&staging.id).unwrap_or(&(0, 0));
+                staging.growth_bytes += growth_bytes;
+                staging.crossings += crossings;
             }
             batch.replaced_bytes += replaced_bytes;
             batch.records += 1;

@@ -43,6 +43,8 @@ pub(crate) struct Array {
     pub last_append: Version,
     /// For a batch's staging array, the array that its bytes are meant for. No user can open it.
     pub target: Option<ArrayId>,
+    /// For a staging array that is being published: the entries that its cuts have yet to add.
+    pub promised_entries: u64,
     /// The versions in which the map held pieces of a batch that was not yet visible, oldest first.
     hidden: VecDeque<Range<Version>>,
     /// Only its owner may read the versions before this one.
@@ -67,6 +69,7 @@ impl Array {
             last_write: Version(0),
             last_append: Version(0),
             target: None,
+            promised_entries: 0,
             hidden: VecDeque::new(),
             purged_at: Version(0),
             snapshots: BTreeMap::new(),
@@ -249,7 +252,7 @@ impl Array {
         let to_publish = self.target.as_ref().map_or(0, |_| self.map.live.entries() as u64);
         weight_of_array(&self.spec, &self.attrs)
             + self.map.holes_memory_bytes()
-            + to_publish * ENTRY_BYTES
+            + (to_publish + self.promised_entries) * ENTRY_BYTES
     }
 
     /// What its owner pays for.

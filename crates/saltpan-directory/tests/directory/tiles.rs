@@ -255,3 +255,29 @@ fn thousands_of_columns_come_in_several_answers_and_are_merged_once_they_leave_n
     let all = Chore::Compact { array, scratch: false, bytes: 0..50_000, rewrite: Rewrite::All };
     assert_eq!(leader.chores[0].1, all);
 }
+
+/// Each point cuts the one old tile into more rows, and each column then crosses all of those.
+#[test]
+fn a_batch_whose_cuts_multiply_is_turned_down_before_it_can_overfill_the_directory() {
+    const ROOM_BYTES: u64 = 8 << 20;
+    for (count, fits) in [(10, true), (150, false), (1000, false)] {
+        let mut pool = Pool::new(3);
+        let array = pool.create(spec("a", &[4000, 4001, 4]));
+        let half = |y, x| Index(vec![y, x, Axis::range(0, 2)]);
+        write_tile(&mut pool, array, &half(Axis::ALL, Axis::ALL), 0..4000 * 4001 * 2, false);
+        let batch = pool.open_batch(0);
+        let points = (0..count).map(|at| (half(Axis::At(2 * at + 1), Axis::At(0)), 2));
+        let columns = (0..count).map(|at| (half(Axis::ALL, Axis::At(2 * at + 2)), 8000));
+        for (index, len) in points.chain(columns) {
+            let range = Declared { array, intent: Intent::Write(index.clone()) };
+            let txn = pool.lock_part(batch, 1, &[range]);
+            let record = pool.tile_record(txn, array, &index, 0..len, false);
+            pool.must(stage_command(batch, record));
+            pool.close(txn);
+        }
+        crate::catalog::limit_room(&mut pool, ROOM_BYTES);
+        let published = pool.apply(Command::Publish { txn: batch });
+        assert_eq!(matches!(published, Ok(Applied::Committed(_))), fits, "{count}: {published:?}");
+        assert!(pool.directory.footprint_bytes() < ROOM_BYTES);
+    }
+}
