@@ -214,8 +214,13 @@ fn piece_calls(window: &Window, bytes: u64) -> u64 {
 
 /// The slots that a window takes for `bytes` of pieces, with those that carry them.
 fn piece_slots(window: &Window, bytes: u64) -> u64 {
-    let kinds = 1 + u64::from(window.frames.is_writable());
-    if bytes == 0 { 0 } else { bytes / BLOCK_BYTES + kinds * piece_calls(window, bytes) }
+    let (pieces, kinds) = (&window.pieces, 1 + u64::from(window.frames.is_writable()));
+    // Many views may each have a few loose pieces, and no calls.
+    let calls = match pieces.predictor.walks().is_empty() {
+        true => (pieces.pieces.loading() + pieces.pieces.storing()) as u64,
+        false => kinds * piece_calls(window, bytes),
+    };
+    bytes / BLOCK_BYTES + calls
 }
 
 /// For how many walking threads the narrowest strips fit, if any walks.

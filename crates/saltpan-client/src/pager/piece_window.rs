@@ -81,7 +81,10 @@ impl PieceWindow {
     }
 
     fn loose_worth_keeping(&self) -> usize {
-        self.loose.length() as usize + LOOSE_PIECES
+        match self.loose.length() {
+            0 => 0,
+            length => length as usize + LOOSE_PIECES,
+        }
     }
 
     /// Takes in a fault that fits no pattern, and says whether its page was evicted lately.
