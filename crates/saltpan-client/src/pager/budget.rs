@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 
-use saltpan_proto::BLOCK_BYTES;
+use saltpan_proto::{BLOCK_BYTES, FRAME_BYTES};
 
-use super::piece_window::PieceLimits;
+use super::piece_window::{Crowd, PieceLimits};
 use super::streams::{MAX_DEPTH, Reach};
 use super::threads::BLOCKS_PER_INSTRUCTION;
 use super::trail::TrailLimits;
@@ -76,7 +76,7 @@ impl Budget {
         &self,
         windows: &mut [&mut Window],
         room: u32,
-        threads: usize,
+        (threads, is_crowded): (usize, bool),
         now: u64,
     ) -> Shares {
         let streams: u64 = windows.iter().map(|window| window.streams.len() as u64).sum();
@@ -115,6 +115,14 @@ impl Budget {
         let kept_for_blocks = (spare + for_blocks.iter().sum::<u64>()).min(room / 8).max(floor);
         let in_pieces =
             self.limit_pieces(windows, &piece_bytes, room.saturating_sub(kept_for_blocks));
+        if is_crowded {
+            let piece_bytes = room * BLOCK_BYTES / (2 * SLOTS_PER_THREAD * threads as u64);
+            let piece_bytes = piece_bytes.next_power_of_two().clamp(FRAME_BYTES, MAX_PIECE_BYTES);
+            for window in windows.iter_mut().filter(|window| !window.whole) {
+                window.pieces.limits.crowd = Some(Crowd { threads, piece_bytes });
+                window.streams.reset();
+            }
+        }
         let limit = room.saturating_sub(in_pieces).max(floor);
         let moving: usize = windows.iter().map(|w| w.streams.active_since(busy_since)).sum();
         let affordable_depth = ((limit - pinned) / moving.max(1) as u64).saturating_sub(2);
@@ -126,7 +134,8 @@ impl Budget {
         let slots = |count: u64| count.max(least).min(self.max_slots) as u32;
         let want = Want { least: slots(least), flowing: slots(flowing), most: slots(most) };
         let most_calls = (self.ahead_slots / 2).max(96) as usize;
-        let seats = seats_for_walks(windows).unwrap_or(limit / SLOTS_PER_THREAD).max(1) as usize;
+        let seats = if is_crowded { threads as u64 } else { limit / SLOTS_PER_THREAD };
+        let seats = seats_for_walks(windows).unwrap_or(seats).max(1) as usize;
         Shares { want, limit: limit as usize, seats, most_calls, busy_since }
     }
 
@@ -167,6 +176,7 @@ impl Budget {
                 bytes: share(bytes) + if wanted > 0 { 2 * MAX_PIECE_BYTES } else { 0 },
                 count: if takes_mappings { share(self.max_slots / 2) as usize } else { usize::MAX },
                 calls: piece_calls(window, wanted) as usize,
+                crowd: None,
             };
         }
         slots.min(room)
@@ -209,7 +219,11 @@ impl Budget {
 /// How many loads of pieces a window may have under way, and as many stores. Each takes a slot.
 fn piece_calls(window: &Window, bytes: u64) -> u64 {
     let is_walked = !window.pieces.predictor.walks().is_empty();
-    if is_walked { (bytes / (12 * BLOCK_BYTES)).clamp(3, 16) } else { 2 }
+    if is_walked || window.pieces.limits.crowd.is_some() {
+        (bytes / (12 * BLOCK_BYTES)).clamp(3, 16)
+    } else {
+        2
+    }
 }
 
 /// The slots that a window takes for `bytes` of pieces, with those that carry them.

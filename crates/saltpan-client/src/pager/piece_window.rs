@@ -37,6 +37,15 @@ pub(super) struct PieceLimits {
     pub(super) count: usize,
     /// Loads that may be under way, and likewise stores.
     pub(super) calls: usize,
+    pub(super) crowd: Option<Crowd>,
+}
+
+/// More threads than can have whole blocks.
+#[derive(Clone, Copy)]
+pub(super) struct Crowd {
+    pub(super) threads: usize,
+    /// What each gets instead.
+    pub(super) piece_bytes: u64,
 }
 
 pub(super) struct PieceWindow {
@@ -83,7 +92,11 @@ impl PieceWindow {
     fn loose_worth_keeping(&self) -> usize {
         match self.loose.length() {
             0 => 0,
-            length => length as usize + LOOSE_PIECES,
+            length => {
+                length as usize
+                    + LOOSE_PIECES
+                    + self.limits.crowd.map_or(0, |crowd| 2 * crowd.threads)
+            }
         }
     }
 

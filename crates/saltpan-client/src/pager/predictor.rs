@@ -54,6 +54,8 @@ pub(super) struct Room {
     pub(super) piece_bytes: u64,
     /// For blocks that it keeps behind the program.
     pub(super) trail_bytes: u64,
+    /// Too many threads for each to have whole blocks. They sweep in pieces of this size instead.
+    pub(super) crowd_piece_bytes: Option<u64>,
 }
 
 struct Stray {
@@ -103,9 +105,9 @@ impl Predictor {
 
     pub(super) fn handle_miss(&mut self, miss: Miss, room: Room, now: u64) -> Fetch {
         if self.find_walk(miss.thread, miss.offset).is_none() {
-            if self.compact.contains(&miss.offset) {
+            if self.compact.contains(&miss.offset) && room.crowd_piece_bytes.is_none() {
                 return Fetch::Block;
-            } else if let Some(fetch) = self.go_on(miss) {
+            } else if let Some(fetch) = self.go_on(miss, room) {
                 return fetch;
             }
             let (shunned, until) = self.shunned;
@@ -161,7 +163,7 @@ impl Predictor {
     ///
     /// A block that was revisited too late may be one of many rows, of which the program takes a
     /// short run each. So there it takes a longer run to earn whole blocks.
-    fn go_on(&mut self, miss: Miss) -> Option<Fetch> {
+    fn go_on(&mut self, miss: Miss, room: Room) -> Option<Fetch> {
         let (gap, enough) = match miss.revisited {
             true => (PAGE_BYTES, MAX_PIECE_BYTES),
             false => (NEARBY_BYTES, GROWTH * PAGE_BYTES),
@@ -172,14 +174,20 @@ impl Predictor {
             around.contains(&miss.offset) && !fetched.contains(&miss.offset)
         })?;
         let len = stray.fetched.end - stray.fetched.start;
-        if len >= enough {
+        if len >= enough && room.crowd_piece_bytes.is_none() {
             return Some(Fetch::Block);
         }
-        let (page, bytes) = (page_at(miss.offset), (GROWTH * len).min(MAX_PIECE_BYTES));
+        let (page, bytes) = (
+            page_at(miss.offset),
+            (GROWTH * len).min(room.crowd_piece_bytes.unwrap_or(MAX_PIECE_BYTES)),
+        );
         let run = match miss.offset < stray.fetched.start {
             true => page.end.saturating_sub(bytes).max(self.view.start)..page.end,
             false => page.start..(page.start + bytes).min(self.view.end),
         };
+        // A run is served only to the end of its block.
+        let block = miss.offset / BLOCK_BYTES * BLOCK_BYTES;
+        let run = run.start.max(block)..run.end.min(block + BLOCK_BYTES);
         stray.fetched = stray.fetched.start.min(run.start)..stray.fetched.end.max(run.end);
         Some(Fetch::Pieces(None, Step { demand: run, ..Step::default() }))
     }

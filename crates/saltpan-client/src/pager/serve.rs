@@ -24,6 +24,8 @@ use crate::memory::Slot;
 use crate::trap::Fault;
 use crate::{BLOCK_BYTES, Error, Result, background};
 
+/// Fewer threads that lack memory take turns. More are given pieces, and all run at once.
+const CROWD_THREADS: usize = 6;
 /// How soon to look again when only time can make room.
 const RECHECK: Duration = Duration::from_micros(500);
 
@@ -49,6 +51,8 @@ pub(super) struct Server {
     orphans: usize,
     /// How many slots of pieces the node was last told of.
     private_slots: u32,
+    /// Many threads have pushed out each other's blocks, and are still at work.
+    is_crowded: bool,
     stall_clock: StallClock,
     /// A slow program is told why, once.
     has_warned: bool,
@@ -70,6 +74,7 @@ impl Server {
             turns: Turns::default(),
             orphans: 0,
             private_slots: 0,
+            is_crowded: false,
             stall_clock: StallClock::default(),
             has_warned: false,
             now: 0,
@@ -276,10 +281,12 @@ impl Server {
         let room = self.link.memory.room_for_views();
         let mut windows: Vec<_> = self.windows.values_mut().collect();
         let budget = self.budget.among(self.link.memory.streaming_programs());
-        let shares = budget.share(&mut windows, room, self.threads.len(), self.now);
+        let shares =
+            budget.share(&mut windows, room, (self.threads.len(), self.is_crowded), self.now);
         self.report(&shares);
         let is_stalled = |thread| self.waiting.iter().any(|waiter| waiter.fault.thread == thread);
         let queued = self.turns.poll(shares.seats, is_stalled, Instant::now());
+        self.is_crowded = (self.is_crowded || queued) && self.threads.len() >= CROWD_THREADS;
         self.fetch_demanded(&shares);
         self.map_ahead();
 

@@ -9,7 +9,7 @@ use rangemap::RangeSet;
 use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES, Size};
 
 use super::frames::Frames;
-use super::piece_window::PieceWindow;
+use super::piece_window::{PieceLimits, PieceWindow};
 use super::predictor::{Fetch, Miss, Predictor, Room};
 use super::streams::{Reach, Streams};
 use super::threads::Threading;
@@ -140,18 +140,24 @@ impl Window {
             let miss =
                 Miss { thread, offset, on_its_way, revisited: self.visited.contains(&block) };
             let trail_bytes = self.trail.limits().moving * BLOCK_BYTES;
-            let room = Room { piece_bytes: self.pieces.limits.bytes, trail_bytes };
+            let PieceLimits { bytes: piece_bytes, crowd, .. } = self.pieces.limits;
+            let room = Room {
+                piece_bytes,
+                trail_bytes,
+                crowd_piece_bytes: crowd.map(|crowd| crowd.piece_bytes),
+            };
             self.pieces.predictor.handle_miss(miss, room, now)
         } else {
             Fetch::Block
         };
         let piece_refault = match &fetch {
+            Fetch::Block if self.pieces.limits.crowd.is_some() && self.takes_pieces() => false,
             Fetch::Block => {
                 self.advance_to(block, now);
                 false
             }
-            Fetch::Pieces(None, _) => {
-                self.loose_faults += 1;
+            Fetch::Pieces(None, step) => {
+                self.loose_faults += u64::from(step.demand == (page..page + PAGE_BYTES));
                 self.pieces.handle_loose_fault(page)
             }
             Fetch::Pieces(Some(_), step) => {
@@ -182,6 +188,9 @@ impl Window {
     /// Whether the program is known to use most of the block at an offset.
     fn expects_block(&self, offset: u64, refault: Refault) -> bool {
         let (block, is_mapped) = (offset / BLOCK_BYTES, |block| self.frames.is_mapped(block));
+        if self.pieces.limits.crowd.is_some() {
+            return self.frames.holds(block);
+        }
         let beside = [offset.saturating_sub(EDGE_BYTES), offset + EDGE_BYTES];
         refault == Refault::Near
             || self.frames.holds(block)
