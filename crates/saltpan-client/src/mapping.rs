@@ -125,6 +125,13 @@ pub(crate) fn hide_from_children(addresses: Range<usize>) -> Result<()> {
     })
 }
 
+/// Spares the kernel moving each page between its lists when it is unmapped, under a lock that
+/// threads would fight over. The node decides what stays in memory.
+pub(crate) fn ignore_recency(addresses: Range<usize>) {
+    // SAFETY: this changes nothing that the program can see.
+    let _ = unsafe { mm::madvise(pointer(addresses.start), addresses.len(), Advice::Sequential) };
+}
+
 /// Changes the rights to addresses. Once it returns, no thread has the old ones.
 ///
 /// # Safety

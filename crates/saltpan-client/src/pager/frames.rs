@@ -268,9 +268,7 @@ impl Frames {
     pub(super) fn evict(&mut self, blocks: &[u64], pieces: &Pieces) -> Vec<bool> {
         let was_mapped = |block: &u64| self.blocks.get_mut(block)?.mapped.take().map(|_| *block);
         let mut unmapped: Vec<_> = blocks.iter().filter_map(was_mapped).collect();
-        if unmapped.len() >= 2 * UNMAPS_OF_THREAD {
-            self.depopulate(&mut unmapped);
-        }
+        self.depopulate(&mut unmapped);
         self.hide_around(unmapped, pieces);
         self.store_changes(blocks);
         let (mut used, mut unused) = (Vec::new(), Vec::new());
@@ -295,10 +293,14 @@ impl Frames {
     /// Empties the page tables of mapped blocks. That is most of the work of unmapping them, and many
     /// threads can do it at once. Each call interrupts every processor that runs the program.
     fn depopulate(&self, blocks: &mut [u64]) {
+        if blocks.len() < 2 * UNMAPS_OF_THREAD {
+            return;
+        }
         blocks.sort_unstable();
         let adjacent = blocks.chunk_by(|a, b| a + 1 == *b);
         let mut runs: Vec<_> = adjacent.flat_map(|run| run.chunks(UNMAPS_OF_THREAD)).collect();
-        parallel::for_each(&mut runs, 1, |run| {
+        let runs_of_thread = (runs.len() * UNMAPS_OF_THREAD / blocks.len()).max(1);
+        parallel::for_each(&mut runs, runs_of_thread, |run| {
             let addresses = self.place_of(run[0]).0.start..self.place_of(run[run.len() - 1]).0.end;
             // SAFETY: a mapped block shows a shared file or read-only zeros, so it keeps its bytes.
             let _ = unsafe { mapping::drop_pages(addresses) };
@@ -397,6 +399,8 @@ impl Frames {
 
     /// Unmaps the view, and only then gives its cache slots back.
     pub(super) fn close(self) {
+        let mapped = self.blocks.iter().filter(|(_, held)| held.mapped.is_some());
+        self.depopulate(&mut mapped.map(|(&block, _)| block).collect::<Vec<_>>());
         drop(self.backing.span);
         let lent = |shown: bool| {
             let slot = |held: &Block| match held.frame {

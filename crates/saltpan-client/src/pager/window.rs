@@ -367,6 +367,12 @@ impl Window {
 
     /// Maps what has arrived in front of the streams, up to their tripwires.
     pub(super) fn map_ahead(&mut self, threading: Threading) {
+        // Unmapping takes a lock that mapping needs too, and many threads would wait for it. A large
+        // node loses little by lending a view that fits until the program has done with it.
+        let is_read = !self.ended && !self.frames.is_writable();
+        if threading == Threading::Many && self.eviction_batch > 1 && is_read {
+            self.trail.expect_reuse();
+        }
         self.frames.map(self.streams.before_tripwires(self.reach));
         self.frames.populate(threading);
     }

@@ -80,7 +80,9 @@ impl Span {
                 // SAFETY: the part is this span's.
                 unsafe { mapping::place(self.own(part.clone()), source, self.rights) }?;
             }
-            mapping::hide_from_children(adjacent[0].0.start..adjacent[adjacent.len() - 1].0.end)?;
+            let all = adjacent[0].0.start..adjacent[adjacent.len() - 1].0.end;
+            mapping::hide_from_children(all.clone())?;
+            mapping::ignore_recency(all);
         }
         Ok(())
     }
