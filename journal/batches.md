@@ -40,8 +40,16 @@ until the collection's horizon has passed the batch's end: by then each part has
 
 ## Numbers
 
-`cargo run --release -p saltpan-directory --example costliest` publishes 1,000 parts. Parts of 200 MiB, in extents of 6 MiB, take 7 log entries.
-60 TB, in a million extents, take 154.
+On one quiet machine ([raw figures and commands](../bench/results/batches.txt)). The first two rows are the directory's own work, without
+its log or any data.
+
+| Publishing 1,000 parts | Takes | Log entries | The longest entry |
+|---|---|---|---|
+| of 200 MiB, in extents of 6 MiB | 40 to 56 ms | 7 or 8 | 9 ms |
+| of 60 GB, in extents of 60 MiB | 1.3 to 1.9 s | 154 to 194 | 16 ms |
+| of 6 MiB, on 16 stand-ins, as the program sees it | 8 to 11 ms | | |
+
+With a batch for each sweep, the campaign's barrier wait is 0.11 s instead of 0.08 s. Five sweeps and the analyses took 13.4 to 17.0 s, against 12.9 to 14.1 s.
 
 ## What the checkers did
 
@@ -51,7 +59,8 @@ though with all parts on the opener's node.
 
 ## What is left
 
-- A large transaction is staged only in its end call, which has 10 s. Staging while it writes would need drafts that are already final.
+- A large transaction is staged only in its end call, which has 10 s. For a million extents the directory's work alone is 4 to 6 s of that, so
+  60 TB should be written as a batch. Staging while it writes would need drafts that are already final.
 - Each staged part keeps its lock, which is charged to its user. On nodes of 256 MiB that allows about 20,000 parts, unless an earlier part has locked a range that
   holds them, as the Dask writer does.
 - Writers to other bytes of the same arrays pause while a batch is being published.
