@@ -144,12 +144,13 @@ impl Fresh {
         });
     }
 
-    /// In a parity group if one can be made, and otherwise by itself.
+    /// In a parity group if one can be made, and otherwise by itself. An end call does not wait for one.
     async fn place_new(&self, stored: Stored) -> Result<Placed> {
         let Outgoing { node, id: txn, payer, .. } = &*self.outgoing;
         let placed = Placed::nowhere(self.id, &stored);
         if self.protection == Protection::Saved
             && !txn.is_read_only()
+            && self.outgoing.check_open().is_ok()
             && member::is_worth_offering(node, placed.extent.stored_len())
             && let Some(grouped) =
                 member::offer(node, *txn, *payer, &placed.extent, &stored.bytes).await

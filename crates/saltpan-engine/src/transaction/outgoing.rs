@@ -12,6 +12,7 @@ use tokio::time::{Duration, timeout};
 
 use super::fresh::Fresh;
 use crate::node::Node;
+use crate::shards::group::member;
 use crate::shards::has_lapsed;
 
 const MENDED_AT_ONCE: usize = 4;
@@ -120,6 +121,7 @@ impl Outgoing {
 
     /// Waits until every sealed extent is on its holders.
     pub async fn landed(&self) -> Result<()> {
+        member::hurry(&self.node, self.id, self.payer);
         let _ = self.in_flight.subscribe().wait_for(|&count| count == 0).await;
         self.state.lock().failure.clone().map_or(Ok(()), Err)
     }

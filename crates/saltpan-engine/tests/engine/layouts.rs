@@ -51,6 +51,7 @@ async fn sweep(nodes: &[Node], number: usize) -> Vec<bool> {
         let (engine, slab) = (node.engine.clone(), node.engine.node().0 as usize);
         node.host.run(async move {
             let txn = write(&engine, slab, number).await.unwrap();
+            sleep(Duration::from_millis(10)).await; // So that its extents meet the others'.
             txn.commit(Duration::from_millis(9500)).await.unwrap();
         })
     });

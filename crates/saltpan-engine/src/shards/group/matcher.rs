@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use saltpan_proto::NodeId;
 
-/// No end call waits longer than this for other writers.
+/// No extent waits longer than this for others.
 pub(super) const MAX_WAIT: Duration = Duration::from_millis(50);
 /// A node counts as a writer for this long after it was last heard from.
 const WRITING_FOR: Duration = Duration::from_secs(3);
@@ -17,7 +17,7 @@ pub(super) enum Decision<T> {
 }
 
 pub(super) struct Matcher<T> {
-    /// Oldest first, each with its node and when it came.
+    /// Each with its node and the end of its wait, the earliest first.
     waiting: VecDeque<(NodeId, Duration, T)>,
     last_heard: BTreeMap<NodeId, Duration>,
 }
@@ -37,7 +37,15 @@ impl<T> Matcher<T> {
     /// A node is writing, and may have an extent that waits for a group.
     pub fn handle_writer(&mut self, now: Duration, node: NodeId, extent: Option<T>) {
         self.last_heard.insert(node, now);
-        self.waiting.extend(extent.map(|extent| (node, now, extent)));
+        self.waiting.extend(extent.map(|extent| (node, now + MAX_WAIT, extent)));
+    }
+
+    /// An end call is waiting for the extents that are `urgent`, so they wait for no stranger.
+    pub fn handle_hurry(&mut self, urgent: impl Fn(&T) -> bool) {
+        for (_, until, _) in self.waiting.iter_mut().filter(|(.., extent)| urgent(extent)) {
+            *until = Duration::ZERO;
+        }
+        self.waiting.make_contiguous().sort_by_key(|&(_, until, _)| until);
     }
 
     fn writers(&self, now: Duration) -> usize {
@@ -55,12 +63,12 @@ impl<T> Matcher<T> {
 
     /// The next thing to do. Call it until there is none, after each writer and [`MAX_WAIT`] later.
     pub fn poll(&mut self, now: Duration, full_width: usize) -> Option<Decision<T>> {
-        let &(_, oldest, _) = self.waiting.front()?;
+        let &(_, until, _) = self.waiting.front()?;
         let (mut nodes, places) = (BTreeSet::new(), 0..self.waiting.len());
         let firsts = places.filter(|&place| nodes.insert(self.waiting[place].0));
         let firsts: Vec<_> = firsts.take(full_width).collect();
         let may_grow = firsts.len() < full_width.min(self.writers(now));
-        if may_grow && self.has_company(now, full_width) && now < oldest + MAX_WAIT {
+        if may_grow && self.has_company(now, full_width) && now < until {
             return None;
         }
         if firsts.len() < least_width(full_width) {
@@ -98,6 +106,14 @@ mod tests {
         assert_eq!(with(8, &[0, 1, 2, 3]).poll(NOW, 6), None);
         assert_eq!(with(8, &[0, 1, 2, 3]).poll(NOW + MAX_WAIT, 6), group);
         assert_eq!(with(4, &[0, 1, 2, 3]).poll(NOW, 6), group);
+    }
+
+    #[test]
+    fn an_end_call_waits_for_nobody_and_hurries_nobody_else() {
+        let mut matcher = with(8, &[0, 1]);
+        matcher.handle_hurry(|&extent| extent == 1);
+        assert_eq!(matcher.poll(NOW, 6), Some(Decision::Alone(1)));
+        assert_eq!(matcher.poll(NOW, 6), None);
     }
 
     #[test]

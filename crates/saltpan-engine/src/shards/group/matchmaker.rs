@@ -6,8 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use saltpan_proto::NodeId;
 use saltpan_proto::share::Payer;
+use saltpan_proto::{NodeId, TxnId};
 use saltpan_runtime::Lane;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -50,6 +50,13 @@ pub(super) async fn find_group(
         }
     };
     Reply::Matched { outcome, has_company }
+}
+
+pub(super) fn hurry(node: &Arc<Node>, txn: TxnId, payer: Payer) {
+    if let Some(matcher) = node.grouping.matchmaker.matchers.lock().get_mut(&payer) {
+        matcher.handle_hurry(|(offer, _)| offer.txn == txn);
+    }
+    start_groups(node, payer, &copyset(node, payer, txn.node).0);
 }
 
 fn start_groups(node: &Arc<Node>, payer: Payer, copyset: &[NodeId]) {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use saltpan_proto::directory::Command;
 use saltpan_proto::share::Payer;
 use saltpan_proto::{Extent, ExtentId, TxnId};
-use saltpan_runtime::Lane;
+use saltpan_runtime::{Lane, Message, Service};
 use tokio::time::sleep;
 
 use super::{Alone, Offer, Reply, Request, call, copyset, longest_member_bytes};
@@ -44,7 +44,7 @@ pub(crate) async fn offer(
     let member_bytes = node.config.member_bytes();
     let fits = extent.stored_len() <= longest_member_bytes(member_bytes);
     let offer = fits.then(|| Offer { txn, extent: extent.clone() });
-    offers.bytes.lock().insert(extent.id, bytes.clone());
+    offers.bytes.lock().insert(extent.id, (txn, bytes.clone()));
     let request =
         Request::Match { node: own, payer, load: holder::own_load(node), member_bytes, offer };
     let answer = call(node, matchmaker, Lane::Urgent, request).await;
@@ -63,6 +63,18 @@ pub(crate) async fn offer(
             None
         }
         Err(_) => None,
+    }
+}
+
+/// Ends the wait of a transaction's extents for partners. If this is lost, they wait a little longer.
+pub(crate) fn hurry(node: &Node, txn: TxnId, payer: Payer) {
+    let has_offers = node.grouping.offers.bytes.lock().values().any(|&(writer, _)| writer == txn);
+    if has_offers
+        && let Some(&matchmaker) = copyset(node, payer, node.config.node).0.first()
+        && let Some(address) = node.roster.address(matchmaker)
+    {
+        let hurry = peer::Request::Group(Request::Hurry { txn, payer });
+        node.network.send(&address, Service::Engine, Message::new(&hurry));
     }
 }
 

@@ -32,6 +32,8 @@ pub(crate) enum Request {
     /// To the matchmaker: this node is writing, and may have an extent for a group. Answered by
     /// `Matched`.
     Match { node: NodeId, payer: Payer, load: Load, member_bytes: u64, offer: Option<Offer> },
+    /// To the matchmaker: an end call is waiting for this transaction's extents. Not answered.
+    Hurry { txn: TxnId, payer: Payer },
     /// To the encoder, which keeps the first parity. Answered by `Encoded`.
     Encode { payer: Payer, offers: Vec<Offer>, second_parity: NodeId },
     /// To a member's node: sync the extent on its own flash. Answered as a put is.
@@ -72,6 +74,10 @@ pub(super) async fn answer(node: &Arc<Node>, request: Request) -> Result<Message
             peer::Reply::Group(
                 matchmaker::find_group(node, writer, payer, member_bytes, offer).await,
             )
+        }
+        Request::Hurry { txn, payer } => {
+            matchmaker::hurry(node, txn, payer);
+            return Ok(Message::default());
         }
         Request::Encode { payer, offers, second_parity } => {
             let encoded = encoder::encode(node, payer, offers, second_parity).await;

@@ -67,7 +67,7 @@ pub(crate) enum Alone {
 #[derive(Default)]
 pub(super) struct Offers {
     /// The stored bytes of the extents that wait for a group. They count against the outbox.
-    pub(super) bytes: Mutex<BTreeMap<ExtentId, Bytes>>,
+    pub(super) bytes: Mutex<BTreeMap<ExtentId, (TxnId, Bytes)>>,
     pub(super) with_company: Mutex<BTreeSet<Payer>>,
     /// Overwritten extents that the directory has not been told of yet.
     pub(super) overwritten: Mutex<BTreeMap<TxnId, Vec<ExtentId>>>,
@@ -75,7 +75,7 @@ pub(super) struct Offers {
 
 impl Offers {
     pub fn bytes(&self, extent: ExtentId) -> Option<Bytes> {
-        self.bytes.lock().get(&extent).cloned()
+        self.bytes.lock().get(&extent).map(|(_, bytes)| bytes.clone())
     }
 
     pub fn has_company(&self, payer: Payer) -> bool {
