@@ -87,6 +87,9 @@ impl Script {
         if chance.percent(30) {
             let pause_ms = if chance.percent(15) { 0..16_000 } else { 0..1000 };
             actions.push((chance.millis(pause_ms), Action::ReadAll(0)));
+        } else if chance.percent(80) {
+            // An end call waits for no partners, so this gives its extents time to find some.
+            actions.push((chance.millis(0..100), Action::ReadPart(0)));
         }
         Self::ended_anyhow(vec![Tile::of_rows(Array::Field, Purpose::Write, rows)], actions, chance)
     }
