@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use saltpan_proto::share::Payer;
-use saltpan_proto::{ExtentId, NodeId, ShardKey};
+use saltpan_proto::{ExtentId, NodeId, ShardKey, TxnId};
 use saltpan_runtime::{Lane, Message};
 use serde::{Deserialize, Serialize};
 
