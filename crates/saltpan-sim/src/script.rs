@@ -82,7 +82,6 @@ impl Script {
     pub fn sweep(rows: Slice, chance: &Chance) -> Self {
         let mut actions = vec![(Duration::ZERO, Action::WriteAll(0))];
         if chance.percent(60) {
-            // Smooth bytes fill no member by themselves. They do with the noise that follows them.
             let pause_ms = if chance.percent(25) { 0..300 } else { 0..0 };
             actions.push((chance.millis(pause_ms), Action::WriteAll(0)));
         }

@@ -89,7 +89,6 @@ fn every_promise_holds_when_bytes_stay_where_they_were_written() {
     for path in [
         "extents at the end: with a local copy, plain",
         "extents at the end: grouped, plain",
-        "extents at the end: grouped, compressed",
         "nodes: groups_failed",
     ] {
         assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");

@@ -181,3 +181,48 @@ fn groups_that_a_transaction_overwrites_are_freed_while_it_is_open() {
         assert!(used < 6 * field_bytes, "{used} bytes for a field of {field_bytes}");
     });
 }
+
+/// The simulation's members are shorter than a frame, and so are never compressed.
+#[test]
+fn compressed_members_of_unequal_lengths_are_rebuilt_after_any_two_losses() {
+    const BYTES: usize = 1 << 20;
+    // Runs of zeros, more of them on some nodes than on others, between runs of noise.
+    let slab = |node: usize| -> Vec<u8> {
+        let noise =
+            |at: usize| xxhash_rust::xxh3::xxh3_64(&(at + node * BYTES).to_le_bytes()) as u8;
+        (0..BYTES).map(|at| if at / 1024 % 16 < 4 + node { 0 } else { noise(at) }).collect()
+    };
+    let slabs: Vec<_> = (0..NODES).map(slab).collect();
+    for victims in (0..NODES).flat_map(|first| (0..first).map(move |second| [first, second])) {
+        World::run(victims[0] as u64, async |world| {
+            let configure = |config| Config {
+                compress: true,
+                shard_bytes: 256 << 10,
+                least_coded_bytes: 64 << 10,
+                memory_bytes: 64 << 20,
+                ..config
+            };
+            let (_pool, mut nodes) = Pool::found(world, NODES, configure).await;
+            create(&nodes[0].engine, NODES * BYTES).await;
+            let mut grouped_before = 0;
+            for _ in 0..3 {
+                grouped_before = total(&nodes, "grouped_bytes");
+                join_all(nodes.iter().zip(&slabs).zip(0..).map(async |((node, bytes), at)| {
+                    let own = at * BYTES..(at + 1) * BYTES;
+                    let txn = begin(&node.engine, Intent::Write, own).await.unwrap();
+                    txn.write(0, &[(0, bytes)]).await.unwrap();
+                    sleep(Duration::from_millis(100)).await;
+                    txn.commit(Duration::from_secs(9)).await.unwrap();
+                }))
+                .await;
+            }
+            let stored = total(&nodes, "extents_stored_bytes");
+            assert!(stored < total(&nodes, "extents_plain_bytes") * 3 / 4);
+            assert!(total(&nodes, "grouped_bytes") - grouped_before > stored / 3 / 2);
+
+            victims.iter().for_each(|&victim| nodes.remove(victim).host.kill());
+            let txn = begin(&nodes[0].engine, Intent::Read, 0..NODES * BYTES).await.unwrap();
+            assert!(read(&txn).await.unwrap() == slabs.concat(), "without {victims:?}");
+        });
+    }
+}
