@@ -35,6 +35,9 @@ tier to a plain copy of the array, under random writes, aborts and old versions.
   from flash, as before, and 1.5 times from the busiest node.
 - **Two predictors remain**, with separate jobs. The client's decides what to fetch and when, since only it sees addresses and
   threads. The node's only estimates when a block is next used, for eviction; it must outlive transactions and processes.
+- **No import circle runs through `Node`.** Its parts no longer take a `Node`; the functions that did have moved above it. It is still
+  one large struct, which was not split. Two smaller circles remain in the engine: the parity groups with the peer protocol, and an
+  open extent with its transaction's list.
 
 ## The codec
 

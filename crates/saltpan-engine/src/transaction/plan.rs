@@ -150,7 +150,8 @@ impl Plan {
 
     /// Whether all its bytes lie side by side in one extent.
     pub fn is_one_run(&self) -> bool {
-        matches!(&self.parts[..], [part] if !part.strided && part.packed == self.packed)
+        self.tiles.is_empty()
+            && matches!(&self.parts[..], [part] if !part.strided && part.packed == self.packed)
     }
 
     pub(super) fn has_unwritten(&self) -> bool {

@@ -134,3 +134,41 @@ fn a_small_read_of_compressed_bytes_fetches_one_frame_and_its_neighbours_then_hi
     assert!((1..=64 << 10).contains(&load(5 << 16)));
     assert_eq!([load((5 << 16) + 4096), load((6 << 16) - 4096)], [0, 0]);
 }
+
+#[test]
+fn a_strip_of_every_block_takes_one_request_for_each_holder_and_only_its_own_bytes() {
+    const BLOCKS: u64 = 60;
+    const HOLDERS: usize = 5;
+    let pool = Pool::start(HOLDERS as u32);
+    let (mut writer, mut program) = (pool.connect(1), pool.connect(0));
+    let flash_bytes =
+        || (0..HOLDERS).map(|node| pool.counter(node, "flash_read_bytes")).sum::<u64>();
+    for (name, seed, most_run_bytes) in [("noise", 1, 4096), ("smooth", SMOOTH, 32 << 10)] {
+        let array = writer.create(name, BLOCKS, 0o644);
+        writer.write(array, BLOCKS, seed);
+        let range = program.read(array, 1);
+        let mut strip = |at: u64| {
+            let before = (pool.counter(0, "read_requests_sent"), flash_bytes());
+            let runs = (0..BLOCKS).map(|block| block * MIB + at..block * MIB + at + 4096);
+            let gathered = program.gather(range, &Vec::from_iter(runs)).unwrap();
+            for (block, run) in (0..).zip(gathered.chunks(4096)) {
+                assert!(run == &pattern(seed, block)[at as usize..][..4096]);
+            }
+            (pool.counter(0, "read_requests_sent") - before.0, flash_bytes() - before.1)
+        };
+        strip(0); // This also fetches indexes and checksums.
+        // The counters also take in the nodes' background reads, and detours round a disk that a busy
+        // machine makes slow. So there are several tries, each of bytes that are not cached.
+        let costs: Vec<_> = (1..16).map(|frame| strip(frame << 16)).collect();
+        let is_cheap = |&(requests, read_bytes): &(u64, u64)| {
+            (1..HOLDERS as u64).contains(&requests) && read_bytes <= BLOCKS * most_run_bytes
+        };
+        assert!(costs.iter().any(is_cheap), "{name}: {costs:?}");
+        let hit_bytes = program.figure("hit_memory_bytes");
+        program
+            .gather(range, &[0, MIB].map(|block| block + (15 << 16)..block + (15 << 16) + 4096))
+            .unwrap();
+        assert_eq!(program.figure("hit_memory_bytes"), hit_bytes + 2 * 4096);
+    }
+    assert_eq!(program.cache.metadata().unwrap().blocks(), 0);
+}

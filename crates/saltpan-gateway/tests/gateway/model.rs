@@ -51,6 +51,15 @@ impl View {
             let loaded = program.load(self.range, self.start, packed.clone()).unwrap();
             assert!(loaded == self.expected(&packed), "{packed:?}");
         }
+        // Two thin runs of each block, often in one frame.
+        let runs_in = |block: Range<u64>| {
+            let start = rng.random_range(block.clone());
+            [0..5000, 9000..20_000].map(|run| start + run.start..block.end.min(start + run.end))
+        };
+        let runs = self.blocks().into_iter().flat_map(runs_in).filter(|run| !run.is_empty());
+        let runs: Vec<_> = runs.collect();
+        let expected: Vec<_> = runs.iter().map(|run| self.expected(run)).collect();
+        assert!(program.gather(self.range, &runs).unwrap() == expected.concat(), "{runs:?}");
     }
 }
 

@@ -228,6 +228,14 @@ impl Program {
         Ok(loaded)
     }
 
+    /// Some runs of a range, end to end.
+    pub fn gather(&mut self, range: RangeRef, packed: &[Range<u64>]) -> Result<Vec<u8>> {
+        let mut gathered = vec![0; packed.iter().map(|run| (run.end - run.start) as usize).sum()];
+        self.call(Call::Gather { range, packed: packed.to_vec(), slot: 0 })?;
+        self.workspace.read_exact_at(&mut gathered, 0).expect("a slot");
+        Ok(gathered)
+    }
+
     /// One checked pass, borrowing ahead as a flat view does.
     pub fn sweep(&mut self, range: RangeRef, blocks: u64, seed: u64) {
         let mut asked = VecDeque::new();
