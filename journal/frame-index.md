@@ -21,7 +21,7 @@ The index has four bytes for each frame, the offset of its end. A frame that is 
 so noise and smooth data can share an extent, and a small read of a verbatim frame fetches only its own bytes. The
 descriptor keeps the stored size in place of the slot size, in four bytes instead of eight.
 
-A node caches indexes in at most a 128th of its memory. The writer enters its own, so it never fetches them.
+A node caches indexes in at most a 128th of its memory. The writer enters its own, so it need not fetch them.
 
 ## Filling to a stored size
 
@@ -47,8 +47,8 @@ A [mask for land](read-path.md#the-codec) has since raised the first two to 2.68
 
 ## What it costs
 
-- **A round trip.** The first read of an extent on another node fetches the index and then the frames. That is once for each 6
-  to 960 MiB, and read-ahead hides it in a sweep. I considered guessing the frames' place from the mean ratio, and fetching both
+- **A round trip.** The first read of an extent on another node fetches the index and then the frames. That is once for each
+  extent, which may be as little as 1 MiB in a stand-in's parity group, and read-ahead hides it in a sweep. I considered guessing the frames' place from the mean ratio, and fetching both
   at once. It would save one small read in front of a large one, and was not built.
 - **Coarser loss beyond the promise.** With three of an extent's eight holders gone, 0.1 still read the data shards that were left.
   The directory can no longer tell which bytes those hold, and the index may be among the lost. So all of a compressed extent is

@@ -15,7 +15,7 @@ tier to a plain copy of the array, under random writes, aborts and old versions.
 |---|---|---|
 | Round trips in series for a cold block on another node | 3 | 2; 3 for the first block of a compressed extent, whose [index](frame-index.md) comes first |
 | Small messages between nodes for each such block of noise | 3.40 | 1.73 |
-| Passes over a compressed block that is cached, after it has arrived | 5: decode, encode, and three copies | 2: decode, and one copy |
+| Passes over a compressed block that is cached, after it has arrived | 4: decode, encode, and two copies | 2: decode, and one copy |
 | Passes for a hit on that copy | 2 | 1 |
 | Requests for many small runs | one each | one for each holder and MiB |
 | What peers' memory and the flash cache hold | plain blocks | frames, as they arrived |
@@ -33,6 +33,8 @@ tier to a plain copy of the array, under random writes, aborts and old versions.
   referral. The alternative was a plain "busy", followed by the old question; it is simpler, but the readers who were served
   before would not be in the tree, so holders would send twice as much. `saltpan bench hot --nodes 24` gives 2.04 times the range
   from flash, as before, and 1.5 times from the busiest node.
+- **Limits that grow with the node:** copies in flight, the cache's reserve of cheap blocks, the keeper's step, and the caches of
+  indexes and referrals. The cache still has one lock, which a hit takes about four times; that was not measured with 16 threads.
 - **Two predictors remain**, with separate jobs. The client's decides what to fetch and when, since only it sees addresses and
   threads. The node's only estimates when a block is next used, for eviction; it must outlive transactions and processes.
 - **No import circle runs through `Node`.** Its parts no longer take a `Node`; the functions that did have moved above it. It is still
@@ -41,7 +43,8 @@ tier to a plain copy of the array, under random writes, aborts and old versions.
 
 ## The codec
 
-One core of a busy Xeon, by `cargo run --release -p saltpan-codec --example codec_speed FILE ROW_BYTES`:
+One core of a busy Xeon, by `cargo run --release -p saltpan-codec --example codec_speed FILE ROW_BYTES`.
+The ratios are of the frames alone, without the padding that 0.1 added to them.
 
 | Field | 0.1: ratio; GB/s to encode, decode | Now |
 |---|---|---|
