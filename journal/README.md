@@ -45,6 +45,8 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [view-mechanism](view-mechanism.md) | How does a flat view get and lose its blocks, without privilege? |
 | [views-and-the-process](views-and-the-process.md) | How does a view stay right beside RDMA, `closerange` and `fork`? |
 | [system-calls-on-views](system-calls-on-views.md) | How can a view be handed to anything, and any allocation spill? |
+| [any-order](any-order.md) | How does a view serve a walk along time, or random points, without a cliff? |
+| [many-threads](many-threads.md) | How does one pager keep up with many threads, on a large node and on a small one? |
 | [view-window](view-window.md) | Which blocks does a view keep mapped? |
 | [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |
 | [read-path](read-path.md) | How does a block get from flash to a program with the least work? Why was one sweep slow? |

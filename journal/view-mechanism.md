@@ -19,7 +19,8 @@ medians of 18 rounds in GB/s (all in `bench/results/view-mechanisms.txt`); a pla
 | 4 MiB | 1.8 | 3.7 |
 
 At 1 MiB mapping won every round. It also holds each byte once where copying holds it twice, which
-matters more than the speed under a 256 MiB cap. Copying stays only in that example.
+matters more than the speed under a 256 MiB cap. Sweeps are never copied. Other orders of access are, in small pieces: see
+[any-order.md](any-order.md).
 
 Both are under half of the 6 to 7 GB/s that the design's first trial saw for mapping from a signal
 handler. The 64 KiB row shows why: a fault costs over 100 µs whatever is in it, mostly in waking

@@ -3,7 +3,8 @@
 Two things pull against each other. A fault costs over 100 µs ([view-mechanism.md](view-mechanism.md)),
 so blocks should be mapped early and stay long. But every slot in a window is one that the node's
 cache cannot use for the next sweep. And the pager is nearly blind: a mapped block gives no faults.
-The code is `saltpan-client/src/pager`; `streams.rs` and `trail.rs` are pure.
+The code is `saltpan-client/src/pager`; `streams.rs` and `trail.rs` are pure. This page is about sweeps on a small node.
+[any-order.md](any-order.md) has the other orders of access, and [many-threads.md](many-threads.md) has large nodes.
 
 ## Ahead: streams and tripwires
 

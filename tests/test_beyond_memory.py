@@ -156,3 +156,22 @@ def test_a_program_that_fetches_far_more_than_it_uses_is_told_why_once(stand_ins
     assert program.wait() == 0
     [warning] = program.stderr.read().splitlines()
     assert all(words in warning for words in ("ocean/temp", "1 MiB apart", "innermost loop"))
+
+
+def test_a_walk_down_columns_is_right_although_two_nodes_die_under_it(start_pool, unprivileged):
+    stand_ins = start_pool(5)
+    field = stand_ins.connect().create("field", (1500, 50_001), "u4", mode=0o666)
+    field[:] = before = np.random.default_rng(1).integers(1 << 20, size=field.shape, dtype="u4")
+    code = """
+        with pool.open("field").update() as y:
+            for band in range(5):
+                columns = y[:, band * 10_001 : (band + 1) * 10_001]
+                for column in columns.T:
+                    np.cumsum(column, out=column)
+                print(band)
+    """
+    program = stand_ins.start(0, code, uid=unprivileged)
+    assert [program.hear(), program.hear()] == ["0", "1"]
+    stand_ins.kill(3, 4)
+    program.finish()
+    assert np.array_equal(field[:], before.cumsum(axis=0, dtype="u4"))

@@ -44,6 +44,21 @@ fn lost_bytes_kill_only_a_program_that_touches_them() {
 }
 
 #[test]
+fn lost_bytes_that_a_strip_would_have_fetched_ahead_harm_nobody() {
+    check_dies(libc::SIGBUS, "bytes 838860800..839909376 of array \"field\"", || {
+        let (node, pool) = Node::start(32);
+        node.state().lost = 800 * MIB..801 * MIB;
+        let view = begin(&pool, Intent::Read, 0..4000 * MIB).view(0).unwrap();
+        let rows = (0..1000).filter(|&row| row != 200);
+        for word in rows.map(|row| row * 4 * WORDS_PER_MIB + 9000) {
+            assert_eq!(load(&view, word), original(word));
+        }
+        eprintln!("here");
+        load(&view, 800 * WORDS_PER_MIB + 9000);
+    });
+}
+
+#[test]
 fn hazard_8_a_dead_node_never_shows_zeros() {
     check_dies(libc::SIGBUS, "is gone", || {
         let (node, pool) = Node::start(32);
