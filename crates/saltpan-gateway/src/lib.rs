@@ -11,6 +11,7 @@ mod blocks;
 mod config;
 mod gateway;
 mod keeper;
+mod pace;
 mod programs;
 mod session;
 mod shared_memory;

@@ -33,9 +33,10 @@ impl Slots {
     }
 
     /// The most that is lent while a user who is not trusted could keep it. The room is reckoned
-    /// from what the node uses now, and it must be able to use more.
+    /// from what the node uses now, and it must be able to use more: a quarter of its memory for
+    /// the directory, an eighth for calls, and as much again for each of reads and a cache.
     pub fn untrusted_room_bytes(&self) -> u64 {
-        self.memory_bytes - (self.memory_bytes / 16 * 7).min(16 << 30)
+        self.memory_bytes - (self.memory_bytes / 8 * 5).min(16 << 30)
     }
 
     pub fn of(self: &Arc<Self>, user: &User) -> Arc<UserSlots> {

@@ -52,12 +52,16 @@ pub(crate) struct ThreadShare {
 }
 
 impl ThreadShare {
+    /// Whether another user has had work lately.
+    pub fn is_shared(&self) -> bool {
+        self.threads.are_shared_with(self.uid)
+    }
+
     /// Runs `work`. It takes a thread of the share only while it runs, and not while it waits.
     pub async fn run<T>(&self, work: impl Future<Output = T>) -> T {
         let mut work = pin!(work);
         loop {
-            let is_shared = self.threads.are_shared_with(self.uid);
-            let thread = if is_shared { self.running.acquire().await.ok() } else { None };
+            let thread = if self.is_shared() { self.running.acquire().await.ok() } else { None };
             if let std::task::Poll::Ready(output) = futures::poll!(&mut work) {
                 return output;
             }

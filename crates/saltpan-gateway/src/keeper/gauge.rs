@@ -13,17 +13,21 @@ use crate::config::GatewayConfig;
 use crate::programs::Programs;
 
 /// Asks the cgroup if there is one, and otherwise adds up processes.
-pub(super) struct Gauge(Option<Cgroup>);
+pub(super) struct Gauge {
+    cgroup: Option<Cgroup>,
+    /// Without a cgroup, what the node's own process and the workspaces took when last measured.
+    pub node_bytes: u64,
+}
 
 impl Gauge {
     pub fn open(config: &GatewayConfig) -> io::Result<Self> {
         let cgroup = config.cgroup.as_ref().map(|dir| Cgroup::open(dir, config.memory_bytes));
-        cgroup.transpose().map(Self)
+        cgroup.transpose().map(|cgroup| Self { cgroup, node_bytes: 0 })
     }
 
     /// Whether the kernel kills for going over the budget.
     pub fn is_enforced(&self) -> bool {
-        self.0.is_some()
+        self.cgroup.is_some()
     }
 
     /// Adding up processes is slower, and a late answer kills nobody.
@@ -46,12 +50,15 @@ impl Gauge {
             uncharged_bytes += if program.in_cgroup { 0 } else { bytes };
         }
         let cache_bytes = blocks.resident_bytes();
-        let (used_bytes, file_bytes) = match &mut self.0 {
+        let (used_bytes, file_bytes) = match &mut self.cgroup {
             Some(cgroup) => cgroup.measure(now)?,
             None => {
-                let pids = programs.iter().map(|program| program.pid).chain([std::process::id()]);
-                let pids: BTreeSet<_> = pids.collect();
-                (cache_bytes + pids.into_iter().filter_map(private_bytes).sum::<u64>(), 0)
+                let own_bytes = private_bytes(std::process::id()).unwrap_or(0);
+                self.node_bytes = own_bytes + uncharged_bytes;
+                let mut pids: BTreeSet<_> = programs.iter().map(|program| program.pid).collect();
+                pids.remove(&std::process::id());
+                let programs_bytes = pids.into_iter().filter_map(private_bytes).sum::<u64>();
+                (cache_bytes + own_bytes + programs_bytes, 0)
             }
         };
         let used_bytes = used_bytes + uncharged_bytes;

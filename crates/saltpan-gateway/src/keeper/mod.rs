@@ -49,6 +49,7 @@ impl Keeper {
             // Where nothing enforces the budget, a program that is over it on its own gains
             // nothing from being starved of a cache as well.
             floor_bytes: if config.cgroup.is_some() { 0 } else { config.memory_bytes / 8 },
+            most_node_bytes: config.memory_bytes / 4 * 3,
             keep_buffers_for: KEEP_BUFFERS_PER_GIB
                 .mul_f64(config.memory_bytes as f64 / f64::from(1 << 30))
                 .min(MAX_KEEP_BUFFERS),
@@ -82,6 +83,8 @@ struct Watch {
     gauge: Gauge,
     budget: Budget,
     floor_bytes: u64,
+    /// The floor gives way so that the node itself, with its cache, stays under this.
+    most_node_bytes: u64,
     keep_buffers_for: Duration,
     buffers_trimmed_at: Duration,
     blocks: Arc<Blocks>,
@@ -98,10 +101,11 @@ impl Watch {
         let usage = self.gauge.measure(now, &self.blocks, &self.programs)?;
         self.budget.handle_usage(now, usage);
         self.programs.set_room(self.budget.slot_bytes().max(self.floor_bytes));
-        let capacity_bytes = self.budget.cache_bytes().max(self.floor_bytes);
+        let left_bytes = self.most_node_bytes.saturating_sub(self.gauge.node_bytes);
+        let capacity_bytes = self.budget.cache_bytes().max(self.floor_bytes.min(left_bytes));
         let step = SHRINK_STEP_BLOCKS.max(usage.cache_bytes / SHRINK_STEP_SHARE / BLOCK_BYTES);
         let more_to_free = self.blocks.resize(capacity_bytes, step as usize);
-        if self.budget.is_tight() && self.gauge.is_enforced() {
+        if self.budget.is_tight() && (self.gauge.is_enforced() || left_bytes == 0) {
             Buffer::release_idle();
         } else if now >= self.buffers_trimmed_at + self.keep_buffers_for {
             Buffer::release_unused();

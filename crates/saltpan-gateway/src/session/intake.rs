@@ -13,6 +13,10 @@ use crate::admission::{Charge, Share, Term};
 const SMALL_FRAME_BYTES: usize = 512;
 /// So is one of up to this length that is no call: it is dealt with at once.
 const GIVE_BACK_BYTES: usize = 16 << 10;
+/// A longer frame keeps to its user's [`Pace`](crate::pace::Pace).
+const UNPACED_BYTES: usize = 32 << 10;
+/// Decoding this much of a message's weight takes about as long as a byte of its frame does.
+const WEIGHT_PER_PACED_BYTE: u64 = 8;
 /// How much work a connection does before it gives way, in small messages.
 const WORK_PER_TURN: u64 = 64;
 
@@ -66,22 +70,28 @@ impl<R: AsyncRead + Unpin> Intake<R> {
         let call = ToNode::call_id(&frame);
         let unread =
             |error| Ok(call.map_or(Incoming::Dropped, |id| Incoming::Unread { id, error }));
+        let (is_paced, rest_bytes) = (len > UNPACED_BYTES, (len - SMALL_FRAME_BYTES) as u64);
+        if is_paced {
+            self.share.pace.admit(len as u64, || self.share.threads.is_shared()).await;
+        }
         // A program can take for ever to send the rest.
         let mut charge = self.share.open();
         // A user whose share is full must still be able to give slots back.
         let is_covered = call.is_none() && len <= GIVE_BACK_BYTES;
         if !is_covered && let Err(error) = charge.wait_to_resize(len as u64, Term::Long).await {
-            let mut rest = (&mut self.socket).take((len - SMALL_FRAME_BYTES) as u64);
-            tokio::io::copy(&mut rest, &mut tokio::io::sink()).await?;
+            self.read_rest(rest_bytes, None).await?;
             return unread(error);
         }
         frame.reserve_exact(len - SMALL_FRAME_BYTES);
-        frame.resize(len, 0);
-        self.socket.read_exact(&mut frame[SMALL_FRAME_BYTES..]).await?;
+        self.read_rest(rest_bytes, Some(&mut frame)).await?;
         loop {
             let most_bytes = self.share.most_message_bytes();
             let decoded = self.share.in_turn(|| codec::decode_weighed(&frame, most_bytes)).await;
-            let (Some(message), bytes) = decoded.map_err(invalid)? else {
+            let (message, bytes) = decoded.map_err(invalid)?;
+            if is_paced && self.share.threads.is_shared() {
+                self.share.pace.spend(bytes / WEIGHT_PER_PACED_BYTE);
+            }
+            let Some(message) = message else {
                 let advice = "the call is too large for this node; split it into several";
                 return unread(Error::BadValue(advice.into()));
             };
@@ -94,6 +104,22 @@ impl<R: AsyncRead + Unpin> Intake<R> {
                 return unread(error);
             }
         }
+    }
+
+    /// Appends the rest of a frame to its start, or skips it.
+    async fn read_rest(&mut self, bytes: u64, frame: Option<&mut Vec<u8>>) -> io::Result<()> {
+        let mut rest = (&mut self.socket).take(bytes);
+        let read = match frame {
+            Some(frame) => rest.read_to_end(frame).await.map(drop),
+            None => tokio::io::copy(&mut rest, &mut tokio::io::sink()).await.map(drop),
+        };
+        if rest.limit() == 0 {
+            return read;
+        }
+        if bytes > UNPACED_BYTES as u64 {
+            self.share.pace.refund(rest.limit());
+        }
+        read.and(Err(io::ErrorKind::UnexpectedEof.into()))
     }
 }
 

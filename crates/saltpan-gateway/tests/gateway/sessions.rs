@@ -146,6 +146,14 @@ fn bad_handles_slots_and_ranges_get_errors() {
 }
 
 #[test]
+fn a_list_of_slots_that_is_too_long_to_decode_does_not_end_its_connection() {
+    let pool = Pool::start(1);
+    let mut program = pool.connect(0);
+    program.tell(&ToNode::GiveBack { slots: vec![1; 1 << 20] });
+    program.filled("a", 1);
+}
+
+#[test]
 fn garbage_and_oversized_frames_end_only_their_own_connection() {
     let pool = Pool::start(1);
     let wrong_version = frame(&ToNode::Call { id: 0, call: Call::Hello { protocol: 99 } });

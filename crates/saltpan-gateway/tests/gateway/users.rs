@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::fs::{File, Permissions};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::time::{Duration, Instant};
 
 use rustix::fs::{FallocateFlags, SealFlags};
 use rustix::process::{Gid, Uid};
@@ -64,6 +65,27 @@ fn a_second_user_can_neither_read_a_private_array_nor_find_its_bytes_in_shared_m
         let secret: HashSet<_> = secret.chunks(8).collect();
         for slot in 0..2 * CACHE_BLOCKS as u32 {
             assert!(!other.slot(slot).chunks(8).any(|word| secret.contains(word)), "slot {slot}");
+        }
+    });
+}
+
+#[test]
+fn large_calls_are_paced_while_another_user_has_work() {
+    let pool = Pool::start(1);
+    let mut neighbour = pool.connect(0);
+    let send_large_calls = || {
+        let (mut program, started) = (pool.connect(0), Instant::now());
+        for _ in 0..9 {
+            let answer = program.call(Call::Array { name: "x".repeat(MIB as usize) });
+            assert!(matches!(answer, Err(Error::BadValue(_))), "{answer:?}");
+        }
+        // The smallest nodes allow 4 MiB a second.
+        assert!(started.elapsed() > Duration::from_secs(1), "{:?}", started.elapsed());
+    };
+    std::thread::scope(|scope| {
+        let sender = scope.spawn(|| as_second_user(2000, send_large_calls));
+        while !sender.is_finished() {
+            neighbour.call(Call::Account).unwrap();
         }
     });
 }
