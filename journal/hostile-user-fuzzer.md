@@ -108,6 +108,25 @@ Options that we did not take:
 - **Always keep a thread free.** A lone user would lose up to a quarter of a node, or half of one with two threads.
 - **Charge an array's owner for what another user's batch keeps.** The attack then works the other way round.
 
+## What it found on machines of eight cores
+
+Eight runs of four minutes (seeds 5000 to 5007), each on a quiet machine of 8 cores, found three more.
+The figures after a fix are single runs of `--seed 14` under `taskset` on 8 cores of a machine with a load average of 115 to 136.
+
+**`raw-large-changes` on every node paused commits for 1.05 to 1.29 s.** We expected slow log entries. But neither
+probe was late, and the nodes' threads spent three quarters of each pause or more waiting for a core. Turns on a node's threads
+share the node's time, and do not bound it: six nodes that read, decode and refuse 16 MiB calls without rest use up their share of
+the machine. So while another user is at work, a user's calls of over 32 KiB start at a limited rate, 8 MiB a second on a
+stand-in (`gateway/pace.rs`). They wait before they are read, which also stops the sender. The longest pause went from 1.46 to 0.37 s, and the victim
+made 2,061 commits instead of 322. A lone user is not paced. A smaller limit on frames would only have made the calls more numerous.
+
+**`raw-loads` beside `raw-array-flood` took a node to 258 MiB of 256.** The user held 140 MiB in slots, which cannot be taken back,
+and the directory and the buffers of reads then grew to 119 MiB. Lending 9/16 had left no room for the other limits all to be reached at once.
+A small node now lends 3/8 while anyone but an operator is connected, so such users' views get a third less memory. Without a cgroup
+the cache also had a floor of an eighth, which now gives way once the node itself takes three quarters. The peak went from 257 to 221 MiB.
+
+**`raw-chatter` was hung up on** for giving back 6.6 million slots, which is too heavy to decode. Such a list is now skipped.
+
 ## Our wrong guesses
 
 We took the first of these pauses for a search that had escaped its budget, because the profile showed little but

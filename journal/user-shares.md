@@ -51,7 +51,7 @@ granted every connection its least. `gateway/slots.rs` now counts what is really
 - **"A limit for each user replaces the limit for each connection."** One frozen program then held its user's whole share,
   and stopped that user's other programs. An existing test caught it. There are both.
 - **"The room that the keeper measures is safe to lend."** It is what the node does not use *now*. A user took all of it, the node
-  needed a little more, and was killed (`raw-borrows`). While anyone but an operator is connected, at most 9/16 of a small node is lent.
+  needed a little more, and was killed (`raw-borrows`). While anyone but an operator is connected, at most 9/16 of a small node was lent ([now 3/8](hostile-user-fuzzer.md#what-it-found-on-machines-of-eight-cores)).
   That was not enough: each block on its way also has buffers, 130 MiB in all. A user now has 32 reads under way on a stand-in.
 - **"Waiting for space harms nobody."** A writer at its limit waited three seconds while it held the node's outbox. Users now queue for
   the outbox separately, and such a writer gives up at once if another user is waiting.
