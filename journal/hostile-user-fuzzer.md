@@ -127,6 +127,10 @@ the cache also had a floor of an eighth, which now gives way once the node itsel
 
 **`raw-chatter` was hung up on** for giving back 6.6 million slots, which is too heavy to decode. Such a list is now skipped.
 
+Two later runs of a minute, side by side on that loaded machine (seeds 5000 and 5001, with only these attacks and `raw-many-ranges`), each failed once, with a pause of
+1.12 s. Both pauses ended within 40 ms of each other, and both disk probes were 0.9 s late, so the one disk had stalled. We do not know whose writes stalled it.
+Their other pauses were at most 0.84 s, and no node passed 218 MiB.
+
 ## Our wrong guesses
 
 We took the first of these pauses for a search that had escaped its budget, because the profile showed little but
