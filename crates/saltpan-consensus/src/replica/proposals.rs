@@ -16,15 +16,22 @@ const WINDOW_STEPS: u64 = 2 << 20;
 /// caller's transaction waits behind it four times. So a caller's window shrinks to about this long.
 const WINDOW_TIME: Duration = Duration::from_millis(15);
 
+/// An entry that takes longer is far costlier than a small commit.
+const COSTLY_ENTRY: Duration = Duration::from_millis(2);
+/// A user counts as active for this long after an entry of theirs.
+const ACTIVE_FOR: Duration = Duration::from_secs(2);
+
 /// How long a caller's latest entries took to apply, for their allowances.
 #[derive(Default)]
 struct Pace {
     steps: u64,
     took: Duration,
+    active_until: Duration,
 }
 
 impl Pace {
-    fn note(&mut self, allowance: u64, took: Duration) {
+    fn note(&mut self, now: Duration, allowance: u64, took: Duration) {
+        self.active_until = now + ACTIVE_FOR;
         if self.steps > WINDOW_STEPS {
             (self.steps, self.took) = (self.steps / 2, self.took / 2);
         }
@@ -84,8 +91,19 @@ impl<T> Proposals<T> {
         let steps = self.unapplied_steps.remove(&charge.caller).unwrap_or(0) - charge.allowance;
         self.unapplied_steps.extend((steps > 0).then_some((charge.caller, steps)));
         self.is_large_unapplied &= charge.allowance <= WINDOW_STEPS;
-        self.paces.entry(charge.caller).or_default().note(charge.allowance, took);
-        self.queue.handle_ran(now, charge.caller, took);
+        self.paces.entry(charge.caller).or_default().note(now, charge.allowance, took);
+        if took > COSTLY_ENTRY && self.has_other_users_than(charge.caller, now) {
+            // Voters that apply such entries without a break fall behind the leader, and every
+            // step of another user's transaction waits for one. So they get a third of the time.
+            self.queue.pause(now, charge.caller, 2 * took);
+        } else {
+            self.queue.handle_ran(now, charge.caller, took);
+        }
+    }
+
+    fn has_other_users_than(&self, caller: Caller, now: Duration) -> bool {
+        let mut others = self.paces.iter().filter(|&(&it, _)| it != caller && it != Caller::Pool);
+        others.any(|(_, pace)| now < pace.active_until)
     }
 
     pub fn prune(&mut self, now: Duration) {
@@ -131,5 +149,23 @@ mod tests {
         assert_eq!(window_after(Duration::from_micros(10)), 1024);
         assert!((90..=110).contains(&window_after(Duration::from_micros(150))));
         assert_eq!(window_after(Duration::from_micros(10)), 1024);
+    }
+
+    #[test]
+    fn costly_entries_get_a_third_of_the_time_only_while_another_user_is_active() {
+        let (mut proposals, took) = (Proposals::default(), Duration::from_millis(10));
+        let mut run = |uid, now| {
+            let charge = Charge { caller: Caller::User(uid), allowance: 2048 };
+            proposals.push(charge, ());
+            let logged = proposals.poll(now).is_some();
+            if logged {
+                proposals.handle_applied(now, charge, took);
+            }
+            logged
+        };
+        assert!(run(1, took) && run(1, 2 * took));
+        assert!(run(2, 3 * took) && run(1, 4 * took));
+        assert!(!run(1, 5 * took) && run(1, 6 * took));
+        assert!(run(1, 2 * ACTIVE_FOR) && run(1, 2 * ACTIVE_FOR + took));
     }
 }
