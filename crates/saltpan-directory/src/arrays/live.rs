@@ -7,14 +7,16 @@ use saltpan_proto::{ExtentId, Grid, Piece, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
 use super::tiles::{self, ENTRIES_PER_TILE, LiveTiles, TileSegment};
-use crate::budget::{ANSWERING, Budget, TILE_STEPS};
+use crate::budget::{Budget, TILE_STEPS};
 use crate::leaves::{Keyed, Leaves};
 use crate::spans::{hull, intersection, length};
 
 /// Compaction works on one aligned window at a time.
 pub(crate) const WINDOW_BYTES: u64 = 4 << 20;
 /// One compaction takes on no more than this many segments, so that its record is quick to apply.
-pub(crate) const MAX_COMPACTED_SEGMENTS: usize = 128 << 10;
+pub(crate) const MAX_COMPACTED_SEGMENTS: usize = 32 << 10;
+/// Runs of tiles that are merged into one are no entries of its record, so there may be more.
+const MAX_MERGED_RUNS: u64 = 128 << 10;
 /// A written run shorter than this is a fragment.
 const FRAGMENT_BYTES: u64 = 64 << 10;
 /// A window with this many fragments is worth compacting.
@@ -341,17 +343,17 @@ impl LiveMap {
 
     /// Bytes of a window, from its first small tile on, that have no hole and so could be one run.
     /// They are few enough for one compaction to list all their runs.
-    pub fn mergeable_span(&self, number: u64) -> Option<Range<u64>> {
+    pub fn mergeable_span(&self, number: u64, budget: &Budget) -> Option<Range<u64>> {
         let window = number * WINDOW_BYTES..(number + 1) * WINDOW_BYTES;
-        let starting = tiles::near(&self.tiles.all, &window, window.start).flatten();
+        let starting = tiles::near(&self.tiles.all, &window, window.start);
+        let starting = starting.take_while(|_| budget.try_spend(2)).flatten();
         let small = starting.filter(|it| is_fragment(it.len, it.born, it.written));
         let small = small.take(MAX_COMPACTED_SEGMENTS).map(|it| it.tile.span.clone());
         let mut span = intersection(&small.reduce(|a, b| hull(&a, &b))?, &window);
-        let budget = Budget::full(ANSWERING);
-        let tiles = self.tiles_within(&span, &budget);
-        budget.check().ok()?;
+        let tiles = self.tiles_within(&span, budget);
+        budget.spend(tiles.len() as u64 * TILE_STEPS * self.grid.lengths().len() as u64).ok()?;
         let run_bytes = |(_, part): &(_, Tile)| length(&self.grid.bounds(part)[0]);
-        let most_bytes = MAX_COMPACTED_SEGMENTS as u64 * tiles.iter().map(run_bytes).min()?;
+        let most_bytes = MAX_MERGED_RUNS * tiles.iter().map(run_bytes).min()?;
         span.end = span.end.min(span.start.saturating_add(most_bytes));
         if let Some(beyond) = self.within(span.clone()).nth(MAX_COMPACTED_SEGMENTS) {
             span.end = beyond.start;

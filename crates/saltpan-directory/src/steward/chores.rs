@@ -12,6 +12,7 @@ use super::local_copies::LocalCopies;
 use super::rebalancing::Rebalancing;
 use super::repair::Repair;
 use crate::Directory;
+use crate::budget::{ANSWERING, Budget};
 
 /// Data is compacted once it has been left alone for this long,
 const QUIET: Duration = Duration::from_secs(2);
@@ -20,6 +21,9 @@ const SETTLED: Duration = Duration::from_secs(10);
 const SURVEY_EVERY: Duration = Duration::from_millis(250);
 /// Compaction and rebalancing go only to a node with fewer chores than this.
 const MAX_UNURGENT_PER_NODE: usize = 2;
+/// After this many steps of planning, compaction pauses for about ten times as long as they took.
+const LONG_PLAN_STEPS: u64 = 32 << 10;
+const PAUSE_PER_STEP: Duration = Duration::from_nanos(500);
 
 #[derive(Debug)]
 pub(super) struct Chores {
@@ -143,10 +147,17 @@ impl Chores {
     }
 
     fn next_compaction(&mut self, now: Duration, directory: &Directory) -> Option<(Job, Chore)> {
-        while let Some(job) = self.compaction.queue.pop_front() {
+        // Planning runs on the leader's one thread, and among tiles it can take many steps.
+        let budget = Budget::full(ANSWERING);
+        let steps_before = budget.left();
+        while now >= self.compaction.paused_until
+            && let Some(job) = self.compaction.queue.pop_front()
+        {
             let chore = match job {
                 _ if !self.jobs.is_open(now, job) || !self.is_due(now, directory, job) => continue,
-                Job::Defragment(id, number) => compaction::defragment(directory, id, number),
+                Job::Defragment(id, number) => {
+                    compaction::defragment(directory, id, number, &budget)
+                }
                 Job::LeaveGroup(id) => directory.extents.get(id).map(|record| Chore::Reprotect {
                     extent: record.extent.clone(),
                     scratch: false,
@@ -156,8 +167,11 @@ impl Chores {
                 Job::Evacuate(id) | Job::Move(id) => directory
                     .extents
                     .get(id)
-                    .and_then(|record| compaction::evacuate(directory, record)),
+                    .and_then(|record| compaction::evacuate(directory, record, &budget)),
             };
+            if let steps @ LONG_PLAN_STEPS.. = steps_before - budget.left() {
+                self.compaction.paused_until = now + PAUSE_PER_STEP * steps as u32;
+            }
             match chore {
                 Some(chore) => return Some((job, chore)),
                 None => self.jobs.back_off(now, job),

@@ -11,7 +11,7 @@ use saltpan_proto::{ArrayId, ExtentId, Source, Version};
 use super::jobs::Job;
 use crate::Directory;
 use crate::arrays::{Array, MAX_COMPACTED_SEGMENTS, Segment, WINDOW_BYTES};
-use crate::budget::{ANSWERING, Budget};
+use crate::budget::Budget;
 use crate::extents::Record;
 use crate::spans::{intersection, length};
 
@@ -34,6 +34,8 @@ pub(super) struct Compaction {
     /// When each of some members was first seen in a sparse group.
     sparse_since: BTreeMap<ExtentId, Duration>,
     pub queue: VecDeque<Job>,
+    /// No job of the queue is planned before this.
+    pub paused_until: Duration,
 }
 
 impl Compaction {
@@ -85,23 +87,28 @@ pub(super) fn is_window_due(
     })
 }
 
-pub(super) fn defragment(directory: &Directory, id: ArrayId, number: u64) -> Option<Chore> {
+pub(super) fn defragment(
+    directory: &Directory,
+    id: ArrayId,
+    number: u64,
+    budget: &Budget,
+) -> Option<Chore> {
     let array = directory.arrays.get(id)?;
     let live = &array.map.live;
-    let all = live.mergeable_span(number).map(|bytes| (bytes, Rewrite::All));
+    let all = live.mergeable_span(number, budget).map(|bytes| (bytes, Rewrite::All));
     let (bytes, rewrite) = all.or_else(|| Some((live.fragments_span(number)?, Rewrite::Runs)))?;
     Some(Chore::Compact { array: id, bytes, scratch: array.spec.scratch, rewrite })
 }
 
 /// A chore for the first readable bytes that still map to an extent.
-pub(super) fn evacuate(directory: &Directory, record: &Record) -> Option<Chore> {
+pub(super) fn evacuate(directory: &Directory, record: &Record, budget: &Budget) -> Option<Chore> {
     record.uses.iter().find_map(|(id, span)| {
         let array = directory.arrays.get(*id).filter(|array| array.target.is_none())?;
         let (live, extent) = (&array.map.live, record.extent.id);
         let run = first_run(directory, live.within(span.clone()), extent);
         let Some(run) = run else {
             let (bytes, scratch) =
-                (first_tiled_span(directory, array, span, extent)?, array.spec.scratch);
+                (first_tiled_span(directory, array, span, extent, budget)?, array.spec.scratch);
             return Some(Chore::Compact {
                 array: *id,
                 bytes,
@@ -126,11 +133,12 @@ fn first_tiled_span(
     array: &Array,
     within: &Range<u64>,
     extent: ExtentId,
+    budget: &Budget,
 ) -> Option<Range<u64>> {
-    let (grid, budget) = (array.map.live.grid(), Budget::full(ANSWERING));
+    let grid = array.map.live.grid();
     let serves = |node| directory.extents.standing().serves(node);
     let lost = directory.extents.get(extent)?.extent.unreadable(serves);
-    let tiles = array.map.all_tiles(directory.version(), within.clone(), &budget);
+    let tiles = array.map.all_tiles(directory.version(), within.clone(), budget);
     tiles.filter(|tile| tile.source.extent() == Some(extent)).find_map(|tile| {
         let Source::Extent { offset, .. } = tile.source else { return None };
         let used = offset..offset + grid.source_len(tile);
