@@ -91,7 +91,12 @@ impl Budget {
 
     /// For work that has been paid for already.
     pub fn unlimited() -> Self {
-        Self::full(Limit { steps: u64::MAX, ..PUBLISHING })
+        Self::of_steps(u64::MAX)
+    }
+
+    /// For a trial that is given up if it takes longer.
+    pub fn of_steps(steps: u64) -> Self {
+        Self::full(Limit { steps, ..PUBLISHING })
     }
 
     pub fn full(limit: Limit) -> Self {

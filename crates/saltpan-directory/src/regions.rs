@@ -13,7 +13,7 @@ use crate::budget::Budget;
 use crate::spans::SpanIndex;
 
 /// The byte span stands for axis 0.
-const MAX_INDEXED_AXES: usize = 3;
+pub(crate) const MAX_INDEXED_AXES: usize = 3;
 /// A search walks only the byte spans for this long, which is all that slabs need.
 const HEAD_START: usize = 6;
 

@@ -28,6 +28,13 @@ pub struct Tile {
     pub source: Source,
 }
 
+impl Tile {
+    /// Names its box: tiles of one array have the same box if they have the same corners.
+    pub fn corners(&self) -> [u64; 2] {
+        self.corners
+    }
+}
+
 /// The lengths of an array's axes after the first, innermost first. The innermost counts bytes, and
 /// those of length 1 are left out.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -81,9 +88,10 @@ impl Grid {
         self.between(tile.corners)
     }
 
-    /// Whether a tile's box meets another. It is much quicker than [`Self::restrict`].
-    pub fn may_meet(&self, tile: &Tile, other: &[Range<u64>]) -> bool {
-        let own = self.position(tile.corners[0]).zip(self.position(tile.corners[1]));
+    /// Whether the box with these [corners](Tile::corners) meets another. It is much quicker than
+    /// [`Self::restrict`].
+    pub fn may_meet(&self, [first, last]: [u64; 2], other: &[Range<u64>]) -> bool {
+        let own = self.position(first).zip(self.position(last));
         own.zip(other).all(|((first, last), other)| first < other.end && other.start <= last)
     }
 

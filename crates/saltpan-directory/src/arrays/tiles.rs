@@ -9,11 +9,13 @@ use serde::{Deserialize, Serialize};
 use super::live::Segment;
 use crate::budget::Budget;
 use crate::leaves::{Keyed, Leaves};
-use crate::regions::{self, RegionIndex};
+use crate::regions::{MAX_INDEXED_AXES, RegionIndex};
 use crate::spans::{earliest_start, length, size_class};
 
 /// A tile takes about as much memory as this many runs, with its entries in the index.
 pub(crate) const ENTRIES_PER_TILE: usize = 3;
+
+const FIRST_SEARCH_STEPS: u64 = 128;
 
 /// Size class (see [`crate::spans`]), start and birth.
 pub(super) type Key = (u8, u64, Version);
@@ -81,41 +83,105 @@ pub(super) fn near<'a>(
     })
 }
 
-/// The tiles of the newest version.
+/// See [`Tile::corners`].
+type Corners = [u64; 2];
+
+/// A tile under its box and the end of its span. The spans of one box's tiles are disjoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct InBox {
+    place: (Corners, u64),
+    key: Key,
+}
+
+impl Keyed for InBox {
+    type Key = (Corners, u64);
+
+    fn key(&self) -> Self::Key {
+        self.place
+    }
+}
+
+/// The tiles of the newest version. A model writes the same few boxes at every depth and time, so
+/// each box is indexed once, and its tiles are listed under it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct LiveTiles {
     pub all: Leaves<TileSegment>,
-    index: RegionIndex<Key>,
-}
-
-fn index_keys(grid: &Grid, tile: &Tile) -> impl Iterator<Item = Range<u64>> + use<> {
-    regions::keys(tile.span.clone(), grid.tight_bounds(tile).into_iter())
+    by_box: Leaves<InBox>,
+    boxes: RegionIndex<Corners>,
 }
 
 impl LiveTiles {
     pub fn insert(&mut self, grid: &Grid, segment: TileSegment) {
-        self.index.insert(index_keys(grid, &segment.tile), segment.key());
+        let corners = segment.tile.corners();
+        if self.of_box(corners, 0).next().is_none() {
+            self.boxes.insert(indexed(&grid.bounds(&segment.tile)), corners);
+        }
+        self.by_box.insert(InBox { place: (corners, segment.tile.span.end), key: segment.key() });
         self.all.insert(segment);
     }
 
     pub fn remove(&mut self, grid: &Grid, key: Key) {
-        if let Some(segment) = self.all.remove(key) {
-            self.index.remove(index_keys(grid, &segment.tile), key);
+        let Some(TileSegment { tile, .. }) = self.all.remove(key) else { return };
+        self.by_box.remove((tile.corners(), tile.span.end));
+        if self.of_box(tile.corners(), 0).next().is_none() {
+            self.boxes.remove(indexed(&grid.bounds(&tile)), tile.corners());
         }
+    }
+
+    /// The tiles of a box that end after `offset`, in order.
+    fn of_box(&self, corners: Corners, offset: u64) -> impl Iterator<Item = Key> {
+        let from = self.by_box.from((corners, offset + 1));
+        from.take_while(move |it| it.place.0 == corners).map(|it| it.key)
     }
 
     /// Those that share a byte with `tile`, each with the part that it shares. Too few if the budget
     /// runs out.
     pub fn touching(&self, grid: &Grid, tile: &Tile, budget: &Budget) -> Vec<(&TileSegment, Tile)> {
-        if self.all.len() == 0 {
-            return Vec::new();
-        }
-        let keys = self.index.fewest_candidates(index_keys(grid, tile), budget);
-        let (bounds, axes) = (grid.bounds(tile), grid.lengths().len() as u64);
-        let near = keys.into_iter().take_while(|_| budget.try_spend(4 + axes));
-        near.filter_map(|key| self.all.get(key))
-            .filter(|it| grid.may_meet(&it.tile, &bounds) && budget.try_spend(8 * axes))
+        let (bounds, steps) = (grid.tight_bounds(tile), 8 * grid.lengths().len() as u64);
+        let near = self.near_both(grid, &bounds, &tile.span, budget).into_iter();
+        near.take_while(|_| budget.try_spend(steps))
             .filter_map(|it| Some((it, grid.restrict(&it.tile, &bounds, &tile.span)?)))
             .collect()
     }
+
+    /// Those whose box and span both meet the ones given. It searches by span and by box in turn, with
+    /// ever more steps, and so costs a few times what the better way would.
+    fn near_both(
+        &self,
+        grid: &Grid,
+        bounds: &[Range<u64>],
+        span: &Range<u64>,
+        budget: &Budget,
+    ) -> Vec<&TileSegment> {
+        let by_span = |trial: &Budget| {
+            let near = near(&self.all, span, 0).inspect(|_| _ = trial.try_spend(8)).flatten();
+            near.take_while(|_| trial.try_spend(2))
+                .filter(|it| {
+                    it.tile.span.end > span.start && grid.may_meet(it.tile.corners(), bounds)
+                })
+                .collect()
+        };
+        let by_box = |trial: &Budget| {
+            let boxes = self.boxes.fewest_candidates(indexed(bounds), trial).into_iter();
+            let boxes = boxes.filter(|&it| grid.may_meet(it, bounds) && trial.try_spend(8));
+            let starting = |it| self.of_box(it, span.start).take_while(|key| key.1 < span.end);
+            let keys = boxes.flat_map(starting).take_while(|_| trial.try_spend(6));
+            keys.filter_map(|key| self.all.get(key)).collect()
+        };
+        let searches: [&dyn Fn(&Budget) -> Vec<_>; 2] = [&by_span, &by_box];
+        let mut allowance = FIRST_SEARCH_STEPS;
+        for search in searches.into_iter().cycle().take_while(|_| !budget.is_spent()) {
+            let trial = Budget::of_steps(allowance);
+            let found = search(&trial);
+            if budget.try_spend(allowance - trial.left()) && !trial.is_spent() {
+                return found;
+            }
+            allowance = allowance * 5 / 2;
+        }
+        Vec::new()
+    }
+}
+
+fn indexed(bounds: &[Range<u64>]) -> impl Iterator<Item = Range<u64>> {
+    bounds.iter().take(MAX_INDEXED_AXES).cloned()
 }

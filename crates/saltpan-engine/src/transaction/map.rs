@@ -292,7 +292,7 @@ impl Page {
         let near = near.iter().take_while(move |part| part.tile.span.start < end);
         near.filter(move |part| part.tile.span.end > start).filter_map(move |part| {
             let tile = match bounds {
-                Some(bounds) if !self.grid.may_meet(&part.tile, bounds) => None,
+                Some(bounds) if !self.grid.may_meet(part.tile.corners(), bounds) => None,
                 Some(bounds) => self.grid.restrict(&part.tile, bounds, &(start..end)),
                 None => self.grid.clip(&part.tile, &(start..end)),
             };
