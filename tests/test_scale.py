@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 
+import numpy as np
 import pytest
 
 from standins import COMMAND
@@ -110,3 +111,29 @@ def test_hazard_7_a_map_that_cannot_shrink_is_refused_before_it_kills_a_voter(st
     assert "more pieces than the directory has memory for" in stand_ins.run(0, code)
     assert stand_ins.total("oom_kills") == 0
     assert max(stand_ins.counters("memory_peak_bytes")[1:]) < 128 << 20
+
+
+def test_a_new_version_costs_a_reader_only_the_pages_of_the_map_that_changed(start_pool):
+    stand_ins = start_pool(3)
+    array = stand_ins.connect(0).create("a", (10_000, 1 << 20), "u1")
+    expected = np.arange(10_000) % 251 + 1
+    # Entries that are far apart, so that compaction leaves them alone.
+    for first in range(0, 10_000, 2000):
+        rows = [array.write(np.s_[row, :1]) for row in range(first, first + 2000)]
+        with array.pool.transaction(*rows).copying() as transaction:
+            for place in range(2000):
+                transaction.write_from([expected[first + place]], range=place)
+    reader = stand_ins.connect(1).open("a")
+
+    def pages_fetched_to_read_it() -> int:
+        before = stand_ins.counters("map_pages_fetched")[1]
+        assert np.array_equal(reader[:, 0], expected)
+        return stand_ins.counters("map_pages_fetched")[1] - before
+
+    assert pages_fetched_to_read_it() >= 9
+    for rows in [5], [3000, 3001], [9999, 0, 7000]:
+        for row in rows:
+            array[row, 0] = expected[row] = 255
+        with array.write(rows[0] + 1 if rows[0] < 9999 else 1):
+            expected[rows[0] + 1 if rows[0] < 9999 else 1] = 0
+        assert 1 <= pages_fetched_to_read_it() <= len(rows)

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use saltpan_proto::directory::{BeginQuery, Begun, MapPage, PartSources};
+use saltpan_proto::directory::{BeginQuery, Begun, MapChanges, MapPage, PartSources};
 use saltpan_proto::{
     ArrayId, ArrayInfo, Error, Intent, Opened, Result, Selection, Source, Version,
 };
@@ -14,6 +14,9 @@ use crate::budget::{ANSWERING, Budget, RANGE_STEPS};
 
 /// The most first pages in one answer. Nodes fetch the others when they need them.
 const MAX_FIRST_PAGES: usize = 256;
+
+/// The most arrays for which one begin is told where their maps have changed.
+const MAX_CHANGED_MAPS: usize = 16;
 
 /// The pages that an answer already has. They are a convenience, so there are few of them.
 #[derive(Default)]
@@ -55,6 +58,7 @@ impl Directory {
             ranges: Vec::new(),
             map_versions: Vec::new(),
             first_pages: Vec::new(),
+            map_changes: Vec::new(),
             part: batch.map(|(_, batch_version)| PartSources { batch_version, arrays: Vec::new() }),
         };
         for (declared, cached) in &query.ranges {
@@ -87,7 +91,18 @@ impl Directory {
                 self.check_readable(array, from, &opened.selection, budget)?;
             }
             let span = opened.selection.span();
-            let is_cached = id == array.id && *cached == Some(map_version);
+            let cached = cached.filter(|_| id == array.id && reads);
+            let older = cached.filter(|&cached| cached < map_version);
+            let has_changes = |begun: &Begun| begun.map_changes.iter().any(|it| it.array == id);
+            if let Some(from) = older
+                && begun.map_changes.len() < MAX_CHANGED_MAPS
+                && !has_changes(&begun)
+                && let Some(spans) = array.map.changed_since(from)
+            {
+                budget.spend(4 * spans.len() as u64)?;
+                begun.map_changes.push(MapChanges { array: id, from, to: map_version, spans });
+            }
+            let is_cached = cached == Some(map_version) || has_changes(&begun);
             let needs_map = reads && !is_cached && pages.wants(id, map_version, span.start);
             let page = needs_map.then(|| self.page(&map, span.clone(), None));
             if let Some(MapPage { covers, pieces, tiles, more_tiles, .. }) = &page {

@@ -7,6 +7,7 @@ use rangemap::RangeMap;
 use saltpan_proto::{ArrayId, ExtentId, Grid, Piece, Result, Selection, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
+use super::changes::ChangeLog;
 use super::live::{LiveMap, Segment};
 use super::retired::Retired;
 use super::tiles::{self, TileSegment};
@@ -38,6 +39,7 @@ pub(crate) struct VersionedMap {
     last_death: Version,
     /// How many extents `live` names. An extent that several arrays share counts for one of them.
     live_extents: u64,
+    changes: ChangeLog,
 }
 
 /// Who changes a map, and when.
@@ -176,11 +178,13 @@ impl VersionedMap {
     pub fn clear(&mut self, version: Version) {
         self.retired.insert_in_bulk(self.live.take_all(), version);
         (self.zeroed, self.last_death) = (RangeMap::new(), version);
+        self.changes.forget(version);
     }
 
     /// Maps a piece whose bytes a program wrote at `written`. It must not overlap another piece of
     /// the same version, and its extent must exist.
     pub fn put(&mut self, edit: &mut Edit, piece: &Piece, written: Version) {
+        self.note_changed(edit.version, &piece.bytes);
         if self.live.within(piece.bytes.clone()).nth(BULK_SEGMENTS).is_some() {
             let segments = self.live.cut_in_bulk(&piece.bytes);
             self.retired.insert_in_bulk((segments, Default::default()), edit.version);
@@ -211,6 +215,7 @@ impl VersionedMap {
 
     /// [`Self::put`], for a tile of more than one run.
     pub fn put_tile(&mut self, edit: &mut Edit, tile: &Tile, written: Version) {
+        self.note_changed(edit.version, &tile.span);
         self.retire_tile(edit, tile);
         match tile.source {
             Source::Hole => self.note_zeroed(tile.span.clone(), edit.version),
@@ -229,6 +234,20 @@ impl VersionedMap {
             self.note_retired(edit, segment.place().0, segment.len);
             self.retired.insert_tile(segment, edit.version);
         }
+    }
+
+    /// A map of one page is as quickly fetched again, so only larger ones keep a log.
+    fn note_changed(&mut self, version: Version, bytes: &Range<u64>) {
+        if self.live.entries() > PAGE_PIECES {
+            self.changes.note(version, bytes);
+        } else {
+            self.changes.forget(version);
+        }
+    }
+
+    /// See [`ChangeLog::since`].
+    pub fn changed_since(&self, version: Version) -> Option<Vec<Range<u64>>> {
+        self.changes.since(version)
     }
 
     fn note_retired(&mut self, edit: &mut Edit, extent: ExtentId, len: u32) {

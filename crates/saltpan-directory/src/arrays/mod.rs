@@ -1,6 +1,7 @@
 //! Every array by id, deleted ones too for as long as a version of them is kept.
 
 mod array;
+mod changes;
 mod holds;
 mod live;
 mod map;

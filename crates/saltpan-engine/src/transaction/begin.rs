@@ -346,6 +346,7 @@ async fn resolve(
         Some(granted) => ask_at(node, query, granted).await?,
     };
     let mut cache = node.maps.lock();
+    std::mem::take(&mut begun.map_changes).iter().for_each(|changes| cache.advance(changes));
     let first_pages = std::mem::take(&mut begun.first_pages);
     let maps = (request.ranges.iter().enumerate().zip(&begun.map_versions).zip(first_pages))
         .map(|(((place, range), &map_version), page)| {

@@ -1,13 +1,14 @@
-//! The slices of arrays' maps that this node has fetched. A map at a version never changes, so
-//! nothing here is ever invalidated; and a slice that is not cached is fetched, never taken for a hole.
+//! The slices of arrays' maps that this node has fetched. A map at a version never changes, and
+//! the next version starts with the slices that are the same there. A slice that is not cached is fetched, never taken for a hole.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use saltpan_consensus::{Control, Freshness};
-use saltpan_proto::directory::{Answer, MapPage, Query};
+use saltpan_proto::directory::{Answer, MapChanges, MapPage, Query};
 use saltpan_proto::{ArrayId, ExtentId, Grid, Result, Source, Version};
 use saltpan_runtime::{Counter, Metrics};
 
@@ -81,6 +82,23 @@ impl MapCache {
         map
     }
 
+    /// Moves an array's cached map on to a later version, with the pages that have not changed.
+    pub(super) fn advance(&mut self, changes: &MapChanges) {
+        let map = self.private(changes.array);
+        let cached = self.arrays.get_mut(&changes.array);
+        let Some(cached) = cached.filter(|it| (changes.from..changes.to).contains(&it.version))
+        else {
+            return;
+        };
+        let changed: RangeSet<_> =
+            changes.spans.iter().filter(|it| !it.is_empty()).cloned().collect();
+        let mut pages = cached.map.pages.lock().clone();
+        pages.by_start.retain(|_, page| !changed.overlaps(&page.covers));
+        pages.weight = pages.by_start.values().map(|page| page.weight()).sum();
+        *map.pages.lock() = pages;
+        (cached.version, cached.map) = (changes.to, map);
+    }
+
     /// An empty map that is not shared.
     pub fn private(&self, array: ArrayId) -> Arc<ArrayMap> {
         ArrayMap::new(array, self.max_pieces, self.directory.clone())
@@ -108,7 +126,7 @@ pub(crate) struct ArrayMap {
     fetching: tokio::sync::Mutex<()>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Pages {
     by_start: BTreeMap<u64, Arc<Page>>,
     weight: usize,

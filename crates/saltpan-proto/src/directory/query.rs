@@ -89,8 +89,19 @@ pub struct Begun {
     /// The start of the map, for the first few ranges that will be read and that the node has not
     /// cached.
     pub first_pages: Vec<Option<MapPage>>,
+    /// For some of the arrays whose maps have changed since the node cached them.
+    pub map_changes: Vec<MapChanges>,
     /// Present for a part of a batch.
     pub part: Option<PartSources>,
+}
+
+/// Outside these `spans`, an array's map is the same at every version from `from` to `to`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapChanges {
+    pub array: ArrayId,
+    pub from: Version,
+    pub to: Version,
+    pub spans: Vec<Range<u64>>,
 }
 
 /// Where a part of a batch finds its bytes.
