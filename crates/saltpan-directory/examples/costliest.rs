@@ -114,11 +114,11 @@ fn main() {
         time(what, pool, Command::Commit(commit.expect("there are tiles")));
     }
     let txn = pool.lock(0, &[update(field, 0..1)]);
-    let extent = pool.extent(txn, 50_000, 1, &[0, 1, 2]);
+    let extent = pool.extent(txn, 25_000, 1, &[0, 1, 2]);
     let mut commit = pool.record(txn, field, 0, &extent);
     commit.writes[0].pieces =
-        (0..50_000).map(|at| piece(2 * at..2 * at + 1, &extent, at)).collect();
-    time("put 50,000 single bytes into a tile", pool, Command::Commit(commit));
+        (0..25_000).map(|at| piece(2 * at..2 * at + 1, &extent, at)).collect();
+    time("put 25,000 single bytes into a tile", pool, Command::Commit(commit));
 
     let read = |n| Declared { array: grid, intent: Intent::Read(Index(vec![Axis::At(n % 4096)])) };
     let ranges = (0..MAX_RANGES as i64).map(|n| (read(n), None)).collect();

@@ -116,7 +116,7 @@ impl VersionedMap {
                     budget.spend(if touched.as_run().is_some() { RETIRE_STEPS } else { steps })?;
                 } else if !has_tiles {
                     // A run leaves what was before it and what was after it, and nothing else.
-                    budget.spend(steps + TILE_STEPS)?;
+                    budget.spend(4 * steps + 2 * TILE_STEPS)?;
                     added += 1;
                 } else if copied.insert(touched.key()) && budget.try_spend(steps) {
                     copy.insert_tile(touched);

@@ -56,15 +56,17 @@ fn page(
 }
 
 fn read(pool: &Pool, array: ArrayId, version: Version, bytes: Range<u64>) -> Result<Places> {
-    let (page, _) = page(pool, array, version, bytes.clone())?;
-    assert_eq!(page.covers, bytes);
-    let mut places = vec![None; bytes.clone().count()];
-    let runs = page.tiles.iter().flat_map(|tile| page.grid.runs(tile)).chain(page.pieces);
-    for Piece { bytes: run, source } in runs.filter_map(|run| run.clip(&bytes)) {
-        let Source::Extent { id, offset } = source else { continue };
-        for (offset, at) in (offset..).zip(run) {
-            assert_eq!(places[(at - bytes.start) as usize].replace((id, offset)), None);
+    let (mut places, mut next) = (vec![None; bytes.clone().count()], bytes.start);
+    while next < bytes.end {
+        let (page, _) = page(pool, array, version, next..bytes.end)?;
+        let runs = page.tiles.iter().flat_map(|tile| page.grid.runs(tile)).chain(page.pieces);
+        for Piece { bytes: run, source } in runs.filter_map(|run| run.clip(&page.covers)) {
+            let Source::Extent { id, offset } = source else { continue };
+            for (offset, at) in (offset..).zip(run) {
+                assert_eq!(places[(at - bytes.start) as usize].replace((id, offset)), None);
+            }
         }
+        next = page.covers.end;
     }
     Ok(places)
 }
@@ -279,5 +281,52 @@ fn a_batch_whose_cuts_multiply_is_turned_down_before_it_can_overfill_the_directo
         let published = pool.apply(Command::Publish { txn: batch });
         assert_eq!(matches!(published, Ok(Applied::Committed(_))), fits, "{count}: {published:?}");
         assert!(pool.directory.footprint_bytes() < ROOM_BYTES);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn a_node_is_told_every_place_where_its_cached_map_has_changed(
+        steps in prop::collection::vec((0..6u8, 0..60i64, 0..60i64, 1..9i64), 1..30),
+    ) {
+        const BYTES: u64 = 64 * 64;
+        let mut pool = Pool::new(3);
+        let array = pool.create(spec("a", &[64, 64]));
+        let at = |row: i64, column: i64, side: i64| {
+            Index(vec![Axis::range(row, row + side), Axis::range(column, column + side)])
+        };
+        (0..2048).for_each(|n| _ = write_tile(&mut pool, array, &at(n / 32, n % 32 * 2, 1), 0..1, false));
+        let mut seen = vec![(pool.version(), read(&pool, array, pool.version(), 0..BYTES))];
+        for (kind, row, column, side) in steps {
+            let index = at(row, column, side);
+            let len = index.resolve(&[64, 64], 1).unwrap().0.len();
+            if kind == 0 {
+                let batch = pool.open_batch(1);
+                let part = pool.lock_part(batch, 1, &[Declared { array, intent: Intent::Write(index.clone()) }]);
+                let record = pool.tile_record(part, array, &index, 0..len, false);
+                pool.must(stage_command(batch, record));
+                pool.must(Command::Publish { txn: batch });
+            } else {
+                write_tile(&mut pool, array, &index, 0..len, kind == 1);
+            }
+            let now = read(&pool, array, pool.version(), 0..BYTES).unwrap();
+            let mut map_version = Version(0);
+            for (place, (cached, then)) in seen.iter().enumerate() {
+                let ranges = vec![(Declared { array, intent: Intent::Read(Index::default()) }, Some(*cached))];
+                let query = BeginQuery { user: user(1), ranges, at: None, batch: None };
+                let Ok(Answer::Begin(begun)) = pool.directory.query(&Query::Begin(vec![query])) else { panic!() };
+                let begun = begun[0].as_ref().unwrap();
+                map_version = begun.map_versions[0];
+                prop_assert!(place > 0 || begun.map_changes.len() == 1);
+                for MapChanges { spans, .. } in &begun.map_changes {
+                    let is_told = |at: u64| spans.iter().any(|span| span.contains(&at));
+                    let then = then.as_ref().unwrap();
+                    prop_assert!((0..BYTES).all(|at| then[at as usize] == now[at as usize] || is_told(at)));
+                }
+            }
+            seen.push((map_version, Ok(now)));
+        }
     }
 }
