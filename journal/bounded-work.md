@@ -37,7 +37,7 @@ snapshot visits other nodes than one that grew. A first draft of the bulk delete
 - **An answer to a begin has about one page of the map**, whatever its number of ranges.
 - **A question that waits is filed under its transaction or its array**, and costs nothing until that changes.
 
-`cargo run --release -p saltpan-directory --example costliest`, one run on one thread of a busy AMD EPYC (load average 60 to 120 on 32 cores):
+`cargo run --release -p saltpan-directory --example costliest`, single runs on one thread of a busy AMD EPYC (load average 60 to 120 on 32 cores):
 
 | Entry | Time |
 |---|--:|
@@ -45,7 +45,7 @@ snapshot visits other nodes than one that grew. A first draft of the bulk delete
 | Refuse 4,096 crafted strides | 23 ms |
 | Commit 262,144 single bytes; overwrite each of them | 104 ms; 182 ms |
 | Delete that array; one collection of it | 16 µs; 2 ms |
-| Commit 4,096 tiles; overwrite each of them | 81 ms; 162 ms |
+| Commit 4,096 tiles; overwrite each of them | 77 ms; 108 ms |
 | Open 16,384 ranges | 8 ms |
 
 In another run, on a busier machine, the 182 ms were 280.

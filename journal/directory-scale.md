@@ -105,3 +105,17 @@ transaction, and then a group for each array. The target's barrier is 1,000 comm
 The first row falls because more commits share a Raft message. A heartbeat's answer once carried the whole
 membership after any change, which is 512 × 512 members for one join. Since c1c2c70 it carries those that
 changed. That was not measured before and after.
+
+## 0.2: a new version keeps the pages that did not change
+
+In 0.1 every commit to an array emptied each node's cache of its map. Now a map of more than one page remembers the spans of its last 1,024
+changes. A begin says which version the node has cached, and is told the spans that changed since. The node starts the new version with every
+page that they do not touch. In `test_a_new_version_costs_a_reader_only_the_pages_of_the_map_that_changed`, reading a map of ten pages again
+after a commit fetches one page for each place written, instead of all ten.
+
+The changes are given only if the map itself changed at the version that the node names. Comparing numbers would not do: a directory that was
+rebuilt has lost some versions, and a node may have cached one of them.
+
+Two ways to go further were not built. Cutting only the changed bytes out of a page would help when commits land everywhere at once, which today
+drops every page; but the pages would then multiply, and each version copies their list. And pages still come only from the voters, so a cold
+start of 512 nodes is as slow as before.

@@ -17,8 +17,8 @@ special case whose box is everything. One such set, less another, is at most two
 disjoint, and everything that counted bytes before still counts them exactly. The box and the rule are each stored as a corner's offset, so
 an entry has the same size for any number of axes. Ranges with steps are not closed under subtraction; they stay runs, and keep their limit.
 
-Tiles are kept beside the runs, not among them, so an array without tiles pays nothing. They are found through the same index by axes as
-[locks](bounded-work.md) are. Three things follow from spans that interleave:
+Tiles are kept beside the runs, not among them, so an array without tiles pays nothing. A model writes the same few boxes at every depth and time, so each box
+is filed once, in an index by axes like that of the [locks](bounded-work.md), and its tiles are listed under it. Three things follow from spans that interleave:
 
 - **One cut makes work for the next**, so the cost of a commit cannot be counted beforehand. Its cuts are tried on a copy of the entries
   that they touch. If that is too costly, the commit is staged, and published a tile at a time.
@@ -35,9 +35,28 @@ Instead the writer copies each inner edge of a large tile, one to four cells wid
 copies, and the interior to the extents that hold the whole tile. The directory needs no new idea for that, since they are five tiles. It costs
 3 to 6% more bytes, before compression. Readers that are not neighbours pay too: each row of a tile comes from three places.
 
+## Figures
+
+`python bench/tiles.py --rows 1024 --sweeps 3 --depth last|first`: a field of 1 GiB, which is half the pool's memory, so slabs are mostly read from
+the cache and tiles are not. The machine was busy, so these are counts for each sweep and not times. One run each.
+
+| | Depth last: slabs | Tiles | Depth first: slabs | Tiles |
+|---|--:|--:|--:|--:|
+| The nodes' processor seconds | 4.3 | 5.8 | 4.6 | 8.1 |
+| Of those, the five voters' | 0.3 | 0.4 | 0.4 | 0.9 |
+| MB sent | 667 | 724 | 686 | 829 |
+| MB read from flash | 51 | 681 | 243 | 825 |
+| Map entries, a tile counting as three | 1,536 | 5,376 | 1,536 | 7,200 |
+
+With depth first, the two fields have four million runs in all. A tile that is read with a halo never finds the blocks that were cached as they were
+written, since its view is packed differently. That is the largest cost left.
+
 ## What went wrong
 
 - The edges were compressed at first. Each block of a reader takes a little from a dozen edges, and decoded a frame for each.
+- Each tile was first filed by itself along every axis, and each edge was cut wherever the interior's extents ended. With the small extents of
+  parity groups, the voters then took 2.0 processor seconds for a sweep of 1 GiB, against 0.5 for slabs, and the map had 20,147 entries. Cutting
+  edges only where their own extents end gave 1.7 s and 7,200 entries; filing boxes instead of tiles gave 0.9 s.
 - Runs were first found one by one, with some twenty divisions each, and a block of thin rows has 10,000. They are now handled in groups with equal strides.
 - A test that writes random tiles over each other was refused as too costly, on an array of 7 MB. Tiles that cross multiply, and a cut costs about ten
   times what a run's does. Entries that are wholly covered now skip the trial, and a costly commit is staged instead of refused.
