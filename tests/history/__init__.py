@@ -5,6 +5,7 @@ command. `python -m tests.history --help` lists the commands, and docs/promises.
 
     layout, stamps     the arrays, and bytes that say who wrote them
     workload, client   what to do next, and doing it
+    walks              views taken down their columns, by several threads
     shelf              a client of the catalog: names, attributes and snapshots
     record, recorder   the record's format, and one machine's clients
     audit              the last look: every byte, and every open question

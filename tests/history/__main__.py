@@ -22,7 +22,7 @@ _SHOWN = 8  # Violations of each promise.
 
 def _post(args: argparse.Namespace, records: Path, node: int) -> recorder.Post:
     load = args.seed, args.workers, args.think, args.sync, args.sweeper, args.batches, args.slabs
-    return recorder.Post(records, node, args.nodes, *load)
+    return recorder.Post(records, node, args.nodes, *load, args.walker)
 
 
 def _report(records: list[Path], skew_s: float, about: dict) -> int:
@@ -117,6 +117,7 @@ def _parser() -> argparse.ArgumentParser:
             command.add_argument("--sweeper", action="store_true", help="one more, for the tiers")
             command.add_argument("--batches", action="store_true", help="one more, for batches")
             command.add_argument("--slabs", action="store_true", help="one more, for parity groups")
+            command.add_argument("--walker", action="store_true", help="one more, across the grain")
             command.add_argument(
                 "--sync", action="store_true", help="keep records through power cuts"
             )

@@ -10,7 +10,7 @@ import numpy as np
 
 import saltpan
 
-from . import stamps
+from . import stamps, walks
 from .layout import ARRAYS, BOARD, PREFIX, Tile
 from .record import Log
 from .workload import Plan, Step
@@ -22,7 +22,8 @@ class _AbortError(Exception):
 
 def create_arrays(pool: saltpan.Pool) -> None:
     for name, layout in ARRAYS.items():
-        pool.create(PREFIX + name, layout[:2], layout.dtype, scratch=layout.scratch)
+        options = {"scratch": layout.scratch} | ({"fill_value": layout.fill} if layout.fill else {})
+        pool.create(PREFIX + name, layout[:2], layout.dtype, **options)
     pool.create(BOARD, 1)
 
 
@@ -175,6 +176,13 @@ class Attempt:
 
     def _read(self, number: int, when: str, rows: tuple[int, int] | None = None) -> None:
         tile = self._tiles[number]
+        own = when == "after" and self._plan.steps[number].locks
+        marks = {"locked": True} if self._batch and self._plan.steps[number].locks else {}
+        if walk := self._plan.steps[number].walk:
+            for patch, summary in walks.read(self._views[number], tile, walk):
+                fields = summary.fields(places=False)
+                self._note("saw", tile=patch.encode(), own=own, **fields, **marks)
+            return
         if tile.array == "log":
             tile = Tile.of_rows(
                 "log", tile.rows.start, tile.rows.start + self._txn.shapes[number][0]
@@ -190,14 +198,16 @@ class Attempt:
                 values = np.full(shape, 0xA5, ARRAYS[tile.array].dtype)
                 self._txn.read_into(values, start=row * shape[1], range=number)
             summary.add(values, chunk)
-        own = when == "after" and self._plan.steps[number].locks
         fields = summary.fields(places=tile.array == "log")
-        fields |= {"locked": True} if self._batch and self._plan.steps[number].locks else {}
-        self._note("saw", tile=tile.part(*rows).encode(), own=own, **fields)
+        self._note("saw", tile=tile.part(*rows).encode(), own=own, **fields, **marks)
 
     def _write(self, number: int) -> list:
         """Returns the effects in order, each a tile and whether it gets the stamp or zeros."""
         step = self._plan.steps[number]
+        if step.walk:
+            walks.write(self._views[number], step.tile, step.walk, self.stamp)
+            zeros = [[step.tile.encode(), False]] * (step.intent == "write")
+            return zeros + [[patch.encode(), True] for patch in step.walk.patches]
         for row, chunk in stamps.chunks(step.tile, *step.written):
             values = stamps.stored(self.stamp, chunk)
             if self._views:

@@ -9,6 +9,7 @@ class Layout(NamedTuple):
     dtype: str
     scratch: bool = False
     repeats: int = 1  # A writer stores each value this many times along a row.
+    fill: int = 0  # What unwritten elements hold.
 
 
 # No row is a multiple of a page or a block, so nearly every range is unaligned.
@@ -19,6 +20,8 @@ ARRAYS = {
     "field": Layout(2048, 5003, "u8"),  # Up to tens of MiB, with a cold end.
     "smooth": Layout(512, 5003, "u8", repeats=300),  # The only one that can be compressed.
     "slabs": Layout(1280, 5003, "u8"),  # Each node rewrites its own, when the others do.
+    "wide": Layout(72, 131_101, "u8"),  # A block to a row, so a walk down it needs pieces.
+    "ocean": Layout(640, 16_411, "u8", repeats=300, fill=0x0123_4567_89AB_CDEF),  # Large tiles.
     "scratch": Layout(64, 5003, "u8", scratch=True),
     "log": Layout(0, 5, "u8"),  # Grows by appends.
     "vault": Layout(1024, 375, "u8"),  # A row for each commit whose holders are attacked.
@@ -55,6 +58,11 @@ class Tile(NamedTuple):
     def part(self, first: int, stop: int) -> "Tile":
         """Some of its rows, counted from its own first."""
         return self._replace(rows=self.rows[first:stop])
+
+    def within(self, outer: "Tile") -> tuple[slice, ...]:
+        """Its index in the view of a tile around it. Neither may have steps."""
+        axes = zip(self[1:], outer[1:], strict=True)
+        return tuple(slice(a.start - b.start, a.stop - b.start) for a, b in axes)
 
     def overlaps(self, other: "Tile") -> bool:
         return (

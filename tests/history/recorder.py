@@ -39,6 +39,7 @@ class Post:
     sweeper: bool = False
     batches: bool = False
     slabs: bool = False
+    walker: bool = False
 
     def log(self, role: str) -> Log:
         return Log(self.records, self.node, f"{self.node}-{role}", sync=self.sync)
@@ -57,6 +58,7 @@ class Recorder:
         self._stopping = threading.Event()
         roles = ["probes", "shelf", *(f"worker{n}" for n in range(post.workers))]
         roles += ["sweeper"] * post.sweeper + ["batcher"] * post.batches + ["slabs"] * post.slabs
+        roles += ["walker"] * post.walker
         self._threads = [threading.Thread(target=self._keep, args=[role]) for role in roles]
         for thread in self._threads:
             thread.start()
@@ -173,6 +175,8 @@ def serve(post: Post, role: str) -> None:
         }
     elif role == "slabs":
         loops = {role: partial(_transact, lambda _: _next_slab(post, draw), 0)}
+    elif role == "walker":
+        loops = {role: partial(_transact, lambda _: workload.crosswise(draw), 0.4)}
     elif role == "probes":
         loops = {
             "pulse": partial(_transact, lambda _: workload.pulse(post.node), 0.1),

@@ -56,6 +56,15 @@ def stored(stamp: int, tile: Tile) -> np.ndarray:
     return _scaled(stamps, tile, inverse=False)
 
 
+def unwritten(array: str, rows: int) -> np.ndarray:
+    """The stamps that a reader works out from an array that nobody has written."""
+    layout = ARRAYS[array]
+    values = np.zeros((rows, layout.columns), layout.dtype)
+    if not layout.fill:
+        return values
+    return _scaled(values + layout.fill, Tile.of_rows(array, 0, rows), inverse=True)
+
+
 def chunks(tile: Tile, first: int = 0, stop: int | None = None) -> Iterator[tuple[int, Tile]]:
     """Cuts some rows of a tile into small tiles, each with the number of its first row."""
     stop = len(tile.rows) if stop is None else stop

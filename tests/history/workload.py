@@ -7,6 +7,16 @@ from .layout import ARRAYS, Tile
 
 
 @dataclass
+class Walk:
+    """Some patches of a view, each taken down its columns, a few at a time."""
+
+    patches: list[Tile]
+    width: int
+    threads: int
+    backwards: bool
+
+
+@dataclass
 class Step:
     """One declared range."""
 
@@ -14,6 +24,7 @@ class Step:
     tile: Tile
     written: tuple[int, int] = (0, 0)  # The rows that it stores to, counted from its first.
     read_back: bool = False
+    walk: Walk | None = None  # Otherwise it goes row by row.
 
     @property
     def locks(self) -> bool:
@@ -198,6 +209,73 @@ def slab(draw: random.Random, node: int, nodes: int) -> Plan:
     plan.late_s = draw.uniform(0, 1) if plan.views and draw.random() < 0.1 else None
     plan.die_after_s = draw.uniform(0, 0.05) if draw.random() < 0.02 else None
     return plan if plan.die_after_s is not None else _maybe_frozen(draw, plan)
+
+
+def _inside(draw: random.Random, axis: range, longest: int) -> range:
+    length = min(len(axis), round(longest ** draw.random()))
+    start = draw.randint(axis.start, axis.stop - length)
+    return range(start, start + length)
+
+
+def _walked(draw: random.Random, intent: str, array: str) -> Step:
+    """A view of more than a window holds, of which only columns, boxes or points are used."""
+    rows = ARRAYS[array].rows
+    tile = _rows(draw, array, rows // 2, rows)
+    if draw.random() < 0.3:
+        tile = tile._replace(columns=tile.columns[draw.randint(0, 999) : -draw.randint(1, 999)])
+    threads, choice = draw.choice([1, 1, 2, 4, 8]), draw.random()
+    if choice < 0.6:  # The threads' bands meet in the middle of pages.
+        band = _inside(draw, tile.columns, 1_000_000 // len(tile.rows))
+        share = -(-len(band) // threads)
+        boxes = [(tile.rows, band[at : at + share]) for at in range(0, len(band), share)]
+    else:
+        count, height, width = (12, len(tile.rows), 3000) if choice < 0.8 else (60, 2, 600)
+        boxes = [
+            (_inside(draw, tile.rows, height), _inside(draw, tile.columns, width))
+            for _ in range(count)
+        ]
+    patches = [Tile(array, *box) for box in boxes]
+    walk = Walk(patches, draw.choice([1, 8, 100, 700]), threads, draw.random() < 0.2)
+    return Step(intent, tile, (0, len(tile.rows)), draw.random() < 0.4, walk)
+
+
+def _ocean_tile(draw: random.Random, halo: int = 0) -> Tile:
+    """One of the tiles, each of over a MiB, that one of two models would cut the ocean into."""
+    layout, axes = ARRAYS["ocean"], []
+    for size, count in zip(layout[:2], draw.choice([(4, 8), (4, 8), (3, 11)]), strict=True):
+        at = _skewed(draw, count)
+        axes.append(
+            range(size)[max(0, at * size // count - halo) : (at + 1) * size // count + halo]
+        )
+    return Tile("ocean", *axes)
+
+
+def _crosswise(draw: random.Random) -> Plan:
+    choice = draw.random()
+    if choice < 0.4:
+        intent = draw.choice(["write", "write", "update"])
+        halo = Step("read", _ocean_tile(draw, draw.randint(0, 5)))
+        plan = Plan([_step(draw, intent, _ocean_tile(draw)), halo], views=draw.random() < 0.6)
+    elif choice < 0.5:  # Whatever a walk has spoilt beside its patches shows here.
+        array = draw.choice(["wide", "ocean"])
+        plan = Plan([_step(draw, draw.choice(["read"] * 3 + ["write"]), _rows(draw, array, 8, 30))])
+    else:
+        arrays = draw.sample(["wide", "ocean"], 2)[: draw.randint(1, 2)]
+        intents = draw.choices(["read", "update", "write"], [10, 9, 1], k=len(arrays))
+        plan = Plan([_walked(draw, *each) for each in zip(intents, arrays, strict=True)])
+    plan.abort = plan.writes and draw.random() < 0.08
+    plan.late_s = draw.uniform(0, 1) if plan.views and draw.random() < 0.1 else None
+    plan.die_after_s = draw.uniform(0, 0.03) if plan.writes and draw.random() < 0.02 else None
+    return (
+        plan if plan.die_after_s is not None or draw.random() < 0.7 else _maybe_frozen(draw, plan)
+    )
+
+
+def crosswise(draw: random.Random) -> Plan:
+    """Goes across the grain: walks down columns, and large tiles with halos. Some are batches."""
+    if draw.random() < 0.1:
+        return Plan([], views=False, parts=[_crosswise(draw) for _ in range(draw.randint(1, 3))])
+    return _crosswise(draw)
 
 
 def pulse(node: int) -> Plan:

@@ -56,6 +56,7 @@ def summary(history: History, found: list[Violation]) -> dict:
         "transactions": len(txns),
         "commits": len(commits),
         "batches": sum(txn.is_batch for txn in commits),
+        "walker_transactions": sum(txn.client.endswith("walker") for txn in txns),
         "results": dict(Counter(txn.result or "client died" for txn in txns)),
         "in_doubt": dict(
             Counter(txn.answers[0].answer for txn in txns if txn.in_doubt and txn.answers)

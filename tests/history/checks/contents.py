@@ -17,7 +17,7 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 
 from ..layout import ARRAYS, Tile
-from ..stamps import chunks, shortened
+from ..stamps import chunks, shortened, unwritten
 from .history import History, Sight, Transaction, Violation
 
 _MOST_GUESSES = 1024
@@ -28,8 +28,7 @@ class _Model:
 
     def __init__(self, log_rows: int) -> None:
         self._stamps = {
-            name: np.zeros((layout.rows or log_rows, layout.columns), layout.dtype)
-            for name, layout in ARRAYS.items()
+            name: unwritten(name, layout.rows or log_rows) for name, layout in ARRAYS.items()
         }
         self.log_rows = 0
 
