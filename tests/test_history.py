@@ -57,6 +57,12 @@ def test_the_promises_hold_for_batches():
     assert summary["batches"] > 100
 
 
+def test_the_promises_hold_for_walks_down_columns_and_large_tiles():
+    summary = run(["kill", "pause", "wipe", "kill-all"], "--workers", "1", "--walker")
+    assert summary["violations"] == {}
+    assert summary["walker_transactions"] > 20
+
+
 @pytest.mark.parametrize("layout", ["auto", "local"])
 def test_the_promises_hold_while_all_nodes_write_slabs(layout):
     kinds = [*faults.OF_NODES, "kill-all", "three-down"]
