@@ -183,8 +183,14 @@ def serve(post: Post, role: str) -> None:
             "ring": partial(_transact, lambda _: workload.ring(post.node, post.nodes), 0.01),
         }
     stop = threading.Event()
-    for name, loop in loops.items():
-        threading.Thread(target=_or_die, args=[loop, post.log(name), draw, stop]).start()
+    threads = [
+        threading.Thread(target=_or_die, args=[loop, post.log(name), draw, stop])
+        for name, loop in loops.items()
+    ]
+    for thread in threads:
+        thread.start()
     sys.stdin.read()
     stop.set()
     signal.alarm(2 * _GRACE_S)
+    for thread in threads:  # Python starts no pool of threads once its main thread has ended.
+        thread.join()
