@@ -228,6 +228,29 @@ def test_a_killed_program_frees_its_locks_at_once(stand_ins, pool):
         assert y[0] == 0
 
 
+def test_a_program_that_is_stopped_in_its_end_call_commits_when_it_goes_on(start_pool):
+    stand_ins = start_pool(3)
+    array = stand_ins.connect(0).create("a", 24 << 20, "u1")
+    code = """
+        import os, signal, threading
+        with pool.open("a").write() as y:
+            y[:] = 1
+            print()
+            input()
+            threading.Timer(0.2, os.kill, [os.getpid(), signal.SIGSTOP]).start()
+    """
+    program = stand_ins.start(1, code)
+    program.hear()
+    stand_ins.signal(signal.SIGSTOP, 1)  # So that the end call is still waiting.
+    program.tell()
+    os.waitpid(program.pid, os.WUNTRACED)
+    stand_ins.signal(signal.SIGCONT, 1)
+    time.sleep(10)
+    program.send_signal(signal.SIGCONT)
+    program.finish()
+    assert array[-1] == 1
+
+
 def test_a_frozen_nodes_locks_are_freed_and_its_commit_is_fenced(start_pool):
     stand_ins = start_pool(5)
     array = stand_ins.connect(0).create("a", 1, "i4")

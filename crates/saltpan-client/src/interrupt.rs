@@ -1,5 +1,6 @@
 //! Lets a language runtime cancel calls that wait: how Ctrl-C reaches a blocked Python program.
 
+use std::cell::Cell;
 use std::sync::OnceLock;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -7,6 +8,8 @@ use std::time::{Duration, Instant};
 use crate::{Error, Result};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
+/// A waiting thread that has not looked at the time for this long was not running.
+const STOPPED_AFTER: Duration = Duration::from_secs(2);
 
 static CHECK: OnceLock<fn() -> bool> = OnceLock::new();
 
@@ -15,6 +18,23 @@ static CHECK: OnceLock<fn() -> bool> = OnceLock::new();
 /// and their answer matters. The first check that is set stays.
 pub fn set_interrupt_check(check: fn() -> bool) {
     CHECK.get_or_init(|| check);
+}
+
+/// The clock of this thread's deadlines. It stands still while the program is stopped, as by Ctrl-Z
+/// or a batch system, since that time says nothing about the node. It also skips the time between calls.
+pub(crate) fn running_time() -> Instant {
+    thread_local! {
+        /// The last reading: by the system's clock, and by this one.
+        static LAST: Cell<Option<(Instant, Instant)>> = const { Cell::new(None) };
+    }
+    let now = Instant::now();
+    let running = match LAST.get() {
+        Some((then, running)) if now - then < STOPPED_AFTER => running + (now - then),
+        Some((_, running)) => running,
+        None => now,
+    };
+    LAST.set(Some((now, running)));
+    running
 }
 
 /// How long a call waits, and whether it can be interrupted.
@@ -27,14 +47,14 @@ pub(crate) struct Patience {
 impl Patience {
     /// Until interrupted, or for `limit` if there is one.
     pub(crate) fn interruptible(limit: Option<Duration>) -> Self {
-        let now = Instant::now();
+        let now = running_time();
         Self {
             deadline: limit.and_then(|limit| now.checked_add(limit)),
             next_check: Some(now + CHECK_EVERY),
         }
     }
 
-    /// Until `deadline`, whatever happens.
+    /// Until `deadline`, by [`running_time`], whatever happens.
     pub(crate) fn until(deadline: Instant) -> Self {
         Self { deadline: Some(deadline), next_check: None }
     }
@@ -42,7 +62,7 @@ impl Patience {
     /// How long to sleep before asking again, or why to stop. The check may run the program's own
     /// code, so the caller must hold no lock that serves other threads.
     pub(crate) fn next_nap(&mut self) -> Result<Duration> {
-        let now = Instant::now();
+        let now = running_time();
         if self.next_check.is_some_and(|at| at <= now) {
             self.next_check = Some(now + CHECK_EVERY);
             if CHECK.get().is_some_and(|check| check()) {

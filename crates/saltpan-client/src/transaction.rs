@@ -10,7 +10,7 @@ use rangemap::RangeSet;
 use saltpan_proto::local::{BlockGrid, Call, Reply};
 
 use crate::fork::Parental;
-use crate::interrupt::Patience;
+use crate::interrupt::{Patience, running_time};
 use crate::link::unexpected;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
@@ -226,7 +226,7 @@ impl Transaction {
     /// [`Error::OutcomeUnknown`] leaves it open whether they were saved. Views that are kept stay
     /// readable, and can no longer be written.
     pub fn commit(&self) -> Result<Committed> {
-        let deadline = Instant::now() + END_LIMIT;
+        let deadline = running_time() + END_LIMIT;
         let open = self.end()?.ok_or_else(ended)?;
         let txn = open.remote.handle;
         if !open.writes() {
@@ -240,7 +240,7 @@ impl Transaction {
             link.flush();
             return Err(as_refusal(error));
         }
-        let within = deadline.saturating_duration_since(Instant::now() + ANSWER_MARGIN);
+        let within = deadline.saturating_duration_since(running_time() + ANSWER_MARGIN);
         let (_, answer) = link.ask(Call::Commit { txn, within_ms: within.as_millis() as u64 });
         match link.verdict(&answer, Patience::until(deadline)) {
             Some(Ok(Reply::Committed(committed))) => Ok(committed),
@@ -252,7 +252,7 @@ impl Transaction {
     /// Ends the transaction and discards its writes. Views that are kept stay readable, with what
     /// they held. Aborting a transaction that has ended does nothing.
     pub fn abort(&self) -> Result<()> {
-        let start = Instant::now();
+        let start = running_time();
         let Some(open) = self.end()? else { return Ok(()) };
         if !open.writes() {
             open.end_reading();

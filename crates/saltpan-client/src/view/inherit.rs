@@ -7,14 +7,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use saltpan_proto::local::{Call, Handle};
 
 use super::{Backing, Shared};
 use crate::descriptor::PrivateFd;
 use crate::fork::PerProcess;
-use crate::interrupt::Patience;
+use crate::interrupt::{Patience, running_time};
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
 use crate::view_spec::{Backdrop, ViewSpec};
@@ -63,7 +63,7 @@ impl Inheritance {
                 by_session.entry(key).or_insert_with(|| (session, Vec::new())).1.push(view);
             }
         }
-        let patience = Patience::until(Instant::now() + FORK_LIMIT);
+        let patience = Patience::until(running_time() + FORK_LIMIT);
         let prepare = |(session, views)| {
             let prepared = Self::prepare(session, views, patience);
             prepared.inspect_err(|error| warn_of(&error.to_string())).ok()
