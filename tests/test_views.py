@@ -224,3 +224,19 @@ def test_a_60_tb_array_is_quick_and_small_to_touch(stand_ins, unprivileged):
 def test_a_copy_of_60_tb_is_turned_down(pool):
     with pytest.raises(MemoryError, match="open a view"):
         pool.create("huge", 60 * 10**12, "u1")[:]
+
+
+def test_a_view_outlasts_a_crowd_of_threads_that_all_finish_together(stand_ins, pool):
+    pool.create("crowded", (4000, 64 << 10), "u1")
+    code = """
+        from concurrent.futures import ThreadPoolExecutor
+        def walk(column):
+            y[:, column] += 1
+        for _ in range(2):
+            with pool.open("crowded").update() as y:
+                with ThreadPoolExecutor(32) as threads:
+                    list(threads.map(walk, range(0, 64_000, 2000)))
+                time.sleep(1.2)  # The pager forgets a thread after a second.
+    """
+    stand_ins.run(1, code)
+    assert pool.open("crowded")[-1, :2].tolist() == [2, 0]

@@ -281,12 +281,13 @@ impl Server {
         let room = self.link.memory.room_for_views();
         let mut windows: Vec<_> = self.windows.values_mut().collect();
         let budget = self.budget.among(self.link.memory.streaming_programs());
+        self.is_crowded &= self.threads.len() >= CROWD_THREADS;
         let shares =
             budget.share(&mut windows, room, (self.threads.len(), self.is_crowded), self.now);
         self.report(&shares);
         let is_stalled = |thread| self.waiting.iter().any(|waiter| waiter.fault.thread == thread);
         let queued = self.turns.poll(shares.seats, is_stalled, Instant::now());
-        self.is_crowded = (self.is_crowded || queued) && self.threads.len() >= CROWD_THREADS;
+        self.is_crowded |= queued;
         self.fetch_demanded(&shares);
         self.map_ahead();
 
