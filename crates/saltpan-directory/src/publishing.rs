@@ -114,9 +114,13 @@ impl Directory {
 
     /// Works on a user's batches that are no longer open, while the budget lasts.
     pub(crate) fn finish_batches(&mut self, uid: u32, budget: &Budget) {
-        while let Some(id) = self.batches.first_unfinished(uid)
-            && self.finish(id, budget)
-        {}
+        while let Some(id) = self.batches.first_unfinished(uid) {
+            // An entry is one version, and no two commits may share one.
+            let commits = self.batches.is_publishing(id);
+            if !self.finish(id, budget) || commits {
+                break;
+            }
+        }
     }
 
     fn finish(&mut self, id: TxnId, budget: &Budget) -> bool {

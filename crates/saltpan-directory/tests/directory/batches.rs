@@ -118,3 +118,18 @@ fn an_aborted_batch_leaves_nothing_behind() {
     assert_eq!(pool.garbage.len() as u64, 3 * PIECES);
     pool.restore();
 }
+
+#[test]
+fn batches_that_are_published_together_make_a_version_each() {
+    for pieces in (1..=8).map(|eighths| PIECES * eighths / 8) {
+        let mut pool = Pool::new(3);
+        let batches = ["a", "b"].map(|name| {
+            let (array, batch) = (pool.create(spec(name, &[pieces])), pool.open_batch(0));
+            pool.stage(batch, array, 0, 1, pieces);
+            Command::Publish { txn: batch }
+        });
+        batches.iter().for_each(|publish| drop(pool.log(publish.clone())));
+        let [first, second] = batches.map(|publish| pool.must(publish));
+        assert_ne!(first, second, "with {pieces} pieces");
+    }
+}
