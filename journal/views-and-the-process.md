@@ -52,3 +52,9 @@ untouched, but a pool of eight workers would write them eight times.
 
 The parent's blocks stay mapped and writable meanwhile, so it is a copy of each that is hashed and stored. Hashing the block in place
 could miss a store that was later undone. `subprocess` uses `vfork` or `posix_spawn`, and pays none of this.
+
+Sharing the extents was not enough for a view that is being written. The directory frees them when their transaction is closed, or
+when its commit has been overwritten, so a child that outlived either died of SIGBUS. A snapshot now keeps its parent's
+transaction from being closed, though not its locks, and shares the pin that the commit takes. One case is left. A commit frees the
+extents that it does not name, so the child loses, loudly, those that the parent has wholly overwritten since the fork. Copying
+them to the node's own flash would cure that, but would have to fit in the end call's 10 s.

@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import numpy as np
@@ -178,3 +179,32 @@ def test_after_a_fork_each_process_has_its_own_spilled_array(stand_ins, pool):
         assert wait() == 0
     """
     stand_ins.run(0, code)
+
+
+@pytest.mark.parametrize("fate", ["commit", "abort", "die"])
+def test_a_child_keeps_its_parents_writes_after_the_transaction_is_gone(stand_ins, pool, fate):
+    array = pool.create("a", (300, MIB), "u1")
+    code = """
+        row = lambda number: np.frombuffer(np.random.default_rng(number).bytes(1 << 20), "u1")
+        try:
+            with pool.open("a").write() as y:
+                for number in range(len(y)):
+                    y[number] = row(number)
+                if os.fork() == 0:
+                    input()
+                    print(all(np.array_equal(y[number], row(number)) for number in range(len(y))))
+                    os._exit(0)
+                if sys.argv[1] == "die":
+                    os._exit(0)
+                if sys.argv[1] == "abort":
+                    raise KeyError
+        except KeyError:
+            pass
+    """
+    program = stand_ins.start(0, code, fate)
+    assert program.wait() == 0
+    with array.write(timeout=10):  # The child holds none of its parent's locks.
+        pass
+    time.sleep(8)  # Bytes that nothing holds are freed by then.
+    program.tell()
+    assert program.hear() == "True"

@@ -116,8 +116,12 @@ impl Job {
         self.mark_ended();
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.ended.load(Ordering::Relaxed)
+    }
+
     pub fn may_hold_locks(&self) -> bool {
-        self.owner.is_some() && !self.ended.load(Ordering::Relaxed)
+        self.owner.is_some() && !self.has_ended()
     }
 
     /// Frees the locks of a job that is open, but cannot get on.

@@ -76,14 +76,6 @@ pub(crate) struct Pinned {
     held: Vec<(Pin, u32)>,
 }
 
-impl Clone for Pinned {
-    fn clone(&self) -> Self {
-        let mut table = self.pins.0.lock();
-        self.held.iter().for_each(|&pin| table.pins.add(pin));
-        Self { pins: self.pins.clone(), held: self.held.clone() }
-    }
-}
-
 impl Drop for Pinned {
     fn drop(&mut self) {
         let mut table = self.pins.0.lock();

@@ -99,8 +99,9 @@ pub(crate) async fn begin(
         pid: request.owner.pid,
         opened: begun.ranges,
         ranges,
-        pins: vec![pins].into(),
-        job,
+        pins: Arc::new(vec![pins].into()),
+        job: job.map(Arc::new),
+        inherited_job: None,
     })
 }
 
@@ -140,9 +141,10 @@ pub(crate) async fn begin_batch(
         pid: owner.pid,
         opened: Vec::new(),
         ranges: Vec::new(),
-        pins: Vec::new().into(),
+        pins: Arc::default(),
         outgoing: Outgoing::new(node.clone(), job.id(), Payer::of(user), false),
-        job: Some(job),
+        job: Some(Arc::new(job)),
+        inherited_job: None,
     })
 }
 
@@ -169,9 +171,10 @@ pub(crate) fn begin_spill(node: &Arc<Node>, user: &User, bytes: u64) -> Result<T
         pid: 0,
         ranges: vec![OpenRange::new(opened.clone(), Intent::Write(Index::default()), None)],
         opened: vec![opened],
-        pins: Vec::new().into(),
+        pins: Arc::default(),
         outgoing: Outgoing::new(node.clone(), id, Payer::of(user), false),
         job: None,
+        inherited_job: None,
     })
 }
 
@@ -188,6 +191,7 @@ impl Transaction {
             draft: draft.fork(opened),
         };
         let id = read_only_id(&self.node);
+        let writer = self.job.as_ref().or(self.inherited_job.as_ref());
         Ok(Self {
             node: self.node.clone(),
             id,
@@ -197,9 +201,10 @@ impl Transaction {
             pid: self.pid,
             opened: vec![Opened::clone(opened)],
             ranges: vec![range],
-            pins: self.pins.lock().clone().into(),
+            pins: self.pins.clone(),
             outgoing: Outgoing::new(self.node.clone(), id, self.outgoing.payer, false),
             job: None,
+            inherited_job: writer.filter(|_| intent.writes()).cloned(),
         })
     }
 }

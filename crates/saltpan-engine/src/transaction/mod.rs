@@ -53,10 +53,24 @@ pub struct Transaction {
     pid: u32,
     opened: Vec<Opened>,
     ranges: Vec<OpenRange>,
-    pins: Mutex<Vec<Pinned>>,
+    /// Its forks share them, and so also get the pin that its commit puts on its writes.
+    pins: Arc<Mutex<Vec<Pinned>>>,
     outgoing: Arc<Outgoing>,
     /// Absent if there is nothing to commit.
-    job: Option<Job>,
+    job: Option<Arc<Job>>,
+    /// For a fork, the job whose writes it reads. If that aborts, they last until it is dropped.
+    inherited_job: Option<Arc<Job>>,
+}
+
+impl Drop for Transaction {
+    /// A fork keeps the job alive, but must not keep its locks.
+    fn drop(&mut self) {
+        let shared = self.job.as_ref().filter(|job| Arc::strong_count(job) > 1);
+        if let Some(job) = shared.filter(|job| !job.has_ended()) {
+            self.outgoing.end();
+            job.refuse_in_background();
+        }
+    }
 }
 
 /// What a transaction's commit does.
