@@ -47,6 +47,8 @@ Backing off alone was a mistake, which the simulation found (seeds 1000206, and 
 after the errors had passed. One failure is now tried in every round whatever its age, and a success has all the others tried at once.
 
 Quarantine is not written down. After a restart a bad shard is merely unlisted, and the directory's verdict deals with it.
+If nothing has replaced it yet, it is taken back, so each shard that is taken back is read again at once. Without that, it counted as a
+good copy until the next scrub (simulation seed 610460).
 
 ## A slow disk
 

@@ -78,7 +78,7 @@ pub(crate) async fn refresh_membership(node: &Node) -> Result<()> {
 
 /// A node cannot know that its disk is current, so it says what it lacks before it counts as a copy.
 /// Never returns.
-async fn enter_service(node: &Node, life: Life) {
+async fn enter_service(node: &Arc<Node>, life: Life) {
     retry(|| upkeep::audit(node, Freshness::Newest)).await;
     retry(|| node.submit(Command::Ready { node: node.config.node, life })).await;
     retry(|| refresh_membership(node)).await;

@@ -65,7 +65,7 @@ pub(super) async fn judge_for_ever(node: Arc<Node>) {
 }
 
 /// Acts on the directory's verdicts, and returns the shards that have none yet.
-async fn judge(node: &Node, keys: &[ShardKey]) -> Result<Vec<ShardKey>> {
+async fn judge(node: &Arc<Node>, keys: &[ShardKey]) -> Result<Vec<ShardKey>> {
     let verdicts = Verdicts::ask(node, keys, Freshness::AtLeast(node.pins.newest_known())).await?;
     delete(node, &verdicts.of(Verdict::Garbage));
     verdicts.of(Verdict::Listed).into_iter().for_each(|key| node.flash_shares.release(key));
@@ -96,13 +96,25 @@ impl Verdicts {
 }
 
 /// Reports those of the `wanted` shards that are here, and returns them.
-async fn report_found(node: &Node, mut wanted: Vec<ShardKey>) -> Result<Vec<ShardKey>> {
+async fn report_found(node: &Arc<Node>, mut wanted: Vec<ShardKey>) -> Result<Vec<ShardKey>> {
     wanted.retain(|key| node.store.contains(key));
     if !wanted.is_empty() {
         node.submit(Command::Found { node: node.config.node, shards: wanted.clone() }).await?;
         node.count("shards_taken_back", wanted.len() as u64);
+        verify_in_background(node, wanted.clone());
     }
     Ok(wanted)
+}
+
+/// A restart forgets the quarantine, so a shard that is taken back may be one that had failed.
+fn verify_in_background(node: &Arc<Node>, keys: Vec<ShardKey>) {
+    let node_for_task = node.clone();
+    node.host.spawn(async move {
+        for key in keys {
+            // The store quarantines a shard that fails, and hands its key to the collector.
+            let _ = node_for_task.store.verify(key).await;
+        }
+    });
 }
 
 /// Reports those of the `listed` shards that are not here, and returns them.
@@ -116,7 +128,7 @@ async fn report_missing(node: &Node, mut listed: Vec<ShardKey>) -> Result<Vec<Sh
 
 /// Compares everything on this flash with the directory's list: reports what is missing and what
 /// would bring lost bytes back, and has the rest of what is unlisted judged.
-pub(crate) async fn audit(node: &Node, freshness: Freshness) -> Result<()> {
+pub(crate) async fn audit(node: &Arc<Node>, freshness: Freshness) -> Result<()> {
     let mut unlisted = BTreeSet::from_iter(node.store.keys());
     let mut after = None;
     loop {
