@@ -57,9 +57,10 @@ The aim was half of a node's processor time for each GiB committed. **This layer
 spent 4.6 to 5.1 s a GiB before, and 4.2 to 4.9 s after. The profile, from a busy Xeon, was flat: the kernel's TCP 17%, AES 8%, the cipher's copies 8%,
 checksums 5%, waking threads 5%, and the rest in the writer's own copies and page faults.
 
-- `snow` copies each record before it opens it. Its keys now go to `ring` directly, and a body is received straight into its
-  buffer and opened there. A test checks against `snow` that the wire still carries Noise. A call of 4 MiB went from 3.6–4.3 ms of processor
+- `snow` copies each record before it opens it. We tried giving its keys to `ring` directly, so that a body is received straight into its
+  buffer and opened there. A call of 4 MiB went from 3.6–4.3 ms of processor
   to 3.1–3.6; for 1 MiB the gain was within the noise.
+  It was taken out again: it made Noise's transport cipher ours, and we write no cryptography.
 - `aws-lc-rs` can also seal without a copy, and has wider AES: 5.4 GB/s against 4.0 from cold memory. That is about 3.5% of a node's
   time, for over a minute of compiling C at each install, so it was not taken.
 

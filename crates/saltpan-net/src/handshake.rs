@@ -12,10 +12,9 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::cipher::{Cipher, TAG_BYTES};
 use crate::frame::{Frame, HEADER_BYTES, Header, Kind, violation};
 use crate::key::PoolKey;
-use crate::sealed::Session;
+use crate::sealed::{Cipher, Session, TAG_BYTES};
 
 const PATTERN: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 /// Names the format of everything that nodes say to each other. Ends that differ cannot connect.
@@ -39,7 +38,7 @@ pub async fn dial(address: &str, key: &PoolKey, lane: Lane) -> io::Result<Sessio
     let mut greeting = [0; GREETING_BYTES];
     stream.read_exact(&mut greeting).await.map_err(|_| stranger())?;
     noise.read_message(&greeting, &mut []).map_err(|_| stranger())?;
-    let mut session = finish(stream, noise);
+    let mut session = finish(stream, noise)?;
     let mut hello = [0; HEADER_BYTES + TAG_BYTES];
     session.sending.seal(&Header::of(&Frame::bare(Kind::Hello(lane))).encode(), &mut hello);
     session.stream.write_all(&hello).await?;
@@ -53,16 +52,18 @@ pub async fn accept(mut stream: TcpStream, key: &PoolKey) -> io::Result<(Session
     let mut noise = builder(key).build_responder().map_err(io::Error::other)?;
     noise.read_message(&greeting, &mut []).map_err(|_| stranger())?;
     send_greeting(&mut stream, &mut noise).await?;
-    let mut session = finish(stream, noise);
+    let mut session = finish(stream, noise)?;
     let mut hello = [0; HEADER_BYTES + TAG_BYTES];
     session.stream.read_exact(&mut hello).await?;
-    match Header::decode(session.receiving.open_whole(&mut hello)?)?.kind {
+    let mut plain = hello;
+    session.receiving.open(&hello, &mut plain)?;
+    match Header::decode(&plain)?.kind {
         Kind::Hello(lane) => Ok((session, lane)),
         _ => Err(violation("a first frame that names no lane")),
     }
 }
 
-pub fn builder(key: &PoolKey) -> Builder<'_> {
+fn builder(key: &PoolKey) -> Builder<'_> {
     Builder::new(PATTERN.parse().expect("a valid pattern"))
         .psk(0, &key.0)
         .and_then(|builder| builder.prologue(PROLOGUE))
@@ -75,9 +76,10 @@ async fn send_greeting(stream: &mut TcpStream, noise: &mut HandshakeState) -> io
     stream.write_all(&greeting).await
 }
 
-fn finish(stream: TcpStream, noise: HandshakeState) -> Session {
-    let (sending, receiving) = Cipher::pair(noise);
-    Session { stream, sending, receiving }
+fn finish(stream: TcpStream, noise: HandshakeState) -> io::Result<Session> {
+    let keys = noise.into_stateless_transport_mode().map_err(io::Error::other)?;
+    let (sending, receiving) = Cipher::pair(keys);
+    Ok(Session { stream, sending, receiving })
 }
 
 fn stranger() -> io::Error {

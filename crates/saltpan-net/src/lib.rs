@@ -5,7 +5,6 @@
 //! connections that others dial (`inbound`). Each starts with a Noise `handshake`, and then carries
 //! `frame`s cut into `sealed` records. `liveness` decides when a peer has fallen silent.
 
-mod cipher;
 mod frame;
 mod handshake;
 mod inbound;

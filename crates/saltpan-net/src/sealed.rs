@@ -1,30 +1,58 @@
 //! Frames as Noise records.
 //!
 //! The header is one record, and the head and the body are each cut into records of a fixed size.
-//! No length travels in the clear, so nothing is parsed before it is authenticated. A body is
-//! received straight into its buffer. Staging memory for sending is held only while a frame is under
-//! way: an idle connection costs a few KiB.
+//! No length travels in the clear, so nothing is parsed before it is authenticated. Staging memory
+//! is held only while a frame is under way: an idle connection costs a few KiB.
 
-use std::io::{self, IoSliceMut};
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use saltpan_runtime::{Buffer, Message};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use snow::StatelessTransportState;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
-use crate::cipher::{Cipher, TAG_BYTES};
-use crate::frame::{Frame, HEADER_BYTES, Header};
+use crate::frame::{Frame, HEADER_BYTES, Header, violation};
 
+pub const TAG_BYTES: usize = 16;
 /// The most whole pages that fit in a Noise message.
 const RECORD_BYTES: usize = 60 << 10;
 /// Records move to and from the kernel this many at a time, which stays in the processor's cache.
-const BATCH_RECORDS: usize = 4;
+const BATCH_RECORDS: usize = 2;
 const STAGING_BYTES: usize = BATCH_RECORDS * (RECORD_BYTES + TAG_BYTES);
 /// Lets one system call read a few small frames.
 const READ_AHEAD_BYTES: usize = 2 << 10;
 const STALL_STEP: Duration = Duration::from_millis(250);
+
+/// One direction's key, and its place in the sequence of records.
+#[derive(Clone)]
+pub struct Cipher {
+    keys: Arc<StatelessTransportState>,
+    nonce: u64,
+}
+
+impl Cipher {
+    /// One for sending and one for receiving.
+    pub fn pair(keys: StatelessTransportState) -> (Self, Self) {
+        let cipher = Self { keys: Arc::new(keys), nonce: 0 };
+        (cipher.clone(), cipher)
+    }
+
+    pub fn seal(&mut self, plain: &[u8], out: &mut [u8]) -> usize {
+        self.nonce += 1;
+        self.keys.write_message(self.nonce - 1, plain, out).expect("a record fits its buffer")
+    }
+
+    pub fn open(&mut self, record: &[u8], out: &mut [u8]) -> io::Result<usize> {
+        self.nonce += 1;
+        self.keys
+            .read_message(self.nonce - 1, record, out)
+            .map_err(|_| violation("a record that was not sealed with this connection's key"))
+    }
+}
 
 /// A connection whose other end holds the pool's key.
 pub struct Session {
@@ -61,7 +89,9 @@ impl Reader {
     pub async fn read(&mut self, mut progress: impl FnMut()) -> io::Result<Frame> {
         let mut record = [0; HEADER_BYTES + TAG_BYTES];
         self.socket.read_exact(&mut record).await?;
-        let header = Header::decode(self.cipher.open_whole(&mut record)?)?;
+        let mut plain = record;
+        self.cipher.open(&record, &mut plain)?;
+        let header = Header::decode(&plain)?;
         let head = self.read_part(header.head_bytes, &mut progress).await?;
         let body = self.read_part(header.body_bytes, &mut progress).await?;
         Ok(Frame { kind: header.kind, id: header.id, message: Message { head, body } })
@@ -72,51 +102,26 @@ impl Reader {
             return Ok(Bytes::new());
         }
         if len < READ_AHEAD_BYTES {
-            let mut record = vec![0; len + TAG_BYTES];
+            let (mut record, mut part) = (vec![0; len + TAG_BYTES], vec![0; len + TAG_BYTES]);
             self.socket.read_exact(&mut record).await?;
-            self.cipher.open_whole(&mut record)?;
-            record.truncate(len);
-            return Ok(record.into());
+            self.cipher.open(&record, &mut part)?;
+            part.truncate(len);
+            return Ok(part.into());
         }
+        let mut staging = Buffer::new(STAGING_BYTES);
         let mut part = Buffer::new(len);
-        for batch in part.chunks_mut(BATCH_RECORDS * RECORD_BYTES) {
-            let mut tags = [[0; TAG_BYTES]; BATCH_RECORDS];
-            let mut places: Vec<_> = (batch.chunks_mut(RECORD_BYTES).zip(&mut tags))
-                .flat_map(|(text, tag)| [IoSliceMut::new(text), IoSliceMut::new(tag)])
-                .collect();
-            self.fill(&mut places, progress).await?;
-            for (text, tag) in batch.chunks_mut(RECORD_BYTES).zip(tags) {
-                self.cipher.open(text, tag)?;
+        let mut filled = 0;
+        while filled < len {
+            let plain_bytes = (len - filled).min(BATCH_RECORDS * RECORD_BYTES);
+            let batch =
+                &mut staging[..plain_bytes + plain_bytes.div_ceil(RECORD_BYTES) * TAG_BYTES];
+            self.socket.read_exact(batch).await?;
+            for record in batch.chunks(RECORD_BYTES + TAG_BYTES) {
+                filled += self.cipher.open(record, &mut part[filled..])?;
             }
-            tokio::task::consume_budget().await;
+            progress();
         }
         Ok(part.freeze())
-    }
-
-    /// `read_exact` for several places at once.
-    async fn fill(
-        &mut self,
-        mut places: &mut [IoSliceMut<'_>],
-        progress: &mut impl FnMut(),
-    ) -> io::Result<()> {
-        let count = io::Read::read_vectored(&mut self.socket.buffer(), places)?;
-        self.socket.consume(count);
-        IoSliceMut::advance_slices(&mut places, count);
-        let socket = self.socket.get_ref();
-        while !places.is_empty() {
-            match socket.try_read_vectored(places) {
-                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-                Ok(count) => {
-                    IoSliceMut::advance_slices(&mut places, count);
-                    progress();
-                }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    socket.readable().await?
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(())
     }
 }
 
