@@ -560,7 +560,8 @@ def test_hazard_7_compacting_65536_single_bytes_kills_no_node(start_pool, overwr
     # With a step, since a range without one would be a single tile.
     array[:, 1::4] = expected[:, 1::4] = (np.arange(65_536) % 251 + 1).reshape(-1, 2)
     if overwrite_half:  # No two neighbours in an extent are then both alive.
-        array[:, :3] = expected[:, :3] = 7
+        for first in (0, 1):  # With steps again, so that these are 32,768 pieces too.
+            array[first::2, :3] = expected[first::2, :3] = 7
     wait_until(lambda: stand_ins.total("compacted_bytes") or stand_ins.total("oom_kills"), "either")
     assert stand_ins.total("oom_kills") == 0
     assert max(stand_ins.counters("memory_peak_bytes")) < 128 * MIB

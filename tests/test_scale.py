@@ -98,15 +98,15 @@ def test_hazard_7_columns_of_the_most_runs_are_compacted_as_fast_as_they_come(st
 def test_hazard_7_a_map_that_cannot_shrink_is_refused_before_it_kills_a_voter(start_pool):
     stand_ins = start_pool(5)
     code = """
-        a = pool.create("combs", (100, 50_000, 2), "u1")
+        a = pool.create("combs", (100, 100_000), "u1")
         try:
             for row in range(100):
-                a[row, :, 0] = 1
+                a[row, ::2] = 1  # With a step, since a range without one is a single tile.
         except saltpan.NoSpace as error:
             print(error)
         assert a[0].sum() == 50_000
         pool.delete("combs")
-        pool.create("again", (50_000, 2), "u1")[:, 0] = 1
+        pool.create("again", (100_000,), "u1")[::2] = 1
     """
     assert "more pieces than the directory has memory for" in stand_ins.run(0, code)
     assert stand_ins.total("oom_kills") == 0

@@ -187,6 +187,8 @@ def manage(dir: str, nodes: int) -> None:
             array[:] = 1
         with watch.commit("chmod"):
             array.chmod(0o644)
+        with watch.commit("a write of 8 MiB"):
+            pool.open("victim/large")[:] = noise
         with watch.commit("the end of a batch"), pool.batch() as batch:
             part = pool.transaction(pool.open("victim/large").write(), batch=batch)
             with watch.commit("a part of 8 MiB"), part.copying():

@@ -25,4 +25,6 @@ mod tally;
 pub use batch::run_all;
 pub use report::{Promise, Report, Summary, Violation};
 pub use run::{run, run_with};
-pub use scenario::{FIRST_BATCH_SEED, FIRST_FILE_FAULT_SEED, FIRST_LOCAL_LAYOUT_SEED};
+pub use scenario::{
+    FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_FILE_FAULT_SEED, FIRST_LOCAL_LAYOUT_SEED,
+};

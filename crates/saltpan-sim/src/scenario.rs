@@ -9,6 +9,8 @@ use saltpan_runtime::fake::Chance;
 /// As many as the largest pool that a seed draws.
 const MOST_COMPETING: usize = 9;
 /// Seeds below this keep the faults that they had when some of them found bugs.
+pub const FIRST_CLONE_SEED: u64 = 500_000;
+/// Likewise, seeds below this lose no files.
 pub const FIRST_FILE_FAULT_SEED: u64 = 1_000_000;
 /// Likewise, seeds below this keep their programs.
 pub const FIRST_BATCH_SEED: u64 = 2_000_000;
@@ -68,7 +70,7 @@ impl Scenario {
             // Taken from the seed, not drawn, so that seeds which once failed keep their other draws.
             bloats_log: seed % 5 == 2,
             has_rarities: seed % 10 == 1,
-            has_clones: seed.is_multiple_of(10),
+            has_clones: seed >= FIRST_CLONE_SEED && seed.is_multiple_of(10),
             has_file_faults: seed >= FIRST_FILE_FAULT_SEED && seed.is_multiple_of(2),
             has_batches: seed >= FIRST_BATCH_SEED,
             has_sweeps: false,

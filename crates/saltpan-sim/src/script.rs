@@ -81,9 +81,8 @@ impl Script {
     /// Writes some rows of the field, at times twice, and may stay open for long afterwards.
     pub fn sweep(rows: Slice, chance: &Chance) -> Self {
         let mut actions = vec![(Duration::ZERO, Action::WriteAll(0))];
-        if chance.percent(60) {
-            let pause_ms = if chance.percent(25) { 0..300 } else { 0..0 };
-            actions.push((chance.millis(pause_ms), Action::WriteAll(0)));
+        if chance.percent(15) {
+            actions.push((chance.millis(0..300), Action::WriteAll(0)));
         }
         if chance.percent(30) {
             let pause_ms = if chance.percent(15) { 0..16_000 } else { 0..1000 };

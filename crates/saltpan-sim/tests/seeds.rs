@@ -5,8 +5,8 @@ use std::sync::OnceLock;
 
 use saltpan_proto::planted::Bug;
 use saltpan_sim::{
-    FIRST_BATCH_SEED, FIRST_FILE_FAULT_SEED, FIRST_LOCAL_LAYOUT_SEED, Promise, Summary, run,
-    run_all, run_with,
+    FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_FILE_FAULT_SEED, FIRST_LOCAL_LAYOUT_SEED, Promise,
+    Summary, run, run_all, run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -34,8 +34,6 @@ fn every_promise_holds_under_every_fault() {
     let counts = summary.counts();
     for path in [
         "begins: RangeLost",
-        "clones: the clone went on",
-        "clones: the original went on",
         "drains finished",
         "ends: Refused",
         "ends: committed unheard",
@@ -51,6 +49,16 @@ fn every_promise_holds_under_every_fault() {
         "reads: RangeLost",
         "victims: the leader",
     ] {
+        assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
+    }
+}
+
+#[test]
+fn every_promise_holds_when_nodes_are_started_twice() {
+    let summary = run_all((FIRST_CLONE_SEED..).step_by(10).take(20), threads(), run);
+    assert_all_pass(&summary);
+    let counts = summary.counts();
+    for path in ["clones: the clone went on", "clones: the original went on"] {
         assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
     }
 }

@@ -158,3 +158,29 @@ impl Replica {
         answer
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use saltpan_proto::{ArrayId, Version};
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    #[test]
+    fn hazard_14_pages_of_maps_take_no_place_from_the_same_users_begin() {
+        let (array, version) = (ArrayId(1), Version(1));
+        let page = || Query::Map { array, version, bytes: 0..1, tiles_from: None };
+        let mut ready = Queries::default().ready;
+        for query in std::iter::repeat_with(page).take(8192).chain([Query::Begin(vec![])]) {
+            let (caller, responder) = (Caller::User(1), oneshot::channel().0);
+            let question = Question { caller, query, responder, asked_at_tick: 0, hold_ticks: 0 };
+            ready.push(question.flow(), question);
+        }
+        let next = |_| {
+            let (flow, question) = ready.pop(Duration::ZERO, |_, _| true).unwrap();
+            ready.charge(flow, 1);
+            question.query
+        };
+        assert!((0..2).map(next).any(|query| matches!(query, Query::Begin(_))));
+    }
+}

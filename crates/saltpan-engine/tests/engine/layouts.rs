@@ -19,6 +19,8 @@ const SHARD_BYTES: usize = 8 << 10;
 const SLAB_BYTES: usize = 3 * SHARD_BYTES - 100;
 const GROUPS: LayoutPolicy = LayoutPolicy::Auto;
 const LAYOUTS: [LayoutPolicy; 2] = [GROUPS, LayoutPolicy::Local];
+/// An end call waits for no partners, so extents need this long before it to meet the others'.
+const MEETING_MS: u64 = 10;
 
 async fn found(world: World, layout: LayoutPolicy) -> (Pool, Vec<Node>) {
     let shard_bytes = SHARD_BYTES as u64;
@@ -29,7 +31,7 @@ async fn found(world: World, layout: LayoutPolicy) -> (Pool, Vec<Node>) {
     create(&nodes[0].engine, NODES * SLAB_BYTES).await;
     // From these the nodes learn that they all write.
     for _ in 0..2 {
-        assert!(sweep(&nodes, 0).await.iter().all(|&committed| committed));
+        assert!(sweep(&nodes, 0, MEETING_MS).await.iter().all(|&committed| committed));
     }
     assert_eq!(total(&nodes, "groups_sealed") > 0, layout == GROUPS);
     (pool, nodes)
@@ -46,12 +48,12 @@ async fn write(engine: &Engine, slab: usize, sweep: usize) -> Result<Transaction
 }
 
 /// Says of each node whether its end call returned. A node that lives must commit.
-async fn sweep(nodes: &[Node], number: usize) -> Vec<bool> {
+async fn sweep(nodes: &[Node], number: usize, pause_ms: u64) -> Vec<bool> {
     let ranks = nodes.iter().map(|node| {
         let (engine, slab) = (node.engine.clone(), node.engine.node().0 as usize);
         node.host.run(async move {
             let txn = write(&engine, slab, number).await.unwrap();
-            sleep(Duration::from_millis(10)).await; // So that its extents meet the others'.
+            sleep(Duration::from_millis(pause_ms)).await;
             txn.commit(Duration::from_millis(9500)).await.unwrap();
         })
     });
@@ -76,18 +78,18 @@ fn total(nodes: &[Node], counter: &'static str) -> u64 {
 
 #[test]
 fn two_losses_at_any_moment_of_a_sweep_lose_nothing_and_refuse_no_survivor() {
-    for layout in LAYOUTS {
+    for (layout, pause_ms) in [(GROUPS, MEETING_MS), (GROUPS, 0), (LayoutPolicy::Local, 0)] {
         let mut cut_short = 0;
-        for moment_ms in (0..120).step_by(2) {
+        for moment_ms in 0..120 {
             cut_short += World::run(moment_ms, async |world| {
                 let (_pool, mut nodes) = found(world, layout).await;
-                let turn = moment_ms as usize / 2;
+                let turn = moment_ms as usize;
                 let victims = [turn % NODES, (turn + 1 + turn / NODES % 7) % NODES];
                 let kill = async {
                     sleep(Duration::from_millis(moment_ms)).await;
                     victims.iter().for_each(|&victim| nodes[victim].host.kill());
                 };
-                let (committed, ()) = futures::join!(sweep(&nodes, 1), kill);
+                let (committed, ()) = futures::join!(sweep(&nodes, 1, pause_ms), kill);
                 nodes.retain(|node| !node.host.is_dead());
                 let seen = sweeps_seen(&nodes[0]).await;
                 for slab in 0..NODES {
@@ -103,13 +105,12 @@ fn two_losses_at_any_moment_of_a_sweep_lose_nothing_and_refuse_no_survivor() {
                 usize::from(committed.contains(&false))
             });
         }
-        assert!((5..60).contains(&cut_short), "the moments must span a sweep: {cut_short}");
+        assert!((10..120).contains(&cut_short), "the moments must span a sweep: {cut_short}");
     }
 }
 
 #[test]
 fn members_whose_writers_abort_still_protect_the_others_until_they_are_compacted() {
-    let mut with_dead_members = 0;
     for seed in 0..28 {
         World::run(seed, async |world| {
             let (_pool, nodes) = found(world, GROUPS).await;
@@ -122,8 +123,7 @@ fn members_whose_writers_abort_still_protect_the_others_until_they_are_compacted
             });
             join_all(ranks).await;
             sleep(Duration::from_secs(5)).await;
-            with_dead_members +=
-                usize::from(status(&nodes[0]).await.dead_bytes > SLAB_BYTES as u64);
+            assert!(status(&nodes[0]).await.dead_bytes > SLAB_BYTES as u64, "seed {seed}");
             if seed % 2 == 0 {
                 sleep(Duration::from_secs(20)).await;
                 let used: u64 = nodes.iter().map(|node| node.store.used_bytes()).sum();
@@ -134,7 +134,6 @@ fn members_whose_writers_abort_still_protect_the_others_until_they_are_compacted
             assert_eq!(sweeps_seen(&nodes[2]).await, [1, 1, 0, 0, 0, 0, 0, 0]);
         });
     }
-    assert!(with_dead_members > 14, "only {with_dead_members} runs had any");
 }
 
 #[test]
@@ -223,6 +222,14 @@ fn compressed_members_of_unequal_lengths_are_rebuilt_after_any_two_losses() {
             victims.iter().for_each(|&victim| nodes.remove(victim).host.kill());
             let txn = begin(&nodes[0].engine, Intent::Read, 0..NODES * BYTES).await.unwrap();
             assert!(read(&txn).await.unwrap() == slabs.concat(), "without {victims:?}");
+
+            // Once repair is over, the pool owes two more.
+            drop(txn);
+            sleep(Duration::from_secs(40)).await;
+            assert_eq!(status(&nodes[0]).await.under_protected_bytes, 0);
+            nodes[..2].iter().for_each(|node| node.host.kill());
+            let txn = begin(&nodes[2].engine, Intent::Read, 0..NODES * BYTES).await.unwrap();
+            assert!(read(&txn).await.unwrap() == slabs.concat(), "after repair of {victims:?}");
         });
     }
 }
