@@ -83,8 +83,8 @@ Each of the first 45 attacks ran alone for 12 s, and three ran again for longer 
 
 Work per log entry was by then bounded, and memory and flash were charged to their users. The fuzzer still
 broke the pool, nearly always in a queue that was first come, first served and that nobody had thought of as a
-resource. Each row is `--only ATTACK --seed 14 --seconds 12`, which attacks every node at once, on 32 cores
-with a load average of 40 to 160. They are single runs, and show the size of a change and no more.
+resource. The first five rows are `--only ATTACK --seed 14 --seconds 12`, which attacks every node at once, and the others are
+from longer runs, all on 32 cores with a load average of 40 to 180. They are single runs, and show the size of a change and no more.
 
 | Attack | Cause | Fix | Longest pause |
 |---|---|---|---|
@@ -95,6 +95,9 @@ with a load average of 40 to 160. They are single runs, and show the size of a c
 | `raw-gathers` | 32 calls of 256 strided runs, each run with fetches of its own that were too small to be budgeted. | A budget for each user's scattered reads, and a gather counts as up to five loads. | A node killed, then 0.40 s |
 | `raw-clears` | One record of 262,144 pieces. | A transaction is staged in parts from 32,768 pieces on. | 1.4 s |
 | Any large delete | An open batch keeps a version of every readable array. Its user was charged for the attacker's deleted arrays, and then could not read. | That is a separate account, which limits only a third open batch. | The victim's calls refused |
+| `scattered-writes`, `raw-tiny-stores` | Publishing and compaction both copy entries, and took the directory to 83 MB of its 67. Everyone's commits were held back. | A staged entry is charged twice. In the last quarter of the room, compaction must merge. Users who hold little always have some room. | 2.5 s, and creates refused |
+| `raw-crossing-tiles` | Publishing a batch cut the target's tiles with no check of room, after the point at which it could be refused. The directory was at 83 MB and growing when the run ended. | The cuts are tried before publishing begins, and the entries are reserved. A batch whose cuts take over 16 million steps to try is turned down. | The directory overfilled |
+| `raw-crossing-tiles`, `tiles` | The leader took up to 450 ms in one heartbeat to plan a compaction of tiles, and 600 ms to apply one. | Planning has a budget and pauses. A remap has a quarter as many entries. Costly entries get a third of the time while another user is active. | 2.5 s, then 0.8 s |
 
 Two of these could have hit a pool with no attacker in it: a job with over a thousand threads waiting on one node,
 and a long batch beside a busy neighbour.
@@ -103,8 +106,8 @@ Options that we did not take:
 
 - **Limit the calls in the directory's client, and not on the connection.** A call that is given up keeps its
   place on the connection until it is answered, so an attacker would only have had to cancel its calls.
-- **Pause a user whose entries are slow for as long again.** That halves the leader's rate for a lone user.
-  A smaller window costs that user nothing, as long as it covers a round trip.
+- **Always pause a user whose entries are slow.** That halves the leader's rate for a lone user, so the pause
+  applies only while another user is active.
 - **Always keep a thread free.** A lone user would lose up to a quarter of a node, or half of one with two threads.
 - **Charge an array's owner for what another user's batch keeps.** The attack then works the other way round.
 
@@ -134,7 +137,9 @@ Their other pauses were at most 0.84 s, and no node passed 218 MiB.
 ## Our wrong guesses
 
 We took the first of these pauses for a search that had escaped its budget, because the profile showed little but
-that search. A log of slow entries then showed none over 20 ms. The leader was busy, and nobody could reach it.
+that search. A log of slow entries then showed none over 20 ms. The leader was busy, and nobody could reach it. With tiles
+we blamed slow entries again, and the pause that we added for them changed nothing that we could measure. Only timing every
+part of the leader's turn showed that the time went into answering heartbeats.
 
 The first victim wrote constant values, which compress to almost nothing. With every node's flash full of
 temporaries it still committed, in the last 3 MiB, and the fuzzer passed a bug that we knew was there. It now
