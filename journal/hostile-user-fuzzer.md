@@ -134,6 +134,14 @@ Two later runs of a minute, side by side on that loaded machine (seeds 5000 and 
 1.12 s. Both pauses ended within 40 ms of each other, and both disk probes were 0.9 s late, so the one disk had stalled. We do not know whose writes stalled it.
 Their other pauses were at most 0.84 s, and no node passed 218 MiB.
 
+## What is still open
+
+`--only tiles --seed 4 --seconds 40` still paused the victim once for 1.22 s, with several more gaps over 0.9 s, while no
+probe was late. So the pool is at fault. The attack writes rows and columns with steps, and the last profile showed commits and
+remaps of about 30,000 pieces that took 100 to 200 ms each. We have not confirmed that those are the cause.
+
+Trying a batch's cuts before it is published has a price: it has turned down an ordinary batch on an array of 425 KB.
+
 ## Our wrong guesses
 
 We took the first of these pauses for a search that had escaped its budget, because the profile showed little but
