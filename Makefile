@@ -14,16 +14,21 @@ SCRIPTS := .ci/run .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job
 # Cargo would otherwise take make's two jobs for its own limit.
 APART := MAKEFLAGS= MFLAGS=
 
-.PHONY: test test-rust test-python test-planted lint lint-rust lint-python lint-deploy format demo install packages
+.PHONY: test test-rust test-python test-hostile test-planted lint lint-rust lint-python lint-deploy format demo install packages
 
 test: packages
 	$(MAKE) -j2 --keep-going --output-sync=target test-rust test-python
+	$(MAKE) test-hostile
 
 test-rust:
 	$(APART) cargo test --locked --workspace --no-fail-fast
 
 test-python: install
-	$(APART) $(BIN)/pytest -n $(WORKERS) --dist worksteal --durations 10
+	$(APART) $(BIN)/pytest -n $(WORKERS) --dist worksteal --durations 10 --ignore tests/test_hostile.py
+
+# It times a victim's commits, which other tests on the same disk would delay, so it runs alone.
+test-hostile: install
+	$(APART) $(BIN)/pytest tests/test_hostile.py
 
 # Shows that the history checker catches bugs that are planted in real nodes.
 test-planted: install

@@ -31,6 +31,9 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [disk-faults](disk-faults.md) | What happens when files vanish, reads fail for a while, or one disk crawls? |
 | [disk-queues](disk-queues.md) | Threads or io_uring, how deep a queue, and what does a holder's processor do? |
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
+| [local-layouts](local-layouts.md) | A local copy, or parity groups: how do a writer's bytes stay on its node? |
+| [shards-lost-before-the-commit](shards-lost-before-the-commit.md) | What if a holder loses a shard while its transaction is open? |
+| [format-2](format-2.md) | What becomes of a pool that 0.1 wrote? |
 | [compression](compression.md) | How are numeric fields made smaller, cheaply and without loss? |
 | [frame-index](frame-index.md) | How is a frame found, without padding and without the directory? |
 | [placement](placement.md) | Where do shards go, so that storms spread and few triple losses matter? |

@@ -84,12 +84,12 @@ def test_hazard_7_tiles_of_short_runs_kill_nobody(start_pool):
 
 def test_hazard_7_columns_of_the_most_runs_are_compacted_as_fast_as_they_come(start_pool):
     code = """
-        expected = np.full((65_536, 24), 7, "f4")
+        expected = np.full(65_536 * 24, 7, "f4")
         a = pool.create("columns", expected.shape, "f4")
         a[:] = expected
         for column in range(0, 10, 2):
-            with a.write(np.s_[:, column]) as y:
-                y[:] = expected[:, column] = np.arange(len(y)) + column
+            with a.write(np.s_[column::24]) as y:  # With a step, or it would be one tile.
+                y[:] = expected[column::24] = np.arange(len(y)) + column
         assert np.array_equal(a[:], expected)
     """
     start_pool(5).run(0, code)
