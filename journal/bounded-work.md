@@ -73,3 +73,8 @@ logged only after a quorum has confirmed the lead, which costs one round trip.
 - A page of an old version passes over retired entries near its start, and a snapshot or a rename touches each of its arrays. Both are
   bounded by their user's share of the directory, and are followed by a pause.
 - Many users who are all costly share the thread equally, and all are slow.
+
+## Still slow: 5,000 columns as views
+
+The transaction of 5,000 columns now begins at once and harms nobody, and its test reads five of them by copy calls. Taking all 5,000 as *views* gives the right
+bytes too, but took 348 s on a busy machine: a small view is copied when it is made, and these are 20 million runs of one byte. Small views should be filled when first touched.

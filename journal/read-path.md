@@ -97,3 +97,6 @@ writes. The time follows the bytes written to the one disk, which the read path 
 copies and the checksums were improved, the codec had 20% of the nodes' time, TCP 16%, copies 15%, AES 8% and checksums 5%.
 
 The lost hits are, I believe, the price of filling extents to a stored size: the outbox now really holds its 25 MiB. I did not try a smaller one.
+
+**A test that is weaker than it should be.** `a_strip_of_every_block_takes_one_request_for_each_holder_and_only_its_own_bytes` passes if any of its 15 tries is cheap. When we
+asked for most of them, 13 tries took 20 requests and the last two took 4. We suspect a holder that the reader still took to be joining, and have not shown it.
