@@ -51,6 +51,11 @@ the cache and tiles are not. The machine was busy, so these are counts for each 
 With depth first, the two fields have four million runs in all. A tile that is read with a halo never finds the blocks that were cached as they were
 written, since its view is packed differently. That is the largest cost left.
 
+**At the full 4 GiB the aim of 1.5 is missed.** On a quiet machine, one run each ([raw](../bench/results/tiles.txt)), the campaign's order of axes
+gave 1.54, and 2.36 with compression off, where sweeps took from 4.5 to 11.7 s. **With depth first the run did not finish**, with or without
+compression: an end call ran out of time and raised `OutcomeUnknown`. The cause has not been confirmed. The likely one is the first sweep over the
+field as it was loaded, in bands of 16 latitudes that every tile and edge crosses. At 2 GiB on a busy machine that sweep took 9.5 s, and the others 2 to 3 s.
+
 ## What went wrong
 
 - The edges were compressed at first. Each block of a reader takes a little from a dozen edges, and decoded a frame for each.
