@@ -276,6 +276,8 @@ def test_top_shows_how_much_more_a_program_fetches_than_it_declared(stand_ins, p
         return subprocess.run(command, env=stand_ins.env, capture_output=True, text=True)
 
     pool.create("a", 300 * MIB, "u1")[:] = 1
+    idle = [stand_ins.connect(0) for _ in range(12)]  # More than the screen has rows for.
+    assert all(other.open("a")[0] == 1 for other in idle)
     code = """
         with pool.open("a").read() as x:
             print(x.min() + x.max() + x.min()); input()

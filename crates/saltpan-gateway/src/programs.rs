@@ -103,8 +103,9 @@ impl Programs {
                 fetched_bytes: account.fetched_bytes(),
                 written_bytes: account.get(Figure::StoredBytes),
                 stalled_us: account.stalled_us.get(),
+                has_views: want.flowing > 1,
             };
-            ((want.flowing > 1, status.fetched_bytes + status.written_bytes), status)
+            ((status.has_views, status.fetched_bytes + status.written_bytes), status)
         };
         let mut all: Vec<_> = self.register.lock().shares.iter().map(status).collect();
         all.retain(|&((_, bytes), _)| bytes > 0);

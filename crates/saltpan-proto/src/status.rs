@@ -72,6 +72,8 @@ pub struct ProgramStatus {
     pub written_bytes: u64,
     /// How long at least one of its threads has waited for a view, by its own word.
     pub stalled_us: u64,
+    /// Whether it has a large view open, and so is in the middle of its work.
+    pub has_views: bool,
 }
 
 /// The directory's account of the pool. Long lists are cut short; the totals are exact.

@@ -178,7 +178,9 @@ impl Screen {
                 }
             })
             .collect();
-        programs.sort_by_key(|program| std::cmp::Reverse(program.flows[0] + program.flows[1]));
+        // Only so many rows fit, and idle connections must not crowd out a program that is waiting.
+        programs
+            .sort_by_key(|it| std::cmp::Reverse((it.flows[0] + it.flows[1], it.status.has_views)));
         programs
     }
 
