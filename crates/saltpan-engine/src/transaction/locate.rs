@@ -33,6 +33,7 @@ pub(super) async fn locate(
             }
         }
         (next, parts) = (plan.packed.end, parts + plan.parts.len());
+        drop(plan);
         tokio::task::yield_now().await;
     }
     held_bytes.retain(|&node, bytes| *bytes > 0 && txn.node.roster.serves(node));

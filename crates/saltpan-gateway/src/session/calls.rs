@@ -36,7 +36,7 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
         Call::Inherit { txn, from, range } => beginning::inherit(&shared, txn, from, range),
         Call::Borrow { range, block, ahead } => reading::borrow(shared, range, block, ahead),
         Call::Load { range, packed, slot } => reading::load(shared, range, packed, slot),
-        Call::Locate { range, from } => reading::locate(&shared, range, from),
+        Call::Locate { range, from } => reading::locate(shared, range, from),
         Call::Store { range, packed, slot } => writing::store(shared, range, packed, slot),
         Call::Gather { range, packed, slot } => reading::gather(shared, range, packed, slot),
         Call::Scatter { range, packed, slot, leisure } => {

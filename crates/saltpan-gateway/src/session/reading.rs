@@ -121,10 +121,12 @@ pub(super) fn gather(
     Ok(txn.unless_forgotten(work.boxed()))
 }
 
-pub(super) fn locate(session: &Session, at: RangeRef, from: u64) -> Result<Work> {
+pub(super) fn locate(session: Arc<Session>, at: RangeRef, from: u64) -> Result<Work> {
     let (txn, range) = session.transactions.range(at)?;
     let asked = txn.clone();
     let work = async move {
+        // It plans as a load does, and takes as much memory for that.
+        let _turn = session.share.loads.acquire().await;
         let (held_bytes, until) = asked.engine.locate(range, from).await?;
         Ok(Reply::Located { held_bytes: held_bytes.into_iter().collect(), until })
     };
