@@ -109,7 +109,53 @@ catches it in CI, as a `RangeLost` with no excuse.
   that keeps failing through a time when the pool is whole breaks *Reads*, twice in that record
   (`history-holder-stops-serving.json`). This still needs a scratch read to meet such a node. Reads that are merely slow pass.
 
-## The last runs
+## Release 0.2
+
+The options `--slabs` and `--batches` reach parity groups, local copies and batches. But every client still went through its views row by
+row, from one thread, so none used small pieces, and no tile was large enough for its edges to be copied. `--walker` adds a client that
+walks down the columns of views of up to 84 MB from up to eight threads, writes large tiles and reads their halos, in an array with a fill value
+and one without. The other clients and their seeds are as they were.
+
+No read in any run below was wrong, and no commit that had returned was lost. Four faults were found and fixed:
+
+9. **A program that was stopped in its end call lost its commit** (`eb3bdb5`). After 11 s it woke, found its deadline gone, and said that its
+   node had not answered, though the pool was healthy. That is safe, but a batch system that suspends a job would make it fail. The code of 0.1 does
+   the same; it needs a freeze in the few milliseconds before the commit is sent. A gap of over 2 s in a waiting thread's clock no longer counts.
+10. **The pager divided by zero, and the program died** (`83f8458`). When six or more threads had crowded a view and then all ended, it shared
+    its memory among no threads. Only the new client reaches this. Its own test needs luck: it failed one run of two before the fix.
+11. **Two batches had one version** (`91b78ca`), twice in a run, when one log entry finished publishing both. They wrote different arrays,
+    so no reader was misled, but each commit is promised a version of its own. An entry now publishes one batch at most.
+12. **A restart turned a damaged shard back into a good copy** (`f14dfd1`; simulation seed 610460). Quarantine is kept in memory, so a
+    restarted node offered the shard again, and status counted it until the next scrub. Reads still checked their pages. A shard that is taken
+    back is now read at once, which leaves a window of about a second.
+
+The new client was wrong once: it asked for threads while Python was shutting down, which ended it with an error three times in the first two runs.
+
+| Run (`bench/results/history-0.2-*.json`) | Commit | Seconds | Transactions | Episodes | Violations | Stall | End call on an unharmed node | Protection, most |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `first` | `558ef3f` | 264 | 26,848 | 19 | **2** | 2.6 s | 2.5 s | 14.7 s |
+| `eight-machines-first` | `558ef3f` | 285 | 49,855 | 7 | **2** | 2.4 s | 1.7 s |  |
+| `second` | `b04740b` | 462 | 49,146 | 33 | **4** | 2.6 s | 2.3 s | 14.3 s |
+| `local-copies` | `91b78ca` | 274 | 43,004 | 26 | 0 | 2.0 s | 5.8 s | 12.3 s |
+| `final` | `ab2daf1` | 914 | 154,321 | 82 | 0 | 3.6 s | 7.4 s | 12.0 s |
+| `final-eight-machines` | `ab2daf1` | 699 | 127,840 | 20 | 0 | 2.4 s | 1.6 s | 15.5 s |
+
+The violations are the client's own error in `first`; that and 9 in `eight-machines-first`; and 10 and 11, twice each, in `second`. The one machine
+was busy with builds and tests throughout. In every run the longest end call took 9.3 s, on a node that was cut off. The stall of 3.6 s, with a
+lossy leader, misses the aim of 3 s, as 0.1 did.
+
+In the final run the eight machines had five power cuts to two and three to all, and seven partitions: full, partial, each way, four against four,
+and into pairs. Then the leader and another voter lost power and were destroyed. The other six had two power cuts to two, a partition, and a
+power cut to all. The nodes' count of parity groups, which a restart resets, reached 73.
+
+The simulation ran 7,680 new seeds before the last fixes, and found fault 12. At `ab2daf1` it ran 6,000, a quarter from each range (`simulation-0.2.txt`).
+Its worst stall was 7.6 s, and its slowest return to protection 23.5 s. **Three seeds failed**: 2700009, 2701478 and 3701111. In each, a transaction with several
+appends was committed, and its caller never heard so. The simulation then takes the places from the directory's own record, which for a staged transaction
+has one for each array, and missed the others. No program sees that record: the engine works out every place from it. When the simulation does the same, all three pass.
+
+These runs are short beside the hours that 0.1 had, and two of the first three found faults in the pool, so more is likely to be there.
+
+## The last runs of 0.1
 
 These are of release 0.1, the code at `ab60714`, on virtual machines with AMD EPYC cores. The summaries are
 `bench/results/history-release-*` and `simulation.txt`. A *stall* is the longest that a node which no fault had touched
