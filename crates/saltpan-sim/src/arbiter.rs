@@ -10,6 +10,7 @@ use saltpan_proto::{Committed, Error, Outcome, TxnId};
 use saltpan_runtime::fake::Chance;
 use tokio::time::sleep;
 
+use crate::arrays::{Purpose, Tile};
 use crate::cluster::{Cluster, Node, operator};
 use crate::history::Txn;
 
@@ -53,8 +54,25 @@ pub async fn ask(cluster: &Cluster, chance: &Chance, index: usize) {
     if outcome == Outcome::Committed && cluster.history().transactions[index].is_in_doubt() {
         let landed = cluster.on_any(chance, |node| find_landing(node, id)).await.flatten();
         let txn = &mut cluster.history().transactions[index];
+        let landed = landed.map(|landed| with_each_append(txn, landed));
         txn.landed = txn.landed.take().or(landed);
     }
+}
+
+/// Of a transaction that was staged, the directory keeps only the place of its first append. The
+/// others must follow it, which the checker holds the array's bytes to.
+fn with_each_append(txn: &Txn, mut landed: Committed) -> Committed {
+    if let [mut next] = landed.appended_at[..]
+        && !txn.tiles.is_empty()
+    {
+        let appends = txn.tiles.iter().filter(|tile| tile.purpose == Purpose::Append);
+        let place = |tile: &Tile| {
+            next += tile.rows.stop as u64;
+            next - tile.rows.stop as u64
+        };
+        landed.appended_at = appends.map(place).collect();
+    }
+    landed
 }
 
 /// Sending a record that has landed again only fetches its result. The checker takes that as a
