@@ -9,6 +9,9 @@ pub(crate) const MAX_AXES: usize = 32;
 const MAX_ATTRS_BYTES: usize = 1 << 20;
 const MAX_DTYPE_BYTES: usize = 4096;
 const MAX_FILL_BYTES: u64 = 4096;
+/// The most that NumPy can describe. A larger element would keep Python programs from opening the
+/// array, and so any snapshot that holds it.
+const MAX_ITEM_BYTES: u64 = i32::MAX as u64;
 /// Leaves room to add offsets and lengths without overflow.
 const MAX_ARRAY_BYTES: u64 = 1 << 60;
 
@@ -134,6 +137,8 @@ impl ArraySpec {
             || self.dtype.len() > MAX_DTYPE_BYTES
         {
             "its dtype must have a name and a size".into()
+        } else if self.item_bytes > MAX_ITEM_BYTES {
+            "its elements must each be under 2 GiB".into()
         } else if bytes.is_none_or(|bytes| bytes > MAX_ARRAY_BYTES) {
             format!("shape {:?} is too large: an array has at most 1 EiB", self.shape)
         } else if self.fill.0.len() as u64 > self.item_bytes.min(MAX_FILL_BYTES) {
