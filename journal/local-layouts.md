@@ -61,8 +61,8 @@ There the time follows the bytes written to that disk, and no layout that surviv
 
 ## The choice
 
-No layout lost everywhere, so all stay. `auto` makes **groups** when it can: they are never worse than stripes for the job that
-writes, and take the same flash. A writer with no partners gets a **local copy** if its transaction also reads, and **stripes** if it only
+No layout lost everywhere, so all stay. `auto` makes **groups** when it can: on separate machines they were the fastest for a job that
+writes on all nodes, and they take the same flash as stripes. A writer with no partners gets a **local copy** if its transaction also reads, and **stripes** if it only
 loads data. That case will be common. A job on 64 of 512 nodes has about one node in each copyset, and so makes no groups. Local copies
 are made only below 60% of a node's flash, and turned into parity above 70%, so they never cost capacity.
 
@@ -86,6 +86,18 @@ With that choice (`cd032ee`), in turn with 0.1 on the eight machines, three time
 The machines were more than half idle in a sweep, so what is left is waiting. A group needs six writers at once, which makes all keep the
 pace of the slowest, and in one test of plain TCP the machines sent from 0.26 to 0.56 GB/s. We have not shown that this is the cause.
 
+**On one machine the later build (`7ac3d2f`) is slower than 0.1.** Eight sweeps, in turn, on 32 cores
+([raw](../bench/results/campaign-one-machine.txt)):
+
+| The campaign, s | 0.1 | Now | Medians |
+|---|---|---|---|
+| Compressed | 17.1, 17.9, 17.1 | 17.7, 20.1, 18.7 | 9% slower |
+| Compression off | 48.6, 48.9, 50.4 | 54.3, 61.4, 54.7 | 12% slower |
+| Compressed, two nodes killed | 22.2, 24.5, 25.0 | 24.8, 24.4, 23.9 | Level |
+
+All of the loss is in the stencil, which takes 13 and 17% longer. We suspect the groups, but this build has many other changes,
+and we have not run it with `layout` set to stripes to tell them apart. That is the next thing to do.
+
 ## Wrong guesses
 
 - **We expected groups to lose to the local copy on separate machines**, because six members converge on one node. With members of 8 MiB they
@@ -94,5 +106,5 @@ pace of the slowest, and in one test of plain TCP the machines sent from 0.26 to
 - **More connections for remote readers** (`992a743`, removed in `96a309e`). Four plain TCP flows between two machines carried 1.2 to 2.4 times what one
   did, but the analyses took 73 and 55 s against 49.
 - **The barrier wait rose** from 15–26 ms to 68–80 on one machine: each rank's last extent waited 50 ms for partners. An end call now
-  tells the matchmaker to stop waiting (`7278613`). That did not help on separate machines, where the outbox takes longer to empty.
+  tells the matchmaker to stop waiting (`7278613`). The wait fell only to 55–62 ms. It did not help at all on separate machines, where the outbox takes longer to empty.
 - **We asserted that the simulation makes compressed members.** It cannot: its members are shorter than a frame. An engine test with real sizes covers them.
