@@ -12,7 +12,7 @@ use saltpan_node::{Config, presence};
 use saltpan_proto::NodeId;
 
 use super::layout::StandIns;
-use super::{cgroup, ports};
+use super::{cgroup, ports, process};
 use crate::exit;
 
 const POLL_EVERY: Duration = Duration::from_millis(5);
@@ -102,27 +102,34 @@ fn spawn(pool: &StandIns, id: NodeId) -> Result<Child> {
 
 /// Stops those of `nodes` that run, frozen ones too, and says how many there were.
 pub fn stop(nodes: &[Config]) -> Result<usize> {
-    let running = || {
-        nodes.iter().filter_map(|node| {
-            let presence = presence(&node.socket);
-            Some((node.id, Pid::from_raw(presence.pid.filter(|_| presence.running)? as i32)?))
-        })
+    let running = |node: &Config| {
+        let presence = presence(&node.socket);
+        Pid::from_raw(presence.pid.filter(|_| presence.running)? as i32)
     };
-    let count = running().count();
+    let mut left: Vec<_> = nodes.iter().filter_map(|node| Some((node, running(node)?))).collect();
+    let count = left.len();
     for (signal, patience_s) in [(Signal::TERM, 3), (Signal::KILL, 60)] {
-        for (id, pid) in running() {
+        for &(node, pid) in &left {
             match kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT)) {
                 Ok(()) | Err(rustix::io::Errno::SRCH) => {}
-                Err(error) => bail!("cannot stop node {id}: {error}; ask the user who started it"),
+                Err(error) => {
+                    bail!("cannot stop node {}: {error}; ask the user who started it", node.id)
+                }
             }
         }
         let deadline = Instant::now() + Duration::from_secs(patience_s);
-        while running().next().is_some() && Instant::now() < deadline {
+        while !left.is_empty() && Instant::now() < deadline {
             std::thread::sleep(POLL_EVERY);
+            // A node gives up its socket before its directory, which the next `up` needs.
+            left.retain(|&(node, pid)| {
+                running(node) == Some(pid) || !process::has_exited(pid.as_raw_pid() as u32)
+            });
         }
     }
-    match running().next() {
-        Some((id, _)) => bail!("node {id} outlives SIGKILL; see `dmesg` for a disk that hangs"),
+    match left.first() {
+        Some((node, _)) => {
+            bail!("node {} outlives SIGKILL; see `dmesg` for a disk that hangs", node.id)
+        }
         None => Ok(count),
     }
 }

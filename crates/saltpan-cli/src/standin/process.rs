@@ -22,11 +22,18 @@ pub fn is_frozen(pid: u32) -> bool {
     field(&status(pid), "State").starts_with('T')
 }
 
-fn is_dying(pid: u32) -> bool {
+/// Whether its last thread is gone, and with that its files and locks.
+pub fn has_exited(pid: u32) -> bool {
     let status = status(pid);
-    if field(&status, "State").starts_with('Z') && field(&status, "Threads") == "1" {
+    status.is_empty()
+        || field(&status, "State").starts_with('Z') && field(&status, "Threads") == "1"
+}
+
+fn is_dying(pid: u32) -> bool {
+    if has_exited(pid) {
         return false;
     }
+    let status = status(pid);
     // A fatal signal stays in the process's pending set until it has been reaped.
     let pending = u64::from_str_radix(field(&status, "ShdPnd"), 16).unwrap_or(0);
     pending & 1 << (libc::SIGKILL - 1) != 0 || field(&status, "State").starts_with('Z')
