@@ -140,6 +140,24 @@ Their other pauses were at most 0.84 s, and no node passed 218 MiB.
 probe was late. So the pool is at fault. The attack writes rows and columns with steps, and the last profile showed commits and
 remaps of about 30,000 pieces that took 100 to 200 ms each. We have not confirmed that those are the cause.
 
+**No run has lasted a clean hour.** These had a machine of eight cores each ([raw](../bench/results/hostile/eight-cores.txt)):
+
+| Build | Runs | Clean | The others |
+|---|---|--:|---|
+| `e99683a` | 8 of 4 minutes | 2 | Pauses, unclear refusals, and a node at 258 MiB |
+| `e99683a` | 2 of an hour | 0 | A node went over its memory, after 18 and 20 minutes |
+| `1b47628` | 6 of 10 minutes | 4 | Pauses of up to 1.18 s, under crossing tiles and under reconnects |
+| `ab2daf1` | 8 of 22 minutes | 4 | The four below |
+
+- Seed 5008: pauses of 1.02 and 1.11 s, under reconnects on every node. **Not fixed.**
+- Seed 5011: a node at 274 MiB, under a flood of calls to locate. Those now count among their user's loads (`078c648`). We could not
+  make it happen again even before the change, so the cure is not confirmed.
+- Seed 5009: the operator's Python program failed on an array whose elements were too large for NumPy. Such elements are now refused.
+- Seed 5007: `up` found a directory still locked just after `down`. `down` waited only for the socket's claim, and now waits for the
+  process.
+
+None of these seeds has been run again in full since. Each longer run found something new, so the next will too.
+
 Trying a batch's cuts before it is published has a price: it has turned down an ordinary batch on an array of 425 KB.
 
 ## Our wrong guesses
