@@ -8,15 +8,13 @@ use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, HeartbeatReply, Membership, Query,
 };
 use saltpan_proto::{Error, Life, Result, Version};
-use saltpan_runtime::{Disk, Host, Lane, Message, Network, Service};
-use tokio::sync::OwnedSemaphorePermit;
+use saltpan_runtime::{Caller, Disk, Host, Lane, Message, Network, Permit, Service, Shares};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::caller::{Caller, Shares};
 use crate::client::{NoAnswer, Readers, call_leader, scout};
 use crate::shared::Shared;
 use crate::store::StoreError;
-use crate::wire::{Call, Freshness, Reply};
+use crate::wire::{Call, Freshness, Reply, weight_kib};
 use crate::{Config, DuplicateNode, Role, rivals, supervisor, witness};
 
 /// An entry must fit in a message with room to spare, and in a voter's memory several times.
@@ -27,17 +25,17 @@ const MAX_HOLD: Duration = Duration::from_secs(1);
 /// How long a voter other than the leader gets to answer, on top of any hold.
 const READER_TIMEOUT: Duration = Duration::from_millis(300);
 /// The memory of the calls that one user may have under way from this node. The others wait here.
-const SHARE_KIB: u32 = 4096;
+const SHARE_KIB: u64 = 4096;
 /// What a command's answer counts as, and a question's.
-const COMMAND_ANSWER_KIB: u32 = 2;
-const QUERY_ANSWER_KIB: u32 = 32;
+const COMMAND_ANSWER_KIB: u64 = 2;
+const QUERY_ANSWER_KIB: u64 = 32;
 
 /// One node's handle on the directory. Dropping a call's future is safe, but does not undo a command.
 #[derive(Clone)]
 pub struct Control {
     shared: Arc<Shared>,
     readers: Arc<Mutex<Readers>>,
-    under_way: Arc<Shares>,
+    under_way: Arc<Shares<Caller>>,
 }
 
 impl Control {
@@ -200,12 +198,12 @@ impl Control {
         &self,
         caller: Caller,
         request: &Message,
-        answer_kib: u32,
+        answer_kib: u64,
         within: Duration,
-    ) -> Result<Option<OwnedSemaphorePermit>, NoAnswer> {
+    ) -> Result<Option<Permit>, NoAnswer> {
         // Waiters are idle for most of their time, and the engine bounds their number.
         let Caller::User(uid) = caller else { return Ok(None) };
-        let share = self.under_way.take(caller, request.head.len(), answer_kib);
+        let share = self.under_way.take(caller, weight_kib(request, answer_kib, SHARE_KIB));
         timeout(within, share).await.map_err(|_| NoAnswer {
             maybe_logged: false,
             why: format!(

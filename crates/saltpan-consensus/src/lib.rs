@@ -9,7 +9,6 @@
 //! leader has admitted it, or a `census` of the other nodes has shown how far its log may be behind.
 //! Nor does it trust that it is the only process with its id: see `identity` and `rivals`.
 
-mod caller;
 mod census;
 mod client;
 mod config;

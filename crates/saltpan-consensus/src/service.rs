@@ -9,8 +9,8 @@ use saltpan_proto::{NodeId, Version};
 use saltpan_runtime::{Handler, Lane, Message, Service, Unreachable};
 use tokio::sync::oneshot;
 
-use crate::shared::Shared;
-use crate::wire::{Call, Envelope, Reply, Report, Request, Response};
+use crate::shared::{SERVED_KIB, Shared};
+use crate::wire::{Call, Envelope, Reply, Report, Request, Response, weight_kib};
 use crate::witness;
 
 impl Handler for Shared {
@@ -33,7 +33,7 @@ impl Handler for Shared {
         }
         let share = match call {
             Call::Submit { caller, .. } | Call::Ask { caller, .. } => {
-                Some(self.served.try_take(caller, request.head.len()))
+                Some(self.served.try_take(caller, weight_kib(&request, 1, SERVED_KIB)))
             }
             _ => None,
         };

@@ -6,10 +6,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use saltpan_proto::Version;
 use saltpan_proto::directory::{Member, Membership};
-use saltpan_runtime::{Host, Lane, Message, Network, Service, Unreachable};
+use saltpan_runtime::{Caller, Host, Lane, Message, Network, Service, Shares, Unreachable};
 use tokio::sync::Notify;
 
-use crate::caller::Shares;
 use crate::identity::{Claim, Sender, Sightings};
 use crate::knowledge::Knowledge;
 use crate::replica::Inbox;
@@ -18,7 +17,7 @@ use crate::wire::{Activity, Call, Holding, Leader, Reply, Report, Request, Respo
 use crate::{Config, Position};
 
 /// The memory of the calls that one caller may have under way at a voter. More are declined.
-const SERVED_KIB: u32 = 32 << 10;
+pub(crate) const SERVED_KIB: u64 = 32 << 10;
 
 /// A node's part in keeping the directory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -65,7 +64,7 @@ pub(crate) struct Shared {
     pub leader_changed: Notify,
     pub detour: Mutex<Option<Detour>>,
     pub local: Mutex<Local>,
-    pub served: Shares,
+    pub served: Shares<Caller>,
     /// Wakes the supervisor: this node may have been given a seat.
     pub summons: Notify,
     /// Wakes the witness: the seats or the membership have changed, or a commit is on few voters.

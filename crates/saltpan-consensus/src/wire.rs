@@ -7,13 +7,20 @@ use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, HeartbeatReply, Membership, Query,
 };
 use saltpan_proto::{NodeId, Result, Version};
+use saltpan_runtime::{Caller, Message};
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
-use crate::caller::Caller;
 use crate::identity::{Rank, Sender};
 use crate::reach::Reach;
 use crate::seats::Seats;
+
+/// The memory that a request takes once it is decoded, and `extra_kib`. At most half of the caller's
+/// share, so that small calls cannot keep the largest out for ever.
+pub(crate) fn weight_kib(request: &Message, extra_kib: u64, share_kib: u64) -> u64 {
+    const EXPANSION: u64 = 8;
+    (request.head.len() as u64 * EXPANSION / 1024 + extra_kib).min(share_kib / 2)
+}
 
 /// Every request and response carries news, so that it spreads without messages of its own.
 #[derive(Debug, Serialize, Deserialize)]

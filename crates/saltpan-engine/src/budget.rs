@@ -1,10 +1,7 @@
 //! A bounded number of bytes, shared first come, first served. Waiting for it is back-pressure.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use saltpan_proto::share::Payer;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Bytes taken from a [`Budget`], until it is dropped.
@@ -31,25 +28,5 @@ impl Budget {
     /// Takes `bytes` if they are free now.
     pub fn try_reserve(&self, bytes: u64) -> Option<Reservation> {
         self.free.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()
-    }
-}
-
-/// A budget of the same size for each user, so that none waits for another.
-pub(crate) struct UserBudgets {
-    each: u64,
-    /// One small entry for each user who has ever asked.
-    budgets: Mutex<BTreeMap<Payer, Arc<Budget>>>,
-}
-
-impl UserBudgets {
-    pub fn new(each: u64) -> Self {
-        Self { each, budgets: Mutex::default() }
-    }
-
-    /// See [`Budget::reserve`].
-    pub async fn reserve(&self, payer: Payer, amount: u64) -> Reservation {
-        let fresh = || Arc::new(Budget::new(self.each));
-        let budget = self.budgets.lock().entry(payer).or_insert_with(fresh).clone();
-        budget.reserve(amount).await
     }
 }

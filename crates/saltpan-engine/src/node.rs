@@ -10,12 +10,13 @@ use parking_lot::Mutex;
 use saltpan_consensus::{Control, Freshness};
 use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{Answer, Applied, Command, Query};
+use saltpan_proto::share::Payer;
 use saltpan_proto::status::ProgramStatus;
 use saltpan_proto::{Error, ExtentId, Result, ShardKey};
-use saltpan_runtime::{Counter, Host, Network};
+use saltpan_runtime::{Counter, Host, Network, Shares};
 use tokio::sync::Notify;
 
-use crate::budget::{Budget, UserBudgets};
+use crate::budget::Budget;
 use crate::config::Config;
 use crate::membership::aborts::Aborts;
 use crate::membership::ids::Ids;
@@ -78,7 +79,7 @@ pub(crate) struct Node {
     /// Likewise for batches of small reads, whose readers may already hold some of `fetching`.
     pub batching: Budget,
     /// What is fetched for plans that are put together from many parts.
-    pub assembling: UserBudgets,
+    pub assembling: Shares<Payer>,
     /// Blocks that are compressed before they have room in the outbox.
     pub compressing: Budget,
     /// The edges of tiles, until they fill an extent.
@@ -120,7 +121,7 @@ impl Node {
             gathering_edges: Budget::new(config.memory_bytes / 32),
             compressing: Budget::new(2 * config.transfer_bytes()),
             fetching: Budget::new(2 * config.transfer_bytes()),
-            assembling: UserBudgets::new(2 * config.transfer_bytes()),
+            assembling: Shares::new(2 * config.transfer_bytes()),
             batching: Budget::new(config.transfer_bytes()),
             serving: Budget::new(config.transfer_bytes()),
             lookups: host.metrics().counter("lookups"),

@@ -15,8 +15,7 @@ use tokio::time::Instant;
 use crate::frame::{Frame, Kind, violation};
 use crate::handshake;
 use crate::sealed::{Reader, Session};
-use crate::shared::{MAX_QUEUED_FRAMES, Shared};
-use crate::turns::MAX_CALLS;
+use crate::shared::{MAX_CALLS, MAX_QUEUED_FRAMES, Shared};
 
 /// Connections that have not yet proved the key. Enough for every node of the largest pool to dial a
 /// new leader at once.

@@ -15,7 +15,6 @@ mod network;
 mod peer;
 mod sealed;
 mod shared;
-mod turns;
 
 pub use handshake::probe;
 pub use key::PoolKey;

@@ -7,19 +7,22 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use saltpan_runtime::{Caller, Lane, Message, Service, Unreachable};
+use saltpan_runtime::{Caller, Lane, Message, Permit, Service, Shares, Unreachable};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use crate::frame::{Frame, Kind, violation};
 use crate::handshake;
 use crate::sealed::Reader;
-use crate::shared::{MAX_QUEUED_FRAMES, Shared};
-use crate::turns::{Turn, Turns};
+use crate::shared::{CALLS_PER_CALLER, MAX_CALLS, MAX_QUEUED_FRAMES, Shared};
+
+type Responder = oneshot::Sender<Result<Message, Unreachable>>;
 
 pub struct Link {
     queue: mpsc::Sender<Frame>,
-    turns: Turns,
+    by_caller: Shares<Caller>,
+    /// Keyed by whether the caller is a user.
+    by_kind: Shares<bool>,
     calls: Mutex<Calls>,
     heard: AtomicBool,
     closed: CancellationToken,
@@ -30,8 +33,8 @@ struct Calls {
     /// Until it is, nothing has been sent.
     connected: bool,
     next_id: u64,
-    /// A call keeps its turn until it is answered, also if its caller has gone.
-    waiting: HashMap<u64, (oneshot::Sender<Result<Message, Unreachable>>, Turn)>,
+    /// A call keeps its permits until it is answered, also if its caller has gone.
+    waiting: HashMap<u64, (Responder, [Permit; 2])>,
 }
 
 impl Link {
@@ -40,7 +43,8 @@ impl Link {
         let (queue, mut queued) = mpsc::channel(MAX_QUEUED_FRAMES);
         let link = Arc::new(Self {
             queue,
-            turns: Turns::new(),
+            by_caller: Shares::new(CALLS_PER_CALLER as u64),
+            by_kind: Shares::new((MAX_CALLS - CALLS_PER_CALLER) as u64),
             calls: Mutex::default(),
             heard: AtomicBool::new(false),
             closed: shared.stopped.child_token(),
@@ -57,7 +61,11 @@ impl Link {
     }
 
     pub async fn call(&self, service: Service, message: Message) -> Result<Message, Unreachable> {
-        let turn = self.turns.take(Caller::of_this_task()).await.ok_or(Unreachable::NotSent)?;
+        let caller = Caller::of_this_task();
+        let permits = [
+            self.by_caller.take(caller, 1).await.ok_or(Unreachable::NotSent)?,
+            self.by_kind.take(caller != Caller::Pool, 1).await.ok_or(Unreachable::NotSent)?,
+        ];
         let place = self.queue.reserve().await.map_err(|_| Unreachable::NotSent)?;
         let (answer, answered) = oneshot::channel();
         {
@@ -67,7 +75,7 @@ impl Link {
             }
             calls.next_id += 1;
             let id = calls.next_id;
-            calls.waiting.insert(id, (answer, turn));
+            calls.waiting.insert(id, (answer, permits));
             place.send(Frame { kind: Kind::Request(service), id, message });
         }
         answered.await.unwrap_or(Err(Unreachable::Lost))
@@ -82,7 +90,8 @@ impl Link {
     pub fn close(&self) {
         let mut calls = self.calls.lock();
         self.closed.cancel();
-        self.turns.close();
+        self.by_caller.close();
+        self.by_kind.close();
         let why = if calls.connected { Unreachable::Lost } else { Unreachable::NotSent };
         for (_, (answer, _)) in calls.waiting.drain() {
             let _ = answer.send(Err(why));
@@ -95,7 +104,7 @@ impl Link {
 
     /// How many are under way, or waiting for their turn.
     pub fn calls(&self) -> usize {
-        self.turns.wanted()
+        self.by_caller.demand(|_| true)
     }
 
     /// Whether the peer has shown life on this link since the last time that this was asked.

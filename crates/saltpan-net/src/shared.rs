@@ -12,8 +12,12 @@ use tokio_util::sync::CancellationToken;
 use crate::frame::{Frame, SERVICES};
 use crate::key::PoolKey;
 use crate::sealed::Writer;
-use crate::turns::CALLS_PER_CALLER;
 
+/// The calls that one caller may have under way on one connection. So a user whose calls are slow to
+/// be answered holds up neither another user nor the node's heartbeats.
+pub const CALLS_PER_CALLER: usize = 1024;
+/// The most calls that one connection has under way. Users leave the pool its share.
+pub const MAX_CALLS: usize = 8 * CALLS_PER_CALLER;
 /// The most frames that wait for one connection. Beyond it, notices and pings are dropped.
 pub const MAX_QUEUED_FRAMES: usize = 2 * CALLS_PER_CALLER;
 /// A bulk lane may have one connection to a peer for every so many data threads.

@@ -13,6 +13,7 @@ pub mod fake;
 mod host;
 mod metrics;
 mod network;
+mod shares;
 
 pub use buffer::Buffer;
 pub use caller::{Caller, on_behalf_of};
@@ -20,3 +21,4 @@ pub use disk::{Disk, File, Tampering};
 pub use host::{Host, Platform};
 pub use metrics::{Counter, Metrics};
 pub use network::{Handler, Lane, Message, Network, Service, Unreachable};
+pub use shares::{Permit, Shares};

@@ -55,15 +55,10 @@ impl<K: Copy + Ord, T> FairQueue<K, T> {
     /// Notes that one of a flow's items has just held the thread for this long.
     pub fn handle_ran(&mut self, now: Duration, key: K, took: Duration) {
         if took > LONG_ITEM {
-            self.pause(now, key, took);
+            let flow = self.flow(key);
+            // No item is meant to take longer, so it was the whole process that stood still.
+            flow.paused_until = flow.paused_until.max(now) + took.min(Duration::from_secs(1));
         }
-    }
-
-    /// Adds to a flow's pause.
-    pub fn pause(&mut self, now: Duration, key: K, length: Duration) {
-        let flow = self.flow(key);
-        // No item is meant to take longer, so it was the whole process that stood still.
-        flow.paused_until = flow.paused_until.max(now) + length.min(Duration::from_secs(1));
     }
 
     /// Forgets the flows that have nothing to do and no pause to sit out.

@@ -16,9 +16,9 @@ use super::queries::Question;
 use super::reseat::Roster;
 use super::{Replica, Responder, decline};
 use crate::Position;
-use crate::caller::Caller;
 use crate::identity::Sender;
 use crate::wire::{Admission, Record, Reply};
+use saltpan_runtime::Caller;
 
 /// Raft takes or declines a batch whole, so one that is large is not made larger.
 const MAX_BATCH_BYTES: usize = 1 << 20;

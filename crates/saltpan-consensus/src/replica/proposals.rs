@@ -1,68 +1,54 @@
 //! Decides which commands the leader logs next. Pure.
 //!
-//! Once an entry is logged, everything later waits for it to be applied. So it is here that callers
-//! are kept from crowding each other out: each may have only so much work in the log and unapplied,
-//! reckoned by the entries' allowances and by how long its last ones took.
+//! Once an entry is logged, everything later waits for it to be applied. So each caller has a
+//! *window*: its entries that are logged and not yet applied may be expected to take only so long.
+//! Nothing else holds a caller back, so a barrier's commits get all the time that others leave.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use saltpan_runtime::Caller;
+
 use super::fair_queue::FairQueue;
-use crate::caller::Caller;
 
-/// About a thousand small commands. A larger entry goes alone, and one such at a time for all.
+const WINDOW: Duration = Duration::from_millis(15);
+/// The window of a caller who has been cheap so far: about a thousand small commands. A larger entry
+/// goes alone, and one such at a time for all callers.
 const WINDOW_STEPS: u64 = 2 << 20;
-/// Entries that use up their allowances would fill that window with 140 ms of work, and another
-/// caller's transaction waits behind it four times. So a caller's window shrinks to about this long.
-const WINDOW_TIME: Duration = Duration::from_millis(15);
 
-/// An entry that takes longer is far costlier than a small commit.
-const COSTLY_ENTRY: Duration = Duration::from_millis(2);
-/// A user counts as active for this long after an entry of theirs.
-const ACTIVE_FOR: Duration = Duration::from_secs(2);
-
-/// How long a caller's latest entries took to apply, for their allowances.
-#[derive(Default)]
-struct Pace {
-    steps: u64,
-    took: Duration,
-    active_until: Duration,
-}
-
-impl Pace {
-    fn note(&mut self, now: Duration, allowance: u64, took: Duration) {
-        self.active_until = now + ACTIVE_FOR;
-        if self.steps > WINDOW_STEPS {
-            (self.steps, self.took) = (self.steps / 2, self.took / 2);
-        }
-        (self.steps, self.took) = (self.steps + allowance, self.took + took);
-    }
-
-    fn window_steps(&self) -> u64 {
-        let steps = self.steps as f64 * WINDOW_TIME.div_duration_f64(self.took);
-        if self.took > WINDOW_TIME { (steps as u64).min(WINDOW_STEPS) } else { WINDOW_STEPS }
-    }
-}
-
-/// What a logged entry has taken of its caller's window.
+/// What a command may cost.
 #[derive(Clone, Copy)]
 pub(super) struct Charge {
     pub caller: Caller,
     pub allowance: u64,
 }
 
+/// One caller's entries.
+#[derive(Default)]
+struct Load {
+    unapplied_steps: u64,
+    /// The allowances of its latest entries, and how long those took to apply.
+    recent_steps: u64,
+    recent_time: Duration,
+}
+
+impl Load {
+    fn window_steps(&self) -> u64 {
+        let steps = self.recent_steps as f64 * WINDOW.div_duration_f64(self.recent_time);
+        if self.recent_time > WINDOW { (steps as u64).min(WINDOW_STEPS) } else { WINDOW_STEPS }
+    }
+}
+
 pub(super) struct Proposals<T> {
     queue: FairQueue<Caller, (u64, T)>,
-    unapplied_steps: BTreeMap<Caller, u64>,
     /// One small entry for each caller of this term.
-    paces: BTreeMap<Caller, Pace>,
+    loads: BTreeMap<Caller, Load>,
     is_large_unapplied: bool,
 }
 
 impl<T> Default for Proposals<T> {
     fn default() -> Self {
-        let (queue, unapplied_steps, paces) = Default::default();
-        Self { queue, unapplied_steps, paces, is_large_unapplied: false }
+        Self { queue: FairQueue::default(), loads: BTreeMap::new(), is_large_unapplied: false }
     }
 }
 
@@ -73,37 +59,29 @@ impl<T> Proposals<T> {
 
     /// A proposal to log now. [`Self::handle_applied`] must follow, whatever becomes of it.
     pub fn poll(&mut self, now: Duration) -> Option<(Charge, T)> {
-        let fits = |caller, &(allowance, _): &(u64, T)| match self.unapplied_steps.get(&caller) {
-            Some(steps) => {
-                steps + allowance
-                    <= self.paces.get(&caller).map_or(WINDOW_STEPS, Pace::window_steps)
+        let may_go = |caller, &(allowance, _): &(u64, T)| match self.loads.get(&caller) {
+            Some(load) if load.unapplied_steps > 0 => {
+                load.unapplied_steps + allowance <= load.window_steps()
             }
-            None => allowance <= WINDOW_STEPS || !self.is_large_unapplied,
+            _ => allowance <= WINDOW_STEPS || !self.is_large_unapplied,
         };
-        let (caller, (allowance, proposal)) = self.queue.pop(now, fits)?;
+        let (caller, (allowance, proposal)) = self.queue.pop(now, may_go)?;
         self.queue.charge(caller, allowance);
-        *self.unapplied_steps.entry(caller).or_default() += allowance;
+        self.loads.entry(caller).or_default().unapplied_steps += allowance;
         self.is_large_unapplied |= allowance > WINDOW_STEPS;
         Some((Charge { caller, allowance }, proposal))
     }
 
     pub fn handle_applied(&mut self, now: Duration, charge: Charge, took: Duration) {
-        let steps = self.unapplied_steps.remove(&charge.caller).unwrap_or(0) - charge.allowance;
-        self.unapplied_steps.extend((steps > 0).then_some((charge.caller, steps)));
-        self.is_large_unapplied &= charge.allowance <= WINDOW_STEPS;
-        self.paces.entry(charge.caller).or_default().note(now, charge.allowance, took);
-        if took > COSTLY_ENTRY && self.has_other_users_than(charge.caller, now) {
-            // Voters that apply such entries without a break fall behind the leader, and every
-            // step of another user's transaction waits for one. So they get a third of the time.
-            self.queue.pause(now, charge.caller, 2 * took);
-        } else {
-            self.queue.handle_ran(now, charge.caller, took);
+        let load = self.loads.entry(charge.caller).or_default();
+        load.unapplied_steps -= charge.allowance;
+        if load.recent_steps > WINDOW_STEPS {
+            (load.recent_steps, load.recent_time) = (load.recent_steps / 2, load.recent_time / 2);
         }
-    }
-
-    fn has_other_users_than(&self, caller: Caller, now: Duration) -> bool {
-        let mut others = self.paces.iter().filter(|&(&it, _)| it != caller && it != Caller::Pool);
-        others.any(|(_, pace)| now < pace.active_until)
+        load.recent_steps += charge.allowance;
+        load.recent_time += took;
+        self.is_large_unapplied &= charge.allowance <= WINDOW_STEPS;
+        self.queue.handle_ran(now, charge.caller, took);
     }
 
     pub fn prune(&mut self, now: Duration) {
@@ -152,20 +130,15 @@ mod tests {
     }
 
     #[test]
-    fn costly_entries_get_a_third_of_the_time_only_while_another_user_is_active() {
+    fn a_barrier_is_not_paused_because_another_user_is_active() {
         let (mut proposals, took) = (Proposals::default(), Duration::from_millis(10));
-        let mut run = |uid, now| {
+        let mut now = Duration::ZERO;
+        for uid in [1, 2].repeat(50).into_iter().chain([1; 50]) {
             let charge = Charge { caller: Caller::User(uid), allowance: 2048 };
             proposals.push(charge, ());
-            let logged = proposals.poll(now).is_some();
-            if logged {
-                proposals.handle_applied(now, charge, took);
-            }
-            logged
-        };
-        assert!(run(1, took) && run(1, 2 * took));
-        assert!(run(2, 3 * took) && run(1, 4 * took));
-        assert!(!run(1, 5 * took) && run(1, 6 * took));
-        assert!(run(1, 2 * ACTIVE_FOR) && run(1, 2 * ACTIVE_FOR + took));
+            assert!(proposals.poll(now).is_some());
+            now += took;
+            proposals.handle_applied(now, charge, took);
+        }
     }
 }

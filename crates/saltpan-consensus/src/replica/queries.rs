@@ -11,8 +11,8 @@ use saltpan_proto::directory::{Answer, Query};
 use super::election::TICK;
 use super::fair_queue::FairQueue;
 use super::{Replica, Responder, decline};
-use crate::caller::Caller;
 use crate::wire::{Activity, Freshness, Reply};
+use saltpan_runtime::Caller;
 
 /// How long a question waits for this replica to reach the version that it needs.
 const CATCH_UP_TICKS: u64 = 20;

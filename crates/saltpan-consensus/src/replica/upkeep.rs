@@ -12,9 +12,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::leader::steward_of;
 use super::{Event, Replica, Responder, decline};
-use crate::caller::Caller;
 use crate::shared::Shared;
 use crate::wire::Reply;
+use saltpan_runtime::Caller;
 
 /// A probe that is lost after this long met silence, not a broken connection, so its node is taken
 /// to be frozen. Its lease is not waited out: every new leader restarts the leases, which could

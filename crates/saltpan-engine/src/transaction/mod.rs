@@ -202,7 +202,7 @@ impl Transaction {
     async fn fetch_in(&self, batch: &Batch, plan: &Plan) -> Result<Fetched> {
         let route = batch.route();
         let _room = match read::working_bytes(plan) {
-            Some(bytes) => Some(self.node.assembling.reserve(self.outgoing.payer, bytes).await),
+            Some(bytes) => self.node.assembling.take(self.outgoing.payer, bytes).await,
             None => None,
         };
         let encoded = self.wait_for(plan, read::read(&self.node, plan, &route)).await?;
