@@ -8,6 +8,7 @@
 //! No node trusts its own disk after a restart. Its `supervisor` keeps it out of Raft until a live
 //! leader has admitted it, or a `census` of the other nodes has shown how far its log may be behind.
 //! Nor does it trust that it is the only process with its id: see `identity` and `rivals`.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod census;
 mod client;

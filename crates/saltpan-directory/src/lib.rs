@@ -7,6 +7,7 @@
 //! The state is in `nodes`, `catalog`, `arrays`, `extents`, `locks`, `batches` and `outcomes`. Most other
 //! modules carry out one kind of command or question across those parts: `directory` and `query`
 //! say which.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod arrays;
 mod batches;

@@ -5,6 +5,7 @@
 //! - `shards`: putting an extent's bytes on other nodes, getting them back, and holding theirs.
 //! - `transaction`: begin, read, write and commit.
 //! - `upkeep`: collection, scrubbing, repair and compaction.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod budget;
 mod calls;

@@ -15,10 +15,16 @@
 //! 3. A failed sync fails every put to that slab that was under way.
 //! 4. A write to a slab that was deleted, replaced or truncated fails, and its shards stop counting.
 //! 5. Only its caller deletes a shard. One that cannot be read is quarantined and tried again.
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod catalog;
 mod checksum;
 mod depth;
+#[allow(
+    clippy::disallowed_methods,
+    clippy::disallowed_types,
+    reason = "the real disk is not simulated"
+)]
 mod direct;
 mod error;
 mod flusher;
