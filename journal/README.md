@@ -47,6 +47,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 |---|---|
 | [view-mechanism](view-mechanism.md) | How does a flat view get and lose its blocks, without privilege? |
 | [views-and-the-process](views-and-the-process.md) | How does a view stay right beside RDMA, `closerange` and `fork`? |
+| [fork-copy-on-write](fork-copy-on-write.md) | How does a forked child keep bytes that its parent overwrites and never commits? |
 | [system-calls-on-views](system-calls-on-views.md) | How can a view be handed to anything, and any allocation spill? |
 | [any-order](any-order.md) | How does a view serve a walk along time, or random points, without a cliff? |
 | [many-threads](many-threads.md) | How does one pager keep up with many threads, on a large node and on a small one? |

@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from standins import MIB
+from standins import MIB, noise
 
 MECHANISMS = pytest.mark.parametrize("mechanism", ["userfaultfd", "signal"])
 
@@ -208,3 +208,37 @@ def test_a_child_keeps_its_parents_writes_after_the_transaction_is_gone(stand_in
     time.sleep(8)  # Bytes that nothing holds are freed by then.
     program.tell()
     assert program.hear() == "True"
+
+
+@pytest.mark.parametrize("parent", ["commits", "is a part of a batch"])
+def test_a_child_keeps_the_bytes_that_its_parent_overwrites(stand_ins, pool, unprivileged, parent):
+    array = pool.create("a", (100, MIB), "u1", mode=0o666)
+    code = """
+        import contextlib
+        def row(age, number):
+            return np.frombuffer(np.random.default_rng([age, number]).bytes(1 << 20), "u1")
+        def has(age):
+            return all(np.array_equal(y[number], row(age, number)) for number in range(len(y)))
+        def in_child(action):
+            if os.fork() == 0:
+                action()
+                os._exit(0)
+        def check_later(age):
+            in_child(lambda: (os.read(0, 1), os.write(1, f"{age} {has(age)}\\n".encode())))
+        with contextlib.nullcontext() if sys.argv[1] == "commits" else pool.batch() as batch:
+            with pool.transaction(pool.open("a").write(), batch=batch) as (y,):
+                for age in range(3):
+                    for number in range(len(y)):
+                        y[number] = row(age, number)
+                    if age == 0:
+                        check_later(age)
+                    elif age == 1:  # A grandchild, whose parent is gone.
+                        in_child(lambda: check_later(age))
+                        os.wait()
+    """
+    program = stand_ins.start(0, code, parent, uid=unprivileged)
+    assert program.wait() == 0
+    assert np.array_equal(array[99], noise([2, 99], MIB))
+    time.sleep(8)  # Bytes that nothing holds are freed by then.
+    program.tell("x")
+    assert sorted([program.hear(), program.hear()]) == ["0 True", "1 True"]

@@ -182,13 +182,15 @@ impl Transaction {
     /// A transaction over one of this one's ranges, as it is now. Neither sees what the other writes
     /// later. Like a temporary, it holds no locks and is never committed.
     pub fn fork(&self, range: usize) -> Result<Self> {
-        let OpenRange { opened, intent, map, version, draft } = self.range(range, &(0..0))?;
+        let OpenRange { opened, intent, map, version, draft, forks } =
+            self.range(range, &(0..0))?;
         let range = OpenRange {
             opened: opened.clone(),
             intent: intent.clone(),
             map: map.clone(),
             version: *version,
-            draft: draft.fork(opened),
+            draft: forks.add(|| draft.fork(opened)),
+            forks: forks.clone(),
         };
         let id = read_only_id(&self.node);
         let writer = self.job.as_ref().or(self.inherited_job.as_ref());
@@ -212,7 +214,8 @@ impl Transaction {
 impl OpenRange {
     fn new(opened: Opened, intent: Intent, map: Option<Arc<ArrayMap>>) -> Self {
         Self {
-            draft: Draft::new(&opened),
+            draft: Draft::new(&opened).into(),
+            forks: Arc::default(),
             opened: Arc::new(opened),
             intent,
             map,
@@ -221,7 +224,7 @@ impl OpenRange {
     }
 }
 
-fn read_only_id(node: &Node) -> TxnId {
+pub(super) fn read_only_id(node: &Node) -> TxnId {
     node.ids.next_read_only(node.config.node, node.lease.life())
 }
 

@@ -68,7 +68,25 @@ impl Draft {
     /// A draft of the same range that starts with what this one has now.
     pub fn fork(&self, opened: &Opened) -> Self {
         let written = self.written.lock().clone().into();
-        Self { written, protection: Protection::of(true), ..Self::new(opened) }
+        Self { written, ..Self::for_spill(opened) }
+    }
+
+    /// A draft that is never committed, and whose bytes go to this node's flash.
+    pub fn for_spill(opened: &Opened) -> Self {
+        Self { protection: Protection::of(true), edges: None, ..Self::new(opened) }
+    }
+
+    /// Forgets all that was written, and returns it.
+    pub fn take_all(&self) -> RangeMap<u64, Written> {
+        std::mem::take(&mut self.written.lock())
+    }
+
+    /// Points those `packed` offsets that are in `old` at another place with the same bytes.
+    pub fn replace(&self, packed: Range<u64>, old: &Written, new: &Written) {
+        for (run, _) in self.look_up(packed).into_iter().filter(|(_, it)| it.as_ref() == Some(old))
+        {
+            self.written.lock().insert(run, new.clone());
+        }
     }
 
     /// If the runs are one whole block and it was kept compressed, says where, and gives that form.

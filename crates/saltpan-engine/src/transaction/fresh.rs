@@ -84,6 +84,11 @@ impl Fresh {
         self.id
     }
 
+    /// Whether it goes to this node's flash, where no commit can free it.
+    pub fn is_spilled(&self) -> bool {
+        self.outgoing.id.is_read_only()
+    }
+
     /// Takes as much of `bytes` as it will, and says where that went. `None` once it is sealed.
     pub fn append(self: &Arc<Self>, bytes: &[u8]) -> Option<Range<u64>> {
         let taken = self.fill(|filling| Some(filling.append(bytes)))?;

@@ -7,6 +7,7 @@ mod commit;
 mod draft;
 mod edge_copier;
 mod edges;
+mod forks;
 mod fresh;
 mod locate;
 pub(crate) mod map;
@@ -31,6 +32,7 @@ use saltpan_proto::{
 pub use self::begin::BeginRequest;
 pub(crate) use self::begin::{begin, begin_batch, begin_spill};
 use self::draft::Draft;
+use self::forks::Forks;
 pub(crate) use self::map::ArrayMap;
 use self::outgoing::Outgoing;
 pub use self::plan::{Outline, Plan};
@@ -109,7 +111,9 @@ struct OpenRange {
     /// The version of those bytes.
     version: Version,
     /// Its own writes.
-    draft: Draft,
+    draft: Arc<Draft>,
+    /// Its forks share them.
+    forks: Arc<Forks>,
 }
 
 impl Transaction {
@@ -205,7 +209,14 @@ impl Transaction {
             Some(bytes) => self.node.assembling.take(self.outgoing.payer, bytes).await,
             None => None,
         };
-        let encoded = self.wait_for(plan, read::read(&self.node, plan, &route)).await?;
+        let encoded = match self.wait_for(plan, read::read(&self.node, plan, &route)).await {
+            // A fork's bytes may have been copied elsewhere and freed since it planned.
+            Err(_) if self.inherited_job.is_some() => {
+                let plan = self.plan(0, plan.packed.clone()).await?;
+                Box::pin(read::read(&self.node, &plan, &route)).await?
+            }
+            read => read?,
+        };
         Ok(Fetched { encoded, is_remote: route.is_remote() })
     }
 
@@ -240,6 +251,10 @@ impl Transaction {
         }
         let range = self.writable(range, &(0..0))?;
         let block = range.draft.write(&self.outgoing, runs, turn).await?;
+        for &(offset, bytes) in runs.iter().filter(|_| self.job.is_some()) {
+            // The writer does not pay for a fork's trouble. A fork that has lost bytes says so.
+            let _ = forks::preserve(self, range, offset..offset + bytes.len() as u64).await;
+        }
         Ok(block.map(|(written, compressed)| {
             let packed = runs[0].0..runs[0].0 + BLOCK_BYTES;
             let mut plan = Plan::new(range.opened.clone(), packed.clone());

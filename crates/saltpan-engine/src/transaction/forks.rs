@@ -1,0 +1,82 @@
+//! Copy-on-write for the forks of a range.
+//!
+//! A fork shares the extents that its parent had written by then, but the parent's commit frees all
+//! that it does not name. So when the parent overwrites bytes that a fork still has, the old bytes are
+//! copied to this node's flash. That is part of the write, and so adds no more to an end call than
+//! the writes that it has left to do.
+
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use saltpan_proto::Result;
+use saltpan_runtime::Buffer;
+
+use super::draft::{Draft, Written};
+use super::outgoing::Outgoing;
+use super::{OpenRange, Plan, Transaction};
+use crate::shards::Urgency;
+
+/// The drafts of a range's forks, and of theirs.
+#[derive(Default)]
+pub(super) struct Forks {
+    drafts: Mutex<Vec<Weak<Draft>>>,
+    /// What writes the copies, one at a time. It holds none of them: the forks do.
+    copier: tokio::sync::Mutex<Option<(Draft, Arc<Outgoing>)>>,
+}
+
+impl Forks {
+    /// Forks a draft. The lock keeps a write or a copy from passing the new one by.
+    pub fn add(&self, fork: impl FnOnce() -> Draft) -> Arc<Draft> {
+        let mut drafts = self.drafts.lock();
+        let draft = Arc::new(fork());
+        drafts.retain(|draft| draft.strong_count() > 0);
+        drafts.push(Arc::downgrade(&draft));
+        draft
+    }
+
+    /// A run within `packed` that some fork has in a shared extent, and `parent` no longer does.
+    fn overwritten(&self, parent: &Draft, packed: &Range<u64>) -> Option<(Range<u64>, Written)> {
+        let drafts = self.drafts.lock();
+        let runs =
+            drafts.iter().filter_map(Weak::upgrade).flat_map(|it| it.look_up(packed.clone()));
+        let shared = runs.filter_map(|(run, written)| match &written {
+            Some(Written::In { extent, .. }) if !extent.is_spilled() => Some((run, written?)),
+            _ => None,
+        });
+        shared.into_iter().find(|(run, old)| {
+            parent.look_up(run.clone()).iter().any(|(_, now)| now.as_ref() != Some(old))
+        })
+    }
+}
+
+/// Gives forks their own copy of what a write to `packed` has just replaced.
+pub(super) async fn preserve(
+    txn: &Transaction,
+    range: &OpenRange,
+    packed: Range<u64>,
+) -> Result<()> {
+    let forks = &range.forks;
+    if forks.overwritten(&range.draft, &packed).is_none() {
+        return Ok(());
+    }
+    let mut copier = forks.copier.lock().await;
+    let (copies, outgoing) = copier.get_or_insert_with(|| {
+        let id = super::begin::read_only_id(&txn.node);
+        let outgoing = Outgoing::new(txn.node.clone(), id, txn.outgoing.payer, false);
+        (Draft::for_spill(&range.opened), outgoing)
+    });
+    while let Some((run, old)) = forks.overwritten(&range.draft, &packed) {
+        let mut plan = Plan::new(range.opened.clone(), run.clone());
+        plan.push_written(run.clone(), old.clone());
+        let mut bytes = Buffer::new(plan.len() as usize);
+        txn.read(&plan, &mut bytes, Urgency::Demand).await?;
+        copies.take_all(); // What a copy that failed has left.
+        copies.write(outgoing, &[(run.start, &bytes)], async {}).await?;
+        let copied = copies.take_all();
+        for draft in forks.drafts.lock().iter().filter_map(Weak::upgrade) {
+            copied.iter().for_each(|(run, copy)| draft.replace(run.clone(), &old, copy));
+        }
+    }
+    Ok(())
+}
