@@ -15,8 +15,8 @@ import netCDF4
 import numcodecs
 import numpy as np
 
-from .yardsticks.peers.build import compiled
-from .yardsticks.peers.kernels import Kernels
+from .baselines.peers.build import compiled
+from .baselines.peers.kernels import Kernels
 
 DATA = "/usr/share/ferret-vis/data"
 FIELDS = {

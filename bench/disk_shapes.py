@@ -1,4 +1,4 @@
-"""What the disk gives to traffic like the pool's, step by step from the yardsticks' best case.
+"""What the disk gives to traffic like the pool's, step by step from the baselines' best case.
 
 Usage: python bench/disk_shapes.py [DIR], on a quiet machine with 10 GiB free.
 """

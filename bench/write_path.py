@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-from yardsticks import disk
+from baselines import disk
 
 from standins import MIB, running
 

@@ -10,7 +10,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from ..yardsticks.peers.caps import capped
+from ..baselines.peers.caps import capped
 from . import data, report, suite
 from .runner import judged, started
 

@@ -17,7 +17,7 @@ import numpy as np
 
 import saltpan
 
-from ..yardsticks.peers.caps import Caps
+from ..baselines.peers.caps import Caps
 from . import data
 from .digest import agree
 from .suite import Program

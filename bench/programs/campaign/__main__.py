@@ -13,9 +13,9 @@ import zarr
 
 import saltpan
 
-from ...yardsticks.peers.build import compiled
-from ...yardsticks.peers.caps import capped
-from ...yardsticks.peers.kernels import LEVELS, Kernels
+from ...baselines.peers.build import compiled
+from ...baselines.peers.caps import capped
+from ...baselines.peers.kernels import LEVELS, Kernels
 from ..digest import agree
 from ..runner import Runner, run_process, started, uncache
 from . import science

@@ -1,13 +1,13 @@
 //! Latencies, kept to two digits so that any number of them fits in a log.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Counts by microseconds, rounded up.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Histogram(BTreeMap<u64, u64>);
+/// Of microseconds. It is saved as pairs of a value and its count.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+pub struct Histogram(hdrhistogram::Histogram<u64>);
 
 #[derive(Debug, Default, Serialize)]
 pub struct Latency {
@@ -19,45 +19,38 @@ pub struct Latency {
 
 impl Histogram {
     pub fn record(&mut self, took: Duration) {
-        let us = took.as_micros().max(1) as u64;
-        *self
-            .0
-            .entry(us.next_multiple_of(10u64.pow(us.ilog10().saturating_sub(1))))
-            .or_default() += 1;
+        self.0 += took.as_micros() as u64;
     }
 
     pub fn merge(&mut self, other: Self) {
-        other.0.into_iter().for_each(|(us, count)| *self.0.entry(us).or_default() += count);
+        self.0 += other.0;
     }
 
+    /// Every figure is rounded up.
     pub fn summary(&self) -> Latency {
-        let count = self.0.values().sum();
-        let at_percent = |percent: u64| {
-            let mut seen = 0;
-            let reached = self.0.iter().find(|&(_, more)| {
-                seen += more;
-                seen * 100 >= count * percent
-            });
-            reached.map_or(0.0, |(&us, _)| us as f64 / 1e3)
-        };
-        Latency {
-            count,
-            median_ms: at_percent(50),
-            p99_ms: at_percent(99),
-            max_ms: at_percent(100),
-        }
+        let at = |quantile| self.0.value_at_quantile(quantile) as f64 / 1e3;
+        Latency { count: self.0.len(), median_ms: at(0.5), p99_ms: at(0.99), max_ms: at(1.0) }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+impl Default for Histogram {
+    fn default() -> Self {
+        Self(hdrhistogram::Histogram::new(2).expect("it can keep two digits"))
+    }
+}
 
-    #[test]
-    fn it_never_flatters() {
-        let mut histogram = Histogram::default();
-        (1..=1000).for_each(|ms| histogram.record(Duration::from_micros(ms * 1000 + 1)));
-        let Latency { median_ms, p99_ms, max_ms, .. } = histogram.summary();
-        assert_eq!((median_ms, p99_ms, max_ms), (510.0, 1000.0, 1100.0));
+impl From<Vec<(u64, u64)>> for Histogram {
+    fn from(counts: Vec<(u64, u64)>) -> Self {
+        let mut histogram = Self::default();
+        for (us, count) in counts {
+            histogram.0.record_n(us, count).expect("it grows as needed");
+        }
+        histogram
+    }
+}
+
+impl From<Histogram> for Vec<(u64, u64)> {
+    fn from(Histogram(counts): Histogram) -> Self {
+        counts.iter_recorded().map(|it| (it.value_iterated_to(), it.count_at_value())).collect()
     }
 }

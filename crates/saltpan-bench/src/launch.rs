@@ -6,8 +6,9 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use crate::output::Output;
+use crate::standins::Standins;
 use anyhow::{Context, Result, ensure};
-use saltpan_campaign::{Output, Standins};
 use saltpan_proto::Size;
 use serde::{Deserialize, Serialize};
 
@@ -73,7 +74,10 @@ impl Site {
         for (node, log) in (0..).zip(&logs) {
             let attach = pool.on_node(node);
             let mut command = Command::new(&attach[0]);
-            command.args(&attach[1..]).arg(&attach[0]).args(std::env::args_os().skip(1));
+            command
+                .args(&attach[1..])
+                .arg(std::env::current_exe()?)
+                .args(std::env::args_os().skip(1));
             command.args([format!("--worker={node}"), format!("--workers={}", self.nodes)]);
             workers.push(command.stdin(Stdio::null()).stdout(fs::File::create(log)?).spawn()?);
         }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use crate::output::Output;
 use anyhow::{Result, ensure};
-use saltpan_campaign::Output;
 use serde::Serialize;
 use serde_json::Value;
 

@@ -72,9 +72,9 @@ pub enum Command {
     /// Write a netCDF file or Zarr store: export NAME FILE
     Export(HandedOver),
     /// Run a small job on a temporary pool through two node losses, and check its answers
-    Demo(saltpan_campaign::DemoArgs),
+    Demo(HandedOver),
     /// Measure the pool: on its main job, the campaign, and at scale
-    Bench(saltpan_bench::BenchArgs),
+    Bench(HandedOver),
     /// Return once a node can be switched off with no loss of protection
     Drain {
         /// The node
@@ -100,7 +100,7 @@ pub enum Command {
     RebuildDirectory(RebuildArgs),
 }
 
-/// Arguments that the Python package reads.
+/// Arguments that another program reads.
 #[derive(clap::Args)]
 #[command(disable_help_flag = true)]
 pub struct HandedOver {

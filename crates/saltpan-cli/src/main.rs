@@ -7,10 +7,10 @@ mod doctor;
 mod drain;
 mod exit;
 mod founding;
+mod hand_over;
 mod locate;
 mod locks;
 mod preload;
-mod python;
 mod standin;
 mod status;
 mod table;
@@ -53,9 +53,9 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Drain { node, cancel: true } => drain::cancel(&target, node),
         Command::Catalog(command) => catalog::run(&target, command),
         Command::Locate(args) => locate::run(&target, &args),
-        Command::Demo(args) => saltpan_campaign::demo(args),
-        Command::Bench(args) => saltpan_bench::bench(args),
-        Command::Import(rest) => python::hand_over(&target, "import", &rest.args),
-        Command::Export(rest) => python::hand_over(&target, "export", &rest.args),
+        Command::Demo(rest) => hand_over::to_bench(&["demo"], &rest.args),
+        Command::Bench(rest) => hand_over::to_bench(&[], &rest.args),
+        Command::Import(rest) => hand_over::to_python(&target, "import", &rest.args),
+        Command::Export(rest) => hand_over::to_python(&target, "export", &rest.args),
     }
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::event::{Event, What};
-use crate::workload::Job;
+use super::event::{Event, What};
+use super::workload::Job;
 
 /// A sweep that every rank finished.
 #[derive(Clone, Debug, PartialEq, Serialize)]

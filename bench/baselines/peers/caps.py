@@ -66,7 +66,7 @@ def _remove(group: Path) -> None:
 @contextlib.contextmanager
 def capped(nodes: int, memory_bytes: int) -> Iterator[Caps]:
     with contextlib.ExitStack() as made:
-        groups = [_parent() / f"yardstick-{os.getpid()}-{node}" for node in range(nodes)]
+        groups = [_parent() / f"baseline-{os.getpid()}-{node}" for node in range(nodes)]
         for group in groups:
             group.mkdir()
             made.callback(_remove, group)

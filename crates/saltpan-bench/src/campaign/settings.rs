@@ -7,7 +7,7 @@ use anyhow::Result;
 use saltpan_proto::Size;
 use serde::Serialize;
 
-use crate::workload::Workload;
+use super::workload::Workload;
 
 #[derive(Clone, Debug, Serialize, clap::Parser)]
 pub struct Settings {

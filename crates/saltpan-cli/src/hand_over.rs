@@ -1,4 +1,4 @@
-//! Subcommands that need Python's netCDF and Zarr libraries.
+//! Subcommands that are other programs: the benchmarks, and what needs Python's libraries.
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
@@ -9,9 +9,8 @@ use anyhow::{Result, bail};
 use crate::target::Target;
 
 /// Becomes the Python package's command, under the interpreter that this binary was installed with.
-pub fn hand_over(target: &Target, verb: &str, args: &[OsString]) -> Result<()> {
-    let beside = std::env::current_exe()?.with_file_name("python3");
-    let mut python = Command::new(if beside.exists() { beside } else { "python3".into() });
+pub fn to_python(target: &Target, verb: &str, args: &[OsString]) -> Result<()> {
+    let mut python = installed("python3")?;
     // A directory named saltpan in the working directory must not hide the package.
     python.env("PYTHONSAFEPATH", "1").args(["-m", "saltpan.cli", verb]).args(args);
     if let Ok(dir) = target.dir() {
@@ -21,4 +20,16 @@ pub fn hand_over(target: &Target, verb: &str, args: &[OsString]) -> Result<()> {
         }
     }
     bail!("cannot run Python for `{verb}`: {}; install saltpan with pip", python.exec())
+}
+
+/// Becomes `saltpan-bench`.
+pub fn to_bench(verb: &[&str], args: &[OsString]) -> Result<()> {
+    let error = installed("saltpan-bench")?.args(verb).args(args).exec();
+    bail!("cannot run saltpan-bench: {error}; install it beside this command, as pip does")
+}
+
+/// The program of that name beside this one, or else on the path.
+fn installed(name: &str) -> Result<Command> {
+    let beside = std::env::current_exe()?.with_file_name(name);
+    Ok(Command::new(if beside.exists() { beside } else { name.into() }))
 }

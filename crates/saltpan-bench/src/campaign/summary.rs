@@ -4,9 +4,9 @@ use std::fmt::{Display, Formatter, Result};
 
 use saltpan_proto::Size;
 
-use crate::report::{PoolReport, Report};
-use crate::timing::Sweep;
-use crate::workload::Job;
+use super::report::{PoolReport, Report};
+use super::timing::Sweep;
+use super::workload::Job;
 
 const TIMED_PHASES: [&str; 2] = ["stencil", "analyses"];
 

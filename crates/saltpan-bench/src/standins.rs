@@ -66,7 +66,8 @@ impl Standins {
     pub fn start(parent: &Path, nodes: u32, memory: Size, settings: &[String]) -> Result<Self> {
         let mut arguments = vec![format!("--nodes={nodes}"), format!("--memory={}", memory.0)];
         arguments.extend(settings.iter().map(|setting| format!("--set={setting}")));
-        let saltpan = std::env::current_exe()?;
+        let beside = std::env::current_exe()?.with_file_name("saltpan");
+        let saltpan = if beside.exists() { beside } else { "saltpan".into() };
         let dir = tempfile::Builder::new().prefix("saltpan-campaign-").tempdir_in(parent);
         let dir =
             dir.with_context(|| format!("cannot use {}; give another --dir", parent.display()))?;
@@ -122,7 +123,8 @@ impl Standins {
 
     fn run(&self, verb: &str, arguments: &[String]) -> Result<Vec<u8>> {
         let mut command = Command::new(&self.saltpan);
-        let output = command.args([verb, "--pool"]).arg(&self.dir).args(arguments).output()?;
+        let output = command.args([verb, "--pool"]).arg(&self.dir).args(arguments).output();
+        let output = output.context("cannot run `saltpan`; install it beside `saltpan-bench`")?;
         let complaint = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "`saltpan {verb}` failed: {}", complaint.trim());
         eprint!("{complaint}");

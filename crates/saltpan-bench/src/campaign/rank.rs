@@ -5,7 +5,7 @@ use std::ffi::{CString, c_char};
 use anyhow::{Result, bail, ensure};
 use saltpan_proto::Size;
 
-use crate::workload::{Job, Workload};
+use super::workload::{Job, Workload};
 
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("team").required(true).args(["rank", "mpi", "threads"]))]

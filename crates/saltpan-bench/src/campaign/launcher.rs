@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 
-use crate::event::Event;
+use super::event::Event;
+use super::workload::Job;
 use crate::standins::Standins;
-use crate::workload::Job;
 
 const POLL: Duration = Duration::from_millis(100);
 /// Ranks that say nothing for this long are taken to be stuck.
@@ -28,7 +28,7 @@ pub struct Launch {
 
 /// Knows how to start any job of one campaign.
 pub struct Launcher {
-    saltpan: PathBuf,
+    program: PathBuf,
     workload: Vec<String>,
     ranks_per_node: u32,
     mpiexec: Option<PathBuf>,
@@ -37,11 +37,11 @@ pub struct Launcher {
 impl Launcher {
     pub fn new(workload: Vec<String>, ranks_per_node: u32, mpiexec: Option<&Path>) -> Result<Self> {
         let mpiexec = mpiexec.map(find_program).transpose()?;
-        Ok(Self { saltpan: std::env::current_exe()?, workload, ranks_per_node, mpiexec })
+        Ok(Self { program: std::env::current_exe()?, workload, ranks_per_node, mpiexec })
     }
 
     fn rank(&self, job: Job, team: &[String]) -> Vec<OsString> {
-        let mut words = vec![self.saltpan.clone().into(), "bench".into(), "rank".into()];
+        let mut words = vec![self.program.clone().into(), "rank".into()];
         words.push(job.to_string().into());
         words.extend(self.workload.iter().chain(team).map(Into::into));
         words

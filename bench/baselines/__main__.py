@@ -23,7 +23,7 @@ GROUPS = list(dict.fromkeys(row.group for row in ROWS))
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser("python -m bench.yardsticks", description=__doc__)
+    parser = argparse.ArgumentParser("python -m bench.baselines", description=__doc__)
     add = parser.add_argument
     add("rows", nargs="*", metavar="ROW", help=f"any of {', '.join(GROUPS)} (default: all)")
     add("--runs", type=int, default=3, help="how many times to take everything, in turn (3)")
@@ -33,7 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--memory-mib", type=int, default=256, help="of each node (256)")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="as for `saltpan up`")
     add("--dir", type=Path, default=Path("/var/tmp"), help="on the disk to measure (/var/tmp)")
-    add("--out", type=Path, default=Path("out/yardsticks"), help="for results (out/yardsticks)")
+    add("--out", type=Path, default=Path("out/baselines"), help="for results (out/baselines)")
     add("--saltpan", type=Path, default=Path(sys.executable).with_name("saltpan"), metavar="PATH")
     add("--baseline", type=Path, metavar="PATH", help="the baseline commit's saltpan command")
     add("--redraw", action="store_true", help="only redo the table and plots from OUT/results.json")
@@ -93,7 +93,7 @@ def main() -> int:
         needed = {n for row in ROWS if row.group in (arguments.rows or GROUPS) for n in row.needs}
         needed -= set() if arguments.baseline else {"baseline"}
         arguments.out.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(prefix="saltpan-yardsticks-", dir=arguments.dir) as work:
+        with tempfile.TemporaryDirectory(prefix="saltpan-baselines-", dir=arguments.dir) as work:
             setup = Setup(
                 command=arguments.saltpan,
                 baseline=arguments.baseline,

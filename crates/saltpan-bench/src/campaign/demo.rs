@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Parser;
 
-use crate::campaign;
-use crate::settings::Settings;
-use crate::summary::Summary;
+use super::run::run;
+use super::settings::Settings;
+use super::summary::Summary;
 
 const INTRODUCTION: &str = "\
 Ordinary C loops diffuse an ocean field that lives in a pool of eight nodes, committing every
@@ -16,7 +16,6 @@ commits on the six that remain, and three analyses read its result. Every answer
 bit, what the same loops give on plain memory.
 ";
 
-/// The arguments of `saltpan demo`.
 #[derive(Debug, clap::Args)]
 pub struct DemoArgs {
     /// Where to make the pool's directory, which needs 2 GB and is deleted afterwards.
@@ -30,7 +29,7 @@ pub fn demo(args: DemoArgs) -> Result<()> {
         Settings::try_parse_from(["demo", "--field=256MiB", "--sweeps=20", "--kill-two"])?;
     settings.dir = args.dir;
     eprintln!("{INTRODUCTION}");
-    let report = campaign::run(&settings)?;
+    let report = run(&settings)?;
     print!("\n{}", Summary(&report));
     report.verdict()
 }

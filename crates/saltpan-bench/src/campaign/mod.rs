@@ -1,18 +1,16 @@
 //! The campaign: a stencil over an ocean field twice the pool's memory, then three analyses at once.
 //!
-//! The ranks are the C programs in `c/`, which use the pool as any scientist's code would. The Rust
+//! The ranks are the C programs in this crate's `c/`, which use the pool as any scientist's code would. The Rust
 //! here plays the scheduler: it starts a pool and the ranks, kills some if asked, and reports.
 
-mod campaign;
 mod demo;
 mod event;
 mod launcher;
-mod output;
 mod progress;
 mod rank;
 mod report;
+mod run;
 mod settings;
-mod standins;
 mod summary;
 mod timing;
 mod workload;
@@ -22,16 +20,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 pub use demo::{DemoArgs, demo};
-pub use output::Output;
 // The C code links against its functions.
 use saltpan_c as _;
-pub use standins::Standins;
 
-use crate::report::Report;
-use crate::summary::Summary;
+use self::report::Report;
+use self::run::run;
+use self::summary::Summary;
+use crate::output::Output;
 
 /// The subcommands of `saltpan bench` that are about the campaign.
-#[allow(missing_docs, reason = "the fields are only passed on to `bench`")]
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Run the campaign on a temporary stand-in pool, check every answer, and report by phase.
@@ -56,7 +53,7 @@ pub enum Command {
 /// Runs one of them.
 pub fn bench(command: Command) -> Result<()> {
     match command {
-        Command::Campaign { settings, output } => deliver(&campaign::run(&settings)?, &output),
+        Command::Campaign { settings, output } => deliver(&run(&settings)?, &output),
         Command::Rank(rank) => rank.run(),
         Command::Report { logs, output } => {
             let mut events = Vec::new();

@@ -6,14 +6,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use saltpan_proto::Size;
 
-use crate::event::{Event, What};
-use crate::launcher::{Launch, Launcher, Running};
-use crate::progress::Progress;
-use crate::report::{Losses, PoolReport, Report};
-use crate::settings::Settings;
+use super::event::{Event, What};
+use super::launcher::{Launch, Launcher, Running};
+use super::progress::Progress;
+use super::report::{Losses, PoolReport, Report};
+use super::settings::Settings;
+use super::timing;
+use super::workload::Job;
 use crate::standins::{Counters, Standins};
-use crate::timing;
-use crate::workload::Job;
 
 /// The fewest nodes that can lose two and still commit with full protection.
 const NODES_FOR_LOSSES: u32 = 5;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
-use crate::workload::Job;
+use super::workload::Job;
 
 /// Digests and counts, by name.
 pub type Answers = BTreeMap<String, serde_json::Value>;

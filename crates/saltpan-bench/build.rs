@@ -10,7 +10,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     sources.sort();
     let mut build = cc::Build::new();
     build.files(sources).include(std::env::var("DEP_SALTPAN_INCLUDE")?).opt_level(3);
-    // The yardsticks in bench/ build the same sources, and read the same flags.
+    // The baselines in bench/ build the same sources, and read the same flags.
     for flag in std::fs::read_to_string("c/compile_flags.txt")?.lines() {
         build.flag(flag);
     }

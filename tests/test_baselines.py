@@ -1,4 +1,4 @@
-"""The yardsticks at a tiny scale: their answers are right, and the limit is worked out as told."""
+"""The baselines at a tiny scale: their answers are right, and the limit is worked out as told."""
 
 import json
 import os
@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from bench.yardsticks import limits
+from bench.baselines import limits
 from standins import COMMAND
 
 ROOT = Path(__file__).parent.parent
@@ -51,7 +51,7 @@ def test_the_peers_get_the_pool_s_answers(public_dir, tmp_path):
     command = [
         sys.executable,
         "-m",
-        "bench.yardsticks",
+        "bench.baselines",
         f"--saltpan={COMMAND}",
         f"--out={tmp_path}",
     ]

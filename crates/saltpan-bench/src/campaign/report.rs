@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 
-use crate::event::{Answers, Event, What};
-use crate::settings::Settings;
+use super::event::{Answers, Event, What};
+use super::settings::Settings;
+use super::timing::{self, BarrierWait, Sweep};
+use super::workload::Job;
 use crate::standins::Counters;
-use crate::timing::{self, BarrierWait, Sweep};
-use crate::workload::Job;
 
 const FORMAT: u32 = 1;
 

@@ -1,10 +1,12 @@
-//! `saltpan bench`: the campaign, and the experiments that show how the pool scales.
+//! `saltpan-bench`, which `saltpan bench` and `saltpan demo` start: the campaign, and the
+//! experiments that show how the pool scales.
 //!
 //! An experiment is a *worker* on each node. Workers meet through the pool, and each prints a log.
 //! The report, and every check that spans workers, is made from the logs alone. So it is the same
 //! whether the workers ran on stand-ins or were started by a scheduler on separate machines.
 
 mod arrays;
+mod campaign;
 mod clock;
 mod control;
 mod directory;
@@ -14,23 +16,32 @@ mod hot;
 mod launch;
 mod log;
 mod losses;
+mod output;
 mod report;
 mod snapshot;
+mod standins;
 mod storm;
 mod team;
 mod wire;
 
 use std::path::PathBuf;
+use std::process::ExitCode;
 
 use anyhow::Result;
-use saltpan_campaign::Output;
+use clap::Parser;
+use clap::error::ErrorKind;
 
 use crate::experiment::Experiment;
 use crate::launch::Site;
+use crate::output::Output;
 
-/// The arguments of `saltpan bench`.
-#[derive(Debug, clap::Args)]
-pub struct BenchArgs {
+/// Measure the pool: on its main job, the campaign, and at scale
+#[derive(Debug, Parser)]
+#[command(bin_name = "saltpan bench", version)]
+struct Args {
+    /// Every command takes it. A benchmark makes its own pool, or uses the node it is attached to.
+    #[arg(long, global = true, hide = true)]
+    pool: Option<PathBuf>,
     #[command(subcommand)]
     command: Command,
 }
@@ -38,7 +49,10 @@ pub struct BenchArgs {
 #[derive(Debug, clap::Subcommand)]
 enum Command {
     #[command(flatten)]
-    Campaign(saltpan_campaign::Command),
+    Campaign(campaign::Command),
+    /// Run a small job on a temporary pool through two node losses, and check its answers.
+    #[command(hide = true, override_usage = "saltpan demo [OPTIONS]")]
+    Demo(campaign::DemoArgs),
     /// Many writers end their transactions at one barrier, most of them in one hot region.
     Storm(Run<storm::Storm>),
     /// Lookups, begins and small commits on a large map.
@@ -75,10 +89,29 @@ impl<T: clap::Args> Run<T> {
     }
 }
 
-/// Runs `saltpan bench`.
-pub fn bench(args: BenchArgs) -> Result<()> {
-    match args.command {
-        Command::Campaign(command) => saltpan_campaign::bench(command),
+/// A failure is one line on standard error, as it is for `saltpan` itself.
+fn main() -> ExitCode {
+    let (message, code) = match Args::try_parse().map(|args| run(args.command)) {
+        Ok(Ok(())) => return ExitCode::SUCCESS,
+        Ok(Err(error)) => (format!("{error:#}"), 1),
+        Err(help) if !help.use_stderr() => help.exit(),
+        Err(help) if help.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => {
+            help.exit()
+        }
+        Err(error) => {
+            let text = error.to_string();
+            let problem = text.trim_start_matches("error: ").split("\n\n").next();
+            (format!("{}; see `saltpan bench --help`", problem.unwrap_or_default()), 2)
+        }
+    };
+    eprintln!("saltpan: {}", Vec::from_iter(message.lines().map(str::trim)).join(" "));
+    code.into()
+}
+
+fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Campaign(command) => campaign::bench(command),
+        Command::Demo(args) => campaign::demo(args),
         Command::Storm(run) => run.start(Experiment::Storm),
         Command::Directory(run) => run.start(Experiment::Directory),
         Command::Hot(run) => run.start(Experiment::Hot),

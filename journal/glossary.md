@@ -1,0 +1,7 @@
+# Glossary
+
+Older entries keep the words of their day.
+
+| Then | Now |
+|---|---|
+| yardsticks | baselines |
