@@ -21,6 +21,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [batches](batches.md) | How do 1,000 parts appear at one version, if each log entry may do only so much? |
 | [failing-closed](failing-closed.md) | Which checks could be passed by making them slow, and who may read an old version? |
 | [user-shares](user-shares.md) | How does one user leave enough for the others? |
+| [old-versions](old-versions.md) | Who is stopped when views keep too much? |
 | [duplicate-nodes](duplicate-nodes.md) | How is a clone of a node told from its restart? |
 
 ## Flash and network

@@ -122,3 +122,21 @@ def test_locate_names_the_nodes_that_hold_a_range(start_pool):
     ]
     hosts = stand_ins.command("locate", "rows", "--parts", 4, "--hosts").stdout.split()
     assert hosts == ["127.0.0.1"] * 4
+
+
+def test_locate_finds_data_that_was_written_as_tiles(start_pool, unprivileged):
+    stand_ins = start_pool(4)
+    code = """
+        field = pool.create("field", (8, 1024, 1024), "u1", scratch=True)
+        for node in range(2):
+            own = saltpan.connect(os.environ["SALTPAN_POOL"], node=node).open("field")
+            own[:, :, 512 * node : 512 * (node + 1)] = 1
+        for where in np.s_[:], np.s_[:, :, :512], np.s_[2, 10:20, 500:600], np.s_[:, :, 1::4]:
+            print(sorted(field.locate(where).items()))
+    """
+    assert stand_ins.run(0, code, uid=unprivileged).splitlines() == [
+        str([(0, 4 * MIB), (1, 4 * MIB)]),
+        str([(0, 4 * MIB)]),
+        str([(0, 120), (1, 880)]),
+        str([(0, MIB), (1, MIB)]),
+    ]

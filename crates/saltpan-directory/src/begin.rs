@@ -75,8 +75,8 @@ impl Directory {
             array.check_access(&query.user, &declared.intent)?;
             if declared.intent.reads() {
                 array.check_may_read_past(&query.user, version, epoch)?;
+                self.check_may_pin(&query.user, array, epoch)?;
             }
-            self.check_may_pin(&query.user, array, epoch)?;
             let opened = open(array, epoch, &declared.intent)?;
             let updating = query.batch.filter(|_| matches!(declared.intent, Intent::Update(_)));
             let staged = updating

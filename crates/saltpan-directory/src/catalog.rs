@@ -241,7 +241,7 @@ impl Directory {
 
     /// Charges a snapshot's owner for its new weight, in place of its old one.
     pub(crate) fn recharge_snapshot(&mut self, owner: u32, old_bytes: u64, new_bytes: u64) {
-        let cost = |memory_bytes| Cost { memory_bytes, data_bytes: 0 };
+        let cost = |memory_bytes| Cost { memory_bytes, ..Cost::default() };
         self.arrays.usage.recharge((owner, Account::Snapshots), cost(old_bytes), cost(new_bytes));
         self.catalog.snapshot_bytes = self.catalog.snapshot_bytes + new_bytes - old_bytes;
     }

@@ -78,6 +78,7 @@ impl Directory {
     ) -> Result<()> {
         let array = self.arrays.existing(array).map_err(|gone| Error::Refused(gone.to_string()))?;
         array.check_may_write(&commit.user)?;
+        self.check_may_overwrite(&commit.user, array)?;
         let (mut appended_rows, mut in_place) = (0u64, Vec::new());
         for write in writes {
             budget.spend(PIECE_STEPS + array.steps_to_open(&commit.user))?;

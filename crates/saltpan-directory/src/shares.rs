@@ -20,10 +20,12 @@ use crate::usage::{Account, Cost};
 /// A user may have this many times the directory's memory that is still free.
 const MEMORY_FACTOR: u64 = 3;
 /// However full the pool is, a user's readers may keep this much of old versions.
-const LEAST_PINNED_DATA_BYTES: u64 = 64 << 20;
+const LEAST_PINNED_BYTES: u64 = 64 << 20;
 const LEAST_PINNED_MEMORY_BYTES: u64 = 1 << 20;
 /// A rewrite of this many pieces adds next to nothing, and may be what frees flash or repairs a range.
 const FEW_PIECES: usize = 64;
+/// A user who keeps too much of old versions may still keep this many of another user's array.
+const ASSURED_VERSIONS: usize = 2;
 /// A user may open this many batches, however much other users overwrite meanwhile.
 const ASSURED_BATCHES: usize = 2;
 
@@ -178,16 +180,33 @@ impl Directory {
         let (uid, usage) = (user.uid, &self.arrays.usage);
         if user.operator
             || self.may_keep(uid, usage.of(uid, Account::Pins) + usage.of(uid, Account::Batches))
-            || (self.may_pin_more(uid) && self.arrays.holds.open_count_of(uid) < ASSURED_BATCHES)
+            || self.arrays.holds.open_count_of(uid) < ASSURED_BATCHES
         {
             return Ok(());
         }
         Err(Error::NoSpace(Limit::OldVersions.reached_by(uid)))
     }
 
-    /// A user whose readers keep too much of old versions may go on reading those, but no others.
+    /// Old versions arise when an array is overwritten. So an owner whose own readers keep too much
+    /// is stopped from writing, and never from reading.
+    pub(crate) fn check_may_overwrite(&self, user: &User, array: &Array) -> Result<()> {
+        let owner = array.access.owner;
+        if user.operator || self.catalog.operators.contains(&owner) || self.may_pin_more(owner) {
+            return Ok(());
+        }
+        Err(Error::NoSpace(Limit::OldVersions.reached_by(owner)))
+    }
+
+    /// An owner cannot be stopped for what other users keep. So those, once they keep too much, may
+    /// not pile up further versions of that same array.
     pub(crate) fn check_may_pin(&self, user: &User, array: &Array, epoch: Epoch) -> Result<()> {
-        if user.operator || array.is_pinned_by(user.uid, epoch) || self.may_pin_more(user.uid) {
+        let mut kept = array.epochs_pinned_by(user.uid);
+        if user.operator
+            || user.uid == array.access.owner
+            || self.may_pin_more(user.uid)
+            || kept.clone().count() < ASSURED_VERSIONS
+            || kept.any(|from| from == epoch.from)
+        {
             return Ok(());
         }
         Err(Error::NoSpace(Limit::OldVersions.reached_by(user.uid)))
@@ -279,9 +298,11 @@ impl Directory {
     fn may_keep(&self, uid: u32, pinned: Cost) -> bool {
         let free_memory = self.room_bytes(Level::Ordinary).saturating_sub(self.footprint_bytes());
         let free_flash = self.flash_bytes().saturating_sub(self.extents.all_held_bytes());
-        let most_data_bytes = free_flash.min(self.quota(uid).unwrap_or(u64::MAX));
+        // Twice, because a job's ranks still hold views of one sweep while they commit the next.
+        let quota_bytes = self.quota(uid).map_or(u64::MAX, |quota| quota.saturating_mul(2));
         pinned.memory_bytes <= free_memory.max(LEAST_PINNED_MEMORY_BYTES)
-            && pinned.data_bytes <= most_data_bytes.max(LEAST_PINNED_DATA_BYTES)
+            && pinned.flash_bytes <= (free_flash * FLASH_FACTOR).max(LEAST_PINNED_BYTES)
+            && pinned.flash_bytes.min(pinned.data_bytes) <= quota_bytes.max(LEAST_PINNED_BYTES)
     }
 
     fn quota(&self, uid: u32) -> Option<u64> {

@@ -7,11 +7,14 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-/// Some of the voters' memory, and some array bytes on flash, before coding and compression.
+/// Some of the voters' memory, and some array bytes on flash.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Cost {
     pub memory_bytes: u64,
+    /// Before coding and compression.
     pub data_bytes: u64,
+    /// What those take on flash. It is known only for old versions, and is zero for the newest.
+    pub flash_bytes: u64,
 }
 
 impl std::ops::Add for Cost {
@@ -21,6 +24,7 @@ impl std::ops::Add for Cost {
         Self {
             memory_bytes: self.memory_bytes + other.memory_bytes,
             data_bytes: self.data_bytes + other.data_bytes,
+            flash_bytes: self.flash_bytes + other.flash_bytes,
         }
     }
 }
@@ -55,6 +59,7 @@ impl Usage {
         let cost = self.costs.entry(payer).or_default();
         cost.memory_bytes = cost.memory_bytes + new.memory_bytes - old.memory_bytes;
         cost.data_bytes = cost.data_bytes + new.data_bytes - old.data_bytes;
+        cost.flash_bytes = cost.flash_bytes + new.flash_bytes - old.flash_bytes;
         if *cost == Cost::default() {
             self.costs.remove(&payer);
         }

@@ -242,8 +242,9 @@ impl Array {
         &self.keepers
     }
 
-    pub fn is_pinned_by(&self, uid: u32, epoch: Epoch) -> bool {
-        self.keepers.contains(&(epoch.from, (uid, Account::Pins)))
+    /// The starts of the old epochs that a user's readers keep.
+    pub fn epochs_pinned_by(&self, uid: u32) -> impl Iterator<Item = Version> + Clone {
+        self.keepers.iter().filter(move |it| it.1 == (uid, Account::Pins)).map(|it| it.0)
     }
 
     /// The memory that it takes besides its map entries and extents.
@@ -260,14 +261,14 @@ impl Array {
         let is_kept_for_others = self.is_deleted() && !self.keepers.is_empty();
         let description_bytes = if is_kept_for_others { 0 } else { self.description_bytes() };
         let memory_bytes = description_bytes + self.map.unparked_memory_bytes();
-        Cost { memory_bytes, data_bytes: self.map.live.bytes() }
+        Cost { memory_bytes, data_bytes: self.map.live.bytes(), flash_bytes: 0 }
     }
 
     /// What its old versions cost those who keep them. Bytes that many versions share are charged
     /// to the keepers of the oldest and the newest of those: the ones in between add nothing.
     pub(super) fn keepers_costs(&self) -> BTreeMap<Payer, Cost> {
         let description_bytes = if self.is_deleted() { self.description_bytes() } else { 0 };
-        let base = Cost { memory_bytes: description_bytes, data_bytes: 0 };
+        let base = Cost { memory_bytes: description_bytes, ..Cost::default() };
         let mut costs: BTreeMap<_, _> = self.keepers.iter().map(|&(_, it)| (it, base)).collect();
         let keepers_of = |from: Version| {
             let all = (from, (0, Account::Arrays))..=(from, (u32::MAX, Account::Batches));

@@ -55,7 +55,6 @@ impl Keyed for Dead {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Parked {
     keys: Vec<Key>,
-    flash_bytes: u64,
     cost: Cost,
 }
 
@@ -217,9 +216,9 @@ impl Retired {
                 let record = extents.get(segment.extent);
                 let part_of_extent =
                     record.map_or(0, |it| CHARGED_EXTENT_BYTES * data_bytes / it.extent.len);
-                parked.cost = parked.cost
-                    + Cost { memory_bytes: entries * ENTRY_BYTES + part_of_extent, data_bytes };
-                parked.flash_bytes += extents.flash_bytes(segment.extent, segment.len.into());
+                let memory_bytes = entries * ENTRY_BYTES + part_of_extent;
+                let flash_bytes = extents.flash_bytes(segment.extent, data_bytes);
+                parked.cost = parked.cost + Cost { memory_bytes, data_bytes, flash_bytes };
             } else {
                 let count = extents.count();
                 extents.release(segment.extent, segment.len.into());
@@ -270,6 +269,6 @@ impl Retired {
     /// The flash that only pinned versions use, `pin` among them.
     pub fn flash_bytes(&self, pin: Version) -> u64 {
         let seen = self.parked.iter().filter(|&(&(first, last), _)| (first..=last).contains(&pin));
-        seen.map(|(_, parked)| parked.flash_bytes).sum()
+        seen.map(|(_, parked)| parked.cost.flash_bytes).sum()
     }
 }

@@ -149,6 +149,7 @@ impl Extents {
     /// The flash that `bytes` of an extent take, spare shards included.
     pub fn flash_bytes(&self, id: ExtentId, bytes: u64) -> u64 {
         self.get(id).map_or(0, |Record { extent, .. }| {
+            let bytes = bytes * extent.stored_len() / extent.len;
             let (data, width) = (u64::from(extent.layout.data), extent.layout.width() as u64);
             match extent.arrangement {
                 Arrangement::LocalCopy => bytes + bytes * (width - 1) / data,

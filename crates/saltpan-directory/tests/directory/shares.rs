@@ -88,7 +88,7 @@ fn an_old_version_is_charged_to_whoever_keeps_it_and_not_to_its_owner() {
 }
 
 #[test]
-fn a_reader_that_keeps_too_much_may_read_only_what_it_keeps() {
+fn a_reader_that_keeps_too_much_cannot_pile_up_versions_of_anothers_array() {
     let mut pool = Pool::new(3);
     let array = public(&mut pool, 100 * MIB);
     pool.catalog(0, CatalogChange::SetQuota { uid: 7, bytes: Some(MIB) }).unwrap();
@@ -96,6 +96,9 @@ fn a_reader_that_keeps_too_much_may_read_only_what_it_keeps() {
     pool.write(array, 0..100 * MIB);
     pool.collect(&[pin]);
     assert_eq!(pool.status().users[&7].at_limit, [Limit::OldVersions]);
+    let second = Pin { version: begin_as(&pool, 7, array, None).unwrap().version, ..pin };
+    pool.write(array, 0..100 * MIB);
+    pool.collect(&[pin, second]);
     assert!(matches!(begin_as(&pool, 7, array, None), Err(Error::NoSpace(_))));
     begin_as(&pool, 7, array, Some(pin.version)).unwrap();
     begin_as(&pool, 8, array, None).unwrap();

@@ -2,7 +2,7 @@
 
 use saltpan_proto::ShardKey;
 use saltpan_proto::share::{
-    FLASH_FACTOR, Limit, OPERATOR_FLASH_PERCENT, Payer, USERS_FLASH_PERCENT, is_within_share,
+    Limit, OPERATOR_FLASH_PERCENT, Payer, USERS_FLASH_PERCENT, is_within_share,
 };
 
 use super::flash_shares::{FlashShares, State};
@@ -11,6 +11,9 @@ use crate::node::Node;
 
 /// A user's temporaries take at most as much flash as they leave free, since repair may need it.
 const TEMPORARY_FACTOR: u64 = 1;
+/// A rewrite needs room for both versions until it commits, and then frees the old one. So uncommitted
+/// writes may come closer to filling the flash than what the directory lets a user keep.
+const COMMIT_FACTOR: u64 = 31;
 /// However small a user's quota is, it allows this much on each node that is not committed.
 const LEAST_QUOTA_BYTES: u64 = 32 << 20;
 
@@ -84,7 +87,7 @@ fn check(
     };
     let held = state.bytes_by_user.entry(uid).or_default();
     let held_bytes = held.get().saturating_add(bytes);
-    let factor = if shard_use == ShardUse::Temporary { TEMPORARY_FACTOR } else { FLASH_FACTOR };
+    let factor = if shard_use == ShardUse::Temporary { TEMPORARY_FACTOR } else { COMMIT_FACTOR };
     let quota_bytes = node.roster.membership().quotas.get(&uid).copied().unwrap_or(u64::MAX);
     // Twice, because the shards of a commit are counted until this node hears of it.
     let is_within_quota = held_bytes <= quota_bytes.max(LEAST_QUOTA_BYTES).saturating_mul(2);

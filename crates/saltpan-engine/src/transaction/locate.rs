@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use saltpan_proto::{BLOCK_BYTES, NodeId, Result};
+use saltpan_proto::{BLOCK_BYTES, Grid, NodeId, Result};
 
 use super::Transaction;
 use super::plan::Origin;
@@ -19,20 +19,27 @@ pub(super) async fn locate(
     range: usize,
     from: u64,
 ) -> Result<(BTreeMap<NodeId, u64>, u64)> {
-    let len = txn.range(range, &(from..from))?.opened.selection.len();
+    let opened = &txn.range(range, &(from..from))?.opened;
+    let (grid, len) = (Grid::of(&opened.array.spec), opened.selection.len());
     let (mut held_bytes, mut next, mut parts) = (BTreeMap::new(), from, 0);
     for _ in 0..MAX_STEPS {
         if next == len || parts >= MAX_PARTS {
             break;
         }
         let plan = txn.plan(range, next..len.min(next + STEP_BYTES)).await?;
-        for part in &plan.parts {
-            let Origin::Committed(location) = &part.origin else { continue };
-            for (node, bytes) in location.extent().shares(part.packed.end - part.packed.start) {
+        let of_runs = plan.parts.iter().filter_map(|part| match &part.origin {
+            Origin::Committed(location) => Some((location, part.packed.end - part.packed.start)),
+            Origin::Own(_) => None,
+        });
+        let of_tiles = plan.tiles.iter().filter_map(|part| {
+            Some((part.location.as_ref()?, part.selected_bytes(&grid, &opened.selection)))
+        });
+        for (location, bytes) in of_runs.chain(of_tiles) {
+            for (node, bytes) in location.extent().shares(bytes) {
                 *held_bytes.entry(node).or_default() += bytes;
             }
         }
-        (next, parts) = (plan.packed.end, parts + plan.parts.len());
+        (next, parts) = (plan.packed.end, parts + plan.parts.len() + plan.tiles.len());
         drop(plan);
         tokio::task::yield_now().await;
     }

@@ -110,6 +110,12 @@ impl TilePart {
         runs
     }
 
+    /// How many bytes are both the tile's and the selection's.
+    pub(super) fn selected_bytes(&self, grid: &Grid, selection: &Selection) -> u64 {
+        let runs = self.runs(grid, selection).into_iter();
+        runs.map(|runs| u64::from(runs.len) * u64::from(runs.count)).sum()
+    }
+
     pub(super) fn windows(&self, grid: &Grid, selection: &Selection) -> Vec<TileWindow> {
         let mut windows = Vec::<TileWindow>::new();
         for runs in self.runs(grid, selection).into_iter().flat_map(Runs::fetchable) {

@@ -1,0 +1,27 @@
+# Who is stopped when views keep too much?
+
+**Problem.** A user whose views kept more of old versions than the pool had free could begin nothing at all. Two ordinary
+programs met that limit (`tests/test_old_versions.py`):
+
+- One view of 1,000 MiB of ones, overwritten, was charged 1,000 MiB though it took under one. Even a read of another array raised `NoSpace`.
+- Eight ranks rewrote their slabs in a loop on a pool 40% full. Python rebinds `y` only after the next begin, so at each begin the
+  last views still held most of the previous sweep: 35% of the flash, with 13% free.
+
+There were three mistakes: old versions were counted before compression, the limit was as much as was free where every other share
+is seven times that, and the call that was refused was not the one that causes the cost.
+
+| Option | Verdict |
+|---|---|
+| Refuse every begin (before) | The user cannot even read the data that they must copy out or delete. |
+| Never refuse; drop the pins of a user who is over the limit | Reads always begin, but a view that was promised to stay readable dies of SIGBUS. |
+| Never refuse anything | Any reader can fill the pool with versions of another user's array. |
+| **Refuse the overwrite if its array's owner is the one who keeps too much** | Chosen. Reads of one's own arrays, and deletes, are never refused. |
+
+That leaves a reader of *another's* array, whose owner must not be stopped. Such a reader, once over the limit, may keep two old versions
+of each array. The only read that can be refused is of a further version of that same array.
+
+**A second limit was hidden behind the first.** With the begins let through, the ranks' stores were refused by the holders: uncommitted
+shards had to stay within seven times the free flash, and 55 MiB of them left 7.6 of a node's 128. A rewrite needs room for two versions
+only until it commits, so that factor is now 31. It still leaves a greedy writer's neighbours 3% of each node.
+
+Not done: a pin holds a version of the whole array, so each rank's view also keeps the other ranks' old slabs.
