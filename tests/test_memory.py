@@ -1,7 +1,9 @@
 """One budget of 256 MiB for a node and its programs: eviction, prefetch, and pooled memory."""
 
 import json
+import os
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -154,4 +156,46 @@ def test_hazard_11_six_programs_share_a_node_and_a_frozen_one_stops_none(start_p
         program.finish()
     programs[0].send_signal(signal.SIGCONT)
     programs[0].finish()
+    assert stand_ins.total("oom_kills") == 0
+
+
+@pytest.mark.parametrize("views", ["none", "dropped", "open"])
+def test_an_idle_program_lets_go_of_its_dead_nodes_cache(start_pool, unprivileged, views):
+    stand_ins = start_pool(1)
+    code = """
+        large, small = pool.create("large", 140 << 20, "u1"), pool.create("small", 2 << 20, "u1")
+        for start in range(0, 140 << 20, 1 << 19):
+            large[start : start + (1 << 19)] = np.random.randint(256, size=1 << 19, dtype="u1")
+        small[:] = 7
+        with large.read(sweeps=2) as x:
+            x.sum()
+    """
+    stand_ins.run(0, code, uid=unprivileged)
+    code = """
+        if sys.argv[1] != "none":
+            kept = pool.transaction(pool.open("large").read(sweeps=2), pool.open("small").read())
+            x, y = kept.__enter__()
+            x.sum(), y.sum()
+        if sys.argv[1] == "dropped":
+            kept.__exit__(None, None, None)
+            del x, kept
+        print("idle"); input()
+        assert sys.argv[1] == "none" or y.min() == y.max() == 7
+        assert pool.open("small")[5] == 7
+    """
+    idle = stand_ins.start(0, code, views, uid=unprivileged)
+    assert idle.hear() == "idle"
+
+    def has_cache():
+        files = Path(f"/proc/{idle.pid}/task").glob("*/fd/*")
+        maps = Path(f"/proc/{idle.pid}/maps").read_text()
+        return "saltpan-cache" in maps + "".join(map(os.path.realpath, files))
+
+    assert has_cache()
+    stand_ins.kill(0)
+    wait_until(lambda: not has_cache(), "the program to let go of the cache", 20)
+    stand_ins.up()
+    stand_ins.run(0, "pieces = [bytes([1]) * 100_000 for _ in range(1200)]", uid=unprivileged)
+    idle.tell()
+    idle.finish()
     assert stand_ins.total("oom_kills") == 0

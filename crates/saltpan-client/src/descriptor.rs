@@ -95,20 +95,33 @@ impl PrivateFd {
         if FileId::at(self.number)? != self.file {
             return Err(Errno::BADF);
         }
-        // SAFETY: it is open, and the library closes it only when `self` is dropped.
+        // SAFETY: it is open, and the library closes it only when nobody else uses it.
         Ok(unsafe { BorrowedFd::borrow_raw(self.number) })
     }
 
     pub(crate) fn number(&self) -> RawFd {
         self.number
     }
-}
 
-impl Drop for PrivateFd {
-    fn drop(&mut self) {
+    /// Closes it early, for the program and for this library thread, which must be its only user.
+    pub(crate) fn close(&self) {
+        self.close_for_program();
+        if self.get().is_ok() {
+            // SAFETY: it is still open, so this thread has a table of its own.
+            unsafe { libc::close(self.number) };
+        }
+    }
+
+    fn close_for_program(&self) {
         let (number, serial) = (self.number, self.serial);
         background::with_program_descriptors(move || {
             fork::withheld().descriptors.close(number, serial);
         });
+    }
+}
+
+impl Drop for PrivateFd {
+    fn drop(&mut self) {
+        self.close_for_program();
     }
 }

@@ -5,9 +5,10 @@
 //! addresses of views are fenced off (or its next allocation could land there and read as zeros).
 //! Then it takes the views over on a connection of its own: see [`Inheritance`].
 
-use std::cell::RefCell;
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
+use std::mem::ManuallyDrop;
 use std::ops::Range;
 use std::sync::atomic::{AtomicPtr, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, Once, OnceLock};
@@ -36,8 +37,11 @@ static WITHHELD: Mutex<Withheld> =
     Mutex::new(Withheld { descriptors: Registry::new(), spans: BTreeMap::new() });
 static GENERATION: AtomicU64 = AtomicU64::new(0);
 
+type Forking = (MutexGuard<'static, Withheld>, Vec<Inheritance>);
+
 thread_local! {
-    static FORKING: RefCell<Option<(MutexGuard<'static, Withheld>, Vec<Inheritance>)>> = const { RefCell::new(None) };
+    /// It has no destructor, which would run before the handlers of `atexit`, and those may fork.
+    static FORKING: Cell<Option<ManuallyDrop<Forking>>> = const { Cell::new(None) };
 }
 
 /// How many forks lie between the first process that connected and this one.
@@ -57,16 +61,17 @@ pub(crate) fn withheld() -> MutexGuard<'static, Withheld> {
 
 extern "C" fn before() {
     let inheritances = Inheritance::prepare_all();
-    FORKING.set(Some((lock(&WITHHELD), inheritances)));
+    FORKING.set(Some(ManuallyDrop::new((lock(&WITHHELD), inheritances))));
 }
 
 extern "C" fn in_parent() {
-    FORKING.take();
+    drop(FORKING.take().map(ManuallyDrop::into_inner));
 }
 
 extern "C" fn in_child() {
     GENERATION.fetch_add(1, Ordering::Relaxed);
-    let Some((mut withheld, inheritances)) = FORKING.take() else { return };
+    let Some(forking) = FORKING.take() else { return };
+    let (mut withheld, inheritances) = ManuallyDrop::into_inner(forking);
     let kept: Vec<_> = inheritances.iter().map(Inheritance::socket).collect();
     withheld.descriptors.close_all(&kept);
     for (start, (end, in_child)) in std::mem::take(&mut withheld.spans) {

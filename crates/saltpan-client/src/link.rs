@@ -261,6 +261,7 @@ impl Link {
             let room = rustix::buffer::spare_capacity(&mut events);
             let _ = self.epoll.get().and_then(|epoll| epoll::wait(epoll, room, Some(&nap)));
         }
+        self.memory.handle_disconnect();
     }
 
     fn deliver(&self, inbox: &mut Inbox) {

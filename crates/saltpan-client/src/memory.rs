@@ -76,6 +76,7 @@ struct Ledger {
     recent_peak: Want,
     /// When it was told, until it answers. One question at a time, so that answers can be matched.
     asked_at: Option<Instant>,
+    is_node_gone: bool,
 }
 
 impl Ledger {
@@ -227,6 +228,19 @@ impl Memory {
         ledger.tell(ask, peak.max(now));
     }
 
+    /// Frees what nobody needs once the node is gone. One descriptor or mapping of its cache would
+    /// keep all of that in memory, where the next node cannot free it. A pager first unmaps its views.
+    pub(crate) fn handle_disconnect(&self) {
+        let mut ledger = lock(&self.ledger);
+        ledger.is_node_gone = true;
+        self.keep_within_allowance(&mut ledger);
+        drop(ledger);
+        match self.room_changed.get() {
+            Some(wake_pager) => wake_pager(),
+            None => self.cache.close(),
+        }
+    }
+
     fn announce_room(&self) {
         if let Some(changed) = self.room_changed.get() {
             changed();
@@ -235,7 +249,7 @@ impl Memory {
 
     fn keep_within_allowance(&self, ledger: &mut Ledger) {
         let keep = ledger.allowance.saturating_sub(ledger.taken + ledger.borrowed);
-        self.cool(ledger, keep as usize);
+        self.cool(ledger, if ledger.is_node_gone { 0 } else { keep as usize });
     }
 
     /// Frees the pages of all but `keep` warm slots.

@@ -397,6 +397,29 @@ impl Frames {
         }
     }
 
+    /// The blocks that lie in the node's cache.
+    pub(super) fn lent(&self) -> Vec<u64> {
+        let lent = self.blocks.iter().filter(|(_, held)| matches!(held.frame, Frame::Lent(_)));
+        lent.map(|(&block, _)| block).collect()
+    }
+
+    /// Puts a copy in the place of a lent block, and says whether that worked.
+    pub(super) fn copy_lent(&mut self, block: u64) -> bool {
+        let Frame::Lent(lent) = self.blocks[&block].frame else { return true };
+        let memory = &self.backing.range.txn.link.memory;
+        let (cache, start) = memory.cache_slot(lent);
+        let (Ok(cache), Ok(mut slot)) = (cache.get(), memory.take_slot()) else { return false };
+        // SAFETY: no call or view has the slot yet.
+        if rustix::io::pread(cache, unsafe { slot.bytes() }, start) != Ok(BLOCK_BYTES as usize) {
+            return false;
+        }
+        let copy = Block { frame: Frame::Loaded(slot), mapped: None, shown: true, exposed: false };
+        self.blocks.insert(block, copy);
+        self.borrowed -= 1;
+        self.map([block]);
+        true
+    }
+
     /// Unmaps the view, and only then gives its cache slots back.
     pub(super) fn close(self) {
         let mapped = self.blocks.iter().filter(|(_, held)| held.mapped.is_some());

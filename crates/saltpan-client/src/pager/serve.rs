@@ -277,6 +277,9 @@ impl Server {
     /// Does what can be done now, the most urgent first. Says whether there is more that no event
     /// will announce.
     fn step(&mut self) -> bool {
+        if self.link.check().is_err() {
+            self.release_cache();
+        }
         self.serve_waiters();
         let room = self.link.memory.room_for_views();
         let mut windows: Vec<_> = self.windows.values_mut().collect();
@@ -310,6 +313,21 @@ impl Server {
         self.report(&shares);
         self.link.flush();
         unshed || starved || queued
+    }
+
+    /// Lets go of a dead node's cache. Small views and pins keep copies; the rest is lost with it.
+    fn release_cache(&mut self) {
+        for window in self.windows.values_mut() {
+            let mut lent = window.frames.lent();
+            lent.retain(|&block| {
+                !((window.resident || window.is_pinned(block)) && window.frames.copy_lent(block))
+            });
+            window.evict(&lent);
+        }
+        let is_unused = self.windows.values().all(|window| window.frames.borrowed == 0);
+        if is_unused && self.link.memory.cache.get().is_ok() {
+            self.link.memory.cache.close();
+        }
     }
 
     fn report(&mut self, shares: &Shares) {
