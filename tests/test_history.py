@@ -68,7 +68,7 @@ def test_the_promises_hold_while_all_nodes_write_slabs(layout):
     kinds = [*faults.OF_NODES, "kill-all", "three-down"]
     summary = run(kinds, "--workers", "1", "--slabs", "--layout", layout)
     assert summary["violations"] == {}
-    assert summary["groups_seen"] > 10 or layout == "local"
+    assert summary["cache_read_bytes"] > 0 or layout == "auto"
 
 
 @needs_network

@@ -46,14 +46,12 @@ def check(field, slabs, sweeps):
 
 
 def test_ranks_that_rewrite_their_slabs_keep_them_and_survive_two_losses(start_pool):
-    stand_ins = start_pool(8)
+    stand_ins = start_pool(8, "--set", "layout=local")
     field = load_noise(stand_ins, 8)
     ranks = [stand_ins.start(node, REWRITE, SLAB) for node in range(8)]
     sweep(ranks)
     sweep(ranks)
-    assert stand_ins.total("groups_sealed") > 0
-    for node in range(8):
-        assert field.locate(np.s_[node * SLAB : (node + 1) * SLAB]) == {node: SLAB}
+    assert min(stand_ins.counters("shard_cache_bytes")) > SLAB * 3 // 4
     stand_ins.kill(3, 6, wipe=True)
     check(field, 8, sweeps=2)
     wait_until(lambda: stand_ins.status()["nodes"][3]["state"] == "down", "the losses to show")
@@ -76,10 +74,9 @@ def test_what_each_layout_costs_a_lone_rank(start_pool, layout, sent, flash):
     field = load_noise(stand_ins, 1)
     rank = [stand_ins.start(0, REWRITE, SLAB)]
     sweep(rank)
-    counters = "data_sent_bytes", "shards_received_bytes"
+    counters = "data_sent_bytes", "flash_written_bytes"
     costs = per_stored_byte(stand_ins, lambda: sweep(rank), *counters)
     assert costs == pytest.approx([sent, flash], rel=0.03)
-    assert (field.locate().get(0) == SLAB) == (layout != "striped")
     check(field, 1, sweeps=2)
 
 
@@ -89,16 +86,16 @@ def test_data_that_is_only_loaded_is_striped(start_pool):
     assert flash == pytest.approx(8 / 6, rel=0.03)
 
 
-def test_a_node_that_fills_up_turns_its_local_copies_into_parity(start_pool):
-    stand_ins = start_pool(8, "--flash", "160MiB", "--set", "layout=local")
+def test_cached_shards_give_way_to_saved_data(start_pool):
+    stand_ins = start_pool(8, "--flash", "64MiB", "--set", "layout=local")
     pool = stand_ins.connect()
     slabs = [pool.create(f"slab{node}", (12 * MIB,), "u1") for node in range(8)]
     for node in range(8):
         stand_ins.connect(node).open(f"slab{node}")[:] = noise(node, 12 * MIB)
-    assert slabs[0].locate() == {0: 12 * MIB}
-    stand_ins.command("down")
-    stand_ins.up("--flash", "32MiB")  # Each node holds 26 MiB.
-    wait_until(lambda: max(stand_ins.counters("flash_used_bytes")) < 23 * MIB, "copies to go")
+    assert min(stand_ins.counters("shard_cache_bytes")) > 9 * MIB
+    for node in range(8):  # Each node then holds 48 MiB.
+        stand_ins.connect(node).create(f"more{node}", (24 * MIB,), "u1")[:] = noise(9, 24 * MIB)
+    assert stand_ins.total("shard_cache_bytes") == 0
     stand_ins.wait_for_health()
     stand_ins.kill(1, 2, wipe=True)
     for node in range(8):

@@ -50,7 +50,9 @@ def run(args: argparse.Namespace) -> int:
     posts = [_post(args, dir / "records", node) for node in cluster.nodes]
     records = run_here(cluster, posts, args.seconds, args.faults)
     return _report(
-        [records], 0, {"seed": args.seed, "nodes": args.nodes, "groups_seen": cluster.groups_seen}
+        [records],
+        0,
+        {"seed": args.seed, "nodes": args.nodes, "cache_read_bytes": cluster.cache_read_bytes},
     )
 
 
@@ -116,7 +118,9 @@ def _parser() -> argparse.ArgumentParser:
             command.add_argument("--think", type=float, default=0.05, help="their mean rest, in s")
             command.add_argument("--sweeper", action="store_true", help="one more, for the tiers")
             command.add_argument("--batches", action="store_true", help="one more, for batches")
-            command.add_argument("--slabs", action="store_true", help="one more, for parity groups")
+            command.add_argument(
+                "--slabs", action="store_true", help="one more, that rewrites a slab"
+            )
             command.add_argument("--walker", action="store_true", help="one more, across the grain")
             command.add_argument(
                 "--sync", action="store_true", help="keep records through power cuts"

@@ -55,7 +55,7 @@ class Cluster:
         self.dir = dir
         self.nodes = range(size)
         self.network = net
-        self.groups_seen = 0  # The most parity groups that the running nodes had ever made.
+        self.cache_read_bytes = 0  # The most that the running nodes had read of cached shards.
         self.command = (
             command or shutil.which("saltpan", path=Path(sys.executable).parent) or "saltpan"
         )
@@ -173,8 +173,10 @@ class Cluster:
     def status(self, via: int) -> dict | None:
         printed = self.launch(via, "status", "--json").communicate()[0]
         status = json.loads(printed) if printed.startswith("{") else None
-        groups = sum(node.get("groups_sealed", 0) for node in (status or {}).get("nodes", []))
-        self.groups_seen = max(self.groups_seen, groups)
+        read = sum(
+            node.get("shard_cache_read_bytes", 0) for node in (status or {}).get("nodes", [])
+        )
+        self.cache_read_bytes = max(self.cache_read_bytes, read)
         return status if status and status["under_protected_bytes"] is not None else None
 
     def is_protected(self, gone: frozenset[int] = frozenset()) -> bool:

@@ -52,7 +52,6 @@ impl Node {
             layout: Layout::copies(3),
             holders: lives.iter().map(|&(node, _)| Some(Holder { node, placed_by: txn })).collect(),
             compressed_len: None,
-            arrangement: Default::default(),
             generation: 0,
         };
         let piece = |number: u64| Piece {

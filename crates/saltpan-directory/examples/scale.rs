@@ -123,7 +123,6 @@ impl Bench {
             layout: LAYOUT,
             holders,
             compressed_len: None,
-            arrangement: Default::default(),
             generation: 0,
         }];
         let pieces = vec![Piece { bytes, source: Source::Extent { id, offset: 0 } }];

@@ -150,13 +150,6 @@ impl Directory {
             }
             Command::Refuse { txn } => self.ending_batch(txn, budget, |it| it.settle(txn)),
             Command::Close { txn } => self.ending_batch(txn, budget, |it| it.close(txn)),
-            Command::Seal { txn, members, lives } => {
-                self.decide(txn, |directory| directory.seal(txn, members, &lives))
-            }
-            Command::Release { txn, extents } => {
-                self.release(txn, &extents);
-                Ok(Applied::Done)
-            }
             Command::Relocate { txn, extent, lives } => {
                 self.decide(txn, |directory| directory.relocate(txn, extent, &lives))
             }

@@ -5,7 +5,6 @@ use saltpan_proto::{Extent, Holder, NodeId, ShardKey};
 
 use crate::Directory;
 use crate::decide::Attempt;
-use crate::extents::Record;
 use crate::outcomes::Fate;
 
 impl Directory {
@@ -58,10 +57,7 @@ impl Directory {
     /// Whether an unlisted shard must be kept: its extent is lost, or the shard has no replacement
     /// yet, and one more loss could make it a last copy.
     pub(crate) fn may_need(&self, key: ShardKey) -> bool {
-        self.extents.sharing(key.name.extent).any(|record| self.may_be_needed_by(record, key))
-    }
-
-    fn may_be_needed_by(&self, record: &Record, key: ShardKey) -> bool {
+        let Some(record) = self.extents.get(key.name.extent) else { return false };
         let (extent, standing) = (&record.extent, self.extents.standing());
         let is_its_place = |position| extent.shard_name(position) == key.name;
         let mut places = extent.holders.iter().enumerate().filter(|&(at, _)| is_its_place(at));

@@ -35,7 +35,6 @@ mod purge;
 mod query;
 mod regions;
 mod relocate;
-mod seal;
 mod sets;
 mod shares;
 mod spans;

@@ -68,27 +68,16 @@ impl Directory {
         let mut new = BTreeMap::new();
         for extent in extents {
             check_shape(extent)?;
-            let held = self.extents.held_for(txn, extent.id);
-            if extent.group().is_some() {
-                if held.is_none_or(|held| held.len != extent.len) {
-                    return Err(malformed("an extent is in a group that was not sealed for it"));
-                }
             // A shard that anyone else placed may have been called garbage already.
-            } else if extent.holders.iter().flatten().any(|holder| holder.placed_by != txn) {
+            if extent.holders.iter().flatten().any(|holder| holder.placed_by != txn) {
                 return Err(malformed("a shard was placed by another transaction"));
             }
             let repeated = new.insert(extent.id, (extent.len, true)).is_some();
-            if repeated || (held.is_none() && self.is_in_use(extent.id)) {
+            if repeated || extent.id == ExtentId::ZEROS || self.extents.get(extent.id).is_some() {
                 return Err(malformed("an extent's id is in use"));
             }
         }
         Ok(NewExtents(new))
-    }
-
-    pub(crate) fn is_in_use(&self, id: ExtentId) -> bool {
-        id == ExtentId::ZEROS
-            || self.extents.get(id).is_some()
-            || self.extents.sharing(id).next().is_some()
     }
 
     /// Of `nodes`, those that do not serve in the life that `lives` gives for them.
@@ -120,13 +109,8 @@ impl Directory {
         if let Some(missing) = self.find_missing(extents) {
             return Some(missing);
         }
-        let (members, alone): (Vec<_>, Vec<_>) =
-            extents.iter().partition(|it| it.group().is_some());
-        let holders = alone.iter().flat_map(|extent| extent.shards()).map(|(node, _)| node);
-        let mut stale = self.stale(holders, lives);
-        stale.extend(members.into_iter().flat_map(|member| self.failed_in_group(member)));
-        stale.sort_unstable();
-        stale.dedup();
+        let holders = extents.iter().flat_map(Extent::shards).map(|(node, _)| node);
+        let stale = self.stale(holders, lives);
         let standing = self.extents.standing();
         let too_few = |extent: &Extent| {
             standing.spares_left(extent) < standing.wanted_spares(new.is_scratch(extent.id))
@@ -134,29 +118,9 @@ impl Directory {
         (!stale.is_empty() || extents.iter().any(too_few)).then_some(Attempt::Stale(stale))
     }
 
-    /// The holders that a member's writer must not count on, if the extent is short of spares. The
-    /// directory has followed its shards since the seal, so the writer's word on them is not needed.
-    fn failed_in_group(&self, member: &Extent) -> Vec<NodeId> {
-        let standing = self.extents.standing();
-        let held = self.extents.get(member.id).map(|record| &record.extent);
-        let Some(held) = held.filter(|it| standing.spares_left(it) < standing.wanted_spares(false))
-        else {
-            return Vec::new();
-        };
-        let is_good = |shard: &(NodeId, _)| {
-            standing.serves(shard.0) && held.shards().any(|listed| listed == *shard)
-        };
-        member.shards().filter(|shard| !is_good(shard)).map(|(node, _)| node).collect()
-    }
-
     pub(crate) fn stage(&mut self, extents: Vec<Extent>, new: &NewExtents) -> Vec<ExtentId> {
         let ids = extents.iter().map(|extent| extent.id).collect();
-        for mut extent in extents.into_iter().filter(|extent| extent.group().is_none()) {
-            // Its writer has protected it anew, by itself, after it was sealed in a group.
-            if let Some(held) = self.extents.get(extent.id) {
-                extent.generation = held.extent.generation.wrapping_add(1);
-                self.extents.remove(extent.id);
-            }
+        for extent in extents {
             let scratch = new.is_scratch(extent.id);
             self.extents.stage(extent, scratch, self.version);
         }

@@ -3,7 +3,9 @@
 use std::ops::Bound;
 
 use saltpan_proto::directory::{Answer, Query, Verdict};
-use saltpan_proto::{ArrayId, Extent, ExtentId, Index, NodeId, Result, ShardKey, User, Version};
+use saltpan_proto::{
+    ArrayId, Extent, ExtentId, Index, NodeId, Result, ShardKey, TxnId, User, Version,
+};
 
 use crate::Directory;
 use crate::budget::{ANSWERING, Budget};
@@ -65,8 +67,7 @@ impl Directory {
     /// longer happen, a shard that is not listed is garbage, unless it may be a last copy.
     fn verdict(&self, node: NodeId, key: ShardKey) -> Verdict {
         if self.extents.is_listed(node, key) {
-            let mut records = self.extents.sharing(key.name.extent);
-            if records.any(|it| it.held_for.is_some()) { Verdict::Held } else { Verdict::Listed }
+            Verdict::Listed
         } else if self.with_found(node, key).is_some() {
             Verdict::Wanted
         } else if self.may_need(key) {
@@ -76,5 +77,12 @@ impl Directory {
         } else {
             Verdict::Undecided
         }
+    }
+
+    /// Whether a transaction needs no shard that it has not published, and never will.
+    fn is_closed(&self, txn: TxnId) -> bool {
+        let life_ended =
+            txn.life <= self.nodes.last_life(txn.node) && !self.nodes.is_alive(txn.node, txn.life);
+        life_ended || self.outcomes.is_closed(txn)
     }
 }

@@ -28,7 +28,6 @@ impl Directory {
         let (placed, kept): (Vec<_>, Vec<_>) =
             extent.shards().partition(|(_, key)| key.placed_by == txn);
         if (extent.len, extent.compressed_len) != (record.extent.len, record.extent.compressed_len)
-            || extent.group().is_some()
             || kept.iter().any(|shard| !present.contains(shard))
         {
             return Err(malformed(

@@ -73,12 +73,6 @@ impl Directory {
         fits(Level::Ordinary) || (fits(Level::Reserve) && replaced() >= pieces().count() + tiles)
     }
 
-    /// Members are smaller than striped extents, and nobody is charged for them until they are
-    /// committed. So groups are made only while most of the directory's memory is free.
-    pub(crate) fn has_room_to_seal(&self, members: &[Extent]) -> bool {
-        self.footprint_bytes() + weight_of([].iter(), members) <= self.nodes.room_bytes / 4
-    }
-
     /// The entries that compaction replaces stay until they are collected, or for as long as a reader
     /// likes. So in the last quarter of the room it may only turn many entries into few.
     pub(crate) fn has_room_to_remap(

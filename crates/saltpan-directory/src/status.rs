@@ -25,7 +25,6 @@ impl Directory {
             extents: self.extents.count(),
             stored_bytes: users.values().map(|user| user.stored_bytes).sum(),
             under_protected_bytes: self.extents.health().under_protected_bytes,
-            dead_bytes: self.extents.groups().dead_bytes(),
             lost_bytes,
             lost,
             held_bytes: members.map(|&node| (node, self.extents.held_bytes(node))).collect(),

@@ -10,12 +10,10 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum LayoutPolicy {
-    /// Parity groups where enough nodes write at once. Otherwise a local copy for a transaction that
-    /// also reads, as a job's sweeps do, and stripes for one that only loads data.
+    /// Stripes. A transaction that also reads, as a job's sweeps do, caches their data shards.
     #[default]
     Auto,
-    /// A local copy of every extent. It takes more flash than a group, and readers elsewhere get a
-    /// stripe's speed.
+    /// Stripes, with every data shard cached on the writer's flash.
     Local,
     /// Reed–Solomon stripes.
     Striped,
@@ -24,8 +22,8 @@ pub enum LayoutPolicy {
 }
 
 impl LayoutPolicy {
-    /// Whether an extent that is in no group should have a local copy.
-    pub(crate) fn has_local_copy(self, writer_reads: bool) -> bool {
+    /// Whether a writer should cache the data shards that it sends to other nodes.
+    pub(crate) fn caches_shards(self, writer_reads: bool) -> bool {
         self == Self::Local || (self == Self::Auto && writer_reads)
     }
 }
@@ -113,14 +111,6 @@ impl Config {
     /// The most data shards that any of its extents has.
     pub(crate) fn most_data_shards(&self) -> u8 {
         if self.layout == LayoutPolicy::Copies { 1 } else { self.data_shards }
-    }
-
-    /// The stored size of a full member of a parity group. A node's extents wait for other nodes', so
-    /// its outbox must hold many.
-    pub(crate) fn member_bytes(&self) -> u64 {
-        const IN_THE_OUTBOX: u64 = 24;
-        let shards = (self.outbox_bytes() / IN_THE_OUTBOX / self.shard_bytes).clamp(1, 4);
-        (shards * self.shard_bytes).min(MAX_SHARD_BYTES as u64 * 3 / 4)
     }
 
     /// Room for extents that are being filled or sent.

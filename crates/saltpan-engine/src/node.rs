@@ -25,8 +25,8 @@ use crate::membership::pins::Pins;
 use crate::membership::roster::Roster;
 use crate::outbox::Outbox;
 use crate::refusals::Refusals;
+use crate::shards::cache::ShardCache;
 use crate::shards::flash_shares::FlashShares;
-use crate::shards::group::state::Grouping;
 use crate::shards::inbox::Inbox;
 use crate::shards::index_cache::IndexCache;
 use crate::shards::referrals::Referrals;
@@ -60,7 +60,7 @@ pub(crate) struct Node {
     pub frame_indexes: IndexCache,
     /// Shards that others are sending here.
     pub inbox: Inbox,
-    pub grouping: Grouping,
+    pub cache: ShardCache,
     /// Shards that have arrived, and that the directory has not yet listed or condemned.
     pub unjudged: Unjudged,
     /// What each user has on this flash that is not committed.
@@ -110,7 +110,7 @@ impl Node {
             referrals: Mutex::new(Referrals::new(config.memory_bytes)),
             frame_indexes: IndexCache::new(config.memory_bytes),
             inbox: Inbox::new(config.transfer_bytes()),
-            grouping: Grouping::new(&config),
+            cache: ShardCache::new(store.clone(), &config, host.metrics()),
             unjudged: Unjudged::default(),
             flash_shares: FlashShares::default(),
             programs: OnceLock::new(),
@@ -148,6 +148,7 @@ impl Node {
     pub fn delete_shard(&self, key: ShardKey) {
         self.store.delete(key);
         self.flash_shares.release(key);
+        self.cache.remove_beside(key);
     }
 
     pub fn new_extent_id(&self) -> ExtentId {

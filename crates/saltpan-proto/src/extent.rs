@@ -75,33 +75,6 @@ pub struct Holder {
     pub placed_by: TxnId,
 }
 
-/// Whether one node has an extent's stored bytes in one piece, beside the shards that protect them.
-/// That node is the extent's *home*. It is the writer's, which then reads them without the network.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Arrangement {
-    /// No node is its home: the holders keep the shards of its [`Layout`].
-    #[default]
-    Striped,
-    /// The last holder keeps a whole copy in place of the last parity shard.
-    LocalCopy,
-    /// It is one data shard of a parity group, and its holders are those of the whole group.
-    Grouped(Box<Group>),
-}
-
-/// Several writers' extents, each whole on its writer's node, and two parities over them all.
-///
-/// Its shards never move. When one is lost or must leave its node, every member is protected anew by
-/// itself, and the shards go when the last member has left.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Group {
-    /// What its shards are named for.
-    pub id: ExtentId,
-    /// The stored size of each member. For coding, the shorter ones go on with zeros.
-    pub member_bytes: Vec<u32>,
-    /// Which of them this extent is.
-    pub position: u8,
-}
-
 /// An extent's descriptor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
@@ -114,8 +87,6 @@ pub struct Extent {
     pub compressed_len: Option<NonZeroU32>,
     /// How it is cut.
     pub layout: Layout,
-    /// Whether it has a home.
-    pub arrangement: Arrangement,
     /// One for each shard; `None` where the holder reported that it no longer has it.
     pub holders: Vec<Option<Holder>>,
     /// Goes up whenever the layout or the holders change.
@@ -125,54 +96,12 @@ pub struct Extent {
 impl Extent {
     /// The size of each of its coded shards, or of each copy.
     pub fn shard_bytes(&self) -> u64 {
-        match self.group().and_then(|group| group.member_bytes.iter().max()) {
-            Some(&longest) => u64::from(longest).next_multiple_of(PAGE_BYTES),
-            None => self.layout.shard_bytes(self.stored_len()),
-        }
-    }
-
-    /// Its parity group, if it is in one.
-    pub fn group(&self) -> Option<&Group> {
-        if let Arrangement::Grouped(group) = &self.arrangement { Some(group) } else { None }
-    }
-
-    /// What its shards are named for: its group, or itself.
-    pub fn shard_owner(&self) -> ExtentId {
-        self.group().map_or(self.id, |group| group.id)
-    }
-
-    /// The position of its home, if it has one.
-    pub fn home(&self) -> Option<usize> {
-        match &self.arrangement {
-            Arrangement::Striped => None,
-            Arrangement::Grouped(group) => Some(group.position.into()),
-            Arrangement::LocalCopy => Some(self.layout.width() - 1),
-        }
+        self.layout.shard_bytes(self.stored_len())
     }
 
     /// The name of the shard at a position.
     pub fn shard_name(&self, position: usize) -> ShardName {
-        match self.arrangement {
-            Arrangement::LocalCopy if self.home() == Some(position) => {
-                Layout::copies(1).shard_name(self.id, 0)
-            }
-            _ => self.layout.shard_name(self.shard_owner(), position),
-        }
-    }
-
-    /// The size of the shard at a position.
-    pub fn shard_len(&self, position: usize) -> u64 {
-        match self.group().and_then(|group| group.member_bytes.get(position)) {
-            Some(&member_bytes) => member_bytes.into(),
-            None if self.home() == Some(position) => self.stored_len(),
-            None => self.shard_bytes(),
-        }
-    }
-
-    /// Each holder's node and the size of its shard.
-    pub fn shard_lens(&self) -> impl Iterator<Item = (NodeId, u64)> + '_ {
-        let holders = self.holders.iter().enumerate();
-        holders.filter_map(|(position, holder)| Some(((*holder)?.node, self.shard_len(position))))
+        self.layout.shard_name(self.id, position)
     }
 
     /// How many more losses it can take, counting only the holders that are `reachable`. Negative
@@ -180,13 +109,7 @@ impl Extent {
     pub fn spares(&self, reachable: impl Fn(NodeId) -> bool) -> i16 {
         let present = |holder: &Option<Holder>| holder.is_some_and(|holder| reachable(holder.node));
         let count = self.holders.iter().filter(|holder| present(holder)).count();
-        let spares = count as i16 - i16::from(self.layout.data);
-        // A home is enough by itself, however few of the others are left.
-        if self.home().is_some_and(|home| present(&self.holders[home])) {
-            spares.max(0)
-        } else {
-            spares
-        }
+        count as i16 - i16::from(self.layout.data)
     }
 
     /// Its size after compression.
@@ -209,11 +132,9 @@ impl Extent {
 
     /// The nodes that hold its bytes as they are, each with about how many of any `bytes` of them.
     pub fn shares(&self, bytes: u64) -> impl Iterator<Item = (NodeId, u64)> + '_ {
-        let home = self.home().filter(|&home| self.holders[home].is_some());
-        let (holders, parts) = match (home, usize::from(self.layout.data)) {
-            (Some(home), _) => (&self.holders[home..=home], 1),
-            (None, 1) => (&self.holders[..], 1),
-            (None, data) => (&self.holders[..data], data as u64),
+        let (holders, parts) = match usize::from(self.layout.data) {
+            1 => (&self.holders[..], 1),
+            data => (&self.holders[..data], data as u64),
         };
         holders.iter().flatten().map(move |holder| (holder.node, bytes / parts))
     }
@@ -225,9 +146,8 @@ impl Extent {
         if self.spares(&reachable) >= 0 {
             return Vec::new();
         }
-        if self.compressed_len.is_some() || self.group().is_some() {
-            // A member of a group is one shard. Of compressed bytes, only the index says which
-            // frames lie in which shard, and that may be among the lost.
+        if self.compressed_len.is_some() {
+            // Only the index says which frames lie in which shard, and that may be among the lost.
             return std::iter::once(0..self.len).collect();
         }
         let shard_bytes = self.shard_bytes();

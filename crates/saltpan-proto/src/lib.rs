@@ -23,7 +23,7 @@ pub use array::{
     check_name_length,
 };
 pub use error::{Error, Result};
-pub use extent::{Arrangement, Extent, Group, Holder, Layout, Piece, ShardKey, ShardName, Source};
+pub use extent::{Extent, Holder, Layout, Piece, ShardKey, ShardName, Source};
 pub use ids::{ArrayId, ExtentId, Life, NodeId, PoolId, TxnId, Version};
 pub use index::{Axis, Index};
 pub use listing::{ArrayListing, Page, SnapshotSummary};

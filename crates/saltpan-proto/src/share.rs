@@ -13,8 +13,6 @@ use crate::User;
 pub const USERS_FLASH_PERCENT: u64 = 88;
 /// The part that the operator's may. The rest is kept for repair and drains.
 pub const OPERATOR_FLASH_PERCENT: u64 = 90;
-/// A node makes local copies until its flash is this full, and beyond that gives up those it has.
-pub const LOCAL_COPIES_FLASH_PERCENT: u64 = 60;
 /// A user's data may take this many times the flash that is still free.
 pub const FLASH_FACTOR: u64 = 7;
 

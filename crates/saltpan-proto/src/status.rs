@@ -91,8 +91,6 @@ pub struct DirectoryStatus {
     pub stored_bytes: u64,
     /// Bytes of extents that can be read, but would not survive the promised losses.
     pub under_protected_bytes: u64,
-    /// Flash that members of parity groups take after they are no longer needed for themselves.
-    pub dead_bytes: u64,
     /// Bytes of the newest versions that cannot be read.
     pub lost_bytes: u64,
     /// Which they are, by array name.

@@ -17,6 +17,11 @@ impl Counter {
         self.0.fetch_add(amount, Ordering::Relaxed);
     }
 
+    /// Takes back what was added.
+    pub fn sub(&self, amount: u64) {
+        self.0.fetch_sub(amount, Ordering::Relaxed);
+    }
+
     /// Sets a level.
     pub fn set(&self, level: u64) {
         self.0.store(level, Ordering::Relaxed);

@@ -22,15 +22,14 @@ use crate::scenario::Scenario;
 const POOL: PoolId = PoolId(0x5a17);
 pub const SCRUB_REST: Duration = Duration::from_secs(5);
 /// The nodes' counters that show which of their paths a run took.
-const COUNTERS: [&str; 12] = [
+const COUNTERS: [&str; 11] = [
     "commits_topped_up",
     "compacted_bytes",
     "damaged_shards",
     "degraded_read_bytes",
     "flash_files_lost",
     "flash_read_errors",
-    "groups_failed",
-    "groups_sealed",
+    "shard_cache_read_bytes",
     "laggards_replaced",
     "leases_lost",
     "repaired_bytes",

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{Answer, Query};
-use saltpan_proto::{Arrangement, CatalogChange, Error, ShardKey};
+use saltpan_proto::{CatalogChange, Error, ShardKey};
 use saltpan_runtime::fake::Chance;
 
 use crate::arrays::{Array, Purpose, Slice, Tile};
@@ -109,26 +109,12 @@ async fn find_missing_copy(cluster: &Cluster) -> Result<(), String> {
             after = Some(last);
         }
     }
-    // The shards of a parity group are not named for its members, so those are found in the maps.
-    let version = health::status(cluster, &cluster.world.chance()).await?.0.version;
-    for array in Array::ALL.map(|array| array.name()) {
-        let Ok(Answer::Array(array)) = ask(Query::Array { name: array }).await else { continue };
-        let mut next = 0;
-        while next < array.spec.bytes() {
-            let bytes = next..array.spec.bytes();
-            let answer =
-                ask(Query::Map { array: array.id, version, bytes, tiles_from: None }).await;
-            let Ok(Answer::Map(page)) = answer else { return Err(format!("map: {answer:?}")) };
-            ids.extend(page.extents.iter().map(|extent| extent.id));
-            next = page.covers.end;
-        }
-    }
     let answer = ask(Query::Extents(ids.into_iter().collect())).await;
     let Ok(Answer::Extents(extents)) = answer else { return Err(format!("extents: {answer:?}")) };
     let is_protected = async |extent: &saltpan_proto::Extent| {
         let mut domains = BTreeSet::new();
-        for ((holder, key), (_, len)) in extent.shards().zip(extent.shard_lens()) {
-            if nodes[holder.0 as usize].store.verify(key).await == Ok(len) {
+        for (holder, key) in extent.shards() {
+            if nodes[holder.0 as usize].store.verify(key).await == Ok(extent.shard_bytes()) {
                 domains.insert(holder.0 as usize % scenario.domains);
             }
         }
@@ -140,12 +126,7 @@ async fn find_missing_copy(cluster: &Cluster) -> Result<(), String> {
     };
     join_all(extents.iter().map(is_protected)).await.into_iter().collect::<Result<(), _>>()?;
     for extent in extents {
-        let cut = match extent.arrangement {
-            Arrangement::Striped if extent.layout.data == 1 => "copied",
-            Arrangement::Striped => "coded",
-            Arrangement::LocalCopy => "with a local copy",
-            Arrangement::Grouped(_) => "grouped",
-        };
+        let cut = if extent.layout.data == 1 { "copied" } else { "coded" };
         let form = if extent.compressed_len.is_some() { "compressed" } else { "plain" };
         cluster.history().count(format!("extents at the end: {cut}, {form}"), 1);
     }

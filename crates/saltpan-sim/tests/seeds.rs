@@ -94,13 +94,7 @@ fn every_promise_holds_when_bytes_stay_where_they_were_written() {
     let summary = run_all((FIRST_LOCAL_LAYOUT_SEED..).take(100), threads(), run);
     assert_all_pass(&summary);
     let counts = summary.counts();
-    for path in [
-        "extents at the end: with a local copy, plain",
-        "extents at the end: grouped, plain",
-        "nodes: groups_failed",
-    ] {
-        assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
-    }
+    assert!(counts.get("nodes: shard_cache_read_bytes").is_some_and(|&count| count > 0));
 }
 
 #[test]

@@ -30,11 +30,6 @@ pub fn write(out: &mut impl Write, report: &Report) -> io::Result<()> {
     writeln!(out, "{}", report.summary())?;
     report.problems.iter().try_for_each(|problem| writeln!(out, "  ! {problem}"))?;
     report.notes.iter().try_for_each(|note| writeln!(out, "  note: {note}"))?;
-    if let Some(dead @ 1..) = report.directory.as_ref().map(|directory| directory.dead_bytes) {
-        let what =
-            "of flash is overwritten data that parity groups still need; compaction frees it";
-        writeln!(out, "  note: {} {what}", Size(dead))?;
-    }
     writeln!(out)?;
     let headings =
         [">NODE", "STATE", "ROLE", ">PID", ">MEMORY", ">PEAK", ">FLASH", ">SENT", "ADDRESS"];

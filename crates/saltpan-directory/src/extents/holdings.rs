@@ -1,4 +1,4 @@
-//! Which extents and parity groups each node holds a shard of.
+//! Which extents each node holds a shard of.
 //!
 //! Placement uses few sets of holders, so an extent is filed once, under its set, rather than under
 //! each of its eight or ten nodes.
@@ -34,16 +34,15 @@ fn copyset_of(extent: &Extent) -> Vec<NodeId> {
 impl Holdings {
     pub fn add(&mut self, extent: &Extent) {
         let nodes = copyset_of(extent);
-        let is_filed =
-            self.extents.get_mut(&nodes[..]).map(|ids| ids.insert(extent.shard_owner())).is_some();
+        let is_filed = self.extents.get_mut(&nodes[..]).map(|ids| ids.insert(extent.id)).is_some();
         let new = (!is_filed).then(|| Copyset::from(&nodes[..]));
-        self.extents
-            .extend(new.clone().map(|copyset| (copyset, BTreeSet::from([extent.shard_owner()]))));
+        self.extents.extend(new.clone().map(|copyset| (copyset, BTreeSet::from([extent.id]))));
         self.shards += nodes.len() as u64;
-        for (node, bytes) in extent.shard_lens() {
+        let bytes = extent.shard_bytes();
+        for &node in &nodes {
             let held = self.nodes.entry(node).or_default();
             held.bytes += bytes;
-            self.all_bytes += extent.shard_bytes();
+            self.all_bytes += bytes;
             held.copysets.extend(new.clone());
         }
     }
@@ -51,16 +50,17 @@ impl Holdings {
     pub fn remove(&mut self, extent: &Extent) {
         let nodes = copyset_of(extent);
         let Some(ids) = self.extents.get_mut(&nodes[..]) else { return };
-        ids.remove(&extent.shard_owner());
+        ids.remove(&extent.id);
         let was_last = ids.is_empty();
         if was_last {
             self.extents.remove(&nodes[..]);
         }
         self.shards -= nodes.len() as u64;
-        for (node, bytes) in extent.shard_lens() {
+        let bytes = extent.shard_bytes();
+        for &node in &nodes {
             let Some(held) = self.nodes.get_mut(&node) else { continue };
             held.bytes -= bytes;
-            self.all_bytes -= extent.shard_bytes();
+            self.all_bytes -= bytes;
             if was_last && held.copysets.remove(&nodes[..]) && held.copysets.is_empty() {
                 self.nodes.remove(&node);
             }

@@ -1,6 +1,5 @@
 //! Every extent: who holds it, how much of it is still mapped, and whether it needs attention.
 
-mod groups;
 mod health;
 mod holdings;
 mod record;
@@ -10,11 +9,10 @@ use std::ops::{Bound, Range, RangeInclusive};
 use std::sync::Arc;
 
 use saltpan_proto::{
-    Arrangement, ArrayId, Extent, ExtentId, Holder, NodeId, ShardKey, ShardName, TxnId, Version,
+    ArrayId, Extent, ExtentId, Holder, NodeId, ShardKey, ShardName, TxnId, Version,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
-use self::groups::Groups;
 use self::health::Health;
 pub(crate) use self::health::Standing;
 use self::holdings::Holdings;
@@ -47,11 +45,6 @@ pub(crate) struct Extents {
     health: Health,
     #[serde(skip)]
     wasteful: BTreeSet<ExtentId>,
-    #[serde(skip)]
-    groups: Groups,
-    /// See [`Record::held_for`].
-    #[serde(skip)]
-    held: BTreeSet<(TxnId, ExtentId)>,
     /// Shards that the command being applied has unlisted.
     #[serde(skip)]
     freed: Vec<(NodeId, ShardKey)>,
@@ -94,19 +87,9 @@ impl Extents {
         self.holdings.shards()
     }
 
-    /// The records that list the shards named for `id`: its own, or those of that group's members.
-    pub fn sharing(&self, id: ExtentId) -> impl Iterator<Item = &Record> {
-        let ids = std::iter::once(id).chain(self.groups.members(id));
-        ids.filter_map(|id| self.get(id)).filter(move |record| record.extent.shard_owner() == id)
-    }
-
-    /// An extent that has shards named for `id`, and too few in service to read all of it.
+    /// An extent, if too few of its shards are in service to read all of it.
     pub fn unreadable(&self, id: ExtentId) -> Option<&Extent> {
-        self.sharing(id).map(|record| &record.extent).find(|it| self.standing.spares_left(it) < 0)
-    }
-
-    pub fn groups(&self) -> &Groups {
-        &self.groups
+        self.get(id).map(|record| &record.extent).filter(|it| self.standing.spares_left(it) < 0)
     }
 
     pub fn count(&self) -> u64 {
@@ -135,14 +118,13 @@ impl Extents {
         self.holdings.all_bytes()
     }
 
-    /// The extents of which `node` holds a shard, in the order of the shards' names. A parity group
-    /// is stood for by one of its members.
+    /// The extents of which `node` holds a shard, in order.
     pub fn held_by(&self, node: NodeId, from: Bound<ExtentId>) -> impl Iterator<Item = &Record> {
-        self.holdings.of(node, from).filter_map(|id| self.sharing(id).next())
+        self.holdings.of(node, from).filter_map(|id| self.get(id))
     }
 
     pub fn is_listed(&self, node: NodeId, key: ShardKey) -> bool {
-        let record = self.sharing(key.name.extent).next();
+        let record = self.get(key.name.extent);
         record.is_some_and(|record| record.extent.shards().any(|shard| shard == (node, key)))
     }
 
@@ -151,10 +133,7 @@ impl Extents {
         self.get(id).map_or(0, |Record { extent, .. }| {
             let bytes = bytes * extent.stored_len() / extent.len;
             let (data, width) = (u64::from(extent.layout.data), extent.layout.width() as u64);
-            match extent.arrangement {
-                Arrangement::LocalCopy => bytes + bytes * (width - 1) / data,
-                _ => bytes * width / data,
-            }
+            bytes * width / data
         })
     }
 
@@ -171,7 +150,6 @@ impl Extents {
             scratch,
             shares_domain: false,
             uses: Vec::with_capacity(1),
-            held_for: None,
             born: version,
             touched: version,
             moved: version,
@@ -179,21 +157,6 @@ impl Extents {
             kept_bytes: 0,
         };
         self.records.insert((record.extent.id, Arc::new(record)));
-    }
-
-    /// Lists a member of a parity group for the transaction that wrote it. That may refer to it and
-    /// publish it as if it were staged.
-    pub fn hold(&mut self, extent: Extent, txn: TxnId, version: Version) {
-        let id = extent.id;
-        self.stage(extent, false, version);
-        let Some(record) = self.get_mut(id) else { return };
-        record.held_for = Some(txn);
-        let record = record.clone();
-        self.index(&record, true);
-    }
-
-    pub fn held_for(&self, txn: TxnId, id: ExtentId) -> Option<&Extent> {
-        self.get(id).filter(|record| record.held_for == Some(txn)).map(|record| &record.extent)
     }
 
     /// Notes the loss of a shard that is not listed yet, so that it never will be.
@@ -205,26 +168,9 @@ impl Extents {
         self.missing.get(&key.placed_by).is_some_and(|shards| shards.contains(&(node, key.name)))
     }
 
-    /// Frees all that is held or noted for these transactions.
+    /// Forgets what is noted for these transactions.
     pub fn close(&mut self, txns: RangeInclusive<TxnId>) {
-        let all = (*txns.start(), ExtentId(0))..=(*txns.end(), ExtentId(u128::MAX));
-        let ids: Vec<_> = self.held.range(all).map(|&(_, id)| id).collect();
-        ids.into_iter().for_each(|id| self.remove(id));
         self.missing.extract_if(txns, |_, _| true).for_each(drop);
-    }
-
-    /// Drops a record that is indexed, and frees the shards that no other lists.
-    pub fn remove(&mut self, id: ExtentId) {
-        if let Some((_, record)) = self.records.remove(id) {
-            self.index(&record, false);
-            self.free_unlisted(&record.extent);
-        }
-    }
-
-    fn free_unlisted(&mut self, extent: &Extent) {
-        let unlisted: Vec<_> =
-            extent.shards().filter(|&(node, key)| !self.is_listed(node, key)).collect();
-        self.freed.extend(unlisted);
     }
 
     /// Notes that `len` of these `bytes` of `array` are now mapped to an extent.
@@ -255,16 +201,8 @@ impl Extents {
         if let Some(outdated_bytes) = outdated_bytes {
             record.useful_bytes = record.live_bytes + outdated_bytes;
         }
-        let holder = record.held_for.take();
         let Some((_, record)) = self.records.get(id).cloned() else { return };
-        if let Some(txn) = holder {
-            // It stays in the indexes throughout, or its group could go without it.
-            self.held.remove(&(txn, id));
-            set_member(&mut self.wasteful, id, record.is_wasteful());
-            if record.kept_bytes == 0 {
-                self.remove(id);
-            }
-        } else if record.kept_bytes == 0 {
+        if record.kept_bytes == 0 {
             self.records.remove(id);
             self.freed.extend(record.extent.shards());
         } else {
@@ -289,8 +227,9 @@ impl Extents {
         if record.kept_bytes > 0 {
             let is_wasteful = record.is_wasteful();
             set_member(&mut self.wasteful, id, is_wasteful);
-        } else {
-            self.remove(id);
+        } else if let Some((_, record)) = self.records.remove(id) {
+            self.index(&record, false);
+            self.freed.extend(record.extent.shards());
         }
     }
 
@@ -303,12 +242,12 @@ impl Extents {
         let old = std::mem::replace(&mut record.extent, Extent { generation, ..new });
         (record.shares_domain, record.moved) = (shares_domain, moved);
         self.index(&record, true);
+        self.freed.extend(old.shards().filter(|&it| record.extent.shards().all(|kept| kept != it)));
         self.records.insert((id, Arc::new(record)));
-        self.free_unlisted(&old);
     }
 
-    /// Changes a holder of the shards named for `id`, in every record that lists them. The shard
-    /// that was there is not freed: an order to delete it could arrive after its disk has come back.
+    /// Changes one holder. The shard that was there is not freed: an order to delete it
+    /// could arrive after its disk has come back.
     pub fn set_holder(
         &mut self,
         id: ExtentId,
@@ -316,21 +255,19 @@ impl Extents {
         holder: Option<Holder>,
         shares_domain: bool,
     ) {
-        let records: Vec<_> = self.sharing(id).cloned().collect();
-        records.iter().for_each(|record| self.index(record, false));
-        for mut record in records {
-            record.extent.holders[position] = holder;
-            record.extent.generation = record.extent.generation.wrapping_add(1);
-            record.shares_domain = shares_domain;
-            self.index(&record, true);
-            self.records.remove(record.extent.id);
-            self.records.insert((record.extent.id, Arc::new(record)));
-        }
+        let Some((id, record)) = self.records.remove(id) else { return };
+        let mut record = Arc::unwrap_or_clone(record);
+        self.index(&record, false);
+        record.extent.holders[position] = holder;
+        record.extent.generation = record.extent.generation.wrapping_add(1);
+        record.shares_domain = shares_domain;
+        self.index(&record, true);
+        self.records.insert((id, Arc::new(record)));
     }
 
     /// Unlists a shard that its holder no longer has.
     pub fn forget_shard(&mut self, node: NodeId, key: ShardKey) {
-        let listed = self.sharing(key.name.extent).next().filter(|_| self.is_listed(node, key));
+        let listed = self.get(key.name.extent).filter(|_| self.is_listed(node, key));
         let place = listed.and_then(|record| {
             let mut holders = record.extent.holders.iter();
             let position = holders.position(|holder| holder.is_some_and(|it| it.node == node))?;
@@ -349,8 +286,7 @@ impl Extents {
             == self.standing.wanted_spares(false)
         {
             let changed = self.holdings.nodes().filter(|&node| old.differs(&self.standing, node));
-            let owners = changed.flat_map(|node| self.holdings.of(node, Bound::Unbounded));
-            owners.flat_map(|id| self.sharing(id)).map(|record| record.extent.id).collect()
+            changed.flat_map(|node| self.holdings.of(node, Bound::Unbounded)).collect()
         } else {
             self.records.iter().map(Filed::key).collect()
         };
@@ -361,16 +297,10 @@ impl Extents {
     }
 
     fn index(&mut self, record: &Record, add: bool) {
-        let extent = &record.extent;
-        let brings_shards =
-            extent.group().is_none_or(|group| self.groups.count(extent.id, group, add));
-        match (brings_shards, add) {
-            (true, true) => self.holdings.add(extent),
-            (true, false) => self.holdings.remove(extent),
-            (false, _) => {}
-        }
-        if let Some(txn) = record.held_for {
-            set_member(&mut self.held, (txn, extent.id), add);
+        if add {
+            self.holdings.add(&record.extent);
+        } else {
+            self.holdings.remove(&record.extent);
         }
         self.health.count(record, &self.standing, add);
         set_member(&mut self.wasteful, record.extent.id, add && record.is_wasteful());

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use saltpan_proto::{Arrangement, ArrayId, Error, Extent, Group, Result, TxnId, Version};
+use saltpan_proto::{ArrayId, Error, Extent, Result, Version};
 use serde::{Deserialize, Serialize};
 
 /// Fewer dead bytes than this are not worth rewriting an extent for.
@@ -18,8 +18,6 @@ pub(crate) struct Record {
     pub shares_domain: bool,
     /// For each array that it was written for, a span that holds all the bytes mapped to it.
     pub uses: Vec<(ArrayId, Range<u64>)>,
-    /// The open transaction for which it is kept, though nothing maps it yet.
-    pub held_for: Option<TxnId>,
     pub born: Version,
     /// When bytes of it were last mapped or overwritten.
     pub touched: Version,
@@ -37,9 +35,7 @@ impl Record {
     pub(super) fn is_wasteful(&self) -> bool {
         let dead_bytes = self.useful_bytes.saturating_sub(self.kept_bytes);
         // While an old version is kept, a rewrite would free nothing.
-        self.held_for.is_none()
-            && self.live_bytes == self.kept_bytes
-            && dead_bytes > self.kept_bytes.max(MIN_WASTE_BYTES)
+        self.live_bytes == self.kept_bytes && dead_bytes > self.kept_bytes.max(MIN_WASTE_BYTES)
     }
 }
 
@@ -55,8 +51,6 @@ pub(crate) fn check_shape(extent: &Extent) -> Result<()> {
     if !(1..=u64::from(u32::MAX)).contains(len)
         || compressed_len.is_some_and(|stored| u64::from(stored.get()) <= Extent::index_bytes(*len))
         || layout.data == 0
-        || (extent.arrangement != Arrangement::Striped && (layout.data < 2 || layout.spare != 2))
-        || extent.group().is_some_and(|group| !fits_its_group(extent, group))
         || layout.width() != holders.len()
         || holders.len() > usize::from(u8::MAX)
     {
@@ -66,10 +60,4 @@ pub(crate) fn check_shape(extent: &Extent) -> Result<()> {
     } else {
         Ok(())
     }
-}
-
-fn fits_its_group(extent: &Extent, group: &Group) -> bool {
-    let own_bytes = group.member_bytes.get(usize::from(group.position));
-    group.member_bytes.len() == usize::from(extent.layout.data)
-        && own_bytes.is_some_and(|&bytes| u64::from(bytes) == extent.stored_len())
 }

@@ -1,4 +1,4 @@
-//! Hands out background work: repair first, then compaction, dropping local copies, and rebalancing.
+//! Hands out background work: repair first, then compaction and rebalancing.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -8,7 +8,6 @@ use saltpan_proto::{NodeId, Version};
 
 use super::compaction::{self, Compaction};
 use super::jobs::{Job, Jobs};
-use super::local_copies::LocalCopies;
 use super::rebalancing::Rebalancing;
 use super::repair::Repair;
 use crate::Directory;
@@ -30,7 +29,6 @@ pub(super) struct Chores {
     jobs: Jobs,
     repair: Repair,
     compaction: Compaction,
-    local_copies: LocalCopies,
     rebalancing: Rebalancing,
     membership: Version,
     /// The newest version at each recent survey: how versions are given an age.
@@ -43,7 +41,6 @@ impl Chores {
             jobs: Jobs::new(directory),
             repair: Repair::default(),
             compaction: Compaction::default(),
-            local_copies: LocalCopies::default(),
             rebalancing: Rebalancing::default(),
             membership: directory.membership().changed,
             history: VecDeque::new(),
@@ -66,7 +63,7 @@ impl Chores {
         }
         self.repair.poll(now, directory, &self.jobs);
         if self.compaction.queue.is_empty() {
-            let mut due = self.compaction.candidates(now, directory);
+            let mut due = self.compaction.candidates(directory);
             due.retain(|&job| self.jobs.is_open(now, job) && self.is_due(now, directory, job));
             self.compaction.queue = due.into();
         }
@@ -82,7 +79,6 @@ impl Chores {
         let quiet = self.version_aged(now, QUIET);
         match job {
             Job::Move(id) => self.repair.due(now, directory, id).is_some(),
-            Job::LeaveGroup(id) => directory.extents.groups().sparse().contains(&id),
             Job::Defragment(id, number) => compaction::is_window_due(directory, id, number, quiet),
             Job::Evacuate(id) => directory.extents.get(id).is_some_and(|record| {
                 if directory.extents.standing().spares_left(&record.extent) < 0 {
@@ -137,13 +133,10 @@ impl Chores {
         if repair.is_some() || self.jobs.out_on(node) >= MAX_UNURGENT_PER_NODE {
             return repair;
         }
-        let compaction = self.next_compaction(now, directory);
-        compaction.or_else(|| self.local_copies.next(now, directory, &self.jobs, node)).or_else(
-            || {
-                let settled = self.version_aged(now, SETTLED);
-                self.rebalancing.next(now, directory, &self.jobs, node, settled)
-            },
-        )
+        self.next_compaction(now, directory).or_else(|| {
+            let settled = self.version_aged(now, SETTLED);
+            self.rebalancing.next(now, directory, &self.jobs, node, settled)
+        })
     }
 
     fn next_compaction(&mut self, now: Duration, directory: &Directory) -> Option<(Job, Chore)> {
@@ -158,12 +151,6 @@ impl Chores {
                 Job::Defragment(id, number) => {
                     compaction::defragment(directory, id, number, &budget)
                 }
-                Job::LeaveGroup(id) => directory.extents.get(id).map(|record| Chore::Reprotect {
-                    extent: record.extent.clone(),
-                    scratch: false,
-                    vacate: None,
-                    prefer: None,
-                }),
                 Job::Evacuate(id) | Job::Move(id) => directory
                     .extents
                     .get(id)
@@ -192,7 +179,6 @@ fn has_progressed(directory: &Directory, job: Job, given_at: Version) -> bool {
         Job::Evacuate(id) => {
             directory.extents.get(id).is_none_or(|record| record.touched > given_at)
         }
-        Job::LeaveGroup(id) => !directory.extents.groups().sparse().contains(&id),
         Job::Defragment(id, number) => !compaction::is_window_due(directory, id, number, given_at),
     }
 }

@@ -1,7 +1,7 @@
-//! What to rewrite: fragmented windows, what is left of extents that are mostly dead or partly
-//! lost, and what is left of parity groups that are mostly dead.
+//! What to rewrite: fragmented windows, and what is left of extents that are mostly dead or partly
+//! lost.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -20,9 +20,6 @@ const BUSY_COMMITS: u32 = 512;
 /// So is one with this many fragments: they take a third as much memory as its bytes take flash.
 const COSTLY_FRAGMENTS: u32 = 8192;
 const MAX_LOOKED_AT_PER_POLL: usize = 128;
-/// A job's ranks overwrite a group's members one after another, so most sparse groups are about to go.
-const SPARSE_FOR: Duration = Duration::from_secs(10);
-const MAX_SPARSE_WATCHED: usize = 4096;
 
 /// Goes round the directory's sets of candidates, a few at each poll.
 #[derive(Debug, Default)]
@@ -30,9 +27,6 @@ pub(super) struct Compaction {
     next_window: (ArrayId, u64),
     next_wasteful: ExtentId,
     next_damaged: ExtentId,
-    next_sparse: ExtentId,
-    /// When each of some members was first seen in a sparse group.
-    sparse_since: BTreeMap<ExtentId, Duration>,
     pub queue: VecDeque<Job>,
     /// No job of the queue is planned before this.
     pub paused_until: Duration,
@@ -40,7 +34,7 @@ pub(super) struct Compaction {
 
 impl Compaction {
     /// The next few candidates, whether or not they are due.
-    pub fn candidates(&mut self, now: Duration, directory: &Directory) -> Vec<Job> {
+    pub fn candidates(&mut self, directory: &Directory) -> Vec<Job> {
         let windows = directory.arrays.fragmented_from(self.next_window);
         let windows = take_turn(windows, &mut self.next_window);
         let extents =
@@ -49,19 +43,7 @@ impl Compaction {
         let wasteful = extents(directory.extents.wasteful(), &mut self.next_wasteful);
         let evacuations = damaged.into_iter().chain(wasteful).map(Job::Evacuate);
         let windows = windows.into_iter().map(|(id, at)| Job::Defragment(id, at));
-        evacuations.chain(windows).chain(self.long_sparse(now, directory)).collect()
-    }
-
-    fn long_sparse(&mut self, now: Duration, directory: &Directory) -> Vec<Job> {
-        let sparse = directory.extents.groups().sparse();
-        self.sparse_since.retain(|id, _| sparse.contains(id));
-        if self.sparse_since.len() < MAX_SPARSE_WATCHED {
-            for id in take_turn(sparse.range(self.next_sparse..).copied(), &mut self.next_sparse) {
-                self.sparse_since.entry(id).or_insert(now);
-            }
-        }
-        let due = self.sparse_since.iter().filter(|&(_, &since)| now >= since + SPARSE_FOR);
-        due.map(|(&id, _)| Job::LeaveGroup(id)).collect()
+        evacuations.chain(windows).collect()
     }
 }
 

@@ -21,8 +21,6 @@ pub(super) enum Job {
     Move(ExtentId),
     /// Rewriting what is left of an extent that is mostly dead or partly lost.
     Evacuate(ExtentId),
-    /// Taking an extent out of a parity group that is mostly dead.
-    LeaveGroup(ExtentId),
     /// Rewriting the fragments of a window.
     Defragment(ArrayId, u64),
 }

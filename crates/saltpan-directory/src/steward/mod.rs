@@ -5,7 +5,6 @@ mod chores;
 mod compaction;
 mod jobs;
 mod leases;
-mod local_copies;
 mod overtaking;
 mod rebalancing;
 mod repair;

@@ -82,10 +82,9 @@ impl Rebalancing {
             let from = self.cursors.remove(&source).map_or(Bound::Unbounded, Bound::Excluded);
             for record in directory.extents.held_by(source, from).take(MAX_LOOKED_AT) {
                 let (extent, job) = (&record.extent, Job::Move(record.extent.id));
-                let held = extent.shard_lens().find(|&(holder, _)| holder == source);
-                let shard_bytes = held.map_or(0.0, |(_, bytes)| bytes as f64);
+                let shard_bytes = extent.shard_bytes() as f64;
                 let source_left = fill(directory, source, source_due - shard_bytes);
-                self.cursors.insert(source, extent.shard_owner());
+                self.cursors.insert(source, extent.id);
                 if !record.scratch
                     && record.born < arrived
                     && record.touched <= settled

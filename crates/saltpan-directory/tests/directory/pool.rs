@@ -216,7 +216,6 @@ impl Pool {
             layout: Layout { data, spare: nodes.len() as u8 - data },
             holders: nodes.iter().map(holder).collect(),
             compressed_len: None,
-            arrangement: Default::default(),
             generation: 0,
         }
     }

@@ -28,7 +28,7 @@ pub(crate) fn cut(bytes: &Bytes, layout: Layout) -> Vec<Bytes> {
 }
 
 /// `len` bytes from `start` on, with zeros past the end.
-pub(crate) fn padded_slice(bytes: &Bytes, start: usize, len: usize) -> Bytes {
+fn padded_slice(bytes: &Bytes, start: usize, len: usize) -> Bytes {
     if start + len <= bytes.len() {
         return bytes.slice(start..start + len);
     }
@@ -40,14 +40,8 @@ pub(crate) fn padded_slice(bytes: &Bytes, start: usize, len: usize) -> Bytes {
 }
 
 fn parity(data: &[Bytes], spare: usize) -> Vec<Bytes> {
-    let mut parity: Vec<_> = (0..spare).map(|_| Buffer::new(data[0].len())).collect();
-    encode_into(&mut parity, 0, data);
-    parity.into_iter().map(Buffer::freeze).collect()
-}
-
-/// Fills each `parity` shard from offset `at` on, given the same part of every `data` shard.
-pub(crate) fn encode_into(parity: &mut [Buffer], at: usize, data: &[Bytes]) {
-    let (shard_bytes, spare) = (data[0].len(), parity.len());
+    let shard_bytes = data[0].len();
+    let mut parity: Vec<_> = (0..spare).map(|_| Buffer::new(shard_bytes)).collect();
     let mut encoder =
         ReedSolomonEncoder::new(data.len(), spare, ENCODE_STRIP_BYTES).expect(SHAPE_IS_VALID);
     for start in (0..shard_bytes).step_by(ENCODE_STRIP_BYTES) {
@@ -58,9 +52,10 @@ pub(crate) fn encode_into(parity: &mut [Buffer], at: usize, data: &[Bytes]) {
         }
         let encoded = encoder.encode().expect(SHAPE_IS_VALID);
         for (shard, bytes) in parity.iter_mut().zip(encoded.recovery_iter()) {
-            shard[at..][strip.clone()].copy_from_slice(bytes);
+            shard[strip.clone()].copy_from_slice(bytes);
         }
     }
+    parity.into_iter().map(Buffer::freeze).collect()
 }
 
 /// Part of each data shard in `wanted`, from the same part of `layout.data` other shards, each given

@@ -110,7 +110,7 @@ pub(crate) async fn fetch_whole(
     let extent = location.extent();
     let mut whole = Buffer::new(extent.stored_len() as usize);
     let reader = Reader { node, location, extent: &extent, route: &Route::direct(Urgency::Ahead) };
-    if reader.is_best_read_by_stripes() && reader.read_stripes(&mut whole).await.is_ok() {
+    if extent.layout.data > 1 && reader.read_stripes(&mut whole).await.is_ok() {
         return Ok(whole.freeze());
     }
     let mut rest = &mut whole[..];

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
 use futures::future::BoxFuture;
-use saltpan_flash::Durability;
+use saltpan_flash::{Durability, StoreError};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::share::Payer;
 use saltpan_proto::{NodeId, ShardKey};
@@ -13,7 +13,7 @@ use saltpan_runtime::{Buffer, Handler, Message};
 use super::inbox::Offered;
 use super::peer::{self, Failure, Reply, Request, SMALL_BYTES, ShardPart};
 use super::referrals::Sharing;
-use super::{Load, ShardUse, admit, check_room, group};
+use super::{Load, ShardUse, admit, check_room};
 use crate::budget::Reservation;
 use crate::node::Node;
 use crate::status;
@@ -48,7 +48,6 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
             node.delete_shard(key);
             return Ok(Message::default());
         }
-        Request::Group(request) => return group::answer(node, request).await,
         Request::Report => Reply::Report(status::own_report(node)),
         Request::Whose { txn } => {
             Reply::Issued(node.ids.issued(txn, node.config.node, node.lease.life()))
@@ -69,7 +68,7 @@ async fn offer(node: &Node, bytes: u64, payer: Payer) -> Result<Reply, Failure> 
     }
 }
 
-pub(super) async fn put(
+async fn put(
     node: &Node,
     key: ShardKey,
     shard: Bytes,
@@ -80,7 +79,12 @@ pub(super) async fn put(
     let admitted = admit(node, (payer, ShardUse::Commit), key, bytes)?;
     let synced = synced && !Bug::AckBeforeSync.is_planted();
     let durability = if synced { Durability::Synced } else { Durability::Unsynced };
-    node.store.put(key, shard, durability).await?;
+    let mut stored = node.store.put(key, shard.clone(), durability).await;
+    // The disk may be shared, and so be full before the store is.
+    if matches!(stored, Err(StoreError::Full)) && node.cache.clear() {
+        stored = node.store.put(key, shard, durability).await;
+    }
+    stored?;
     admitted.keep();
     node.unjudged.add([key], node.host.now());
     if bytes > SMALL_BYTES {
@@ -99,8 +103,9 @@ fn acknowledge(node: &Node, key: ShardKey) -> Result<Reply, Failure> {
     Ok(Reply::Stored { life, load: own_load(node) })
 }
 
-pub(super) fn own_load(node: &Node) -> Load {
-    let full_percent = node.store.used_bytes() / (node.store.capacity_bytes() / 100).max(1);
+fn own_load(node: &Node) -> Load {
+    let held_bytes = node.store.used_bytes().saturating_sub(node.cache.bytes());
+    let full_percent = held_bytes / (node.store.capacity_bytes() / 100).max(1);
     Load { backlog_bytes: node.inbox.backlog_bytes(), full_percent: full_percent.min(100) as u8 }
 }
 

@@ -1,6 +1,7 @@
 //! Extents as shards on nodes: choosing holders, sending, holding, and fetching back.
 
 mod batch;
+pub(crate) mod cache;
 mod coding;
 mod compressor;
 mod encoded;
@@ -8,7 +9,7 @@ mod fetch;
 mod filling;
 pub(crate) mod flash_shares;
 mod frame_index;
-pub(crate) mod group;
+
 mod holder;
 pub(crate) mod inbox;
 pub(crate) mod index_cache;

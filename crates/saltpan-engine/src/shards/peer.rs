@@ -13,14 +13,14 @@ use saltpan_runtime::{Lane, Message, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::Load;
 use super::referrals::Sharing;
-use super::{Load, group};
 pub(crate) use crate::calls::SMALL_BYTES;
 use crate::membership::Issued;
 use crate::node::Node;
 
 /// The network notices a silent peer sooner. This catches a live peer whose disk hangs.
-const DISK_WITHIN: Duration = Duration::from_secs(6);
+pub(super) const DISK_WITHIN: Duration = Duration::from_secs(6);
 
 /// Whether a program is waiting for a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,8 +56,6 @@ pub(super) enum Request {
     Report,
     /// Answered by `Issued`.
     Whose { txn: TxnId },
-    /// A step in making a parity group.
-    Group(group::Request),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -77,7 +75,6 @@ pub(super) enum Reply {
     Report(NodeReport),
     Failed(Failure),
     Issued(Issued),
-    Group(group::Reply),
 }
 
 /// Why a holder is of no use just now.
@@ -147,7 +144,7 @@ pub(super) async fn confirm(node: &Node, holder: NodeId, key: ShardKey) -> Resul
     acknowledgement(node, holder, reply)
 }
 
-pub(super) fn acknowledgement(node: &Node, holder: NodeId, reply: Reply) -> Result<Life, Failure> {
+fn acknowledgement(node: &Node, holder: NodeId, reply: Reply) -> Result<Life, Failure> {
     let Reply::Stored { life, load } = reply else { return Err(Failure::Unresponsive) };
     node.roster.note_load(holder, load);
     Ok(life)
@@ -242,7 +239,7 @@ fn address_of(node: &Node, peer: NodeId) -> Option<String> {
     }
 }
 
-pub(super) async fn call(
+async fn call(
     node: &Node,
     peer: NodeId,
     lane: Lane,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::directory::{Membership, NodeState};
-use saltpan_proto::{Arrangement, Extent, ExtentId, Layout, Life, NodeId};
+use saltpan_proto::{Extent, ExtentId, Layout, Life, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::stored::Stored;
@@ -25,7 +25,6 @@ impl Placed {
             compressed_len: stored.compressed_len(),
             layout: Layout::copies(1),
             holders: vec![None],
-            arrangement: Arrangement::Striped,
             generation: 0,
         })
     }
@@ -57,24 +56,7 @@ impl Placed {
         }
     }
 
-    /// A group's shards never move, so a member that needs other holders starts again from none.
-    pub(super) fn leave_group(&mut self) {
-        if self.extent.group().is_some() {
-            (self.extent.arrangement, self.extent.layout) =
-                (Arrangement::Striped, Layout::copies(1));
-            (self.extent.holders, self.lives) = (vec![None], vec![None]);
-        }
-    }
-
-    /// A copy anywhere but at the writer would only cost flash, so parity takes a lost one's place.
-    pub(super) fn drop_vacant_home(&mut self) {
-        if self.extent.home().is_some_and(|home| self.extent.holders[home].is_none()) {
-            self.extent.arrangement = Arrangement::Striped;
-        }
-    }
-
     pub(super) fn recut(&mut self, layout: Layout) {
-        let home = self.extent.home().map(|home| (self.extent.holders[home], self.lives[home]));
         // Copies are the same whatever their number, so those that exist stay good.
         if layout.data != self.extent.layout.data {
             self.vacate(|_| true);
@@ -82,13 +64,6 @@ impl Placed {
         self.extent.layout = layout;
         self.extent.holders.resize(layout.width(), None);
         self.lives.resize(layout.width(), None);
-        if let Some(home) = home {
-            let last = layout.width() - 1;
-            (self.extent.holders[last], self.lives[last]) = home;
-            if layout.data == 1 {
-                self.extent.arrangement = Arrangement::Striped;
-            }
-        }
     }
 
     /// The holder of each position, if it has one.

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use saltpan_proto::share::{Limit, Payer};
-use saltpan_proto::{Arrangement, Error, ExtentId, Holder, Life, NodeId, Result, ShardKey, TxnId};
-use tokio::time::{Instant, sleep, timeout_at};
+use saltpan_proto::{Error, ExtentId, Holder, Life, NodeId, Result, ShardKey, TxnId};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::peer::{self, Failure, SMALL_BYTES};
 use super::placement::Candidates;
@@ -27,10 +27,7 @@ const WAIT_WHILE_STRANDED: Duration = Duration::from_millis(1500);
 const MAX_LAG: Duration = Duration::from_millis(500);
 
 /// The stored size at which a new extent would be full, given the nodes that could take it now.
-pub(crate) fn planned_extent_bytes(node: &Node, protection: Protection, payer: Payer) -> u64 {
-    if protection == Protection::Saved && node.grouping.has_company(payer) {
-        return node.config.member_bytes();
-    }
+pub(crate) fn planned_extent_bytes(node: &Node, protection: Protection) -> u64 {
     let membership = node.roster.membership();
     let candidates = Candidates {
         membership: &membership,
@@ -65,23 +62,29 @@ pub(crate) struct Protector<'a> {
     pub protection: Protection,
     /// A node that should hold a shard if it can.
     pub near: NodeId,
-    /// Whether `near` should also be the home of a new extent, with a whole copy.
-    pub wants_home: bool,
+    /// Whether this node should cache the data shards that it sends to others.
+    pub caches: bool,
     /// Nodes that must not be given one.
     pub shun: &'a [NodeId],
 }
 
-impl Protector<'_> {
+impl<'a> Protector<'a> {
     /// Fills every vacancy of `placed`, whose stored bytes are `bytes`. A holder that fails is replaced
     /// at once. If too few nodes are left for the extent's layout, it is cut anew.
     pub async fn protect(&self, mut placed: Placed, bytes: &Bytes) -> Result<Placed> {
-        placed.leave_group();
         let mut failed: Vec<(NodeId, Failure)> = Vec::new();
         let mut stuck_since = None;
         loop {
             let failed_nodes = failed.iter().map(|&(id, _)| id);
             if let Some(targets) = self.choose(&mut placed, failed_nodes.collect()) {
-                failed.extend(self.send(&mut placed, &targets, bytes, &failed).await);
+                let shards = coding::cut(bytes, placed.extent.layout);
+                let caching = self.cache(&placed, &targets, &shards);
+                let sending = self.send(&mut placed, &targets, shards, &failed);
+                let (newly_failed, cached_beside) = futures::join!(sending, caching);
+                failed.extend(newly_failed);
+                if let Some(key) = cached_beside.filter(|key| !self.node.store.contains(key)) {
+                    self.node.cache.remove_beside(key);
+                }
                 if placed.is_full() {
                     return Ok(placed);
                 }
@@ -126,7 +129,6 @@ impl Protector<'_> {
 
     fn choose_among(&self, candidates: &Candidates, placed: &mut Placed) -> Option<Vec<NodeId>> {
         let (config, random) = (&self.node.config, self.node.host.random());
-        placed.drop_vacant_home();
         let kept = placed.kept();
         let keeps_layout = kept.iter().any(Option::is_some)
             && placed.extent.layout.spare >= candidates.spares_due(self.protection);
@@ -138,20 +140,33 @@ impl Protector<'_> {
             (2 * len / config.least_coded_bytes).clamp(1, config.most_data_shards().into()) as u8;
         let mut recut = placed.clone();
         recut.recut(candidates.layout(self.protection, worth_cutting_in)?);
-        let kept = recut.kept();
-        let mut targets = candidates.fill(&kept, self.near, random)?;
-        if recut.extent.layout.data > 1 && kept.iter().all(Option::is_none) {
-            // Parity is rarely read, so it must not always fall to the same nodes.
-            let has_home = self.wants_home && targets[0] == self.near;
-            let coded = &mut targets[usize::from(has_home)..];
-            coded.rotate_left(random as usize % coded.len());
-            if has_home {
-                targets.rotate_left(1);
-                recut.extent.arrangement = Arrangement::LocalCopy;
-            }
-        }
+        let targets = candidates.fill(&recut.kept(), self.near, random)?;
         *placed = recut;
         Some(targets)
+    }
+
+    /// Caches the data shards of a new stripe, if this node is to hold one itself. Gives that one's key.
+    fn cache(
+        &self,
+        placed: &Placed,
+        targets: &[NodeId],
+        shards: &[Bytes],
+    ) -> impl Future<Output = Option<ShardKey>> + use<'a> {
+        let (node, extent) = (self.node, &placed.extent);
+        let is_new = extent.holders.iter().all(Option::is_none);
+        let filling = (self.caches && is_new && targets[0] == node.config.node).then(|| {
+            let own = ShardKey { name: extent.shard_name(0), placed_by: self.job };
+            let others = (1..extent.layout.data.into())
+                .map(|at| (extent.shard_name(at), shards[at].clone()));
+            (own, node.cache.insert(&node.host, own, others.collect()))
+        });
+        async move {
+            let (own, written) = filling?;
+            // Waited for, because the shards' memory counts against the outbox only until then.
+            let written = timeout(peer::DISK_WITHIN, written);
+            node.roster.slow_disks.unless_found(node.config.node, written).await;
+            Some(own)
+        }
     }
 
     /// Sends the missing shards to their targets, and says which of those failed.
@@ -159,14 +174,10 @@ impl Protector<'_> {
         &self,
         placed: &mut Placed,
         targets: &[NodeId],
-        bytes: &Bytes,
+        shards: Vec<Bytes>,
         failed_before: &[(NodeId, Failure)],
     ) -> Vec<(NodeId, Failure)> {
         let synced = self.protection == Protection::Saved;
-        let mut shards = coding::cut(bytes, placed.extent.layout);
-        if let Some(home) = placed.extent.home() {
-            shards[home] = bytes.clone();
-        }
         let mut puts: FuturesUnordered<_> = (shards.into_iter().enumerate())
             .filter(|(position, _)| placed.extent.holders[*position].is_none())
             .map(|(position, shard)| {

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use saltpan_proto::directory::{Answer, Query};
-use saltpan_proto::{Arrangement, BLOCK_BYTES, Extent, NodeId};
+use saltpan_proto::{BLOCK_BYTES, Extent, NodeId};
 
 use super::peer::{Failure, SMALL_BYTES};
 use super::{Location, Route, coding};
@@ -46,42 +46,23 @@ impl Reader<'_> {
 
     /// Part of a data shard: from a holder that has it as it is, or else by decoding.
     async fn read_part(&self, position: usize, part: Range<u64>) -> Result<Bytes, Failure> {
-        let (trusted, doubted): (Vec<_>, Vec<_>) = self
-            .sources(position, &part)
-            .partition(|&(source, _)| self.doubt(source) == Doubt::None);
-        if let Ok(bytes) = self.read_any(trusted).await {
+        let is_coded = self.extent.layout.data > 1;
+        let sources = if is_coded { vec![position] } else { self.by_preference() };
+        let (trusted, doubted): (Vec<_>, Vec<_>) =
+            sources.into_iter().partition(|&source| self.doubt(source) == Doubt::None);
+        if let Ok(bytes) = self.read_any(trusted, &part).await {
             return Ok(bytes);
         }
         self.note_detour();
-        if self.extent.layout.data > 1
-            && let Ok(bytes) = self.rebuild(position, part).await
-        {
+        if is_coded && let Ok(bytes) = self.rebuild(position, part.clone()).await {
             return Ok(bytes);
         }
-        self.read_any(doubted).await
+        self.read_any(doubted, &part).await
     }
 
-    /// The shards that have part of a data shard as it is, best first, and where in them it lies.
-    fn sources(
-        &self,
-        wanted: usize,
-        part: &Range<u64>,
-    ) -> impl Iterator<Item = (usize, Range<u64>)> {
-        let extent = self.extent;
-        let is_copy = move |position| self.is_local_copy(position);
-        let mut positions = self.by_preference();
-        positions.retain(|&at| at == wanted || extent.layout.data == 1 || is_copy(at));
-        // Readers elsewhere spread over the stripe, and leave the copy to its own node.
-        positions.sort_by_key(|&position| is_copy(position) && !self.is_local(position));
-        positions.into_iter().map(move |position| {
-            let start = if is_copy(position) { wanted as u64 * extent.shard_bytes() } else { 0 };
-            (position, start + part.start..start + part.end)
-        })
-    }
-
-    async fn read_any(&self, sources: Vec<(usize, Range<u64>)>) -> Result<Bytes, Failure> {
-        for (position, part) in sources {
-            if let Ok(bytes) = self.read_alone(position, part).await {
+    async fn read_any(&self, sources: Vec<usize>, part: &Range<u64>) -> Result<Bytes, Failure> {
+        for position in sources {
+            if let Ok(bytes) = self.read_alone(position, part.clone()).await {
                 return Ok(bytes);
             }
             self.note_detour();
@@ -101,7 +82,7 @@ impl Reader<'_> {
         let aligned = part.start - part.start % coding::SYMBOL_BYTES
             ..part.end.next_multiple_of(coding::SYMBOL_BYTES);
         let _room = self.room_to_decode(&aligned).await;
-        let others = self.coded_by_preference().into_iter().filter(|&position| position != wanted);
+        let others = self.by_preference().into_iter().filter(|&position| position != wanted);
         let others = self.read_enough(others, &aligned).await?;
         self.node.count("degraded_read_bytes", part.end - part.start);
         let skip = (part.start - aligned.start) as usize;
@@ -109,17 +90,11 @@ impl Reader<'_> {
             .slice(skip..skip + (part.end - part.start) as usize))
     }
 
-    /// Whether all of the extent is best read by [`Self::read_stripes`].
-    pub fn is_best_read_by_stripes(&self) -> bool {
-        let has_home = self.extent.home().is_some_and(|home| self.doubt(home) == Doubt::None);
-        self.extent.layout.data > 1 && !has_home && self.extent.group().is_none()
-    }
-
     /// All of a coded extent. Reading shard by shard would fetch the others again for each one
     /// that is missing.
     pub async fn read_stripes(&self, whole: &mut [u8]) -> Result<(), Failure> {
         let (data, shard_bytes) = (usize::from(self.extent.layout.data), self.extent.shard_bytes());
-        let mut order = self.coded_by_preference();
+        let mut order = self.by_preference();
         order.sort_by_cached_key(|&position| (self.doubt(position), position >= data));
         for start in (0..shard_bytes).step_by(STRIPE_BYTES as usize) {
             let part = start..shard_bytes.min(start + STRIPE_BYTES);
@@ -154,7 +129,7 @@ impl Reader<'_> {
     ) -> Result<Vec<(usize, Bytes)>, Failure> {
         let needed = usize::from(self.extent.layout.data);
         let read = |position| async move {
-            self.read_padded(position, part).await.map(|bytes| (position, bytes))
+            self.read_shard(position, part.clone()).await.map(|bytes| (position, bytes))
         };
         let mut reads: FuturesUnordered<_> = untried.by_ref().take(needed).map(read).collect();
         let mut parts = Vec::new();
@@ -167,20 +142,16 @@ impl Reader<'_> {
         if parts.len() < needed { Err(Failure::Absent) } else { Ok(parts) }
     }
 
-    /// Part of a shard, with the zeros that stand for the rest of a group's shorter members.
-    async fn read_padded(&self, position: usize, part: &Range<u64>) -> Result<Bytes, Failure> {
-        let stored = part.start..part.end.min(self.extent.shard_len(position));
-        let bytes = if stored.is_empty() {
-            Bytes::new()
-        } else {
-            self.read_shard(position, stored).await?
-        };
-        Ok(coding::padded_slice(&bytes, 0, (part.end - part.start) as usize))
-    }
-
     async fn read_shard(&self, position: usize, part: Range<u64>) -> Result<Bytes, Failure> {
-        let holder = self.holder(position).ok_or(Failure::Absent)?;
         let name = self.extent.shard_name(position);
+        if self.is_cached(position)
+            && let Ok(bytes) =
+                self.route.read(self.node, self.node.config.node, name, part.clone()).await
+        {
+            self.node.count("shard_cache_read_bytes", bytes.len() as u64);
+            return Ok(bytes);
+        }
+        let holder = self.holder(position).ok_or(Failure::Absent)?;
         self.route.read(self.node, holder, name, part).await
     }
 
@@ -197,7 +168,6 @@ impl Reader<'_> {
         let probes = (0..self.extent.holders.len()).filter_map(|position| {
             let holder =
                 self.holder(position).filter(|&holder| self.node.roster.has_lease(holder))?;
-            let start = start.min(self.extent.shard_len(position) - 1);
             Some(async move { (holder, self.read_shard(position, start..start + 1).await) })
         });
         let answers = BTreeMap::from_iter(join_all(Vec::from_iter(probes)).await);
@@ -218,20 +188,10 @@ impl Reader<'_> {
         positions
     }
 
-    /// Those of them whose shards decoding can use.
-    fn coded_by_preference(&self) -> Vec<usize> {
-        let mut positions = self.by_preference();
-        positions.retain(|&position| !self.is_local_copy(position));
-        positions
-    }
-
-    fn is_local_copy(&self, position: usize) -> bool {
-        self.extent.arrangement == Arrangement::LocalCopy && self.extent.home() == Some(position)
-    }
-
     fn doubt(&self, position: usize) -> Doubt {
         let (roster, now) = (&self.node.roster, self.node.host.now());
         match self.holder(position) {
+            _ if self.is_cached(position) => Doubt::None,
             Some(own) if self.is_local(position) && !roster.slow_disks.contains(own) => Doubt::None,
             Some(holder) if roster.serves(holder) => {
                 if roster.is_suspect(holder, now) {
@@ -246,6 +206,11 @@ impl Reader<'_> {
 
     fn holder(&self, position: usize) -> Option<NodeId> {
         self.extent.holders[position].map(|holder| holder.node)
+    }
+
+    fn is_cached(&self, position: usize) -> bool {
+        let Node { cache, roster, config, .. } = &**self.node;
+        cache.contains(self.extent.shard_name(position)) && !roster.slow_disks.contains(config.node)
     }
 
     fn is_local(&self, position: usize) -> bool {
@@ -276,14 +241,13 @@ pub(super) async fn refresh(node: &Node, location: &Location) -> saltpan_proto::
 /// Cuts a range of stored bytes into ranges of its data shards, none longer than a block.
 fn parts_of(extent: &Extent, bytes: Range<u64>) -> impl Iterator<Item = (usize, Range<u64>)> {
     let shard_bytes = extent.shard_bytes();
-    let first = extent.group().map_or(0, |group| group.position.into());
     let mut next = bytes.start;
     std::iter::from_fn(move || {
         (next < bytes.end).then(|| {
             let (position, start) = (next / shard_bytes, next % shard_bytes);
             let len = (shard_bytes - start).min(bytes.end - next).min(BLOCK_BYTES);
             next += len;
-            (first + position as usize, start..start + len)
+            (position as usize, start..start + len)
         })
     })
 }

@@ -80,8 +80,11 @@ fn check(
         Payer::Operator => OPERATOR_FLASH_PERCENT,
         Payer::User(_) => USERS_FLASH_PERCENT,
     };
+    node.cache.make_room(bytes);
     let room_bytes = node.store.capacity_bytes() / 100 * percent;
-    let total_bytes = (node.store.capacity_bytes() - node.store.free_bytes()).saturating_add(bytes);
+    let total_bytes = (node.store.capacity_bytes() - node.store.free_bytes())
+        .saturating_add(bytes)
+        .saturating_sub(node.cache.bytes());
     let Payer::User(uid) = payer else {
         return if total_bytes <= room_bytes { Ok(()) } else { Err(Failure::Full) };
     };

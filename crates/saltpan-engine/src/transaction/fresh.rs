@@ -4,7 +4,6 @@
 //! replaced, and no holder ever has part of a shard.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -17,7 +16,6 @@ use tokio::time::sleep;
 
 use super::outgoing::Outgoing;
 use crate::budget::Reservation;
-use crate::shards::group::member;
 use crate::shards::peer::Failure;
 use crate::shards::{
     Compressor, Encoded, FetchError, Filling, Limits, Location, Placed, Protection, Protector,
@@ -32,8 +30,6 @@ pub(super) struct Fresh {
     protection: Protection,
     outgoing: Arc<Outgoing>,
     stage: Mutex<Stage>,
-    /// Whether the directory holds it for the transaction, even if it has left its group since.
-    was_grouped: AtomicBool,
     /// The commit and the background top-up take turns.
     mending: tokio::sync::Mutex<()>,
 }
@@ -55,7 +51,7 @@ impl Fresh {
     ) -> Arc<Self> {
         outgoing.give_way().await;
         let node = &outgoing.node;
-        let capacity = planned_extent_bytes(node, protection, outgoing.payer).min(most_bytes);
+        let capacity = planned_extent_bytes(node, protection).min(most_bytes);
         let bytes = protection.bytes_in_flight(capacity);
         let small_room =
             (capacity <= peer::SMALL_BYTES).then(|| node.small_outbox.try_reserve(bytes));
@@ -72,7 +68,6 @@ impl Fresh {
             protection,
             outgoing: outgoing.clone(),
             stage,
-            was_grouped: false.into(),
             mending: <_>::default(),
         });
         outgoing.enlist(&fresh);
@@ -140,30 +135,13 @@ impl Fresh {
         drop(stage);
         let this = self.clone();
         self.outgoing.node.host.spawn(async move {
-            let placed = this.place_new(stored).await;
+            let placed = this.place(Placed::nowhere(this.id, &stored), stored.bytes, &[]).await;
             *this.stage.lock() = match placed {
                 Ok(placed) => Stage::Placed(placed.clone(), Location::new(placed.extent)),
                 Err(error) => Stage::Failed(this.outgoing.fail(error)),
             };
             drop((room, in_flight));
         });
-    }
-
-    /// In a parity group if one can be made, and otherwise by itself. An end call does not wait for one.
-    async fn place_new(&self, stored: Stored) -> Result<Placed> {
-        let Outgoing { node, id: txn, payer, .. } = &*self.outgoing;
-        let placed = Placed::nowhere(self.id, &stored);
-        if self.protection == Protection::Saved
-            && !txn.is_read_only()
-            && self.outgoing.check_open().is_ok()
-            && member::is_worth_offering(node, placed.extent.stored_len())
-            && let Some(grouped) =
-                member::offer(node, *txn, *payer, &placed.extent, &stored.bytes).await
-        {
-            self.was_grouped.store(true, Ordering::Relaxed);
-            return Ok(grouped);
-        }
-        self.place(placed, stored.bytes, &[]).await
     }
 
     async fn place(&self, placed: Placed, bytes: Bytes, shun: &[NodeId]) -> Result<Placed> {
@@ -173,10 +151,8 @@ impl Fresh {
             return self.spill(placed, bytes).await;
         }
         let (payer, protection) = (self.outgoing.payer, self.protection);
-        let (near, wants_home) = (node.config.node, self.outgoing.wants_local_copy());
-        Protector { node, job, payer, protection, near, wants_home, shun }
-            .protect(placed, &bytes)
-            .await
+        let (near, caches) = (node.config.node, self.outgoing.caches_shards());
+        Protector { node, job, payer, protection, near, caches, shun }.protect(placed, &bytes).await
     }
 
     /// A temporary goes straight to this node's flash, unknown to the directory.
@@ -299,12 +275,6 @@ impl Drop for Fresh {
         let (Stage::Placed(placed, _), false) = (stage, self.outgoing.was_proposed()) else {
             return;
         };
-        if *self.was_grouped.get_mut() && self.outgoing.check_open().is_ok() {
-            member::release(node, self.outgoing.id, self.id);
-        }
-        // A group's shards are needed by its other members.
-        if placed.extent.group().is_none() {
-            placed.extent.shards().for_each(|(holder, key)| peer::discard(node, holder, key));
-        }
+        placed.extent.shards().for_each(|(holder, key)| peer::discard(node, holder, key));
     }
 }

@@ -5,14 +5,13 @@ use std::sync::{Arc, Weak};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use saltpan_proto::share::{LOCAL_COPIES_FLASH_PERCENT, Payer};
+use saltpan_proto::share::Payer;
 use saltpan_proto::{Error, Life, NodeId, Result, ShardKey, TxnId};
 use tokio::sync::watch;
 use tokio::time::{Duration, timeout};
 
 use super::fresh::Fresh;
 use crate::node::Node;
-use crate::shards::group::member;
 use crate::shards::has_lapsed;
 
 const MENDED_AT_ONCE: usize = 4;
@@ -56,12 +55,9 @@ impl Outgoing {
         Arc::new(Self { node, id, payer, reads, state: Mutex::default(), in_flight, topping_up })
     }
 
-    /// Whether its extents that are in no parity group should have a whole copy on this node.
-    pub fn wants_local_copy(&self) -> bool {
-        let store = &self.node.store;
-        let has_room =
-            store.used_bytes() < store.capacity_bytes() / 100 * LOCAL_COPIES_FLASH_PERCENT;
-        has_room && self.node.config.layout.has_local_copy(self.reads)
+    /// Whether this node should cache the data shards of its extents.
+    pub fn caches_shards(&self) -> bool {
+        self.node.config.layout.caches_shards(self.reads)
     }
 
     /// Fails if the transaction has ended, or can no longer commit.
@@ -121,7 +117,6 @@ impl Outgoing {
 
     /// Waits until every sealed extent is on its holders.
     pub async fn landed(&self) -> Result<()> {
-        member::hurry(&self.node, self.id, self.payer);
         let _ = self.in_flight.subscribe().wait_for(|&count| count == 0).await;
         self.state.lock().failure.clone().map_or(Ok(()), Err)
     }

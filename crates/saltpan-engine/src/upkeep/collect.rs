@@ -71,10 +71,9 @@ async fn judge(node: &Arc<Node>, keys: &[ShardKey]) -> Result<Vec<ShardKey>> {
     verdicts.of(Verdict::Listed).into_iter().for_each(|key| node.flash_shares.release(key));
     // Those missing may be in quarantine, which only a later verdict ends.
     let missing = report_missing(node, verdicts.of(Verdict::Listed)).await?;
-    report_missing(node, verdicts.of(Verdict::Held)).await?;
     // Those found are judged once more, in case an earlier order to delete them crossed the report.
     let found = report_found(node, verdicts.of(Verdict::Wanted)).await?;
-    Ok([verdicts.of(Verdict::Undecided), verdicts.of(Verdict::Held), missing, found].concat())
+    Ok([verdicts.of(Verdict::Undecided), missing, found].concat())
 }
 
 struct Verdicts(Vec<(ShardKey, Verdict)>);
@@ -130,6 +129,8 @@ async fn report_missing(node: &Node, mut listed: Vec<ShardKey>) -> Result<Vec<Sh
 /// would bring lost bytes back, and has the rest of what is unlisted judged.
 pub(crate) async fn audit(node: &Arc<Node>, freshness: Freshness) -> Result<()> {
     let mut unlisted = BTreeSet::from_iter(node.store.keys());
+    node.cache.reconcile(&unlisted);
+    unlisted.retain(|key| !node.cache.owns(key));
     let mut after = None;
     loop {
         let query = Query::Holdings { node: node.config.node, after };

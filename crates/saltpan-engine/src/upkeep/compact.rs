@@ -64,7 +64,7 @@ pub(super) async fn compact(
         payer,
         protection,
         near: node.config.node,
-        wants_home: false,
+        caches: false,
         shun: &[],
     };
     let placed = [protector.protect(Placed::nowhere(id, &stored), &stored.bytes).await?];

@@ -29,16 +29,14 @@ pub(super) async fn reprotect(
     let near = prefer
         .or(placed.extent.shards().map(|(holder, _)| holder).next())
         .unwrap_or(node.config.node);
-    // A node that gives up a local copy may keep the parity that replaces it.
-    let shun = vacate.filter(|&id| Some(id) != prefer);
     let protector = Protector {
         node,
         job: job.id(),
         payer,
         protection,
         near,
-        wants_home: false,
-        shun: shun.as_slice(),
+        caches: false,
+        shun: vacate.as_slice(),
     };
     let placed = [protector.protect(placed, &bytes).await?];
 

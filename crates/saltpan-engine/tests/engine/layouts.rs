@@ -1,4 +1,4 @@
-//! Eight nodes rewrite their slabs at once, so that their bytes stay where they are written.
+//! Eight nodes rewrite their slabs at once, and cache them or not.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,12 +15,9 @@ use crate::pool::{Node, Pool, begin, create, operator, read};
 
 const NODES: usize = 8;
 const SHARD_BYTES: usize = 8 << 10;
-/// Three members, of which the last is shorter. More would be compacted as fragments.
+/// Not a whole number of shards.
 const SLAB_BYTES: usize = 3 * SHARD_BYTES - 100;
-const GROUPS: LayoutPolicy = LayoutPolicy::Auto;
-const LAYOUTS: [LayoutPolicy; 2] = [GROUPS, LayoutPolicy::Local];
-/// An end call waits for no partners, so extents need this long before it to meet the others'.
-const MEETING_MS: u64 = 10;
+const LAYOUTS: [LayoutPolicy; 2] = [LayoutPolicy::Striped, LayoutPolicy::Local];
 
 async fn found(world: World, layout: LayoutPolicy) -> (Pool, Vec<Node>) {
     let shard_bytes = SHARD_BYTES as u64;
@@ -29,11 +26,9 @@ async fn found(world: World, layout: LayoutPolicy) -> (Pool, Vec<Node>) {
         move |config| Config { layout, shard_bytes, least_coded_bytes, memory_bytes, ..config };
     let (pool, nodes) = Pool::found(world, NODES, configure).await;
     create(&nodes[0].engine, NODES * SLAB_BYTES).await;
-    // From these the nodes learn that they all write.
     for _ in 0..2 {
-        assert!(sweep(&nodes, 0, MEETING_MS).await.iter().all(|&committed| committed));
+        assert!(sweep(&nodes, 0, 10).await.iter().all(|&committed| committed));
     }
-    assert_eq!(total(&nodes, "groups_sealed") > 0, layout == GROUPS);
     (pool, nodes)
 }
 
@@ -78,7 +73,9 @@ fn total(nodes: &[Node], counter: &'static str) -> u64 {
 
 #[test]
 fn two_losses_at_any_moment_of_a_sweep_lose_nothing_and_refuse_no_survivor() {
-    for (layout, pause_ms) in [(GROUPS, MEETING_MS), (GROUPS, 0), (LayoutPolicy::Local, 0)] {
+    for (layout, pause_ms) in
+        [(LayoutPolicy::Striped, 10), (LayoutPolicy::Striped, 0), (LayoutPolicy::Local, 0)]
+    {
         let mut cut_short = 0;
         for moment_ms in 0..120 {
             cut_short += World::run(moment_ms, async |world| {
@@ -110,33 +107,6 @@ fn two_losses_at_any_moment_of_a_sweep_lose_nothing_and_refuse_no_survivor() {
 }
 
 #[test]
-fn members_whose_writers_abort_still_protect_the_others_until_they_are_compacted() {
-    for seed in 0..28 {
-        World::run(seed, async |world| {
-            let (_pool, nodes) = found(world, GROUPS).await;
-            let ranks = nodes.iter().enumerate().map(async |(slab, node)| {
-                let txn = write(&node.engine, slab, 1).await.unwrap();
-                sleep(Duration::from_secs(1)).await;
-                if slab < 2 {
-                    txn.commit(Duration::from_secs(9)).await.unwrap();
-                }
-            });
-            join_all(ranks).await;
-            sleep(Duration::from_secs(5)).await;
-            assert!(status(&nodes[0]).await.dead_bytes > SLAB_BYTES as u64, "seed {seed}");
-            if seed % 2 == 0 {
-                sleep(Duration::from_secs(20)).await;
-                let used: u64 = nodes.iter().map(|node| node.store.used_bytes()).sum();
-                assert!(status(&nodes[0]).await.dead_bytes < (NODES * SLAB_BYTES / 2) as u64);
-                assert!(used < 3 * (NODES * SLAB_BYTES) as u64, "{used}");
-            }
-            nodes[..2].iter().for_each(|node| node.host.kill());
-            assert_eq!(sweeps_seen(&nodes[2]).await, [1, 1, 0, 0, 0, 0, 0, 0]);
-        });
-    }
-}
-
-#[test]
 fn open_transactions_outlive_a_drain_and_two_losses() {
     for (seed, layout) in (0..8).zip(LAYOUTS.into_iter().cycle()) {
         World::run(seed, async |world| {
@@ -160,10 +130,10 @@ fn open_transactions_outlive_a_drain_and_two_losses() {
 }
 
 #[test]
-fn groups_that_a_transaction_overwrites_are_freed_while_it_is_open() {
+fn cached_shards_that_a_transaction_overwrites_are_freed_while_it_is_open() {
     World::run(0, async |world| {
-        let (_pool, nodes) = found(world, GROUPS).await;
-        let grouped_before = total(&nodes, "grouped_bytes");
+        let (_pool, nodes) = found(world, LayoutPolicy::Local).await;
+        let stored_before = total(&nodes, "extents_stored_bytes");
         let ranks = nodes.iter().enumerate().map(async |(slab, node)| {
             let txn = write(&node.engine, slab, 1).await.unwrap();
             for _ in 0..20 {
@@ -175,15 +145,15 @@ fn groups_that_a_transaction_overwrites_are_freed_while_it_is_open() {
         let _open = join_all(ranks).await;
         sleep(Duration::from_secs(5)).await;
         let field_bytes = (NODES * SLAB_BYTES) as u64;
-        assert!(total(&nodes, "grouped_bytes") - grouped_before > 10 * field_bytes);
+        assert!(total(&nodes, "extents_stored_bytes") - stored_before > 10 * field_bytes);
         let used: u64 = nodes.iter().map(|node| node.store.used_bytes()).sum();
         assert!(used < 6 * field_bytes, "{used} bytes for a field of {field_bytes}");
     });
 }
 
-/// The simulation's members are shorter than a frame, and so are never compressed.
+/// The simulation's extents are shorter than a frame, and so are never compressed.
 #[test]
-fn compressed_members_of_unequal_lengths_are_rebuilt_after_any_two_losses() {
+fn compressed_stripes_of_unequal_lengths_are_rebuilt_after_any_two_losses() {
     const BYTES: usize = 1 << 20;
     // Runs of zeros, more of them on some nodes than on others, between runs of noise.
     let slab = |node: usize| -> Vec<u8> {
@@ -195,6 +165,7 @@ fn compressed_members_of_unequal_lengths_are_rebuilt_after_any_two_losses() {
     for victims in (0..NODES).flat_map(|first| (0..first).map(move |second| [first, second])) {
         World::run(victims[0] as u64, async |world| {
             let configure = |config| Config {
+                layout: LayoutPolicy::Local,
                 compress: true,
                 shard_bytes: 256 << 10,
                 least_coded_bytes: 64 << 10,
@@ -203,9 +174,7 @@ fn compressed_members_of_unequal_lengths_are_rebuilt_after_any_two_losses() {
             };
             let (_pool, mut nodes) = Pool::found(world, NODES, configure).await;
             create(&nodes[0].engine, NODES * BYTES).await;
-            let mut grouped_before = 0;
             for _ in 0..3 {
-                grouped_before = total(&nodes, "grouped_bytes");
                 join_all(nodes.iter().zip(&slabs).zip(0..).map(async |((node, bytes), at)| {
                     let own = at * BYTES..(at + 1) * BYTES;
                     let txn = begin(&node.engine, Intent::Write, own).await.unwrap();
@@ -217,7 +186,6 @@ fn compressed_members_of_unequal_lengths_are_rebuilt_after_any_two_losses() {
             }
             let stored = total(&nodes, "extents_stored_bytes");
             assert!(stored < total(&nodes, "extents_plain_bytes") * 3 / 4);
-            assert!(total(&nodes, "grouped_bytes") - grouped_before > stored / 3 / 2);
 
             victims.iter().for_each(|&victim| nodes.remove(victim).host.kill());
             let txn = begin(&nodes[0].engine, Intent::Read, 0..NODES * BYTES).await.unwrap();

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Pin;
 use crate::{
-    ArrayId, CatalogChange, Committed, Declared, Extent, ExtentId, Grid, Life, NodeId, Outcome,
-    Piece, ShardKey, Source, Tile, TxnId, User, Version,
+    ArrayId, CatalogChange, Committed, Declared, Extent, Grid, Life, NodeId, Outcome, Piece,
+    ShardKey, Source, Tile, TxnId, User, Version,
 };
 
 /// One entry of the directory's log.
@@ -70,11 +70,6 @@ pub enum Command {
     /// The node has these shards after all, as when its own disk is put back. Those that are still
     /// [`Wanted`](super::Verdict::Wanted) are listed.
     Found { node: NodeId, shards: Vec<ShardKey> },
-    /// Lists a parity group whose shards `txn` has placed. Each member is held, and repaired, for
-    /// the transaction that wrote it, until that commits or is closed. Answers as `Commit` does.
-    Seal { txn: TxnId, members: Vec<(TxnId, Extent)>, lives: Vec<(NodeId, Life)> },
-    /// A transaction has overwritten these extents, so they need not be held for it.
-    Release { txn: TxnId, extents: Vec<ExtentId> },
 }
 
 /// Decisions that need a clock. The leader makes them and logs them, so the state machine has none.
@@ -123,7 +118,6 @@ pub struct Commit {
     pub user: User,
     pub writes: Vec<ArrayWrite>,
     /// The new extents that `writes` point at, each already synced on all its holders.
-    /// For a member of a parity group, the directory goes by the descriptor that it holds.
     pub extents: Vec<Extent>,
     /// The life in which each holder acknowledged its shards.
     pub lives: Vec<(NodeId, Life)>,

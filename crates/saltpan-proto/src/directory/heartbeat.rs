@@ -72,8 +72,7 @@ pub struct HeartbeatReply {
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum Chore {
     /// Give the extent a full set of holders that are `Up`, other than `vacate`. Place new shards
-    /// on `prefer` if possible. This is repair, drain and rebalancing. If the two are one node, it
-    /// gives up its shard and may take another, which is how a local copy is dropped.
+    /// on `prefer` if possible. This is repair, drain and rebalancing.
     Reprotect { extent: Extent, scratch: bool, vacate: Option<NodeId>, prefer: Option<NodeId> },
     /// Rewrite the written bytes of this window of an array as few extents.
     Compact { array: ArrayId, scratch: bool, bytes: Range<u64>, rewrite: Rewrite },

@@ -148,6 +148,4 @@ pub enum Verdict {
     Garbage,
     /// Its extent is lost, and lacks this shard: report it as `Found`.
     Wanted,
-    /// It is listed, in a group that some transaction has yet to commit. Ask again.
-    Held,
 }

@@ -59,12 +59,14 @@ impl Rings {
         Self(std::array::from_fn(|ring| lay_ring(membership, ring as u64)))
     }
 
-    /// Once round a ring, from the start of the copyset of `width` that `anchor` is in.
+    /// Once round a ring: `anchor`'s copyset of `width`, starting at `anchor`, and then the rest.
+    /// Parity goes last and is rarely read, so it falls to other nodes for each writer and ring.
     fn around(&self, ring: u64, anchor: NodeId, width: usize) -> impl Iterator<Item = NodeId> {
         let order = &self.0[ring as usize];
         let at = order.iter().position(|&id| id == anchor).unwrap_or(0);
-        let (before, after) = order.split_at(at - at % width);
-        after.iter().chain(before).copied()
+        let (start, width) = (at - at % width, width.min(order.len()));
+        let steps = (at - start..width).chain(0..at - start).chain(width..order.len());
+        steps.map(move |step| order[(start + step) % order.len()])
     }
 
     fn members(&self) -> &[NodeId] {
@@ -154,22 +156,6 @@ impl Candidates<'_> {
         } else {
             home
         })
-    }
-
-    /// The nodes of `anchor`'s copyset on one ring that can take a shard, one of each domain.
-    pub fn copyset(&self, anchor: NodeId, ring: u64, width: usize) -> Vec<NodeId> {
-        let (by_domain, mut taken) = (self.has_enough_domains(), BTreeSet::new());
-        let copyset = self.rings.around(ring % RINGS, anchor, width).take(width);
-        copyset
-            .filter(|&id| self.is_eligible(id) && taken.insert(self.domain(id, by_domain)))
-            .collect()
-    }
-
-    /// Whether a node is so much fuller than the rest of a set that it should keep no whole extents.
-    pub fn is_overfull(&self, node: NodeId, set: &[NodeId]) -> bool {
-        let full = |id| usize::from((self.load)(id).full_percent);
-        let mean = set.iter().copied().map(full).sum::<usize>() / set.len().max(1);
-        full(node) > mean + usize::from(FULLNESS_MARGIN_PERCENT)
     }
 
     /// Takes `anchor`, then the rest of its copyset, then the nodes that follow it on the ring.
