@@ -90,3 +90,4 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [bottlenecks](bottlenecks.md) | What held the campaign back, and in which order did it fall? |
 | [scaling](scaling.md) | Does the campaign slow down from 8 nodes to 512? |
 | [yardsticks](yardsticks.md) | How were the peers made as fast as they can be? |
+| [scale-model](scale-model.md) | How does a job of 1,000 ranks and a million stripes run on one machine? |

@@ -26,6 +26,17 @@ def test_hazard_10_a_storm_commits_and_is_spread_evenly(tmp_path, way):
     assert figures["busiest_over_mean"] <= 1.25
 
 
+def test_a_small_scale_model_is_right_on_slabs_as_a_batch_and_on_tiles(public_dir):
+    figures = bench(public_dir, "scale", "--side=4", "--stripes=1024")
+    assert len(figures["stripes_written"]) == 5
+    assert min(figures["stripes_written"]) >= 1024
+
+
+def test_lookups_run_over_a_map_of_tiny_stripes(tmp_path):
+    options = ["--stripes=1000", "--writers=16", "--clients=2", "--seconds=1"]
+    assert bench(tmp_path, "directory", *options)["lookups_per_s"] > 0
+
+
 def test_a_storm_survives_the_leader_and_another_voter(tmp_path):
     figures = bench(tmp_path, "storm", "--writers=32", "--last-moment", "--kill-two")
     assert figures["committed"] >= 24

@@ -3,11 +3,17 @@
 use std::ops::Range;
 
 use saltpan_client::{
-    ArrayId, Axis, BeginOptions, Declared, Hints, Index, Intent, Pool, Result, Transaction, TxnId,
+    ArrayId, ArraySpec, Axis, BeginOptions, Declared, Hints, Index, Intent, Pool, Result,
+    Transaction, TxnId,
 };
 
-const CHUNK_BYTES: u64 = 1 << 20;
-const WORD_BYTES: usize = size_of::<u64>();
+pub const CHUNK_BYTES: u64 = 1 << 20;
+pub const WORD_BYTES: usize = size_of::<u64>();
+
+pub fn byte_array(name: &str, shape: &[u64], attrs: &str) -> ArraySpec {
+    let (name, shape, dtype, attrs) = (name.into(), shape.into(), "|u1".into(), attrs.into());
+    ArraySpec { name, shape, dtype, item_bytes: 1, scratch: false, attrs, fill: Default::default() }
+}
 
 pub fn index(bytes: &Range<u64>) -> Index {
     Index(vec![Axis::range(bytes.start as i64, bytes.end as i64)])
@@ -28,7 +34,7 @@ pub fn begin_in(
 }
 
 /// The word that belongs at an offset. It is never zero, never repeats, and does not compress.
-fn word_at(offset: u64) -> u64 {
+pub fn word_at(offset: u64) -> u64 {
     let mixed = (offset + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     (mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9)
 }

@@ -57,7 +57,7 @@ struct Line {
 impl Site {
     pub fn run(&self, experiment: Experiment, output: &Output) -> Result<()> {
         let Some((worker, workers)) = self.worker.zip(self.workers) else {
-            return self.run_on_standins()?.deliver(output);
+            return self.run_on_standins(&experiment)?.deliver(output);
         };
         ensure!(worker < workers, "there is no worker {worker} among {workers}; they count from 0");
         let log = experiment.work(&mut Team::join(&self.prefix, worker, workers)?)?;
@@ -66,8 +66,10 @@ impl Site {
     }
 
     /// Each worker is this very command, with its number added.
-    fn run_on_standins(&self) -> Result<Report> {
-        let mut pool = Standins::start(&self.dir, self.nodes, self.memory, &self.set)?;
+    fn run_on_standins(&self, experiment: &Experiment) -> Result<Report> {
+        let mut settings = experiment.tiny_stripe().map(tiny_stripes).unwrap_or_default();
+        settings.extend_from_slice(&self.set);
+        let mut pool = Standins::start(&self.dir, self.nodes, self.memory, &settings)?;
         let logs: Vec<_> =
             (0..self.nodes).map(|node| pool.dir().join(format!("worker-{node}.log"))).collect();
         let mut workers = Vec::new();
@@ -89,6 +91,12 @@ impl Site {
         report.check(kills == 0 && peak_bytes <= self.memory.0, "a node passed its memory cap");
         Ok(report)
     }
+}
+
+/// The settings that give stand-ins stripes of this size, with shards of one page.
+fn tiny_stripes(stripe: Size) -> Vec<String> {
+    let data_shards = stripe.0.div_ceil(saltpan_proto::PAGE_BYTES);
+    vec!["shard_size=4KiB".into(), format!("data_shards={data_shards}"), "layout=striped".into()]
 }
 
 /// Gives up at the first that fails. The others then end when the pool does.

@@ -18,6 +18,7 @@ mod log;
 mod losses;
 mod output;
 mod report;
+mod scale;
 mod snapshot;
 mod standins;
 mod storm;
@@ -53,6 +54,8 @@ enum Command {
     /// Run a small job on a temporary pool through two node losses, and check its answers.
     #[command(hide = true, override_usage = "saltpan demo [OPTIONS]")]
     Demo(campaign::DemoArgs),
+    /// The site's job in small: its thousand ranks and million stripes, with each stripe tiny.
+    Scale(Run<scale::Scale>),
     /// Many writers end their transactions at one barrier, most of them in one hot region.
     Storm(Run<storm::Storm>),
     /// Lookups, begins and small commits on a large map.
@@ -112,6 +115,7 @@ fn run(command: Command) -> Result<()> {
     match command {
         Command::Campaign(command) => campaign::bench(command),
         Command::Demo(args) => campaign::demo(args),
+        Command::Scale(run) => run.start(Experiment::Scale),
         Command::Storm(run) => run.start(Experiment::Storm),
         Command::Directory(run) => run.start(Experiment::Directory),
         Command::Hot(run) => run.start(Experiment::Hot),

@@ -7,11 +7,11 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use saltpan_client::{ArrayId, ArraySpec, CatalogChange, Error, Index, Intent, Outcome, Pool};
+use saltpan_client::{ArrayId, CatalogChange, Error, Index, Intent, Outcome, Pool};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::arrays::begin;
+use crate::arrays::{begin, byte_array};
 use crate::log::Log;
 use crate::snapshot::Snapshot;
 
@@ -49,17 +49,7 @@ fn persist<T>(call: impl Fn() -> saltpan_client::Result<T>) -> Result<T> {
 }
 
 fn open_or_create(pool: &Pool, name: &str, shape: &[u64], attrs: &str) -> Result<ArrayId> {
-    let (shape, dtype, attrs) = (shape.into(), "|u1".into(), attrs.into());
-    let spec = ArraySpec {
-        name: name.into(),
-        shape,
-        dtype,
-        item_bytes: 1,
-        scratch: false,
-        attrs,
-        fill: Default::default(),
-    };
-    let array = persist(|| match pool.create(spec.clone(), 0o600) {
+    let array = persist(|| match pool.create(byte_array(name, shape, attrs), 0o600) {
         Err(Error::AlreadyExists(_)) => pool.open(name),
         created => created,
     });
@@ -188,7 +178,8 @@ impl Team {
         Ok(())
     }
 
-    fn name(&self, name: &str) -> String {
+    /// The full name of one of this run's arrays.
+    pub fn name(&self, name: &str) -> String {
         format!("{}/{name}", self.prefix)
     }
 }

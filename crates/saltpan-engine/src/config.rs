@@ -116,7 +116,8 @@ impl Config {
     /// Room for extents that are being filled or sent.
     pub(crate) fn outbox_bytes(&self) -> u64 {
         // An end call waits for its outbox to empty, so that must not take long.
-        (self.memory_bytes / 10).min(1 << 30).max(3 * self.extent_bytes(self.data_shards))
+        let extent_bytes = self.extent_bytes(self.data_shards);
+        (self.memory_bytes / 10).min(1 << 30).clamp(3 * extent_bytes, 512 * extent_bytes)
     }
 
     /// Room for each of: shards arriving, shards being served, and fetches under way.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use saltpan_engine::LayoutPolicy;
 use saltpan_net::PoolKey;
-use saltpan_proto::{NodeId, Size};
+use saltpan_proto::{NodeId, PAGE_BYTES, Size};
 use serde::{Deserialize, Serialize};
 
 const MIN_MEMORY: Size = Size(64 << 20);
@@ -165,8 +165,10 @@ impl Config {
             "`data_shards` must be from 1 to 16"
         );
         ensure!(
-            self.shard_size.is_none_or(|size| (1..=16).any(|mib| size == Size(mib << 20))),
-            "`shard_size` must be whole MiB, from 1 to 16"
+            self.shard_size.is_none_or(|Size(bytes)| {
+                (1..=16 << 20).contains(&bytes) && bytes.is_multiple_of(PAGE_BYTES)
+            }),
+            "`shard_size` must be a multiple of 4KiB, and at most 16MiB"
         );
         ensure!(self.scrub_rate != Some(Size(0)), "`scrub_rate` must be more than 0");
         Ok(())

@@ -182,6 +182,7 @@ fn engine_config(config: &Config, dir: &FlashDir) -> saltpan_engine::Config {
     engine.layout = config.layout.unwrap_or_default();
     engine.data_shards = config.data_shards.unwrap_or(engine.data_shards);
     engine.shard_bytes = config.shard_size.map_or(engine.shard_bytes, |size| size.0);
+    engine.least_coded_bytes = engine.least_coded_bytes.min(2 * engine.shard_bytes);
     engine.scrub_bytes_per_s = config.scrub_rate.map_or(engine.scrub_bytes_per_s, |rate| rate.0);
     if let Some(seconds) = config.scrub_rest_s {
         engine.scrub_rest = Duration::from_secs(seconds.get().into());

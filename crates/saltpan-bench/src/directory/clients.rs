@@ -1,17 +1,17 @@
 //! The clients' loops. A cell holds its row's number and how often it has been written.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use saltpan_client::{
-    ArrayId, Axis, BLOCK_BYTES, BeginOptions, Declared, Hints, Index, Intent, Pool, Transaction,
-    Version,
+    ArrayId, Axis, BeginOptions, Declared, Hints, Index, Intent, Pool, Transaction, Version,
 };
 
 use super::freshness::tick_now;
-use crate::arrays::begin;
+use crate::arrays::{begin, index, word_at};
 use crate::log::Log;
 
 pub const ROW_BYTES: u64 = 64 << 20;
@@ -26,6 +26,9 @@ const CELL_ONE_IN: u64 = 16;
 pub struct Cells {
     pub array: ArrayId,
     pub rows: u64,
+    pub row_bytes: u64,
+    /// If the rows are written whole, by how many transactions. Otherwise only their cells are.
+    pub slabs: Option<u64>,
     /// Row `r` is written only by client `r % all_clients`, so no commit waits for a lock.
     pub all_clients: u64,
     /// The row and count of this worker's last commit to have returned.
@@ -47,6 +50,10 @@ fn cell_of(row: u64) -> Index {
     Index(vec![Axis::At(row as i64), Axis::range(0, CELL_BYTES as i64)])
 }
 
+fn cell(row: u64, count: u64) -> [u8; CELL_BYTES] {
+    (u128::from(row) << 64 | u128::from(count)).to_le_bytes()
+}
+
 /// Reads a cell, and checks that it is this row's and has been written at least `least` times.
 fn read(txn: &Transaction, offset: u64, (row, least): (u64, u64), log: &mut Log) -> Result<()> {
     let mut cell = [0; CELL_BYTES];
@@ -64,6 +71,21 @@ impl Cells {
         self.last_commit.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// What the load leaves beside a row's cell.
+    fn filler(&self, row: u64) -> [u8; CELL_BYTES] {
+        self.slabs.map_or(0, |_| u128::from(word_at(row))).to_le_bytes()
+    }
+
+    fn load_slab(&self, pool: &Pool, rows: Range<u64>) -> saltpan_client::Result<()> {
+        let txn = begin(pool, self.array, Intent::Write(index(&rows)))?;
+        for row in rows.clone() {
+            let mut bytes = self.filler(row).repeat(self.row_bytes as usize / CELL_BYTES);
+            bytes[..CELL_BYTES].copy_from_slice(&cell(row, 1));
+            txn.write_from(0, (row - rows.start) * self.row_bytes, &bytes)?;
+        }
+        txn.commit().map(drop)
+    }
+
     /// Begins reading the whole array.
     pub fn open(&self, pool: &Pool, at: Option<Version>) -> Result<Transaction> {
         let whole = Declared { array: self.array, intent: Intent::Read(Index::default()) };
@@ -71,8 +93,8 @@ impl Cells {
         Ok(pool.begin(&[(whole, hints)], BeginOptions { at, timeout: None, batch: None })?)
     }
 
-    /// Reads in popular rows, all in one transaction. Most reads are of the zeros beside the cell:
-    /// they need the map just as much, and do not wait for flash.
+    /// Reads in popular rows, all in one transaction. Most reads are of the bytes beside the cell.
+    /// They need the map just as much, and where they are unwritten they do not wait for flash.
     pub fn look_up_until(
         &self,
         txn: &Transaction,
@@ -83,11 +105,11 @@ impl Cells {
         for started in times_until(until) {
             let row = zipf(self.rows);
             if rand::random_range(0..CELL_ONE_IN) == 0 {
-                read(txn, row * ROW_BYTES, (row, 1), log)?;
+                read(txn, row * self.row_bytes, (row, 1), log)?;
             } else {
                 let mut beside = [1; CELL_BYTES];
-                txn.read_into(0, row * ROW_BYTES + BLOCK_BYTES, &mut beside)?;
-                log.check(beside == [0; CELL_BYTES], || format!("row {row} has stray bytes"));
+                txn.read_into(0, row * self.row_bytes + self.row_bytes / 2, &mut beside)?;
+                log.check(beside == self.filler(row), || format!("row {row} has stray bytes"));
             }
             log.record(name, started.elapsed());
         }
@@ -121,8 +143,13 @@ impl Committer {
 
     pub fn load(&self, cells: &Cells, log: &mut Log) -> Result<()> {
         log.mark("load");
-        for row in (self.number..cells.rows).step_by(cells.all_clients as usize) {
-            log.time("load_commit", || self.write(cells, row, 1))?;
+        let count = cells.slabs.unwrap_or(cells.rows);
+        for at in (self.number..count).step_by(cells.all_clients as usize) {
+            let rows = cells.rows * at / count..cells.rows * (at + 1) / count;
+            log.time("load_commit", || match cells.slabs {
+                Some(_) => cells.load_slab(&self.pool, rows),
+                None => self.write(cells, at, 1).map(drop),
+            })?;
         }
         log.mark("load");
         Ok(())
@@ -131,7 +158,7 @@ impl Committer {
     /// Returns the commit's version.
     fn write(&self, cells: &Cells, row: u64, count: u64) -> saltpan_client::Result<u64> {
         let txn = begin(&self.pool, cells.array, Intent::Write(cell_of(row)))?;
-        txn.write_from(0, 0, &(u128::from(row) << 64 | u128::from(count)).to_le_bytes())?;
+        txn.write_from(0, 0, &cell(row, count))?;
         Ok(txn.commit()?.version.0)
     }
 

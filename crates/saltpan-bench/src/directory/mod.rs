@@ -2,7 +2,8 @@
 //!
 //! The array has a row of 64 MiB for each entry, and only a small *cell* at the start of each row is
 //! written. So the map, its extents and its address space are those of a vast dataset, and the flash
-//! that it takes is not.
+//! that it takes is not. With `--stripes` each row is instead one tiny stripe, and a thousand writers
+//! fill them all, in slabs: that is the map which a job leaves.
 
 mod clients;
 mod freshness;
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use saltpan_client::{Transaction, Version};
+use saltpan_proto::Size;
 use serde::{Deserialize, Serialize};
 
 use self::clients::{Cells, Committer, ROW_BYTES};
@@ -30,6 +32,15 @@ pub struct Directory {
     /// How many entries the map has, each with an extent of its own. 900000 stand for 60 TB.
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u64).range(1..1 << 30))]
     entries: u64,
+    /// Instead, load this many tiny stripes, in a slab for each of --writers. A million stand for 60 TB.
+    #[arg(long, conflicts_with = "entries", value_parser = clap::value_parser!(u64).range(1..1 << 30))]
+    stripes: Option<u64>,
+    /// The size of such a stripe: the nodes' `shard_size` times their `data_shards`.
+    #[arg(long, default_value = "24KiB", requires = "stripes")]
+    stripe: Size,
+    /// How many transactions write them.
+    #[arg(long, default_value_t = 1000, requires = "stripes")]
+    writers: u64,
     /// How many clients each worker has: threads, each with a connection of its own.
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u64).range(1..=256))]
     clients: u64,
@@ -64,11 +75,21 @@ impl Phase {
 }
 
 impl Directory {
+    pub fn tiny_stripe(&self) -> Option<Size> {
+        self.stripes.map(|_| self.stripe)
+    }
+
+    fn rows(&self) -> u64 {
+        self.stripes.unwrap_or(self.entries)
+    }
+
     pub fn work(&self, team: &mut Team) -> Result<Log> {
         let all_clients = team.workers * self.clients;
-        ensure!(self.entries >= all_clients, "give at least {all_clients} --entries");
-        let array = team.array("cells", &[self.entries, ROW_BYTES])?;
-        let cells = Cells { array, rows: self.entries, all_clients, last_commit: Mutex::default() };
+        let (rows, row_bytes) = (self.rows(), self.tiny_stripe().map_or(ROW_BYTES, |it| it.0));
+        ensure!(rows >= all_clients, "give at least {all_clients} --entries or --stripes");
+        let array = team.array("cells", &[rows, row_bytes])?;
+        let (slabs, last_commit) = (self.stripes.map(|_| self.writers), Mutex::default());
+        let cells = Cells { array, rows, row_bytes, slabs, all_clients, last_commit };
         let committers =
             team.share(all_clients).map(|number| Ok(Committer::new(team.connect()?, number)));
         let mut committers: Vec<_> = committers.collect::<Result<_>>()?;
@@ -177,7 +198,10 @@ impl Directory {
         let grown = load.gains("memory_used_bytes");
         let others = load.gains("memory_used_bytes").without(&load.after.voters).mean();
         let directory_bytes = grown.of(load.after.leader) as f64 - others;
-        report.figure("leader_bytes_per_entry", directory_bytes / self.entries as f64);
+        report.figure("leader_bytes_per_entry", directory_bytes / self.rows() as f64);
+        report.figure("directory_bytes", load.after.levels("directory_bytes").max());
+        let are_tiny = load.gains("stripes_written").sum() >= self.rows();
+        report.check(are_tiny, "too few stripes were written; set the nodes' `shard_size`");
         if self.kill_two {
             let stall_ms = log.latency("commit_during_failover").max_ms;
             report.check(stall_ms <= STALL_LIMIT_MS, "a failover stalled a commit for over 10 s");

@@ -49,6 +49,7 @@ pub(crate) fn finish(node: &Node, id: ExtentId, filling: Filling) -> Stored {
     if let Some(index) = &stored.index {
         node.frame_indexes.insert(id, index.clone());
     }
+    node.count("stripes_written", 1);
     node.count("extents_plain_bytes", stored.len);
     node.count("extents_stored_bytes", stored.bytes.len() as u64);
     stored

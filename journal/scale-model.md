@@ -1,0 +1,25 @@
+# A scale model of the site's job
+
+**The problem.** A sweep of 60 TB replaces a million stripes, and nothing had ever run one. The campaign has 700. The
+directory's own harness had the right number, but no log, network or holders, and ids in order where real ones were random.
+So a barrier that took the directory 13 to 44 s went unnoticed through a release.
+
+**The choice.** Keep every count and shrink the bytes: `shard_size` may now be one page, so a 6+2 stripe is 24 KiB, and a version of
+the field takes 33 GB of flash. No code path is special to the model. Two sizes follow the stripe's, or the model would measure
+something else:
+
+- The least size worth coding is two shards. At 512 KiB every tiny stripe would have been three copies.
+- The outbox holds at most 512 stripes. By memory alone it would hold 30,000, and an end call would time their flush, where a
+  real node's holds 17.
+
+| Other ways | Why not |
+|---|---|
+| A million small commits, as `bench directory --entries` loads | It is another map: the point is a thousand transactions of a thousand stripes. |
+| Stripes of 2+2, or copies, in half the flash | Holders would have half the shards to track and to collect. `--stripe 12KiB` is there for small disks. |
+| The simulation | It has no clock for the processor, which is what ran out. |
+
+Ranks meet *before* their end calls, so that all the commits arrive at once. Each reads its neighbour's part, which another node
+wrote, and the bytes differ from sweep to sweep, so neither a cache nor an old version can pass the check. The other user's
+connection is made by a thread with another effective user id, because a second connection of the same user would share the job's queues.
+
+What it leaves out: stripes of 24 KiB are under one frame, so none is compressed, and all have the same length.
