@@ -11,11 +11,11 @@ use saltpan_proto::{Error, Life, Result, Version};
 use saltpan_runtime::{Caller, Disk, Host, Lane, Message, Network, Permit, Service, Shares};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::client::{NoAnswer, Readers, call_leader, scout};
+use crate::client::{NoAnswer, Readers, call_leader, discovery};
 use crate::shared::Shared;
 use crate::store::StoreError;
 use crate::wire::{Call, Freshness, Reply, weight_kib};
-use crate::{Config, DuplicateNode, Role, rivals, supervisor, witness};
+use crate::{Config, DuplicateNode, Role, duplicates, supervisor, watermark};
 
 /// An entry must fit in a message with room to spare, and in a voter's memory several times.
 const MAX_COMMAND_BYTES: usize = 16 << 20;
@@ -47,20 +47,20 @@ impl Control {
         disk: Arc<dyn Disk>,
         config: Config,
     ) -> Result<Self> {
-        let (mut knowledge, generation) = witness::load(&*disk, config.pool).await?;
-        knowledge.learn_address(config.node, &config.address);
-        let shared = Arc::new(Shared::new(host.clone(), network.clone(), config, knowledge));
+        let (mut view, generation) = watermark::load(&*disk, config.pool).await?;
+        view.learn_address(config.node, &config.address);
+        let shared = Arc::new(Shared::new(host.clone(), network.clone(), config, view));
         let opened = match supervisor::open(&shared, &*disk).await {
             Err(error @ (StoreError::OtherPool(_) | StoreError::Format(_))) => Err(error)?,
             opened => opened,
         };
-        // The seats in its log may have an address that it has since left.
-        shared.knowledge.lock().learn_address(shared.config.node, &shared.config.address);
+        // The voter set in its log may have an address that it has since left.
+        shared.view.lock().learn_address(shared.config.node, &shared.config.address);
         network.serve(Service::Directory, shared.clone());
         host.spawn(supervisor::supervise(shared.clone(), disk.clone(), opened));
-        host.spawn(witness::keep(shared.clone(), disk, generation));
-        host.spawn(scout::run(shared.clone()));
-        host.spawn(rivals::watch_until_joined(shared.clone()));
+        host.spawn(watermark::keep(shared.clone(), disk, generation));
+        host.spawn(discovery::run(shared.clone()));
+        host.spawn(duplicates::watch_until_joined(shared.clone()));
         Ok(Self { shared, readers: Arc::default(), under_way: Arc::new(Shares::new(SHARE_KIB)) })
     }
 
@@ -136,7 +136,7 @@ impl Control {
     /// The life that this process's next `Join` must end. Ask for the newest membership first. If
     /// another process is this node, it never returns, and [`Self::duplicate`] does.
     pub async fn prepare_join(&self) -> Life {
-        rivals::prepare_join(&self.shared).await
+        duplicates::prepare_join(&self.shared).await
     }
 
     /// Returns once another process has turned out to be this node. The caller must then exit.
@@ -152,12 +152,12 @@ impl Control {
 
     /// This node's part in keeping the directory.
     pub fn role(&self) -> Role {
-        self.shared.local.lock().role
+        self.shared.replica.lock().role
     }
 
     /// The newest membership that this node has seen, also before its last restart.
     pub fn last_membership(&self) -> Membership {
-        self.shared.knowledge.lock().membership.clone()
+        self.shared.view.lock().membership.clone()
     }
 
     async fn query(
@@ -182,8 +182,8 @@ impl Control {
         let _share = share.map_err(|silence| Error::Unavailable(silence.why))?;
         if let Some(reader) = reader {
             let call = self.shared.call(&reader, Lane::Control, request.clone());
-            let patience = hold + READER_TIMEOUT.min(within / 2);
-            match timeout(patience, call).await {
+            let limit = hold + READER_TIMEOUT.min(within / 2);
+            match timeout(limit, call).await {
                 Ok(Ok(Reply::Answered(answer))) => return self.learn_from(answer),
                 _ => self.readers.lock().avoid(),
             }

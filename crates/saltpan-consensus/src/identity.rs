@@ -38,7 +38,7 @@ pub(crate) struct Sender {
 
 impl Sender {
     /// Whether the node has joined from another address, in a life that this sender does not
-    /// succeed. Such a sender takes no part in Raft or in a census.
+    /// succeed. Such a sender takes no part in Raft or in a recovery poll.
     pub fn is_fenced(&self, membership: &Membership) -> bool {
         let member = membership.members.get(&self.node);
         member.is_some_and(|member| member.address != self.address && member.life > self.succeeds)
@@ -93,7 +93,7 @@ impl Claim {
     }
 
     /// Another process with this id has answered at `address`.
-    pub fn handle_rival(&mut self, rank: Rank, address: &str) {
+    pub fn handle_duplicate(&mut self, rank: Rank, address: &str) {
         if rank > self.rank {
             self.lost_to.get_or_insert_with(|| address.to_owned());
         }
@@ -162,7 +162,7 @@ mod tests {
         assert!(late.begin_join(Life(5)));
         for clone in [&mut early, &mut late] {
             clone.handle_member(&member(1, 5));
-            clone.handle_rival(original.rank(), "host-1");
+            clone.handle_duplicate(original.rank(), "host-1");
         }
         assert_eq!((early.lost_to(), late.lost_to()), (Some("host-1"), None));
         assert!(!early.begin_join(Life(5)) && early.rank() < original.rank());

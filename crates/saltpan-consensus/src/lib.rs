@@ -1,34 +1,35 @@
-//! The directory, replicated by Raft; its service to other nodes; and [`Control`], the client that
-//! every node uses.
+//! The directory (the pool's metadata), replicated by Raft; its service to other nodes; and
+//! [`Control`], the client that every node uses.
 //!
-//! Every node runs the `client` and the `service`, and keeps a `witness` record of the newest commit
-//! that it has seen. Up to five nodes also hold `seats`: each runs a `replica` over a `store`, and
-//! the leader moves the seats as `seating` says.
+//! Every node runs the `client` and the `service`, and keeps a commit `watermark` on flash. Up to
+//! five nodes are in the `voter_set`: each runs a `replica` over a `store`, and the leader replaces
+//! them as `reconfiguration` says.
 //!
 //! No node trusts its own disk after a restart. Its `supervisor` keeps it out of Raft until a live
-//! leader has admitted it, or a `census` of the other nodes has shown how far its log may be behind.
-//! Nor does it trust that it is the only process with its id: see `identity` and `rivals`.
+//! leader has admitted it, or a `recovery_poll` of the other nodes has shown how far its log may be
+//! behind. Nor does it trust that it is the only process with its id: see `identity` and `duplicates`.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod census;
 mod client;
 mod config;
 mod control;
+mod duplicates;
 mod identity;
-mod knowledge;
+mod inbox;
+mod match_indexes;
 mod operator;
+mod pool_view;
 mod position;
-mod reach;
+mod reconfiguration;
+mod recovery_poll;
 mod replica;
-mod rivals;
-mod seating;
-mod seats;
 mod service;
 mod shared;
 mod store;
 mod supervisor;
+mod voter_set;
+mod watermark;
 mod wire;
-mod witness;
 
 pub use client::NoAnswer;
 pub use config::Config;

@@ -9,10 +9,10 @@ use saltpan_proto::directory::{Command, Upkeep};
 use saltpan_proto::{Error, NodeId, Result, Version, codec};
 use saltpan_runtime::Disk;
 
-use crate::seats::Seats;
-use crate::store::{Contents, Image, Recovered, Store, StoreError, recover};
+use crate::store::{Contents, RaftSnapshot, Recovered, Store, StoreError, recover};
+use crate::voter_set::VoterSet;
 use crate::wire::Record;
-use crate::{Config, Position, witness};
+use crate::{Config, Position, watermark};
 
 /// What one node's flash has of the directory.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,8 +56,8 @@ impl fmt::Display for Rebuilt {
 /// Starts a pool's directory, with this node as its one voter. Do this once for each pool.
 pub async fn found(disk: Arc<dyn Disk>, config: &Config) -> Result<()> {
     let recovered = recover(&*disk, config.pool).await?;
-    let (knowledge, _) = witness::load(&*disk, config.pool).await?;
-    if recovered.contents.is_some() || knowledge.committed > Position::default() {
+    let (view, _) = watermark::load(&*disk, config.pool).await?;
+    if recovered.contents.is_some() || view.committed > Position::default() {
         return Err(Error::AlreadyExists(format!(
             "pool {} has been founded already; just start the node",
             config.pool
@@ -70,16 +70,16 @@ pub async fn found(disk: Arc<dyn Disk>, config: &Config) -> Result<()> {
 /// Reads a stopped node's flash, and changes nothing.
 pub async fn inspect(disk: Arc<dyn Disk>, config: &Config) -> Result<Inspection> {
     let contents = recover(&*disk, config.pool).await?.contents;
-    let (mut knowledge, _) = witness::load(&*disk, config.pool).await?;
+    let (mut view, _) = watermark::load(&*disk, config.pool).await?;
     if let Some(contents) = &contents {
-        knowledge.learn_commit(contents.committed());
-        knowledge.learn_seats(&contents.committed_seats());
+        view.learn_commit(contents.committed());
+        view.learn_voter_set(&contents.committed_voter_set());
     }
     Ok(Inspection {
         last: contents.as_ref().map(Contents::last).filter(|last| last.index > 0),
-        intact: contents.is_some_and(|contents| contents.marks.whole),
-        newest_commit_seen: knowledge.committed,
-        voters: knowledge.seats.all_voters().collect(),
+        intact: contents.is_some_and(|contents| contents.hard_state.intact),
+        newest_commit_seen: view.committed,
+        voters: view.voter_set.all_voters().collect(),
     })
 }
 
@@ -105,10 +105,10 @@ pub async fn rebuild(disk: Arc<dyn Disk>, config: &Config) -> Result<Rebuilt> {
     }
     directory.advance(Version(start.index));
     write_alone(&*disk, config, &recovered, start, &directory).await?;
-    // Or the next census would wait for the lost nodes, which the old record has as running.
-    let (mut knowledge, generation) = witness::load(&*disk, config.pool).await?;
-    knowledge.learn_membership(directory.membership());
-    witness::save(&*disk, config.pool, generation + 1, codec::encode(&knowledge))
+    // Or the next recovery poll would wait for the lost nodes, which the old record has as running.
+    let (mut view, generation) = watermark::load(&*disk, config.pool).await?;
+    view.learn_membership(directory.membership());
+    watermark::save(&*disk, config.pool, generation + 1, codec::encode(&view))
         .await
         .map_err(StoreError::Io)?;
     Ok(Rebuilt {
@@ -120,7 +120,7 @@ pub async fn rebuild(disk: Arc<dyn Disk>, config: &Config) -> Result<Rebuilt> {
 
 /// Entries that the survivor did not know to be committed may have been, so all are applied.
 fn replay_all(contents: &Contents) -> Result<Directory> {
-    let mut directory: Directory = codec::decode(&contents.image.directory)?;
+    let mut directory: Directory = codec::decode(&contents.snapshot.directory)?;
     for entry in contents.entries.iter().filter(|e| e.entry_type == EntryType::EntryNormal) {
         if let Ok(Record::Command(command, allowance)) = codec::decode(&entry.data) {
             let _ = directory.apply_within(Version(entry.index), command, allowance);
@@ -136,8 +136,8 @@ async fn write_alone(
     start: Position,
     directory: &Directory,
 ) -> Result<()> {
-    let seats = Seats::alone(config.node, &config.address, start.index);
-    let contents = Contents::starting_at(Image::new(start, seats, &directory.freeze()));
+    let voter_set = VoterSet::alone(config.node, &config.address, start.index);
+    let contents = Contents::starting_at(RaftSnapshot::new(start, voter_set, &directory.freeze()));
     Store::create(disk, config.pool, recovered, &contents).await.map_err(StoreError::Io)?;
     Ok(())
 }

@@ -10,25 +10,25 @@ use saltpan_runtime::{Handler, Lane, Message, Service, Unreachable};
 use tokio::sync::oneshot;
 
 use crate::shared::{SERVED_KIB, Shared};
+use crate::watermark;
 use crate::wire::{Call, Envelope, Reply, Report, Request, Response, weight_kib};
-use crate::witness;
 
 impl Handler for Shared {
     fn handle(self: Arc<Self>, request: Message) -> BoxFuture<'static, Message> {
-        let Ok(Request { committed, seats_since, call }) = request.decode() else {
+        let Ok(Request { committed, voter_set_since, call }) = request.decode() else {
             return std::future::ready(Message::default()).boxed();
         };
-        self.knowledge.lock().learn_commit(committed);
+        self.view.lock().learn_commit(committed);
         if let Call::Relay { to, request } = call {
             return Box::pin(async move {
                 let reply = self.relay(&to, request).await;
-                self.response(seats_since, reply)
+                self.response(voter_set_since, reply)
             });
         }
-        if let Call::Witness = call {
+        if let Call::FlushWatermark = call {
             return Box::pin(async move {
-                let reply = witness::vouch_for(&self, committed).await;
-                self.response(seats_since, reply)
+                let reply = watermark::flush(&self, committed).await;
+                self.response(voter_set_since, reply)
             });
         }
         let share = match call {
@@ -38,7 +38,7 @@ impl Handler for Shared {
             _ => None,
         };
         if let Some(None) = share {
-            let declined = self.response(seats_since, Reply::Declined { maybe_logged: false });
+            let declined = self.response(voter_set_since, Reply::Declined { maybe_logged: false });
             return std::future::ready(declined).boxed();
         }
         let (responder, reply) = oneshot::channel();
@@ -48,7 +48,7 @@ impl Handler for Shared {
             let _share = share;
             // A replica that stops, or stops leading, drops what it was working on.
             let reply = reply.await.unwrap_or(Reply::Declined { maybe_logged: true });
-            self.response(seats_since, reply)
+            self.response(voter_set_since, reply)
         })
     }
 }
@@ -66,7 +66,7 @@ impl Shared {
                 let _ = responder.send(Reply::Report(self.report(sender.node, *membership)));
                 return;
             }
-            Call::Raft(envelope) if envelope.epoch < self.knowledge.lock().committed.epoch() => {
+            Call::Raft(envelope) if envelope.epoch < self.view.lock().committed.epoch() => {
                 // Any request tells the sender that the directory was rebuilt without it.
                 let news = self.poll_request(None);
                 self.network.send(&envelope.from.address, Service::Directory, news);
@@ -80,42 +80,42 @@ impl Shared {
             }
             _ => {}
         }
-        if let Some(inbox) = &self.local.lock().inbox {
+        if let Some(inbox) = &self.replica.lock().inbox {
             return inbox.deliver(call, responder);
         }
         if matches!(call, Call::Raft(_)) {
-            self.summons.notify_one();
+            self.wake_supervisor.notify_one();
         }
         let _ = responder.send(Reply::Declined { maybe_logged: false });
     }
 
     fn report(&self, asker: NodeId, known_membership: Option<Version>) -> Report {
         let membership = known_membership.and_then(|known| {
-            let membership = &self.knowledge.lock().membership;
+            let membership = &self.view.lock().membership;
             (membership.changed > known).then(|| membership.clone())
         });
         let (sender, rank) = (self.sender(), self.with_claim(|claim| claim.rank()));
         let sightings = self.sightings.lock().addresses_of(asker);
-        let local = self.local.lock();
+        let replica = self.replica.lock();
         Report {
             sender,
             rank,
             sightings,
-            holding: local.holding,
-            activity: local.activity,
-            has_kept_watch: local.has_kept_watch,
-            trouble: local.trouble.clone(),
+            log_state: replica.log_state,
+            activity: replica.activity,
+            is_uninterrupted: replica.is_uninterrupted,
+            problem: replica.problem.clone(),
             membership,
         }
     }
 
-    fn response(&self, known_seats: u64, reply: Reply) -> Message {
-        let (committed, seats) = {
-            let knowledge = self.knowledge.lock();
-            let seats = &knowledge.seats;
-            (knowledge.committed, (seats.since > known_seats).then(|| seats.clone()))
+    fn response(&self, known_voter_set: u64, reply: Reply) -> Message {
+        let (committed, voter_set) = {
+            let view = self.view.lock();
+            let voter_set = &view.voter_set;
+            (view.committed, (voter_set.since > known_voter_set).then(|| voter_set.clone()))
         };
         let leader = self.leader.lock().clone();
-        Message::new(&Response { committed, seats, leader, reply })
+        Message::new(&Response { committed, voter_set, leader, reply })
     }
 }

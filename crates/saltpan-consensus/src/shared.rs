@@ -4,16 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use saltpan_proto::Version;
 use saltpan_proto::directory::{Member, Membership};
+use saltpan_proto::{NodeId, Version};
 use saltpan_runtime::{Caller, Host, Lane, Message, Network, Service, Shares, Unreachable};
 use tokio::sync::Notify;
 
 use crate::identity::{Claim, Sender, Sightings};
-use crate::knowledge::Knowledge;
-use crate::replica::Inbox;
-use crate::seats::Seats;
-use crate::wire::{Activity, Call, Holding, Leader, Reply, Report, Request, Response};
+use crate::inbox::Inbox;
+use crate::pool_view::PoolView;
+use crate::voter_set::VoterSet;
+use crate::wire::{Activity, Call, Leader, LogState, Reply, Report, Request, Response};
 use crate::{Config, Position};
 
 /// The memory of the calls that one caller may have under way at a voter. More are declined.
@@ -30,22 +30,22 @@ pub struct Role {
 
 /// This node's replica, as the node's other tasks see it.
 #[derive(Default)]
-pub(crate) struct Local {
+pub(crate) struct ReplicaStatus {
     /// Present while the replica runs.
     pub inbox: Option<Inbox>,
-    pub holding: Holding,
+    pub log_state: LogState,
     pub activity: Activity,
-    /// See [`crate::wire::Report::has_kept_watch`].
-    pub has_kept_watch: bool,
+    /// See [`crate::wire::Report::is_uninterrupted`].
+    pub is_uninterrupted: bool,
     pub role: Role,
     pub applied: u64,
     /// Why the replica cannot run, for the operator.
-    pub trouble: Option<String>,
+    pub problem: Option<String>,
 }
 
 /// The way to a leader that does not answer this node. Both are addresses.
 #[derive(Clone)]
-pub(crate) struct Detour {
+pub(crate) struct RelayRoute {
     pub leader: String,
     pub via: String,
 }
@@ -54,7 +54,7 @@ pub(crate) struct Shared {
     pub host: Host,
     pub network: Arc<dyn Network>,
     pub config: Config,
-    pub knowledge: Mutex<Knowledge>,
+    pub view: Mutex<PoolView>,
     claim: Mutex<Claim>,
     /// Another process has this node's id, and this one must stop.
     pub claim_lost: Notify,
@@ -62,24 +62,24 @@ pub(crate) struct Shared {
     pub leader: Mutex<Option<Leader>>,
     /// Not a `watch`: one task may have many calls waiting, and that would wake them in random order.
     pub leader_changed: Notify,
-    pub detour: Mutex<Option<Detour>>,
-    pub local: Mutex<Local>,
+    pub relay_route: Mutex<Option<RelayRoute>>,
+    pub replica: Mutex<ReplicaStatus>,
     pub served: Shares<Caller>,
-    /// Wakes the supervisor: this node may have been given a seat.
-    pub summons: Notify,
-    /// Wakes the witness: the seats or the membership have changed, or a commit is on few voters.
+    /// Wakes the supervisor: this node may have been added to the voter set.
+    pub wake_supervisor: Notify,
+    /// Wakes the watermark writer: the voter set or the membership have changed, or a commit is on few voters.
     pub news: Notify,
-    /// The newest commit that the witness has synced, and the signal that this has moved.
+    /// The newest commit that the watermark writer has synced, and the signal that this has moved.
     pub saved: Mutex<Position>,
     pub saved_changed: Notify,
-    /// Wakes the scout: the leader does not answer.
-    pub doubt: Notify,
-    /// What the scout made of its last search.
+    /// Wakes leader discovery: the leader does not answer.
+    pub leader_suspected: Notify,
+    /// What leader discovery made of its last search.
     pub diagnosis: Mutex<String>,
 }
 
 impl Shared {
-    pub fn new(host: Host, network: Arc<dyn Network>, config: Config, known: Knowledge) -> Self {
+    pub fn new(host: Host, network: Arc<dyn Network>, config: Config, known: PoolView) -> Self {
         Self {
             claim: Mutex::new(Claim::new(host.random())),
             claim_lost: Notify::new(),
@@ -87,17 +87,17 @@ impl Shared {
             host,
             network,
             config,
-            knowledge: Mutex::new(known),
+            view: Mutex::new(known),
             leader: Mutex::default(),
             leader_changed: Notify::new(),
-            detour: Mutex::default(),
-            local: Mutex::default(),
+            relay_route: Mutex::default(),
+            replica: Mutex::default(),
             served: Shares::new(SERVED_KIB),
-            summons: Notify::new(),
+            wake_supervisor: Notify::new(),
             news: Notify::new(),
             saved: Mutex::default(),
             saved_changed: Notify::new(),
-            doubt: Notify::new(),
+            leader_suspected: Notify::new(),
             diagnosis: Mutex::new("the directory did not answer in time; try again".into()),
         }
     }
@@ -122,32 +122,36 @@ impl Shared {
 
     /// The directory's record of this node, as last heard. It may be that of another process.
     pub fn own_member(&self) -> Option<Member> {
-        self.knowledge.lock().membership.members.get(&self.config.node).cloned()
+        self.view.lock().membership.members.get(&self.config.node).cloned()
+    }
+
+    pub fn address_of(&self, node: NodeId) -> Option<String> {
+        self.view.lock().addresses.get(&node).cloned()
     }
 
     pub fn is_fenced(&self) -> bool {
         let sender = self.sender();
-        sender.is_fenced(&self.knowledge.lock().membership)
+        sender.is_fenced(&self.view.lock().membership)
     }
 
     /// Notes where a node is, and says whether the sender may speak for it.
     pub fn hear_from(&self, sender: &Sender) -> bool {
-        let mut knowledge = self.knowledge.lock();
-        self.sightings.lock().add(sender, &knowledge.membership);
-        let is_rival = sender.node == self.config.node && sender.address != self.config.address;
-        let may_speak = !is_rival && !sender.is_fenced(&knowledge.membership);
+        let mut view = self.view.lock();
+        self.sightings.lock().add(sender, &view.membership);
+        let is_duplicate = sender.node == self.config.node && sender.address != self.config.address;
+        let may_speak = !is_duplicate && !sender.is_fenced(&view.membership);
         if may_speak {
-            knowledge.learn_address(sender.node, &sender.address);
+            view.learn_address(sender.node, &sender.address);
         }
         may_speak
     }
 
     pub fn request(&self, call: Call) -> Message {
-        let (committed, seats_since) = {
-            let knowledge = self.knowledge.lock();
-            (knowledge.committed, knowledge.seats.since)
+        let (committed, voter_set_since) = {
+            let view = self.view.lock();
+            (view.committed, view.voter_set.since)
         };
-        Message::new(&Request { committed, seats_since, call })
+        Message::new(&Request { committed, voter_set_since, call })
     }
 
     pub fn poll_request(&self, membership: Option<Version>) -> Message {
@@ -158,10 +162,10 @@ impl Shared {
     pub async fn call(&self, to: &str, lane: Lane, request: Message) -> Result<Reply, Unreachable> {
         let response = self.network.call(to, lane, Service::Directory, request).await?;
         let response: Response = response.decode().map_err(|_| Unreachable::Lost)?;
-        self.detour.lock().take_if(|detour| detour.leader == to);
-        self.knowledge.lock().learn_commit(response.committed);
-        if let Some(seats) = &response.seats {
-            self.learn_seats(seats);
+        self.relay_route.lock().take_if(|relay_route| relay_route.leader == to);
+        self.view.lock().learn_commit(response.committed);
+        if let Some(voter_set) = &response.voter_set {
+            self.learn_voter_set(voter_set);
         }
         if let Some(leader) = response.leader {
             self.learn_leader(leader);
@@ -187,14 +191,14 @@ impl Shared {
 
     /// The voters that could pass a request on to `to`.
     pub fn relays_to(&self, to: &str) -> BTreeSet<String> {
-        let mut voters = self.knowledge.lock().voter_addresses();
+        let mut voters = self.view.lock().voter_addresses();
         voters.retain(|voter| voter != to && *voter != self.config.address);
         voters
     }
 
     /// Asks a node for its report, and for its membership too if `with_membership`.
     pub async fn poll(&self, to: &str, with_membership: bool) -> Result<Report, Unreachable> {
-        let membership = with_membership.then(|| self.knowledge.lock().membership.changed);
+        let membership = with_membership.then(|| self.view.lock().membership.changed);
         let request = self.poll_request(membership);
         let Reply::Report(mut report) = self.call(to, Lane::Control, request).await? else {
             return Err(Unreachable::Lost);
@@ -206,19 +210,19 @@ impl Shared {
         self.hear_from(&report.sender).then_some(report).ok_or(Unreachable::Lost)
     }
 
-    pub fn learn_seats(&self, seats: &Seats) {
-        if self.knowledge.lock().learn_seats(seats) {
+    pub fn learn_voter_set(&self, voter_set: &VoterSet) {
+        if self.view.lock().learn_voter_set(voter_set) {
             self.news.notify_one();
-            if seats.contains(self.config.node) {
-                self.summons.notify_one();
+            if voter_set.contains(self.config.node) {
+                self.wake_supervisor.notify_one();
             }
         }
     }
 
     pub fn learn_membership(&self, membership: &Membership) {
-        if self.knowledge.lock().learn_membership(membership) {
-            // The directory may have an address that this node has left, or that of a rival.
-            self.knowledge.lock().learn_address(self.config.node, &self.config.address);
+        if self.view.lock().learn_membership(membership) {
+            // The directory may have an address that this node has left, or that of a duplicate.
+            self.view.lock().learn_address(self.config.node, &self.config.address);
             if let Some(member) = membership.members.get(&self.config.node) {
                 self.with_claim(|claim| claim.handle_member(member));
             }
@@ -237,16 +241,16 @@ impl Shared {
 
     /// Every address at which a node of the pool might answer.
     pub fn all_addresses(&self) -> BTreeSet<String> {
-        let knowledge = self.knowledge.lock();
-        knowledge.addresses.values().chain(&self.config.seeds).cloned().collect()
+        let view = self.view.lock();
+        view.addresses.values().chain(&self.config.seeds).cloned().collect()
     }
 
     /// Records why this node's replica cannot run, and logs it if it is new.
-    pub fn set_trouble(&self, trouble: String) {
-        let mut local = self.local.lock();
-        if local.trouble.as_ref() != Some(&trouble) {
-            tracing::info!(node = %self.config.node, "{trouble}");
-            local.trouble = Some(trouble);
+    pub fn set_problem(&self, problem: String) {
+        let mut replica = self.replica.lock();
+        if replica.problem.as_ref() != Some(&problem) {
+            tracing::info!(node = %self.config.node, "{problem}");
+            replica.problem = Some(problem);
         }
     }
 }

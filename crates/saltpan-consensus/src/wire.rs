@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Position;
 use crate::identity::{Rank, Sender};
-use crate::reach::Reach;
-use crate::seats::Seats;
+use crate::match_indexes::MatchIndexes;
+use crate::voter_set::VoterSet;
 
 /// The memory that a request takes once it is decoded, and `extra_kib`. At most half of the caller's
 /// share, so that small calls cannot keep the largest out for ever.
@@ -27,8 +27,8 @@ pub(crate) fn weight_kib(request: &Message, extra_kib: u64, share_kib: u64) -> u
 pub(crate) struct Request {
     /// The newest commit that the sender knows of.
     pub committed: Position,
-    /// The [`Seats::since`] that it knows.
-    pub seats_since: u64,
+    /// The [`VoterSet::since`] that it knows.
+    pub voter_set_since: u64,
     pub call: Call,
 }
 
@@ -36,7 +36,7 @@ pub(crate) struct Request {
 pub(crate) struct Response {
     pub committed: Position,
     /// Only if they are newer than the caller's.
-    pub seats: Option<Seats>,
+    pub voter_set: Option<VoterSet>,
     pub leader: Option<Leader>,
     pub reply: Reply,
 }
@@ -46,7 +46,7 @@ pub(crate) enum Call {
     Raft(Envelope),
     /// Part of an encoded directory. The Raft message that installs it follows the last part.
     Chunk {
-        image: Position,
+        snapshot: Position,
         offset: u64,
         bytes: Bytes,
     },
@@ -81,7 +81,7 @@ pub(crate) enum Call {
         request: Bytes,
     },
     /// Save now the commit that comes with this: only three voters have it. Answered once synced.
-    Witness,
+    FlushWatermark,
 }
 
 /// How new an answer must be.
@@ -128,7 +128,7 @@ pub(crate) struct Envelope {
     /// The receiver's run, as far as the sender knows.
     pub to_run: u64,
     /// Present if the sender leads.
-    pub reach: Option<Reach>,
+    pub match_indexes: Option<MatchIndexes>,
     pub messages: Vec<Bytes>,
 }
 
@@ -138,7 +138,7 @@ pub(crate) struct Admission {
     /// An entry that the other voters committed after the node asked.
     pub entry: Position,
     /// Whether the node was a voter or a learner at that entry.
-    pub seated: bool,
+    pub is_in_voter_set: bool,
     /// The node's log claims a commit that the directory does not have, so it cannot be built on.
     pub diverged: bool,
     /// See [`Report::sightings`].
@@ -152,24 +152,24 @@ pub(crate) struct Report {
     pub rank: Rank,
     /// The addresses from which it has heard the asker's node id.
     pub sightings: BTreeSet<String>,
-    pub holding: Holding,
+    pub log_state: LogState,
     pub activity: Activity,
     /// It has been neither stopped nor frozen since it last followed a leader, or led.
-    pub has_kept_watch: bool,
+    pub is_uninterrupted: bool,
     /// Why it cannot take part, for the operator.
-    pub trouble: Option<String>,
+    pub problem: Option<String>,
     pub membership: Option<Membership>,
 }
 
 /// What a node's log amounts to. All zeros if it has none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Holding {
+pub(crate) struct LogState {
     pub term: u64,
     pub last: Position,
     /// False from when the log was found empty or damaged until it has caught up.
-    pub whole: bool,
+    pub intact: bool,
     /// What it says of the other voters' logs.
-    pub reach: Reach,
+    pub match_indexes: MatchIndexes,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

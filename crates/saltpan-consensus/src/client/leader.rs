@@ -1,4 +1,4 @@
-//! Calls that only the leader can answer. They never search for it: the scout does that for all.
+//! Calls that only the leader can answer. They never search for it: leader discovery does that for all.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -6,13 +6,13 @@ use std::time::Duration;
 use saltpan_runtime::{Lane, Message, Unreachable};
 use tokio::time::{sleep, timeout};
 
-use super::scout;
+use super::discovery;
 use crate::Position;
 use crate::shared::Shared;
 use crate::wire::{Admission, Call, Reply};
 
 /// A leader that takes longer may be frozen. It is still waited for, unless another turns up.
-const DOUBT_AFTER: Duration = Duration::from_millis(300);
+const SUSPECT_AFTER: Duration = Duration::from_millis(300);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const MAX_PAUSE: Duration = Duration::from_millis(100);
 
@@ -42,16 +42,17 @@ pub(crate) async fn call_leader(
     within: Duration,
 ) -> Result<Reply, NoAnswer> {
     let mut maybe_logged = false;
-    let reply = persist(shared, request, Route::AnyWay, hold, &mut maybe_logged);
+    let reply = call_until_answered(shared, request, Route::AnyWay, hold, &mut maybe_logged);
     let reply = timeout(within, reply).await;
     reply.map_err(|_| NoAnswer { maybe_logged, why: shared.diagnosis.lock().clone() })
 }
 
-/// Asks the leader whether this node has a seat, until it answers.
+/// Asks the leader whether this node is in the voter set, until it answers.
 pub(crate) async fn admission(shared: &Shared, committed: Position) -> Admission {
     loop {
         let request = shared.request(Call::Admit { sender: shared.sender(), committed });
-        match persist(shared, request, Route::Direct, Duration::ZERO, &mut false).await {
+        match call_until_answered(shared, request, Route::Direct, Duration::ZERO, &mut false).await
+        {
             Reply::Admission(admission) => return admission,
             _ => sleep(MAX_PAUSE).await,
         }
@@ -59,7 +60,7 @@ pub(crate) async fn admission(shared: &Shared, committed: Position) -> Admission
 }
 
 /// Sends until some leader answers. Sets `logged` while any attempt may have reached its log.
-async fn persist(
+async fn call_until_answered(
     shared: &Shared,
     request: Message,
     route: Route,
@@ -77,7 +78,7 @@ async fn persist(
                 biased;
                 outcome = send(shared, &address, &request, route) => outcome,
                 () = &mut changed => continue,
-                outcome = doubt(shared, hold) => outcome,
+                outcome = leader_suspected(shared, hold) => outcome,
             };
             match outcome {
                 Ok(Reply::Declined { maybe_logged }) => *logged = logged_before || maybe_logged,
@@ -86,7 +87,7 @@ async fn persist(
                 Err(Unreachable::Lost) => {}
             }
         }
-        shared.doubt.notify_one();
+        shared.leader_suspected.notify_one();
         let _ = timeout(pause, changed).await;
         pause = MAX_PAUSE.min(2 * pause);
     }
@@ -98,21 +99,22 @@ async fn send(
     request: &Message,
     route: Route,
 ) -> Result<Reply, Unreachable> {
-    let detour = shared.detour.lock().clone();
-    let Some(detour) = detour.filter(|detour| route == Route::AnyWay && detour.leader == leader)
+    let relay_route = shared.relay_route.lock().clone();
+    let Some(relay_route) =
+        relay_route.filter(|relay_route| route == Route::AnyWay && relay_route.leader == leader)
     else {
         return shared.call(leader, Lane::Control, request.clone()).await;
     };
-    // The scout finds out when the leader answers again, or that there is another.
-    shared.doubt.notify_one();
-    shared.call_through(&detour.via, leader, request).await
+    // Leader discovery finds out when the leader answers again, or that there is another.
+    shared.leader_suspected.notify_one();
+    shared.call_through(&relay_route.via, leader, request).await
 }
 
-/// Keeps the scout busy once an answer is overdue. Never returns.
-async fn doubt<T>(shared: &Shared, hold: Duration) -> T {
-    sleep(hold + DOUBT_AFTER).await;
+/// Keeps leader discovery busy once an answer is overdue. Never returns.
+async fn leader_suspected<T>(shared: &Shared, hold: Duration) -> T {
+    sleep(hold + SUSPECT_AFTER).await;
     loop {
-        shared.doubt.notify_one();
-        sleep(scout::ROUND).await;
+        shared.leader_suspected.notify_one();
+        sleep(discovery::ROUND).await;
     }
 }

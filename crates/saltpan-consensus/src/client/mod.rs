@@ -1,8 +1,8 @@
 //! How a node's calls find a voter that can answer them.
 
+pub(crate) mod discovery;
 mod leader;
 mod readers;
-pub(crate) mod scout;
 
 pub use leader::NoAnswer;
 pub(crate) use leader::{admission, call_leader};

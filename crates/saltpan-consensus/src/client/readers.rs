@@ -30,22 +30,22 @@ impl Readers {
             return None;
         }
         let (is_voter, applied) = {
-            let local = shared.local.lock();
-            (local.role.voter, local.applied)
+            let replica = shared.replica.lock();
+            (replica.role.voter, replica.applied)
         };
         if is_voter {
             return (applied >= version.0).then(|| shared.config.address.clone());
         }
-        let knowledge = shared.knowledge.lock();
-        self.settle(knowledge.committed.index);
-        let voters = &knowledge.seats.voters;
+        let view = shared.view.lock();
+        self.settle(view.committed.index);
+        let voters = &view.voter_set.voters;
         if version.0 > self.settled || voters.is_empty() {
             return None;
         }
         if !self.chosen.is_some_and(|chosen| voters.contains(&chosen)) {
             self.chosen = voters.iter().copied().nth(shared.host.random() as usize % voters.len());
         }
-        knowledge.addresses.get(&self.chosen?).cloned()
+        view.addresses.get(&self.chosen?).cloned()
     }
 
     /// The last choice did not answer.

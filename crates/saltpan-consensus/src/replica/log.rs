@@ -8,8 +8,8 @@ use raft::{GetEntriesContext, Storage, StorageError};
 use saltpan_proto::codec;
 
 use crate::Position;
-use crate::seats::node_of;
-use crate::store::{Image, position_of};
+use crate::store::{RaftSnapshot, position_of};
+use crate::voter_set::node_of;
 
 pub(super) struct MemoryLog {
     initial: RaftState,
@@ -17,9 +17,9 @@ pub(super) struct MemoryLog {
     base: Position,
     entries: VecDeque<Entry>,
     size_bytes: usize,
-    /// An image for replicas that need entries from before `base`. Made on demand, as it is large.
-    pub offer: Option<Image>,
-    /// Raft has asked for an image, and the offer would not do.
+    /// A snapshot for replicas that need entries from before `base`. Made on demand, as it is large.
+    pub offer: Option<RaftSnapshot>,
+    /// Raft has asked for a snapshot, and the offer would not do.
     pub wants_offer: Cell<bool>,
 }
 
@@ -125,20 +125,21 @@ impl Storage for MemoryLog {
         Ok(self.last())
     }
 
-    /// The snapshot's data is only the seats: the directory travels ahead of it, in chunks.
+    /// The snapshot's data is only the voter set: the directory travels ahead of it, in chunks.
     fn snapshot(&self, _: u64, to: u64) -> raft::Result<Snapshot> {
-        let suits = |image: &&Image| {
-            image.position.index >= self.base.index
-                && node_of(to).is_some_and(|node| image.seats.contains(node))
+        let suits = |offer: &&RaftSnapshot| {
+            offer.position.index >= self.base.index
+                && node_of(to).is_some_and(|node| offer.voter_set.contains(node))
         };
-        let Some(image) = self.offer.as_ref().filter(suits) else {
+        let Some(offer) = self.offer.as_ref().filter(suits) else {
             self.wants_offer.set(true);
             return Err(StorageError::SnapshotTemporarilyUnavailable.into());
         };
-        let mut snapshot = Snapshot { data: codec::encode(&image.seats), ..Snapshot::default() };
+        let mut snapshot =
+            Snapshot { data: codec::encode(&offer.voter_set), ..Snapshot::default() };
         let metadata = snapshot.mut_metadata();
-        (metadata.term, metadata.index) = (image.position.term, image.position.index);
-        metadata.set_conf_state(image.seats.conf_state());
+        (metadata.term, metadata.index) = (offer.position.term, offer.position.index);
+        metadata.set_conf_state(offer.voter_set.conf_state());
         Ok(snapshot)
     }
 }

@@ -1,105 +1,65 @@
 //! One replica of the directory: a task that owns a Raft node, the directory and the store.
 //!
-//! It works in turns. A turn takes every event that is waiting, and then does at once all that they
-//! have made possible, so batches grow with the load and nothing waits for a timer.
+//! It works in turns. A turn takes every call and event that is waiting, and then does at once all
+//! that they have made possible, so batches grow with the load and nothing waits for a timer. Each
+//! part has its own state, and is lent the others that it needs; this file only connects them.
 
-mod alert;
-mod apply;
+mod context;
 mod election;
 mod fair_queue;
-mod fitness;
-mod inbox;
 mod leader;
 mod log;
-mod peers;
-mod proposals;
 mod queries;
-mod ready;
-mod reseat;
-mod transfer;
-mod upkeep;
-mod watch;
+mod raft_node;
+mod snapshots;
+mod state_machine;
+mod status;
+mod transport;
 mod writer;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
-use raft::prelude::{Entry, HardState, RaftState, RawNode};
-use saltpan_directory::Directory;
-use saltpan_proto::{Life, NodeId, codec};
-use saltpan_runtime::Counter;
+use raft::prelude::{Entry, Message, MessageType};
+use saltpan_directory::Steward;
+use saltpan_proto::directory::Answer;
+use saltpan_proto::{Life, codec};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval};
 
-use election::{Election, HEARTBEAT_TICKS, MAX_ELECTION_TICKS, MIN_ELECTION_TICKS, TICK};
-pub(crate) use inbox::Inbox;
-use inbox::{Event, Queues, Responder, decline};
-use leader::Leadership;
-use log::MemoryLog;
-use peers::Peer;
-use queries::Queries;
-use transfer::Transfers;
-use watch::Watch;
-use writer::{Durable, Writer};
-
-use crate::census::Conditions;
-use crate::reach::Reach;
-use crate::seats::{Seats, raft_id};
+use self::context::{Context, Event, TICK};
+use self::election::Election;
+pub(crate) use self::election::Exit;
+use self::leader::Leadership;
+use self::queries::{Queries, Question};
+use self::raft_node::RaftNode;
+use self::snapshots::Snapshots;
+use self::state_machine::{Outcome, StateMachine};
+use self::status::StatusPublisher;
+use self::transport::Transport;
+use self::writer::{Durable, Waiting, Writer};
+use crate::inbox::{Inbox, Queues, Responder, decline};
+use crate::recovery_poll::Conditions;
 use crate::shared::Shared;
-use crate::store::{Contents, Store};
-use crate::wire::{Activity, Call};
-use crate::{Position, Role};
+use crate::store::{Contents, Store, position_of, voter_set_in};
+use crate::wire::{Activity, Call, Freshness};
 
-const MAX_MESSAGE_BYTES: usize = 256 << 10;
-const MAX_MESSAGES_IN_FLIGHT: usize = 32;
-const MAX_UNCOMMITTED_BYTES: u64 = 16 << 20;
+/// A long backlog is worked off over several turns, so that heartbeats get through.
+const MAX_APPLIED_BYTES_PER_TURN: usize = 256 << 10;
+const APPLYING_PER_TURN: Duration = Duration::from_millis(10);
 
-/// Why a replica stopped.
-pub(crate) enum Exit {
-    /// The leader says that this node has no seat.
-    Unseated,
-    /// The conditions on which it ran no longer hold.
-    StartOver,
-    /// It could not write or understand its log.
-    Failed(io::Error),
-}
-
-pub(crate) struct Replica {
-    shared: Arc<Shared>,
-    raft: RawNode<MemoryLog>,
-    /// The directory and the seats are those of the entry `applied`.
-    directory: Directory,
-    footprint: Counter,
-    log_footprint: Counter,
-    seats: Seats,
-    applied: Position,
-    unapplied: VecDeque<Entry>,
-    /// The index of the image that is being encoded. The entries after it must stay in memory.
-    imaging: Option<u64>,
-    /// See [`Conditions::floor`].
-    floor: Position,
-    /// Whether its log was [whole](crate::wire::Holding::whole) when this run began.
-    was_whole: bool,
-    reach: Reach,
-    /// See [`crate::identity::Sender::succeeds`], as of the start of this run.
-    succeeds: Life,
-    /// See [`crate::wire::Envelope::from_run`]. Never 0, which stands for a run that is not known.
-    run: u64,
-    ticks: u64,
-    /// The tick at which it last gave up the lead for being slow.
-    gave_way_at: Option<u64>,
-    /// The last term whose leader it has made known to the node's client.
-    announced_term: u64,
-    /// The index from which this node has been in every group of voters.
-    voter_since: Option<u64>,
-    events: mpsc::Sender<Event>,
+struct Replica {
+    cx: Context,
+    raft: RaftNode,
+    state: StateMachine,
     writer: Writer,
-    peers: BTreeMap<NodeId, Peer>,
+    transport: Transport,
     election: Election,
-    watch: Watch,
     queries: Queries,
-    transfers: Transfers,
+    snapshots: Snapshots,
+    status: StatusPublisher,
     leadership: Option<Leadership>,
 }
 
@@ -107,196 +67,323 @@ pub(crate) struct Replica {
 pub(crate) async fn run(
     shared: &Arc<Shared>,
     store: Store,
-    contents: Contents,
+    Contents { snapshot, entries, hard_state }: Contents,
     conditions: Conditions,
 ) -> io::Result<(Exit, Store)> {
+    let encoded = snapshot.directory.clone();
+    let directory = shared.host.compute(move || codec::decode(&encoded)).await;
+    let (cx, events) = Context::new(shared.clone());
+    let mut replica = Replica {
+        state: StateMachine::new(&snapshot, directory.map_err(io::Error::other)?),
+        raft: RaftNode::new(cx.node(), &snapshot, entries, hard_state, conditions)?,
+        writer: Writer::new(store, Durable { term: hard_state.term, commit: hard_state.commit }),
+        transport: Transport::new(&cx),
+        election: Election::default(),
+        queries: Queries::default(),
+        snapshots: Snapshots::default(),
+        status: StatusPublisher::new(&cx),
+        leadership: None,
+        cx,
+    };
+    drop(snapshot);
+    if replica.raft.term() > hard_state.term {
+        replica.writer.write_hard_state();
+    }
     let (inbox, queues) = Inbox::new();
-    let mut replica =
-        Replica::new(shared.clone(), store, contents, conditions, inbox.events.clone()).await?;
     {
-        let mut local = shared.local.lock();
-        (local.inbox, local.trouble) = (Some(inbox), None);
+        let mut status = shared.replica.lock();
+        (status.inbox, status.problem) = (Some(inbox), None);
     }
-    let Err(exit) = replica.serve(queues).await;
-    {
-        let mut local = shared.local.lock();
-        (local.inbox, local.role, local.activity) = (None, Role::default(), Activity::Absent);
-        local.has_kept_watch = false;
-    }
+    let Err(exit) = replica.serve(queues, events).await;
+    replica.status.withdraw(&replica.cx);
     replica.leadership = None;
-    replica.footprint.set(0);
-    replica.log_footprint.set(0);
     Ok((exit, replica.writer.close().await))
 }
 
 impl Replica {
-    async fn new(
-        shared: Arc<Shared>,
-        store: Store,
-        contents: Contents,
-        conditions: Conditions,
-        events: mpsc::Sender<Event>,
-    ) -> io::Result<Self> {
-        let Contents { image, entries, marks } = contents;
-        let directory = shared.host.compute(move || codec::decode(&image.directory)).await;
-        let directory: Directory = directory.map_err(io::Error::other)?;
-        let id = raft_id(shared.config.node);
-        let term = marks.term.max(conditions.term);
-        // Whatever vote it gave in this term is forgotten, so it counts as spent.
-        let hard_state = HardState { term, vote: id, commit: marks.commit, ..HardState::default() };
-        let initial = RaftState::new(hard_state, image.seats.conf_state());
-        let log = MemoryLog::new(initial, image.position, entries);
-        let logger = slog::Logger::root(slog::Discard, slog::o!());
-        let raft = RawNode::new(&raft_config(id, image.position.index), log, &logger);
-        let mut writer = Writer::new(store, Durable { term: marks.term, commit: marks.commit });
-        if term > marks.term {
-            writer.write_marks();
-        }
-        Ok(Self {
-            raft: raft.map_err(io::Error::other)?,
-            directory,
-            footprint: shared.host.metrics().counter("directory_bytes"),
-            log_footprint: shared.host.metrics().counter("directory_log_used_bytes"),
-            seats: image.seats,
-            applied: image.position,
-            unapplied: VecDeque::new(),
-            imaging: None,
-            floor: conditions.floor,
-            was_whole: marks.whole,
-            reach: marks.reach,
-            succeeds: shared.sender().succeeds,
-            run: shared.host.random() | 1,
-            ticks: 0,
-            gave_way_at: None,
-            announced_term: 0,
-            voter_since: None,
-            events,
-            writer,
-            peers: BTreeMap::new(),
-            election: Election::default(),
-            watch: Watch::default(),
-            queries: Queries::default(),
-            transfers: Transfers::default(),
-            leadership: None,
-            shared,
-        })
-    }
-
-    async fn serve(&mut self, mut queues: Queues) -> Result<std::convert::Infallible, Exit> {
+    async fn serve(
+        &mut self,
+        mut queues: Queues,
+        mut events: mpsc::Receiver<Event>,
+    ) -> Result<Infallible, Exit> {
+        let succeeds = self.cx.shared.sender().succeeds;
         self.advance().map_err(Exit::Failed)?;
-        // Time for the other voters to end their census, or for a live leader to be heard.
-        self.stand_soon(if self.seats.addresses.len() == 1 { 1 } else { 6 });
+        // Time for the other voters to end their recovery polls, or for a live leader to be heard.
+        let voter_set = &self.state.voter_set;
+        let wait_ticks = if voter_set.addresses.len() == 1 { 1 } else { 6 };
+        self.election.stand_soon(&self.cx, &mut self.raft, voter_set, wait_ticks);
         let mut ticker = interval(TICK);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let has_backlog = self.can_apply() || self.queries.is_ready(self.shared.host.now());
+            let has_backlog =
+                !self.state.unapplied.is_empty() || self.queries.is_ready(self.cx.now());
             tokio::select! {
                 biased;
                 waiting = self.writer.progress() => {
                     self.handle_written(waiting.map_err(Exit::Failed)?);
                 }
-                _ = ticker.tick() => self.tick()?,
-                Some(event) = queues.events.recv() => self.handle(event)?,
-                Some(call) = queues.calls.recv() => self.handle(call)?,
+                _ = ticker.tick() => self.tick(succeeds)?,
+                Some(event) = events.recv() => self.handle_event(event)?,
+                Some((call, responder)) = queues.urgent.recv() => self.handle_call(call, responder),
+                Some((call, responder)) = queues.calls.recv() => self.handle_call(call, responder),
                 () = tokio::task::yield_now(), if has_backlog => {}
             }
-            for event in queues.take_turn() {
-                self.handle(event)?;
+            while let Ok(event) = events.try_recv() {
+                self.handle_event(event)?;
             }
-            if self.shared.knowledge.lock().committed.epoch() > self.floor.epoch() {
+            for (call, responder) in queues.take_turn() {
+                self.handle_call(call, responder);
+            }
+            if self.cx.shared.view.lock().committed.epoch() > self.raft.min_last.epoch() {
                 return Err(Exit::StartOver);
             }
             self.advance().map_err(Exit::Failed)?;
         }
     }
 
-    fn handle(&mut self, event: Event) -> Result<(), Exit> {
-        match event {
-            Event::Call(call, responder) => self.handle_call(call, responder),
-            Event::ImageMade(image) => self.handle_image_made(image),
-            Event::ImageArrived(arrival) => self.handle_arrival(arrival),
-            Event::ImageSent { to, delivered } => self.handle_image_sent(to, delivered),
-            Event::LeaderGone(leader) => self.handle_leader_gone(leader),
-            Event::SeatChecked(answer) => self.handle_seat_checked(answer)?,
-            Event::NodeGone(node) => self.handle_node_gone(node),
-            Event::Probed(node) => self.handle_probed(node),
-            Event::Witnessed { node, saved } => self.handle_witnessed(node, saved),
+    fn handle_call(&mut self, call: Call, responder: Responder) {
+        let Self { cx, raft, state, .. } = self;
+        match (call, &mut self.leadership) {
+            (Call::Raft(envelope), _) => {
+                let has_room = !self.writer.is_swamped();
+                if let Some(message) = self.transport.receive(cx, raft, envelope, has_room) {
+                    self.snapshots.handle_message(cx, message, responder);
+                }
+                self.review_leadership();
+            }
+            (Call::Chunk { snapshot, offset, bytes }, _) => {
+                let _ = responder.send(self.snapshots.handle_chunk(cx, snapshot, offset, &bytes));
+            }
+            (Call::Ask { caller, query, freshness, hold_ms }, leader) => {
+                let question = Question::new(cx, caller, query, hold_ms, responder);
+                match (freshness, leader) {
+                    (Freshness::AtLeast(version), _) => {
+                        self.queries.push(version.0, state, question)
+                    }
+                    (Freshness::Newest, Some(leader)) => leader.handle_question(question),
+                    (Freshness::Newest, None) => question.decline(),
+                }
+            }
+            (Call::Submit { caller, command, instance }, Some(leader)) => {
+                leader.handle_submit(state, caller, command, instance, responder);
+            }
+            (Call::Admit { sender, committed }, Some(leader)) => {
+                leader.handle_admit(state, &sender, committed, responder);
+            }
+            (Call::Heartbeat(heartbeat), Some(leader)) => {
+                leader.handle_heartbeat(cx, state, heartbeat, responder);
+            }
+            _ => decline(responder),
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) -> Result<(), Exit> {
+        let Self { cx, raft, state, writer, snapshots, .. } = self;
+        match (event, &mut self.leadership) {
+            (Event::SnapshotMade(made), _) => snapshots.handle_made(cx, raft, writer, made),
+            (Event::SnapshotSent { to, delivered }, _) => {
+                snapshots.handle_sent(cx, raft, to, delivered)
+            }
+            (Event::SnapshotDecoded(decoded), _) => {
+                if snapshots.install(cx, raft, state, writer, decoded) {
+                    self.note_applied();
+                    self.queries.wake(|_| true);
+                }
+                self.review_leadership();
+            }
+            (Event::LeaderProbed { leader, is_gone: true }, _) => {
+                self.election.handle_leader_gone(cx, raft, &state.voter_set, leader);
+            }
+            (Event::AdmissionChecked(answer), _) => self.election.handle_admission(raft, answer)?,
+            (Event::NodeProbed { node, is_gone }, Some(leader)) => {
+                leader.handle_probed(cx, node, is_gone)
+            }
+            (Event::WatermarkFlushed { node, saved }, Some(leader)) => {
+                leader.watermarks.handle_flushed(node, saved);
+            }
+            _ => {}
         }
         Ok(())
     }
 
-    fn handle_call(&mut self, call: Call, responder: Responder) {
-        match call {
-            Call::Raft(envelope) => {
-                self.handle_envelope(envelope, responder);
-                self.review_leadership();
-            }
-            Call::Chunk { image, offset, bytes } => {
-                let _ = responder.send(self.handle_chunk(image, offset, &bytes));
-            }
-            Call::Submit { caller, command, instance } => {
-                self.handle_submit(caller, command, instance, responder)
-            }
-            Call::Admit { sender, committed } => self.handle_admit(&sender, committed, responder),
-            Call::Ask { caller, query, freshness, hold_ms } => {
-                self.handle_ask(caller, (query, freshness), hold_ms, responder);
-            }
-            Call::Heartbeat(heartbeat) => self.handle_heartbeat(heartbeat, responder),
-            Call::Poll { .. } | Call::Relay { .. } | Call::Witness => decline(responder),
-        }
-    }
-
-    fn tick(&mut self) -> Result<(), Exit> {
-        self.ticks += 1;
+    /// For `succeeds`, see [`crate::identity::Sender::succeeds`]; this is its value at the start.
+    fn tick(&mut self, succeeds: Life) -> Result<(), Exit> {
+        self.cx.ticks += 1;
         // Another process has been this node meanwhile, and may have voted.
-        if self.shared.is_fenced() || self.shared.sender().succeeds != self.succeeds {
+        if self.cx.shared.is_fenced() || self.cx.shared.sender().succeeds != succeeds {
             return Err(Exit::StartOver);
         }
         self.writer.tick();
-        let has_leader = self.activity() != Activity::Leaderless;
-        self.shared.local.lock().has_kept_watch = self.watch.tick(Instant::now(), has_leader);
-        self.tick_election()?;
-        self.tick_fitness();
+        self.status.tick(&self.cx, &self.raft);
+        self.election.tick(&self.cx, &mut self.raft, &self.state, self.writer.is_idle())?;
         self.review_leadership();
-        self.alert_witnesses(self.raft.raft.raft_log.committed);
-        self.tick_steward();
-        self.review_seats();
-        self.tick_questions();
-        self.drop_idle_images();
+        let Self { cx, raft, state, transport, .. } = self;
+        if let Some(leader) = &mut self.leadership {
+            leader.tick(cx, raft, state, transport, &mut self.election.gave_way_at);
+        }
+        self.queries.tick(cx, raft.activity() == Activity::Leaderless);
+        self.snapshots.tick(cx, raft);
+        self.review_leadership();
         Ok(())
     }
 
-    /// Runs what would hold a turn up as a task of its own. Its result comes back as an event.
-    fn spawn_errand(&self, errand: impl Future<Output = Event> + Send + 'static) {
-        let events = self.events.clone();
-        self.shared.host.spawn(async move {
-            let _ = events.send(errand.await).await;
+    /// Brings `leadership` in line with Raft, after anything that may have changed its role.
+    fn review_leadership(&mut self) {
+        let (node, term) = (self.cx.node(), self.raft.term());
+        let led_term = self.raft.leads().then_some(term);
+        if self.leadership.as_ref().map(|leader| leader.term) != led_term {
+            tracing::info!(%node, term, leading = led_term.is_some(), "the lead changed");
+            self.leadership = led_term.map(Leadership::new);
+        }
+        if let Some(leader) = self.leadership.as_mut().filter(|_| self.state.applied.term == term) {
+            leader
+                .steward
+                .get_or_insert_with(|| Steward::new(self.cx.now(), &self.state.directory));
+        }
+    }
+
+    /// Ends a turn: does all that the turn's calls and events have made possible.
+    fn advance(&mut self) -> io::Result<()> {
+        self.review_leadership();
+        self.raft.note_match_indexes(&self.state.voter_set);
+        self.drive_raft();
+        self.apply_some()?;
+        // Applying makes room for more proposals, and may have made Raft send. The first entry of a
+        // term lets questions be confirmed.
+        self.drive_raft();
+        let Self { cx, raft, state, writer, leadership, .. } = self;
+        leadership.iter_mut().for_each(|leader| leader.watermarks.release(cx, raft, state));
+        let steward = leadership.as_ref().and_then(|leader| leader.steward.as_ref());
+        self.queries.answer_some(cx, raft.activity() == Activity::Leaderless, |query| {
+            let mut answer = state.directory.query(query);
+            if let (Ok(Answer::Status(status)), Some(steward)) = (&mut answer, steward) {
+                steward.annotate(&state.directory, status);
+            }
+            answer
         });
+        writer.start(raft.raw.store(), raft.hard_state());
+        self.snapshots.poll(cx, raft, state, writer);
+        self.status.publish(cx, raft, state, writer.durable.commit);
+        Ok(())
     }
 
-    fn last(&self) -> Position {
-        let log = &self.raft.raft.raft_log;
-        Position { term: log.last_term(), index: log.last_index() }
+    /// Proposes what may be proposed, and carries out all that Raft then decides.
+    fn drive_raft(&mut self) {
+        if let Some(leader) = &mut self.leadership {
+            leader.pipeline.propose(self.cx.now(), &mut self.raft);
+        }
+        loop {
+            if self.writer.is_idle() {
+                let waiting = std::mem::take(&mut self.writer.waiting);
+                self.handle_written(waiting);
+            }
+            if let Some(leader) = &mut self.leadership {
+                leader.confirm_lead(&self.cx, &mut self.raft);
+            }
+            if !self.raft.raw.has_ready() {
+                return;
+            }
+            // A recovery poll must hear of every entry that another node may have acknowledged.
+            self.status.publish(&self.cx, &self.raft, &self.state, self.writer.durable.commit);
+            self.handle_ready();
+        }
     }
 
-    fn has_caught_up(&self) -> bool {
-        self.last() >= self.floor
-    }
-}
+    fn handle_ready(&mut self) {
+        let Self { cx, raft, writer, transport, .. } = self;
+        let mut ready = raft.raw.ready();
+        if !ready.entries().is_empty() {
+            writer.write_entries(ready.entries());
+            raft.raw.mut_store().append(ready.take_entries());
+        }
+        // A lone voter leads before its term is on flash, and could lead that term again.
+        let is_term_durable = writer.durable.term == raft.term();
+        if !is_term_durable && ready.must_sync() {
+            writer.write_hard_state();
+        }
+        // An answer to a heartbeat promises nothing about flash, so slow flash deposes no leader.
+        let (mut now, mut later): (Vec<_>, Vec<_>) = (ready.take_persisted_messages().into_iter())
+            .partition(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
+        if is_term_durable { &mut now } else { &mut later }.extend(ready.take_messages());
+        let (entries, reads) = (ready.take_committed_entries(), ready.take_read_states());
+        writer.waiting.ready = ready.number();
+        raft.raw.advance_append_async(ready);
 
-fn raft_config(id: u64, applied: u64) -> raft::Config {
-    raft::Config {
-        id,
-        applied,
-        election_tick: MIN_ELECTION_TICKS,
-        max_election_tick: MAX_ELECTION_TICKS,
-        heartbeat_tick: HEARTBEAT_TICKS,
-        pre_vote: true,
-        check_quorum: true,
-        read_only_option: raft::ReadOnlyOption::Safe,
-        max_size_per_msg: MAX_MESSAGE_BYTES as u64,
-        max_inflight_msgs: MAX_MESSAGES_IN_FLIGHT,
-        max_uncommitted_size: MAX_UNCOMMITTED_BYTES,
-        ..raft::Config::default()
+        let is_snapshot = |message: &mut Message| message.msg_type == MessageType::MsgSnapshot;
+        for message in now.extract_if(.., is_snapshot).chain(later.extract_if(.., is_snapshot)) {
+            self.snapshots.send(cx, raft, transport, message);
+        }
+        transport::send(cx, transport.pack(cx, raft, now));
+        writer.waiting.outgoing.extend(transport.pack(cx, raft, later));
+        self.handle_committed(entries);
+        if let Some(leader) = &mut self.leadership {
+            for read in &reads {
+                leader.handle_confirmed(&self.cx, &self.state, &mut self.queries, read);
+            }
+        }
+    }
+
+    fn handle_written(&mut self, waiting: Waiting) {
+        transport::send(&self.cx, waiting.outgoing);
+        self.raft.raw.on_persist_ready(waiting.ready);
+        self.raft.report_applied(self.state.applied.index);
+    }
+
+    fn handle_committed(&mut self, entries: Vec<Entry>) {
+        let Some(last) = entries.last() else { return };
+        // Before any caller is answered, so that the answer carries the news.
+        self.cx.shared.view.lock().learn_commit(position_of(last));
+        if let Some(leader) = &mut self.leadership {
+            // The slowest voters never have these entries yet, but they should have the ones before.
+            leader.watermarks.request(&self.cx, &self.raft, &self.state, entries[0].index - 1);
+        }
+        for voter_set in entries.iter().filter_map(voter_set_in) {
+            self.cx.shared.learn_voter_set(&voter_set);
+            // The one commit index worth a sync: without it, a restart would look for the old voters.
+            if self.writer.durable.commit < voter_set.since {
+                self.writer.write_hard_state();
+            }
+        }
+        self.state.unapplied.extend(entries);
+    }
+
+    fn apply_some(&mut self) -> io::Result<()> {
+        let Self { cx, raft, state, .. } = self;
+        if state.unapplied.is_empty() {
+            return Ok(());
+        }
+        let (mut applied_bytes, stop_at) = (0, cx.now() + APPLYING_PER_TURN);
+        while applied_bytes < MAX_APPLIED_BYTES_PER_TURN
+            && cx.now() < stop_at
+            && let Some(entry) = state.unapplied.pop_front()
+        {
+            applied_bytes += entry.data.len();
+            match (state.apply(cx, raft, &entry)?, &mut self.leadership) {
+                (Outcome::Command(outcome), leader) => {
+                    outcome.effects.changed.iter().for_each(|&it| self.queries.handle_changed(it));
+                    self.writer.note_applied(outcome.took);
+                    if let Some(leader) = leader {
+                        leader.handle_applied(cx, state, &entry.data, outcome);
+                    }
+                }
+                (Outcome::Admitted(node), Some(leader)) => {
+                    leader.handle_admitted(cx, raft, state, node)
+                }
+                _ => {}
+            }
+        }
+        self.note_applied();
+        Ok(())
+    }
+
+    /// Tells everything that waits on the directory that it has changed.
+    fn note_applied(&mut self) {
+        self.status.handle_applied(&self.cx, &self.state);
+        self.raft.report_applied(self.state.applied.index);
+        self.review_leadership();
+        self.queries.handle_applied(&self.state);
+        if let Some(leader) = &mut self.leadership {
+            leader.pipeline.queue_reviews(&self.state.directory);
+        }
     }
 }

@@ -8,10 +8,11 @@ use saltpan_directory::Topic;
 use saltpan_proto::Result;
 use saltpan_proto::directory::{Answer, Query};
 
-use super::election::TICK;
+use super::context::{Context, TICK};
 use super::fair_queue::FairQueue;
-use super::{Replica, Responder, decline};
-use crate::wire::{Activity, Freshness, Reply};
+use super::state_machine::StateMachine;
+use crate::inbox::{Responder, decline};
+use crate::wire::Reply;
 use saltpan_runtime::Caller;
 
 /// How long a question waits for this replica to reach the version that it needs.
@@ -31,6 +32,21 @@ pub(super) struct Question {
 }
 
 impl Question {
+    pub fn new(
+        cx: &Context,
+        caller: Caller,
+        query: Query,
+        hold_ms: u32,
+        responder: Responder,
+    ) -> Self {
+        let hold_ticks = u64::from(hold_ms) / TICK.as_millis() as u64;
+        Self { caller, query, responder, asked_at_tick: cx.ticks, hold_ticks }
+    }
+
+    pub fn decline(self) {
+        decline(self.responder);
+    }
+
     /// Pages of maps and looks for changes come in floods, which must not hold up the same caller's begins.
     fn flow(&self) -> (Caller, bool) {
         (self.caller, matches!(self.query, Query::Map { .. } | Query::Changed { .. }))
@@ -75,87 +91,59 @@ impl Queries {
             !watchers.is_empty()
         });
     }
-}
 
-impl Replica {
-    pub(super) fn handle_ask(
-        &mut self,
-        caller: Caller,
-        (query, freshness): (Query, Freshness),
-        hold_ms: u32,
-        responder: Responder,
-    ) {
-        let hold_ticks = u64::from(hold_ms) / TICK.as_millis() as u64;
-        let question = Question { caller, query, responder, asked_at_tick: self.ticks, hold_ticks };
-        match (freshness, &mut self.leadership) {
-            (Freshness::AtLeast(version), _) => self.answer_at(version.0, question),
-            (Freshness::Newest, Some(leadership)) => leadership.unconfirmed.push(question),
-            (Freshness::Newest, None) => decline(question.responder),
-        }
-    }
-
-    pub(super) fn answer_at(&mut self, index: u64, question: Question) {
-        if index <= self.applied.index && self.applied.index > 0 {
-            self.queries.ready.push(question.flow(), question);
+    /// Answers a question once the entry `index` has been applied.
+    pub fn push(&mut self, index: u64, state: &StateMachine, question: Question) {
+        if index <= state.applied.index && state.applied.index > 0 {
+            self.ready.push(question.flow(), question);
         } else {
-            self.queries.arrivals += 1;
-            self.queries.early.insert((index.max(1), self.queries.arrivals), question);
+            self.arrivals += 1;
+            self.early.insert((index.max(1), self.arrivals), question);
         }
     }
 
     /// Queues the questions whose version this replica has now reached.
-    pub(super) fn review_questions(&mut self) {
-        while let Some(first) = self.queries.early.first_entry()
-            && first.key().0 <= self.applied.index
+    pub fn handle_applied(&mut self, state: &StateMachine) {
+        while let Some(first) = self.early.first_entry()
+            && first.key().0 <= state.applied.index
         {
             let question = first.remove();
-            self.queries.ready.push(question.flow(), question);
+            self.ready.push(question.flow(), question);
         }
     }
 
-    pub(super) fn tick_questions(&mut self) {
-        let (ticks, is_cut_off) = (self.ticks, self.activity() == Activity::Leaderless);
-        self.queries.early.retain(|_, question| ticks - question.asked_at_tick < CATCH_UP_TICKS);
-        self.queries.wake(|it| is_cut_off || ticks - it.asked_at_tick >= it.hold_ticks);
-        self.queries.ready.prune(self.shared.host.now());
+    pub fn tick(&mut self, cx: &Context, is_cut_off: bool) {
+        self.early.retain(|_, question| cx.ticks - question.asked_at_tick < CATCH_UP_TICKS);
+        self.wake(|it| is_cut_off || cx.ticks - it.asked_at_tick >= it.hold_ticks);
+        self.ready.prune(cx.now());
     }
 
-    pub(super) fn answer_some(&mut self) {
-        let (mut now, mut spent) = (self.shared.host.now(), Duration::ZERO);
+    /// Answers for one turn's share of time.
+    pub fn answer_some(
+        &mut self,
+        cx: &Context,
+        is_cut_off: bool,
+        evaluate: impl Fn(&Query) -> Result<Answer>,
+    ) {
+        let (mut now, mut spent) = (cx.now(), Duration::ZERO);
         while spent < ANSWERING_PER_TURN
-            && let Some((flow, question)) = self.queries.ready.pop(now, |_, _| true)
+            && let Some((flow, question)) = self.ready.pop(now, |_, _| true)
         {
-            self.answer(question);
-            let started = std::mem::replace(&mut now, self.shared.host.now());
+            let is_held = cx.ticks - question.asked_at_tick < question.hold_ticks;
+            match (evaluate(&question.query), question.topic()) {
+                // A replica that is cut off would say *Pending* for ever.
+                (Ok(Answer::Pending), _) if is_cut_off => question.decline(),
+                (Ok(Answer::Pending), Some(topic)) if is_held => {
+                    self.watchers.entry(topic).or_default().push(question);
+                }
+                (answer, _) => drop(question.responder.send(Reply::Answered(answer))),
+            }
+            let started = std::mem::replace(&mut now, cx.now());
             let took = (now - started).max(SHORTEST_ANSWER);
-            self.queries.ready.charge(flow, took.as_micros() as u64);
-            self.queries.ready.handle_ran(now, flow, took);
+            self.ready.charge(flow, took.as_micros() as u64);
+            self.ready.handle_ran(now, flow, took);
             spent += took;
         }
-    }
-
-    fn answer(&mut self, question: Question) {
-        let answer = self.evaluate(&question.query);
-        if matches!(answer, Ok(Answer::Pending)) {
-            // A replica that is cut off would say *Pending* for ever.
-            if self.activity() == Activity::Leaderless {
-                return decline(question.responder);
-            }
-            let is_held = self.ticks - question.asked_at_tick < question.hold_ticks;
-            if let Some(topic) = question.topic().filter(|_| is_held) {
-                return self.queries.watchers.entry(topic).or_default().push(question);
-            }
-        }
-        let _ = question.responder.send(Reply::Answered(answer));
-    }
-
-    fn evaluate(&self, query: &Query) -> Result<Answer> {
-        let mut answer = self.directory.query(query);
-        let steward = self.leadership.as_ref().and_then(|leadership| leadership.steward.as_ref());
-        if let (Ok(Answer::Status(status)), Some(steward)) = (&mut answer, steward) {
-            steward.annotate(&self.directory, status);
-        }
-        answer
     }
 }
 

@@ -12,15 +12,17 @@ use raft::prelude::Entry;
 use saltpan_runtime::Tampering;
 
 use super::log::{MemoryLog, size_in_memory};
-use super::peers::Parcel;
-use crate::store::{Batch, Cursor, Image, Marks, Store};
+use super::transport::Outgoing;
+use crate::store::{Batch, Cursor, HardState, RaftSnapshot, Store};
 
-/// After an image could not be written, this many ticks pass before another is tried.
-const IMAGE_RETRY_TICKS: u32 = 20;
+/// After a snapshot could not be written, this many ticks pass before another is tried.
+const SNAPSHOT_RETRY_TICKS: u32 = 20;
 /// Twice what a leader keeps in flight. It sends more at each heartbeat, even to flash that hangs.
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
-/// A short log of costly entries is slow to replay too, so it is also a reason for an image.
+/// A short log of costly entries is slow to replay too, so it is also a reason for a snapshot.
 const MAX_REPLAY_TIME: Duration = Duration::from_secs(3);
+/// An entry that takes longer is slow to replay for its size.
+const SLOW_ENTRY: Duration = Duration::from_millis(1);
 
 /// What is waiting for a write.
 #[derive(Default)]
@@ -28,7 +30,7 @@ pub(super) struct Waiting {
     /// The number of Raft's last `Ready`.
     pub ready: u64,
     /// Messages that promise something about flash.
-    pub parcels: Vec<Parcel>,
+    pub outgoing: Vec<Outgoing>,
 }
 
 /// What flash is known to hold.
@@ -44,10 +46,10 @@ struct Write {
     durable: Durable,
 }
 
-/// The file that the log is not in, where the next image goes.
+/// The file that the log is not in, where the next snapshot goes.
 enum Spare {
     Idle,
-    /// An image at this index is being written.
+    /// A snapshot at this index is being written.
     Filling(u64, BoxFuture<'static, io::Result<Cursor>>),
     Filled(u64, Cursor),
 }
@@ -59,16 +61,16 @@ pub(super) struct Writer {
     is_tainted: bool,
     write: Option<Write>,
     spare: Spare,
-    /// The image that goes to the spare file next.
-    next_image: Option<Image>,
-    /// The leader's image replaces the whole log: until it is written, entries have nowhere to go.
+    /// The snapshot that goes to the spare file next.
+    next_snapshot: Option<RaftSnapshot>,
+    /// The leader's snapshot replaces the whole log: until it is written, entries have nowhere to go.
     installing: bool,
     first_unwritten: Option<u64>,
     /// The entries that wait for the next write.
     backlog_bytes: usize,
     must_write: bool,
-    image_retry_ticks: u32,
-    /// How long the slow entries since the last image took to apply.
+    snapshot_retry_ticks: u32,
+    /// How long the slow entries since the last snapshot took to apply.
     replay_time: Duration,
     pub waiting: Waiting,
     pub durable: Durable,
@@ -82,12 +84,12 @@ impl Writer {
             store,
             write: None,
             spare: Spare::Idle,
-            next_image: None,
+            next_snapshot: None,
             installing: false,
             first_unwritten: None,
             backlog_bytes: 0,
             must_write: false,
-            image_retry_ticks: 0,
+            snapshot_retry_ticks: 0,
             replay_time: Duration::ZERO,
             waiting: Waiting::default(),
             durable,
@@ -100,10 +102,10 @@ impl Writer {
     }
 
     pub fn tick(&mut self) {
-        self.image_retry_ticks = self.image_retry_ticks.saturating_sub(1);
+        self.snapshot_retry_ticks = self.snapshot_retry_ticks.saturating_sub(1);
     }
 
-    pub fn write_marks(&mut self) {
+    pub fn write_hard_state(&mut self) {
         self.must_write = true;
     }
 
@@ -119,73 +121,77 @@ impl Writer {
         self.backlog_bytes >= MAX_BACKLOG_BYTES
     }
 
-    /// Whether the log should start again from a newer image.
-    pub fn wants_image(&self) -> bool {
-        let is_free = self.next_image.is_none() && matches!(self.spare, Spare::Idle);
+    /// Whether the log should start again from a newer snapshot.
+    pub fn wants_snapshot(&self) -> bool {
+        let is_free = self.next_snapshot.is_none() && matches!(self.spare, Spare::Idle);
         is_free
-            && self.image_retry_ticks == 0
-            && (self.is_tainted || self.store.wants_image() || self.replay_time > MAX_REPLAY_TIME)
+            && self.snapshot_retry_ticks == 0
+            && (self.is_tainted
+                || self.store.wants_snapshot()
+                || self.replay_time > MAX_REPLAY_TIME)
     }
 
     /// Notes that an entry took this long to apply, as it will again at each restart.
-    pub fn note_slow_entry(&mut self, took: Duration) {
-        self.replay_time += took;
+    pub fn note_applied(&mut self, took: Duration) {
+        if took > SLOW_ENTRY {
+            self.replay_time += took;
+        }
     }
 
-    /// Takes this replica's own image. Writes go on while it is stored.
-    pub fn move_to(&mut self, image: Image) {
-        (self.next_image, self.replay_time) = (Some(image), Duration::ZERO);
+    /// Takes this replica's own snapshot. Writes go on while it is stored.
+    pub fn move_to(&mut self, snapshot: RaftSnapshot) {
+        (self.next_snapshot, self.replay_time) = (Some(snapshot), Duration::ZERO);
     }
 
-    /// Takes the leader's image.
-    pub fn install(&mut self, image: Image) {
-        (self.next_image, self.installing, self.must_write) = (Some(image), true, true);
+    /// Takes the leader's snapshot.
+    pub fn install(&mut self, snapshot: RaftSnapshot) {
+        (self.next_snapshot, self.installing, self.must_write) = (Some(snapshot), true, true);
     }
 
-    /// Entries after this one must stay in memory, to follow an image into its file.
+    /// Entries after this one must stay in memory, to follow a snapshot into its file.
     pub fn needs_entries_after(&self) -> u64 {
-        match (&self.next_image, &self.spare) {
-            (Some(image), _) => image.position.index,
+        match (&self.next_snapshot, &self.spare) {
+            (Some(snapshot), _) => snapshot.position.index,
             (None, Spare::Filling(index, _) | Spare::Filled(index, _)) => *index,
             (None, Spare::Idle) => u64::MAX,
         }
     }
 
     /// Starts what can be started.
-    pub fn start(&mut self, log: &MemoryLog, marks: Marks) {
+    pub fn start(&mut self, log: &MemoryLog, hard_state: HardState) {
         if self.write.is_some() {
             return;
         }
-        self.spare = match (std::mem::replace(&mut self.spare, Spare::Idle), self.next_image.take())
-        {
-            (filling @ Spare::Filling(..), next_image) => {
-                self.next_image = next_image;
-                filling
-            }
-            (_, Some(image)) => {
-                self.is_tainted = false;
-                Spare::Filling(image.position.index, self.store.prepare(image))
-            }
-            (Spare::Filled(index, cursor), None) => {
-                self.store.switch(cursor);
-                (self.first_unwritten, self.must_write) = (Some(index + 1), true);
-                self.installing = false;
-                Spare::Idle
-            }
-            (Spare::Idle, None) => Spare::Idle,
-        };
+        self.spare =
+            match (std::mem::replace(&mut self.spare, Spare::Idle), self.next_snapshot.take()) {
+                (filling @ Spare::Filling(..), next_snapshot) => {
+                    self.next_snapshot = next_snapshot;
+                    filling
+                }
+                (_, Some(snapshot)) => {
+                    self.is_tainted = false;
+                    Spare::Filling(snapshot.position.index, self.store.prepare(snapshot))
+                }
+                (Spare::Filled(index, cursor), None) => {
+                    self.store.switch(cursor);
+                    (self.first_unwritten, self.must_write) = (Some(index + 1), true);
+                    self.installing = false;
+                    Spare::Idle
+                }
+                (Spare::Idle, None) => Spare::Idle,
+            };
         if self.must_write && !self.installing {
             let entries = self.first_unwritten.take().map(|first| log.entries_from(first));
             self.write = Some(Write {
-                future: self.store.append(&Batch::new(marks, entries.into_iter().flatten())),
+                future: self.store.append(&Batch::new(hard_state, entries.into_iter().flatten())),
                 waiting: std::mem::take(&mut self.waiting),
-                durable: Durable { term: marks.term, commit: marks.commit },
+                durable: Durable { term: hard_state.term, commit: hard_state.commit },
             });
             (self.must_write, self.backlog_bytes) = (false, 0);
         }
     }
 
-    /// Waits for a write or an image to end, and returns what waited for it. Safe to cancel.
+    /// Waits for a write or a snapshot to end, and returns what waited for it. Safe to cancel.
     pub async fn progress(&mut self) -> io::Result<Waiting> {
         poll_fn(|context| {
             if let Poll::Ready(tampering) = self.tampering.poll_unpin(context) {
@@ -236,8 +242,8 @@ impl Writer {
             Ok(cursor) => self.spare = Spare::Filled(index, cursor),
             Err(error) if self.installing => return Err(error),
             Err(error) => {
-                tracing::warn!(%error, "cannot write an image of the directory; its log grows");
-                self.image_retry_ticks = IMAGE_RETRY_TICKS;
+                tracing::warn!(%error, "cannot write a snapshot of the directory; its log grows");
+                self.snapshot_retry_ticks = SNAPSHOT_RETRY_TICKS;
             }
         }
         Ok(())

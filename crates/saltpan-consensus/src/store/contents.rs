@@ -1,4 +1,4 @@
-//! What a replica keeps: an image of the directory, and the entries after it.
+//! What a replica keeps: a snapshot of the directory, and the entries after it.
 
 use bytes::Bytes;
 use raft::prelude::{Entry, EntryType};
@@ -7,128 +7,131 @@ use saltpan_proto::codec;
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
-use crate::reach::Reach;
-use crate::seats::Seats;
-use crate::wire::Holding;
+use crate::match_indexes::MatchIndexes;
+use crate::voter_set::VoterSet;
+use crate::wire::LogState;
 
 /// The directory at one entry: Raft's snapshot.
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Image {
+pub(crate) struct RaftSnapshot {
     pub position: Position,
-    pub seats: Seats,
+    pub voter_set: VoterSet,
     pub directory: Bytes,
 }
 
-impl Image {
-    pub fn new(position: Position, seats: Seats, directory: &Frozen) -> Self {
-        Self { position, seats, directory: codec::encode(directory) }
+impl RaftSnapshot {
+    pub fn new(position: Position, voter_set: VoterSet, directory: &Frozen) -> Self {
+        Self { position, voter_set, directory: codec::encode(directory) }
     }
 }
 
 /// Raft's hard state. The vote is not kept: a replica never votes in the term in which it starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Marks {
+pub(crate) struct HardState {
     pub term: u64,
     pub commit: u64,
-    /// See [`Holding::whole`].
-    pub whole: bool,
-    pub reach: Reach,
+    /// See [`LogState::intact`].
+    pub intact: bool,
+    pub match_indexes: MatchIndexes,
 }
 
 /// One write to the log. Its entries replace any at or after the first of them.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Batch {
-    marks: Marks,
+    hard_state: HardState,
     entries: Vec<StoredEntry>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 struct StoredEntry {
     position: Position,
-    changes_seats: bool,
+    changes_voter_set: bool,
     data: Bytes,
     context: Bytes,
 }
 
 impl Batch {
-    pub fn new<'a>(marks: Marks, entries: impl IntoIterator<Item = &'a Entry>) -> Self {
+    pub fn new<'a>(hard_state: HardState, entries: impl IntoIterator<Item = &'a Entry>) -> Self {
         let stored = |entry: &Entry| StoredEntry {
             position: position_of(entry),
-            changes_seats: entry.entry_type == EntryType::EntryConfChangeV2,
+            changes_voter_set: entry.entry_type == EntryType::EntryConfChangeV2,
             data: entry.data.clone(),
             context: entry.context.clone(),
         };
-        Self { marks, entries: entries.into_iter().map(stored).collect() }
+        Self { hard_state, entries: entries.into_iter().map(stored).collect() }
     }
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Contents {
-    pub image: Image,
+    pub snapshot: RaftSnapshot,
     pub entries: Vec<Entry>,
-    pub marks: Marks,
+    pub hard_state: HardState,
 }
 
 impl Contents {
     pub fn empty() -> Self {
-        let image =
-            Image::new(Position::default(), Seats::default(), &Directory::default().freeze());
-        Self { image, entries: Vec::new(), marks: Marks::default() }
+        let snapshot = RaftSnapshot::new(
+            Position::default(),
+            VoterSet::default(),
+            &Directory::default().freeze(),
+        );
+        Self { snapshot, entries: Vec::new(), hard_state: HardState::default() }
     }
 
-    /// A whole log that is only this image.
-    pub fn starting_at(image: Image) -> Self {
-        let marks = Marks {
-            term: image.position.term,
-            commit: image.position.index,
-            whole: true,
-            ..Marks::default()
+    /// A whole log that is only this snapshot.
+    pub fn starting_at(snapshot: RaftSnapshot) -> Self {
+        let hard_state = HardState {
+            term: snapshot.position.term,
+            commit: snapshot.position.index,
+            intact: true,
+            ..HardState::default()
         };
-        Self { image, entries: Vec::new(), marks }
+        Self { snapshot, entries: Vec::new(), hard_state }
     }
 
     pub fn last(&self) -> Position {
-        self.entries.last().map_or(self.image.position, position_of)
+        self.entries.last().map_or(self.snapshot.position, position_of)
     }
 
-    pub fn holding(&self) -> Holding {
-        Holding {
-            term: self.marks.term,
+    pub fn log_state(&self) -> LogState {
+        LogState {
+            term: self.hard_state.term,
             last: self.last(),
-            whole: self.marks.whole,
-            reach: self.marks.reach,
+            intact: self.hard_state.intact,
+            match_indexes: self.hard_state.match_indexes,
         }
     }
 
     pub fn committed_entries(&self) -> &[Entry] {
-        &self.entries[..(self.marks.commit - self.image.position.index) as usize]
+        &self.entries[..(self.hard_state.commit - self.snapshot.position.index) as usize]
     }
 
     pub fn committed(&self) -> Position {
-        self.committed_entries().last().map_or(self.image.position, position_of)
+        self.committed_entries().last().map_or(self.snapshot.position, position_of)
     }
 
-    pub fn committed_seats(&self) -> Seats {
-        let newest = self.committed_entries().iter().rev().find_map(seats_in);
-        newest.unwrap_or_else(|| self.image.seats.clone())
+    pub fn committed_voter_set(&self) -> VoterSet {
+        let newest = self.committed_entries().iter().rev().find_map(voter_set_in);
+        newest.unwrap_or_else(|| self.snapshot.voter_set.clone())
     }
 
     /// Adds a batch. Returns false, and changes nothing, if it cannot follow what is here.
     pub fn replay(&mut self, batch: Batch) -> bool {
         let last = self.last().index;
         let first = batch.entries.first().map_or(last + 1, |entry| entry.position.index);
-        let fits = (self.marks.commit + 1..=last + 1).contains(&first)
+        let fits = (self.hard_state.commit + 1..=last + 1).contains(&first)
             && batch.entries.iter().zip(first..).all(|(entry, at)| entry.position.index == at)
-            && (self.marks.commit..first + batch.entries.len() as u64)
-                .contains(&batch.marks.commit);
+            && (self.hard_state.commit..first + batch.entries.len() as u64)
+                .contains(&batch.hard_state.commit);
         if !fits {
             return false;
         }
-        self.entries.truncate((first - self.image.position.index - 1) as usize);
+        self.entries.truncate((first - self.snapshot.position.index - 1) as usize);
         self.entries.extend(batch.entries.into_iter().map(|stored| Entry {
             term: stored.position.term,
             index: stored.position.index,
-            entry_type: match stored.changes_seats {
+            entry_type: match stored.changes_voter_set {
                 true => EntryType::EntryConfChangeV2,
                 false => EntryType::EntryNormal,
             },
@@ -136,7 +139,7 @@ impl Contents {
             context: stored.context,
             ..Entry::default()
         }));
-        self.marks = batch.marks;
+        self.hard_state = batch.hard_state;
         true
     }
 }
@@ -145,10 +148,10 @@ pub(crate) fn position_of(entry: &Entry) -> Position {
     Position { term: entry.term, index: entry.index }
 }
 
-/// The seats that an entry makes, if it changes them.
-pub(crate) fn seats_in(entry: &Entry) -> Option<Seats> {
+/// The voter set that an entry makes, if it changes them.
+pub(crate) fn voter_set_in(entry: &Entry) -> Option<VoterSet> {
     if entry.entry_type != EntryType::EntryConfChangeV2 {
         return None;
     }
-    codec::decode(&entry.context).ok().map(|seats| Seats { since: entry.index, ..seats })
+    codec::decode(&entry.context).ok().map(|voter_set| VoterSet { since: entry.index, ..voter_set })
 }

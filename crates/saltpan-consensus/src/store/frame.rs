@@ -15,10 +15,10 @@ const FORMAT: u16 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
-    ImageHead = 1,
-    ImagePart = 2,
+    SnapshotHead = 1,
+    SnapshotPart = 2,
     Batch = 3,
-    Witness = 4,
+    Watermark = 4,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,7 +77,7 @@ impl Frame {
             return Ok(None);
         }
         let payload = file.slice(start..start + length as usize);
-        let kinds = [Kind::ImageHead, Kind::ImagePart, Kind::Batch, Kind::Witness];
+        let kinds = [Kind::SnapshotHead, Kind::SnapshotPart, Kind::Batch, Kind::Watermark];
         let kind = kinds.into_iter().find(|&known| known as u16 == kind);
         let kind = kind.filter(|_| xxh3_64(&payload) == payload_checksum);
         Ok(kind.map(|kind| Self { kind, generation, payload }))

@@ -1,7 +1,7 @@
 //! A replica's flash: two files, used in turn and never shrunk, so a full disk does not stop Raft.
 //!
-//! A file holds one *generation*: an [`Image`] of the directory, then one frame for each [`Batch`].
-//! When the batches outgrow their share, a newer image goes to the other file while they go on, and
+//! A file holds one *generation*: a [`RaftSnapshot`] of the directory, then one frame for each [`Batch`].
+//! When the batches outgrow their share, a newer snapshot goes to the other file while they go on, and
 //! the log then moves there with one write.
 
 mod contents;
@@ -20,15 +20,15 @@ use saltpan_proto::{Error, PoolId, codec};
 use saltpan_runtime::{Buffer, Disk, File, Tampering};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use contents::{Batch, Contents, Image, Marks, position_of, seats_in};
+pub(crate) use contents::{Batch, Contents, HardState, RaftSnapshot, position_of, voter_set_in};
 use frame::{Frame, HEADER_BYTES, Kind};
 pub(crate) use recover::{Recovered, recover};
 
 use crate::Position;
-use crate::seats::Seats;
+use crate::voter_set::VoterSet;
 
 const FILES: [&str; 2] = ["directory-log-0", "directory-log-1"];
-/// A new image is due when the batches take more than this, and more than the last image did.
+/// A new snapshot is due when the batches take more than this, and more than the last snapshot did.
 const MIN_LOG_BYTES: u64 = 4 << 20;
 const ZEROS_BYTES: usize = 256 << 10;
 const PART_BYTES: usize = (1 << 20) - HEADER_BYTES;
@@ -58,9 +58,9 @@ impl From<StoreError> for Error {
 }
 
 #[derive(Serialize, Deserialize)]
-struct ImageHead {
+struct SnapshotHead {
     position: Position,
-    seats: Seats,
+    voter_set: VoterSet,
     parts: u32,
 }
 
@@ -69,7 +69,7 @@ struct ImageHead {
 pub(crate) struct Cursor {
     file: usize,
     generation: u64,
-    image_bytes: u64,
+    snapshot_bytes: u64,
     /// The end of the first batch, which only carries entries over from the generation before.
     carried_to: Option<u64>,
     offset: u64,
@@ -97,9 +97,9 @@ impl Store {
         files[recovered.file].sync().await?;
         let cursor = Cursor { file: recovered.file, ..Cursor::default() };
         let mut store = Self { pool, files, cursor, last_generation: recovered.last_generation };
-        let cursor = store.prepare(contents.image.clone()).await?;
+        let cursor = store.prepare(contents.snapshot.clone()).await?;
         store.switch(cursor);
-        store.append(&Batch::new(contents.marks, &contents.entries)).await?;
+        store.append(&Batch::new(contents.hard_state, &contents.entries)).await?;
         Ok(store)
     }
 
@@ -156,23 +156,24 @@ impl Store {
         Box::pin(async move { file.write_and_sync(vec![(offset, vec![bytes])]).await })
     }
 
-    pub fn wants_image(&self) -> bool {
-        let Cursor { image_bytes, carried_to, offset, .. } = self.cursor;
-        offset - carried_to.unwrap_or(offset) > image_bytes.max(MIN_LOG_BYTES)
+    pub fn wants_snapshot(&self) -> bool {
+        let Cursor { snapshot_bytes, carried_to, offset, .. } = self.cursor;
+        offset - carried_to.unwrap_or(offset) > snapshot_bytes.max(MIN_LOG_BYTES)
     }
 
-    /// Writes an image to the spare file. Batches may be appended meanwhile, and an error harms nothing.
-    pub fn prepare(&mut self, image: Image) -> BoxFuture<'static, io::Result<Cursor>> {
+    /// Writes a snapshot to the spare file. Batches may be appended meanwhile, and an error harms nothing.
+    pub fn prepare(&mut self, snapshot: RaftSnapshot) -> BoxFuture<'static, io::Result<Cursor>> {
         self.last_generation += 1;
         let (pool, generation, files) = (self.pool, self.last_generation, self.files.clone());
         let file = 1 - self.cursor.file;
         Box::pin(async move {
-            let Image { position, seats, directory } = image;
+            let RaftSnapshot { position, voter_set, directory } = snapshot;
             let parts = directory.chunks(PART_BYTES).map(|part| directory.slice_ref(part));
-            let head = codec::encode(&ImageHead { position, seats, parts: parts.len() as u32 });
-            let frames = parts.map(|part| (Kind::ImagePart, part));
+            let head =
+                codec::encode(&SnapshotHead { position, voter_set, parts: parts.len() as u32 });
+            let frames = parts.map(|part| (Kind::SnapshotPart, part));
             let mut offset = 0;
-            for (kind, payload) in [(Kind::ImageHead, head)].into_iter().chain(frames) {
+            for (kind, payload) in [(Kind::SnapshotHead, head)].into_iter().chain(frames) {
                 let bytes = Frame { kind, generation, payload }.encode(offset, pool);
                 let size_bytes = bytes.len() as u64;
                 files[file].write_at(offset, vec![bytes]).await?;
@@ -183,19 +184,19 @@ impl Store {
                 write_zeros(&*files[file], offset).await?;
             }
             files[file].sync().await?;
-            Ok(Cursor { file, generation, image_bytes: offset, carried_to: None, offset })
+            Ok(Cursor { file, generation, snapshot_bytes: offset, carried_to: None, offset })
         })
     }
 
-    /// Moves the log to a prepared image. The next batch must have every entry after that image.
+    /// Moves the log to a prepared snapshot. The next batch must have every entry after that snapshot.
     pub fn switch(&mut self, cursor: Cursor) {
         self.cursor = cursor;
     }
 }
 
-/// Sets flash aside in both files for an image, its batches, and the growth of both.
-async fn reserve(files: &[Arc<dyn File>; 2], image_bytes: u64) {
-    let wanted_bytes = image_bytes + 2 * image_bytes.max(MIN_LOG_BYTES);
+/// Sets flash aside in both files for a snapshot, its batches, and the growth of both.
+async fn reserve(files: &[Arc<dyn File>; 2], snapshot_bytes: u64) {
+    let wanted_bytes = snapshot_bytes + 2 * snapshot_bytes.max(MIN_LOG_BYTES);
     for file in files {
         if let Err(error) = file.allocate(0..wanted_bytes).await {
             tracing::warn!(%error, "cannot set flash aside for the directory's log");

@@ -2,14 +2,14 @@
 //!
 //! A batch is written only after everything before it has been synced. So a bad frame with no batch
 //! after it may be a write that was torn and never acknowledged, while one with a batch after it is
-//! damage. Damage to the very last batch looks torn, and the census treats it as it does an old disk.
+//! damage. Damage to the very last batch looks torn, and the recovery poll treats it as it does an old disk.
 
 use bytes::Bytes;
 use saltpan_proto::{PoolId, codec};
 use saltpan_runtime::Disk;
 
 use super::frame::{Frame, Kind, PAGE_BYTES};
-use super::{Contents, FILES, Image, ImageHead, StoreError, read_if_present};
+use super::{Contents, FILES, RaftSnapshot, SnapshotHead, StoreError, read_if_present};
 
 /// What the files hold.
 #[derive(Debug, Default)]
@@ -46,7 +46,7 @@ pub(crate) async fn recover(disk: &dyn Disk, pool: PoolId) -> Result<Recovered, 
     if last_batch > read_to {
         tracing::warn!("this node's copy of the directory is damaged; it will be fetched again");
         if let Some(contents) = &mut recovered.contents {
-            contents.marks.whole = false;
+            contents.hard_state.intact = false;
         }
     }
     Ok(recovered)
@@ -74,8 +74,8 @@ fn scan(file: &Bytes, pool: PoolId) -> Result<Scan, StoreError> {
         next_offset = offset + frame.size_bytes();
         follows
     });
-    let Some(image) = read_image(&mut unbroken) else { return Ok(scan) };
-    let mut contents = Contents::starting_at(image);
+    let Some(snapshot) = read_snapshot(&mut unbroken) else { return Ok(scan) };
+    let mut contents = Contents::starting_at(snapshot);
     for (offset, frame) in unbroken {
         let batch = codec::decode(&frame.payload).ok().filter(|_| frame.kind == Kind::Batch);
         if !batch.is_some_and(|batch| contents.replay(batch)) {
@@ -83,15 +83,19 @@ fn scan(file: &Bytes, pool: PoolId) -> Result<Scan, StoreError> {
         }
         scan.read_to = (generation, offset);
     }
-    // A generation counts from its first batch, which holds the entries that followed its image.
+    // A generation counts from its first batch, which holds the entries that followed its snapshot.
     scan.contents = (scan.read_to.1 > 0).then_some(contents);
     Ok(scan)
 }
 
-fn read_image(frames: &mut impl Iterator<Item = (usize, Frame)>) -> Option<Image> {
+fn read_snapshot(frames: &mut impl Iterator<Item = (usize, Frame)>) -> Option<RaftSnapshot> {
     let mut next = |kind| frames.next().map(|(_, frame)| frame).filter(|frame| frame.kind == kind);
-    let head: ImageHead = codec::decode(&next(Kind::ImageHead)?.payload).ok()?;
+    let head: SnapshotHead = codec::decode(&next(Kind::SnapshotHead)?.payload).ok()?;
     let parts: Option<Vec<Bytes>> =
-        (0..head.parts).map(|_| next(Kind::ImagePart).map(|frame| frame.payload)).collect();
-    Some(Image { position: head.position, seats: head.seats, directory: parts?.concat().into() })
+        (0..head.parts).map(|_| next(Kind::SnapshotPart).map(|frame| frame.payload)).collect();
+    Some(RaftSnapshot {
+        position: head.position,
+        voter_set: head.voter_set,
+        directory: parts?.concat().into(),
+    })
 }

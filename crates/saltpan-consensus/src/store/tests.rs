@@ -19,8 +19,10 @@ struct History {
 
 impl History {
     async fn write(world: &World, disk: &dyn Disk, steps: usize) -> Self {
-        let (position, seats) = (Position { term: 1, index: 1 }, Seats::alone(NodeId(0), "a", 1));
-        let first = Contents::starting_at(Image { position, seats, directory: "first".into() });
+        let (position, voter_set) =
+            (Position { term: 1, index: 1 }, VoterSet::alone(NodeId(0), "a", 1));
+        let first =
+            Contents::starting_at(RaftSnapshot { position, voter_set, directory: "first".into() });
         let store = Store::create(disk, POOL, &Recovered::default(), &first).await.unwrap();
         let mut history = Self { store, chance: world.chance(), states: vec![first] };
         for _ in 0..steps {
@@ -35,28 +37,29 @@ impl History {
         vec![self.chance.bits() as u8; self.chance.index(3 * PAGE_BYTES)].into()
     }
 
-    /// Appends, overwrites the uncommitted tail, or moves to a new image.
+    /// Appends, overwrites the uncommitted tail, or moves to a new snapshot.
     async fn start_step(&mut self) -> (Contents, BoxFuture<'static, io::Result<()>>) {
         let mut next = self.states.last().unwrap().clone();
-        next.marks.term += 1;
+        next.hard_state.term += 1;
         let mut kept = 0;
         if self.chance.percent(20) {
-            let (position, in_image) = (next.committed(), next.committed_entries().len());
-            next.entries.drain(..in_image);
-            (next.image.position, next.image.directory) = (position, self.bytes());
-            let cursor = self.store.prepare(next.image.clone()).await.unwrap();
+            let (position, in_snapshot) = (next.committed(), next.committed_entries().len());
+            next.entries.drain(..in_snapshot);
+            (next.snapshot.position, next.snapshot.directory) = (position, self.bytes());
+            let cursor = self.store.prepare(next.snapshot.clone()).await.unwrap();
             self.store.switch(cursor);
         } else {
             let committed = next.committed_entries().len();
             kept = committed + self.chance.index(next.entries.len() - committed + 1);
             next.entries.truncate(kept);
             for _ in 0..=self.chance.index(3) {
-                let (term, index) = (next.marks.term, next.last().index + 1);
+                let (term, index) = (next.hard_state.term, next.last().index + 1);
                 next.entries.push(Entry { term, index, data: self.bytes(), ..Entry::default() });
             }
-            next.marks.commit = self.chance.within(next.marks.commit..next.last().index + 1);
+            next.hard_state.commit =
+                self.chance.within(next.hard_state.commit..next.last().index + 1);
         }
-        let write = self.store.append(&Batch::new(next.marks, &next.entries[kept..]));
+        let write = self.store.append(&Batch::new(next.hard_state, &next.entries[kept..]));
         (next, write)
     }
 }
@@ -86,11 +89,11 @@ proptest! {
             let History { states, .. } = History::write(&world, &*files, steps).await;
             disk.flip_bit(|_| true).unwrap();
             let Some(mut found) = recover(&*files, POOL).await.unwrap().contents else { return };
-            let whole = std::mem::replace(&mut found.marks.whole, true);
+            let intact = std::mem::replace(&mut found.hard_state.intact, true);
             let at = states.iter().position(|state| *state == found).expect("it was never written");
             // Only the very last write can be mistaken for a torn one.
-            assert!(!whole || at + 2 >= states.len());
-            assert!(whole || at + 1 < states.len());
+            assert!(!intact || at + 2 >= states.len());
+            assert!(intact || at + 1 < states.len());
         });
     }
 
@@ -106,7 +109,7 @@ proptest! {
             let Some(mut found) = recovered.contents.take() else { return };
             Store::create(&*files, POOL, &recovered, &found).await.unwrap();
             assert_eq!(recover(&*files, POOL).await.unwrap().contents.as_ref(), Some(&found));
-            found.marks.whole = true;
+            found.hard_state.intact = true;
             assert!(states.contains(&found));
         });
     }

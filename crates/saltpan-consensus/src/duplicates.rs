@@ -17,7 +17,7 @@ use crate::wire::{Reply, Report};
 
 /// How long the last ways to an address are waited for, once most have failed. They may lead
 /// through frozen voters.
-const LAST_CHANCE: Duration = Duration::from_millis(250);
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 const RECHECK_PAUSE: Duration = Duration::from_millis(50);
 
@@ -28,7 +28,7 @@ pub(crate) async fn watch_until_joined(shared: Arc<Shared>) {
         sleep(WATCH_INTERVAL).await;
         match shared.own_member() {
             Some(member) if member.instance == shared.instance() => return,
-            Some(member) => drop(has_rival(&shared, &member.address).await),
+            Some(member) => drop(has_duplicate(&shared, &member.address).await),
             None => {}
         }
     }
@@ -40,9 +40,9 @@ pub(crate) async fn prepare_join(shared: &Shared) -> Life {
     if let Some(member) = &member
         && member.instance != shared.instance()
     {
-        // A rival of lower rank is not waited for: the directory accepts only one of two joins.
+        // A duplicate of lower rank is not waited for: the directory accepts only one of two joins.
         if member.state != NodeState::Down {
-            has_rival(shared, &member.address).await;
+            has_duplicate(shared, &member.address).await;
         }
         succeed(shared, member);
     }
@@ -57,7 +57,7 @@ pub(crate) async fn prepare_join(shared: &Shared) -> Life {
 /// do that while the directory has no leader.
 pub(crate) async fn check_old_address(shared: &Shared) {
     if let Some(member) = shared.own_member().filter(|_| shared.is_fenced())
-        && !has_rival(shared, &member.address).await
+        && !has_duplicate(shared, &member.address).await
     {
         succeed(shared, &member);
     }
@@ -69,7 +69,7 @@ pub(crate) async fn await_none(shared: &Shared, mut addresses: BTreeSet<String>)
     addresses.extend(shared.own_member().map(|member| member.address));
     addresses.remove(&shared.config.address);
     let mut is_first_look = true;
-    while join_all(addresses.iter().map(|at| has_rival(shared, at))).await.contains(&true)
+    while join_all(addresses.iter().map(|at| has_duplicate(shared, at))).await.contains(&true)
         || shared.with_claim(|claim| claim.lost_to().is_some())
     {
         is_first_look = false;
@@ -90,14 +90,14 @@ fn succeed(shared: &Shared, member: &Member) {
 
 /// Whether another process with this node's id answers at `address`. This one gives way to it if
 /// it has the higher rank.
-async fn has_rival(shared: &Shared, address: &str) -> bool {
-    let rival = find(shared, address).await.filter(|report| {
+async fn has_duplicate(shared: &Shared, address: &str) -> bool {
+    let duplicate = find(shared, address).await.filter(|report| {
         report.sender.node == shared.config.node && report.rank.instance != shared.instance()
     });
-    if let Some(rival) = &rival {
-        shared.with_claim(|claim| claim.handle_rival(rival.rank, address));
+    if let Some(duplicate) = &duplicate {
+        shared.with_claim(|claim| claim.handle_duplicate(duplicate.rank, address));
     }
-    rival.is_some()
+    duplicate.is_some()
 }
 
 /// Asks directly and through the voters, so that one bad link does not hide a running node. Only
@@ -116,6 +116,6 @@ async fn find(shared: &Shared, address: &str) -> Option<Report> {
     };
     match ways.by_ref().take(most).filter_map(report).next().await {
         Some(report) => Some(report),
-        None => timeout(LAST_CHANCE, ways.filter_map(report).next()).await.ok().flatten(),
+        None => timeout(STRAGGLER_TIMEOUT, ways.filter_map(report).next()).await.ok().flatten(),
     }
 }

@@ -1,4 +1,4 @@
-//! Which nodes should keep the directory, one step at a time. Pure.
+//! Reconfiguration: which nodes should keep the directory, one step at a time. Pure.
 //!
 //! A node first becomes a learner, then catches up, then takes a voter's place in one joint change,
 //! so the directory never has fewer voters on the way than before or after.
@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use saltpan_proto::directory::{Membership, NodeState};
 use saltpan_proto::{NodeId, VOTERS};
 
-use crate::seats::Seats;
+use crate::voter_set::VoterSet;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
@@ -22,80 +22,85 @@ pub(crate) enum Step {
 }
 
 impl Step {
-    /// The seats after this step.
-    pub fn applied_to(self, seats: &Seats, membership: &Membership) -> Seats {
-        let mut seats = seats.clone();
+    /// The voter set after this step.
+    pub fn applied_to(self, voter_set: &VoterSet, membership: &Membership) -> VoterSet {
+        let mut voter_set = voter_set.clone();
         match self {
             Self::AddLearner(node) => {
                 let member = membership.members.get(&node);
-                seats.addresses.extend(member.map(|member| (node, member.address.clone())));
+                voter_set.addresses.extend(member.map(|member| (node, member.address.clone())));
             }
-            Self::DropLearner(node) => drop(seats.addresses.remove(&node)),
+            Self::DropLearner(node) => drop(voter_set.addresses.remove(&node)),
             Self::ChangeVoters(voters) => {
-                seats.outgoing = std::mem::replace(&mut seats.voters, voters);
+                voter_set.outgoing = std::mem::replace(&mut voter_set.voters, voters);
             }
             Self::Settle => {
-                for node in std::mem::take(&mut seats.outgoing).difference(&seats.voters) {
-                    seats.addresses.remove(node);
+                for node in std::mem::take(&mut voter_set.outgoing).difference(&voter_set.voters) {
+                    voter_set.addresses.remove(node);
                 }
             }
             Self::HandOver(_) => {}
         }
-        seats
+        voter_set
     }
 }
 
 /// What the leader sees.
-pub(crate) struct Survey<'a> {
+pub(crate) struct Observation<'a> {
     pub leader: NodeId,
-    pub seats: &'a Seats,
+    pub voter_set: &'a VoterSet,
     pub membership: &'a Membership,
-    /// Nodes that have been down or silent for too long to keep a seat, or to be given one.
+    /// Nodes that have been down or silent for too long to stay voters, or to become one.
     pub lost: &'a BTreeSet<NodeId>,
-    /// Seated nodes that answer and have all but the newest entries, the leader among them, each
+    /// Voters and learners that answer and have all but the newest entries, the leader among them, each
     /// with the index at which its log ends.
     pub caught_up: &'a BTreeMap<NodeId, u64>,
 }
 
-impl Survey<'_> {
+impl Observation<'_> {
     pub fn next_step(&self) -> Option<Step> {
-        let Self { leader, seats, .. } = *self;
-        let is_voter = seats.voters.contains(&leader);
+        let Self { leader, voter_set, .. } = *self;
+        let is_voter = voter_set.voters.contains(&leader);
         if !is_voter || self.is_leaving(leader) {
-            let heirs = self.caught_up.iter().filter(|&(&node, _)| {
-                node != leader && seats.voters.contains(&node) && self.is_fit(node)
+            let successors = self.caught_up.iter().filter(|&(&node, _)| {
+                node != leader && voter_set.voters.contains(&node) && self.is_fit(node)
             });
-            if let Some((&heir, _)) = heirs.max_by_key(|&(_, index)| index) {
-                return Some(Step::HandOver(heir));
+            if let Some((&successor, _)) = successors.max_by_key(|&(_, index)| index) {
+                return Some(Step::HandOver(successor));
             }
         }
-        if seats.is_joint() {
+        if voter_set.is_joint() {
             return Some(Step::Settle);
         }
         let wanted = self.wanted();
-        if let Some(learner) = seats.learners().find(|node| !wanted.contains(node)) {
+        if let Some(learner) = voter_set.learners().find(|node| !wanted.contains(node)) {
             return Some(Step::DropLearner(learner));
         }
-        if let Some(&node) = wanted.iter().find(|&&node| !seats.contains(node)) {
+        if let Some(&node) = wanted.iter().find(|&&node| !voter_set.contains(node)) {
             return Some(Step::AddLearner(node));
         }
         let voters = self.next_voters(&wanted);
         let ready = voters.iter().filter(|node| self.caught_up.contains_key(node)).count();
         let can_agree = 2 * ready > voters.len();
-        (voters != seats.voters && can_agree).then_some(Step::ChangeVoters(voters))
+        (voters != voter_set.voters && can_agree).then_some(Step::ChangeVoters(voters))
     }
 
     /// The best voters: those that are fit, spread over the most domains with the fewest moves.
     fn wanted(&self) -> BTreeSet<NodeId> {
         let up = self.membership.members.iter().filter(|(_, member)| member.state == NodeState::Up);
         let mut candidates: BTreeSet<NodeId> = up.map(|(&node, _)| node).collect();
-        candidates.extend(&self.seats.voters);
+        candidates.extend(&self.voter_set.voters);
         candidates.retain(|&node| self.is_fit(node));
         let mut wanted = BTreeSet::new();
         while wanted.len() < VOTERS {
             let best = candidates.iter().copied().min_by_key(|&node| {
                 let crowd = wanted.iter().filter(|&&other| self.share_domain(node, other)).count();
-                (crowd, node != self.leader, !self.seats.votes(node), !self.seats.contains(node))
+                (
+                    crowd,
+                    node != self.leader,
+                    !self.voter_set.votes(node),
+                    !self.voter_set.contains(node),
+                )
             });
             let Some(best) = best else { break };
             candidates.remove(&best);
@@ -104,11 +109,11 @@ impl Survey<'_> {
         wanted
     }
 
-    /// Promotes the learners that are ready. A voter that is not wanted keeps its seat until another
-    /// takes it, since it may come back; but one that drains goes if nobody is on the way.
+    /// Promotes the learners that are ready. A voter that is not wanted stays until another
+    /// replaces it, since it may come back; but one that drains goes if nobody is on the way.
     fn next_voters(&self, wanted: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-        let mut voters = self.seats.voters.clone();
-        voters.extend(self.seats.learners().filter(|node| self.caught_up.contains_key(node)));
+        let mut voters = self.voter_set.voters.clone();
+        voters.extend(self.voter_set.learners().filter(|node| self.caught_up.contains_key(node)));
         let complete = wanted.is_subset(&voters);
         let mut unwanted: Vec<NodeId> = voters.difference(wanted).copied().collect();
         unwanted.retain(|&node| node != self.leader);
@@ -116,8 +121,8 @@ impl Survey<'_> {
         if complete {
             voters.retain(|&node| node == self.leader || !self.is_leaving(node));
         }
-        // A leader that is on its way out still takes a seat, so a learner may have to wait.
-        for node in unwanted.into_iter().chain(self.seats.learners()) {
+        // A leader that is on its way out still counts as a voter, so a learner may have to wait.
+        for node in unwanted.into_iter().chain(self.voter_set.learners()) {
             if voters.len() > VOTERS {
                 voters.remove(&node);
             }
@@ -149,27 +154,27 @@ mod tests {
     use super::*;
 
     /// Takes steps until there are none, with every node that is not down catching up at once.
-    fn settle(seats: &mut Seats, membership: &Membership) -> NodeId {
+    fn settle(voter_set: &mut VoterSet, membership: &Membership) -> NodeId {
         let is_down = |node: &NodeId| membership.members[node].state == NodeState::Down;
-        let lost: BTreeSet<NodeId> = seats.voters.iter().copied().filter(is_down).collect();
-        let mut leader = *seats.voters.difference(&lost).next().unwrap();
+        let lost: BTreeSet<NodeId> = voter_set.voters.iter().copied().filter(is_down).collect();
+        let mut leader = *voter_set.voters.difference(&lost).next().unwrap();
         for _ in 0..40 {
             let caught_up =
-                &seats.addresses.keys().copied().filter(|n| !is_down(n)).zip(0..).collect();
-            let survey = Survey { leader, seats, membership, lost: &lost, caught_up };
-            match survey.next_step() {
+                &voter_set.addresses.keys().copied().filter(|n| !is_down(n)).zip(0..).collect();
+            let observation = Observation { leader, voter_set, membership, lost: &lost, caught_up };
+            match observation.next_step() {
                 None => return leader,
-                Some(Step::HandOver(heir)) => leader = heir,
-                Some(step) => *seats = step.applied_to(seats, membership),
+                Some(Step::HandOver(successor)) => leader = successor,
+                Some(step) => *voter_set = step.applied_to(voter_set, membership),
             }
-            assert!(seats.voters.len() <= VOTERS && seats.voters.contains(&leader));
+            assert!(voter_set.voters.len() <= VOTERS && voter_set.voters.contains(&leader));
         }
-        panic!("the seats never settle");
+        panic!("the voter set never settles");
     }
 
     proptest! {
            #[test]
-           fn hazard_2_seats_settle_on_the_most_domains_and_leave_draining_nodes(
+           fn hazard_2_voters_settle_on_the_most_domains_and_leave_draining_nodes(
                nodes in prop::collection::vec((0..6u8, 0..6u8), 1..12),
                voters in 1..=VOTERS,
            ) {
@@ -189,22 +194,22 @@ mod tests {
                let membership = Membership { members, ..Membership::default() };
                let state = |node| membership.members[&node].state;
                let all = || membership.members.keys().copied();
-               let mut seats = Seats { voters: all().take(voters).collect(), ..Seats::default() };
-               seats.addresses = seats.voters.iter().map(|&node| (node, String::new())).collect();
+               let mut voter_set = VoterSet { voters: all().take(voters).collect(), ..VoterSet::default() };
+               voter_set.addresses = voter_set.voters.iter().map(|&node| (node, String::new())).collect();
                let up: BTreeSet<NodeId> = all().filter(|&node| state(node) == NodeState::Up).collect();
-               let down = seats.all_voters().filter(|&node| state(node) == NodeState::Down).count();
-               prop_assume!(seats.is_quorum(|node| state(node) != NodeState::Down) && up.len() > down);
+               let down = voter_set.all_voters().filter(|&node| state(node) == NodeState::Down).count();
+               prop_assume!(voter_set.is_quorum(|node| state(node) != NodeState::Down) && up.len() > down);
 
-               let leader = settle(&mut seats, &membership);
+               let leader = settle(&mut voter_set, &membership);
 
                let domains = |nodes: &BTreeSet<NodeId>| {
                    BTreeSet::from_iter(nodes.iter().map(|node| &membership.members[node].domain)).len()
                };
-               let sound = &seats.voters & &up;
+               let sound = &voter_set.voters & &up;
                prop_assert_eq!(sound.len(), up.len().min(VOTERS));
                prop_assert_eq!(domains(&sound), domains(&up).min(VOTERS));
-               prop_assert!(up.contains(&leader) && seats.learners().next().is_none());
-               prop_assert!(seats.all_voters().all(|node| state(node) != NodeState::Draining));
+               prop_assert!(up.contains(&leader) && voter_set.learners().next().is_none());
+               prop_assert!(voter_set.all_voters().all(|node| state(node) != NodeState::Draining));
            }
        }
 }

@@ -1,10 +1,11 @@
+//! Slow-leader detection.
+//!
 //! A leader whose own flash or own link is slow makes every commit slow, yet Raft keeps it for as
 //! long as its heartbeats get through. So it watches itself, and gives way.
 
-use raft::INVALID_ID;
-
-use super::Replica;
-use crate::seats::raft_id;
+use crate::replica::context::Context;
+use crate::replica::raft_node::RaftNode;
+use crate::voter_set::{VoterSet, raft_id};
 
 /// How long its flash may lack an entry that a quorum of the others has synced.
 const MAX_FLASH_LAG_TICKS: u64 = 16;
@@ -16,15 +17,13 @@ const MAX_SLOW_LINK_TICKS: u64 = 30;
 const ROUND_EVERY_TICKS: u64 = 10;
 /// A hand-over needs the link that may be at fault. After this long the leader just steps down.
 const HAND_OVER_TICKS: u64 = 10;
-/// It has the longest log, and would often win the lead straight back.
-const STAND_BACK_TICKS: u64 = 80;
 /// If all are equally slow, a new leader is no cure. So a node that has never seen a quick round
 /// in this leadership gives way only this often.
 const RESPITE_TICKS: u64 = 600;
 
 /// What one leadership has seen of itself.
 #[derive(Default)]
-pub(super) struct Fitness {
+pub(super) struct SlowLeaderDetector {
     /// A committed entry that is not on its flash, and since when.
     awaited: Option<(u64, u64)>,
     round_began: Option<u64>,
@@ -35,7 +34,7 @@ pub(super) struct Fitness {
     giving_way_since: Option<u64>,
 }
 
-impl Fitness {
+impl SlowLeaderDetector {
     pub fn is_confirming(&self) -> bool {
         self.round_began.is_some()
     }
@@ -67,36 +66,31 @@ impl Fitness {
             .filter(|since| now - since > MAX_SLOW_LINK_TICKS)
             .map(|_| "its messages are slow")
     }
-}
 
-impl Replica {
-    pub(super) fn is_standing_back(&self) -> bool {
-        self.gave_way_at.is_some_and(|then| self.ticks - then < STAND_BACK_TICKS)
-    }
-
-    pub(super) fn tick_fitness(&mut self) {
-        let Some(fitness) = self.leadership.as_mut().map(|leadership| &mut leadership.fitness)
-        else {
-            return;
-        };
-        let (now, raft) = (self.ticks, &mut self.raft.raft);
-        if let Some(since) = fitness.giving_way_since {
+    /// Hands the lead over if this node is slow. `gave_way_at` is the tick at which it last did.
+    pub fn tick(
+        &mut self,
+        cx: &Context,
+        raft: &mut RaftNode,
+        voter_set: &VoterSet,
+        gave_way_at: &mut Option<u64>,
+    ) {
+        let now = cx.ticks;
+        if let Some(since) = self.giving_way_since {
             if now - since > HAND_OVER_TICKS {
-                raft.become_follower(raft.term, INVALID_ID);
+                raft.step_down();
             }
             return;
         }
-        let complaint = fitness.complaint(now, raft.raft_log.committed, raft.raft_log.persisted);
-        let others =
-            self.seats.voters.iter().map(|&node| raft_id(node)).filter(|&id| id != raft.id);
-        let heir = others.max_by_key(|&id| raft.prs().get(id).map(|progress| progress.matched));
-        if let (Some(why), Some(heir)) = (complaint, heir)
-            && (fitness.has_been_quick
-                || self.gave_way_at.is_none_or(|then| now - then > RESPITE_TICKS))
+        let complaint = self.complaint(now, raft.committed(), raft.persisted());
+        let others = voter_set.voters.iter().filter(|&&node| node != cx.node());
+        let successor = others.max_by_key(|&&node| raft.match_index(node));
+        if let (Some(why), Some(&successor)) = (complaint, successor)
+            && (self.has_been_quick || gave_way_at.is_none_or(|then| now - then > RESPITE_TICKS))
         {
-            tracing::warn!(node = %self.shared.config.node, "the leader gives way, because {why}");
-            (fitness.giving_way_since, self.gave_way_at) = (Some(now), Some(now));
-            self.raft.transfer_leader(heir);
+            tracing::warn!(node = %cx.node(), "the leader gives way, because {why}");
+            (self.giving_way_since, *gave_way_at) = (Some(now), Some(now));
+            raft.raw.transfer_leader(raft_id(successor));
         }
     }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 /// A Raft configuration, with addresses. Each entry that changes it holds the whole of the new one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Seats {
+pub(crate) struct VoterSet {
     /// The index of the entry that made it.
     pub since: u64,
     pub voters: BTreeSet<NodeId>,
@@ -18,7 +18,7 @@ pub(crate) struct Seats {
     pub addresses: BTreeMap<NodeId, String>,
 }
 
-impl Seats {
+impl VoterSet {
     pub fn alone(node: NodeId, address: &str, since: u64) -> Self {
         let addresses = [(node, address.to_owned())].into();
         Self { since, voters: [node].into(), outgoing: BTreeSet::new(), addresses }

@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 
 /// Each index is one that the node has had for good: only a lost disk ever has less.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Reach([(NodeId, u64); VOTERS]);
+pub(crate) struct MatchIndexes([(NodeId, u64); VOTERS]);
 
-impl Reach {
+impl MatchIndexes {
     pub fn of(&self, node: NodeId) -> u64 {
         let indexes = self.0.iter().filter(|(other, _)| *other == node);
         indexes.map(|&(_, index)| index).max().unwrap_or(0)

@@ -7,35 +7,35 @@ use saltpan_proto::directory::Membership;
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
-use crate::seats::Seats;
+use crate::voter_set::VoterSet;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Knowledge {
+pub(crate) struct PoolView {
     /// The newest entry that is known to be committed.
     pub committed: Position,
-    pub seats: Seats,
+    pub voter_set: VoterSet,
     pub membership: Membership,
     /// Where each node was last heard of.
     pub addresses: BTreeMap<NodeId, String>,
 }
 
-impl Knowledge {
+impl PoolView {
     pub fn learn_commit(&mut self, committed: Position) {
         self.committed = self.committed.max(committed);
     }
 
     /// Returns whether they were news.
-    pub fn learn_seats(&mut self, seats: &Seats) -> bool {
-        if seats.since <= self.seats.since {
+    pub fn learn_voter_set(&mut self, voter_set: &VoterSet) -> bool {
+        if voter_set.since <= self.voter_set.since {
             return false;
         }
-        for (&node, address) in &seats.addresses {
-            // A node that was seated before may have moved since.
-            if !self.seats.contains(node) || !self.addresses.contains_key(&node) {
+        for (&node, address) in &voter_set.addresses {
+            // A node that was in the voter set before may have moved since.
+            if !self.voter_set.contains(node) || !self.addresses.contains_key(&node) {
                 self.learn_address(node, address);
             }
         }
-        self.seats = seats.clone();
+        self.voter_set = voter_set.clone();
         true
     }
 
@@ -60,6 +60,6 @@ impl Knowledge {
     }
 
     pub fn voter_addresses(&self) -> BTreeSet<String> {
-        self.seats.all_voters().filter_map(|node| self.addresses.get(&node).cloned()).collect()
+        self.voter_set.all_voters().filter_map(|node| self.addresses.get(&node).cloned()).collect()
     }
 }

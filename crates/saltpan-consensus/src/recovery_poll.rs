@@ -11,8 +11,8 @@ use saltpan_proto::{NodeId, TOLERATED_LOSSES, VOTERS};
 
 use crate::Position;
 use crate::identity::Sender;
-use crate::knowledge::Knowledge;
-use crate::seats::{Seats, list};
+use crate::pool_view::PoolView;
+use crate::voter_set::{VoterSet, list};
 use crate::wire::{Activity, Report};
 
 /// A voter that is silent may be standing for election in a term that nobody has reported.
@@ -25,7 +25,7 @@ pub(crate) struct Conditions {
     /// It starts in this term or a later one, and does not vote in that.
     pub term: u64,
     /// It votes for no log that ends before this, its own included.
-    pub floor: Position,
+    pub min_last: Position,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -37,29 +37,29 @@ pub(crate) enum Verdict {
 }
 
 /// One round of answers, all given after the asking node started.
-pub(crate) struct Census<'a> {
+pub(crate) struct RecoveryPoll<'a> {
     /// With the news that came with the answers.
-    pub knowledge: &'a Knowledge,
+    pub view: &'a PoolView,
     pub reports: &'a BTreeMap<NodeId, Report>,
 }
 
-impl Census<'_> {
+impl RecoveryPoll<'_> {
     /// Whether the voters that are running could elect a leader by themselves.
     pub fn has_live_quorum(&self) -> bool {
-        self.knowledge.seats.is_quorum(|node| self.activity(node) > Activity::Absent)
+        self.view.voter_set.is_quorum(|node| self.activity(node) > Activity::Absent)
     }
 
     /// A voter at a new address may be a clone, whose original is running where it cannot be heard.
     /// So it joins instead if there is a leader, and waits if that original could have a quorum.
     pub fn verdict_for(&self, asker: &Sender) -> Verdict {
-        let Knowledge { seats, membership, .. } = self.knowledge;
+        let PoolView { voter_set, membership, .. } = self.view;
         let node = asker.node;
-        let silent: Vec<NodeId> = seats.all_voters().filter(|&n| !self.answered(n)).collect();
+        let silent: Vec<NodeId> = voter_set.all_voters().filter(|&n| !self.answered(n)).collect();
         if membership.members.get(&node).is_none_or(|member| member.address == asker.address) {
             self.verdict()
         } else if self.hears_leader() {
             Verdict::Wait("a voter that has moved is joining the pool".into())
-        } else if !silent.is_empty() && seats.is_quorum(|n| n == node || silent.contains(&n)) {
+        } else if !silent.is_empty() && voter_set.is_quorum(|n| n == node || silent.contains(&n)) {
             Verdict::Wait(format!(
                 "the directory is stopped: node {node} has a new address, and too few voters \
                  answer to confirm that it has left the old one; {}",
@@ -71,53 +71,54 @@ impl Census<'_> {
     }
 
     fn verdict(&self) -> Verdict {
-        let Knowledge { seats, committed, .. } = self.knowledge;
-        let silent: Vec<NodeId> = seats.all_voters().filter(|&n| !self.answered(n)).collect();
-        let floor = seats.all_voters().filter_map(|node| self.reports.get(&node));
-        let floor = floor.map(|report| report.holding.last).max().unwrap_or_default();
-        if seats.voters.is_empty()
-            || !seats.is_quorum(|node| self.answered(node))
-            || !seats.meets_every_quorum(|node| self.holds_log(node))
+        let PoolView { voter_set, committed, .. } = self.view;
+        let silent: Vec<NodeId> = voter_set.all_voters().filter(|&n| !self.answered(n)).collect();
+        let min_last = voter_set.all_voters().filter_map(|node| self.reports.get(&node));
+        let min_last = min_last.map(|report| report.log_state.last).max().unwrap_or_default();
+        if voter_set.voters.is_empty()
+            || !voter_set.is_quorum(|node| self.answered(node))
+            || !voter_set.meets_every_quorum(|node| self.holds_log(node))
         {
             return Verdict::Wait(self.too_few_logs(&silent));
         }
-        if floor < *committed {
+        if min_last < *committed {
             return Verdict::Wait(format!(
                 "the directory is stopped: version {} was committed, but the voters that answer \
                  have it only up to {}; {}",
                 committed.index,
-                floor.index,
+                min_last.index,
                 remedy(&silent)
             ));
         }
-        let reported_term = self.reports.values().map(|report| report.holding.term).max();
-        let mut conditions = Conditions { term: reported_term.unwrap_or(0).max(floor.term), floor };
+        let reported_term = self.reports.values().map(|report| report.log_state.term).max();
+        let mut conditions =
+            Conditions { term: reported_term.unwrap_or(0).max(min_last.term), min_last };
         if !silent.is_empty() {
             // A leader that we cannot hear may still commit what we acknowledged and forgot.
             if self.hears_leader() {
                 return Verdict::Wait("a restarted voter is waiting for the leader".into());
             }
             conditions.term += TERM_MARGIN;
-        } else if seats.voters.len() >= VOTERS {
+        } else if voter_set.voters.len() >= VOTERS {
             return Verdict::Resume { conditions, silent };
         }
-        self.consult_witnesses(conditions, silent)
+        self.consult_watermarks(conditions, silent)
     }
 
     /// With fewer than five logs in view, those that are may all lack a commit that only the
-    /// witnesses know of. So enough of them must have answered.
-    fn consult_witnesses(&self, conditions: Conditions, mut silent: Vec<NodeId>) -> Verdict {
-        let Knowledge { seats, membership, .. } = self.knowledge;
+    /// non-voters know of. So enough of them must have answered.
+    fn consult_watermarks(&self, conditions: Conditions, mut silent: Vec<NodeId>) -> Verdict {
+        let PoolView { voter_set, membership, .. } = self.view;
         let (present, absent): (Vec<_>, Vec<_>) =
-            witnesses(membership, seats).partition(|&n| self.answered(n));
+            non_voters(membership, voter_set).partition(|&n| self.answered(n));
         // Two old disks and the silent voter may have committed while the other two were away.
-        let is_unwitnessed = seats.voters.len() >= VOTERS
+        let has_no_watermark = voter_set.voters.len() >= VOTERS
             && present.is_empty()
-            && !self.reports.values().any(|report| report.has_kept_watch);
+            && !self.reports.values().any(|report| report.is_uninterrupted);
         silent.extend(&absent);
         let few_are_silent = silent.len() <= usize::from(TOLERATED_LOSSES)
-            || (present.len() > absent.len() && self.do_most_answer(&panel(membership, seats)));
-        if few_are_silent && !is_unwitnessed {
+            || (present.len() > absent.len() && self.do_most_answer(&panel(membership, voter_set)));
+        if few_are_silent && !has_no_watermark {
             Verdict::Resume { conditions, silent }
         } else {
             Verdict::Wait(format!(
@@ -143,16 +144,16 @@ impl Census<'_> {
     /// An empty or damaged log is no evidence of what was committed. Nor is an old one, while a
     /// voter is silent: that may only be slow to start, and have the one copy of a commit.
     fn holds_log(&self, node: NodeId) -> bool {
-        let all_answer = self.knowledge.seats.all_voters().all(|voter| self.answered(voter));
-        self.reports.get(&node).is_some_and(|Report { holding, .. }| {
-            holding.whole
-                && holding.last.epoch() == self.knowledge.committed.epoch()
-                && (all_answer || !self.has_gone_back(node, holding.last))
+        let all_answer = self.view.voter_set.all_voters().all(|voter| self.answered(voter));
+        self.reports.get(&node).is_some_and(|Report { log_state, .. }| {
+            log_state.intact
+                && log_state.last.epoch() == self.view.committed.epoch()
+                && (all_answer || !self.has_gone_back(node, log_state.last))
         })
     }
 
     fn has_gone_back(&self, node: NodeId, last: Position) -> bool {
-        self.reports.values().any(|report| report.holding.reach.of(node) > last.index)
+        self.reports.values().any(|report| report.log_state.match_indexes.of(node) > last.index)
     }
 
     fn do_most_answer(&self, nodes: &[NodeId]) -> bool {
@@ -160,7 +161,7 @@ impl Census<'_> {
     }
 
     fn too_few_logs(&self, silent: &[NodeId]) -> String {
-        let voters = || self.knowledge.seats.all_voters();
+        let voters = || self.view.voter_set.all_voters();
         format!(
             "the directory is stopped: only {} of its {} voters (nodes {}) answer with an intact \
              copy of it; {}",
@@ -173,18 +174,18 @@ impl Census<'_> {
 }
 
 /// The nodes that are running and do not vote.
-fn witnesses(membership: &Membership, seats: &Seats) -> impl Iterator<Item = NodeId> {
+fn non_voters(membership: &Membership, voter_set: &VoterSet) -> impl Iterator<Item = NodeId> {
     let members = membership.members.iter();
     members
         .filter(|(_, member)| !matches!(member.state, NodeState::Down | NodeState::Drained))
         .map(|(&node, _)| node)
-        .filter(|&node| !seats.votes(node))
+        .filter(|&node| !voter_set.votes(node))
 }
 
-/// The witnesses of whom most must save a commit that is on three voters, and most must answer a
-/// census. They are scattered over the ids, since neighbours often share a rack.
-pub(crate) fn panel(membership: &Membership, seats: &Seats) -> Vec<NodeId> {
-    let mut panel: Vec<_> = witnesses(membership, seats).collect();
+/// The non-voters of whom most must save a commit that is on three voters, and most must answer a
+/// recovery poll. They are scattered over the ids, since neighbours often share a rack.
+pub(crate) fn panel(membership: &Membership, voter_set: &VoterSet) -> Vec<NodeId> {
+    let mut panel: Vec<_> = non_voters(membership, voter_set).collect();
     panel.sort_by_key(|node| node.0.wrapping_mul(0x9E37_79B9));
     panel.truncate(PANEL_SIZE);
     panel
@@ -207,17 +208,17 @@ mod tests {
     use saltpan_proto::directory::Member;
 
     use super::*;
-    use crate::wire::Holding;
+    use crate::wire::LogState;
 
     /// Node K reports `logs[K]`: the index at which its log ends, 0 if it is empty, or nothing.
-    /// All say that they have kept watch, so that the logs alone decide.
+    /// All say that they were not interrupted, so that the logs alone decide.
     fn reports(logs: &[Option<u64>]) -> BTreeMap<NodeId, Report> {
         let report = |(node, log): (u32, &Option<u64>)| {
             let (node, index) = (NodeId(node), (*log)?);
             let last = Position { term: index.min(1), index };
-            let holding =
-                Holding { term: 3 * last.term, last, whole: index > 0, ..Holding::default() };
-            Some((node, Report { holding, has_kept_watch: true, ..Report::default() }))
+            let log_state =
+                LogState { term: 3 * last.term, last, intact: index > 0, ..LogState::default() };
+            Some((node, Report { log_state, is_uninterrupted: true, ..Report::default() }))
         };
         (0..).zip(logs).filter_map(report).collect()
     }
@@ -228,9 +229,10 @@ mod tests {
         reports: &BTreeMap<NodeId, Report>,
     ) -> Option<Conditions> {
         let group = |nodes: &[u32]| nodes.iter().copied().map(NodeId).collect();
-        let seats = Seats { voters: group(voters), outgoing: group(outgoing), ..Seats::default() };
-        let knowledge = &Knowledge { seats, ..Knowledge::default() };
-        match (Census { knowledge, reports }).verdict() {
+        let voter_set =
+            VoterSet { voters: group(voters), outgoing: group(outgoing), ..VoterSet::default() };
+        let view = &PoolView { voter_set, ..PoolView::default() };
+        match (RecoveryPoll { view, reports }).verdict() {
             Verdict::Resume { conditions, .. } => Some(conditions),
             Verdict::Wait(_) => None,
         }
@@ -257,7 +259,11 @@ mod tests {
             for kinds in 0..9 {
                 let mut logs = [10, 10, 10, 9, 9].map(Some);
                 (logs[pair / 5], logs[pair % 5]) = (faults[kinds / 3], faults[kinds % 3]);
-                assert_eq!(judge(FIVE, &[], &reports(&logs)).unwrap().floor.index, 10, "{logs:?}");
+                assert_eq!(
+                    judge(FIVE, &[], &reports(&logs)).unwrap().min_last.index,
+                    10,
+                    "{logs:?}"
+                );
             }
         }
     }
@@ -277,33 +283,33 @@ mod tests {
         // Nodes 2 to 4 committed entry 10. Node 0 heard that node 3 had synced entry 8.
         let with_fifth = |fifth| {
             let mut logs = reports(&[Some(9), Some(9), Some(0), Some(5), fifth]);
-            logs.get_mut(&NodeId(0)).unwrap().holding.reach.learn([(NodeId(3), 8)]);
-            judge(FIVE, &[], &logs).map(|conditions| conditions.floor.index)
+            logs.get_mut(&NodeId(0)).unwrap().log_state.match_indexes.learn([(NodeId(3), 8)]);
+            judge(FIVE, &[], &logs).map(|conditions| conditions.min_last.index)
         };
         assert_eq!((with_fifth(None), with_fifth(Some(10))), (None, Some(10)));
     }
 
     #[test]
-    fn hazard_2_with_no_witness_all_five_must_answer() {
-        let unwatched = |logs: &[Option<u64>]| {
+    fn hazard_2_with_no_non_voter_all_five_must_answer() {
+        let interrupted = |logs: &[Option<u64>]| {
             let mut logs = reports(logs);
-            logs.values_mut().for_each(|report| report.has_kept_watch = false);
+            logs.values_mut().for_each(|report| report.is_uninterrupted = false);
             judge(FIVE, &[], &logs).is_some()
         };
-        assert_eq!((unwatched(&[Some(9); 4]), unwatched(&[Some(9); 5])), (false, true));
+        assert_eq!((interrupted(&[Some(9); 4]), interrupted(&[Some(9); 5])), (false, true));
     }
 
     #[test]
     fn hazard_2_most_of_the_panel_must_answer_however_many_others_do() {
-        let mut knowledge = Knowledge::default();
-        knowledge.seats.voters = FIVE.iter().copied().map(NodeId).collect();
-        knowledge.membership.members = (0..100).map(|id| (NodeId(id), member())).collect();
-        let panel = panel(&knowledge.membership, &knowledge.seats);
+        let mut view = PoolView::default();
+        view.voter_set.voters = FIVE.iter().copied().map(NodeId).collect();
+        view.membership.members = (0..100).map(|id| (NodeId(id), member())).collect();
+        let panel = panel(&view.membership, &view.voter_set);
         let resumes_without = |away: &[NodeId]| {
             let mut reports = reports(&[Some(9); 100]);
             reports.retain(|node, _| *node != NodeId(0) && !away.contains(node));
-            let census = Census { knowledge: &knowledge, reports: &reports };
-            matches!(census.verdict(), Verdict::Resume { .. })
+            let recovery_poll = RecoveryPoll { view: &view, reports: &reports };
+            matches!(recovery_poll.verdict(), Verdict::Resume { .. })
         };
         assert_eq!((resumes_without(&panel[..7]), resumes_without(&panel[..8])), (true, false));
         assert!(resumes_without(&(5..38).map(NodeId).collect::<Vec<_>>()), "one rack in three");
@@ -311,14 +317,14 @@ mod tests {
 
     #[test]
     fn a_voter_that_has_moved_waits_while_its_original_could_have_a_quorum() {
-        let mut knowledge = Knowledge::default();
-        knowledge.seats.voters = FIVE.iter().copied().map(NodeId).collect();
-        knowledge.membership.members.insert(NodeId(0), member());
+        let mut view = PoolView::default();
+        view.voter_set.voters = FIVE.iter().copied().map(NodeId).collect();
+        view.membership.members.insert(NodeId(0), member());
         let resumes = |address: &str, answers: usize| {
             let asker = Sender { address: address.into(), ..Sender::default() };
-            let census =
-                Census { knowledge: &knowledge, reports: &reports(&vec![Some(9); answers]) };
-            matches!(census.verdict_for(&asker), Verdict::Resume { .. })
+            let recovery_poll =
+                RecoveryPoll { view: &view, reports: &reports(&vec![Some(9); answers]) };
+            matches!(recovery_poll.verdict_for(&asker), Verdict::Resume { .. })
         };
         assert_eq!([resumes("old", 3), resumes("new", 3), resumes("new", 4)], [true, false, true]);
     }

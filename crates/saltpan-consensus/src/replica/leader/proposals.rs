@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use saltpan_runtime::Caller;
 
-use super::fair_queue::FairQueue;
+use crate::replica::fair_queue::FairQueue;
 
 const WINDOW: Duration = Duration::from_millis(15);
 /// The window of a caller who has been cheap so far: about a thousand small commands. A larger entry

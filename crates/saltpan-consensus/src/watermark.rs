@@ -1,4 +1,4 @@
-//! Every node's record on flash of what it knows. After a power cut it says where the voters are,
+//! The commit watermark: every node's record on flash of the newest commit that it knows. After a power cut it says where the voters are,
 //! and shows up voters whose disks have gone back in time.
 
 use std::io;
@@ -11,7 +11,7 @@ use saltpan_runtime::{Disk, File};
 use tokio::time::{sleep, timeout};
 
 use crate::Position;
-use crate::knowledge::Knowledge;
+use crate::pool_view::PoolView;
 use crate::shared::Shared;
 use crate::store::frame::{Frame, Kind};
 use crate::store::{StoreError, read_if_present};
@@ -24,20 +24,20 @@ const SAVE_COMMITS_EVERY: Duration = Duration::from_millis(500);
 /// Enough for a thousand members.
 const RESERVED_BYTES: u64 = 128 << 10;
 const MIN_PAUSE: Duration = Duration::from_millis(20);
-/// How long a commit may wait for witnesses.
+/// How long a commit may wait for non-voters.
 pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 /// The newest intact record and its number; nothing and 0 if there is none.
-pub(crate) async fn load(disk: &dyn Disk, pool: PoolId) -> Result<(Knowledge, u64), StoreError> {
-    let mut newest = (Knowledge::default(), 0);
+pub(crate) async fn load(disk: &dyn Disk, pool: PoolId) -> Result<(PoolView, u64), StoreError> {
+    let mut newest = (PoolView::default(), 0);
     for name in FILES {
         // The record is only ever a reason to wait, so one that cannot be read stops nothing.
         let bytes = read_if_present(disk, name).await.unwrap_or_default();
         if let Some(frame) = Frame::parse(&bytes, 0, pool)?
             && frame.generation > newest.1
-            && let Ok(knowledge) = codec::decode(&frame.payload)
+            && let Ok(view) = codec::decode(&frame.payload)
         {
-            newest = (knowledge, frame.generation);
+            newest = (view, frame.generation);
         }
     }
     Ok(newest)
@@ -46,8 +46,8 @@ pub(crate) async fn load(disk: &dyn Disk, pool: PoolId) -> Result<(Knowledge, u6
 /// Saves what the node learns, for as long as it runs.
 pub(crate) async fn keep(shared: Arc<Shared>, disk: Arc<dyn Disk>, mut generation: u64) {
     let summary =
-        |known: &Knowledge| (known.committed, known.seats.since, known.membership.changed);
-    let mut saved = summary(&Knowledge::default());
+        |known: &PoolView| (known.committed, known.voter_set.since, known.membership.changed);
+    let mut saved = summary(&PoolView::default());
     // Made now, while there is room for them. Without it, saving is only less sure.
     let _ = make_files(&*disk).await;
     let mut newest_file: Option<Arc<dyn File>> = None;
@@ -57,16 +57,16 @@ pub(crate) async fn keep(shared: Arc<Shared>, disk: Arc<dyn Disk>, mut generatio
             && let Ok(Some(tampering)) = file.tampering().await
         {
             tracing::warn!("the record of the newest commit was {tampering}; writing it anew");
-            (saved, newest_file) = (summary(&Knowledge::default()), None);
+            (saved, newest_file) = (summary(&PoolView::default()), None);
             *shared.saved.lock() = saved.0;
             continue;
         }
         let (latest, payload) = {
-            let knowledge = shared.knowledge.lock();
-            if summary(&knowledge) == saved {
+            let view = shared.view.lock();
+            if summary(&view) == saved {
                 continue;
             }
-            (summary(&knowledge), codec::encode(&*knowledge))
+            (summary(&view), codec::encode(&*view))
         };
         match save(&*disk, shared.config.pool, generation + 1, payload).await {
             Ok(file) => {
@@ -81,7 +81,7 @@ pub(crate) async fn keep(shared: Arc<Shared>, disk: Arc<dyn Disk>, mut generatio
 }
 
 /// Has [`keep`] save at once a commit that the node knows of, and says when it is synced.
-pub(crate) async fn vouch_for(shared: &Shared, committed: Position) -> Reply {
+pub(crate) async fn flush(shared: &Shared, committed: Position) -> Reply {
     shared.news.notify_one();
     loop {
         let changed = shared.saved_changed.notified();
@@ -94,7 +94,7 @@ pub(crate) async fn vouch_for(shared: &Shared, committed: Position) -> Reply {
     }
 }
 
-/// Writes an encoded [`Knowledge`] as the record of this number, and returns its file.
+/// Writes an encoded [`PoolView`] as the record of this number, and returns its file.
 pub(crate) async fn save(
     disk: &dyn Disk,
     pool: PoolId,
@@ -106,7 +106,7 @@ pub(crate) async fn save(
         // It has just been made, so its name is not durable yet.
         disk.sync().await?;
     }
-    let frame = Frame { kind: Kind::Witness, generation, payload }.encode(0, pool);
+    let frame = Frame { kind: Kind::Watermark, generation, payload }.encode(0, pool);
     file.write_and_sync(vec![(0, vec![frame])]).await?;
     Ok(file)
 }

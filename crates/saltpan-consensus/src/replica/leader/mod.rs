@@ -1,0 +1,245 @@
+//! What a leader keeps for its term: commands, linearizable reads, leases and the voter set.
+
+mod pipeline;
+mod prober;
+mod proposals;
+mod slow_leader;
+mod voter_monitor;
+mod watermark_flush;
+
+use std::time::Duration;
+
+use raft::ReadState;
+use saltpan_directory::Steward;
+use saltpan_proto::directory::{Applied, Command, Heartbeat, Upkeep};
+use saltpan_proto::{Error, NodeId};
+use saltpan_runtime::Caller;
+
+use self::pipeline::{Pipeline, Waiter};
+use self::prober::Prober;
+use self::slow_leader::SlowLeaderDetector;
+use self::voter_monitor::VoterMonitor;
+use self::watermark_flush::WatermarkFlush;
+use super::context::Context;
+use super::queries::{Queries, Question};
+use super::raft_node::RaftNode;
+use super::state_machine::{CommandOutcome, StateMachine};
+use super::transport::Transport;
+use crate::identity::Sender;
+use crate::inbox::{Responder, decline};
+use crate::position::Position;
+use crate::wire::{Admission, Reply};
+
+/// Lasts for one term. Dropping it tells every waiting caller to try again.
+#[derive(Default)]
+pub(super) struct Leadership {
+    pub term: u64,
+    /// Present once an entry of this term has been applied, and with it all earlier ones.
+    pub steward: Option<Steward>,
+    pub pipeline: Pipeline,
+    pub watermarks: WatermarkFlush,
+    /// What came after the last round of confirmation began, and what that round is for.
+    unconfirmed: Round,
+    confirming: Round,
+    rounds: u64,
+    prober: Prober,
+    voters: VoterMonitor,
+    slowness: SlowLeaderDetector,
+}
+
+/// What waits for a quorum to confirm that this node still leads: Raft's *read index*.
+#[derive(Default)]
+struct Round {
+    questions: Vec<Question>,
+    /// A leader that has lost its quorum hears from nobody. If it logged the end of their leases,
+    /// that could be committed when all are back, and sound bytes would look lost.
+    expiries: Vec<Upkeep>,
+}
+
+impl Leadership {
+    pub fn new(term: u64) -> Self {
+        Self { term, ..Self::default() }
+    }
+
+    pub fn handle_submit(
+        &mut self,
+        state: &StateMachine,
+        caller: Caller,
+        command: Command,
+        instance: u64,
+        responder: Responder,
+    ) {
+        // What a clone finds on its disk says nothing about the node's own.
+        if let Command::Missing { node, .. } | Command::Found { node, .. } = &command
+            && state.member(*node).is_none_or(|member| member.instance != instance)
+        {
+            let why = format!("this process has not joined the pool as node {node}");
+            return drop(responder.send(Reply::Applied(Err(Error::Unavailable(why)))));
+        }
+        self.pipeline.queue(caller, command, Some(responder));
+    }
+
+    /// A node that has moved must join first. That fences the process at its old address, which
+    /// then cannot help to commit the admission.
+    pub fn handle_admit(
+        &mut self,
+        state: &StateMachine,
+        sender: &Sender,
+        claim: Position,
+        responder: Responder,
+    ) {
+        if state.member(sender.node).is_some_and(|member| member.address != sender.address) {
+            return decline(responder);
+        }
+        self.pipeline.stage_admission(sender.node, claim, responder);
+    }
+
+    /// Takes a question that needs the newest version.
+    pub fn handle_question(&mut self, question: Question) {
+        self.unconfirmed.questions.push(question);
+    }
+
+    pub fn handle_heartbeat(
+        &mut self,
+        cx: &Context,
+        state: &StateMachine,
+        heartbeat: Heartbeat,
+        responder: Responder,
+    ) {
+        let Some(steward) = &mut self.steward else { return decline(responder) };
+        let reply = steward.handle_heartbeat(cx.now(), &state.directory, heartbeat);
+        let _ = responder.send(Reply::Heartbeat(reply));
+        if let Some(collect) = steward.poll_collection(cx.now(), &state.directory) {
+            self.pipeline.stage(collect);
+        }
+    }
+
+    pub fn handle_probed(&mut self, cx: &Context, node: NodeId, is_gone: bool) {
+        self.prober.handle_probed(cx, node);
+        if let Some(steward) = self.steward.as_mut().filter(|_| is_gone) {
+            steward.handle_unreachable(cx.now(), node);
+        }
+    }
+
+    /// Answers for the `record` that has just been applied.
+    pub fn handle_applied(
+        &mut self,
+        cx: &Context,
+        state: &StateMachine,
+        record: &[u8],
+        outcome: CommandOutcome,
+    ) {
+        let (now, index) = (cx.now(), state.applied.index);
+        if let Some(steward) = &mut self.steward {
+            steward.handle_applied(now, &state.directory, &outcome.effects);
+        }
+        let Some(waiter) = self.pipeline.take_waiter(now, index, outcome.took) else { return };
+        if outcome.applied == Ok(Applied::OverBudget) {
+            return self.pipeline.queue_again(waiter, record);
+        }
+        let (Some(responder), reply) = (waiter.responder, Reply::Applied(outcome.applied)) else {
+            return;
+        };
+        if outcome.is_relied_on {
+            self.watermarks.hold(index, cx.ticks, responder, reply);
+        } else {
+            let _ = responder.send(reply);
+        }
+    }
+
+    /// Answers for the admission that has just been applied.
+    pub fn handle_admitted(
+        &mut self,
+        cx: &Context,
+        raft: &RaftNode,
+        state: &StateMachine,
+        node: NodeId,
+    ) {
+        let entry = state.applied;
+        self.voters.handle_admitted(node, entry.index);
+        let waiter = self.pipeline.take_waiter(cx.now(), entry.index, Duration::ZERO);
+        let Some(Waiter { responder: Some(responder), claim, .. }) = waiter else { return };
+        let log = &raft.raw.raft.raft_log;
+        let _ = responder.send(Reply::Admission(Admission {
+            entry,
+            is_in_voter_set: state.voter_set.contains(node),
+            diverged: claim.index >= log.first_index() && !log.match_term(claim.index, claim.term),
+            sightings: cx.shared.sightings.lock().addresses_of(node),
+        }));
+    }
+
+    /// Starts one round of heartbeats for all that needs the lead confirmed.
+    pub fn confirm_lead(&mut self, cx: &Context, raft: &mut RaftNode) {
+        let Round { questions, expiries } = &self.unconfirmed;
+        if self.steward.is_some()
+            && !self.slowness.is_confirming()
+            && (!questions.is_empty()
+                || !expiries.is_empty()
+                || self.slowness.wants_round(cx.ticks))
+        {
+            self.slowness.handle_round_began(cx.ticks);
+            self.confirming = std::mem::take(&mut self.unconfirmed);
+            self.rounds += 1;
+            raft.raw.read_index(self.round_name());
+        }
+    }
+
+    pub fn handle_confirmed(
+        &mut self,
+        cx: &Context,
+        state: &StateMachine,
+        queries: &mut Queries,
+        read: &ReadState,
+    ) {
+        if read.request_ctx == self.round_name() {
+            self.slowness.handle_round_ended(cx.ticks);
+            let Round { questions, expiries } = std::mem::take(&mut self.confirming);
+            questions.into_iter().for_each(|question| queries.push(read.index, state, question));
+            expiries.into_iter().for_each(|expiry| self.pipeline.stage(expiry));
+        }
+    }
+
+    /// `gave_way_at` is the tick at which this node last gave up the lead for being slow.
+    pub fn tick(
+        &mut self,
+        cx: &Context,
+        raft: &mut RaftNode,
+        state: &StateMachine,
+        transport: &Transport,
+        gave_way_at: &mut Option<u64>,
+    ) {
+        self.slowness.tick(cx, raft, &state.voter_set, gave_way_at);
+        if !raft.leads() {
+            return;
+        }
+        self.watermarks.request(cx, raft, state, raft.committed());
+        self.pipeline.prune(cx.now());
+        let Some(steward) = &mut self.steward else { return };
+        let upkeep = steward.poll(cx.now(), &state.directory);
+        for node in steward.silent_nodes(cx.now()) {
+            if let Some(member) = state.member(node) {
+                self.prober.probe(cx, node, &member.address);
+            }
+        }
+        upkeep.into_iter().for_each(|upkeep| self.log_upkeep(state, upkeep));
+        self.voters.tick(cx, raft, state, transport);
+    }
+
+    fn log_upkeep(&mut self, state: &StateMachine, upkeep: Upkeep) {
+        match upkeep {
+            // What is done for a user's waiters takes that user's turn.
+            Upkeep::Overtake { txn } => {
+                let caller = state.directory.lock_user(txn).map_or(Caller::Pool, Caller::User);
+                self.pipeline.queue(caller, Command::Upkeep(upkeep), None);
+            }
+            Upkeep::Expire { .. } => self.unconfirmed.expiries.push(upkeep),
+            // A drained node may be switched off, so it first leaves the voter set. This comes again.
+            Upkeep::Drained { node, .. } if state.voter_set.contains(node) => {}
+            _ => self.pipeline.stage(upkeep),
+        }
+    }
+
+    fn round_name(&self) -> Vec<u8> {
+        [self.term.to_le_bytes(), self.rounds.to_le_bytes()].concat()
+    }
+}

@@ -1,0 +1,161 @@
+//! A command's way through the leader: queued for its caller's turn, proposed to Raft, and applied.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use raft::prelude::{Entry, Message, MessageType};
+use saltpan_directory::{Directory, first_allowance, next_allowance};
+use saltpan_proto::directory::{Command, Upkeep};
+use saltpan_proto::{NodeId, codec};
+use saltpan_runtime::Caller;
+
+use super::proposals::{Charge, Proposals};
+use crate::inbox::{Responder, decline};
+use crate::position::Position;
+use crate::replica::raft_node::RaftNode;
+use crate::wire::Record;
+
+/// Raft takes or declines a batch whole, so one that is large is not made larger.
+const MAX_BATCH_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub(in crate::replica) struct Pipeline {
+    /// Encoded commands that wait for their callers' turns.
+    queued: Proposals<(Entry, Waiter)>,
+    /// The users for whose waiters or batches an entry has been queued and not yet applied.
+    reviewing: BTreeSet<u32>,
+    /// The leader's own records, which go ahead of all callers at the end of this turn.
+    staged: Vec<(Entry, Waiter)>,
+    /// By the index of their entry.
+    proposed: VecDeque<(u64, Waiter)>,
+}
+
+/// What the leader must do once an entry has been applied.
+#[derive(Default)]
+pub(super) struct Waiter {
+    pub responder: Option<Responder>,
+    /// For an admission, the newest commit that the node's log claims.
+    pub claim: Position,
+    /// Absent for what did not queue.
+    charge: Option<Charge>,
+    /// The user whose waiters or batches the entry works on.
+    reviews: Option<u32>,
+}
+
+impl Pipeline {
+    /// Queues a command for its caller's turn.
+    pub(super) fn queue(&mut self, caller: Caller, command: Command, responder: Option<Responder>) {
+        let charge = Charge { caller, allowance: first_allowance(&command) };
+        self.queue_with(charge, command, Waiter { responder, ..Waiter::default() });
+    }
+
+    /// Queues a command whose allowance has run out, with a larger one.
+    pub(super) fn queue_again(&mut self, waiter: Waiter, record: &[u8]) {
+        if let Some(Charge { caller, allowance }) = waiter.charge
+            && let Ok(Record::Command(command, _)) = codec::decode(record)
+        {
+            self.queue_with(
+                Charge { caller, allowance: next_allowance(allowance) },
+                command,
+                waiter,
+            );
+        }
+    }
+
+    fn queue_with(&mut self, charge: Charge, command: Command, mut waiter: Waiter) {
+        if let Command::Upkeep(Upkeep::ReviewWaiters { uid } | Upkeep::FinishBatches { uid }) =
+            command
+        {
+            self.reviewing.insert(uid);
+            waiter.reviews = Some(uid);
+        }
+        let entry = entry_of(&Record::Command(command, charge.allowance));
+        self.queued.push(charge, (entry, waiter));
+    }
+
+    /// Goes on with the batches and the waiters for which the entries so far had no steps left.
+    pub fn queue_reviews(&mut self, directory: &Directory) {
+        // One for each user at a time. Batches come first, since others may be waiting for them.
+        let reviews = directory.users_awaiting_review();
+        let mut work: BTreeMap<_, _> =
+            reviews.map(|uid| (uid, Upkeep::ReviewWaiters { uid })).collect();
+        let batches = directory.users_with_unfinished_batches();
+        work.extend(batches.map(|uid| (uid, Upkeep::FinishBatches { uid })));
+        work.retain(|uid, _| !self.reviewing.contains(uid));
+        for (uid, upkeep) in work {
+            self.queue(Caller::User(uid), Command::Upkeep(upkeep), None);
+        }
+    }
+
+    pub(super) fn stage(&mut self, upkeep: Upkeep) {
+        let command = Command::Upkeep(upkeep);
+        let allowance = first_allowance(&command);
+        self.staged.push((entry_of(&Record::Command(command, allowance)), Waiter::default()));
+    }
+
+    pub(super) fn stage_admission(&mut self, node: NodeId, claim: Position, responder: Responder) {
+        let waiter = Waiter { responder: Some(responder), claim, ..Waiter::default() };
+        self.staged.push((entry_of(&Record::Admit(node)), waiter));
+    }
+
+    /// Hands Raft what is staged, and the commands whose turn has come.
+    pub fn propose(&mut self, now: Duration, raft: &mut RaftNode) {
+        let (mut batch, mut batch_bytes) = (std::mem::take(&mut self.staged), 0);
+        while batch_bytes < MAX_BATCH_BYTES
+            && let Some((charge, (entry, waiter))) = self.queued.poll(now)
+        {
+            batch_bytes += entry.data.len();
+            batch.push((entry, Waiter { charge: Some(charge), ..waiter }));
+        }
+        if batch.is_empty() {
+            return;
+        }
+        let (entries, waiters): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+        let waiters = (raft.last().index + 1..).zip(waiters);
+        let proposal = Message {
+            msg_type: MessageType::MsgPropose,
+            from: raft.raw.raft.id,
+            entries: entries.into(),
+            ..Message::default()
+        };
+        if raft.raw.raft.step(proposal).is_ok() {
+            return self.proposed.extend(waiters);
+        }
+        // Too much is uncommitted, or the lead is being handed over.
+        for (_, waiter) in waiters {
+            self.release(now, &waiter, Duration::ZERO);
+            waiter.responder.into_iter().for_each(decline);
+        }
+    }
+
+    /// The waiter of an entry that `took` this long to apply, if this leadership proposed it.
+    pub(super) fn take_waiter(
+        &mut self,
+        now: Duration,
+        index: u64,
+        took: Duration,
+    ) -> Option<Waiter> {
+        self.proposed.front().filter(|(at, _)| *at == index)?;
+        let (_, waiter) = self.proposed.pop_front()?;
+        self.release(now, &waiter, took);
+        Some(waiter)
+    }
+
+    pub(super) fn prune(&mut self, now: Duration) {
+        self.queued.prune(now);
+    }
+
+    /// Gives back what an entry took of its caller's window.
+    fn release(&mut self, now: Duration, waiter: &Waiter, took: Duration) {
+        if let Some(charge) = waiter.charge {
+            self.queued.handle_applied(now, charge, took);
+        }
+        if let Some(uid) = waiter.reviews {
+            self.reviewing.remove(&uid);
+        }
+    }
+}
+
+fn entry_of(record: &Record) -> Entry {
+    Entry { data: codec::encode(record), ..Entry::default() }
+}

@@ -1,0 +1,113 @@
+//! The directory and the voter set, and the committed entries that wait to be applied to them.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use protobuf::Message as _;
+use raft::prelude::{ConfChangeV2, Entry};
+use saltpan_directory::{Directory, Effects};
+use saltpan_proto::directory::{Applied, Command, Member};
+use saltpan_proto::{NodeId, Result, Version, codec};
+
+use super::context::Context;
+use super::raft_node::RaftNode;
+use crate::position::Position;
+use crate::store::{RaftSnapshot, position_of, voter_set_in};
+use crate::voter_set::VoterSet;
+use crate::wire::Record;
+
+pub(super) struct StateMachine {
+    /// The directory and the voter set are those of the entry `applied`.
+    pub directory: Directory,
+    pub voter_set: VoterSet,
+    pub applied: Position,
+    pub unapplied: VecDeque<Entry>,
+}
+
+/// What applying an entry did.
+pub(super) enum Outcome {
+    /// Nobody waits for it.
+    Internal,
+    Admitted(NodeId),
+    Command(CommandOutcome),
+}
+
+pub(super) struct CommandOutcome {
+    pub applied: Result<Applied>,
+    pub effects: Effects,
+    pub took: Duration,
+    /// Whether the answer may tell a user that something has happened for good.
+    pub is_relied_on: bool,
+}
+
+impl StateMachine {
+    pub fn new(snapshot: &RaftSnapshot, directory: Directory) -> Self {
+        let (voter_set, applied) = (snapshot.voter_set.clone(), snapshot.position);
+        Self { directory, voter_set, applied, unapplied: VecDeque::new() }
+    }
+
+    pub fn member(&self, node: NodeId) -> Option<&Member> {
+        self.directory.membership().members.get(&node)
+    }
+
+    /// Applies the entry that was first in `unapplied`.
+    pub fn apply(
+        &mut self,
+        cx: &Context,
+        raft: &mut RaftNode,
+        entry: &Entry,
+    ) -> io::Result<Outcome> {
+        self.applied = position_of(entry);
+        let outcome = match voter_set_in(entry) {
+            Some(voter_set) => self.reconfigure(cx, raft, entry, voter_set)?,
+            None if entry.data.is_empty() => Outcome::Internal,
+            None => self.apply_record(cx, &entry.data)?,
+        };
+        self.directory.advance(Version(entry.index));
+        Ok(outcome)
+    }
+
+    fn apply_record(&mut self, cx: &Context, record: &[u8]) -> io::Result<Outcome> {
+        let started = cx.now();
+        let (command, allowance) = match codec::decode(record).map_err(io::Error::other)? {
+            Record::Command(command, allowance) => (command, allowance),
+            Record::Admit(node) => return Ok(Outcome::Admitted(node)),
+        };
+        let (version, is_relied_on) = (Version(self.applied.index), is_relied_on(&command));
+        let (applied, effects) = self.directory.apply_within(version, command, allowance);
+        let took = cx.now() - started;
+        Ok(Outcome::Command(CommandOutcome { applied, effects, took, is_relied_on }))
+    }
+
+    fn reconfigure(
+        &mut self,
+        cx: &Context,
+        raft: &mut RaftNode,
+        entry: &Entry,
+        voter_set: VoterSet,
+    ) -> io::Result<Outcome> {
+        let change = ConfChangeV2::parse_from_bytes(&entry.data).map_err(io::Error::other)?;
+        raft.raw.apply_conf_change(&change).map_err(io::Error::other)?;
+        if raft.leads() && !voter_set.votes(cx.node()) {
+            raft.step_down();
+        }
+        self.voter_set = voter_set;
+        Ok(Outcome::Internal)
+    }
+}
+
+fn is_relied_on(command: &Command) -> bool {
+    use Command::{Catalog, Close, Commit, Drain, Publish, Refuse, Stage, Undrain};
+    matches!(
+        command,
+        Commit(_)
+            | Stage(_)
+            | Publish { .. }
+            | Catalog { .. }
+            | Refuse { .. }
+            | Close { .. }
+            | Drain { .. }
+            | Undrain { .. }
+    )
+}

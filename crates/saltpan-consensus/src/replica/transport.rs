@@ -1,0 +1,157 @@
+//! Raft's messages, on their way in and out. The checks here are what let a node keep its Raft id
+//! although its disk may have gone back in time.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use protobuf::Message as _;
+use raft::prelude::{Message, MessageType};
+use saltpan_proto::NodeId;
+use saltpan_runtime::Service;
+
+use super::context::Context;
+use super::raft_node::{MAX_MESSAGE_BYTES, RaftNode};
+use crate::position::Position;
+use crate::voter_set::{node_of, raft_id};
+use crate::wire::{Call, Envelope};
+
+/// Messages for one node.
+pub(super) struct Outgoing {
+    pub address: String,
+    pub request: saltpan_runtime::Message,
+}
+
+pub(super) struct Transport {
+    /// See [`Envelope::from_run`]. Never 0, which stands for a run that is not known.
+    run: u64,
+    peers: BTreeMap<NodeId, Peer>,
+}
+
+#[derive(Clone, Copy)]
+struct Peer {
+    run: u64,
+    heard_at_tick: u64,
+}
+
+impl Transport {
+    pub fn new(cx: &Context) -> Self {
+        Self { run: cx.shared.host.random() | 1, peers: BTreeMap::new() }
+    }
+
+    pub fn heard_at_tick(&self, node: NodeId) -> u64 {
+        self.peers.get(&node).map_or(0, |peer| peer.heard_at_tick)
+    }
+
+    /// Gives Raft the messages that are safe, and no entries unless it `has_room` for them. A
+    /// snapshot message travels alone, and is returned instead.
+    pub fn receive(
+        &mut self,
+        cx: &Context,
+        raft: &mut RaftNode,
+        envelope: Envelope,
+        has_room: bool,
+    ) -> Option<Message> {
+        // Its sender may have been replaced while the message waited in the queue.
+        let is_fenced = envelope.from.is_fenced(&cx.shared.view.lock().membership);
+        if envelope.epoch != raft.min_last.epoch() || is_fenced {
+            return None;
+        }
+        let from = raft_id(envelope.from.node);
+        let peer = Peer { run: envelope.from_run, heard_at_tick: cx.ticks };
+        if self.peers.insert(envelope.from.node, peer).is_none_or(|known| known.run != peer.run) {
+            forget_progress(raft, from);
+        }
+        if let Some(match_indexes) = envelope.match_indexes {
+            raft.match_indexes.learn(match_indexes.voters());
+        }
+        for bytes in &envelope.messages {
+            // Parsed by copying, so that an entry does not keep a whole network buffer alive.
+            let Ok(mut message) = Message::parse_from_bytes(bytes) else { continue };
+            let is_addressed = message.from == from && message.to == raft.raw.raft.id;
+            if !is_addressed || !is_safe(raft, &message, has_room) {
+                continue;
+            }
+            if message.msg_type == MessageType::MsgHeartbeat && envelope.to_run != self.run {
+                // It rests on what another run acknowledged, which this log may not have.
+                message.commit = 0;
+            }
+            if message.msg_type == MessageType::MsgSnapshot {
+                return Some(message);
+            }
+            // The only errors are for messages from nodes outside the voter set.
+            let _ = raft.raw.step(message);
+        }
+        None
+    }
+
+    /// Packs messages now, since what is known of their receivers may change before they are sent.
+    pub fn pack(&self, cx: &Context, raft: &RaftNode, messages: Vec<Message>) -> Vec<Outgoing> {
+        let mut by_node: BTreeMap<NodeId, Vec<Bytes>> = BTreeMap::new();
+        let mut full = Vec::new();
+        for message in messages {
+            let (Some(to), Ok(bytes)) = (node_of(message.to), message.write_to_bytes()) else {
+                continue;
+            };
+            let queued = by_node.entry(to).or_default();
+            queued.push(bytes.into());
+            if queued.iter().map(Bytes::len).sum::<usize>() > MAX_MESSAGE_BYTES {
+                full.push((to, std::mem::take(queued)));
+            }
+        }
+        let all = full.into_iter().chain(by_node).filter(|(_, messages)| !messages.is_empty());
+        all.filter_map(|(to, messages)| self.seal(cx, raft, to, messages)).collect()
+    }
+
+    fn seal(
+        &self,
+        cx: &Context,
+        raft: &RaftNode,
+        to: NodeId,
+        messages: Vec<Bytes>,
+    ) -> Option<Outgoing> {
+        let address = cx.shared.address_of(to)?;
+        let envelope = Envelope {
+            epoch: raft.min_last.epoch(),
+            from: cx.shared.sender(),
+            from_run: self.run,
+            to_run: self.peers.get(&to).map_or(0, |peer| peer.run),
+            match_indexes: raft.leads().then_some(raft.match_indexes),
+            messages,
+        };
+        Some(Outgoing { address, request: cx.shared.request(Call::Raft(envelope)) })
+    }
+}
+
+pub(super) fn send(cx: &Context, outgoing: Vec<Outgoing>) {
+    for Outgoing { address, request } in outgoing {
+        cx.shared.network.send(&address, Service::Directory, request);
+    }
+}
+
+fn is_safe(raft: &RaftNode, message: &Message, has_room: bool) -> bool {
+    use MessageType::*;
+    match message.msg_type {
+        MsgRequestVote | MsgRequestPreVote => {
+            Position { term: message.log_term, index: message.index } >= raft.min_last
+        }
+        MsgTimeoutNow => raft.has_caught_up(),
+        // To Raft this is a lost message, and the leader sends the entries again.
+        MsgAppend => has_room,
+        MsgHeartbeat | MsgSnapshot | MsgAppendResponse | MsgHeartbeatResponse => true,
+        MsgRequestVoteResponse | MsgRequestPreVoteResponse => true,
+        _ => false,
+    }
+}
+
+/// Makes the leader find out again how much of the log a replica has.
+fn forget_progress(raft: &mut RaftNode, id: u64) {
+    if !raft.leads() || id == raft.raw.raft.id {
+        return;
+    }
+    let (next_index, raft) = (raft.last().index, &mut raft.raw.raft);
+    raft.msgs.retain(|message| message.to != id);
+    if let Some(progress) = raft.mut_prs().get_mut(id) {
+        progress.become_probe();
+        (progress.matched, progress.next_idx) = (0, next_index);
+    }
+}
