@@ -16,6 +16,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [tiles](tiles.md) | How is a tile of a million rows one entry of the map, and its halo cheap to read? |
 | [collection](collection.md) | When may an old version go, if reads are not logged? |
 | [consensus-library](consensus-library.md) | Which Raft library, and what is built around it? |
+| [staying-on-raft](staying-on-raft.md) | Is `raft` 0.7 still the right library, given its advisories? |
 | [directory-scale](directory-scale.md) | Does one directory carry 60 TB and 512 nodes? |
 | [returning-voters](returning-voters.md) | How does a voter come back, when its disk may be old? |
 | [batches](batches.md) | How do 1,000 parts appear at one version, if each log entry may do only so much? |

@@ -5,3 +5,10 @@ Older entries keep the words of their day.
 | Then | Now |
 |---|---|
 | yardsticks | baselines |
+| seats; seating, reseat | voter set; reconfiguration |
+| image; marks; reach | Raft snapshot; hard state; match indexes |
+| witness; alert | commit watermark, or the non-voter that keeps one; watermark flush |
+| census; its floor | recovery poll; `min_last` |
+| scout; fitness; errand | leader discovery; slow-leader detection; background task |
+| knowledge; holding; whole (of a log) | pool view; log state; intact |
+| rival; detour | duplicate; relay route |
