@@ -10,18 +10,15 @@ import contextlib
 import math
 from collections.abc import Container, Iterable, Mapping
 from dataclasses import asdict, dataclass, field, replace
+from functools import cached_property
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from saltpan import _encoding
 from saltpan.array import DIMENSIONS_KEY, Array
-
-CODING_ATTRS = (
-    *("scale_factor", "add_offset", "_FillValue", "missing_value"),
-    *("units", "calendar", "_Unsigned", "_Encoding", "dtype"),
-)
-"""The attributes that say what a variable's raw values mean."""
+from saltpan.errors import NotFound
 
 _LAYOUT_KEY = "_SALTPAN"
 _MARKER = ".group"
@@ -35,6 +32,8 @@ class Group:
     attrs: dict[str, Any] = field(default_factory=dict)
     dims: dict[str, int] = field(default_factory=dict)
     unlimited: list[str] = field(default_factory=list)
+    storage: dict[str, Any] = field(default_factory=dict)
+    """How its file kept its attributes, for an export to do likewise."""
 
 
 @dataclass
@@ -53,6 +52,9 @@ class Variable:
     """How its file kept it (`chunks`, compression), for an export to do likewise."""
     fill_value: Any = None
     """What a new array reads as until it is written, if not its attribute `_FillValue`."""
+    scratch: bool = False
+    layout: Mapping[str, Any] = field(default_factory=dict)
+    """If it is a stored array, what that says of its place in the dataset."""
 
     @property
     def group(self) -> str:
@@ -69,6 +71,18 @@ class Variable:
         """The size of its raw values."""
         return math.prod(self.shape) * self.dtype.itemsize
 
+    def axis(self, dim: object) -> int | None:
+        """The axis that is this dimension, if it has one."""
+        return next((axis for axis, name in enumerate(self.dims or ()) if name == dim), None)
+
+    def with_length(self, axis: int, length: int) -> Variable:
+        """The same description, with another length along one axis."""
+        return replace(self, shape=(*self.shape[:axis], length, *self.shape[axis + 1 :]))
+
+    def read(self, index: tuple[slice, ...]) -> NDArray[Any]:
+        """Raw values, with strings at their fixed width."""
+        return np.asarray(self.data[index or ...]).astype(self.dtype, copy=False)
+
 
 @dataclass
 class Dataset:
@@ -77,6 +91,25 @@ class Dataset:
     variables: list[Variable]
     groups: dict[str, Group]
     markers: list[Variable] = field(default_factory=list)
+
+    def bounded_by(self, variable: Variable) -> Variable | None:
+        """The coordinate whose cells a variable gives the bounds of, if any."""
+        return self._parents.get(variable.path)
+
+    def inherited_attrs(self, variable: Variable) -> dict[str, Any]:
+        """Bounds have the units and calendar of their coordinate, unless they have their own."""
+        attrs = (self.bounded_by(variable) or variable).attrs
+        return {key: attrs[key] for key in ("units", "calendar") if key in attrs}
+
+    @cached_property
+    def _parents(self) -> dict[str, Variable]:
+        paths = {each.path for each in self.variables}
+        return {
+            resolve(name, each.group, paths).lstrip("/"): each
+            for each in self.variables
+            for key in ("bounds", "climatology")
+            if isinstance(name := each.attrs.get(key), str)
+        }
 
     def subtree(self, path: str) -> Dataset:
         """What lies in and under a group, by paths from there."""
@@ -105,15 +138,14 @@ class Dataset:
         variable = self.variables[position]
         # The first variable also speaks for groups that have none of their own.
         paths = self.groups if position == 0 else self.groups.keys() & {variable.group}
-        layout = {
+        layout = variable.layout or {
             "format": 1,
             "position": first_position + position,
             "group": variable.group,
             "groups": {path: asdict(self.groups[path]) for path in paths},
-            "storage": variable.storage,
         }
         dims = {} if variable.dims is None else {DIMENSIONS_KEY: variable.dims}
-        return {**variable.attrs, **dims, _LAYOUT_KEY: layout}
+        return {**variable.attrs, **dims, _LAYOUT_KEY: {**layout, "storage": variable.storage}}
 
     def flat_dims(self) -> dict[str, tuple[str, ...]]:
         """Like `named_dims`, for one namespace: a group's own dimension is called `group/dim`."""
@@ -159,8 +191,7 @@ def _join(group: str, name: str) -> str:
 
 def from_arrays(name: str, arrays: Iterable[Array]) -> Dataset:
     """The dataset made of these arrays, which are called `name` or lie under it."""
-    groups, own_groups = {"": Group()}, dict[str, Group]()
-    placed = []
+    variables = []
     for array in arrays:
         attrs = array.attrs.copy()
         attrs.pop(DIMENSIONS_KEY, None)
@@ -173,16 +204,28 @@ def from_arrays(name: str, arrays: Iterable[Array]) -> Dataset:
         path = array.name[len(name) :].lstrip("/") or array.name.rpartition("/")[2]
         storage = layout.get("storage", {})
         variable = Variable(path, array.dims, array.shape, array.dtype, attrs, array, storage)
-        placed.append((layout.get("position", float("inf")), variable))
-        carried = _rebased_groups(layout, variable.group)
+        variable.fill_value, variable.scratch = array.fill_value, array.scratch
+        variable.layout = layout
+        variables.append(variable)
+    variables.sort(key=lambda each: each.layout.get("position", math.inf))
+    groups, own_groups = {"": Group()}, dict[str, Group]()
+    for variable in variables:
+        carried = _rebased_groups(variable.layout, variable.group)
         groups |= carried
         own_groups |= {at: carried[at] for at in carried.keys() & {variable.group}}
-    variables = [variable for _, variable in sorted(placed, key=lambda pair: pair[0])]
     return Dataset(
         [each for each in variables if each.name != _MARKER],
         groups | own_groups,
         [each for each in variables if each.name == _MARKER],
     )
+
+
+def reopen(array: Array) -> Array:
+    """The live array that a snapshot's stands for. Raises `NotFound` if it has been replaced."""
+    live = array.pool.open(array.name)
+    if live._id != array._id:
+        raise NotFound(f"array {array.name!r} was replaced by another; write again")
+    return live
 
 
 def marker(group: str) -> Variable:

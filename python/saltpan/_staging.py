@@ -1,18 +1,22 @@
-"""Making a whole dataset appear at once: it is built under hidden names, then renamed.
+"""Changing a whole dataset at once: new arrays are built under hidden names, and then renamed.
 
-Its builder holds a lock on one more hidden array, the claim, from before it makes the others until
-after it has renamed them. Locks die with their process, so whoever gets a claim's lock knows that
-the arrays under it were abandoned, and deletes them while holding it.
+The builder holds a lock on one more hidden array, the *claim*, for as long as it works under it.
+Locks die with their process, so whoever gets a claim's lock knows that its builder is gone.
 """
 
 import contextlib
+import functools
+import hashlib
+import operator
 import os
 import secrets
 import time
-from collections.abc import Iterator, Sequence
-from typing import Any, Literal
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Any
 
-from saltpan._dataset import Dataset
+from numpy.typing import NDArray
+
+from saltpan._dataset import Dataset, reopen
 from saltpan._indexing import slabs
 from saltpan.array import Array
 from saltpan.errors import (
@@ -33,90 +37,140 @@ _DEAD_BUILDER_S = 12
 """By then the pool has freed the locks of a builder that died with its node."""
 
 
-@contextlib.contextmanager
-def staged(
-    pool: Pool,
-    name: str,
-    dataset: Dataset,
-    taken: Literal["refuse", "replace", "keep"] = "refuse",
-    first_position: int = 0,
-) -> Iterator[list[Array]]:
-    """Give an empty array for each variable. If the block succeeds, publish them under `name`.
+class Stage:
+    """The hidden arrays under one claim, which are to become part of the dataset `name`."""
 
-    `taken` says what becomes of the arrays that are under that name already.
+    def __init__(self, pool: Pool, claim: str, name: str) -> None:
+        self.pool, self.claim, self._name = pool, claim, name
+        self.root = f"{claim}/new"
+
+    def create(self, dataset: Dataset, first_position: int = 0) -> list[Array]:
+        """An empty array for each variable."""
+        if not dataset.variables:
+            raise ValueError("the dataset has no variables")
+        mode = 0o600 if self.pool.list(self._name) else None  # Until `publish` finds a better one.
+        return [
+            self.pool.create(
+                f"{self.root}/{variable.path}",
+                variable.shape,
+                variable.dtype,
+                scratch=variable.scratch,
+                fill_value=variable.fill_value,
+                attrs=dataset.stored_attrs(position, first_position),
+                mode=mode,
+            )
+            for position, variable in enumerate(dataset.variables)
+        ]
+
+    def open(self, name: str) -> Array:
+        """A resumable claim's name can be guessed, so another user may have put an array there."""
+        array = self.pool.open(name)
+        if array.owner != os.geteuid():
+            raise PermissionDenied(f"another user has made {name!r}; ask an operator to delete it")
+        return array
+
+    def publish(self, arrays: Sequence[Array], replacing: Iterable[str] = ()) -> None:
+        """Give arrays their names, in one change that also takes away those in `replacing`.
+
+        Each gets the permissions of the array that had its name, or else those of its dataset.
+        """
+        names = {each.name: self._name + each.name.removeprefix(self.root) for each in arrays}
+        present = {info.name: info for info in self.pool._arrays(self._name)}
+        for hidden, name in names.items() if present else ():
+            _copy_access(
+                self.pool, hidden, [present[name]] if name in present else present.values()
+            )
+        away = {name: f"{self.claim}/old/{number}" for number, name in enumerate(replacing)}
+        self.pool.rename(away | names)
+
+    @contextlib.contextmanager
+    def copying_in(
+        self,
+        pairs: Sequence[tuple[Array, Array]],
+        convert: Callable[[Array, NDArray[Any]], NDArray[Any]] = lambda _, values: values,
+    ) -> Iterator[None]:
+        """Copy each stored array, given as a snapshot has it, to the start of a longer one.
+
+        The stored arrays stay locked during the block, which is to publish the longer ones.
+        """
+        live = [reopen(old) for old, _ in pairs]
+        with locked(self.pool.transaction(*(each.update() for each in live))):
+            for source, (old, new) in zip(live, pairs, strict=True):
+                for slab in slabs(old.shape, old.dtype.itemsize, _COPIED_BYTES):
+                    index = (*slab, *map(slice, old.shape[len(slab) :]))
+                    new[index] = convert(old, source[index])
+            for source, (old, _) in zip(live, pairs, strict=True):
+                if source.shape != old.shape:
+                    raise Refused(f"{old.name!r} was lengthened meanwhile; append again")
+            yield
+
+    def clear(self) -> None:
+        """Delete the arrays under the claim, in the order of their names."""
+        for name in self.pool.list(self.claim):
+            if name != self.claim:
+                with contextlib.suppress(NotFound):
+                    self.pool.delete(name)
+
+
+@contextlib.contextmanager
+def stage(pool: Pool, name: str, key: str | None = None) -> Iterator[Stage]:
+    """A place to build arrays for the dataset `name`. What is left there is deleted afterwards.
+
+    With a `key`, it has whatever an earlier attempt with that key left. It is then kept for a day
+    if the block is interrupted or the pool fails it.
     """
-    name = name.rstrip("/")
-    if taken == "refuse" or not name:
-        check_free(pool, name)
-    with _claimed(pool) as claim:
-        arrays = create(pool, claim, dataset, first_position)
-        yield arrays
-        names = [f"{name}/{variable.path}" for variable in dataset.variables]
-        publish(pool, claim, arrays, names, pool.list(name) if taken == "replace" else [])
+    if not name:
+        raise ValueError('a dataset needs a name, such as "ocean"')
+    built = Stage(pool, f"{STAGING_PREFIX}/{key or secrets.token_hex(8)}", name)
+    attrs = {"dataset": name, "keep_until": time.time() + _RESUMABLE_S * bool(key)}
+    with contextlib.ExitStack() as stack:
+        try:
+            stack.enter_context(_claimed(pool, built.claim, 0o600, _DEAD_BUILDER_S, attrs))
+        except Unavailable as error:
+            hint = "; the same import may be running already" * bool(key)
+            raise Unavailable(f"{error}{hint}") from None
+        is_kept = False
+        try:
+            if key:
+                built.open(built.claim).attrs = attrs
+            remove_abandoned(pool)
+            yield built
+        except (KeyboardInterrupt, Unavailable):
+            is_kept = bool(key)
+            raise
+        finally:
+            if not is_kept:
+                with contextlib.suppress(Error):  # What is left is removed as abandoned.
+                    _remove(pool, built.claim)
+
+
+@contextlib.contextmanager
+def append_lock(pool: Pool, name: str) -> Iterator[None]:
+    """Make the appends to a dataset take turns, so that each sees what the last one left.
+
+    A lock on the dataset's own arrays would not do: they may be empty, or be replaced.
+    """
+    claim = f"{STAGING_PREFIX}/append-{hashlib.sha256(name.encode()).hexdigest()[:32]}"
+    with _claimed(pool, claim, 0o666, None, {"dataset": name}):
+        try:
+            yield
+        finally:
+            with contextlib.suppress(Error):
+                pool.delete(claim)
+
+
+def append_rows(transaction: Transaction[Any], number: int, rows: Array) -> None:
+    """Fill one of a transaction's appends from a staged array."""
+    pieces = slabs(rows.shape, rows.dtype.itemsize, _COPIED_BYTES)
+    transaction._write_all((rows[slab] for slab in pieces), number)
 
 
 def check_free(pool: Pool, name: str) -> None:
     """Raises unless a new dataset may have this name."""
-    if not name:
-        raise ValueError('a dataset needs a name, such as "ocean"')
-    if found := pool.list(name):
+    if name and (found := pool.list(name)):
         raise AlreadyExists(
             f"{found[0]!r} exists; pick another name, or run `saltpan rm -r {name}`"
         )
-
-
-def create(pool: Pool, claim: str, dataset: Dataset, first_position: int = 0) -> list[Array]:
-    """An empty array for each variable, under a claim."""
-    if not dataset.variables:
-        raise ValueError("the dataset has no variables")
-    return [
-        pool.create(
-            f"{claim}/new/{variable.path}",
-            variable.shape,
-            variable.dtype,
-            fill_value=variable.fill_value,
-            attrs=dataset.stored_attrs(position, first_position),
-        )
-        for position, variable in enumerate(dataset.variables)
-    ]
-
-
-@contextlib.contextmanager
-def lengthened(pool: Pool, growth: Sequence[tuple[Array, int, int]]) -> Iterator[list[Array]]:
-    """For each (array, axis, more), give a copy that is so much longer along that axis.
-
-    If the block succeeds, the copies take the arrays' places. Those are locked until they have been
-    deleted, so that no write to them is lost.
-    """
-    olds = [old for old, _, _ in growth]
-    lock = pool.transaction(*(old.update() for old in olds))
-    with locked(lock), _claimed(pool) as claim:
-        copies = []
-        for number, ((old, axis, more), shape) in enumerate(zip(growth, lock.shapes, strict=True)):
-            longer = [length + more * (each == axis) for each, length in enumerate(shape)]
-            like = {"scratch": old.scratch, "fill_value": old.fill_value, "attrs": old.attrs.copy()}
-            copy = pool.create(f"{claim}/new/{number}", longer, old.dtype, mode=old.mode, **like)
-            copy.chown(old.owner, old.group)
-            for slab in slabs(shape, old.dtype.itemsize, _COPIED_BYTES):
-                copy[(*slab, *map(slice, shape[len(slab) :]))] = old[slab]
-            copies.append(copy)
-        yield copies
-        if any(old.shape != shape for old, shape in zip(olds, lock.shapes, strict=True)):
-            raise Refused("rows were appended to the dataset meanwhile; append again")
-        names = [old.name for old in olds]
-        publish(pool, claim, copies, names, names)
-
-
-def publish(
-    pool: Pool,
-    claim: str,
-    arrays: Sequence[Array],
-    names: Sequence[str],
-    replaced: Sequence[str] = (),
-) -> None:
-    """One change names the arrays, and moves those that they replace to where they are deleted."""
-    away = {name: f"{claim}/old/{number}" for number, name in enumerate(replaced)}
-    pool.rename(away | {array.name: name for array, name in zip(arrays, names, strict=True)})
 
 
 def remove_abandoned(pool: Pool) -> None:
@@ -126,45 +180,7 @@ def remove_abandoned(pool: Pool) -> None:
             claim = pool.open(name)
             if claim.attrs.get("keep_until", 0) < time.time():
                 with locked(claim.update(timeout=0)):
-                    _remove(pool, name)
-
-
-@contextlib.contextmanager
-def resumable(pool: Pool, key: str) -> Iterator[str]:
-    """Give the claim that this key always has, with whatever an earlier attempt left under it.
-
-    It is kept for a day if the block is interrupted or the pool fails it, and otherwise deleted.
-    """
-    name, attrs = f"{STAGING_PREFIX}/{key}", {"keep_until": time.time() + _RESUMABLE_S}
-    try:
-        claim = pool.create(name, 1, "u1", attrs=attrs, mode=0o600)
-    except AlreadyExists:
-        claim = open_own(pool, name)
-        claim.attrs = attrs
-    remove_abandoned(pool)
-    with contextlib.ExitStack() as stack:
-        try:
-            stack.enter_context(locked(claim.update(timeout=_DEAD_BUILDER_S)))
-        except Unavailable as error:
-            raise Unavailable(f"the same import may be running already: {error}") from None
-        is_kept = False
-        try:
-            yield name
-        except (KeyboardInterrupt, Unavailable):
-            is_kept = True
-            raise
-        finally:
-            if not is_kept:
-                with contextlib.suppress(Error):
-                    _remove(pool, name)
-
-
-def open_own(pool: Pool, name: str) -> Array:
-    """A resumable claim's name can be guessed, so another user may have put an array there."""
-    array = pool.open(name)
-    if array.owner != os.geteuid():
-        raise PermissionDenied(f"another user has made {name!r}; ask an operator to delete it")
-    return array
+                    _remove(pool, claim._live_name())
 
 
 def is_held(pool: Pool, claim: str) -> bool:
@@ -175,33 +191,6 @@ def is_held(pool: Pool, claim: str) -> bool:
     except Unavailable:
         return True
     return False
-
-
-def clear(pool: Pool, claim: str) -> None:
-    """Delete the arrays under a claim, in the order of their names."""
-    for name in pool.list(claim):
-        if name != claim:
-            with contextlib.suppress(NotFound):
-                pool.delete(name)
-
-
-@contextlib.contextmanager
-def _claimed(pool: Pool) -> Iterator[str]:
-    """Give a new hidden name to build under, and delete what is left under it afterwards."""
-    remove_abandoned(pool)
-    with contextlib.ExitStack() as stack:
-        while True:
-            claim = pool.create(f"{STAGING_PREFIX}/{secrets.token_hex(8)}", 1, "u1", mode=0o600)
-            # Until it is locked it looks abandoned, and another import may delete it.
-            with contextlib.suppress(NotFound):
-                stack.enter_context(locked(claim.update()))
-                if claim.name in pool:
-                    break
-        try:
-            yield claim.name
-        finally:
-            with contextlib.suppress(Error):  # What is left is removed by the next import.
-                _remove(pool, claim.name)
 
 
 @contextlib.contextmanager
@@ -215,8 +204,41 @@ def locked(transaction: Transaction[Any]) -> Iterator[None]:
             transaction._abandon()
 
 
+@contextlib.contextmanager
+def _claimed(
+    pool: Pool, name: str, mode: int, timeout: float | None, attrs: Mapping[str, Any]
+) -> Iterator[None]:
+    """Lock the claim of this name. Until then, its last holder or a cleaner may delete it."""
+    while True:
+        with contextlib.ExitStack() as stack:
+            try:
+                with contextlib.suppress(AlreadyExists):
+                    pool.create(name, 1, "u1", attrs=attrs, mode=mode)
+                claim = pool.open(name)
+                stack.enter_context(locked(claim.update(timeout=timeout)))
+                claim._live_name()
+            except NotFound:
+                continue
+            yield
+            return
+
+
+def _copy_access(pool: Pool, name: str, models: Iterable[Any]) -> None:
+    """Open an array to nobody to whom any of the models is closed."""
+    owners, groups, modes = zip(*((it.owner, it.group, it.mode) for it in models), strict=True)
+    mode = functools.reduce(operator.and_, modes) | 0o600 * (len(modes) > 1)
+    with contextlib.suppress(PermissionDenied):
+        pool.chown(name, group=groups[0])
+    if set(groups) != {pool.open(name).group}:
+        mode &= 0o707 | mode << 3
+    pool.chmod(name, mode)
+    if set(owners) != {os.geteuid()} and len(set(owners)) == 1:
+        with contextlib.suppress(PermissionDenied):  # Only an operator may.
+            pool.chown(name, owners[0])
+
+
 def _remove(pool: Pool, claim: str) -> None:
     # The claim goes last, so that an interrupted removal is taken up again.
-    clear(pool, claim)
+    Stage(pool, claim, "").clear()
     with contextlib.suppress(NotFound):
         pool.delete(claim)

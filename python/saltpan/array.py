@@ -287,11 +287,8 @@ class Array:
             if source.dtype == self.dtype and source.flags.c_contiguous:
                 transaction.write_from(source)
                 return
-            start = 0
-            for slab in _indexing.slabs(source.shape, self.dtype.itemsize, _memory.UNSPILLED_BYTES):
-                piece = source[slab]
-                transaction.write_from(piece, start=start)
-                start += piece.size
+            slabs = _indexing.slabs(source.shape, self.dtype.itemsize, _memory.UNSPILLED_BYTES)
+            transaction._write_all(source[slab] for slab in slabs)
 
     def _nothing(self) -> Range:
         """A range that pins the array's version and covers as little as it can."""

@@ -10,9 +10,10 @@ import signal
 import sys
 import threading
 import time
+import warnings
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor, ProcessPoolExecutor
-from typing import NoReturn
+from typing import Any, NoReturn
 
 import saltpan
 from saltpan._memory import process_limit_bytes
@@ -44,9 +45,21 @@ def _parser() -> argparse.ArgumentParser:
         "--along", metavar="DIM", help="join the files, in order, along this dimension"
     )
     load.add_argument("--append", action="store_true", help="add them to the end of NAME")
+    for flag, text in {
+        "--drop": "leave this variable out",
+        "--recode": "with --append, rewrite this stored variable in a type that holds both",
+        "--lossy": "let this variable's values be rounded, and made missing if they are invalid",
+    }.items():
+        load.add_argument(flag, metavar="VARIABLE", action="append", default=[], help=text)
     load.add_argument(
-        "--drop", metavar="VARIABLE", action="append", default=[], help="leave this out of a join"
+        "--attr",
+        metavar="VARIABLE:NAME=VALUE",
+        type=_attr,
+        action="append",
+        default=[],
+        help="read this attribute in place of the files' own; with no value, take it away",
     )
+    load.add_argument("--allow-repeats", action="store_true", help="take a time more than once")
     load.add_argument(
         "--helper",
         action=argparse.BooleanOptionalAction,
@@ -82,6 +95,18 @@ def _split(text: str) -> tuple[str, int]:
     if not (dim and steps.isdigit()):
         raise argparse.ArgumentTypeError(f"expected something like time=12, not {text!r}")
     return dim, int(steps)
+
+
+def _attr(text: str) -> tuple[str, str, Any]:
+    target, equals, value = text.partition("=")
+    variable, _, name = target.rpartition(":")
+    if not (variable and name and equals):
+        raise argparse.ArgumentTypeError(f"expected something like temp:units=K, not {text!r}")
+    for number in (int, float) if name != "units" else ():
+        with contextlib.suppress(ValueError):
+            numbers = [number(each) for each in value.split(",")]
+            return variable, name, numbers if len(numbers) > 1 else numbers[0]
+    return variable, name, value or None
 
 
 def _count(arrays: Sequence[str]) -> str:
@@ -129,14 +154,18 @@ def _run(args: argparse.Namespace) -> str:
     started = time.monotonic()
     if args.command == "import":
         files = [each for pattern in args.files for each in _matching(pattern)]
+        options |= {"drop": args.drop, "attrs": {variable: {} for variable, _, _ in args.attr}}
+        for variable, name, value in args.attr:
+            options["attrs"][variable][name] = value
         if args.along:
-            options |= {"append": args.append, "drop": args.drop, "helper": args.helper}
+            flags = ("append", "recode", "lossy", "allow_repeats", "helper")
+            options |= {flag: getattr(args, flag) for flag in flags}
             with _processes(args.jobs, len(files), args.helper) as executor:
                 options |= {"along": args.along, "executor": executor}
                 names = transfer.import_files(pool, files, args.name, **options)
             if args.helper:
                 return f"helped for {time.monotonic() - started:.1f} s"
-        elif len(files) > 1 or args.append or args.drop:
+        elif len(files) > 1 or args.append:
             raise ValueError("say which dimension to join along, such as `--along time`")
         else:
             names = transfer.import_dataset(pool, files[0], args.name, **options)
@@ -158,6 +187,7 @@ def main(argv: Sequence[str] | None = None) -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     # After an error, Zarr abandons its other reads, and asyncio would report each one.
     logging.getLogger("asyncio").disabled = True
+    warnings.showwarning = lambda text, *_, **__: print("saltpan: warning:", text, file=sys.stderr)
     try:
         print(_run(args))
     except KeyboardInterrupt:

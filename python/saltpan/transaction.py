@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 import weakref
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any, Generic, Literal, TypeVar, cast
@@ -174,6 +174,13 @@ class Transaction(_native.Scope, Generic[Views_co]):
 
     def __getnewargs__(self) -> tuple[()]:
         return ()  # Without this, pickle turns down a class that has a native base.
+
+    def _write_all(self, pieces: Iterable[NDArray[Any]], range: int = 0) -> None:
+        """Fill a range from its start with consecutive pieces."""
+        start = 0
+        for piece in pieces:
+            self.write_from(piece, start=start, range=range)
+            start += piece.size
 
     def _check_closed(self) -> None:
         if self._open is not None:

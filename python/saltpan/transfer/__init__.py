@@ -7,9 +7,10 @@ import contextlib
 import os
 import shutil
 import tempfile
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from concurrent.futures import Executor
 from pathlib import Path
+from typing import Any
 
 from saltpan import _dataset, _staging
 from saltpan.pool import Pool
@@ -21,18 +22,30 @@ __all__ = ["export_dataset", "import_dataset", "import_files"]
 
 
 def import_dataset(
-    pool: Pool, path: str | os.PathLike[str], name: str, *, jobs: int = 4, progress: bool = False
+    pool: Pool,
+    path: str | os.PathLike[str],
+    name: str,
+    *,
+    drop: Collection[str] = (),
+    attrs: Mapping[str, Mapping[str, Any]] | None = None,
+    jobs: int = 4,
+    progress: bool = False,
 ) -> list[str]:
     """Load a netCDF file or a Zarr store, each variable as the array `name/variable`.
 
     The arrays appear together once all are complete, or not at all. Returns their names.
+    The other arguments are those of `import_files`.
     """
+    name = name.rstrip("/")
+    _staging.check_free(pool, name)
     with (
-        _formats.reading(_existing(path)) as dataset,
-        _staging.staged(pool, name, dataset) as arrays,
+        _formats.Reader(drop, attrs or {}).open(_existing(path)) as dataset,
+        _staging.stage(pool, name) as stage,
     ):
+        arrays = stage.create(dataset)
         copy_variables(pool, dataset.variables, arrays, jobs, progress, is_to_pool=True)
-    return [f"{name.rstrip('/')}/{variable.path}" for variable in dataset.variables]
+        stage.publish(arrays)
+    return [f"{name}/{variable.path}" for variable in dataset.variables]
 
 
 def import_files(
@@ -43,6 +56,10 @@ def import_files(
     along: str,
     append: bool = False,
     drop: Collection[str] = (),
+    attrs: Mapping[str, Mapping[str, Any]] | None = None,
+    recode: Collection[str] = (),
+    lossy: Collection[str] = (),
+    allow_repeats: bool = False,
     executor: Executor | None = None,
     helper: bool = False,
     jobs: int = 4,
@@ -50,9 +67,9 @@ def import_files(
 ) -> list[str]:
     """Load many netCDF files or Zarr stores as one dataset, joined in the order given.
 
-    The files may differ in length, time units, packing and fill value. One that is damaged, does
-    not fit the others or repeats a time raises an error that names it. The result appears whole, or
-    not at all. If the call is interrupted, making it again within a day resumes it.
+    The files may differ in length, time units, packing, fill value and valid range. Every value
+    reads back as its file gave it, or an error names the file and a remedy. The result appears
+    whole, or not at all. If the call is interrupted, making it again within a day resumes it.
 
     Args:
         pool: Where to load them.
@@ -61,6 +78,11 @@ def import_files(
         along: The dimension to join along.
         append: Add them to the end of the dataset that has that name.
         drop: Variables to leave out.
+        attrs: Attributes to read in place of the files' own, such as `{"temp": {"units": "K"}}`.
+            `None` takes one away.
+        recode: With `append`, stored variables to rewrite in a type that holds the files too.
+        lossy: Variables whose values may be rounded, and made missing if they are invalid.
+        allow_repeats: Take a time, or another label of the dimension, more than once.
         executor: Processes to check and copy the files, such as Dask's `client.get_executor()`.
         helper: Only copy files for another process, on any node, that makes the same call.
         jobs: How many tiles to copy at once.
@@ -69,15 +91,9 @@ def import_files(
     Returns:
         The names of the arrays that were made or lengthened; none for a helper.
     """
-    join = Join(
-        pool,
-        [_existing(each).absolute() for each in paths],
-        name.rstrip("/"),
-        along,
-        append,
-        drop,
-        jobs,
-    )
+    files = [_existing(each).absolute() for each in paths]
+    reader, name = _formats.Reader(drop, attrs or {}), name.rstrip("/")
+    join = Join(pool, files, name, along, reader, append, recode, lossy, allow_repeats, jobs)
     if not join.paths:
         raise ValueError("name at least one file to import")
     if helper:
@@ -100,8 +116,8 @@ def export_dataset(
     """Write the arrays under `name`, at one version, to a Zarr store (`*.zarr`) or a netCDF-4 file.
 
     With `split`, such as `("time", 12)`, each 12 steps go to a file of their own, whose number is
-    put before the suffix: `ocean-0.nc`, `ocean-1.nc`. A file appears once it is complete, or not at
-    all. Returns the arrays' names.
+    put before the suffix: `ocean-0.nc`, `ocean-1.nc`. The files appear once all are complete, and
+    with `overwrite` replace all those of an earlier export. Returns the arrays' names.
     """
     path, name = Path(path), name.rstrip("/")
     if not path.parent.is_dir():
@@ -112,14 +128,14 @@ def export_dataset(
         arrays = fixed.under(name)
         whole = _dataset.from_arrays(name, arrays)
         files = {path: whole} if split is None else _splitting.split(whole, path, *split)
-        if not overwrite and (taken := next(filter(Path.exists, files), None)):
-            raise FileExistsError(f"{str(taken)!r} exists; pick another path, or pass --overwrite")
-        for file, dataset in files.items():
-            with (
-                _replacing(file) as partial,
-                _formats.writing(partial, dataset, is_zarr=path.suffix == ".zarr") as targets,
-            ):
-                copy_variables(pool, dataset.variables, targets, jobs, progress)
+        old = [*filter(Path.exists, files), *(_splitting.earlier_parts(path) if split else ())]
+        if old and not overwrite:
+            raise FileExistsError(f"{str(old[0])!r} exists; pick another path, or pass --overwrite")
+        with _replacing(path, set(old)) as folder:
+            for file, dataset in files.items():
+                is_zarr = path.suffix == ".zarr"
+                with _formats.writing(folder / file.name, dataset, is_zarr=is_zarr) as targets:
+                    copy_variables(pool, dataset.variables, targets, jobs, progress)
     return [array.name for array in arrays]
 
 
@@ -130,17 +146,29 @@ def _existing(path: str | os.PathLike[str]) -> Path:
 
 
 @contextlib.contextmanager
-def _replacing(path: Path) -> Iterator[Path]:
-    """Give a hidden path to build at. If the block succeeds, that takes the place of `path`."""
-    workshop = Path(tempfile.mkdtemp(prefix=f".{path.name}.", suffix=".partial", dir=path.parent))
-    new, old = workshop / "new", workshop / "old"
+def _replacing(path: Path, old: Collection[Path]) -> Iterator[Path]:
+    """Give a hidden folder beside `path`. If the block succeeds, its files replace `old`."""
+    hidden = Path(tempfile.mkdtemp(prefix=f".{path.name}.", suffix=".partial", dir=path.parent))
+    moves: list[tuple[Path, Path]] = []
     try:
-        yield new
-        # A directory cannot be replaced in one step.
-        if path.suffix == ".zarr" and path.exists():
-            path.rename(old)
-        new.replace(path)
+        (built := hidden / "new").mkdir()
+        yield built
+        files = sorted(built.iterdir())
+        for file in files if old else ():
+            model = path.with_name(file.name) if path.with_name(file.name) in old else min(old)
+            if model.is_dir() == file.is_dir():
+                with contextlib.suppress(PermissionError):
+                    os.chown(file, -1, model.stat().st_gid)
+                shutil.copymode(model, file)
+        # One file can be replaced in one step. A folder or a series has to make way first.
+        is_one_file = set(old) == {path} and path.is_file() and files[0].is_file()
+        moves += [(each, hidden / f"old-{each.name}") for each in old if not is_one_file]
+        moves += [(file, path.with_name(file.name)) for file in files]
+        for source, target in moves:
+            source.replace(target)
+        moves.clear()
     finally:
-        if old.exists() and not path.exists():
-            old.rename(path)
-        shutil.rmtree(workshop)
+        for source, target in reversed(moves):
+            if target.exists() and not source.exists() and not is_one_file:
+                target.rename(source)
+        shutil.rmtree(hidden)

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 from tqdm import tqdm
 
 from saltpan._dataset import Variable
@@ -132,16 +133,21 @@ def tiles(shape: Sequence[int], tile: Sequence[int]) -> Iterator[Tile]:
     return itertools.product(*cuts)
 
 
-def _copy_tile(variable: Variable, target: Any, tile: Tile) -> int:
+def read_tile(variable: Variable, tile: Tile, file: object = "the file") -> NDArray[Any]:
+    """Raises `SourceError` if a library cannot decode it."""
     try:
-        values = np.asarray(variable.data[tile or ...])
+        return variable.read(tile)
     except (Error, MemoryError, SourceError):
         raise
     except Exception as error:  # Every codec has exceptions of its own.
-        raise OSError(f"cannot read {variable.path!r}, so the file is damaged: {error}") from error
-    if values.dtype.kind in "OT":
-        values = values.astype(variable.dtype)
-    elif values.dtype.names and hasattr(target, "dtype"):
+        raise SourceError(
+            f"cannot read {variable.path!r}, so {file} is damaged: {error}"
+        ) from error
+
+
+def _copy_tile(variable: Variable, target: Any, tile: Tile) -> int:
+    values = read_tile(variable, tile)
+    if values.dtype.names and hasattr(target, "dtype"):
         values = values.astype(target.dtype, copy=False)  # Zarr would not swap the fields' bytes.
     target[tile or ...] = values
     return values.size * variable.dtype.itemsize

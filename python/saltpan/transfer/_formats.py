@@ -1,23 +1,45 @@
 """Choosing between netCDF and Zarr. Each library is optional, and takes memory once imported."""
 
-from contextlib import AbstractContextManager
+import contextlib
+from collections.abc import Collection, Iterator, Mapping
+from dataclasses import dataclass, field
 from importlib import import_module
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 from saltpan._dataset import Dataset
+from saltpan.transfer._coding import RAW_ATTRS
 
 
-def reading(path: Path) -> AbstractContextManager[Dataset]:
-    """The dataset in a netCDF file, or in a Zarr store's directory."""
-    opened: AbstractContextManager[Dataset] = _library(is_zarr=path.is_dir()).reading(path)
-    return opened
+@dataclass(frozen=True)
+class Reader:
+    """Opens files as if they lacked the variables in `drop`, and had the attributes in `attrs`."""
+
+    drop: Collection[str] = ()
+    attrs: Mapping[str, Mapping[str, Any]] = field(default_factory=dict)
+
+    @contextlib.contextmanager
+    def open(self, path: Path) -> Iterator[Dataset]:
+        """The dataset in a netCDF file, or in a Zarr store's directory."""
+        with _library(is_zarr=path.is_dir()).reading(path, self.drop) as dataset:
+            variables = {each.path: each for each in dataset.variables}
+            for name, changes in self.attrs.items():
+                if name not in variables:
+                    raise ValueError(f"{path} has no variable {name!r} to set attributes of")
+                for key, value in changes.items():
+                    variables[name].attrs.pop(key, None)
+                    if value is not None:
+                        dtype = variables[name].dtype
+                        is_raw = key in (*RAW_ATTRS, "flag_values", "flag_masks")
+                        variables[name].attrs[key] = np.array(value, dtype)[()] if is_raw else value
+            yield dataset
 
 
-def writing(path: Path, dataset: Dataset, *, is_zarr: bool) -> AbstractContextManager[list[Any]]:
-    """A new file or store laid out for a dataset, and where each variable's values go."""
-    opened: AbstractContextManager[list[Any]] = _library(is_zarr=is_zarr).writing(path, dataset)
-    return opened
+def writing(path: Path, dataset: Dataset, *, is_zarr: bool) -> Any:
+    """A context that lays out a new file or store, and gives where each variable's values go."""
+    return _library(is_zarr=is_zarr).writing(path, dataset)
 
 
 def _library(*, is_zarr: bool) -> Any:

@@ -2,8 +2,10 @@
 
 import contextlib
 import json
+import re
 import threading
-from collections.abc import Iterator
+import warnings
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -11,6 +13,7 @@ import netCDF4
 import numpy as np
 
 from saltpan._dataset import Dataset, Group, Variable
+from saltpan.transfer import _libnetcdf
 from saltpan.transfer._copying import fixed_width
 
 _LIBRARY = threading.Lock()
@@ -59,10 +62,11 @@ class _Raw:
 
 
 @contextlib.contextmanager
-def reading(path: Path) -> Iterator[Dataset]:
+def reading(path: Path, drop: Collection[str]) -> Iterator[Dataset]:
     """The dataset in a file."""
     try:
-        file = netCDF4.Dataset(path)
+        with warnings.catch_warnings(record=True, action="always") as skipped:
+            file = netCDF4.Dataset(path)
     except OSError as error:
         raise OSError(
             f"cannot open {str(path)!r} as netCDF ({error.strerror}); check that it is a whole "
@@ -72,10 +76,29 @@ def reading(path: Path) -> Iterator[Dataset]:
         if file.data_model.startswith("NETCDF3") and path.stat().st_size < _least_bytes(file):
             raise OSError(f"{str(path)!r} is truncated: its header describes more; copy it again")
         groups = {group.path.strip("/"): group for group in _walk(file)}
+        found = {
+            f"{at}/{name}".lstrip("/"): variable
+            for at, group in groups.items()
+            for name, variable in group.variables.items()
+        }
+        # netCDF4 leaves out a variable whose type it cannot read, and only warns of that.
+        unreadable = re.findall(r"variable '(.*)' has unsupported", "\n".join(map(str, skipped)))
+        problems = dict.fromkeys(unreadable, "has a type that netCDF4 cannot read")
+        problems |= {name: why for name, each in found.items() if (why := _problem(each))}
+        for name in problems.keys() - set(drop):
+            raise ValueError(f"{name!r} of {path} {problems[name]}; pass `--drop {name}`")
         yield Dataset(
-            [_variable(at, each) for at in groups for each in groups[at].variables.values()],
+            [_variable(name, each) for name, each in found.items() if name not in drop],
             {at: _group(group) for at, group in groups.items()},
         )
+
+
+def _problem(variable: Any) -> str | None:
+    if isinstance(variable.datatype, netCDF4.VLType) and variable.dtype is not str:
+        return "is ragged, which an array cannot be"
+    if variable.group().parent is not None and _libnetcdf.has_hidden_dimension(variable):
+        return "has an outer dimension that its group hides, which netCDF4 would misread"
+    return None
 
 
 def _walk(group: Any) -> Iterator[Any]:
@@ -91,22 +114,29 @@ def _attrs(owner: Any) -> dict[str, Any]:
 def _group(group: Any) -> Group:
     dims = group.dimensions
     unlimited = [name for name, dim in dims.items() if dim.isunlimited()]
-    return Group(_attrs(group), {name: len(dim) for name, dim in dims.items()}, unlimited)
+    attrs, lengths = _attrs(group), {name: len(dim) for name, dim in dims.items()}
+    return Group(attrs, lengths, unlimited, _storage(group, attrs))
 
 
-def _variable(group: str, variable: Any) -> Variable:
-    path, data = f"{group}/{variable.name}".lstrip("/"), _Raw(variable)
-    if variable.dtype is str:
-        dtype = fixed_width(data, variable.shape)
-    elif isinstance(variable.datatype, netCDF4.VLType):
-        raise ValueError(f"variable {path!r} is ragged, which an array cannot be; drop or pad it")
-    else:
-        dtype = variable.dtype
+def _storage(owner: Any, attrs: dict[str, Any]) -> dict[str, Any]:
+    """What the file has for text attributes, where that is not their UTF-8 as characters."""
+    texts = {name: _libnetcdf.get_text(owner, name) for name in attrs if type(attrs[name]) is str}
+    unusual = {name: raw for name, raw in texts.items() if raw != attrs[name].encode()}
+    return {"texts": unusual} if unusual else {}
+
+
+def _variable(path: str, variable: Any) -> Variable:
+    data, attrs = _Raw(variable), _attrs(variable)
+    dtype = fixed_width(data, variable.shape) if variable.dtype is str else variable.dtype
     filters = variable.filters() or {}
-    storage: dict[str, Any] = {"chunks": data.chunks}
+    storage = {"chunks": data.chunks} | _storage(variable, attrs)
+    if dtype.kind in "iu" and dtype.itemsize == 1:
+        storage["is_prefilled"] = variable.get_fill_value() is not None
+    if isinstance(variable.datatype, netCDF4.EnumType):
+        labels = {name: int(value) for name, value in variable.datatype.enum_dict.items()}
+        storage["enum"] = {"name": variable.datatype.name, "labels": labels}
     if filters.get("zlib"):
         storage["zlib"] = {name: filters[name] for name in ("complevel", "shuffle")}
-    attrs = _attrs(variable)
     return Variable(path, variable.dimensions, variable.shape, dtype, attrs, data, storage)
 
 
@@ -135,9 +165,8 @@ def _least_bytes(file: Any) -> int:
 def writing(path: Path, dataset: Dataset) -> Iterator[list[_Raw]]:
     """A new file laid out for a dataset, and where each variable's values go."""
     with netCDF4.Dataset(path, "w", auto_complex=True) as file:
-        file.set_fill_off()
         for at, group in dataset.groups.items():
-            _group_at(file, at).setncatts(_storable(group.attrs))
+            _set_attrs(_group_at(file, at), group.attrs, group.storage)
         dims = dataset.named_dims()
         _create_dimensions(file, dataset, dims)
         yield [_create(file, variable, dims[variable.path]) for variable in dataset.variables]
@@ -149,14 +178,21 @@ def _group_at(file: Any, path: str) -> Any:
 
 def _create_dimensions(file: Any, dataset: Dataset, dims: dict[str, tuple[str, ...]]) -> None:
     lengths = {(at, n): size for at, g in dataset.groups.items() for n, size in g.dims.items()}
-    for variable in dataset.variables:
+    recorded, used = {dim for _, dim in lengths}, set()
+    for each in dataset.variables:  # Zarr and xarray only say whose a dimension is by this.
+        if dims[each.path] == (each.name,) and each.name not in recorded:
+            lengths[each.group, each.name] = each.shape[0]
+    for variable in sorted(dataset.variables, key=lambda each: each.path.count("/")):
         for dim, length in zip(dims[variable.path], variable.shape, strict=True):
             home = variable.group
             while home and (home, dim) not in lengths:
                 home = home.rpartition("/")[0]
-            # The variable decides: it may have grown since it was imported.
-            if lengths.get((home, dim)) != length:
-                lengths[variable.group, dim] = length
+            # The first variable decides, since it may have grown since it was imported.
+            is_free = (home, dim) in lengths and (home, dim) not in used
+            if not is_free and lengths.get((home, dim)) != length:
+                home = variable.group
+            lengths[home, dim] = length
+            used.add((home, dim))
     for (at, dim), length in lengths.items():
         unlimited = dim in dataset.groups.get(at, Group()).unlimited
         _group_at(file, at).createDimension(dim, None if unlimited else length)
@@ -170,8 +206,12 @@ def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> _Raw:
         attrs.pop("_FillValue", None)  # xarray would read what it masks as True.
     if variable.dtype.names:
         datatype = group.createCompoundType(datatype, f"{name}_type")
+    elif (enum := variable.storage.get("enum")) and variable.dtype.kind in "iu":
+        datatype = _enum_type(group, datatype, **enum)
     chunks = variable.storage.get("chunks")
     zlib = variable.storage.get("zlib")
+    # Filling first would write everything twice. But netCDF4 masks a byte's default fill only then.
+    (group.set_fill_on if variable.storage.get("is_prefilled") else group.set_fill_off)()
     created = group.createVariable(
         name,
         datatype,
@@ -181,8 +221,15 @@ def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> _Raw:
         and [max(1, min(pair)) for pair in zip(chunks, variable.shape, strict=True)],
         **({"compression": "zlib", **zlib} if zlib else {}),
     )
-    created.setncatts(_storable(attrs))
+    _set_attrs(created, attrs, variable.storage)
     return _Raw(created)
+
+
+def _enum_type(group: Any, dtype: Any, name: str, labels: dict[str, int]) -> Any:
+    outer = group
+    while outer is not None and getattr(outer.enumtypes.get(name), "enum_dict", None) != labels:
+        outer = outer.parent
+    return group.createEnumType(dtype, name, labels) if outer is None else outer.enumtypes[name]
 
 
 def _storable_type(variable: Variable) -> tuple[Any, dict[str, Any]]:
@@ -204,14 +251,23 @@ def _storable_type(variable: Variable) -> tuple[Any, dict[str, Any]]:
     raise ValueError(f"netCDF has no type for {variable.path!r} ({dtype}); export to *.zarr")
 
 
-def _storable(attrs: dict[str, Any]) -> dict[str, Any]:
-    """Attributes that netCDF has no type for are written as JSON text."""
+def _set_attrs(owner: Any, attrs: dict[str, Any], storage: dict[str, Any]) -> None:
+    """Text is written as its file had it, or else as characters, which every tool reads."""
+    for name, value in attrs.items():
+        if not _is_storable(value):
+            value = json.dumps(value, default=lambda numpy_value: numpy_value.tolist())
+        if not isinstance(value, str):
+            owner.setncattr(name, value)
+        elif (raw := storage.get("texts", {}).get(name, value.encode())) is None:
+            owner.setncattr_string(name, value)
+        else:
+            is_unchanged = raw.decode(errors="replace").replace("\0", "") == value
+            _libnetcdf.put_text(owner, name, raw if is_unchanged else value.encode())
 
-    def convert(value: Any) -> Any:
-        with contextlib.suppress(ValueError):
-            array = np.asarray(value)
-            if array.dtype.kind in "iufSUV" and array.ndim <= 1:
-                return value
-        return json.dumps(value, default=lambda numpy_value: numpy_value.tolist())
 
-    return {name: convert(value) for name, value in attrs.items()}
+def _is_storable(value: Any) -> bool:
+    try:
+        array = np.asarray(value)
+    except ValueError:
+        return False
+    return array.dtype.kind in "iufSUV" and array.ndim <= 1

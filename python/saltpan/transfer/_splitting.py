@@ -1,5 +1,6 @@
-"""Cutting a dataset into several along a dimension, for an export. No I/O."""
+"""Cutting a dataset into several along a dimension, for an export."""
 
+import itertools
 from dataclasses import replace
 from pathlib import Path
 
@@ -9,8 +10,7 @@ from saltpan.transfer._copying import Shifted
 
 def split(dataset: Dataset, path: Path, dim: str, steps: int) -> dict[Path, Dataset]:
     """Each part by its file, whose names sort in order."""
-    axes = [(v, v.dims.index(dim)) for v in dataset.variables if v.dims and dim in v.dims]
-    lengths = {variable.shape[axis] for variable, axis in axes}
+    lengths = {v.shape[axis] for v in dataset.variables if (axis := v.axis(dim)) is not None}
     if len(lengths) != 1 or steps < 1:
         raise ValueError(
             f"to split it, the dataset needs one dimension {dim!r}, and 1 step or more"
@@ -26,13 +26,20 @@ def split(dataset: Dataset, path: Path, dim: str, steps: int) -> dict[Path, Data
     }
 
 
+def earlier_parts(path: Path) -> list[Path]:
+    """The files of earlier exports to this path: those that are numbered from 0 without a gap."""
+    found: list[Path] = []
+    for digits in range(1, 10):
+        names = (path.with_stem(f"{path.stem}-{number:0{digits}}") for number in range(10**digits))
+        found += itertools.takewhile(Path.exists, names)
+    return found
+
+
 def _part(dataset: Dataset, dim: str, start: int, length: int) -> Dataset:
     def cut(variable: Variable) -> Variable:
-        if not variable.dims or dim not in variable.dims:
+        if (axis := variable.axis(dim)) is None:
             return variable
-        axis = variable.dims.index(dim)
-        shape = (*variable.shape[:axis], length, *variable.shape[axis + 1 :])
-        return replace(variable, shape=shape, data=Shifted(variable.data, axis, start))
+        return replace(variable.with_length(axis, length), data=Shifted(variable.data, axis, start))
 
     groups = {
         at: replace(group, dims=group.dims | {dim: length}) if dim in group.dims else group

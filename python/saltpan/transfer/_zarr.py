@@ -4,7 +4,7 @@ import base64
 import contextlib
 import struct
 import warnings
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +21,7 @@ _FRUGAL = {"async.concurrency": 1}
 
 
 @contextlib.contextmanager
-def reading(path: Path) -> Iterator[Dataset]:
+def reading(path: Path, drop: Collection[str]) -> Iterator[Dataset]:
     """The dataset in a store. A store that is one array gives one variable, named after it."""
     try:
         with warnings.catch_warnings():
@@ -33,6 +33,7 @@ def reading(path: Path) -> Iterator[Dataset]:
     except Exception as error:  # Broken metadata raises all sorts.
         raise OSError(f"cannot open {str(path)!r} as a Zarr store: {error}") from None
     members.append(("" if is_group else path.stem, root))
+    members = [(at, node) for at, node in members if at not in drop]
     with zarr.config.set(_FRUGAL):
         yield Dataset(
             [_variable(at, node) for at, node in members if isinstance(node, zarr.Array)],

@@ -6,12 +6,14 @@ saltpan.xarray.write_dataset(ds - ds.mean("time"), "anomaly")
 
 from __future__ import annotations
 
+import contextlib
 import os
 from collections.abc import Hashable, Iterable, Mapping
 from typing import Any
 
 import xarray as xr
 
+from saltpan import _staging
 from saltpan.pool import Pool
 from saltpan.xarray._backend import SaltpanBackendEntrypoint, group_name, to_pool
 from saltpan.xarray._store import Mode, Region, SaltpanStore
@@ -31,6 +33,7 @@ def write_dataset(
     region: Region | None = None,
     unlimited_dims: Iterable[Hashable] | None = None,
     compute: bool = True,
+    template: bool = False,
     pool: Pool | str | os.PathLike[str] | None = None,
 ) -> Any:
     """Write a dataset into the pool, each variable as the array `name/variable`.
@@ -39,8 +42,8 @@ def write_dataset(
     alignment, any number of writers may work at once, and `ValueError` is raised for values that
     would not read back as they were given, or whose coordinates are not the stored ones.
 
-    New variables appear together once they are complete, or not at all. Of existing variables, all
-    that are in memory are written in one transaction, and each chunk of a Dask array in its own.
+    New variables appear together once they are complete, or not at all. So do the changes to
+    stored variables, appended rows included. Appends to one dataset take turns.
 
     Args:
         dataset: What to write.
@@ -55,16 +58,36 @@ def write_dataset(
         region: The part to overwrite, such as `{"time": slice(10, 20)}`. "auto", for the whole
             mapping or in place of a slice, finds it by the coordinates.
         unlimited_dims: The dimensions that an export to netCDF is to make unlimited.
-        compute: If false, Dask arrays are left unwritten, and read as their fill value.
+        compute: If false, Dask arrays are left to the result, and read as their fill value until
+            then. An append is left to it whole, so that a task that fails leaves no rows behind.
+        template: Never write the Dask arrays, and only make room for them, in an append too. They
+            read as their fill value until regions of them are written.
         pool: A `Pool`, or a stand-in pool's directory.
 
     Returns:
         If `compute` is false, a `dask.delayed` that writes the Dask arrays.
     """
-    store = SaltpanStore(to_pool(pool), group_name(name, group), mode, append_dim, region)
-    writer = Writer(store.pool, store.name, store.mode)
-    store.add(dataset, encoding, writer, unlimited_dims)
-    return writer.commit(compute=compute)
+    connection, name = to_pool(pool), group_name(name, group)
+
+    def plan() -> Writer:
+        store = SaltpanStore(connection, name, mode, append_dim, region)
+        writer = Writer(connection, name, store.mode)
+        store.add(dataset, encoding, writer, unlimited_dims)
+        return writer
+
+    def write(*, compute: bool) -> Any:
+        is_append = append_dim is not None
+        with _staging.append_lock(connection, name) if is_append else contextlib.nullcontext():
+            return plan().commit(compute=compute)
+
+    is_chunked = any(each.chunks for each in dataset.variables.values())
+    if append_dim is not None and is_chunked and not (compute or template):
+        from dask.delayed import delayed
+
+        plan()  # Raises now what can be known now.
+        return delayed(write, pure=False)(compute=True)
+    rest = write(compute=compute and not template)
+    return None if template else rest
 
 
 def write_datatree(

@@ -19,11 +19,10 @@ from xarray import conventions
 from xarray.coders import CFDatetimeCoder
 from xarray.core.common import contains_cftime_datetimes
 
-from saltpan._dataset import CODING_ATTRS
-
 _PACKING = ("scale_factor", "add_offset")
 _MISSING = ("_FillValue", "missing_value")
 _TIMES = ("units", "calendar")
+_CODING_ATTRS = (*_PACKING, *_MISSING, *_TIMES, "_Unsigned", "_Encoding", "dtype")
 _CODING_ERRORS = (ArithmeticError, KeyError, TypeError, ValueError)
 
 
@@ -45,9 +44,9 @@ class Codec:
         cls, given: xr.Variable, stored: xr.Variable, path: str, *, may_round: bool = False
     ) -> Codec:
         """`given` may be undecoded in part, as from `mask_and_scale=False`."""
-        attrs = {key: stored.attrs[key] for key in CODING_ATTRS if key in stored.attrs}
+        attrs = {key: stored.attrs[key] for key in _CODING_ATTRS if key in stored.attrs}
         counts_time = any(" since " in str(each.attrs.get("units")) for each in (given, stored))
-        for key in CODING_ATTRS:
+        for key in _CODING_ATTRS:
             if key in _TIMES and (is_time(given) or not counts_time):
                 continue
             if key in given.attrs and not _same(given.attrs[key], attrs.pop(key, ())):

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import warnings
 from collections.abc import Hashable, Iterable, Mapping
+from dataclasses import replace
 from typing import Any, Literal, get_args
 
 import numpy as np
@@ -81,6 +82,7 @@ class SaltpanStore(WritableCFDataStore):
         if clash := sorted(self._stored.keys() & (encoding or {}).keys()):
             raise ValueError(f"variable {clash[0]!r} already exists, but encoding was provided")
         self._region = self._find_region(dataset)
+        dataset = dataset.assign(self._decoded_bounds(dataset))
         dataset = dataset.drop_vars(self._check_context(dataset))
         unlimited = _unlimited(dataset, unlimited_dims)
         dataset.dump_to_store(self, writer=writer, encoding=encoding, unlimited_dims=unlimited)
@@ -115,7 +117,27 @@ class SaltpanStore(WritableCFDataStore):
     def _read_layout(self) -> None:
         self._layout = _dataset.from_arrays(self.name, self.pool.snapshot(self.name).values())
         self._stored = flat_variables(self._layout)
-        conventions._update_bounds_attributes(self._stored)
+        for each in self._layout.variables:
+            raw = self._stored[each.path]
+            raw.attrs = self._layout.inherited_attrs(each) | raw.attrs
+
+    def _decoded_bounds(self, dataset: xr.Dataset) -> dict[Any, xr.Variable]:
+        """The bounds of a climatology, which xarray leaves as numbers in their file's units."""
+        decoded = {}
+        for time in filter(is_time, dataset.variables.values()):
+            name = time.attrs.get("climatology")
+            if (
+                name in self._stored
+                and name in dataset.variables
+                and not is_time(dataset[name].variable)
+            ):
+                raw = dataset[name].variable.copy(deep=False)
+                raw.attrs = {
+                    k: time.encoding[k] for k in ("units", "calendar") if k in time.encoding
+                } | raw.attrs
+                if "units" in raw.attrs:
+                    decoded[name] = conventions.decode_cf_variable(name, raw)
+        return decoded
 
     def _merged_group(self, attrs: Mapping[str, Any], unlimited: Any) -> _dataset.Group:
         old = self._layout.groups[""]
@@ -123,7 +145,7 @@ class SaltpanStore(WritableCFDataStore):
         if "coordinates" in old.attrs and "coordinates" in attrs:
             names = f"{old.attrs['coordinates']} {attrs['coordinates']}".split()
             merged["coordinates"] = " ".join(sorted(set(names)))
-        return _dataset.Group(merged, old.dims, sorted({*old.unlimited, *(unlimited or ())}))
+        return replace(old, attrs=merged, unlimited=sorted({*old.unlimited, *(unlimited or ())}))
 
     def _find_region(self, dataset: xr.Dataset) -> dict[Hashable, slice]:
         asked = self._asked_region or {}
@@ -271,13 +293,11 @@ class SaltpanStore(WritableCFDataStore):
 
     def _change(self, name: str, variable: xr.Variable, plan: Writer) -> None:
         source, index = self._fit(name, variable)
-        array = self.pool.open(f"{self.name}/{name}")
-        if array._id != next(v for v in self._layout.variables if v.path == name).data._id:
-            raise NotFound(f"array {array.name!r} was replaced by another; write again")
+        stored = next(each for each in self._layout.variables if each.path == name)
         if self._append_dim in variable.dims:
-            plan.append(array, source, source.variable.dims.index(self._append_dim))
+            plan.append(stored, source, source.variable.dims.index(self._append_dim))
         elif self.mode != "a-" or self._append_dim is None:
-            plan.overwrite(array, source, index)
+            plan.overwrite(stored, source, index)
 
 
 def _array_name(name: object) -> str:

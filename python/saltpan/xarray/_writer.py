@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -14,7 +14,6 @@ from numpy.typing import NDArray
 from saltpan import _dataset, _indexing, _staging
 from saltpan.array import Array
 from saltpan.pool import Pool
-from saltpan.transaction import Transaction
 from saltpan.xarray._coding import Codec
 
 _SLAB_BYTES = 2 << 20
@@ -54,7 +53,15 @@ class _Target:
         self.array._assign(write, self.codec.encode(np.asarray(values)))
 
 
-Overwrite = tuple[Array, Source, Index]
+@dataclass(frozen=True)
+class _Write:
+    """Values, and their place in an array."""
+
+    array: Array
+    source: Source
+    index: Index = ()
+    is_staged: bool = False
+    """Whether the array is hidden until it is whole, and so needs no batch."""
 
 
 class Writer:
@@ -65,8 +72,8 @@ class Writer:
         self._new = _dataset.Dataset([], {})
         self._first_position = 0
         self._changed_groups: list[tuple[_dataset.Group, list[_dataset.Variable]]] = []
-        self._overwrites: list[Overwrite] = []
-        self._appends: list[tuple[Array, Source, int]] = []
+        self._writes: list[_Write] = []
+        self._appends: list[tuple[_dataset.Variable, Source, int]] = []
 
     def create(self, group: str, variable: _dataset.Variable, first_position: int) -> None:
         """Add a variable, whose `data` is a `Source`, to the group of that full name."""
@@ -84,28 +91,42 @@ class Writer:
         if not holders and all(each.group != path for each in self._new.variables):
             self._new.variables.append(_dataset.marker(path))
 
-    def overwrite(self, array: Array, source: Source, index: Index) -> None:
-        """Replace part of an existing array."""
-        self._overwrites.append((array, source, index))
+    def overwrite(self, stored: _dataset.Variable, source: Source, index: Index) -> None:
+        """Replace part of a stored variable."""
+        self._writes.append(_Write(_dataset.reopen(stored.data), source, index))
 
-    def append(self, array: Array, source: Source, axis: int) -> None:
-        """Lengthen an existing array."""
-        self._appends.append((array, source, axis))
+    def append(self, stored: _dataset.Variable, source: Source, axis: int) -> None:
+        """Lengthen a stored variable."""
+        self._appends.append((stored, source, axis))
 
     def commit(self, *, compute: bool) -> Any:
         """Write it all. If not `compute`, leaves the Dask arrays to the result."""
-        # Arrays that this write makes stay hidden until they are whole, and need no batch.
-        in_batch = bool(self._chunked())
-        with contextlib.ExitStack() as stack:
-            if any(axis for _, _, axis in self._appends):
-                self._append_by_rewriting(stack)
-            in_batch |= any(source.is_chunked for _, source, _ in self._appends)
-            if self._new.variables:
-                arrays = stack.enter_context(self._staged())
-                for array, variable in zip(arrays, self._new.variables, strict=True):
-                    if isinstance(variable.data, Source):
-                        self.overwrite(array, variable.data, ())
-            delayed = self._write_values(compute=compute, in_batch=in_batch)
+        # Only axis 0 can grow in place. For another, longer copies replace the stored arrays.
+        is_rewrite = any(axis for _, _, axis in self._appends)
+        # A Dask task cannot write into an append, so its rows are staged, and then copied.
+        staged = [
+            (old, source, axis)
+            for old, source, axis in self._appends
+            if is_rewrite or (compute and source.is_chunked)
+        ]
+        if self._mode == "w-":
+            _staging.check_free(self.pool, self._name)
+        if not (staged or self._new.variables):
+            delayed = self._write_values({}, compute=compute)
+        else:
+            with _staging.stage(self.pool, self._name) as stage:
+                new = self._stage_new(stage)
+                extended = self._stage_appends(stage, staged, is_rewrite)
+                if is_rewrite:
+                    self._appends.clear()
+                    pairs = [(old.data, extended[old.path]) for old, _, _ in staged]
+                    with stage.copying_in(pairs):
+                        delayed = self._write_values({}, compute=compute)
+                        stage.publish([*new, *extended.values()], [old.name for old, _ in pairs])
+                else:
+                    delayed = self._write_values(extended, compute=compute)
+                    if new:
+                        stage.publish(new, self.pool.list(self._name) if self._mode == "w" else ())
         for group, holders in self._changed_groups:
             for holder in holders:
                 _dataset.set_group(self.pool.open(holder.data.name), group)
@@ -114,97 +135,96 @@ class Writer:
     def _relative(self, name: str) -> str:
         return name[len(self._name) :].lstrip("/")
 
-    def _staged(self) -> contextlib.AbstractContextManager[list[Array]]:
-        taken: Any = {"w-": "refuse", "w": "replace"}.get(self._mode, "keep")
+    def _stage_new(self, stage: _staging.Stage) -> list[Array]:
         self._new.localise_dims()
-        return _staging.staged(self.pool, self._name, self._new, taken, self._first_position)
+        arrays = stage.create(self._new, self._first_position) if self._new.variables else []
+        for array, variable in zip(arrays, self._new.variables, strict=True):
+            if isinstance(variable.data, Source):
+                self._writes.append(_Write(array, variable.data, is_staged=True))
+        return arrays
 
-    def _append_by_rewriting(self, stack: contextlib.ExitStack) -> None:
-        """Only axis 0 can grow. So longer copies are built, and take the old arrays' places."""
-        growth = [(old, axis, source.variable.shape[axis]) for old, source, axis in self._appends]
-        longer = stack.enter_context(_staging.lengthened(self.pool, growth))
-        for new, (_, source, axis) in zip(longer, self._appends, strict=True):
-            start = new.shape[axis] - source.variable.shape[axis]
-            self.overwrite(new, source, (*[slice(None)] * axis, slice(start, None)))
-        self._appends.clear()
+    def _stage_appends(
+        self,
+        stage: _staging.Stage,
+        appends: Sequence[tuple[_dataset.Variable, Source, int]],
+        is_rewrite: bool,
+    ) -> dict[str, Array]:
+        """An array for each, by path: of the new rows, or with `is_rewrite` of the whole."""
+        arrays = {}
+        for old, source, axis in appends:
+            start = old.shape[axis] if is_rewrite else 0
+            longer = old.with_length(axis, start + source.variable.shape[axis])
+            (arrays[old.path],) = stage.create(_dataset.Dataset([longer], {}))
+            index = (*[slice(None)] * axis, slice(start, None))
+            self._writes.append(_Write(arrays[old.path], source, index, is_staged=True))
+        return arrays
 
-    def _write_from_memory(self, batch: str | None) -> None:
-        """One transaction, which also makes room for the Dask arrays that are to be appended."""
-        eager = [each for each in self._overwrites if not each[1].is_chunked]
-        ranges = [array.append(source.variable.shape[0]) for array, source, _ in self._appends]
-        ranges += [array.write(index) for array, _, index in eager]
+    def _write_values(self, staged_rows: Mapping[str, Array], *, compute: bool) -> Any:
+        """Whatever changes stored arrays does so in one commit, once Dask has done its part."""
+        chunked = [each for each in self._writes if each.source.is_chunked]
+        needs_batch = not all(each.is_staged for each in chunked)
+        if compute:
+            locks = (
+                _open_batch(self.pool, self._writes) if needs_batch else contextlib.nullcontext()
+            )
+            with locks as batch:
+                _store(chunked, batch, compute=True)
+                self._write_from_memory(staged_rows, batch)
+            return None
+        self._write_from_memory({}, None)
+        from dask.delayed import delayed
+
+        def store_in_batch() -> None:
+            with _open_batch(pool, chunked) as batch:
+                _store(chunked, batch, compute=True)
+
+        # A batch ends in the process that opened it, so a delayed one is a single task.
+        pool = self.pool
+        if needs_batch:
+            return delayed(store_in_batch, pure=False)()
+        return delayed(_done)(_store(chunked, None, compute=False))
+
+    def _write_from_memory(self, staged_rows: Mapping[str, Array], batch: str | None) -> None:
+        """One transaction. Appended Dask arrays that are not staged leave their rows unwritten."""
+        eager = [each for each in self._writes if not each.source.is_chunked]
+        ranges = [each.array.write(each.index) for each in eager]
+        for old, source, _ in self._appends:
+            ranges.append(_dataset.reopen(old.data).append(source.variable.shape[0]))
         if not ranges:
             return
         with self.pool.transaction(*ranges, batch=batch).copying() as transaction:
-            for number, (_, source, _) in enumerate([*self._appends, *eager]):
-                if not source.is_chunked:
-                    _copy_in(transaction, number, source)
-        for (array, source, _), start in zip(self._appends, transaction.appended_at, strict=True):
-            self.overwrite(array, source, (slice(start, start + source.variable.shape[0]),))
-
-    def _write_values(self, *, compute: bool, in_batch: bool) -> Any:
-        if in_batch and compute and not self._appends:
-            with _open_batch(self.pool, self._overwrites) as batch:
-                self._write_from_memory(batch)
-                _store(self._chunked(), batch, compute=True)
-            return None
-        self._write_from_memory(None)
-        chunked = self._chunked()
-        if compute:
-            if in_batch:
-                _BatchedStore(self.pool, chunked)()
-            else:
-                _store(chunked, None, compute=True)
-            return None
-        from dask.delayed import delayed
-
-        # A batch ends in the process that opened it, so a delayed one is a single task.
-        if in_batch:
-            return delayed(_BatchedStore(self.pool, chunked), pure=False)()
-        return delayed(_done)(_store(chunked, None, compute=False))
-
-    def _chunked(self) -> list[Overwrite]:
-        return [each for each in self._overwrites if each[1].is_chunked]
-
-
-class _BatchedStore:
-    """Writes Dask arrays in one batch when called. Dask does not look inside it."""
-
-    def __init__(self, pool: Pool, chunked: Sequence[Overwrite]) -> None:
-        self._pool, self._chunked = pool, chunked
-
-    def __call__(self) -> None:
-        with _open_batch(self._pool, self._chunked) as batch:
-            _store(self._chunked, batch, compute=True)
+            for number, each in enumerate(eager):
+                transaction._write_all(each.source.slabs(), number)
+            for number, (old, source, _) in enumerate(self._appends, len(eager)):
+                if old.path in staged_rows:
+                    _staging.append_rows(transaction, number, staged_rows[old.path])
+                elif not source.is_chunked:
+                    transaction._write_all(source.slabs(), number)
 
 
 @contextlib.contextmanager
-def _open_batch(pool: Pool, overwrites: Sequence[Overwrite]) -> Iterator[str]:
+def _open_batch(pool: Pool, writes: Sequence[_Write]) -> Iterator[str]:
     """A batch that locks all its regions at once, so that two such writes take turns."""
     with pool.batch() as batch:
-        regions = [array.write(index) for array, _, index in overwrites]
+        regions = [each.array.write(each.index) for each in writes if not each.is_staged]
         # A region of more runs than one range may have is locked a chunk at a time instead.
         with contextlib.suppress(ValueError), pool.transaction(*regions, batch=batch).copying():
             pass
         yield batch.id
 
 
-def _store(chunked: Sequence[Overwrite], batch: str | None, *, compute: bool) -> Any:
+def _store(chunked: Sequence[_Write], batch: str | None, *, compute: bool) -> Any:
     if not chunked:
         return None
     import dask.array
 
-    sources: Any = [source.variable.data for _, source, _ in chunked]
-    targets: Any = [_Target(array, source.codec, batch) for array, source, _ in chunked]
-    regions: Any = [index or None for _, _, index in chunked]
+    sources: Any = [each.source.variable.data for each in chunked]
+    targets: Any = [
+        _Target(each.array, each.source.codec, None if each.is_staged else batch)
+        for each in chunked
+    ]
+    regions: Any = [each.index or None for each in chunked]
     return dask.array.store(sources, targets, lock=False, regions=regions, compute=compute)
-
-
-def _copy_in(transaction: Transaction[Any], number: int, source: Source) -> None:
-    start = 0
-    for values in source.slabs():
-        transaction.write_from(values, start=start, range=number)
-        start += values.size
 
 
 def _done(*_: object) -> None:

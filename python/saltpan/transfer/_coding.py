@@ -1,0 +1,337 @@
+"""What a variable's raw values mean, and converting them without changing that. No I/O.
+
+There is one rule. Converted values are decoded again, by the netCDF and CF conventions, and must
+equal the given ones exactly: the same numbers or dates, and missing in the same places.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, replace
+from functools import cached_property
+from itertools import takewhile
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from saltpan import _encoding
+from saltpan._dataset import Dataset, Variable
+
+_MARKS = ("_FillValue", "missing_value")
+_LIMITS = ("valid_range", "valid_min", "valid_max")
+_PACKING = ("scale_factor", "add_offset")
+RAW_ATTRS = (*_MARKS, *_LIMITS)
+"""These hold raw values, and so have their variable's type."""
+_CONVERTIBLE = (*RAW_ATTRS, *_PACKING, "_Unsigned")
+_MEANING = (
+    *("units", "units_metadata", "calendar", "month_lengths", "leap_year", "leap_month"),
+    *("standard_name", "positive", "cell_methods", "formula_terms", "grid_mapping", "compress"),
+    *("flag_values", "flag_masks", "flag_meanings", "_Encoding", "dtype"),
+)
+"""No conversion makes up for a difference in these, except in the units of times."""
+ATTRS = (*_CONVERTIBLE, *_MEANING)
+
+_CALENDARS = {"gregorian": "standard", "365_day": "noleap", "366_day": "all_leap"}
+_GREGORIAN_START_NS = 2299161 * 86400 * 10**9
+"""1582-10-15. From then on, the standard calendar is the proleptic Gregorian one."""
+_UNITS_NS = {
+    **{"days": 86400 * 10**9, "hours": 3600 * 10**9, "minutes": 60 * 10**9, "seconds": 10**9},
+    **{"milliseconds": 10**6, "microseconds": 10**3, "nanoseconds": 1},
+}
+_SLAB_ELEMENTS = 1 << 16
+
+# The state of an element. xarray shows the last two as numbers, and other readers as missing.
+_VALID, _MISSING, _UNWRITTEN, _OUT_OF_RANGE = range(4)
+
+
+class InexactError(ValueError):
+    """A value would not read back as it was given."""
+
+
+@dataclass(frozen=True)
+class Coding:
+    """A variable's type, and those of its attributes that give its raw values their meaning."""
+
+    dtype: np.dtype[Any]
+    text: str
+    """The attributes, encoded so that they can be compared and hashed."""
+    has_default_fill: bool
+    """netCDF has a fill value for variables that name none. Zarr does not."""
+
+    @classmethod
+    def of(cls, variable: Variable, dataset: Dataset) -> "Coding":
+        """The coding of one of a dataset's variables."""
+        plain = cls(variable.dtype, "", "zarr_format" not in variable.storage)
+        return plain._with(dataset.inherited_attrs(variable) | variable.attrs)
+
+    @cached_property
+    def attrs(self) -> dict[str, Any]:
+        """The attributes."""
+        return _encoding.decode_attrs(self.text)
+
+    @property
+    def is_time(self) -> bool:
+        """Whether the values count from a date."""
+        return self.dtype.kind in "iuf" and " since " in str(self.attrs.get("units"))
+
+    def conflict(self, other: "Coding") -> str | None:
+        """An attribute in which the two differ, and which no conversion makes up for."""
+        is_numeric = {self.dtype.kind, other.dtype.kind} <= set("iuf")
+        ours, theirs = self._meaning(), other._meaning()
+        if self._clock and other._clock:
+            theirs["units"] = ours["units"]
+            if {ours["calendar"], theirs["calendar"]} == {"standard", "proleptic_gregorian"}:
+                theirs["calendar"] = ours["calendar"]
+        keys = _MEANING if is_numeric else ATTRS
+        return next((key for key in keys if not same(ours.get(key), theirs.get(key))), None)
+
+    def convert(self, raw: NDArray[Any], target: "Coding", *, lossy: bool = False) -> NDArray[Any]:
+        """The same values in another coding. Raises `InexactError` if that cannot hold them.
+
+        With `lossy`, numbers may be rounded, and those outside their valid range become missing.
+        """
+        if self == target:
+            return raw
+        flat, converted = raw.reshape(-1), np.empty(raw.size, target.dtype)
+        for start in range(0, raw.size, _SLAB_ELEMENTS):
+            slab = slice(start, start + _SLAB_ELEMENTS)
+            with np.errstate(all="ignore"):
+                converted[slab], is_right = self._convert(flat[slab], target, lossy)
+            if not is_right.all():
+                raise InexactError(
+                    f"{self.show(flat[slab][~is_right][:1])} would not read back from {target}"
+                )
+        return converted.reshape(raw.shape)
+
+    def labels(self, raw: NDArray[Any]) -> list[Any]:
+        """Values that can be compared with those of other codings. Times are in nanoseconds."""
+        if self.dtype.kind not in "iuf":
+            return list(raw.tolist())
+        values, states = self._decode(raw)
+        labels = values.astype(object)
+        labels[(states != _VALID) | ~np.isfinite(values)] = None
+        if not self._clock:
+            return list(labels)
+        unit_ns, epoch_ns = self._clock
+        # As a float, a time is exact to about a microsecond.
+        in_ns = (lambda n: round(n * unit_ns / 1000) * 1000) if values.dtype.kind == "f" else None
+        return [
+            None if n is None else epoch_ns + (in_ns(n) if in_ns else n * unit_ns) for n in labels
+        ]
+
+    def show(self, raw: NDArray[Any]) -> str:
+        """One element, for a message."""
+        if self.dtype.kind not in "iuf":
+            return repr(raw.item())
+        (value,), (state,) = self._decode(raw)
+        if state in (_MISSING, _UNWRITTEN):
+            return "a missing value"
+        if state == _VALID and self._clock and abs(value * float(self._clock[0])) < 1e21:
+            import cftime
+
+            since = self.attrs["units"].partition(" since ")[2]
+            seconds = float(value) * self._clock[0] / 1e9
+            return str(cftime.num2date(seconds, f"seconds since {since}", self._calendar))
+        return f"{value!s}{', which is outside its valid range,' * int(state == _OUT_OF_RANGE)}"
+
+    def __str__(self) -> str:
+        keys = [key for key in (*_CONVERTIBLE, *["units"] * self.is_time) if key in self.attrs]
+        how = ", ".join(f"{key}={self.attrs[key]!s}" for key in keys)
+        return f"{self.dtype} with {how}" if how else str(self.dtype)
+
+    def _with(self, attrs: Mapping[str, Any], dtype: np.dtype[Any] | None = None) -> "Coding":
+        text = _encoding.encode_attrs({key: attrs[key] for key in ATTRS if key in attrs})
+        return replace(self, text=text, dtype=self.dtype if dtype is None else dtype)
+
+    def _meaning(self) -> dict[str, Any]:
+        positive = str(self.attrs.get("positive")).lower()
+        return self.attrs | {"calendar": self._calendar, "positive": positive}
+
+    @property
+    def _calendar(self) -> str:
+        name = str(self.attrs.get("calendar", "standard")).lower()
+        return _CALENDARS.get(name, name)
+
+    @cached_property
+    def _clock(self) -> tuple[int, int] | None:
+        """The length of a time's unit, and the date that it counts from, in nanoseconds."""
+        if not self.is_time:
+            return None
+        import cftime
+
+        unit, _, since = self.attrs["units"].partition(" since ")
+        unit_ns = _UNITS_NS.get(unit.strip().lower().rstrip("s") + "s")
+        try:
+            units = f"{'days' if unit_ns else unit} since {since}"
+            epoch, later = cftime.num2date([0, 1], units, self._calendar)
+        except (OverflowError, TypeError, ValueError):
+            return None
+        seconds = ((epoch.toordinal() * 24 + epoch.hour) * 60 + epoch.minute) * 60 + epoch.second
+        digits = "".join(takewhile(str.isdigit, since.partition(":")[2].partition(".")[2]))
+        epoch_ns = seconds * 10**9 + int(digits.ljust(9, "0")[:9])
+        return unit_ns or round((later - epoch).total_seconds() * 1e6) * 1000, epoch_ns
+
+    @cached_property
+    def _viewed(self) -> np.dtype[Any]:
+        """The type that the raw values really have."""
+        kind = {"true": "u", "false": "i"}.get(str(self.attrs.get("_Unsigned")).lower())
+        is_other = kind and self.dtype.kind in "iu"
+        return np.dtype(f"{kind if is_other else self.dtype.kind}{self.dtype.itemsize}")
+
+    def _raw_values(self, key: str) -> NDArray[Any]:
+        """An attribute's values. Readers ignore those that the variable's type cannot hold."""
+        values = np.ravel(self.attrs.get(key, ()))
+        for dtype in (self.dtype, self._viewed) if values.dtype.kind in "iuf" else ():
+            with np.errstate(all="ignore"):
+                if same(values.astype(dtype), values):
+                    return values.astype(dtype).astype(self._viewed)
+        return np.empty(0, self._viewed)
+
+    @cached_property
+    def _marks(self) -> NDArray[Any]:
+        """The raw values that mean missing. The first is the one to write."""
+        marks = [self._raw_values(key) for key in _MARKS]
+        if self._viewed.kind == "f":
+            marks.append(np.full(1, np.nan, self._viewed))
+        elif self._viewed == np.int64 and (self.is_time or "dtype" in self.attrs):
+            marks.append(np.full(1, np.iinfo(np.int64).min))  # NumPy's NaT, as xarray writes it.
+        return np.concatenate(marks)
+
+    @cached_property
+    def _default_fill(self) -> Any:
+        is_plain = self._viewed.kind == self.dtype.kind and "_FillValue" not in self.attrs
+        return _default_fill(self._viewed) if self.has_default_fill and is_plain else None
+
+    @cached_property
+    def _limits(self) -> tuple[Any, Any]:
+        if len(both := self._raw_values("valid_range")) == 2:
+            return both[0], both[1]
+        low, high = (next(iter(self._raw_values(key)), None) for key in _LIMITS[1:])
+        return low, high
+
+    @cached_property
+    def _packing(self) -> tuple[Any, Any]:
+        scale, offset = (np.ravel(self.attrs.get(key, [None]))[0] for key in _PACKING)
+        return scale, offset
+
+    def _unpack(self, raw: NDArray[Any]) -> NDArray[Any]:
+        scale, offset = self._packing
+        with np.errstate(all="ignore"):
+            raw = raw if scale is None else raw * scale
+            return raw if offset is None else raw + offset
+
+    def _decode(self, raw: NDArray[Any]) -> tuple[NDArray[Any], NDArray[np.uint8]]:
+        """Each element's number, and its state."""
+        raw = raw.astype(self._viewed, copy=False)
+        states, (low, high) = np.zeros(raw.shape, np.uint8), self._limits
+        if low is not None:
+            states[raw < low] = _OUT_OF_RANGE
+        if high is not None:
+            states[raw > high] = _OUT_OF_RANGE
+        if self._default_fill is not None:
+            states[raw == self._default_fill] = _UNWRITTEN
+        for mark in self._marks:
+            states[raw == mark if mark == mark else raw != raw] = _MISSING
+        return self._unpack(raw), states
+
+    def _in_units_of(self, values: NDArray[Any], target: "Coding") -> NDArray[Any]:
+        """In a type that holds both codings' values. A long double has 64 bits or more."""
+        types = (values.dtype, target._viewed)
+        is_long = self.is_time or any(each.kind in "iu" and each.itemsize == 8 for each in types)
+        values = values.astype(np.longdouble if is_long else np.float64)
+        if not (self._clock and target._clock) or self._clock == target._clock:
+            return values
+        ratio = self._clock[0], self._clock[1] - target._clock[1], target._clock[0]
+        ours, shift, theirs = (np.longdouble(each // math.gcd(*ratio)) for each in ratio)
+        return np.asarray((values * ours + shift) / theirs)
+
+    def _convert(
+        self, raw: NDArray[Any], target: "Coding", lossy: bool
+    ) -> tuple[NDArray[Any], NDArray[np.bool_]]:
+        """The raw values for `target`, and which of them read back as they were given."""
+        if not {self.dtype.kind, target.dtype.kind} <= set("iuf"):
+            new = raw.astype(target.dtype)
+            return new, (new.astype(raw.dtype) == raw) | (raw != raw) & (new != new)
+        values, states = self._decode(raw)
+        if lossy:
+            states[states == _OUT_OF_RANGE] = _MISSING
+        given = self._in_units_of(values, target)
+        scale, offset = target._packing
+        ideal = (given - (offset or 0)) / (1 if scale is None else scale)
+        ideal = ideal if target._viewed.kind == "f" else np.rint(ideal)
+        new = ideal.astype(target._viewed)
+        is_absent = (states == _MISSING) | (states == _UNWRITTEN)
+        if target._marks.size:
+            new[is_absent] = target._marks[0]
+        if target._default_fill is not None and "missing_value" not in target.attrs:
+            new[states == _UNWRITTEN] = target._default_fill
+
+        read, read_states = target._decode(new)
+        is_equal = read == given
+        if lossy:
+            is_equal |= np.isfinite(new) if new.dtype.kind == "f" else new == ideal
+        if self._clock and target._clock:
+            if "f" in (values.dtype.kind, read.dtype.kind):  # Model dates are in microseconds.
+                is_equal |= abs(read - given) * target._clock[0] < min(1000, self._clock[0] / 2)
+            if self._calendar != target._calendar:
+                is_equal &= given * target._clock[0] >= _GREGORIAN_START_NS - target._clock[1]
+        is_kept = (read_states == states) & (is_absent | is_equal)
+        return new, is_kept | (states == _UNWRITTEN) & (read_states == _MISSING)
+
+
+def common_coding(codings: Sequence[Coding], units: str | None) -> Coding:
+    """One that holds the values of all these, unpacked. `units` are from `common_time_units`."""
+    first = codings[0]
+    if any(each.dtype.kind not in "iuf" for each in codings):
+        return replace(first, dtype=np.result_type(*(each.dtype for each in codings)))
+    attrs = {key: value for key, value in first.attrs.items() if key in _MEANING}
+    dtype = np.result_type(*(each._unpack(np.zeros(1, each._viewed)) for each in codings))
+    if units:
+        attrs["units"] = units
+        dtype = np.dtype("f8" if dtype.kind == "f" else "i8")
+    if any(each.attrs.keys() & RAW_ATTRS for each in codings):
+        # A wider type has a fill that no file can use for a value. NCO and CDO misread NaN.
+        wider = 2 * dtype.itemsize if dtype.kind in "iu" else max(dtype.itemsize, 4)
+        dtype = np.dtype(f"{dtype.kind}{min(wider, 8)}")
+        attrs["_FillValue"] = _default_fill(dtype)
+    common = first._with(attrs, dtype)
+    for side, (key, outermost) in enumerate([("valid_min", min), ("valid_max", max)]):
+        limits = [_limit(each, side, common) for each in codings]
+        if all(limit is not None for limit in limits):
+            attrs[key] = dtype.type(outermost(limits))
+    if "valid_range" in first.attrs and attrs.keys() >= {"valid_min", "valid_max"}:
+        attrs["valid_range"] = np.array([attrs.pop("valid_min"), attrs.pop("valid_max")])
+    return first._with(attrs, dtype)
+
+
+def common_time_units(codings: Sequence[Coding]) -> str | None:
+    """The coarsest units in which each unit and each first date of these is a whole number."""
+    clocks = [each._clock for each in codings if each._clock]
+    if len(clocks) < len(codings):
+        return None
+    step_ns = math.gcd(*(n for unit_ns, at in clocks for n in (unit_ns, at - clocks[0][1])))
+    unit = next(name for name, unit_ns in _UNITS_NS.items() if step_ns % unit_ns == 0)
+    return f"{unit} since {codings[0].attrs['units'].partition(' since ')[2]}"
+
+
+def same(one: Any, other: Any) -> bool:
+    """Whether two attributes have equal values, whatever their types."""
+    ours, theirs = np.ravel(np.asarray(one, object)), np.ravel(np.asarray(other, object))
+    pairs = zip(ours.tolist(), theirs.tolist(), strict=False)
+    return ours.size == theirs.size and all(a == b or (a != a and b != b) for a, b in pairs)
+
+
+def _limit(coding: Coding, side: int, target: Coding) -> Any:
+    """The lowest (0) or highest (1) valid value of `coding`, in the units of `target`."""
+    is_reversed = (coding._packing[0] or 1) < 0
+    raw = coding._limits[1 - side if is_reversed else side]
+    return None if raw is None else coding._in_units_of(coding._unpack(np.ravel(raw)), target)[0]
+
+
+def _default_fill(dtype: np.dtype[Any]) -> Any:
+    """The `NC_FILL_*` of netcdf.h. Bytes have none that readers agree on."""
+    fills = {
+        **{"i2": -32767, "i4": -(2**31) + 1, "i8": -(2**63) + 2, "f4": 15 * 2.0**119},
+        **{"u2": 65535, "u4": 2**32 - 1, "u8": 2**64 - 2, "f8": 15 * 2.0**119},
+    }
+    return dtype.type(fills[dtype.str[1:]]) if dtype.str[1:] in fills else None

@@ -1,0 +1,289 @@
+"""What reads back equals what was given, or the file is refused by name, with a flag that helps.
+
+netCDF4 and xarray, reading the source files, say what was given.
+"""
+
+import os
+import shlex
+import stat
+import subprocess
+import warnings
+
+import dask.array as da
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+from numpy.testing import assert_array_equal
+
+from saltpan.pool import STAGING_PREFIX
+from saltpan.transfer import export_dataset, import_dataset, import_files
+from saltpan.xarray import write_dataset
+
+DAYS = {"units": "days since 2000-01-01"}
+
+
+def save(path, **variables):
+    """Each variable is (dtype, raw values, attributes), along `time` and perhaps `end`."""
+    with netCDF4.Dataset(path, "w") as file:
+        file.createDimension("time", None)
+        file.createDimension("end", 2)
+        for name, (dtype, raw, attrs) in variables.items():
+            raw, attrs = np.array(raw, dtype), dict(attrs)
+            dims = ("time", "end")[: raw.ndim]
+            variable = file.createVariable(
+                name, dtype, dims, fill_value=attrs.pop("_FillValue", None)
+            )
+            variable.setncatts(attrs)
+            variable.set_auto_maskandscale(False)
+            variable[:] = raw
+    return path
+
+
+def read(path, name="v"):
+    """The values as netCDF4 reads them, with None for those that are missing."""
+    with netCDF4.Dataset(path) as file, warnings.catch_warnings(action="ignore"):
+        values = np.ma.ravel(file[name][:]).tolist()
+        values = [None if value != value else value for value in values]
+        attrs = vars(file["time"]) | vars(file[name]) if name in ("time", "ends") else {}
+    if "since" not in attrs.get("units", ""):
+        return values
+    return [
+        str(netCDF4.num2date(v, attrs["units"], attrs.get("calendar", "standard"))) for v in values
+    ]
+
+
+def load(stand_ins, paths, *flags, append):
+    """Imports the files as "d", and returns how the last command went."""
+    if append:
+        stand_ins.command("import", paths[0], "d")
+    given = [*paths[append:], "d", "--along=time", *["--append"] * append]
+    return stand_ins.command("import", *given, *flags, check=False)
+
+
+def exported(pool, folder):
+    export_dataset(pool, "d", folder / "out.nc", overwrite=True)
+    return folder / "out.nc"
+
+
+F4_DEFAULT = netCDF4.default_fillvals["f4"]
+PAIRS = {
+    "finer than the packing": (("i2", [100], {"scale_factor": 0.01}), ("f8", [0.004], {})),
+    "narrower float": (("f4", [1], {}), ("f8", [0.1], {})),
+    "a value that is the other's fill": (
+        ("f4", [1, -999], {"_FillValue": -999}),
+        ("f4", [-999, 1e20], {"_FillValue": 1e20}),
+    ),
+    "valid range": (
+        ("f4", [5], {"valid_range": np.array([0, 10], "f4")}),
+        ("f4", [50, 500], {"valid_range": np.array([0, 100], "f4")}),
+    ),
+    "out of one's valid range": (("i2", [5, 50], {"valid_max": np.int16(10)}), ("i2", [50], {})),
+    "default fill": (("f4", [1], {"_FillValue": -999}), ("f4", [2, F4_DEFAULT], {})),
+    "64 bits": (
+        ("i8", [2**62 + 1, -1], {"_FillValue": -1}),
+        ("i8", [2**62 + 3, -2, -1], {"_FillValue": -2}),
+    ),
+}
+
+
+@pytest.mark.parametrize("append", [False, True], ids=["join", "append"])
+@pytest.mark.parametrize("pair", PAIRS.values(), ids=PAIRS)
+def test_values_read_back_or_a_flag_makes_them(stand_ins, pool, tmp_path, pair, append):
+    paths = [save(tmp_path / f"part-{number}.nc", v=each) for number, each in enumerate(pair)]
+    flags = []
+    while (done := load(stand_ins, paths, *flags, append=append)).returncode:
+        assert "part-" in done.stderr or "'d'" in done.stderr
+        assert len(flags) < 4, done.stderr
+        flags += shlex.split(done.stderr.split("`")[1])
+        assert not append or read(exported(pool, tmp_path)) == read(paths[0])
+        stand_ins.command("rm", "-r", "d", check=append)
+    assert read(exported(pool, tmp_path)) == read(paths[0]) + read(paths[1])
+    with netCDF4.Dataset(tmp_path / "out.nc") as file:
+        assert np.isfinite(vars(file["v"]).get("_FillValue", 0)), "NCO and CDO misread NaN"
+
+
+@pytest.mark.parametrize("append", [False, True], ids=["join", "append"])
+@pytest.mark.parametrize("link", ["bounds", "climatology"])
+@pytest.mark.parametrize("own", [{}, {"units": "hours since 1999-12-01"}], ids=["bare", "own"])
+def test_time_bounds_keep_their_dates(stand_ins, pool, tmp_path, link, own, append):
+    paths = [
+        save(
+            tmp_path / f"{year}.nc",
+            time=(
+                "f8",
+                [15],
+                {"units": f"days since {year}-01-01", "calendar": "noleap", link: "ends"},
+            ),
+            ends=("f8", [[0, 48]], own if year == 2001 else {}),
+        )
+        for year in (2000, 2001)
+    ]
+    assert load(stand_ins, paths, append=append).returncode == 0
+    out = exported(pool, tmp_path)
+    for name in ("time", "ends"):
+        assert read(out, name) == read(paths[0], name) + read(paths[1], name)
+    with netCDF4.Dataset(out) as file:  # CDO reads bounds in the units of their times.
+        assert vars(file["ends"]).get("units", file["time"].units) == file["time"].units
+
+
+def test_the_bounds_of_a_climatology_keep_their_dates_through_xarray(pool, tmp_path):
+    for year, options in [(2000, {}), (2001, {"append_dim": "time"})]:
+        attrs = {"units": f"days since {year}-01-01", "climatology": "ends"}
+        path = save(tmp_path / "in.nc", time=("f8", [15], attrs), ends=("f8", [[0, 31]], {}))
+        write_dataset(xr.load_dataset(path), "d", pool=pool, **options)
+    assert read(exported(pool, tmp_path), "ends")[2:] == read(path, "ends")
+
+
+@pytest.mark.parametrize("append", [False, True], ids=["join", "append"])
+def test_attributes_that_change_the_meaning_must_agree(stand_ins, pool, tmp_path, append):
+    paths = [
+        save(tmp_path / f"{way}.nc", v=("f4", [1], {"positive": way})) for way in ("up", "down")
+    ]
+    refusal = load(stand_ins, paths, append=append).stderr
+    assert "down.nc" in refusal
+    assert "`--attr v:positive=up`" in refusal
+    stand_ins.command("rm", "-r", "d", check=append)
+    assert load(stand_ins, paths, "--attr", "v:positive=up", append=append).returncode == 0
+
+
+def test_time_that_goes_backwards_gets_a_warning(stand_ins, tmp_path):
+    for day in (1, 2, 10):
+        save(tmp_path / f"out_{day}.nc", time=("i4", [day], DAYS))
+    done = stand_ins.command("import", *sorted(tmp_path.iterdir()), "d", "--along=time")
+    assert len(done.stderr.splitlines()) == 1
+    assert "out_2.nc goes backwards" in done.stderr
+
+
+def test_a_counter_that_never_moves_is_no_repeated_time(pool, tmp_path):
+    """As in NEMO's output, where another variable has the times."""
+    paths = [
+        save(tmp_path / f"{day}.nc", time=("f8", [0], {}), centered=("f8", [day], DAYS))
+        for day in (1, 2)
+    ]
+    import_files(pool, paths, "d", along="time")
+    with pytest.raises(ValueError, match=r"2.nc repeats .*2000-01-03.*--allow-repeats"):
+        import_files(pool, paths[1:], "d", along="time", append=True)
+    import_files(pool, paths[1:], "d", along="time", append=True, allow_repeats=True)
+    assert pool.open("d/centered")[:].tolist() == [1, 2, 2]
+
+
+@pytest.mark.parametrize("compute", [True, False])
+@pytest.mark.parametrize("dims", [("t", "x"), ("x", "t")], ids=["first", "last"])
+def test_a_dask_append_that_fails_leaves_nothing(pool, dims, compute):
+    def steps(values, times):
+        v = xr.Variable(("t", "x"), values[:, None]).transpose(*dims)
+        return xr.Dataset({"v": v, "last": ((), times[-1])}, {"t": times})
+
+    def append(compute_chunk):
+        values = da.arange(3, 5, chunks=1).map_blocks(compute_chunk, meta=np.empty(0, int))
+        rest = write_dataset(
+            steps(values, [30, 40]), "d", append_dim="t", compute=compute, pool=pool
+        )
+        if not compute:
+            rest.compute()
+
+    def fail(chunk):
+        return {3: chunk}[chunk[0]]
+
+    first = steps(np.array([1, 2]), [10, 20])
+    write_dataset(first, "d", pool=pool)
+    with pytest.raises(KeyError):
+        append(fail)
+    xr.testing.assert_identical(xr.load_dataset("d", engine="saltpan", pool=pool), first)
+    append(np.copy)
+    whole = steps(np.arange(1, 5), [10, 20, 30, 40])
+    xr.testing.assert_identical(xr.load_dataset("d", engine="saltpan", pool=pool), whole)
+    assert pool.list(STAGING_PREFIX) == []
+
+
+def test_a_template_can_be_lengthened_and_filled_in(pool):
+    write_dataset(xr.Dataset({"v": ("t", [1.0])}, {"t": [0]}), "d", pool=pool)
+    more = xr.Dataset({"v": ("t", [2.0, 3.0])}, {"t": [1, 2]})
+    write_dataset(more.chunk(), "d", append_dim="t", template=True, pool=pool)
+    write_dataset(more.isel(t=[1]), "d", region="auto", pool=pool)
+    assert_array_equal(pool.open("d/v")[:], [1, np.nan, 3])
+
+
+def test_concurrent_appends_along_the_last_axis_all_arrive(stand_ins, pool):
+    write_dataset(xr.Dataset({"v": (("x", "t"), np.zeros((2, 0), int))}), "d", pool=pool)
+    code = """
+        import xarray as xr
+        from saltpan.xarray import write_dataset
+        print("ready"), input()
+        for value in range(int(sys.argv[1]), 18, 3):
+            write_dataset(xr.Dataset({"v": (("x", "t"), [[value]] * 2)}), "d", append_dim="t")
+    """
+    programs = [stand_ins.start(node, code, node) for node in range(3)]
+    for step in ("hear", "tell", "finish"):
+        for program in programs:
+            getattr(program, step)()
+    assert_array_equal(np.sort(pool.open("d/v")[:]), [range(18)] * 2)
+    assert pool.list(STAGING_PREFIX) == []
+
+
+def test_a_private_dataset_stays_private(stand_ins, unprivileged):
+    code = """
+        import xarray as xr
+        from saltpan.xarray import write_dataset
+        one = xr.Dataset({"v": (("x", "t"), [[1]])})
+        write_dataset(one, "imports-all-it-needs")
+        if uid := int(sys.argv[1]):
+            os.setgid(uid), os.setuid(uid)
+        pool = saltpan.connect()
+        os.umask(0o022)
+        write_dataset(one, "d", pool=pool)
+        pool.chmod("d/v", 0o600)
+        write_dataset(one.assign(u=2), "d", mode="w", pool=pool)
+        write_dataset(one.assign(w=3), "d", append_dim="t", pool=pool)
+        print(*(f"{pool.open(name).mode:o}" for name in pool.list("d")))
+    """
+    assert stand_ins.run(0, code, unprivileged or 0) == "600 600 600"
+
+
+@pytest.mark.parametrize("suffix", ["nc", "zarr"])
+def test_a_split_export_replaces_all_of_an_earlier_one(pool, tmp_path, suffix):
+    pool.create("d/v", 12, dims=["time"])
+    (tmp_path / f"out-2031.{suffix}").write_text("no part of the export")
+    for steps in (1, 3, 6):
+        export_dataset(pool, "d", tmp_path / f"out.{suffix}", split=("time", steps), overwrite=True)
+    assert sorted(each.stem for each in tmp_path.iterdir()) == ["out-0", "out-1", "out-2031"]
+    with pytest.raises(FileExistsError):
+        export_dataset(pool, "d", tmp_path / f"out.{suffix}", split=("time", 1))
+
+
+def test_a_private_file_stays_private(pool, tmp_path):
+    pool.create("d/v", 1)
+    exported(pool, tmp_path).chmod(0o600)
+    assert stat.S_IMODE(os.stat(exported(pool, tmp_path)).st_mode) == 0o600
+
+
+CDL = r"""netcdf in {
+types:
+  ubyte enum cloud {clear = 0, overcast = 1} ;
+dimensions:
+  time = UNLIMITED ; x = 2 ;
+variables:
+  float v(time, x) ;
+    v:units = "°C" ; string v:note = "plain" ; v:gap = "a\000b" ; v:latin = "\351" ; v:none = "" ;
+  cloud sky(x) ;
+  ubyte flags(x) ;
+  string :title = "one" ; string :many = "a", "b" ; :history = "é\000" ;
+data:
+  v = 1, 2 ; sky = clear, overcast ; flags = 1, 255 ;
+group: outer {
+  dimensions: x = 3 ;
+  variables: int own(x) ; int inherited(time) ; string :level = "1" ;
+  data: own = 1, 2, 3 ; inherited = 4 ;
+  group: empty { :level = "2" ; }
+  group: inner { dimensions: x = 3 ; variables: short x(x) ; data: x = 7, 8, 9 ; }
+}}"""
+
+
+def test_ncdump_sees_no_difference_after_a_round_trip(pool, tmp_path):
+    def ncdump(path):
+        return subprocess.check_output(["ncdump", "-n", "d", path]).decode("latin-1")
+
+    subprocess.run(["ncgen", "-4", "-o", tmp_path / "in.nc"], input=CDL.encode(), check=True)
+    import_dataset(pool, tmp_path / "in.nc", "d")
+    assert ncdump(exported(pool, tmp_path)) == ncdump(tmp_path / "in.nc")
