@@ -238,6 +238,56 @@ def test_a_spill_that_is_freed_in_time_is_never_written(stand_ins, pool, unprivi
     assert stand_ins.counters("flash_written_bytes")[0] - before < 8 * MIB
 
 
+@pytest.mark.parametrize(("mode", "mib"), [("ab", 3), ("wb", 3), ("wb", 20)])
+def test_records_that_are_written_to_one_file_stay_whole(
+    stand_ins, pool, unprivileged, public_dir, mode, mib
+):
+    records = np.repeat(np.arange(4, dtype="u1"), mib * MIB).reshape(4, -1)
+    pool.create("records", records.shape, "u1", mode=0o644)[:] = records
+    code = """
+        import threading
+        def write(record):
+            for _ in range(3):
+                assert os.write(file.fileno(), record) == len(record)
+        with pool.open("records").read() as x, open(sys.argv[1], sys.argv[2]) as file:
+            threads = [threading.Thread(target=write, args=[record]) for record in x]
+            [thread.start() for thread in threads]
+            [thread.join() for thread in threads]
+    """
+    stand_ins.run(0, code, public_dir / "log", mode, uid=unprivileged)
+    written = np.fromfile(public_dir / "log", "u1").reshape(12, -1)
+    assert (written == written[:, :1]).all()
+    assert sorted(written[:, 0]) == sorted([0, 1, 2, 3] * 3)
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "c.setvbuf(file, at(y), 0, len(y)); assert c.fread(few, 1, 9, file) == 9; c.fclose(file)",
+        "assert c.fputs(at(x), file) >= 0; assert c.ftell(file) == len(x) - 1",
+        "assert c.fprintf(file, b'%s', at(x)) == len(x) - 1",
+        "assert c.getrandom(at(y), len(y), 0) == len(y) and y[-99:].any()",
+    ],
+    ids=["setvbuf", "fputs", "fprintf", "getrandom"],
+)
+def test_the_c_librarys_own_system_calls_work(stand_ins, pool, unprivileged, public_dir, call):
+    text = np.append(np.full(40 * MIB, ord("a"), "u1"), np.uint8(0))
+    pool.create("text", text.shape, "u1", mode=0o644)[:] = text
+    text.tofile(public_dir / "text")
+    (public_dir / "text").chmod(0o666)
+    code = f"""
+        import ctypes
+        c, few = ctypes.CDLL(None), ctypes.create_string_buffer(9)
+        c.fopen.restype = ctypes.c_void_p
+        file = ctypes.c_void_p(c.fopen(sys.argv[1].encode(), b"r+"))
+        def at(array):
+            return ctypes.c_void_p(array.ctypes.data)
+        with pool.open("text").read() as x, pool.create("y", 30 << 20, "u1").write() as y:
+            {call}
+    """
+    stand_ins.run(0, code, public_dir / "text", uid=unprivileged)
+
+
 PASS_ROWS = """
 import sys, numpy as np, saltpan
 from mpi4py import MPI

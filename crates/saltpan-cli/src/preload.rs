@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail};
+use saltpan_proto::preload::MPI_SETTINGS;
 
 /// The library's path, in place of the one that was installed with this command; or `none`.
 const VARIABLE: &str = "SALTPAN_PRELOAD";
@@ -57,6 +58,7 @@ pub fn exec(command: &[OsString], environment: &[(&str, OsString)]) -> Result<()
             list.push(library);
         }
         command.env("LD_PRELOAD", list);
+        command.envs(MPI_SETTINGS.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
     }
     bail!("cannot run {program:?}: {}; check its name and PATH", command.exec())
 }

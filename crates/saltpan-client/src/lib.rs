@@ -23,6 +23,7 @@ mod changes;
 mod copy;
 mod descriptor;
 mod fork;
+mod interposer;
 mod interrupt;
 mod link;
 mod listing;

@@ -3,39 +3,20 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ffi::c_void;
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Mutex, OnceLock};
 
 use saltpan_proto::Size;
-use saltpan_proto::preload::{Interface, LEAST_SPILLED_BYTES, SYMBOL, Spill, Spiller};
+use saltpan_proto::preload::{LEAST_SPILLED_BYTES, Spill, Spiller};
 
 use crate::fork::PerProcess;
+use crate::interposer::{self, preloaded as interface};
 use crate::{Error, Pool, Result, View, lock};
 
 /// How much of the heap large allocations get before they spill: a size, or `all`.
 const HEAP_VARIABLE: &str = "SALTPAN_HEAP";
 
-fn interface() -> Option<&'static Interface> {
-    static FOUND: OnceLock<Option<&'static Interface>> = OnceLock::new();
-    // SAFETY: a symbol of this name is an interface, in a library that is never unloaded.
-    let find =
-        || unsafe { libc::dlsym(libc::RTLD_DEFAULT, SYMBOL.as_ptr()).cast::<Interface>().as_ref() };
-    *FOUND.get_or_init(find)
-}
-
-/// Whether this process has the preloaded library.
-pub fn is_loaded() -> bool {
-    interface().is_some()
-}
-
-pub(crate) fn add_span(addresses: Range<usize>) {
-    interface().inspect(|it| (it.add_span)(addresses.start, addresses.end));
-}
-
-pub(crate) fn remove_span(start: usize) {
-    interface().inspect(|it| (it.remove_span)(start));
-}
+pub use crate::interposer::is_preloaded as is_loaded;
 
 /// Runs `work` with none of this thread's allocations spilling.
 pub fn on_heap<T>(work: impl FnOnce() -> T) -> T {
@@ -93,6 +74,7 @@ static FIRST_SOCKET: OnceLock<PathBuf> = OnceLock::new();
 /// their share of its memory. See [`HeapOnly`].
 pub fn spill_large_allocations(pool: &Pool) -> Result<()> {
     static SPILLER: Spiller = Spiller { allocate, free };
+    interposer::connect(pool);
     let Some(interface) = interface() else { return Ok(()) };
     let heap_bytes = match std::env::var(HEAP_VARIABLE).unwrap_or_default().as_str() {
         "" => pool.memory_bytes() / 8,

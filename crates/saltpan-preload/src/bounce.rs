@@ -9,9 +9,10 @@ use std::sync::atomic::{AtomicPtr, Ordering::AcqRel};
 use libc::iovec;
 
 use crate::spans;
+use crate::staging::{self, Staging};
 
 /// More than any datagram, and a multiple of what direct I/O needs.
-const PIECE_BYTES: usize = 1 << 20;
+pub const PIECE_BYTES: usize = 1 << 20;
 
 /// Buffers that have their pages already.
 static SPARE: [AtomicPtr<u8>; 4] = [const { AtomicPtr::new(std::ptr::null_mut()) }; 4];
@@ -36,6 +37,27 @@ pub unsafe fn write(
         rest.advance(len, |part, at, len| unsafe { piece.add(at).copy_from(part, len) });
         write(piece.cast(), len, done)
     })
+}
+
+/// Like [`write`], but in one piece. `None` if there is no room for that.
+///
+/// # Safety
+/// The parts must be readable.
+pub unsafe fn write_whole(
+    parts: &[iovec],
+    write: impl FnOnce(*mut c_void, usize, usize) -> isize,
+) -> Option<isize> {
+    let len = total_bytes(parts);
+    let mut copy = Staging::new(len, len)?;
+    let to = copy.bytes().as_mut_ptr();
+    // SAFETY: the caller's promise, and the copy has room for all of them.
+    Cursor { parts, offset: 0 }
+        .advance(len, |part, at, len| unsafe { to.add(at).copy_from(part, len) });
+    Some(write(to.cast(), len, 0))
+}
+
+pub fn total_bytes(parts: &[iovec]) -> usize {
+    parts.iter().fold(0, |sum, part| sum.saturating_add(part.iov_len))
 }
 
 /// Fills `parts` with what `read` puts in each piece. It is called again only if it `may_repeat`:
@@ -64,7 +86,7 @@ fn in_pieces(
     may_repeat: bool,
     mut transfer: impl FnMut(*mut u8, usize, usize) -> isize,
 ) -> isize {
-    let total = parts.iter().fold(0usize, |sum, part| sum.saturating_add(part.iov_len));
+    let total = total_bytes(parts);
     let Some(piece) = take_buffer() else { return -1 };
     let mut done = 0;
     let result = loop {
@@ -82,7 +104,7 @@ fn in_pieces(
 
 fn take_buffer() -> Option<*mut u8> {
     let spare = SPARE.iter().map(|spare| spare.swap(std::ptr::null_mut(), AcqRel));
-    spare.into_iter().find(|buffer| !buffer.is_null()).or_else(|| map(PIECE_BYTES, -1))
+    spare.into_iter().find(|buffer| !buffer.is_null()).or_else(|| staging::map(PIECE_BYTES, -1))
 }
 
 fn give_back(mut buffer: *mut u8) {
@@ -94,15 +116,6 @@ fn give_back(mut buffer: *mut u8) {
     }
     // SAFETY: it is a mapping of this length that nobody else has.
     unsafe { libc::munmap(buffer.cast(), PIECE_BYTES) };
-}
-
-/// New memory: that of a file, or with a descriptor of -1, of none.
-pub fn map(bytes: usize, file: libc::c_int) -> Option<*mut u8> {
-    let flags = if file < 0 { libc::MAP_PRIVATE | libc::MAP_ANONYMOUS } else { libc::MAP_SHARED };
-    let rights = libc::PROT_READ | libc::PROT_WRITE;
-    // SAFETY: the kernel picks addresses that are not in use.
-    let address = unsafe { libc::mmap(std::ptr::null_mut(), bytes, rights, flags, file, 0) };
-    (address != libc::MAP_FAILED).then_some(address.cast())
 }
 
 /// A place in a list of parts.

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicPtr, AtomicUsize};
 use saltpan_proto::PAGE_BYTES;
 use saltpan_proto::preload::{LEAST_SPILLED_BYTES, Spiller};
 
-use crate::loader;
+use crate::callers;
 use crate::next::Next;
 use crate::spans::{self, Span};
 
@@ -106,8 +106,7 @@ fn spill(bytes: usize, freed: isize) -> Option<Address> {
     if keep_on_heap(true) {
         return None;
     }
-    // A spill may need threads to be started.
-    let spill = (!loader::is_calling()).then(|| (spiller.allocate)(bytes));
+    let spill = (!callers::forbid_spilling()).then(|| (spiller.allocate)(bytes));
     keep_on_heap(false);
     let spill = spill.filter(|spill| !spill.address.is_null())?;
     let Some(span) = spans::starting_at(spill.address.addr()) else {

@@ -8,24 +8,34 @@
 //! until the client library, in the same process, tells it of `spans` or starts it spilling.
 
 mod bounce;
+mod callers;
+mod client;
 mod heap;
-mod loader;
+mod loaded;
 mod mpi;
 mod next;
 mod spans;
+mod staging;
 mod stdio;
 mod syscalls;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use saltpan_proto::preload::Interface;
 
 /// What the client library looks up.
-#[unsafe(export_name = "saltpan_preload_1")]
+#[unsafe(export_name = "saltpan_preload_2")]
 pub static INTERFACE: Interface = Interface {
+    connect: client::connect,
     add_span: spans::add,
     remove_span: spans::remove,
     start_spilling: heap::start_spilling,
     keep_on_heap: heap::keep_on_heap,
 };
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 /// Ends the program, when going on would give it wrong bytes.
 fn die(problem: &str) -> ! {

@@ -1,6 +1,6 @@
 //! Finds the functions that this library stands in front of.
 
-use std::ffi::{CStr, c_int, c_void};
+use std::ffi::{CStr, c_void};
 use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
 /// The definition of a function that the program would have called without this library.
@@ -23,12 +23,17 @@ impl Next {
         self.get_or(|| unsafe { libc::dlsym(libc::RTLD_NEXT, self.name.as_ptr()) })
     }
 
-    /// Looks also in libraries that were opened for one user's sake, as Python opens MPI.
-    pub fn address_anywhere(&self) -> *mut c_void {
-        self.get_or(|| match self.address() {
-            found if found.is_null() => find_in_any_library(self.name),
+    /// Looks also in libraries that were opened for one user's sake.
+    pub fn address_anywhere(&self) -> Option<usize> {
+        let found = self.get_or(|| match self.address() {
+            found if found.is_null() => crate::loaded::find(self.name).unwrap_or(0) as *mut c_void,
             found => found,
-        })
+        });
+        Some(found as usize).filter(|&it| it != 0)
+    }
+
+    pub fn name(&self) -> &'static str {
+        self.name.to_str().unwrap_or_default()
     }
 
     #[inline]
@@ -42,36 +47,10 @@ impl Next {
     }
 }
 
-fn find_in_any_library(name: &CStr) -> *mut c_void {
-    unsafe extern "C" fn note(
-        info: *mut libc::dl_phdr_info,
-        _: usize,
-        paths: *mut c_void,
-    ) -> c_int {
-        // SAFETY: the loader passes a library's description, and the list that it was given.
-        unsafe {
-            let path = CStr::from_ptr((*info).dlpi_name).to_owned();
-            (*paths.cast::<Vec<std::ffi::CString>>()).push(path);
-        }
-        0
-    }
-    let mut paths = Vec::<std::ffi::CString>::new();
-    // SAFETY: `note` takes this list. Libraries that are loaded already are only looked into.
-    unsafe {
-        libc::dl_iterate_phdr(Some(note), (&raw mut paths).cast());
-        let own = libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr());
-        let look = |path: &std::ffi::CString| {
-            let library = libc::dlopen(path.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
-            let found = (!library.is_null()).then(|| libc::dlsym(library, name.as_ptr()))?;
-            if found.is_null() || found == own {
-                libc::dlclose(library);
-                return None;
-            }
-            // It stays open, since the address is kept.
-            Some(found)
-        };
-        paths.iter().find_map(look).unwrap_or(std::ptr::null_mut())
-    }
+/// The definition that the program itself would find.
+pub fn global(name: &CStr) -> Option<usize> {
+    // SAFETY: looking a name up has no other effect.
+    Some(unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) } as usize).filter(|&it| it != 0)
 }
 
 /// Defines functions of the C library under each of their names. In the body, `$next` is the C

@@ -74,3 +74,22 @@ pub fn contain(bytes: *const c_void, len: usize) -> bool {
     let holds = |span: &Span| end <= span.end() && (1..=first).contains(&span.start.load(SeqCst));
     len > 0 && used().iter().any(holds)
 }
+
+/// Whether some of these addresses lie in a span.
+pub fn overlap(addresses: &std::ops::Range<usize>) -> bool {
+    let overlaps = |span: &Span| {
+        addresses.start < span.end() && (1..addresses.end).contains(&span.start.load(SeqCst))
+    };
+    !addresses.is_empty() && used().iter().any(overlaps)
+}
+
+/// The end of the span that this address lies in.
+pub fn end_of(address: usize) -> Option<usize> {
+    let holds =
+        |span: &&Span| address < span.end() && (1..=address).contains(&span.start.load(SeqCst));
+    used().iter().find(holds).map(Span::end)
+}
+
+pub fn were_ever_added() -> bool {
+    !used().is_empty()
+}

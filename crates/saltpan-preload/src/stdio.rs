@@ -1,54 +1,48 @@
-//! `fread` and `fwrite`, which hand a large buffer straight to the kernel, and not through `syscalls`.
+//! The C library's streams, which reach the kernel without passing through `syscalls`.
+//!
+//! `fread`, `fputs`, `fprintf` and the rest hand a large buffer straight to the kernel, and any call
+//! may hand it the buffer of `setvbuf`. All do so through two functions that glibc finds in tables,
+//! so those entries are replaced.
 
 use std::ffi::c_void;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use libc::FILE;
 
-use crate::bounce;
-use crate::next::interpose;
-use crate::syscalls::in_view;
+use crate::syscalls::{in_view, is_seekable, write_at_once};
+use crate::{bounce, loaded, next};
 
-unsafe extern "C" {
-    fn flockfile(file: *mut FILE);
-    fn funlockfile(file: *mut FILE);
+type Transfer = unsafe extern "C-unwind" fn(*mut FILE, *mut c_void, isize) -> isize;
+
+static READ: AtomicUsize = AtomicUsize::new(0);
+static WRITE: AtomicUsize = AtomicUsize::new(0);
+
+pub fn install() {
+    let hooks = [(c"_IO_file_read", &READ, read as Transfer), (c"_IO_file_write", &WRITE, write)];
+    for (name, original, hook) in hooks {
+        if let Some(address) = next::global(name) {
+            original.store(address, SeqCst);
+            loaded::replace_pointers(address, hook as usize);
+        }
+    }
 }
 
-/// Runs a transfer as one call on `file`, and returns how many whole items it moved.
-///
-/// # Safety
-/// The file must be open.
-unsafe fn items(file: *mut FILE, item_bytes: usize, transfer: impl FnOnce() -> isize) -> usize {
-    // SAFETY: the caller's promise. A thread may take this lock again.
+unsafe extern "C-unwind" fn read(file: *mut FILE, to: *mut c_void, len: isize) -> isize {
+    // SAFETY: the C library's call, passed on to its own function.
     unsafe {
-        flockfile(file);
-        let moved = transfer();
-        funlockfile(file);
-        usize::try_from(moved).map_or(0, |bytes| bytes / item_bytes)
+        let next = std::mem::transmute::<usize, Transfer>(READ.load(SeqCst));
+        let Some(parts) = in_view(to, len as usize) else { return next(file, to, len) };
+        let may_repeat = is_seekable(libc::fileno(file));
+        bounce::read(&parts, may_repeat, |to, len, _| next(file, to, len as isize))
     }
 }
 
-interpose! {
-    ["fread", "fread_unlocked"]
-    next(to: *mut c_void, size: usize, count: usize, file: *mut FILE) -> usize {
-        let Some(parts) = in_view(to, size.saturating_mul(count)) else {
-            return next(to, size, count, file);
-        };
-        items(file, size, || bounce::read(&parts, true, |to, len, _| next(to, 1, len, file) as isize))
-    }
-    ["__fread_chk", "__fread_unlocked_chk"]
-    next(to: *mut c_void, room: usize, size: usize, count: usize, file: *mut FILE) -> usize {
-        let bytes = size.saturating_mul(count);
-        let Some(parts) = in_view(to, bytes).filter(|_| bytes <= room) else {
-            return next(to, room, size, count, file);
-        };
-        let read = |to, len, _| next(to, len, 1, len, file) as isize;
-        items(file, size, || bounce::read(&parts, true, read))
-    }
-    ["fwrite", "fwrite_unlocked"]
-    next(from: *mut c_void, size: usize, count: usize, file: *mut FILE) -> usize {
-        let Some(parts) = in_view(from, size.saturating_mul(count)) else {
-            return next(from, size, count, file);
-        };
-        items(file, size, || bounce::write(&parts, |from, len, _| next(from, 1, len, file) as isize))
+unsafe extern "C-unwind" fn write(file: *mut FILE, from: *mut c_void, len: isize) -> isize {
+    // SAFETY: as in `read`.
+    unsafe {
+        let next = std::mem::transmute::<usize, Transfer>(WRITE.load(SeqCst));
+        let Some(parts) = in_view(from, len as usize) else { return next(file, from, len) };
+        let write = |from, len, _| next(file, from, len as isize);
+        write_at_once(libc::fileno(file), &parts, write).max(0)
     }
 }

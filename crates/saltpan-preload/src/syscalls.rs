@@ -4,8 +4,8 @@ use std::ffi::{c_int, c_void};
 
 use libc::{iovec, msghdr, off_t, sockaddr, socklen_t};
 
-use crate::bounce;
 use crate::next::interpose;
+use crate::{bounce, client};
 
 type Buffer = *mut c_void;
 
@@ -27,13 +27,77 @@ unsafe fn any_in_view<'a>(parts: *const iovec, count: impl TryInto<c_int>) -> Op
 }
 
 /// Whether reading again cannot wait for ever: it is a file or a device, not a pipe or a socket.
-fn is_seekable(file: c_int) -> bool {
+pub fn is_seekable(file: c_int) -> bool {
     // SAFETY: this moves nothing, and the caller's `errno` is put back.
     unsafe {
         let errno = *libc::__errno_location();
         let is_seekable = libc::lseek(file, 0, libc::SEEK_CUR) >= 0;
         *libc::__errno_location() = errno;
         is_seekable
+    }
+}
+
+/// Writes at the file's position, or at its end, with no other writer's bytes in between, as one
+/// `write(2)` to a regular file does.
+///
+/// # Safety
+/// The parts must be readable.
+pub unsafe fn write_at_once(
+    file: c_int,
+    parts: &[iovec],
+    mut write: impl FnMut(Buffer, usize, usize) -> isize,
+) -> isize {
+    let total = bounce::total_bytes(parts);
+    // SAFETY: the caller's promise. The other calls only ask about the file, or move its position.
+    unsafe {
+        let mut status: libc::stat = std::mem::zeroed();
+        if total <= bounce::PIECE_BYTES
+            || libc::fstat(file, &mut status) != 0
+            || status.st_mode & libc::S_IFMT != libc::S_IFREG
+        {
+            return bounce::write(parts, write);
+        }
+        if appends(file) || total <= client::staging_bytes() {
+            return bounce::write_whole(parts, write).unwrap_or(-1);
+        }
+        // Too much to copy at once, so its place in the file is taken first, in one step.
+        let end = libc::lseek(file, total as off_t, libc::SEEK_CUR);
+        if end < 0 {
+            return bounce::write(parts, &mut write);
+        }
+        let start = end - total as off_t;
+        let done = bounce::write(parts, |from, len, done| {
+            libc::pwrite(file, from, len, after(start, done))
+        });
+        if done != total as isize {
+            libc::lseek(file, start + done.max(0) as off_t, libc::SEEK_SET);
+        }
+        done
+    }
+}
+
+/// Linux then appends whatever place a call names.
+fn appends(file: c_int) -> bool {
+    // SAFETY: this only asks.
+    let flags = unsafe { libc::fcntl(file, libc::F_GETFL) };
+    flags >= 0 && flags & libc::O_APPEND != 0
+}
+
+/// For a call that names a place in the file.
+///
+/// # Safety
+/// The parts must be readable.
+unsafe fn write_at(
+    is_whole: impl FnOnce() -> bool,
+    parts: &[iovec],
+    write: impl FnMut(Buffer, usize, usize) -> isize,
+) -> isize {
+    // SAFETY: the caller's promise.
+    unsafe {
+        match bounce::total_bytes(parts) > bounce::PIECE_BYTES && is_whole() {
+            true => bounce::write_whole(parts, write).unwrap_or(-1),
+            false => bounce::write(parts, write),
+        }
     }
 }
 
@@ -57,7 +121,7 @@ interpose! {
     }
     ["write"] next(file: c_int, from: Buffer, len: usize) -> isize {
         let Some(parts) = in_view(from, len) else { return next(file, from, len) };
-        bounce::write(&parts, |from, len, _| next(file, from, len))
+        write_at_once(file, &parts, |from, len, _| next(file, from, len))
     }
     ["pread", "pread64"] next(file: c_int, to: Buffer, len: usize, at: off_t) -> isize {
         let Some(parts) = in_view(to, len) else { return next(file, to, len, at) };
@@ -65,7 +129,7 @@ interpose! {
     }
     ["pwrite", "pwrite64"] next(file: c_int, from: Buffer, len: usize, at: off_t) -> isize {
         let Some(parts) = in_view(from, len) else { return next(file, from, len, at) };
-        bounce::write(&parts, |from, len, done| next(file, from, len, after(at, done)))
+        write_at(|| appends(file), &parts, |from, len, done| next(file, from, len, after(at, done)))
     }
     ["readv"] next(file: c_int, list: *const iovec, count: c_int) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count) };
@@ -73,7 +137,7 @@ interpose! {
     }
     ["writev"] next(file: c_int, list: *const iovec, count: c_int) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count) };
-        bounce::write(parts, |from, len, _| next(file, &one(from, len), 1))
+        write_at_once(file, parts, |from, len, _| next(file, &one(from, len), 1))
     }
     ["preadv", "preadv64"] next(file: c_int, list: *const iovec, count: c_int, at: off_t) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count, at) };
@@ -81,7 +145,8 @@ interpose! {
     }
     ["pwritev", "pwritev64"] next(file: c_int, list: *const iovec, count: c_int, at: off_t) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count, at) };
-        bounce::write(parts, |from, len, done| next(file, &one(from, len), 1, after(at, done)))
+        let write = |from, len, done| next(file, &one(from, len), 1, after(at, done));
+        write_at(|| appends(file), parts, write)
     }
     ["preadv2", "preadv64v2"]
     next(file: c_int, list: *const iovec, count: c_int, at: off_t, flags: c_int) -> isize {
@@ -92,7 +157,24 @@ interpose! {
     ["pwritev2", "pwritev64v2"]
     next(file: c_int, list: *const iovec, count: c_int, at: off_t, flags: c_int) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count, at, flags) };
-        bounce::write(parts, |from, len, done| next(file, &one(from, len), 1, after(at, done), flags))
+        let write = |from, len, done| next(file, &one(from, len), 1, after(at, done), flags);
+        write_at(|| at < 0 || flags & libc::RWF_APPEND != 0 || appends(file), parts, write)
+    }
+    ["getrandom"] next(to: Buffer, len: usize, flags: c_int) -> isize {
+        let Some(parts) = in_view(to, len) else { return next(to, len, flags) };
+        bounce::read(&parts, true, |to, len, _| next(to, len, flags))
+    }
+    ["getentropy"] next(to: Buffer, len: usize) -> c_int {
+        let Some(parts) = in_view(to, len) else { return next(to, len) };
+        let fill = |to, len, _| if next(to, len) == 0 { len as isize } else { -1 };
+        bounce::read(&parts, false, fill).min(0) as c_int
+    }
+    ["arc4random_buf"] next(to: Buffer, len: usize) -> () {
+        let Some(parts) = in_view(to, len) else { return next(to, len) };
+        bounce::read(&parts, true, |to, len, _| {
+            next(to, len);
+            len as isize
+        });
     }
 }
 

@@ -5,14 +5,42 @@
 use std::ffi::{CStr, c_void};
 
 /// The name of the preloaded library's [`Interface`]. Change its number with the interface.
-pub const SYMBOL: &CStr = c"saltpan_preload_1";
+pub const SYMBOL: &CStr = c"saltpan_preload_2";
 
 /// Smaller allocations never spill: a spill holds about this much in memory anyway.
 pub const LEAST_SPILLED_BYTES: usize = 2 << 20;
 
+/// Settings that keep MPI ranks from reaching into each other's memory, where a view may have no
+/// page. They matter for buffers that the library cannot mirror. A user's own value is kept.
+pub const MPI_SETTINGS: [(&str, &str); 7] = [
+    ("MPIR_CVAR_CH4_CMA_ENABLE", "0"),
+    ("MPIR_CVAR_CH4_XPMEM_ENABLE", "0"),
+    ("MPICH_SMP_SINGLE_COPY_MODE", "NONE"),
+    ("OMPI_MCA_btl_vader_single_copy_mechanism", "emulated"),
+    ("OMPI_MCA_smsc", "^cma,knem,xpmem"),
+    ("FI_SHM_DISABLE_CMA", "1"),
+    ("UCX_TLS", "^cma,knem,xpmem"),
+];
+
+/// What the client library offers.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub struct Client {
+    /// Keeps some addresses of a span in memory. Null if it cannot.
+    pub pin: extern "C" fn(start: usize, end: usize) -> *mut c_void,
+    /// Undoes that, given its result.
+    pub unpin: unsafe extern "C" fn(pin: *mut c_void),
+    /// The node's memory budget.
+    pub node_memory_bytes: usize,
+    /// False if the client has had to load the library itself.
+    pub is_preloaded: bool,
+}
+
 /// What the preloaded library offers.
 #[repr(C)]
 pub struct Interface {
+    /// Says that the program has connected.
+    pub connect: extern "C" fn(client: Client),
     /// Notes that the kernel cannot reach these addresses, which start on a page.
     pub add_span: extern "C" fn(start: usize, end: usize),
     /// Forgets the span that starts here, before it is unmapped.

@@ -10,7 +10,7 @@ use super::{Fault, Mechanism, Trap};
 use crate::descriptor::PrivateFd;
 use crate::fork::{self, InChild};
 use crate::mapping::{self, Mapping, Rights};
-use crate::{Error, Result, lock, preload, system_error};
+use crate::{Error, Result, interposer, lock, system_error};
 
 /// Some addresses, and the file and offset that they show, unless that is zeros.
 pub(crate) type Shown<'a> = (Range<usize>, Option<(&'a PrivateFd, u64)>);
@@ -51,7 +51,7 @@ impl Span {
             ))
         })?;
         fork::withhold_span(mapping.addresses(), InChild::Forbidden);
-        preload::add_span(mapping.addresses());
+        interposer::add_span(mapping.addresses());
         trap.add_route(mapping.addresses(), Box::new(route));
         Ok(Self { trap, mapping, rights })
     }
@@ -207,7 +207,7 @@ impl Drop for Span {
         let route = lock(&self.trap.routes).remove(&start);
         drop(route);
         fork::release_span(start);
-        preload::remove_span(start);
+        interposer::remove_span(start);
         mapping::announce_unmapped(self.addresses());
     }
 }

@@ -39,6 +39,12 @@ pub(super) fn remove(address: usize) {
     lock(views()).remove(&address);
 }
 
+/// The last view that starts at or before an address.
+pub(crate) fn view_before(address: usize) -> Option<super::View> {
+    let view = lock(views()).range(..=address).next_back()?.1.clone();
+    view.upgrade().map(super::View)
+}
+
 /// Some views of one connection, and the new connection that has their snapshots.
 pub(crate) struct Inheritance {
     parent: Arc<Session>,

@@ -1,108 +1,252 @@
-//! A copy of a message's bytes in memory whose pages stay where they are.
+//! A copy of a buffer's items, in memory whose pages stay where they are.
 
-use std::ffi::{CString, c_void};
+use std::collections::BTreeMap;
+use std::ffi::c_int;
 use std::ops::Range;
-use std::os::unix::ffi::OsStringExt;
 
 use saltpan_proto::PAGE_BYTES;
 
-use super::Function;
-use crate::{bounce, heap, spans};
+use super::abi::abi;
+use super::arguments::{Arguments, Part, has_long_displs};
+use super::library::OwnType;
+use super::signature::{Buffer, Shape, Signature};
+use crate::spans;
+use crate::staging::Staging;
 
 pub struct Mirror {
-    original: *mut u8,
-    copy: *mut u8,
-    len: usize,
-    /// Whether MPI may still change the copy, or has done so unseen.
+    entries: Vec<Entry>,
+    layout: Layout,
+    /// Each part's bytes, with no gaps.
+    image: Staging,
+    /// The image as it was loaded, if the program runs while MPI receives into it. Only bytes that
+    /// differ from this are stored, so a short or absent message undoes none of the program's stores.
+    twin: Option<Staging>,
     pub is_received: bool,
+    /// What MPI was given in place of the program's datatypes and lists.
+    types: Vec<OwnType>,
+    lists: Vec<Vec<u8>>,
 }
 
-// SAFETY: the copy is this value's own, and MPI lets any thread complete a request.
-unsafe impl Send for Mirror {}
+enum Layout {
+    /// The items have no gaps, and MPI is given the image.
+    Dense,
+    /// MPI is given the image, and datatypes of the same sizes without the gaps. So a column takes
+    /// the room of a column, and not of the array that it crosses.
+    Packed,
+    /// MPI needs the program's own datatype, so it is given a shadow that has the gaps too.
+    Shadowed { shadow: Staging, start: usize },
+}
+
+struct Entry {
+    part: Part,
+    in_image: Range<usize>,
+    /// It has been loaded, and not yet stored.
+    is_loaded: bool,
+}
 
 impl Mirror {
-    /// `None` if the bytes are not in a view. Also if the datatype has gaps, which others may be
-    /// changing: MPI then packs the message with its own loads and stores.
-    pub fn of(
-        address: usize,
-        items: Range<isize>,
-        datatype: usize,
-        is_received: bool,
-    ) -> Option<Self> {
-        let buffer = std::ptr::with_exposed_provenance_mut::<u8>(address);
-        let (lead, len) = contiguous_bytes(Some(items).filter(|it| !it.is_empty())?, datatype)?;
-        let original = buffer.wrapping_offset(lead);
-        if !spans::contain(original.cast(), len) {
-            return None;
+    /// Takes the place of `buffer` among the arguments. It `outlives_call` if MPI goes on using it.
+    pub fn replace(
+        arguments: &mut Arguments,
+        signature: &Signature,
+        buffer: &Buffer,
+        parts: Vec<Part>,
+        outlives_call: bool,
+    ) -> Self {
+        let bounds = hull(parts.iter().map(Part::bounds));
+        let bytes = parts.iter().map(Part::bytes).sum::<usize>();
+        let is_typed = matches!(buffer.shape, Shape::Typed { .. });
+        let layout = if !is_typed && parts.iter().all(|it| !it.datatype.has_gaps(it.count)) {
+            Layout::Dense
+        } else if signature.may_pack && !parts.iter().any(|it| it.datatype.is_huge()) {
+            Layout::Packed
+        } else {
+            let shadow = stage(bounds.len(), bytes.saturating_mul(PAGE_BYTES as usize / 4));
+            Layout::Shadowed { shadow, start: bounds.start }
+        };
+        let first_item = parts.iter().map(|part| part.first_item).min().unwrap_or(0);
+        let mut end = 0;
+        let place = |part: Part| {
+            let start = match layout {
+                Layout::Dense => part.bounds().start - bounds.start,
+                _ if is_typed => end,
+                _ => (part.first_item - first_item) as usize * part.datatype.size,
+            };
+            end = end.max(start + part.bytes());
+            Entry { part, in_image: start..start + part.bytes(), is_loaded: false }
+        };
+        let entries = parts.into_iter().map(place).collect();
+        let mut mirror = Self {
+            entries,
+            layout,
+            image: stage(end, bytes),
+            twin: (buffer.is_received && outlives_call).then(|| stage(end, bytes)),
+            is_received: buffer.is_received,
+            types: Vec::new(),
+            lists: Vec::new(),
+        };
+        let address = arguments.0[buffer.address];
+        let moved_to = |to: &Staging| address.wrapping_sub(bounds.start).wrapping_add(to.address());
+        arguments.0[buffer.address] = match &mirror.layout {
+            Layout::Dense => moved_to(&mirror.image),
+            Layout::Shadowed { shadow, .. } => moved_to(shadow),
+            Layout::Packed => {
+                mirror.replace_datatypes(arguments, signature, buffer);
+                let size = mirror.entries[0].part.datatype.size as isize;
+                mirror.image.address().wrapping_add_signed(-first_item * size)
+            }
+        };
+        if outlives_call && !matches!(mirror.layout, Layout::Dense) {
+            mirror.keep_datatypes();
         }
-        let copy = allocate(len)?;
-        // A message may be shorter than the buffer that receives it, and must leave the rest alone.
-        // SAFETY: the program has handed these bytes to MPI, and the copy is as long.
-        unsafe { copy.copy_from_nonoverlapping(original, len) };
-        Some(Self { original, copy, len, is_received })
+        mirror
     }
 
-    /// The address to give MPI in place of the program's.
-    pub fn in_place_of(&self, address: usize) -> usize {
-        address.wrapping_sub(self.original.addr()).wrapping_add(self.copy.expose_provenance())
+    fn replace_datatypes(&mut self, arguments: &mut Arguments, call: &Signature, buffer: &Buffer) {
+        let mut by_size = BTreeMap::new();
+        let mut packed = |part: &Part| {
+            let size = part.datatype.size;
+            by_size.entry(size).or_insert_with(|| OwnType::contiguous(size, abi().packed)).0
+        };
+        if let Shape::Typed { displs, peers, .. } = buffer.shape {
+            let comm = call.comm.map(|at| super::library::Communicator(arguments.0[at]));
+            let count = comm.and_then(|comm| comm.count(peers)).unwrap_or(0);
+            let given = |nth| arguments.listed_handle(buffer.datatype, nth);
+            let (mut starts, mut types) =
+                (vec![0; count], (0..count).map(given).collect::<Vec<_>>());
+            for Entry { part, in_image, .. } in &self.entries {
+                (starts[part.index], types[part.index]) = (in_image.start, packed(part));
+            }
+            let is_long = has_long_displs(call, peers);
+            if !is_long && starts.iter().any(|&start| start > c_int::MAX as usize) {
+                crate::die("MPI_Alltoallw was given over 2 GiB of a view; exchange it in parts");
+            }
+            arguments.0[displs] = self.keep_list(&starts, is_long);
+            arguments.0[buffer.datatype] = self.keep_list(&types, !abi().has_int_handles);
+        } else {
+            arguments.0[buffer.datatype] = packed(&self.entries[0].part);
+        }
+        self.types.extend(by_size.into_values());
     }
 
-    /// Stores what was received, once. Pages that have not changed are left alone, since the root of
-    /// a broadcast may have a view that is read-only.
-    pub fn copy_back(&mut self) {
-        if !std::mem::take(&mut self.is_received) {
-            return;
+    fn keep_list(&mut self, values: &[usize], is_long: bool) -> usize {
+        let width = if is_long { size_of::<usize>() } else { size_of::<c_int>() };
+        let bytes = values.iter().flat_map(|value| value.to_le_bytes().into_iter().take(width));
+        self.lists.push(bytes.collect());
+        self.lists[self.lists.len() - 1].as_ptr().expose_provenance()
+    }
+
+    /// The program may free a datatype as soon as the call returns.
+    fn keep_datatypes(&mut self) {
+        let mut kept = BTreeMap::new();
+        for Entry { part, .. } in &mut self.entries {
+            let given = part.datatype.handle;
+            part.datatype.handle =
+                kept.entry(given).or_insert_with(|| OwnType::contiguous(1, given)).0;
         }
-        for at in (0..self.len).step_by(PAGE_BYTES as usize) {
-            let len = (self.len - at).min(PAGE_BYTES as usize);
-            // SAFETY: both are `self.len` long, and the program gave the original to be received into.
-            unsafe {
-                let (original, copy) = (self.original.add(at), self.copy.add(at));
-                if libc::memcmp(original.cast(), copy.cast(), len) != 0 {
-                    original.copy_from_nonoverlapping(copy, len);
+        self.types.extend(kept.into_values());
+    }
+
+    /// Copies in the parts whose index is `chosen`. A buffer that receives is loaded too, since the
+    /// message may be shorter, and an in-place call reads it.
+    pub fn load(&mut self, chosen: impl Fn(usize) -> bool) {
+        for entry in self.entries.iter_mut().filter(|entry| chosen(entry.part.index)) {
+            let Entry { part, in_image, .. } = entry;
+            let image = &mut self.image.bytes()[in_image.clone()];
+            if let Layout::Dense = self.layout {
+                let original = dense_bytes(part);
+                image[..original.len()].copy_from_slice(original);
+            } else {
+                part.datatype.pack(part.address, image);
+            }
+            if let Some(in_shadow) = self.layout.shadow_of(part) {
+                part.datatype.unpack(image, in_shadow);
+            }
+            if let Some(twin) = &mut self.twin {
+                twin.bytes()[in_image.clone()].copy_from_slice(image);
+            }
+            entry.is_loaded = true;
+        }
+    }
+
+    /// Copies out what MPI has changed in the parts whose index is `chosen`, once for each load.
+    pub fn store(&mut self, chosen: impl Fn(usize) -> bool) {
+        for entry in self.entries.iter_mut().filter(|entry| chosen(entry.part.index)) {
+            if !(std::mem::take(&mut entry.is_loaded) && self.is_received) {
+                continue;
+            }
+            let Entry { part, in_image, .. } = entry;
+            let image = &mut self.image.bytes()[in_image.clone()];
+            let twin = self.twin.as_mut().map(|twin| &twin.bytes()[in_image.clone()]);
+            if let Some(in_shadow) = self.layout.shadow_of(part) {
+                part.datatype.pack(in_shadow, image);
+            }
+            if let Layout::Dense = self.layout {
+                merge(dense_bytes(part), image, twin);
+            } else if twin.is_none_or(|twin| twin != image) {
+                let mut current = stage(image.len(), image.len());
+                part.datatype.pack(part.address, current.bytes());
+                if merge(current.bytes(), image, twin) {
+                    part.datatype.unpack(current.bytes(), part.address);
                 }
             }
         }
     }
-}
 
-impl Drop for Mirror {
-    fn drop(&mut self) {
-        // SAFETY: it is a mapping of this length, which MPI has finished with.
-        unsafe { libc::munmap(self.copy.cast::<c_void>(), self.len) };
+    /// Whether MPI may be using some of it.
+    pub fn is_active(&self) -> bool {
+        self.entries.iter().any(|entry| entry.is_loaded)
     }
 }
 
-/// Where some items start, from the buffer's address, and their length, if they have no gaps.
-fn contiguous_bytes(items: Range<isize>, datatype: usize) -> Option<(isize, usize)> {
-    static SIZE: Function = Function::plain("PMPI_Type_size_x\0");
-    static EXTENT: Function = Function::plain("PMPI_Type_get_extent\0");
-    static TRUE_EXTENT: Function = Function::plain("PMPI_Type_get_true_extent\0");
-    // SAFETY: each of these takes a datatype, and one or two places for a 64-bit answer.
-    let ask = |function: &Function| unsafe { function.ask::<isize>(datatype) };
-    let ([size, _], [_, stride], [lead, reach]) = (ask(&SIZE)?, ask(&EXTENT)?, ask(&TRUE_EXTENT)?);
-    let has_no_gaps = size == reach && (items.len() == 1 || size == stride);
-    let len = usize::try_from(size).ok()?.checked_mul(items.len())?;
-    has_no_gaps.then_some((items.start.checked_mul(stride)? + lead, len))
+impl Layout {
+    fn shadow_of(&self, part: &Part) -> Option<usize> {
+        let Self::Shadowed { shadow, start } = self else { return None };
+        Some(part.address.wrapping_sub(*start).wrapping_add(shadow.address()))
+    }
 }
 
-/// A large message gets a nameless file, whose pages the kernel can write out if memory is short.
-fn allocate(len: usize) -> Option<*mut u8> {
-    if len <= heap::share_bytes() / 2 {
-        return bounce::map(len, -1);
-    }
-    let dir = std::env::var_os("TMPDIR").unwrap_or_else(|| "/var/tmp".into());
-    let dir = CString::new(dir.into_vec()).ok()?;
-    // SAFETY: the file is this function's own, and its mapping outlives its descriptor.
-    unsafe {
-        let file =
-            libc::open(dir.as_ptr(), libc::O_TMPFILE | libc::O_RDWR | libc::O_CLOEXEC, 0o600);
-        if file < 0 {
-            return bounce::map(len, -1);
+pub fn hull(ranges: impl Iterator<Item = Range<usize>>) -> Range<usize> {
+    ranges.reduce(|all, one| all.start.min(one.start)..all.end.max(one.end)).unwrap_or(0..0)
+}
+
+pub fn stage(len: usize, touched_bytes: usize) -> Staging {
+    Staging::new(len, touched_bytes).unwrap_or_else(|| {
+        crate::die(&format!(
+            "there is no room for a copy of {len} bytes of a view that MPI was given; pass it in \
+             smaller parts, or set TMPDIR to a disk with room"
+        ))
+    })
+}
+
+/// The program's own bytes. Programs often give a receive a count that runs past the end of an array.
+fn dense_bytes<'a>(part: &Part) -> &'a mut [u8] {
+    let bounds = part.bounds();
+    let end = spans::end_of(bounds.start).map_or(bounds.end, |end| end.min(bounds.end));
+    // SAFETY: the program has handed these bytes to MPI. They are changed only if it receives there.
+    unsafe { std::slice::from_raw_parts_mut(bounds.start as *mut u8, end - bounds.start) }
+}
+
+/// Stores the bytes of `new` that differ from the twin, or if there is none, from `current`. Pages
+/// with no such byte are left alone: the root of a broadcast may have a view that is read-only.
+/// Returns whether there were any.
+fn merge(current: &mut [u8], new: &[u8], twin: Option<&[u8]>) -> bool {
+    const PAGE: usize = PAGE_BYTES as usize;
+    let mut has_changed = false;
+    for (at, page) in (0..).step_by(PAGE).zip(current.chunks_mut(PAGE)) {
+        let (new, old) = (&new[at..at + page.len()], twin.map(|twin| &twin[at..at + page.len()]));
+        if new == old.unwrap_or(page) {
+            continue;
         }
-        let has_room = libc::posix_fallocate(file, 0, len as libc::off_t) == 0;
-        let copy = bounce::map(len, if has_room { file } else { -1 });
-        libc::close(file);
-        copy
+        has_changed = true;
+        match old {
+            Some(old) if old != page => {
+                let changed =
+                    page.iter_mut().zip(new).zip(old).filter(|((_, new), old)| new != old);
+                changed.for_each(|((byte, new), _)| *byte = *new);
+            }
+            _ => page.copy_from_slice(new),
+        }
     }
+    has_changed
 }

@@ -1,188 +1,306 @@
-//! MPI's common calls on views. The library may hand a buffer to another process or to a network
-//! card, which need its pages to stay where they are. So it is given a `mirror` of the bytes.
+//! MPI on views and spills.
 //!
-//! This is built without any MPI's header, and serves them all: every argument is an integer or a
-//! pointer, and is passed on untouched as a machine word. Each call is defined under its `PMPI_`
-//! name too, which is the one that Fortran's bindings use.
+//! MPI may hand a buffer to another process or to a network card, which need its pages to stay where
+//! they are. So it never sees the address of a view. It is given a `mirror` of each such buffer,
+//! which is `pending` until the operation is over. Only `windows` are given the view itself, pinned.
+//!
+//! This is built without any MPI's header, and serves them all: see `abi`.
 
-mod buffers;
+mod abi;
+mod arguments;
+mod calls;
+mod library;
 mod mirror;
-mod requests;
+mod pending;
+mod signature;
+mod windows;
 
-use std::ffi::c_int;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::ffi::{CStr, c_int};
+use std::sync::OnceLock;
 
-use self::buffers::{Buffer, received, sent};
+use saltpan_proto::preload::MPI_SETTINGS;
+
+use self::abi::abi;
+use self::arguments::{Arguments, Part};
+use self::library::{Words, is_complete};
+use self::mirror::{Mirror, hull};
+use self::pending::{Key, Operation};
+use self::signature::{Action, Shape, Signature};
+use self::windows::Exposed;
 use crate::next::Next;
+use crate::{client, loaded, spans};
 
-/// As many as the longest call has. A shorter call ignores the rest.
-type Words = [usize; 12];
-
-/// The MPI library's own version of a call.
-pub struct Function {
-    next: Next,
-    /// Counts have 64 bits in the calls that end in `_c`, and otherwise 32.
-    has_long_counts: bool,
-    /// The same call with short counts, for a library that has no other.
-    short: Next,
-    /// Whether the library turned out to have only that.
-    is_short_only: AtomicBool,
+/// Points the references to MPI calls in all loaded libraries where they should be.
+pub fn rebind() {
+    if loaded::find(c"PMPI_Comm_rank").is_none() {
+        return;
+    }
+    loaded::rebind(|name: &CStr, is_weak| {
+        let is_mpi = |name: &[u8]| name.starts_with(b"MPI") || name.starts_with(b"PMPI");
+        let wrapper = is_mpi(name.to_bytes()).then(|| loaded::own(name))??;
+        if is_weak && loaded::find(name).is_none() {
+            // This is how mpi4py asks whether the library has a call.
+            return Some(0);
+        }
+        // With no `LD_PRELOAD`, libraries that came before this one were bound to MPI itself.
+        (!client::is_preloaded()).then_some(wrapper)
+    });
 }
 
-impl Function {
-    const fn new(name: &'static str, short: &'static str) -> Self {
-        Self {
-            next: Next::new(name),
-            has_long_counts: name.len() > short.len(),
-            short: Next::new(short),
-            is_short_only: AtomicBool::new(false),
-        }
-    }
+/// A call that this library stands in front of.
+struct Call {
+    next: Next,
+    action: Action,
+    signature: OnceLock<Signature>,
+}
 
-    const fn plain(name: &'static str) -> Self {
-        Self::new(name, name)
+impl Call {
+    const fn new(name: &'static str, action: Action) -> Self {
+        Self { next: Next::new(name), action, signature: OnceLock::new() }
     }
 
     /// # Safety
     /// `words` must be right for the call.
-    unsafe fn call(&self, words: Words) -> c_int {
-        type Call = unsafe extern "C-unwind" fn(
-            usize,
-            usize,
-            usize,
-            usize,
-            usize,
-            usize,
-            usize,
-            usize,
-            usize,
-            usize,
-            usize,
-            usize,
-        ) -> c_int;
-        let next = if self.needs_short_counts() { &self.short } else { &self.next };
-        let address = next.address_anywhere();
-        if address.is_null() {
-            crate::die("the program called MPI, but has no MPI library; link it with one");
+    #[inline(never)]
+    unsafe fn intercept(&self, words: Words) -> c_int {
+        let arguments = Arguments(words);
+        match self.action {
+            Action::Initialize => self.initialize(&arguments),
+            _ if !spans::were_ever_added() => self.forward(&arguments),
+            Action::Transfer(parameters) => {
+                let derive = || Signature::derive(self.next.name(), parameters);
+                self.transfer(arguments, self.signature.get_or_init(derive))
+            }
+            _ => self.manage(arguments),
         }
-        let [a, b, c, d, e, f, g, h, i, j, k, l] = words;
-        // SAFETY: the caller's promise. On Linux, a C function ignores arguments after its last.
-        unsafe { std::mem::transmute::<*mut _, Call>(address)(a, b, c, d, e, f, g, h, i, j, k, l) }
     }
 
-    /// Calls a function that takes a handle, and places for one or two answers.
-    ///
-    /// # Safety
-    /// It must be such a function, whose answers are of this type.
-    unsafe fn ask<T: Copy + Default>(&self, handle: usize) -> Option<[T; 2]> {
-        let (mut answers, mut words) = ([T::default(); 2], [0; 12]);
-        let first = answers.as_mut_ptr().expose_provenance();
-        words[..3].copy_from_slice(&[handle, first, first + size_of::<T>()]);
-        // SAFETY: the caller's promise.
-        (unsafe { self.call(words) } == 0).then_some(answers)
+    fn forward(&self, arguments: &Arguments) -> c_int {
+        // SAFETY: they are the program's, or have mirrors in place of its buffers.
+        unsafe { library::call(&self.next, arguments.0) }
     }
 
-    /// Whether the program has found a call here that its MPI library does not have.
-    fn needs_short_counts(&self) -> bool {
-        if self.has_long_counts
-            && !self.is_short_only.load(Relaxed)
-            && self.next.address_anywhere().is_null()
-        {
-            self.is_short_only.store(true, Relaxed);
+    fn initialize(&self, arguments: &Arguments) -> c_int {
+        for (name, value) in MPI_SETTINGS {
+            if std::env::var_os(name).is_none() {
+                // SAFETY: no less safe than MPI's own changes to the environment in this call.
+                unsafe { std::env::set_var(name, value) };
+            }
         }
-        self.is_short_only.load(Relaxed)
+        rebind();
+        self.forward(arguments)
     }
 
-    fn count(&self, word: usize) -> isize {
-        if self.has_long_counts { word as isize } else { word as c_int as isize }
-    }
-}
-
-/// # Safety
-/// `words` must be right for the call, which has these buffers.
-unsafe fn blocking<const N: usize>(
-    function: &Function,
-    mut words: Words,
-    buffers: [Buffer; N],
-) -> c_int {
-    // SAFETY: the caller's promise, and each mirror is laid out as its buffer is.
-    unsafe {
-        let mirrors = buffers.map(|buffer| buffer.mirror(function, &mut words));
-        let _lists = buffers.map(|buffer| buffer.shorten_counts(function, &mut words));
-        let result = function.call(words);
-        mirrors.into_iter().flatten().for_each(|mut mirror| mirror.copy_back());
+    fn transfer(&self, mut arguments: Arguments, signature: &Signature) -> c_int {
+        if signature.unknown.iter().any(|&at| spans::end_of(arguments.0[at]).is_some()) {
+            let name = self.next.name();
+            crate::die(&format!(
+                "{name} cannot be given a view or a spilled array; give it memory from MPI_Alloc_mem"
+            ));
+        }
+        // A peer may read a window as soon as a fence returns, before a mirror could be stored.
+        let must_mirror = |parts: &Vec<Part>| {
+            let is_in_window = || windows::contain(&hull(parts.iter().map(Part::bounds)));
+            parts.iter().any(|part| spans::overlap(&part.bounds()))
+                && !(signature.window.is_some() && is_in_window())
+        };
+        let in_views =
+            |buffer| Some((buffer, arguments.parts(signature, buffer).filter(must_mirror)?));
+        let in_views: Vec<_> = signature.buffers.iter().filter_map(in_views).collect();
+        if in_views.is_empty() {
+            return self.forward(&arguments);
+        }
+        pending::free_complete_orphans();
+        let outlives_call =
+            signature.request.or(signature.split_file).is_some() || signature.window.is_some();
+        let replace = |(buffer, parts)| {
+            Mirror::replace(&mut arguments, signature, buffer, parts, outlives_call)
+        };
+        let mirrors = in_views.into_iter().map(replace).collect();
+        let is_partitioned = matches!(signature.buffers[0].shape, Shape::Partitioned { .. });
+        let operation = Operation::new(mirrors, signature.is_persistent, is_partitioned);
+        if !signature.is_persistent {
+            operation.each(|mirror| mirror.load(|_| true));
+        }
+        let result = self.forward(&arguments);
+        if result != 0 || !outlives_call {
+            operation.finish();
+            return result;
+        }
+        let keys = [
+            signature.request.map(|at| Key::Request(arguments.listed_handle(at, 0))),
+            signature.split_file.map(|at| Key::SplitFile(arguments.0[at])),
+            (signature.window).map(|[window, target]| Key::Window {
+                window: arguments.handle(window),
+                target: arguments.int(target),
+            }),
+        ];
+        keys.into_iter().flatten().for_each(|key| pending::insert(key, operation.clone()));
         result
     }
-}
 
-/// Defines a call under one name. `$short` is the name of its version with short counts.
-macro_rules! define {
-    ($name:expr, $short:expr, $handler:path, $($extra:expr),*) => {
-        const _: () = {
-            #[unsafe(export_name = $name)]
-            unsafe extern "C-unwind" fn wrapper(
-                a: usize, b: usize, c: usize, d: usize, e: usize, f: usize,
-                g: usize, h: usize, i: usize, j: usize, k: usize, l: usize,
-            ) -> c_int {
-                static FUNCTION: Function = Function::new(concat!($name, "\0"), concat!($short, "\0"));
-                // SAFETY: the program's call, whose arguments the MPI standard lays down.
-                unsafe { $handler(&FUNCTION, [a, b, c, d, e, f, g, h, i, j, k, l], $($extra),*) }
-            }
+    /// The calls that move no bytes themselves.
+    fn manage(&self, mut arguments: Arguments) -> c_int {
+        let whole = |window| {
+            Key::Window { window, target: c_int::MIN }..=Key::Window { window, target: c_int::MAX }
         };
-    };
+        let only = |key| key..=key;
+        let (first, second) = (arguments.int(0) as usize, arguments.int(1) as usize);
+        match self.action {
+            Action::CreateWindow => self.expose(&arguments, 0, || arguments.listed_handle(5, 0)),
+            Action::AttachToWindow => self.expose(&arguments, 1, || arguments.handle(0)),
+            Action::DetachFromWindow => self.then(&arguments, || {
+                windows::release(arguments.handle(0), Some(arguments.0[1]));
+            }),
+            Action::FreeWindow => {
+                let window = arguments.listed_handle(0, 0);
+                self.then(&arguments, || windows::release(window, None))
+            }
+            Action::AttachBuffer { at } => {
+                let len = arguments.number(at + 1, self.next.name().ends_with("_c")).max(0);
+                arguments.0[at] = windows::lend_send_buffer(arguments.0[at], len as usize);
+                self.forward(&arguments)
+            }
+            Action::DetachBuffer { at } => self.then(&arguments, || {
+                let own = windows::return_send_buffer(arguments.entry(at, 0, true) as usize);
+                own.inspect(|&own| arguments.store(at, own, true));
+            }),
+            Action::Finalize => {
+                pending::free_all_orphans();
+                self.forward(&arguments)
+            }
+            _ if pending::is_empty() => self.forward(&arguments),
+            Action::FlushWindow { at } => self.flush(&arguments, whole(arguments.handle(at))),
+            Action::FlushTarget => {
+                let key = Key::Window { window: arguments.handle(1), target: arguments.int(0) };
+                self.flush(&arguments, only(key))
+            }
+            Action::EndSplit => self.flush(&arguments, only(Key::SplitFile(arguments.0[0]))),
+            Action::Start { is_list } => self.start(&arguments, is_list),
+            Action::Complete { is_list } => {
+                self.complete(&arguments, || requests(&arguments, is_list))
+            }
+            Action::GetStatus => self.complete(&arguments, || vec![arguments.handle(0)]),
+            Action::FreeRequest => self.free_request(&arguments),
+            Action::Ready => self.ready(&arguments, 1, |index| index == first),
+            Action::ReadyRange => {
+                self.ready(&arguments, 2, |index| (first..=second).contains(&index))
+            }
+            Action::ReadyList => self.ready(&arguments, 2, |index| {
+                (0..arguments.int(0))
+                    .any(|nth| arguments.entry(1, nth as usize, false) == index as isize)
+            }),
+            Action::Arrived => self.then(&arguments, || {
+                if arguments.entry(2, 0, false) != 0 {
+                    each_mirror(arguments.handle(0), |mirror| {
+                        mirror.store(|index| index == second)
+                    });
+                }
+            }),
+            Action::Transfer(_) | Action::Initialize => self.forward(&arguments),
+        }
+    }
+
+    /// Makes the call, and if it succeeds, does `more`.
+    fn then(&self, arguments: &Arguments, more: impl FnOnce()) -> c_int {
+        let result = self.forward(arguments);
+        if result == 0 {
+            more();
+        }
+        result
+    }
+
+    /// For a call that puts the memory whose address and size are `at` in a window.
+    fn expose(&self, arguments: &Arguments, at: usize, window: impl FnOnce() -> usize) -> c_int {
+        let exposed = Exposed::new(arguments.0[at], arguments.number(at + 1, true).max(0) as usize);
+        self.then(arguments, || _ = exposed.map(|exposed| exposed.keep_with(window())))
+    }
+
+    /// For a call that completes all operations with these keys.
+    fn flush(&self, arguments: &Arguments, keys: std::ops::RangeInclusive<Key>) -> c_int {
+        let operations = pending::take(keys);
+        let result = self.forward(arguments);
+        operations.iter().for_each(|operation| operation.finish());
+        result
+    }
+
+    fn start(&self, arguments: &Arguments, is_list: bool) -> c_int {
+        let before = requests(arguments, is_list);
+        for operation in before.iter().flat_map(|&request| pending::get(Key::Request(request))) {
+            // The partitions of a send are loaded as each is declared ready.
+            operation.each(|mirror| {
+                let is_due = mirror.is_received || !operation.is_partitioned;
+                mirror.load(|_| is_due);
+            });
+        }
+        let result = self.forward(arguments);
+        // Open MPI replaces the request of a buffered send that is still under way.
+        for (old, new) in before.into_iter().zip(requests(arguments, is_list)) {
+            if old != new {
+                let moved = pending::take(Key::Request(old)..=Key::Request(old));
+                moved.into_iter().for_each(|it| pending::insert(Key::Request(new), it));
+            }
+        }
+        result
+    }
+
+    fn ready(
+        &self,
+        arguments: &Arguments,
+        request: usize,
+        chosen: impl Fn(usize) -> bool,
+    ) -> c_int {
+        each_mirror(arguments.handle(request), |mirror| mirror.load(&chosen));
+        self.forward(arguments)
+    }
+
+    /// For a call that may complete some of `requests`. It overwrites those that it frees; about the
+    /// others, MPI is asked if the call itself would not free them.
+    fn complete(&self, arguments: &Arguments, requests: impl Fn() -> Vec<usize>) -> c_int {
+        let with_operations = |request| (request, pending::get(Key::Request(request)));
+        let before: Vec<_> = requests().into_iter().map(with_operations).collect();
+        let result = self.forward(arguments);
+        let only_looks = self.next.name().contains("get_status");
+        for ((request, operations), after) in before.into_iter().zip(requests()) {
+            for operation in operations {
+                let is_freed = after != request;
+                let may_be_over =
+                    (only_looks || operation.is_persistent) && operation.any(Mirror::is_active);
+                if is_freed || (may_be_over && is_complete(request)) {
+                    operation.finish();
+                }
+                if is_freed {
+                    pending::remove(Key::Request(request), &operation);
+                }
+            }
+        }
+        result
+    }
+
+    fn free_request(&self, arguments: &Arguments) -> c_int {
+        let request = arguments.listed_handle(0, 0);
+        let operations = pending::take(Key::Request(request)..=Key::Request(request));
+        if !operations.iter().any(|it| it.any(Mirror::is_active)) || is_complete(request) {
+            operations.iter().for_each(|operation| operation.finish());
+            return self.forward(arguments);
+        }
+        if operations.iter().any(|it| it.any(|mirror| mirror.is_received)) {
+            crate::die(
+                "a request was freed while it was receiving into a view or a spilled array; call \
+                 MPI_Wait on it instead",
+            );
+        }
+        pending::adopt(request, operations);
+        arguments.store(0, abi().request_null, !abi().has_int_handles);
+        0
+    }
 }
 
-/// Defines calls under both of their names, with each of these endings.
-macro_rules! calls {
-    ($endings:tt $($name:literal => $handler:path[$($extra:expr),*];)+) => {
-        $(calls!(@one $endings $name $handler, ($($extra),*));)+
-    };
-    (@one [$($ending:literal),+] $name:literal $handler:path, $extra:tt) => {
-        $(calls!(@ending $ending $name $handler, $extra);)+
-    };
-    (@ending $ending:literal $name:literal $handler:path, ($($extra:expr),*)) => {
-        define!(concat!("MPI_", $name, $ending), concat!("MPI_", $name), $handler, $($extra),*);
-        define!(concat!("PMPI_", $name, $ending), concat!("PMPI_", $name), $handler, $($extra),*);
-    };
+fn requests(arguments: &Arguments, is_list: bool) -> Vec<usize> {
+    let (at, count) = if is_list { (1, arguments.int(0).max(0) as usize) } else { (0, 1) };
+    (0..count).map(|nth| arguments.listed_handle(at, nth)).collect()
 }
 
-calls! {
-    ["", "_c"]
-    "Send" => blocking[[sent(0, 1, 2)]];
-    "Ssend" => blocking[[sent(0, 1, 2)]];
-    "Rsend" => blocking[[sent(0, 1, 2)]];
-    "Recv" => blocking[[received(0, 1, 2)]];
-    "Mrecv" => blocking[[received(0, 1, 2)]];
-    "Sendrecv" => blocking[[sent(0, 1, 2), received(5, 6, 7)]];
-    "Sendrecv_replace" => blocking[[received(0, 1, 2)]];
-    "Bcast" => blocking[[received(0, 1, 2)]];
-    "Reduce" => blocking[[sent(0, 2, 3), received(1, 2, 3).at_root(5)]];
-    "Allreduce" => blocking[[sent(0, 2, 3), received(1, 2, 3)]];
-    "Scan" => blocking[[sent(0, 2, 3), received(1, 2, 3)]];
-    "Gather" => blocking[[sent(0, 1, 2), received(3, 4, 5).per_rank(7).at_root(6)]];
-    "Gatherv" => blocking[[sent(0, 1, 2), received(3, 4, 6).listed(8).at_root(7)]];
-    "Scatter" => blocking[[sent(0, 1, 2).per_rank(7).at_root(6), received(3, 4, 5)]];
-    "Scatterv" => blocking[[sent(0, 1, 3).listed(8).at_root(7), received(4, 5, 6)]];
-    "Allgather" => blocking[[sent(0, 1, 2), received(3, 4, 5).per_rank(6)]];
-    "Allgatherv" => blocking[[sent(0, 1, 2), received(3, 4, 6).listed(7)]];
-    "Alltoall" => blocking[[sent(0, 1, 2).per_rank(6), received(3, 4, 5).per_rank(6)]];
-    "Alltoallv" => blocking[[sent(0, 1, 3).listed(8), received(4, 5, 7).listed(8)]];
-    "Isend" => requests::start[sent(0, 1, 2)];
-    "Issend" => requests::start[sent(0, 1, 2)];
-    "Irsend" => requests::start[sent(0, 1, 2)];
-    "Irecv" => requests::start[received(0, 1, 2)];
-}
-
-calls! {
-    [""]
-    "Wait" => requests::complete_one[];
-    "Test" => requests::complete_one[];
-    "Waitall" => requests::complete_some[];
-    "Testall" => requests::complete_some[];
-    "Waitany" => requests::complete_some[];
-    "Testany" => requests::complete_some[];
-    "Waitsome" => requests::complete_some[];
-    "Testsome" => requests::complete_some[];
-    "Request_get_status" => requests::look[];
-    "Request_free" => requests::free[];
+fn each_mirror(request: usize, mut work: impl FnMut(&mut Mirror)) {
+    pending::get(Key::Request(request)).iter().for_each(|operation| operation.each(&mut work));
 }

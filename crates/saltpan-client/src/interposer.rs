@@ -1,0 +1,97 @@
+//! Finds `saltpan-preload` in this process, and tells it where the views are.
+//!
+//! A program that was not started by `saltpan exec` has it loaded when it connects. That is too late
+//! for system calls and `malloc`, but not for MPI, which would otherwise lose bytes silently.
+
+use std::ffi::{CStr, CString, OsStr, c_void};
+use std::ops::Range;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use saltpan_proto::preload::{Client, Interface, SYMBOL};
+
+use crate::view::view_before;
+use crate::{PinnedSpan, Pool};
+
+/// The library's path, in place of the one that was installed with this one; or `none`.
+const PATH_VARIABLE: &str = "SALTPAN_PRELOAD";
+/// In the Python package; beside it, for the package's `libsaltpan`; and in a prefix's `lib`.
+const NAMES: [&str; 3] = ["_preload.abi3.so", "../_preload.abi3.so", "libsaltpan_preload.so"];
+
+static LOADED_LATE: OnceLock<Option<&'static Interface>> = OnceLock::new();
+
+fn find() -> Option<&'static Interface> {
+    // SAFETY: a symbol of this name is an interface, in a library that is never unloaded.
+    unsafe { libc::dlsym(libc::RTLD_DEFAULT, SYMBOL.as_ptr()).cast::<Interface>().as_ref() }
+}
+
+/// The library, if the process started with it.
+pub(crate) fn preloaded() -> Option<&'static Interface> {
+    static FOUND: OnceLock<Option<&'static Interface>> = OnceLock::new();
+    *FOUND.get_or_init(find)
+}
+
+/// Whether the process started with the library.
+pub fn is_preloaded() -> bool {
+    preloaded().is_some()
+}
+
+fn interface() -> Option<&'static Interface> {
+    preloaded().or_else(|| *LOADED_LATE.get()?)
+}
+
+pub(crate) fn connect(pool: &Pool) {
+    let Some(interface) = preloaded().or_else(|| *LOADED_LATE.get_or_init(load)) else { return };
+    let node_memory_bytes = pool.memory_bytes() as usize;
+    (interface.connect)(Client { pin, unpin, node_memory_bytes, is_preloaded: is_preloaded() });
+}
+
+fn load() -> Option<&'static Interface> {
+    let path = match std::env::var_os(PATH_VARIABLE).filter(|path| !path.is_empty()) {
+        Some(path) if path == "none" => return None,
+        Some(path) => PathBuf::from(path),
+        None => {
+            let dir = own_dir()?;
+            NAMES.iter().map(|name| dir.join(name)).find(|path| path.is_file())?
+        }
+    };
+    let path = CString::new(path.into_os_string().into_vec()).ok()?;
+    // SAFETY: loading it runs nothing that changes the process.
+    unsafe {
+        libc::dlopen(path.as_ptr(), libc::RTLD_NOW | libc::RTLD_GLOBAL | libc::RTLD_NODELETE)
+    };
+    find()
+}
+
+/// The folder of the library that this code is in.
+fn own_dir() -> Option<PathBuf> {
+    // SAFETY: on success the loader has filled in a name, which lasts as long as this library.
+    let path = unsafe {
+        let mut info: libc::Dl_info = std::mem::zeroed();
+        let is_found = libc::dladdr(own_dir as *const c_void, &mut info) != 0;
+        is_found.then(|| CStr::from_ptr(info.dli_fname))?
+    };
+    Path::new(OsStr::from_bytes(path.to_bytes())).parent().map(Path::to_owned)
+}
+
+pub(crate) fn add_span(addresses: Range<usize>) {
+    interface().inspect(|it| (it.add_span)(addresses.start, addresses.end));
+}
+
+pub(crate) fn remove_span(start: usize) {
+    interface().inspect(|it| (it.remove_span)(start));
+}
+
+extern "C" fn pin(start: usize, end: usize) -> *mut c_void {
+    let pinned = view_before(start).and_then(|view| {
+        let offset = |address| (address - view.as_ptr().addr()) as u64;
+        view.pin(offset(start)..offset(end)).ok()
+    });
+    pinned.map_or(std::ptr::null_mut(), |pinned| Box::into_raw(Box::new(pinned)).cast())
+}
+
+unsafe extern "C" fn unpin(pin: *mut c_void) {
+    // SAFETY: `pin` made it, and each is given back once.
+    drop(unsafe { Box::from_raw(pin.cast::<PinnedSpan>()) });
+}

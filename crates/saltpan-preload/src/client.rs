@@ -1,0 +1,48 @@
+//! What the client library has told this one, when the program connected.
+
+use std::ffi::c_void;
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use saltpan_proto::preload::Client;
+
+use crate::{mpi, stdio};
+
+static CLIENT: OnceLock<Client> = OnceLock::new();
+
+pub extern "C" fn connect(client: Client) {
+    if CLIENT.set(client).is_ok() {
+        stdio::install();
+    }
+    mpi::rebind();
+}
+
+/// False if the client has loaded this library itself, too late to come before the C library.
+pub fn is_preloaded() -> bool {
+    CLIENT.get().is_none_or(|client| client.is_preloaded)
+}
+
+/// How much memory the process's copies of views may take, before they go to files.
+pub fn staging_bytes() -> usize {
+    CLIENT.get().map_or(0, |client| client.node_memory_bytes / 16).clamp(16 << 20, 1 << 30)
+}
+
+/// Keeps part of a view in memory until it is dropped.
+pub struct Pin(*mut c_void, &'static Client);
+
+// SAFETY: the client lets any thread drop a pin.
+unsafe impl Send for Pin {}
+
+/// `None` if the node has no room.
+pub fn pin(addresses: Range<usize>) -> Option<Pin> {
+    let client = CLIENT.get()?;
+    let handle = (client.pin)(addresses.start, addresses.end);
+    (!handle.is_null()).then(|| Pin(handle, client))
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        // SAFETY: the client's `pin` returned it, and it is given back once.
+        unsafe { (self.1.unpin)(self.0) };
+    }
+}

@@ -1,0 +1,199 @@
+//! The libraries that this process has loaded: finding symbols in them, and changing where their
+//! references to other libraries' functions point.
+
+use std::ffi::{CStr, CString, c_int, c_void};
+use std::ops::Range;
+
+use libc::{Elf64_Phdr, Elf64_Sym};
+use saltpan_proto::PAGE_BYTES;
+
+const PAGE: usize = PAGE_BYTES as usize;
+// From elf.h.
+const DT_PLTRELSZ: usize = 2;
+const DT_STRTAB: usize = 5;
+const DT_SYMTAB: usize = 6;
+const DT_RELA: usize = 7;
+const DT_RELASZ: usize = 8;
+const DT_JMPREL: usize = 23;
+const STB_WEAK: u8 = 2;
+/// The kinds of relocation that store a symbol's address.
+const ADDRESS_RELOCATIONS: [u32; 3] =
+    if cfg!(target_arch = "aarch64") { [257, 1025, 1026] } else { [1, 6, 7] };
+
+#[repr(C)]
+struct Relocation {
+    offset: usize,
+    kind: u32,
+    symbol: u32,
+    addend: isize,
+}
+
+/// A library or the program. It stays loaded for as long as this lives.
+struct Object {
+    handle: *mut c_void,
+    is_program: bool,
+    base: usize,
+    segments: &'static [Elf64_Phdr],
+}
+
+fn objects() -> Vec<Object> {
+    type Found = Vec<(CString, usize, *const Elf64_Phdr, usize)>;
+    unsafe extern "C" fn note(info: *mut libc::dl_phdr_info, _: usize, to: *mut c_void) -> c_int {
+        // SAFETY: the loader passes an object's description, and the list that it was given.
+        let (info, found) = unsafe { (&*info, &mut *to.cast::<Found>()) };
+        // SAFETY: its name is a C string.
+        let path = unsafe { CStr::from_ptr(info.dlpi_name) }.to_owned();
+        found.push((path, info.dlpi_addr as usize, info.dlpi_phdr, info.dlpi_phnum.into()));
+        0
+    }
+    let mut found = Found::new();
+    // SAFETY: `note` takes this list. Opening an object that is loaded already runs nothing, waits
+    // until another thread has finished loading it, and keeps its headers mapped.
+    unsafe {
+        libc::dl_iterate_phdr(Some(note), (&raw mut found).cast());
+        let open = |(path, base, first, count): (CString, _, _, _)| {
+            let handle = libc::dlopen(path.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
+            let segments = (!handle.is_null()).then(|| std::slice::from_raw_parts(first, count))?;
+            Some(Object { handle, is_program: path.is_empty(), base, segments })
+        };
+        found.into_iter().filter_map(open).collect()
+    }
+}
+
+impl Object {
+    /// From it, or from a library that it needs.
+    fn symbol(&self, name: &CStr) -> Option<usize> {
+        // SAFETY: the handle is open.
+        Some(unsafe { libc::dlsym(self.handle, name.as_ptr()) } as usize).filter(|&it| it != 0)
+    }
+
+    fn addresses(
+        &self,
+        chosen: impl Fn(&Elf64_Phdr) -> bool,
+    ) -> impl Iterator<Item = Range<usize>> {
+        self.segments.iter().filter(move |it| chosen(it)).map(|segment| {
+            let start = self.base + segment.p_vaddr as usize;
+            start..start + segment.p_memsz as usize
+        })
+    }
+
+    fn contains(&self, address: usize) -> bool {
+        self.addresses(|it| it.p_type == libc::PT_LOAD).any(|it| it.contains(&address))
+    }
+
+    fn is_own(&self) -> bool {
+        self.contains(objects as *const () as usize)
+    }
+
+    fn data(&self) -> impl Iterator<Item = Range<usize>> {
+        self.addresses(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_W != 0)
+    }
+
+    /// Stores a word in its data, even where the loader has since made that read-only.
+    fn patch(&self, slot: usize, value: usize) {
+        if !self.data().any(|data| data.contains(&slot)) {
+            return;
+        }
+        let mut sealed = self.addresses(|it| it.p_type == libc::PT_GNU_RELRO);
+        let is_sealed = sealed.any(|it| (it.start / PAGE..it.end / PAGE).contains(&(slot / PAGE)));
+        // SAFETY: the slot is an aligned word of this object's data, so other threads see one value
+        // or the other.
+        unsafe {
+            let protect =
+                |rights| libc::mprotect((slot / PAGE * PAGE) as *mut c_void, PAGE, rights);
+            if !is_sealed {
+                (slot as *mut usize).write_volatile(value);
+            } else if protect(libc::PROT_READ | libc::PROT_WRITE) == 0 {
+                (slot as *mut usize).write_volatile(value);
+                protect(libc::PROT_READ);
+            }
+        }
+    }
+
+    /// An entry of its dynamic section.
+    fn dynamic(&self, tag: usize) -> Option<usize> {
+        let section = self.addresses(|it| it.p_type == libc::PT_DYNAMIC).next()?;
+        // SAFETY: the section is a list of tags and values.
+        let entries = unsafe { slice::<[usize; 2]>(section) };
+        entries.iter().take_while(|it| it[0] != 0).find(|it| it[0] == tag).map(|it| it[1])
+    }
+
+    fn rebind(&self, target: &impl Fn(&CStr, bool) -> Option<usize>) -> Option<()> {
+        // The loader has added the base to most of these, but not to all.
+        let address =
+            |tag| self.dynamic(tag).map(|it| if it < self.base { self.base + it } else { it });
+        let (symbols, names) = (address(DT_SYMTAB)?, address(DT_STRTAB)?);
+        for (table, bytes) in [(DT_RELA, DT_RELASZ), (DT_JMPREL, DT_PLTRELSZ)] {
+            let Some((table, bytes)) = address(table).zip(self.dynamic(bytes)) else { continue };
+            // SAFETY: the loader has read the same tables in the same way.
+            unsafe {
+                let is_address =
+                    |it: &&Relocation| ADDRESS_RELOCATIONS.contains(&it.kind) && it.addend == 0;
+                for relocation in
+                    slice::<Relocation>(table..table + bytes).iter().filter(is_address)
+                {
+                    let symbol = &*(symbols as *const Elf64_Sym).add(relocation.symbol as usize);
+                    let name = CStr::from_ptr((names + symbol.st_name as usize) as *const _);
+                    if let Some(value) = target(name, symbol.st_info >> 4 == STB_WEAK) {
+                        self.patch(self.base + relocation.offset, value);
+                    }
+                }
+            }
+        }
+        Some(())
+    }
+}
+
+impl Drop for Object {
+    fn drop(&mut self) {
+        // SAFETY: `objects` opened it.
+        unsafe { libc::dlclose(self.handle) };
+    }
+}
+
+/// # Safety
+/// The addresses must hold values of this type.
+unsafe fn slice<'a, T>(addresses: Range<usize>) -> &'a [T] {
+    // SAFETY: the caller's promise.
+    unsafe {
+        std::slice::from_raw_parts(addresses.start as *const T, addresses.len() / size_of::<T>())
+    }
+}
+
+/// A symbol of any other library, even of one that was opened for one user's sake, as Python opens
+/// MPI. That library then stays loaded.
+pub fn find(name: &CStr) -> Option<usize> {
+    let libraries = objects().into_iter().filter(|it| !it.is_program && !it.is_own());
+    let (address, library) = libraries.filter_map(|it| Some((it.symbol(name)?, it))).next()?;
+    std::mem::forget(library);
+    Some(address)
+}
+
+/// A function that this library exports.
+pub fn own(name: &CStr) -> Option<usize> {
+    static HANDLE: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
+    let find = || objects().into_iter().find(Object::is_own).map_or(0, |it| it.handle as usize);
+    // SAFETY: this library is never unloaded, so its handle stays good.
+    let address = unsafe { libc::dlsym(*HANDLE.get_or_init(find) as *mut c_void, name.as_ptr()) };
+    Some(address as usize).filter(|&it| it != 0)
+}
+
+/// Points each reference that another object makes at `target(name, is_weak)`, if that is something.
+pub fn rebind(target: impl Fn(&CStr, bool) -> Option<usize>) {
+    static PATCHING: std::sync::Mutex<()> = std::sync::Mutex::new(());
+    let _one_at_a_time = crate::lock(&PATCHING);
+    objects().iter().filter(|it| !it.is_own()).for_each(|it| _ = it.rebind(&target));
+}
+
+/// Replaces the pointers that a library has to one of its own functions.
+pub fn replace_pointers(function: usize, replacement: usize) {
+    let Some(library) = objects().into_iter().find(|it| it.contains(function)) else { return };
+    for data in library.data() {
+        for slot in (data.start.next_multiple_of(8)..data.end - 7).step_by(8) {
+            // SAFETY: it is an aligned word of the library's data.
+            if unsafe { (slot as *const usize).read_volatile() } == function {
+                library.patch(slot, replacement);
+            }
+        }
+    }
+}

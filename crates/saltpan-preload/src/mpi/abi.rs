@@ -1,0 +1,97 @@
+//! The constants that differ between the three families of MPI libraries.
+
+use std::ffi::{CStr, c_int};
+use std::sync::OnceLock;
+
+use super::library::mpi;
+use crate::{loaded, next};
+
+pub struct Abi {
+    /// Handles are `int`s or pointers. A file's is always a pointer.
+    pub has_int_handles: bool,
+    pub in_place: usize,
+    pub status_ignore: usize,
+    pub proc_null: c_int,
+    pub root: c_int,
+    pub cartesian: c_int,
+    pub graph: c_int,
+    pub comm_self: usize,
+    pub packed: usize,
+    pub datatype_null: usize,
+    pub request_null: usize,
+}
+
+/// Also that of Intel MPI, Cray's and MVAPICH.
+const MPICH: Abi = Abi {
+    has_int_handles: true,
+    in_place: usize::MAX,
+    status_ignore: 1,
+    proc_null: -1,
+    root: -3,
+    cartesian: 2,
+    graph: 1,
+    comm_self: 0x4400_0001,
+    packed: 0x4c00_010f,
+    datatype_null: 0x0c00_0000,
+    request_null: 0x2c00_0000,
+};
+
+/// That of the MPI standard, since its version 5.
+const STANDARD: Abi = Abi {
+    has_int_handles: false,
+    in_place: 1,
+    status_ignore: 0,
+    proc_null: -3,
+    root: -4,
+    cartesian: 211,
+    graph: 212,
+    comm_self: 0x102,
+    packed: 0x207,
+    datatype_null: 0x200,
+    request_null: 0x180,
+};
+
+pub fn abi() -> &'static Abi {
+    static ABI: OnceLock<Abi> = OnceLock::new();
+    ABI.get_or_init(|| {
+        standard().or_else(open_mpi).or_else(mpich).unwrap_or_else(|| {
+            crate::die(
+                "this MPI library has neither MPICH's ABI, Open MPI's nor the standard's; pin each \
+                 buffer that is in a view, and run with SALTPAN_PRELOAD=none",
+            )
+        })
+    })
+}
+
+fn standard() -> Option<Abi> {
+    loaded::find(c"PMPI_Abi_get_version")?;
+    let (mut major, mut minor): (c_int, c_int) = (0, 0);
+    mpi!(Abi_get_version(&raw mut major, &raw mut minor));
+    (major > 0).then_some(STANDARD)
+}
+
+fn open_mpi() -> Option<Abi> {
+    // A program that names one of these has the only copy that counts.
+    let object = |name: &CStr| next::global(name).or_else(|| loaded::find(name));
+    Some(Abi {
+        proc_null: -2,
+        cartesian: 1,
+        graph: 2,
+        comm_self: object(c"ompi_mpi_comm_self")?,
+        packed: object(c"ompi_mpi_packed")?,
+        datatype_null: object(c"ompi_mpi_datatype_null")?,
+        request_null: object(c"ompi_request_null")?,
+        ..STANDARD
+    })
+}
+
+fn mpich() -> Option<Abi> {
+    loaded::find(c"MPIR_Dup_fn").map(|_| MPICH)
+}
+
+impl Abi {
+    /// A handle that was passed in a machine word, whose upper half may be anything.
+    pub fn handle(&self, word: usize) -> usize {
+        if self.has_int_handles { word as u32 as usize } else { word }
+    }
+}

@@ -1,0 +1,199 @@
+//! Calls into the program's MPI library.
+//!
+//! Every argument is an integer or a pointer, and is passed as a machine word. A handle is as valid
+//! as the program has made it: the library checks it, as it would in the program's own call.
+
+use std::ffi::c_int;
+use std::ops::Range;
+
+use super::abi::abi;
+use super::signature::Peers;
+use crate::next::Next;
+
+/// As many as the longest call has. A shorter call ignores the rest.
+pub type Words = [usize; 13];
+
+/// # Safety
+/// `words` must be right for the function.
+pub unsafe fn call(function: &Next, words: Words) -> c_int {
+    type W = usize;
+    type Function = unsafe extern "C-unwind" fn(W, W, W, W, W, W, W, W, W, W, W, W, W) -> c_int;
+    let Some(address) = function.address_anywhere() else {
+        let name = function.name();
+        crate::die(&format!("the program called {name}, but has no MPI library with that call"));
+    };
+    let [a, b, c, d, e, f, g, h, i, j, k, l, m] = words;
+    // SAFETY: the caller's promise. On Linux, a C function ignores arguments after its last.
+    unsafe { std::mem::transmute::<W, Function>(address)(a, b, c, d, e, f, g, h, i, j, k, l, m) }
+}
+
+/// # Safety
+/// As for [`call`].
+pub unsafe fn succeeds(function: &Next, words: Words) -> bool {
+    // SAFETY: the caller's promise.
+    unsafe { call(function, words) == 0 }
+}
+
+/// Makes a call of this library's own, and says whether it succeeded.
+macro_rules! mpi {
+    ($name:ident($($argument:expr),*)) => {{
+        static FUNCTION: $crate::next::Next =
+            $crate::next::Next::new(concat!("PMPI_", stringify!($name), "\0"));
+        let (given, mut words) = ([$($argument as usize),*], [0; 13]);
+        words[..given.len()].copy_from_slice(&given);
+        // SAFETY: each use gives the arguments that the standard lays down.
+        unsafe { $crate::mpi::library::succeeds(&FUNCTION, words) }
+    }};
+}
+pub(super) use mpi;
+
+/// Whether the operation is over. That is so too for a persistent one that has not been started.
+pub fn is_complete(request: usize) -> bool {
+    let mut flag: c_int = 0;
+    mpi!(Request_get_status(request, &raw mut flag, abi().status_ignore));
+    flag != 0
+}
+
+#[derive(Clone, Copy)]
+pub struct Communicator(pub usize);
+
+/// Asks for one `int` about a handle.
+macro_rules! ask {
+    ($name:ident($($argument:expr),+)) => {{
+        let mut answer: c_int = 0;
+        mpi!($name($($argument),+, &raw mut answer)).then_some(answer)
+    }};
+}
+
+impl Communicator {
+    pub fn rank(self) -> Option<c_int> {
+        ask!(Comm_rank(self.0))
+    }
+
+    pub fn size(self) -> Option<usize> {
+        ask!(Comm_size(self.0)).map(|size| size as usize)
+    }
+
+    pub fn is_inter(self) -> Option<bool> {
+        ask!(Comm_test_inter(self.0)).map(|flag| flag != 0)
+    }
+
+    pub fn count(self, peers: Peers) -> Option<usize> {
+        let count = match peers {
+            Peers::All if self.is_inter()? => ask!(Comm_remote_size(self.0))?,
+            Peers::All => return self.size(),
+            _ => match ask!(Topo_test(self.0))? {
+                kind if kind == abi().cartesian => 2 * ask!(Cartdim_get(self.0))?,
+                kind if kind == abi().graph => ask!(Graph_neighbors_count(self.0, self.rank()?))?,
+                _ => {
+                    let mut degrees: [c_int; 2] = [0; 2];
+                    let (sources, destinations) = (&raw mut degrees[0], &raw mut degrees[1]);
+                    ask!(Dist_graph_neighbors_count(self.0, sources, destinations))?;
+                    degrees[usize::from(peers == Peers::Destinations)]
+                }
+            },
+        };
+        Some(count as usize)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Datatype {
+    pub handle: usize,
+    /// The bytes of data in one item.
+    pub size: usize,
+    /// From one item to the next.
+    pub extent: isize,
+    /// Where an item's data starts, and how far it reaches from there.
+    true_start: isize,
+    true_extent: isize,
+}
+
+impl Datatype {
+    pub fn of(word: usize) -> Option<Self> {
+        let handle = Some(abi().handle(word)).filter(|&it| it != 0 && it != abi().datatype_null)?;
+        let [mut size, mut start, mut extent, mut true_start, mut true_extent] = [0isize; 5];
+        let is_valid = mpi!(Type_size_x(handle, &raw mut size))
+            && mpi!(Type_get_extent(handle, &raw mut start, &raw mut extent))
+            && mpi!(Type_get_true_extent(handle, &raw mut true_start, &raw mut true_extent));
+        let size = usize::try_from(size).ok()?;
+        is_valid.then_some(Self { handle, size, extent, true_start, true_extent })
+    }
+
+    /// From the first byte to the last of `count` items at `address`.
+    pub fn bounds(&self, address: usize, count: usize) -> Range<usize> {
+        let last = (count as isize - 1).wrapping_mul(self.extent);
+        let at = |offset: isize| address.wrapping_add_signed(self.true_start.wrapping_add(offset));
+        at(last.min(0))..at(last.max(0).wrapping_add(self.true_extent))
+    }
+
+    pub fn has_gaps(&self, count: usize) -> bool {
+        let size = self.size as isize;
+        size != self.true_extent || (count > 1 && size != self.extent)
+    }
+
+    /// Copies items at `address` into `packed`, which they fill, with the library's own loads.
+    pub fn pack(&self, address: usize, packed: &mut [u8]) {
+        self.in_steps(address, packed, |items, count, bytes, len, done| match self.is_huge() {
+            true => mpi!(Pack_c(items, count, self.handle, bytes, len, done, abi().comm_self)),
+            false => mpi!(Pack(items, count, self.handle, bytes, len, done, abi().comm_self)),
+        });
+    }
+
+    /// The reverse of [`Self::pack`].
+    pub fn unpack(&self, packed: &mut [u8], address: usize) {
+        self.in_steps(address, packed, |items, count, bytes, len, done| match self.is_huge() {
+            true => mpi!(Unpack_c(bytes, len, done, items, count, self.handle, abi().comm_self)),
+            false => mpi!(Unpack(bytes, len, done, items, count, self.handle, abi().comm_self)),
+        });
+    }
+
+    /// Whether an `int` cannot count the bytes of one item.
+    pub fn is_huge(&self) -> bool {
+        self.size > c_int::MAX as usize
+    }
+
+    fn in_steps(
+        &self,
+        address: usize,
+        packed: &mut [u8],
+        step: impl Fn(usize, usize, *mut u8, usize, *mut usize) -> bool,
+    ) {
+        const STEP_BYTES: usize = 1 << 30;
+        if self.is_huge() && crate::loaded::find(c"PMPI_Pack_c").is_none() {
+            crate::die(
+                "MPI was given a view with a datatype that has gaps and 2 GiB or more of data, \
+                 which this library cannot pack; use several items of a smaller type",
+            );
+        }
+        let items = (STEP_BYTES / self.size).max(1);
+        for (nth, bytes) in packed.chunks_mut(items * self.size).enumerate() {
+            let address = address.wrapping_add_signed((nth * items) as isize * self.extent);
+            let (len, mut done) = (bytes.len(), 0);
+            if !step(address, len / self.size, bytes.as_mut_ptr(), len, &raw mut done) {
+                crate::die("MPI could not pack a buffer in a view; commit its datatype first");
+            }
+        }
+    }
+}
+
+/// A datatype that this library made, and frees.
+pub struct OwnType(pub usize);
+
+impl OwnType {
+    pub fn contiguous(count: usize, of: usize) -> Self {
+        let mut handle = 0usize;
+        if !(mpi!(Type_contiguous(count, of, &raw mut handle))
+            && mpi!(Type_commit(&raw mut handle)))
+        {
+            crate::die("MPI could not make a datatype for a buffer in a view; free some datatypes");
+        }
+        Self(handle)
+    }
+}
+
+impl Drop for OwnType {
+    fn drop(&mut self) {
+        mpi!(Type_free(&raw mut self.0));
+    }
+}

@@ -1,0 +1,107 @@
+//! Keeps the mirrors of calls that return early, until MPI has finished with them.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex};
+
+use super::library::{is_complete, mpi};
+use super::mirror::Mirror;
+use crate::lock;
+
+/// What the program will name when it completes an operation.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Key {
+    /// Operations that were complete from the start may all have the same one.
+    Request(usize),
+    Window {
+        window: usize,
+        target: i32,
+    },
+    SplitFile(usize),
+}
+
+pub struct Operation {
+    /// Empty once it is over for good.
+    mirrors: Mutex<Vec<Mirror>>,
+    pub is_persistent: bool,
+    pub is_partitioned: bool,
+}
+
+static PENDING: Mutex<BTreeMap<Key, Vec<Arc<Operation>>>> = Mutex::new(BTreeMap::new());
+/// Sends whose requests the program has freed. They are freed in MPI once they are complete.
+static ORPHANS: Mutex<Vec<(usize, Vec<Arc<Operation>>)>> = Mutex::new(Vec::new());
+
+impl Operation {
+    pub fn new(mirrors: Vec<Mirror>, is_persistent: bool, is_partitioned: bool) -> Arc<Self> {
+        Arc::new(Self { mirrors: Mutex::new(mirrors), is_persistent, is_partitioned })
+    }
+
+    pub fn each(&self, work: impl FnMut(&mut Mirror)) {
+        lock(&self.mirrors).iter_mut().for_each(work);
+    }
+
+    pub fn any(&self, holds: impl FnMut(&Mirror) -> bool) -> bool {
+        lock(&self.mirrors).iter().any(holds)
+    }
+
+    /// Stores what was received. It does no harm to call this again.
+    pub fn finish(&self) {
+        self.each(|mirror| mirror.store(|_| true));
+        if !self.is_persistent {
+            lock(&self.mirrors).clear();
+        }
+    }
+}
+
+pub fn is_empty() -> bool {
+    lock(&PENDING).is_empty()
+}
+
+pub fn insert(key: Key, operation: Arc<Operation>) {
+    let mut pending = lock(&PENDING);
+    let operations = pending.entry(key).or_default();
+    // A one-sided call with a request has two keys, and the program may never use the second.
+    if operations.len().is_power_of_two() {
+        operations.retain(|operation| operation.any(|_| true));
+    }
+    operations.push(operation);
+}
+
+pub fn get(key: Key) -> Vec<Arc<Operation>> {
+    lock(&PENDING).get(&key).cloned().unwrap_or_default()
+}
+
+pub fn take(keys: RangeInclusive<Key>) -> Vec<Arc<Operation>> {
+    lock(&PENDING).extract_if(keys, |_, _| true).flat_map(|(_, operations)| operations).collect()
+}
+
+/// Only this one goes, since another thread may have been given the same request meanwhile.
+pub fn remove(key: Key, operation: &Arc<Operation>) {
+    let _gone = lock(&PENDING)
+        .extract_if(key..=key, |_, operations| {
+            operations.retain(|other| !Arc::ptr_eq(other, operation));
+            operations.is_empty()
+        })
+        .count();
+}
+
+pub fn adopt(request: usize, operations: Vec<Arc<Operation>>) {
+    lock(&ORPHANS).push((request, operations));
+}
+
+pub fn free_complete_orphans() {
+    let mut orphans = std::mem::take(&mut *lock(&ORPHANS));
+    orphans.retain_mut(|(request, _)| {
+        !(is_complete(*request) && mpi!(Request_free(std::ptr::from_mut(request))))
+    });
+    lock(&ORPHANS).append(&mut orphans);
+}
+
+/// Their mirrors are left, since MPI may need them until it has ended.
+pub fn free_all_orphans() {
+    free_complete_orphans();
+    for (mut request, operations) in std::mem::take(&mut *lock(&ORPHANS)) {
+        mpi!(Request_free(&raw mut request));
+        std::mem::forget(operations);
+    }
+}

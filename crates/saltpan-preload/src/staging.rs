@@ -1,0 +1,92 @@
+//! Ordinary memory, for a copy of bytes that are in a view. Signal handlers may use large ones.
+
+use std::ffi::c_int;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use crate::client;
+
+/// Smaller ones come from `malloc`, which reuses its pages and never spills so little.
+const LEAST_MAPPED_BYTES: usize = 512 << 10;
+
+/// What the large ones hold of the memory that the kernel cannot write out.
+static ANONYMOUS_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+pub struct Staging {
+    start: *mut u8,
+    len: usize,
+    anonymous_bytes: usize,
+}
+
+// SAFETY: the memory is this value's own.
+unsafe impl Send for Staging {}
+
+impl Staging {
+    /// `len` bytes, of which `touched_bytes` at most will be used. Once the process has its share of
+    /// these, they are nameless files, whose pages the kernel can write out if memory is short.
+    pub fn new(len: usize, touched_bytes: usize) -> Option<Self> {
+        if len < LEAST_MAPPED_BYTES {
+            // SAFETY: any size may be asked for.
+            let start = unsafe { libc::malloc(len.max(1)) }.cast::<u8>();
+            return (!start.is_null()).then_some(Self { start, len, anonymous_bytes: 0 });
+        }
+        let bytes = touched_bytes.min(len);
+        let fits = ANONYMOUS_BYTES.load(Relaxed).saturating_add(bytes) <= client::staging_bytes();
+        if !fits && let Some(start) = map_file(len, bytes == len) {
+            return Some(Self { start, len, anonymous_bytes: 0 });
+        }
+        let start = map(len, -1)?;
+        ANONYMOUS_BYTES.fetch_add(bytes, Relaxed);
+        Some(Self { start, len, anonymous_bytes: bytes })
+    }
+
+    pub fn address(&self) -> usize {
+        self.start.expose_provenance()
+    }
+
+    pub fn bytes(&mut self) -> &mut [u8] {
+        // SAFETY: it is this long, and this value's own.
+        unsafe { std::slice::from_raw_parts_mut(self.start, self.len) }
+    }
+}
+
+impl Drop for Staging {
+    fn drop(&mut self) {
+        ANONYMOUS_BYTES.fetch_sub(self.anonymous_bytes, Relaxed);
+        // SAFETY: `new` made it in this way, and its user has finished with it.
+        unsafe {
+            match self.len < LEAST_MAPPED_BYTES {
+                true => libc::free(self.start.cast()),
+                false => _ = libc::munmap(self.start.cast(), self.len),
+            }
+        }
+    }
+}
+
+fn map_file(len: usize, is_dense: bool) -> Option<*mut u8> {
+    // SAFETY: the file is this function's own, and its mapping outlives its descriptor.
+    unsafe {
+        let dir = Some(libc::getenv(c"TMPDIR".as_ptr()).cast_const()).filter(|it| !it.is_null());
+        let flags = libc::O_TMPFILE | libc::O_RDWR | libc::O_CLOEXEC;
+        let file = libc::open(dir.unwrap_or(c"/var/tmp".as_ptr()), flags, 0o600);
+        if file < 0 {
+            return None;
+        }
+        let has_room = match is_dense {
+            true => libc::posix_fallocate(file, 0, len as libc::off_t) == 0,
+            false => libc::ftruncate(file, len as libc::off_t) == 0,
+        };
+        let start = has_room.then(|| map(len, file)).flatten();
+        libc::close(file);
+        start
+    }
+}
+
+/// New memory: that of a file, or with a descriptor of -1, of none.
+pub fn map(len: usize, file: c_int) -> Option<*mut u8> {
+    let anonymous = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
+    let flags = if file < 0 { anonymous } else { libc::MAP_SHARED };
+    let rights = libc::PROT_READ | libc::PROT_WRITE;
+    // SAFETY: the kernel picks addresses that are not in use.
+    let address = unsafe { libc::mmap(std::ptr::null_mut(), len, rights, flags, file, 0) };
+    (address != libc::MAP_FAILED).then_some(address.cast())
+}
