@@ -34,6 +34,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [disk-queues](disk-queues.md) | Threads or io_uring, how deep a queue, and what does a holder's processor do? |
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
 | [local-layouts](local-layouts.md) | A local copy, or parity groups: how do a writer's bytes stay on its node? |
+| [shard-cache](shard-cache.md) | Why did parity groups go, and why is the local copy only a cache? |
 | [shards-lost-before-the-commit](shards-lost-before-the-commit.md) | What if a holder loses a shard while its transaction is open? |
 | [format-2](format-2.md) | What becomes of a pool that 0.1 wrote? |
 | [compression](compression.md) | How are numeric fields made smaller, cheaply and without loss? |

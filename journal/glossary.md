@@ -12,3 +12,6 @@ Older entries keep the words of their day.
 | scout; fitness; errand | leader discovery; slow-leader detection; background task |
 | knowledge; holding; whole (of a log) | pool view; log state; intact |
 | rival; detour | duplicate; relay route |
+| local copy, home | shard cache |
+| stranger (of a connection) | unauthenticated peer |
+| mend; patience; figure | repair; timeout; metric |

@@ -102,6 +102,28 @@ def test_cached_shards_give_way_to_saved_data(start_pool):
         np.testing.assert_array_equal(slabs[node][:], noise(node, 12 * MIB))
 
 
+@pytest.mark.parametrize(("nodes", "returns"), [(8, True), (16, False)])
+def test_repair_on_nearly_full_flash_writes_only_what_was_lost(start_pool, nodes, returns):
+    stand_ins = start_pool(nodes, "--flash", "96MiB", "--set", "layout=striped")
+    part = 6 * MIB
+    field = stand_ins.connect().create("field", (10 * nodes, part), "u1")
+    for node in range(nodes):
+        for row in range(node, 10 * nodes, nodes):
+            stand_ins.connect(node).open("field")[row] = noise(row, part)
+    used = stand_ins.counters("flash_used_bytes")
+    assert sum(used) > 0.83 * nodes * 96 * MIB
+    before = stand_ins.counters("shards_received_bytes")
+    stand_ins.kill(3, wipe=True)
+    wait_until(lambda: stand_ins.status()["under_protected_bytes"], "the loss to show")
+    if returns:
+        stand_ins.up()
+    wait_until(lambda: stand_ins.status()["under_protected_bytes"] == 0, "repair", 120)
+    assert stand_ins.total("shards_received_bytes") - (sum(before) - before[3]) < 1.1 * used[3]
+    stand_ins.kill(1, 2, wipe=True)
+    for row in range(10 * nodes):
+        np.testing.assert_array_equal(field[row], noise(row, part))
+
+
 def test_locate_names_the_nodes_that_hold_a_range(start_pool):
     stand_ins = start_pool(4)
     pool = stand_ins.connect()

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use saltpan_proto::Error;
 
 /// A read that fails kills a program with an open view. So while the holders may yet answer, it
@@ -10,6 +11,22 @@ pub(crate) const KEEP_TRYING_FOR: Duration = Duration::from_secs(60);
 
 /// Transfers up to this size need no credit, and take the urgent lane.
 pub(crate) const SMALL_BYTES: u64 = 64 << 10;
+
+/// The pauses between attempts at something that fails at once. They stay short, because most causes
+/// end with a failover, and callers have deadlines.
+pub(crate) struct Backoff(ExponentialBackoff);
+
+impl Backoff {
+    pub fn new() -> Self {
+        let pauses = ExponentialBuilder::new().without_max_times();
+        let (first, last) = (Duration::from_millis(25), Duration::from_millis(200));
+        Self(pauses.with_min_delay(first).with_max_delay(last).build())
+    }
+
+    pub async fn wait(&mut self) {
+        tokio::time::sleep(self.0.next().unwrap_or_default()).await;
+    }
+}
 
 /// The error for an answer of the wrong kind, which only a peer of another release could give.
 pub(crate) fn unexpected(answer: impl std::fmt::Debug) -> Error {

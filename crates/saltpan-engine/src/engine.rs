@@ -14,11 +14,11 @@ use saltpan_proto::{
     check_ranges,
 };
 use saltpan_runtime::{Counter, Host, Network, Service};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
-use crate::calls::unexpected;
+use crate::calls::{Backoff, unexpected};
 use crate::membership::{Issued, Job, keep_lease};
-use crate::node::{Node, PATIENCE, RETRY_PAUSE};
+use crate::node::{Node, PATIENCE};
 use crate::shards::{PeerHandler, peer};
 use crate::{BeginRequest, Config, Transaction, status, transaction, upkeep};
 
@@ -214,6 +214,7 @@ impl Engine {
         /// A dead or frozen node's transactions are decided within this.
         const WITHIN: Duration = Duration::from_secs(10);
         let give_up = Instant::now() + WITHIN;
+        let mut backoff = Backoff::new();
         loop {
             match timeout(ANSWER_WITHIN, peer::whose(&self.0, txn)).await.ok().flatten() {
                 Some(Issued::NotYet) => {
@@ -236,7 +237,7 @@ impl Engine {
                     txn.node
                 )));
             }
-            sleep(RETRY_PAUSE).await;
+            backoff.wait().await;
         }
     }
 

@@ -39,9 +39,6 @@ use crate::waiting::Waiting;
 /// within the promised ten seconds.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(8);
 
-/// The pause before trying again something that failed at once.
-pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
-
 pub(crate) struct Node {
     pub config: Config,
     pub host: Host,
@@ -72,18 +69,13 @@ pub(crate) struct Node {
     pub damage_found: Notify,
     /// Extents being filled or sent.
     pub outbox: Outbox,
-    /// A little more, so that a small write need not queue behind large ones or behind repair.
-    pub small_outbox: Budget,
     /// Bytes on their way here.
     pub fetching: Budget,
-    /// Likewise for batches of small reads, whose readers may already hold some of `fetching`.
-    pub batching: Budget,
     /// What is fetched for plans that are put together from many parts.
     pub assembling: Shares<Payer>,
-    /// Blocks that are compressed before they have room in the outbox.
-    pub compressing: Budget,
-    /// The edges of tiles, until they fill an extent.
-    pub gathering_edges: Budget,
+    /// For work that is skipped if there is no room: compressing blocks before they have room in the
+    /// outbox, and gathering the edges of tiles.
+    pub staging: Budget,
     /// Bytes read from this flash for others.
     pub serving: Budget,
     /// Range lookups, which are too frequent to count by name.
@@ -117,12 +109,9 @@ impl Node {
             refusals: Refusals::default(),
             damage_found: Notify::new(),
             outbox: Outbox::new(config.outbox_bytes()),
-            small_outbox: Budget::new(config.outbox_bytes() / 32),
-            gathering_edges: Budget::new(config.memory_bytes / 32),
-            compressing: Budget::new(2 * config.transfer_bytes()),
-            fetching: Budget::new(2 * config.transfer_bytes()),
+            staging: Budget::new(3 * config.transfer_bytes()),
+            fetching: Budget::new(3 * config.transfer_bytes()),
             assembling: Shares::new(2 * config.transfer_bytes()),
-            batching: Budget::new(config.transfer_bytes()),
             serving: Budget::new(config.transfer_bytes()),
             lookups: host.metrics().counter("lookups"),
             config,
@@ -153,6 +142,14 @@ impl Node {
 
     pub fn new_extent_id(&self) -> ExtentId {
         ExtentId(u128::from(self.host.random()) << 64 | u128::from(self.host.random()))
+    }
+
+    /// Runs `work`, and adds the microseconds that it takes to one of the node's counters.
+    pub async fn timed<T>(&self, name: &'static str, work: impl Future<Output = T>) -> T {
+        let started = self.host.now();
+        let output = work.await;
+        self.count(name, (self.host.now() - started).as_micros() as u64);
+        output
     }
 
     /// Adds to one of the node's counters.

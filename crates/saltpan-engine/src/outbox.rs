@@ -11,6 +11,8 @@ const SMALL_PLACINGS_PER_PAYER: u64 = 64;
 
 pub(crate) struct Outbox {
     room: Budget,
+    /// A little more, so that a small write need not queue behind large ones or behind repair.
+    small_room: Budget,
     /// Only one extent of each user waits for the budget itself. So a user with a thousand writers
     /// delays another user by one extent, not by a thousand.
     waiting: Shares<Payer>,
@@ -20,10 +22,19 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub fn new(bytes: u64) -> Self {
         let small_placings = Shares::new(SMALL_PLACINGS_PER_PAYER);
-        Self { room: Budget::new(bytes), waiting: Shares::new(1), small_placings }
+        Self {
+            room: Budget::new(bytes),
+            small_room: Budget::new(bytes / 32),
+            waiting: Shares::new(1),
+            small_placings,
+        }
     }
 
     pub async fn reserve(&self, payer: Payer, bytes: u64) -> Reservation {
+        let is_small = bytes <= SMALL_BYTES + SMALL_BYTES / 3;
+        if is_small && let Some(room) = self.small_room.try_reserve(bytes) {
+            return room;
+        }
         let _first = self.waiting.take(payer, 1).await;
         self.room.reserve(bytes).await
     }

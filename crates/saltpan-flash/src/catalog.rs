@@ -7,10 +7,10 @@ use std::time::Duration;
 use saltpan_proto::{PAGE_BYTES, PoolId, ShardKey, ShardName};
 use saltpan_runtime::{Counter, Metrics};
 
-use crate::checksum::SumCache;
+use crate::checksum_cache::SumCache;
+use crate::config::StoreConfig;
 use crate::quarantine::{Backoff, Quarantine};
 use crate::record::{EMPTY, PackedKey, Record};
-use crate::shared::StoreConfig;
 use crate::slab::{Class, Slab, SlabId, SlotId};
 
 /// Bounds the lists of changes. The node's next audit finds any that were left out.

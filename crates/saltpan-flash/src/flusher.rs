@@ -7,8 +7,9 @@ use futures::future::join_all;
 use saltpan_runtime::File;
 use tokio::sync::oneshot;
 
+use crate::config::Durability;
 use crate::error::{Result, StoreError};
-use crate::shared::{Durability, Shared};
+use crate::shared::Shared;
 use crate::slab::{Batch, Class, Slab, SlabId, SlotId};
 
 /// So few writes are done sooner one after another than by waking a thread for each.
@@ -30,7 +31,7 @@ pub fn request(
     async { result.await.unwrap_or_else(|_| Err(StoreError::stopping())) }
 }
 
-/// Flushes the erasures and mended slots that no put has taken along. What fails stays to be done.
+/// Flushes the erasures and repaired slots that no put has taken along. What fails stays to be done.
 pub async fn flush_erasures(shared: &Arc<Shared>, class: Class) {
     let flushes: Vec<_> = (shared.catalog.lock().slabs_of(class))
         .filter(|(_, slab)| slab.table.is_dirty())

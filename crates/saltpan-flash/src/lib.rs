@@ -19,6 +19,8 @@
 
 mod catalog;
 mod checksum;
+mod checksum_cache;
+mod config;
 mod depth;
 #[allow(
     clippy::disallowed_methods,
@@ -43,7 +45,7 @@ mod store;
 mod table;
 mod writer;
 
+pub use config::{Durability, StoreConfig};
 pub use direct::DirectDisk;
 pub use error::StoreError;
-pub use shared::{Durability, StoreConfig};
 pub use store::{MAX_SHARD_BYTES, ShardStore};

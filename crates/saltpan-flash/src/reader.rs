@@ -10,7 +10,8 @@ use saltpan_proto::{PAGE_BYTES, PoolId, ShardKey, ShardName};
 use saltpan_runtime::File;
 
 use crate::catalog::Catalog;
-use crate::checksum::{SUM_BYTES, SumPage, Summer, block_bytes};
+use crate::checksum::{SUM_BYTES, Summer, block_bytes};
+use crate::checksum_cache::SumPage;
 use crate::error::{Result, StoreError};
 use crate::record::{Record, SLOT_BYTES};
 use crate::shared::Shared;

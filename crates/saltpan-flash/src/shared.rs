@@ -4,45 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use saltpan_proto::PoolId;
 use saltpan_runtime::{Disk, File, Host};
 
 use crate::catalog::Catalog;
+use crate::config::StoreConfig;
 use crate::queue::Queue;
 use crate::slab::Class;
-
-/// What a store must be told.
-#[derive(Clone, Copy, Debug)]
-pub struct StoreConfig {
-    /// Another pool's files are refused, and its bytes fail every checksum.
-    pub pool: PoolId,
-    /// The most that shards and their checksums may take.
-    pub capacity_bytes: u64,
-    /// Memory for checksums. Each byte saves the reads of 512 bytes of shards a second I/O.
-    pub checksum_cache_bytes: usize,
-}
-
-impl StoreConfig {
-    /// The settings for a small node.
-    pub const fn new(pool: PoolId, capacity_bytes: u64) -> Self {
-        Self { pool, capacity_bytes, checksum_cache_bytes: 3 << 20 }
-    }
-
-    /// The same for a node with this much memory.
-    pub fn for_memory(self, memory_bytes: u64) -> Self {
-        let share_bytes = (memory_bytes / 256) as usize;
-        Self { checksum_cache_bytes: self.checksum_cache_bytes.max(share_bytes), ..self }
-    }
-}
-
-/// What a put has survived by the time it returns.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Durability {
-    /// A power cut.
-    Synced,
-    /// The death of the process. After a power cut the shard may be absent or damaged.
-    Unsynced,
-}
 
 pub(crate) struct Shared {
     pub host: Host,

@@ -11,9 +11,10 @@ use saltpan_runtime::{Disk, Host};
 use tokio::sync::oneshot;
 
 use crate::catalog::Catalog;
+use crate::config::{Durability, StoreConfig};
 use crate::error::{Result, StoreError};
 use crate::queue::Queue;
-use crate::shared::{Durability, Shared, StoreConfig};
+use crate::shared::Shared;
 use crate::{monitor, reader, reclaimer, recover, writer};
 
 /// The largest shard.
@@ -38,7 +39,7 @@ impl ShardStore {
         Ok(Self(shared))
     }
 
-    /// Stores a shard of 1 byte to [`MAX_SHARD_BYTES`]. Putting a key again is harmless, and mends
+    /// Stores a shard of 1 byte to [`MAX_SHARD_BYTES`]. Putting a key again is harmless, and repairs
     /// its copy. Bytes that are page-aligned in memory are not copied.
     pub async fn put(&self, key: ShardKey, shard: Bytes, durability: Durability) -> Result<()> {
         if !(1..=MAX_SHARD_BYTES).contains(&shard.len()) {

@@ -9,11 +9,12 @@ use saltpan_runtime::Buffer;
 
 use crate::catalog::{Catalog, Room};
 use crate::checksum::{SUM_BYTES, Summer};
+use crate::config::Durability;
 use crate::error::{Result, StoreError};
 use crate::flusher;
 use crate::quarantine::Backoff;
 use crate::record::Record;
-use crate::shared::{Durability, Shared};
+use crate::shared::Shared;
 use crate::slab::{Class, PAGES_PER_MIB, Slab, SlabId, SlotId, bytes_of};
 use crate::table::TABLE_BYTES;
 

@@ -36,8 +36,8 @@ pub async fn dial(address: &str, key: &PoolKey, lane: Lane) -> io::Result<Sessio
     let mut noise = builder(key).build_initiator().map_err(io::Error::other)?;
     send_greeting(&mut stream, &mut noise).await?;
     let mut greeting = [0; GREETING_BYTES];
-    stream.read_exact(&mut greeting).await.map_err(|_| stranger())?;
-    noise.read_message(&greeting, &mut []).map_err(|_| stranger())?;
+    stream.read_exact(&mut greeting).await.map_err(|_| wrong_key())?;
+    noise.read_message(&greeting, &mut []).map_err(|_| wrong_key())?;
     let mut session = finish(stream, noise)?;
     let mut hello = [0; HEADER_BYTES + TAG_BYTES];
     session.sending.seal(&Header::of(&Frame::bare(Kind::Hello(lane))).encode(), &mut hello);
@@ -50,7 +50,7 @@ pub async fn accept(mut stream: TcpStream, key: &PoolKey) -> io::Result<(Session
     let mut greeting = [0; GREETING_BYTES];
     stream.read_exact(&mut greeting).await?;
     let mut noise = builder(key).build_responder().map_err(io::Error::other)?;
-    noise.read_message(&greeting, &mut []).map_err(|_| stranger())?;
+    noise.read_message(&greeting, &mut []).map_err(|_| wrong_key())?;
     send_greeting(&mut stream, &mut noise).await?;
     let mut session = finish(stream, noise)?;
     let mut hello = [0; HEADER_BYTES + TAG_BYTES];
@@ -82,7 +82,7 @@ fn finish(stream: TcpStream, noise: HandshakeState) -> io::Result<Session> {
     Ok(Session { stream, sending, receiving })
 }
 
-fn stranger() -> io::Error {
+fn wrong_key() -> io::Error {
     io::Error::new(
         io::ErrorKind::PermissionDenied,
         "it did not prove the pool's key: it has another key, or speaks another protocol version",

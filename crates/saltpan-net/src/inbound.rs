@@ -19,29 +19,29 @@ use crate::shared::{MAX_CALLS, MAX_QUEUED_FRAMES, Shared};
 
 /// Connections that have not yet proved the key. Enough for every node of the largest pool to dial a
 /// new leader at once.
-const MAX_STRANGERS: usize = 1024;
+const MAX_UNAUTHENTICATED: usize = 1024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Replies hold memory, so a caller that has stopped reading them is dropped.
-const REPLY_PATIENCE: Duration = Duration::from_secs(3);
+const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A ping may be queued behind a long frame, so the frame's progress is answered in its place.
 const PROGRESS_PONG_EVERY: Duration = Duration::from_millis(400);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
 pub async fn listen(shared: Arc<Shared>, listener: TcpListener) {
-    let mut strangers: VecDeque<AbortHandle> = VecDeque::new();
+    let mut handshakes: VecDeque<AbortHandle> = VecDeque::new();
     loop {
         let accepted = listener.accept().await;
-        strangers.retain(|handshake| !handshake.is_finished());
+        handshakes.retain(|handshake| !handshake.is_finished());
         // The oldest makes room: turning the newest away would let idle sockets lock members out.
-        if (strangers.len() >= MAX_STRANGERS || accepted.is_err())
-            && let Some(oldest) = strangers.pop_front()
+        if (handshakes.len() >= MAX_UNAUTHENTICATED || accepted.is_err())
+            && let Some(oldest) = handshakes.pop_front()
         {
             oldest.abort();
             shared.rejected_connections.add(1);
         }
         match accepted {
             Ok((stream, from)) => {
-                strangers
+                handshakes
                     .push_back(shared.spawn(Lane::Control, admit(shared.clone(), stream, from)));
             }
             Err(error) => {
@@ -65,7 +65,7 @@ async fn admit(shared: Arc<Shared>, stream: TcpStream, from: SocketAddr) {
         Ok((session, lane)) => drop(shared.spawn(lane, serve(shared.clone(), session, lane, from))),
         Err(error) => {
             shared.rejected_connections.add(1);
-            // Ever more rarely, so that a stranger cannot fill the log.
+            // Ever more rarely, so that an unauthenticated peer cannot fill the log.
             let count = shared.rejected_connections.get();
             if count.is_power_of_two() {
                 tracing::warn!(%from, %error, count, "turned a connection away");
@@ -76,7 +76,7 @@ async fn admit(shared: Arc<Shared>, stream: TcpStream, from: SocketAddr) {
 
 async fn serve(shared: Arc<Shared>, session: Session, lane: Lane, from: SocketAddr) {
     let counted = shared.count_connection();
-    let (reader, writer) = session.split(REPLY_PATIENCE);
+    let (reader, writer) = session.split(REPLY_TIMEOUT);
     let (replies, mut queued) = mpsc::channel(MAX_CALLS + MAX_QUEUED_FRAMES);
     let ended = tokio::select! {
         ended = read_requests(&shared, reader, replies) => ended,

@@ -62,19 +62,13 @@ pub struct Session {
 }
 
 impl Session {
-    /// A write fails once the peer has taken nothing for `patience`.
-    pub fn split(self, patience: Duration) -> (Reader, Writer) {
+    /// A write fails once the peer has taken nothing for `timeout`.
+    pub fn split(self, timeout: Duration) -> (Reader, Writer) {
         let (read, write) = self.stream.into_split();
         let socket = BufReader::with_capacity(READ_AHEAD_BYTES, read);
         (
             Reader { socket, cipher: self.receiving },
-            Writer {
-                socket: write,
-                cipher: self.sending,
-                patience,
-                staging: None,
-                staged_bytes: 0,
-            },
+            Writer { socket: write, cipher: self.sending, timeout, staging: None, staged_bytes: 0 },
         )
     }
 }
@@ -128,7 +122,7 @@ impl Reader {
 pub struct Writer {
     socket: OwnedWriteHalf,
     cipher: Cipher,
-    patience: Duration,
+    timeout: Duration,
     staging: Option<Buffer>,
     staged_bytes: usize,
 }
@@ -164,7 +158,7 @@ impl Writer {
         while !rest.is_empty() {
             match tokio::time::timeout(STALL_STEP, self.socket.write(rest)).await {
                 Ok(written) => (rest, stalled) = (&rest[written?..], Duration::ZERO),
-                Err(_) if stalled < self.patience => stalled += STALL_STEP,
+                Err(_) if stalled < self.timeout => stalled += STALL_STEP,
                 Err(_) => return Err(io::ErrorKind::TimedOut.into()),
             }
         }

@@ -208,7 +208,7 @@ async fn idle_connections_are_closed_at_both_ends() {
 }
 
 #[tokio::test]
-async fn strangers_get_nothing_and_keep_no_member_out() {
+async fn unauthenticated_peers_get_nothing_and_keep_no_member_out() {
     let (a, b) = Node::pair();
     let stranger = Node::new(&PoolKey::generate());
     assert_eq!(stranger.call(&b.address, Lane::Control, 0).await, Err(Unreachable::NotSent));

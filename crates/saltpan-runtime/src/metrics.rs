@@ -1,4 +1,4 @@
-//! A node's named figures, which `status`, `top` and the Prometheus page all read.
+//! A node's named metrics, which `status`, `top` and the Prometheus page all read.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use saltpan_proto::status::Counters;
 
-/// One figure. Clones share it.
+/// One metric. Clones share it.
 #[derive(Clone, Debug, Default)]
 pub struct Counter(Arc<AtomicU64>);
 
@@ -33,17 +33,17 @@ impl Counter {
     }
 }
 
-/// All the figures of one node. Clones share them.
+/// All the metrics of one node. Clones share them.
 #[derive(Clone, Debug, Default)]
 pub struct Metrics(Arc<Mutex<BTreeMap<&'static str, Counter>>>);
 
 impl Metrics {
-    /// The figure of this name, which starts at zero. A unit ends the name: `flash_read_bytes`.
+    /// The metric of this name, which starts at zero. A unit ends the name: `flash_read_bytes`.
     pub fn counter(&self, name: &'static str) -> Counter {
         self.0.lock().entry(name).or_default().clone()
     }
 
-    /// Every figure now.
+    /// Every metric now.
     pub fn read(&self) -> Counters {
         self.0.lock().iter().map(|(&name, counter)| (name.to_owned(), counter.get())).collect()
     }

@@ -10,8 +10,8 @@ use saltpan_proto::{Life, Result};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
-use crate::calls::unexpected;
-use crate::node::{Node, RETRY_PAUSE};
+use crate::calls::{Backoff, unexpected};
+use crate::node::Node;
 use crate::upkeep::{self, Chores};
 
 const INTERVAL: Duration = Duration::from_millis(400);
@@ -39,12 +39,13 @@ pub(crate) async fn keep_lease(node: Arc<Node>) {
 }
 
 async fn retry<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> T {
+    let mut backoff = Backoff::new();
     loop {
         match attempt().await {
             Ok(value) => return value,
             Err(error) => debug!(%error, "cannot join yet"),
         }
-        sleep(RETRY_PAUSE).await;
+        backoff.wait().await;
     }
 }
 
@@ -89,6 +90,7 @@ async fn enter_service(node: &Arc<Node>, life: Life) {
 
 async fn beat_until_expired(node: &Arc<Node>, life: Life) {
     let chores = Chores::new(node.clone());
+    let mut backoff = Backoff::new();
     for sequence in 1.. {
         let (horizon, pins) = node.pins.report();
         let chores_done = chores.done();
@@ -105,9 +107,10 @@ async fn beat_until_expired(node: &Arc<Node>, life: Life) {
             chores_done: chores_done.clone(),
         };
         let Ok(reply) = node.control.heartbeat(heartbeat, ANSWER_WITHIN).await else {
-            sleep(RETRY_PAUSE).await;
+            backoff.wait().await;
             continue;
         };
+        backoff = Backoff::new();
         if !reply.alive {
             return;
         }

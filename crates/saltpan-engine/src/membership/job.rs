@@ -9,11 +9,11 @@ use saltpan_proto::directory::{Applied, Command, LockOwner, Query};
 use saltpan_proto::share::Limit;
 use saltpan_proto::{Error, Life, Result, TxnId, User};
 use saltpan_runtime::Counter;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::aborts::Backlog;
-use crate::calls::unexpected;
-use crate::node::{Node, PATIENCE, RETRY_PAUSE};
+use crate::calls::{Backoff, unexpected};
+use crate::node::{Node, PATIENCE};
 
 /// An id that can commit. Unless it did, dropping it closes it in the directory, which frees its
 /// locks and turns its shards into garbage.
@@ -157,10 +157,11 @@ impl Job {
         }
         node.lease.releasing.send_modify(|owners| owners.extend(owner));
         let send = async move {
+            let mut backoff = Backoff::new();
             while node.lease.life() == Some(life)
                 && node.control.submit(command.clone(), PATIENCE).await.is_err()
             {
-                sleep(RETRY_PAUSE).await;
+                backoff.wait().await;
             }
             closer.into_iter().for_each(|uid| node.aborts.finish_closing(uid));
             node.lease.releasing.send_modify(|owners| {
@@ -186,10 +187,11 @@ impl Drop for Job {
 
 async fn wait_for_aborts(node: &Node, uid: u32) -> Result<()> {
     let give_up = Instant::now() + PATIENCE;
+    let mut backoff = Backoff::new();
     loop {
         match node.aborts.backlog(uid, node.host.now()) {
             None => return Ok(()),
-            Some(Backlog::Closing) if Instant::now() < give_up => sleep(RETRY_PAUSE).await,
+            Some(Backlog::Closing) if Instant::now() < give_up => backoff.wait().await,
             Some(Backlog::Closing) => {
                 let why = format!("user {uid}'s last aborts have not reached the directory yet");
                 return Err(Error::Unavailable(format!("{why}; see `saltpan status`")));

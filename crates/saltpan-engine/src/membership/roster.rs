@@ -11,7 +11,7 @@ use saltpan_proto::{NodeId, Version};
 use tokio::sync::watch;
 
 use super::slow_disks::SlowDisks;
-use crate::shards::placement::{Load, Rings};
+use crate::shards::placement::{Candidates, Load, Rings};
 
 /// How long a peer that failed a call is passed over. A dead one loses its lease meanwhile.
 const SUSPECT_FOR: Duration = Duration::from_secs(3);
@@ -48,7 +48,19 @@ impl Roster {
         self.membership.borrow().clone()
     }
 
-    pub fn rings(&self, membership: &Membership) -> Arc<Rings> {
+    /// Lets `choose` pick among the nodes that could take a shard now.
+    pub fn with_candidates<T>(
+        &self,
+        avoid: &BTreeSet<NodeId>,
+        turn: u64,
+        choose: impl FnOnce(&Candidates) -> T,
+    ) -> T {
+        let membership = &*self.membership();
+        let (rings, load) = (&*self.rings(membership), &|id| self.load(id));
+        choose(&Candidates { membership, rings, avoid, load, turn })
+    }
+
+    fn rings(&self, membership: &Membership) -> Arc<Rings> {
         let mut cached = self.rings.lock();
         if cached.0 != membership.changed {
             *cached = (membership.changed, Arc::new(Rings::of(membership)));
@@ -127,7 +139,7 @@ impl Roster {
         failed.chain(self.slow_disks.all()).collect()
     }
 
-    pub fn load(&self, node: NodeId) -> Load {
+    fn load(&self, node: NodeId) -> Load {
         self.peers.lock().get(&node).map(|peer| peer.load).unwrap_or_default()
     }
 

@@ -49,20 +49,29 @@ impl Route<'_> {
         self.is_remote.load(Ordering::Relaxed)
     }
 
-    /// Part of a shard, checked by its holder.
+    /// Part of a shard, checked by its holder. A reader that `has_room` has reserved it already, and
+    /// must not wait for more.
     pub(super) async fn read(
         &self,
         node: &Node,
         holder: NodeId,
         name: ShardName,
         bytes: Range<u64>,
+        has_room: bool,
     ) -> Result<Bytes, Failure> {
         self.is_remote.fetch_or(holder != node.config.node, Ordering::Relaxed);
         let Some(batch) = self.batch else {
             return peer::read(node, holder, name, bytes, self.urgency).await;
         };
         let (reply, replied) = oneshot::channel();
-        batch.queue.lock().push(Queued { holder, name, bytes, is_data: self.is_data, reply });
+        batch.queue.lock().push(Queued {
+            holder,
+            name,
+            bytes,
+            is_data: self.is_data,
+            has_room,
+            reply,
+        });
         replied.await.unwrap_or(Err(Failure::Unresponsive))
     }
 }
@@ -72,6 +81,7 @@ struct Queued {
     name: ShardName,
     bytes: Range<u64>,
     is_data: bool,
+    has_room: bool,
     reply: oneshot::Sender<Result<Bytes, Failure>>,
 }
 
@@ -85,7 +95,7 @@ struct Part {
 struct Request {
     holder: NodeId,
     parts: Vec<Part>,
-    /// The bytes in small parts, for which no reader has reserved room.
+    /// The bytes in small parts.
     small_bytes: u64,
     sharing: Option<Sharing>,
 }
@@ -167,7 +177,7 @@ impl Batch {
 fn requests(mut queued: Vec<Queued>, this_node: NodeId) -> Vec<Request> {
     queued.sort_by_key(|read| (read.holder, read.name, read.bytes.start));
     let is_small = |bytes: &Range<u64>| bytes.end - bytes.start <= SMALL_BYTES;
-    let (mut requests, mut small) = (Vec::new(), BTreeMap::<NodeId, Request>::new());
+    let (mut requests, mut small) = (Vec::new(), BTreeMap::<_, Request>::new());
     for read in queued {
         let holder = read.holder;
         let empty = || Request { holder, parts: Vec::new(), small_bytes: 0, sharing: None };
@@ -175,7 +185,7 @@ fn requests(mut queued: Vec<Queued>, this_node: NodeId) -> Vec<Request> {
             requests.push(Request { parts: vec![Part::of(read)], ..empty() });
             continue;
         }
-        let request = small.entry(holder).or_insert_with(empty);
+        let request = small.entry((holder, read.has_room)).or_insert_with(empty);
         let joins = request.parts.last().is_some_and(|last| last.touches(&read));
         if request.small_bytes + SMALL_BYTES > MAX_REQUEST_BYTES
             || (holder == this_node && !joins && !request.parts.is_empty())
@@ -224,8 +234,9 @@ impl Request {
 
     /// Answers its readers, unless the holder names another source.
     async fn send(mut self, node: &Node, urgency: Urgency) -> (Self, Option<NodeId>) {
-        let _room = match self.small_bytes > SMALL_BYTES {
-            true => Some(node.batching.reserve(self.small_bytes).await),
+        let has_room = self.parts.iter().flat_map(|part| &part.readers).any(|read| read.has_room);
+        let _room = match self.small_bytes > SMALL_BYTES && !has_room {
+            true => Some(node.fetching.reserve(self.small_bytes).await),
             false => None,
         };
         let parts: Vec<_> = self.parts.iter().map(|part| (part.name, part.bytes.clone())).collect();

@@ -6,15 +6,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use saltpan_proto::BLOCK_BYTES;
 use saltpan_runtime::Buffer;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::encoded::UNDECODABLE;
 use super::frame_index::FrameIndex;
 use super::peer::Failure;
 use super::reader::{Reader, refresh};
 use super::{Encoded, Location, Route, Urgency};
-use crate::calls::KEEP_TRYING_FOR;
-use crate::node::{Node, RETRY_PAUSE};
+use crate::calls::{Backoff, KEEP_TRYING_FOR};
+use crate::node::Node;
 
 const COLLECTED: &str =
     "its version is gone, because this node was out of touch with the pool for too long";
@@ -72,18 +72,20 @@ struct Retry {
     /// The offsets in the extent that are wanted.
     bytes: Range<u64>,
     give_up: Instant,
-    refreshed: bool,
+    /// `None` until the first failure, after which it tries again at once.
+    backoff: Option<Backoff>,
 }
 
 impl Retry {
     fn new(bytes: Range<u64>) -> Self {
-        Self { bytes, give_up: Instant::now() + KEEP_TRYING_FOR, refreshed: false }
+        Self { bytes, give_up: Instant::now() + KEEP_TRYING_FOR, backoff: None }
     }
 
     /// Asks where the extent is now. Fails if the bytes cannot come, or have taken too long.
     async fn after_failure(&mut self, reader: &Reader<'_>) -> Result<(), FetchError> {
-        if std::mem::replace(&mut self.refreshed, true) {
-            sleep(RETRY_PAUSE).await;
+        match &mut self.backoff {
+            Some(backoff) => backoff.wait().await,
+            None => self.backoff = Some(Backoff::new()),
         }
         let why = match refresh(reader.node, reader.location).await {
             Ok(listed) if *reader.location.extent() == *reader.extent => {

@@ -37,7 +37,7 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
         Request::Offer { bytes, payer } => offer(node, bytes, payer).await?,
         Request::Put { key, synced, credit, payer } => {
             let _room = credit.and_then(|credit| node.inbox.redeem(credit));
-            put(node, key, body, synced, payer).await?
+            node.timed("shard_store_us", put(node, key, body, synced, payer)).await?
         }
         Request::Confirm { key } => acknowledge(node, key)?,
         Request::Read { parts, sharing } => match refer(node, &parts, sharing) {

@@ -115,10 +115,18 @@ pub(super) async fn put(
     let (lane, credit) = if bytes <= SMALL_BYTES {
         (Lane::Urgent, None)
     } else {
-        (Lane::Write, Some(wait_for_credit(node, holder, bytes, payer).await?))
+        (
+            Lane::Write,
+            Some(
+                node.timed("shard_credit_wait_us", wait_for_credit(node, holder, bytes, payer))
+                    .await?,
+            ),
+        )
     };
     let put = Message::with_body(&Request::Put { key, synced, credit, payer }, shard);
-    acknowledgement(node, holder, call(node, holder, lane, put).await?.0)
+    node.count("shards_sent", 1);
+    let (reply, _) = node.timed("shard_put_us", call(node, holder, lane, put)).await?;
+    acknowledgement(node, holder, reply)
 }
 
 async fn wait_for_credit(

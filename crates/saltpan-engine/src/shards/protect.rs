@@ -9,12 +9,13 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use saltpan_proto::share::{Limit, Payer};
 use saltpan_proto::{Error, ExtentId, Holder, Life, NodeId, Result, ShardKey, TxnId};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::peer::{self, Failure, SMALL_BYTES};
 use super::placement::Candidates;
 use super::{Filling, Placed, Protection, Stored, coding};
-use crate::node::{Node, PATIENCE, RETRY_PAUSE};
+use crate::calls::Backoff;
+use crate::node::{Node, PATIENCE};
 
 /// Collection may be about to make room.
 const WAIT_FOR_SPACE: Duration = Duration::from_secs(3);
@@ -28,19 +29,10 @@ const MAX_LAG: Duration = Duration::from_millis(500);
 
 /// The stored size at which a new extent would be full, given the nodes that could take it now.
 pub(crate) fn planned_extent_bytes(node: &Node, protection: Protection) -> u64 {
-    let membership = node.roster.membership();
-    let candidates = Candidates {
-        membership: &membership,
-        rings: &node.roster.rings(&membership),
-        avoid: &node.roster.suspects(node.host.now()),
-        load: &|id| node.roster.load(id),
-        turn: 0,
-    };
-    node.config.extent_bytes(
-        candidates
-            .layout(protection, node.config.most_data_shards())
-            .map_or(1, |layout| layout.data),
-    )
+    let suspects = node.roster.suspects(node.host.now());
+    let most_data = node.config.most_data_shards();
+    let layout = node.roster.with_candidates(&suspects, 0, |it| it.layout(protection, most_data));
+    node.config.extent_bytes(layout.map_or(1, |layout| layout.data))
 }
 
 /// A new extent's bytes as they should be stored.
@@ -75,6 +67,7 @@ impl<'a> Protector<'a> {
     pub async fn protect(&self, mut placed: Placed, bytes: &Bytes) -> Result<Placed> {
         let mut failed: Vec<(NodeId, Failure)> = Vec::new();
         let mut stuck_since = None;
+        let mut backoff = Backoff::new();
         loop {
             let failed_nodes = failed.iter().map(|&(id, _)| id);
             if let Some(targets) = self.choose(&mut placed, failed_nodes.collect()) {
@@ -95,7 +88,7 @@ impl<'a> Protector<'a> {
             self.check_share(&failed, stuck_for)?;
             check_worth_waiting(&failed, stuck_for)?;
             failed.clear();
-            sleep(RETRY_PAUSE).await;
+            backoff.wait().await;
         }
     }
 
@@ -111,30 +104,34 @@ impl<'a> Protector<'a> {
         Ok(())
     }
 
-    /// A holder for every position, changing the layout if it must. Suspects are a last resort.
+    /// A holder for every position. A new layout means sending every shard again, so the present
+    /// one is kept if it can be. Otherwise suspects are a last resort.
     fn choose(&self, placed: &mut Placed, mut avoid: BTreeSet<NodeId>) -> Option<Vec<NodeId>> {
-        let membership = self.node.roster.membership();
+        let Node { roster, host, .. } = self.node;
         avoid.extend(self.shun);
-        let wary = &avoid | &self.node.roster.suspects(self.node.host.now());
-        [wary, avoid].iter().find_map(|avoid| {
-            let candidates = Candidates {
-                membership: &membership,
-                rings: &self.node.roster.rings(&membership),
-                avoid,
-                load: &|id| self.node.roster.load(id),
-                turn: self.node.roster.next_turn(),
-            };
-            self.choose_among(&candidates, placed)
-        })
+        let (wary, turn) = (&avoid | &roster.suspects(host.now()), roster.next_turn());
+        let mut among = |avoid, may_recut| {
+            roster.with_candidates(avoid, turn, |it| self.choose_among(it, placed, may_recut))
+        };
+        // A repair has no end call waiting for it, and can afford to try a suspect.
+        let is_repair = self.payer == Payer::Repair;
+        let kept = is_repair.then(|| among(&wary, false).or_else(|| among(&avoid, false)));
+        kept.flatten().or_else(|| among(&wary, true)).or_else(|| among(&avoid, true))
     }
 
-    fn choose_among(&self, candidates: &Candidates, placed: &mut Placed) -> Option<Vec<NodeId>> {
+    fn choose_among(
+        &self,
+        candidates: &Candidates,
+        placed: &mut Placed,
+        may_recut: bool,
+    ) -> Option<Vec<NodeId>> {
         let (config, random) = (&self.node.config, self.node.host.random());
         let kept = placed.kept();
         let keeps_layout = kept.iter().any(Option::is_some)
             && placed.extent.layout.spare >= candidates.spares_due(self.protection);
-        if keeps_layout && let Some(targets) = candidates.fill(&kept, self.near, random) {
-            return Some(targets);
+        let filled = keeps_layout.then(|| candidates.fill(&kept, self.near, random)).flatten();
+        if filled.is_some() || !may_recut {
+            return filled;
         }
         let len = placed.extent.stored_len();
         let worth_cutting_in =

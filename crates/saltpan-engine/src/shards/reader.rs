@@ -72,9 +72,9 @@ impl Reader<'_> {
 
     async fn read_alone(&self, position: usize, part: Range<u64>) -> Result<Bytes, Failure> {
         let len = part.end - part.start;
-        let _room =
+        let room =
             if len > SMALL_BYTES { Some(self.node.fetching.reserve(len).await) } else { None };
-        self.read_shard(position, part).await
+        self.read_shard(position, part, room.is_some()).await
     }
 
     async fn rebuild(&self, wanted: usize, part: Range<u64>) -> Result<Bytes, Failure> {
@@ -129,7 +129,7 @@ impl Reader<'_> {
     ) -> Result<Vec<(usize, Bytes)>, Failure> {
         let needed = usize::from(self.extent.layout.data);
         let read = |position| async move {
-            self.read_shard(position, part.clone()).await.map(|bytes| (position, bytes))
+            self.read_shard(position, part.clone(), true).await.map(|bytes| (position, bytes))
         };
         let mut reads: FuturesUnordered<_> = untried.by_ref().take(needed).map(read).collect();
         let mut parts = Vec::new();
@@ -142,17 +142,24 @@ impl Reader<'_> {
         if parts.len() < needed { Err(Failure::Absent) } else { Ok(parts) }
     }
 
-    async fn read_shard(&self, position: usize, part: Range<u64>) -> Result<Bytes, Failure> {
+    async fn read_shard(
+        &self,
+        position: usize,
+        part: Range<u64>,
+        has_room: bool,
+    ) -> Result<Bytes, Failure> {
         let name = self.extent.shard_name(position);
         if self.is_cached(position)
-            && let Ok(bytes) =
-                self.route.read(self.node, self.node.config.node, name, part.clone()).await
+            && let Ok(bytes) = self
+                .route
+                .read(self.node, self.node.config.node, name, part.clone(), has_room)
+                .await
         {
             self.node.count("shard_cache_read_bytes", bytes.len() as u64);
             return Ok(bytes);
         }
         let holder = self.holder(position).ok_or(Failure::Absent)?;
-        self.route.read(self.node, holder, name, part).await
+        self.route.read(self.node, holder, name, part, has_room).await
     }
 
     /// The first run of these `bytes` of the extent that is on no live node. One that is joining
@@ -168,7 +175,7 @@ impl Reader<'_> {
         let probes = (0..self.extent.holders.len()).filter_map(|position| {
             let holder =
                 self.holder(position).filter(|&holder| self.node.roster.has_lease(holder))?;
-            Some(async move { (holder, self.read_shard(position, start..start + 1).await) })
+            Some(async move { (holder, self.read_shard(position, start..start + 1, false).await) })
         });
         let answers = BTreeMap::from_iter(join_all(Vec::from_iter(probes)).await);
         let has_shard = |holder| answers.get(&holder).is_some_and(Result::is_ok);

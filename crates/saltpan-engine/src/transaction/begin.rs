@@ -10,14 +10,14 @@ use saltpan_proto::{
     Access, ArrayId, ArrayInfo, ArraySpec, Declared, Error, Index, Intent, Opened, Result,
     Selection, TxnId, User, Version, check_ranges,
 };
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::begin_query::{ask_at, ask_in_batch};
 use super::outgoing::Outgoing;
 use super::{ArrayMap, Draft, OpenRange, Role, Transaction};
-use crate::calls::unexpected;
+use crate::calls::{Backoff, unexpected};
 use crate::membership::{Floor, Job, refresh_membership};
-use crate::node::{Node, PATIENCE, RETRY_PAUSE};
+use crate::node::{Node, PATIENCE};
 
 /// What a program asks for at begin.
 #[derive(Clone, Debug)]
@@ -286,12 +286,13 @@ async fn find_footing(
 /// Rides out what passes by itself: a failover, a holder that is joining, this node's own rejoin.
 async fn retry<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
     let give_up = Instant::now() + PATIENCE;
+    let mut backoff = Backoff::new();
     loop {
         match attempt().await {
             Err(Error::Unavailable(why) | Error::Refused(why)) if Instant::now() >= give_up => {
                 return Err(Error::Unavailable(why));
             }
-            Err(Error::Unavailable(_) | Error::Refused(_)) => sleep(RETRY_PAUSE).await,
+            Err(Error::Unavailable(_) | Error::Refused(_)) => backoff.wait().await,
             result => return result,
         }
     }

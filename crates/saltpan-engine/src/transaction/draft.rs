@@ -107,7 +107,7 @@ impl Draft {
             _ => None,
         };
         // Blocks queue in their order, and are compressed side by side meanwhile if there is room.
-        let room = block.and_then(|_| node.compressing.try_reserve(BLOCK_BYTES));
+        let room = block.and_then(|_| node.staging.try_reserve(BLOCK_BYTES));
         let early = async { room.as_ref().and(block).map(|(_, it)| self.compressor.compress(it)) };
         let (mut filling, early) = futures::join!(in_turn, early);
         self.edges.iter().for_each(|edges| edges.before_write(runs));

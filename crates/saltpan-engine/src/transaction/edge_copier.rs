@@ -49,7 +49,7 @@ impl EdgeCopier {
         let (node, mut room) = (&outgoing.node, self.room.lock());
         if room.is_none() {
             let most = || planned_extent_bytes(node, self.protection);
-            let reserved = node.gathering_edges.try_reserve(MAX_GATHERED_BYTES);
+            let reserved = node.staging.try_reserve(MAX_GATHERED_BYTES);
             *room = reserved.map(|reserved| (reserved, most().min(MAX_GATHERED_BYTES)));
         }
         let Some((_, most_bytes)) = *room else { return false };

@@ -53,12 +53,7 @@ impl Fresh {
         let node = &outgoing.node;
         let capacity = planned_extent_bytes(node, protection).min(most_bytes);
         let bytes = protection.bytes_in_flight(capacity);
-        let small_room =
-            (capacity <= peer::SMALL_BYTES).then(|| node.small_outbox.try_reserve(bytes));
-        let room = match small_room.flatten() {
-            Some(room) => room,
-            None => node.outbox.reserve(outgoing.payer, bytes).await,
-        };
+        let room = node.timed("outbox_wait_us", node.outbox.reserve(outgoing.payer, bytes)).await;
         let compress_from_bytes = node.config.compress_from_bytes();
         let limits =
             Limits { stored_bytes: capacity, plain_bytes: most_bytes, compress_from_bytes };
@@ -152,7 +147,9 @@ impl Fresh {
         }
         let (payer, protection) = (self.outgoing.payer, self.protection);
         let (near, caches) = (node.config.node, self.outgoing.caches_shards());
-        Protector { node, job, payer, protection, near, caches, shun }.protect(placed, &bytes).await
+        let protector = Protector { node, job, payer, protection, near, caches, shun };
+        node.count("extents_placed", 1);
+        node.timed("extent_place_us", protector.protect(placed, &bytes)).await
     }
 
     /// A temporary goes straight to this node's flash, unknown to the directory.

@@ -75,7 +75,7 @@ fn a_damaged_shard_is_never_served_but_quarantined_and_reported() {
 }
 
 #[test]
-fn putting_again_mends_a_copy() {
+fn putting_again_repairs_a_copy() {
     on_rig(async |rig| {
         put(&rig.store, 1, 100).await.unwrap();
         rig.disk.flip_bit_at("small-00000.slab", MIB as u64);
@@ -85,7 +85,7 @@ fn putting_again_mends_a_copy() {
 }
 
 #[test]
-fn a_scrub_mends_a_rotten_slot() {
+fn a_scrub_repairs_a_rotten_slot() {
     on_rig(async |mut rig| {
         put(&rig.store, 1, 100).await.unwrap();
         rig.disk.flip_bit_at("small-00000.slab", 70);

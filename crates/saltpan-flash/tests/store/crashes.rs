@@ -80,7 +80,7 @@ async fn filled(world: World) -> Rig {
 }
 
 /// Counts the shards that are whole, then puts back the others and expects all to last.
-async fn count_and_mend(rig: &mut Rig) -> u64 {
+async fn count_and_repair(rig: &mut Rig) -> u64 {
     let mut whole = 0;
     for number in 0..30 {
         match check(&rig.store, number, len_of(number)).await {
@@ -110,7 +110,7 @@ proptest! {
                 false => drop(disk.flip_bit(|_| true)),
             };
             rig.restart(|disk| (0..flips).for_each(|_| flip(disk))).await;
-            assert!(count_and_mend(&mut rig).await >= 30 - flips);
+            assert!(count_and_repair(&mut rig).await >= 30 - flips);
         });
     }
 
@@ -120,7 +120,7 @@ proptest! {
             let mut rig = filled(world).await;
             rig.restart(|disk| disk.truncate("bulk-00000.slab", size)).await;
             let bulk_kept = (size.saturating_sub(1 << 20) / 204_800).min(8);
-            assert!(count_and_mend(&mut rig).await >= 22 + bulk_kept);
+            assert!(count_and_repair(&mut rig).await >= 22 + bulk_kept);
         });
     }
 
@@ -133,7 +133,7 @@ proptest! {
                 file.write_at(0, vec![contents(seed, len)]).await.unwrap();
             }
             rig.restart(|_| ()).await;
-            assert!(count_and_mend(&mut rig).await >= 8);
+            assert!(count_and_repair(&mut rig).await >= 8);
         });
     }
 }

@@ -15,7 +15,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// More rings spread a dead node's repair wider; fewer make a triple loss less likely to matter.
 const RINGS: u64 = 4;
-/// A copyset with a member this much fuller than a stranger's gives way to the stranger's.
+/// A writer that must leave its own copysets stays with another for this many placements, because
+/// the directory keeps a list of each set that it uses.
+const PLACEMENTS_PER_VISIT: u64 = 64;
+/// A copyset with a member this much fuller than another node's gives way to the other.
 const FULLNESS_MARGIN_PERCENT: u8 = 10;
 
 /// What an extent must survive.
@@ -129,7 +132,6 @@ impl Candidates<'_> {
     /// A holder for each position: the one in `kept` if there is one, else a new one. `near` is
     /// among them if it can be, so that a writer's first copy is local.
     pub fn fill(&self, kept: &[Option<NodeId>], near: NodeId, random: u64) -> Option<Vec<NodeId>> {
-        let draw = |salt: u64| xxh3_64_with_seed(&salt.to_le_bytes(), random);
         let anchor = kept
             .iter()
             .flatten()
@@ -138,7 +140,7 @@ impl Candidates<'_> {
             .filter(|_| kept.contains(&Some(near)))
             .unwrap_or(near);
         let [first, second] =
-            [self.turn, draw(1)].map(|ring| self.fill_from_ring(kept, anchor, ring % RINGS));
+            [self.turn, random].map(|ring| self.fill_from_ring(kept, anchor, ring % RINGS));
         let (first, second) = (first?, second?);
         // What is known of a backlog is old, so only a large difference counts.
         let backlog = |set: &[NodeId]| self.worst(set, |load| load.backlog_bytes);
@@ -146,10 +148,10 @@ impl Candidates<'_> {
 
         // A lone writer would fill its own copysets while the rest of the pool stood empty.
         let members = self.rings.members();
-        let (before, after) = members.split_at(draw(2) as usize % members.len().max(1));
-        let stranger =
-            *after.iter().chain(before).find(|&&id| self.is_eligible(id)).unwrap_or(&near);
-        let away = self.fill_from_ring(kept, stranger, draw(3) % RINGS)?;
+        let visit = xxh3_64_with_seed(&near.0.to_le_bytes(), self.turn / PLACEMENTS_PER_VISIT);
+        let (before, after) = members.split_at(visit as usize % members.len().max(1));
+        let other = *after.iter().chain(before).find(|&&id| self.is_eligible(id)).unwrap_or(&near);
+        let away = self.fill_from_ring(kept, other, (visit >> 32) % RINGS)?;
         let fullness = |set: &[NodeId]| self.worst(set, |load| load.full_percent);
         Some(if fullness(&home) > fullness(&away).saturating_add(FULLNESS_MARGIN_PERCENT) {
             away
