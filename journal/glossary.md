@@ -15,3 +15,10 @@ Older entries keep the words of their day.
 | local copy, home | shard cache |
 | stranger (of a connection) | unauthenticated peer |
 | mend; patience; figure | repair; timeout; metric |
+| course; landmark | reuse predictor; reference block |
+| track; shelves | scan; eviction queues |
+| loose, guest, spent (in the cache) | random, remote, cold |
+| purpose; claim; worth (in the cache) | access; priority; eviction cost |
+| lend, loan (to a program); lender (to peers) | map, pin; remote cache server |
+| spoil (a transaction); figure | poison; metric |
+| intake; pace; turns (in the gateway) | receiver; rate limiter; write order |

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use saltpan_proto::status::Counters;
 use saltpan_runtime::{Counter, Metrics};
 
-/// One line of an account.
+/// One counter of an [`Account`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Figure {
+pub(crate) enum Metric {
     MemoryHitBytes,
     PeerMemoryHitBytes,
     FlashCacheHitBytes,
@@ -20,7 +20,7 @@ pub(crate) enum Figure {
     PrefetchDeclinedBlocks,
 }
 
-/// In the order of [`Figure`].
+/// In the order of [`Metric`].
 const NAMES: [&str; 10] = [
     "hit_memory_bytes",
     "hit_peer_memory_bytes",
@@ -38,7 +38,7 @@ const NAMES: [&str; 10] = [
 pub(crate) struct Account {
     counters: [Counter; NAMES.len()],
     node: Option<Arc<Account>>,
-    /// These are a connection's only. A program could make them wrap round, and spoil only its own.
+    /// These are a connection's only. A program could make them wrap round, which harms only its own.
     pub declared_bytes: Counter,
     pub stalled_us: Counter,
 }
@@ -53,10 +53,10 @@ impl Account {
         Self { node: Some(node), ..Self::default() }
     }
 
-    pub fn add(&self, figure: Figure, amount: u64) {
-        self.counters[figure as usize].add(amount);
+    pub fn add(&self, metric: Metric, amount: u64) {
+        self.counters[metric as usize].add(amount);
         if let Some(node) = &self.node {
-            node.add(figure, amount);
+            node.add(metric, amount);
         }
     }
 
@@ -66,8 +66,8 @@ impl Account {
         hits.map(|(_, bytes)| bytes.get()).sum()
     }
 
-    pub fn get(&self, figure: Figure) -> u64 {
-        self.counters[figure as usize].get()
+    pub fn get(&self, metric: Metric) -> u64 {
+        self.counters[metric as usize].get()
     }
 
     pub fn read(&self) -> Counters {

@@ -15,7 +15,7 @@ use saltpan_runtime::Counter;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
-use crate::pace::Pace;
+use crate::rate_limit::RateLimiter;
 use crate::threads::{ThreadShare, Threads};
 
 const MIB: u64 = 1 << 20;
@@ -64,7 +64,7 @@ impl Admission {
                 waiting: tokio::sync::Mutex::default(),
                 reading: tokio::sync::Mutex::default(),
                 threads: self.threads.share_of(user.uid),
-                pace: Pace::new(room_bytes / 4),
+                rate_limit: RateLimiter::new(room_bytes / 4),
                 lookups: permits(128 * MIB, 2, 32),
                 loads: permits(8 * MIB, 32, 1024),
             })
@@ -85,7 +85,7 @@ pub(crate) struct Share {
     waiting: tokio::sync::Mutex<()>,
     reading: tokio::sync::Mutex<()>,
     pub threads: ThreadShare,
-    pub pace: Pace,
+    pub rate_limit: RateLimiter,
     /// For calls whose answers may be large, and cannot be charged until they have come.
     pub lookups: Semaphore,
     /// For reads, which would otherwise fill the node's memory, and the queues of disks and peers.

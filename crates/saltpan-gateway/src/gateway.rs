@@ -8,7 +8,7 @@ use saltpan_runtime::Disk;
 
 use crate::account::Account;
 use crate::admission::Admission;
-use crate::blocks::Blocks;
+use crate::block_cache::BlockCache;
 use crate::config::GatewayConfig;
 use crate::keeper::Keeper;
 use crate::programs::Programs;
@@ -18,7 +18,7 @@ use crate::tiers::Tiers;
 pub(crate) struct Gateway {
     pub config: GatewayConfig,
     pub engine: Engine,
-    pub blocks: Arc<Blocks>,
+    pub blocks: Arc<BlockCache>,
     pub tiers: Tiers,
     pub programs: Arc<Programs>,
     pub admission: Admission,
@@ -34,7 +34,7 @@ impl Gateway {
         config: GatewayConfig,
     ) -> io::Result<(Self, Keeper)> {
         let host = engine.host().clone();
-        let blocks = Arc::new(Blocks::new(host.clone(), config.memory_bytes));
+        let blocks = Arc::new(BlockCache::new(host.clone(), config.memory_bytes));
         let programs = Arc::new(Programs::new(config.memory_bytes));
         let keeper = Keeper::start(&config, host.clone(), blocks.clone(), programs.clone())?;
         let tiers = Tiers::start(&engine, &blocks, cache_disk, &config).await?;

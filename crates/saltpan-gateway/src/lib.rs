@@ -1,18 +1,18 @@
-//! A node's door for its programs: the node's side of [`saltpan_proto::local`].
+//! The server for a node's local programs: the node's side of [`saltpan_proto::local`].
 //!
-//! Each connection is a `session`. Its reads go through `blocks`, the cache in `shared_memory`,
+//! Each connection is a `session`. Its reads go through the `block_cache`, which lies in `shared_memory`,
 //! and on a miss through the further `tiers` to the engine. The `keeper` measures the node and its
 //! programs, and sizes the cache and the programs' allowances to fit the one budget. What to keep
 //! is decided in `saltpan-memory`. What one user may hold is bounded by `admission` and `slots`.
 
 mod account;
 mod admission;
-mod blocks;
+mod block_cache;
 mod config;
 mod gateway;
 mod keeper;
-mod pace;
 mod programs;
+mod rate_limit;
 mod session;
 mod shared_memory;
 mod slots;

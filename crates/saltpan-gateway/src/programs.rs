@@ -10,7 +10,7 @@ use saltpan_proto::BLOCK_BYTES;
 use saltpan_proto::status::ProgramStatus;
 use tokio::sync::watch;
 
-use crate::account::{Account, Figure};
+use crate::account::{Account, Metric};
 use crate::shared_memory::Workspace;
 use crate::slots::Slots;
 
@@ -101,7 +101,7 @@ impl Programs {
                 pid,
                 declared_bytes: account.declared_bytes.get(),
                 fetched_bytes: account.fetched_bytes(),
-                written_bytes: account.get(Figure::StoredBytes),
+                written_bytes: account.get(Metric::StoredBytes),
                 stalled_us: account.stalled_us.get(),
                 has_views: want.flowing > 1,
             };

@@ -1,4 +1,4 @@
-//! The last word on how many slots of shared memory a user's programs hold.
+//! The hard limit on how many slots of shared memory a user's programs hold.
 //!
 //! Allowances are advice, and each connection is allowed the least that it asks for. This counts
 //! what the programs really hold, and stops a user before the node runs out of memory.
@@ -32,7 +32,7 @@ impl Slots {
         self.room_bytes.store(room_bytes.max(LEAST_ROOM_BYTES), Relaxed);
     }
 
-    /// The most that is lent while a user who is not trusted could keep it. The room is reckoned
+    /// The most that programs may map while a user who is not trusted could keep it. The room is reckoned
     /// from what the node uses now, and it must be able to use more: a quarter of its memory for
     /// the directory, an eighth for calls, and as much again for each of reads and a cache.
     pub fn untrusted_room_bytes(&self) -> u64 {
@@ -40,13 +40,13 @@ impl Slots {
     }
 
     pub fn of(self: &Arc<Self>, user: &User) -> Arc<UserSlots> {
-        let (held_bytes, loans) = Default::default();
+        let (held_bytes, mapped) = Default::default();
         let new = || {
             Arc::new(UserSlots {
                 all: Arc::downgrade(self),
                 is_operator: user.operator,
                 held_bytes,
-                loans,
+                mapped,
             })
         };
         self.users.lock().entry(user.uid).or_insert_with(new).clone()
@@ -56,33 +56,33 @@ impl Slots {
 /// On the smallest nodes, enough for a few programs to make progress.
 const LEAST_ROOM_BYTES: u64 = 56 * BLOCK_BYTES;
 
-/// What one user's programs hold: cache slots, pages of workspaces, and promises of either.
+/// What one user's programs hold: cache slots, pages of workspaces, and reservations of either.
 pub(crate) struct UserSlots {
     all: std::sync::Weak<Slots>,
     is_operator: bool,
     pub held_bytes: Counter,
     /// How many connections hold each slot of the user's cache. Locked for every change.
-    loans: Mutex<HashMap<u32, u32>>,
+    mapped: Mutex<HashMap<u32, u32>>,
 }
 
 impl UserSlots {
-    /// Promises one more slot. A user who holds little gets it even if others hold all the room,
-    /// since nothing that is lent can be taken back.
-    pub fn promise(self: &Arc<Self>) -> Option<Promise> {
-        let (all, _loans) = (self.all.upgrade()?, self.loans.lock());
+    /// Reserves one more slot. A user who holds little gets it even if others hold all the room,
+    /// since a mapped slot cannot be taken away.
+    pub fn reserve_slot(self: &Arc<Self>) -> Option<SlotReservation> {
+        let (all, _loans) = (self.all.upgrade()?, self.mapped.lock());
         let holds_little = self.held_bytes.get() < (all.memory_bytes / 16).max(8 * BLOCK_BYTES);
         let most_bytes = if self.is_operator { u64::MAX } else { all.untrusted_room_bytes() };
         let room_bytes = all.room_bytes.load(Relaxed).min(most_bytes);
         (holds_little || all.held_bytes.load(Relaxed) < room_bytes).then(|| {
             self.count(0, BLOCK_BYTES);
-            Promise(self.clone())
+            SlotReservation(self.clone())
         })
     }
 
     /// A connection holds this cache slot, and did not before.
-    pub fn lend(&self, slot: u32) {
-        let mut loans = self.loans.lock();
-        let holders = loans.entry(slot).or_default();
+    pub fn map(&self, slot: u32) {
+        let mut mapped = self.mapped.lock();
+        let holders = mapped.entry(slot).or_default();
         *holders += 1;
         if *holders == 1 {
             self.count(0, BLOCK_BYTES);
@@ -90,10 +90,10 @@ impl UserSlots {
     }
 
     /// A connection no longer holds this cache slot.
-    pub fn take_back(&self, slot: u32) {
-        let mut loans = self.loans.lock();
-        match loans.remove(&slot) {
-            Some(holders @ 2..) => drop(loans.insert(slot, holders - 1)),
+    pub fn release(&self, slot: u32) {
+        let mut mapped = self.mapped.lock();
+        match mapped.remove(&slot) {
+            Some(holders @ 2..) => drop(mapped.insert(slot, holders - 1)),
             Some(_) => self.count(BLOCK_BYTES, 0),
             None => {}
         }
@@ -101,7 +101,7 @@ impl UserSlots {
 
     /// Counts `new_bytes` in place of `old_bytes`, which were counted before.
     pub fn recount(&self, old_bytes: u64, new_bytes: u64) {
-        let _loans = self.loans.lock();
+        let _loans = self.mapped.lock();
         self.count(old_bytes, new_bytes);
     }
 
@@ -115,9 +115,9 @@ impl UserSlots {
 }
 
 /// Room for a slot that is being filled. Drop it once the slot itself is counted.
-pub(crate) struct Promise(Arc<UserSlots>);
+pub(crate) struct SlotReservation(Arc<UserSlots>);
 
-impl Drop for Promise {
+impl Drop for SlotReservation {
     fn drop(&mut self) {
         self.0.recount(BLOCK_BYTES, 0);
     }

@@ -1,10 +1,10 @@
-//! How a cached block is named, and what its users say of it.
+//! Cache keys, and the hints that callers give with a block.
 
 use std::time::Duration;
 
 use saltpan_proto::ArrayId;
 
-use crate::course::TrackId;
+use crate::predictor::ScanId;
 
 /// Names immutable bytes in one slot. Nothing is ever invalidated: new bytes, new key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -17,12 +17,12 @@ pub struct Key {
     pub lead: u32,
 }
 
-/// Whom a cached block is for.
+/// Who a block is cached for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Owner {
     /// A user's programs, which may map it.
     User(u32),
-    /// A peer that has no room for it.
+    /// Another node, which uses this one's spare memory as a remote cache.
     Peer,
     /// The node itself, which keeps it compressed.
     Node,
@@ -30,7 +30,7 @@ pub enum Owner {
 
 /// A whole block of an array, in one user's memory, at whatever version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Place {
+pub struct BlockAddress {
     /// The user.
     pub uid: u32,
     /// The array.
@@ -39,7 +39,7 @@ pub struct Place {
     pub block: u64,
 }
 
-/// One stay of a block in the cache.
+/// Identifies a cache entry. A block that is evicted and cached again gets a new id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct EntryId(pub(crate) u64);
 
@@ -47,30 +47,30 @@ impl EntryId {
     pub(crate) const FIRST: Self = Self(0);
 }
 
-/// What a block is used for, which foretells its next use.
+/// The kind of access to a block, from which its next use is predicted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
+pub enum Access {
     /// A step of a pass over a range, as [`Cache::visit`](crate::Cache::visit) numbered it.
     #[allow(missing_docs, reason = "the variant explains its fields")]
-    Pass { track: TrackId, tick: u64 },
+    Pass { scan: ScanId, tick: u64 },
     /// A small or random read.
-    Loose,
-    /// A peer wants it kept for this long.
-    Guest(Duration),
+    Random,
+    /// It is cached for another node, with this time to live.
+    Remote(Duration),
 }
 
-/// How strong a new block's claim to memory is.
+/// Which cached blocks a new block may evict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Claim {
+pub enum Priority {
     /// A program cannot go on without it, and is within its allowance: admitted even if every
     /// block is held, since whoever holds them may be waiting for this program.
-    Owed,
+    Required,
     /// Wanted now. Displaces any idle block.
     Demand,
-    /// Wanted after this many more ticks of its track. Displaces only what is wanted later.
-    Ahead(u64),
+    /// Wanted after this many more ticks of its scan. Displaces only what is wanted later.
+    Prefetch(u64),
     /// May be wanted later. Displaces only blocks with no foreseen use.
-    Spare,
+    Opportunistic,
     /// Likewise, but as the only copy nearby it also displaces blocks that have another.
     Copy,
 }

@@ -7,25 +7,26 @@ use std::time::Duration;
 
 use saltpan_proto::BLOCK_BYTES;
 
-use crate::block::{Claim, EntryId, Key, Place, Purpose};
-use crate::course::{Course, Direction, TrackId};
-use crate::shelves::{Shelf, Shelves};
-use crate::track::Worth;
+use crate::block::{Access, BlockAddress, EntryId, Key, Priority};
+use crate::predictor::{Direction, ReusePredictor, ScanId};
+use crate::queues::{EvictionQueues, Queue};
+use crate::scan::EvictionCost;
 
 /// Small and random reads may keep this fraction of the cache from sweeps.
-const LOOSE_SHARE: u64 = 32;
-/// See [`Cache::has_room_for_copy`]. Larger nodes have larger windows.
-const FLOAT_SHARE: u64 = 64;
-const FLOAT_BLOCKS: RangeInclusive<u64> = 8..=256;
-/// How many blocks [`Cache::evict_lookalike`] looks at.
-const MAX_LOOKALIKES: usize = 64;
+const RANDOM_SHARE: u64 = 32;
+/// The fraction of the cache that compressed copies must leave: see [`Cache::has_room_for_copy`].
+/// Larger nodes have larger windows.
+const RESERVE_SHARE: u64 = 64;
+const RESERVE_BLOCKS: RangeInclusive<u64> = 8..=256;
+/// How many blocks [`Cache::evict_similar`] looks at.
+const MAX_SIMILAR_CANDIDATES: usize = 64;
 
 struct Entry<T> {
     key: Key,
-    place: Option<Place>,
+    address: Option<BlockAddress>,
     bytes: u64,
     holders: u32,
-    shelf: Shelf,
+    queue: Queue,
     value: T,
 }
 
@@ -35,8 +36,8 @@ pub struct Cache<T> {
     bytes: u64,
     entries: HashMap<EntryId, Entry<T>>,
     by_key: HashMap<Key, EntryId>,
-    by_place: HashMap<Place, EntryId>,
-    shelves: Shelves,
+    by_address: HashMap<BlockAddress, EntryId>,
+    queues: EvictionQueues,
     next_entry: u64,
 }
 
@@ -48,8 +49,8 @@ impl<T> Cache<T> {
             bytes: 0,
             entries: HashMap::new(),
             by_key: HashMap::new(),
-            by_place: HashMap::new(),
-            shelves: Shelves::default(),
+            by_address: HashMap::new(),
+            queues: EvictionQueues::default(),
             next_entry: 0,
         }
     }
@@ -59,76 +60,76 @@ impl<T> Cache<T> {
         self.bytes
     }
 
-    /// Changes its size. Call [`poll_surplus`](Self::poll_surplus) until it is within it.
+    /// Changes its size. Call [`poll_eviction`](Self::poll_eviction) until it is within it.
     pub fn set_capacity(&mut self, capacity_bytes: u64) {
         self.capacity_bytes = capacity_bytes;
     }
 
     /// Evicts one block if the cache is over its size.
-    pub fn poll_surplus(&mut self, now: Duration) -> Option<T> {
-        let (worth, id) = (self.bytes > self.capacity_bytes).then(|| self.victim(now))??;
-        Some(self.evict(worth, id))
+    pub fn poll_eviction(&mut self, now: Duration) -> Option<T> {
+        let (cost, id) = (self.bytes > self.capacity_bytes).then(|| self.victim(now))??;
+        Some(self.evict(cost, id))
     }
 
-    /// Starts following a range of `blocks` blocks. What was learnt from earlier ranges of the same
-    /// `identity` carries over. None if too many are open: its blocks are then loose.
-    pub fn open_track(
+    /// Starts tracking the scans of a range of `blocks` blocks. What was learnt from earlier ranges of the same
+    /// `identity` carries over. None if too many are open: its accesses then count as random.
+    pub fn open_scan(
         &mut self,
         now: Duration,
         identity: u64,
         direction: Direction,
         blocks: u64,
         sweeps: u32,
-    ) -> Option<TrackId> {
-        let id = self.shelves.find_track(identity, direction, blocks)?;
-        self.shelves.track_mut(id)?.open(now, sweeps);
+    ) -> Option<ScanId> {
+        let id = self.queues.find_scan(identity, direction, blocks)?;
+        self.queues.scan_mut(id)?.open(now, sweeps);
         Some(id)
     }
 
     /// The range's transaction is over.
-    pub fn close_track(&mut self, now: Duration, track: TrackId) {
-        if let Some(track) = self.shelves.track_mut(track) {
-            track.course.close(now);
+    pub fn close_scan(&mut self, now: Duration, scan: ScanId) {
+        if let Some(scan) = self.queues.scan_mut(scan) {
+            scan.predictor.close(now);
         }
-        if let Some(surplus) = self.shelves.surplus_track() {
-            self.shelves.dissolve(surplus);
+        if let Some(surplus) = self.queues.stalest_closed_scan() {
+            self.queues.remove_scan(surplus);
         }
     }
 
     /// The range's bytes can never be read again: a temporary, or writes that were aborted.
-    pub fn discard_track(&mut self, track: TrackId) {
-        self.shelves.dissolve(track);
+    pub fn discard_scan(&mut self, scan: ScanId) {
+        self.queues.remove_scan(scan);
     }
 
-    /// What is known of a range's walk.
-    pub fn course(&self, track: TrackId) -> Option<&Course> {
-        self.shelves.track(track).map(|track| &track.course)
+    /// What has been learnt about a scan.
+    pub fn predictor(&self, scan: ScanId) -> Option<&ReusePredictor> {
+        self.queues.scan(scan).map(|scan| &scan.predictor)
     }
 
     /// Whether the range has just lost a block that it was expected to use, so that copying its next
     /// one into the cache would most likely be wasted.
-    pub fn is_full_for(&self, track: TrackId) -> bool {
-        self.shelves.track(track).is_none_or(|track| track.is_full())
+    pub fn is_full_for(&self, scan: ScanId) -> bool {
+        self.queues.scan(scan).is_none_or(|scan| scan.is_full())
     }
 
     /// Notes that a program reached a block of a range, cached or not.
-    pub fn visit(&mut self, now: Duration, track: TrackId, block: u64, content: u128) -> Purpose {
-        match self.shelves.track_mut(track) {
-            Some(found) => Purpose::Pass { track, tick: found.course.visit(now, block, content) },
-            None => Purpose::Loose,
+    pub fn visit(&mut self, now: Duration, scan: ScanId, block: u64, content: u128) -> Access {
+        match self.queues.scan_mut(scan) {
+            Some(found) => Access::Pass { scan, tick: found.predictor.visit(now, block, content) },
+            None => Access::Random,
         }
     }
 
     /// Holds a block until [`release`](Self::release), if it is cached.
-    pub fn hold(&mut self, now: Duration, key: &Key, purpose: Purpose) -> Option<(EntryId, &T)> {
+    pub fn hold(&mut self, now: Duration, key: &Key, access: Access) -> Option<(EntryId, &T)> {
         let id = *self.by_key.get(key)?;
-        let shelf = self.next_shelf(now, self.entries.get(&id)?.shelf, purpose);
+        let queue = self.next_queue(now, self.entries.get(&id)?.queue, access);
         let entry = self.entries.get_mut(&id)?;
         if entry.holders == 0 {
-            self.shelves.take(id, entry.shelf, entry.bytes);
+            self.queues.take(id, entry.queue, entry.bytes);
         }
         entry.holders += 1;
-        entry.shelf = shelf;
+        entry.queue = queue;
         Some((id, &entry.value))
     }
 
@@ -139,25 +140,25 @@ impl<T> Cache<T> {
         }
     }
 
-    /// The newest block that was cached at a place.
-    pub fn at_place(&self, place: &Place) -> Option<(&Key, &T)> {
-        let entry = self.entries.get(self.by_place.get(place)?)?;
+    /// The newest block that was cached at an address.
+    pub fn at_address(&self, address: &BlockAddress) -> Option<(&Key, &T)> {
+        let entry = self.entries.get(self.by_address.get(address)?)?;
         Some((&entry.key, &entry.value))
     }
 
-    /// Whether a compressed copy would fit, and leave some whole blocks that cost little to lose.
-    /// Windows swell and shrink, and without those they would push the copies out again.
+    /// Whether a compressed copy would fit and still leave a reserve of blocks that are cheap to evict.
+    /// Programs' read-ahead grows and shrinks, and without the reserve it would evict the copies.
     pub fn has_room_for_copy(&self, now: Duration) -> bool {
         let free_blocks = self.capacity_bytes.saturating_sub(self.bytes) / BLOCK_BYTES;
-        let share = self.capacity_bytes / FLOAT_SHARE / BLOCK_BYTES;
-        let float_blocks = share.clamp(*FLOAT_BLOCKS.start(), *FLOAT_BLOCKS.end());
-        let wanted = float_blocks.saturating_sub(free_blocks) as usize;
-        self.shelves.cheap(now).take(wanted).count() == wanted
+        let share = self.capacity_bytes / RESERVE_SHARE / BLOCK_BYTES;
+        let reserve_blocks = share.clamp(*RESERVE_BLOCKS.start(), *RESERVE_BLOCKS.end());
+        let wanted = reserve_blocks.saturating_sub(free_blocks) as usize;
+        self.queues.cheap(now).take(wanted).count() == wanted
     }
 
     /// If a new block of `bytes` needs room, and the next to go is not just like it: evicts the most
     /// similar of the blocks that have no foreseen use, so that its memory can be reused.
-    pub fn evict_lookalike(
+    pub fn evict_similar(
         &mut self,
         now: Duration,
         bytes: u64,
@@ -167,10 +168,10 @@ impl<T> Cache<T> {
         if self.bytes + bytes <= self.capacity_bytes || misfit(self.victim(now)?.1) == Some(0) {
             return None;
         }
-        let candidates = self.shelves.spent_samples(now).take(MAX_LOOKALIKES);
+        let candidates = self.queues.cold_samples(now).take(MAX_SIMILAR_CANDIDATES);
         let (_, id) =
             candidates.filter_map(|id| Some((misfit(id)?, id))).min_by_key(|&(by, _)| by)?;
-        Some(self.evict(Worth::Dead, id))
+        Some(self.evict(EvictionCost::Dead, id))
     }
 
     /// Evicts what a new block of `bytes` is entitled to displace, into `evicted`. Returns whether
@@ -179,19 +180,19 @@ impl<T> Cache<T> {
         &mut self,
         now: Duration,
         bytes: u64,
-        (purpose, claim): (Purpose, Claim),
+        (access, priority): (Access, Priority),
         evicted: &mut Vec<T>,
     ) -> bool {
         while self.bytes + bytes > self.capacity_bytes {
-            let victim = match purpose {
-                Purpose::Guest(_) => {
-                    let id = self.shelves.victim_for_guest(now, self.loose_share_bytes());
-                    id.map(|id| (Worth::Dead, id))
+            let victim = match access {
+                Access::Remote(_) => {
+                    let id = self.queues.victim_for_remote(now, self.random_share_bytes());
+                    id.map(|id| (EvictionCost::Dead, id))
                 }
-                _ => self.victim(now).filter(|&(worth, _)| self.outranks(purpose, claim, worth)),
+                _ => self.victim(now).filter(|&(cost, _)| self.may_evict(access, priority, cost)),
             };
-            let Some((worth, id)) = victim else { return claim == Claim::Owed };
-            evicted.push(self.evict(worth, id));
+            let Some((cost, id)) = victim else { return priority == Priority::Required };
+            evicted.push(self.evict(cost, id));
         }
         true
     }
@@ -200,19 +201,19 @@ impl<T> Cache<T> {
     pub fn insert(
         &mut self,
         now: Duration,
-        (key, place): (Key, Option<Place>),
+        (key, address): (Key, Option<BlockAddress>),
         bytes: u64,
-        purpose: Purpose,
+        access: Access,
         value: T,
     ) -> EntryId {
         let id = EntryId(self.next_entry);
         self.next_entry += 1;
-        if let Some(place) = place {
-            self.supersede(&place, None);
-            self.by_place.insert(place, id);
+        if let Some(address) = address {
+            self.supersede(&address, None);
+            self.by_address.insert(address, id);
         }
-        let shelf = self.next_shelf(now, Shelf::Dead, purpose);
-        self.entries.insert(id, Entry { key, place, bytes, holders: 1, shelf, value });
+        let queue = self.next_queue(now, Queue::Dead, access);
+        self.entries.insert(id, Entry { key, address, bytes, holders: 1, queue, value });
         self.by_key.insert(key, id);
         self.bytes += bytes;
         id
@@ -223,19 +224,19 @@ impl<T> Cache<T> {
         let entry = self.entries.get_mut(&id)?;
         entry.holders -= 1;
         match entry.holders {
-            0 if keep => self.shelves.put(id, entry.shelf, entry.bytes),
+            0 if keep => self.queues.put(id, entry.queue, entry.bytes),
             0 => return Some(self.remove(id).value),
             _ => {}
         }
         None
     }
 
-    /// The block at this place was overwritten, so it goes first, unless a range other than
+    /// The block at this address was overwritten, so it goes first, unless a range other than
     /// `writer` is still reading that version.
-    pub fn supersede(&mut self, place: &Place, writer: Option<TrackId>) {
-        let Some(&id) = self.by_place.get(place) else { return };
-        let still_read = match self.entries.get(&id).map(|entry| entry.shelf) {
-            Some(Shelf::Track { track, .. }) if Some(track) != writer => self.is_reading(track),
+    pub fn supersede(&mut self, address: &BlockAddress, writer: Option<ScanId>) {
+        let Some(&id) = self.by_address.get(address) else { return };
+        let still_read = match self.entries.get(&id).map(|entry| entry.queue) {
+            Some(Queue::Scan { scan, .. }) if Some(scan) != writer => self.is_reading(scan),
             _ => false,
         };
         if !still_read {
@@ -245,109 +246,114 @@ impl<T> Cache<T> {
 
     /// Nobody will ask for this block again.
     pub fn mark_dead(&mut self, id: EntryId) {
-        self.reshelve(id, |_| Shelf::Dead);
+        self.requeue(id, |_| Queue::Dead);
     }
 
     /// A nearer tier now has this block, or it would fit in less room. Either makes it cheaper to
     /// lose than its neighbours.
     pub fn mark_copied(&mut self, id: EntryId) {
-        self.reshelve(id, |shelf| match shelf {
-            Shelf::Track { track, tick, .. } => Shelf::Track { track, tick, copied: true },
+        self.requeue(id, |queue| match queue {
+            Queue::Scan { scan, tick, .. } => Queue::Scan { scan, tick, copied: true },
             other => other,
         });
     }
 
     /// Whether what is expected to be used again comes near to filling the cache, or beyond.
     pub fn is_oversubscribed(&self, now: Duration) -> bool {
-        self.shelves.working_set_bytes(now) > self.capacity_bytes - self.capacity_bytes / 8
+        self.queues.working_set_bytes(now) > self.capacity_bytes - self.capacity_bytes / 8
     }
 
     /// How much more it could keep for peers.
     pub fn spare_bytes(&mut self, now: Duration) -> u64 {
         let wanted =
-            self.shelves.working_set_bytes(now).saturating_add(self.shelves.guest_bytes(now));
-        (self.capacity_bytes - self.loose_share_bytes()).saturating_sub(wanted)
+            self.queues.working_set_bytes(now).saturating_add(self.queues.remote_bytes(now));
+        (self.capacity_bytes - self.random_share_bytes()).saturating_sub(wanted)
     }
 
-    fn loose_share_bytes(&self) -> u64 {
-        self.capacity_bytes / LOOSE_SHARE
+    fn random_share_bytes(&self) -> u64 {
+        self.capacity_bytes / RANDOM_SHARE
     }
 
-    fn victim(&self, now: Duration) -> Option<(Worth, EntryId)> {
-        self.shelves.victim(now, self.loose_share_bytes())
+    fn victim(&self, now: Duration) -> Option<(EvictionCost, EntryId)> {
+        self.queues.victim(now, self.random_share_bytes())
     }
 
-    fn outranks(&self, purpose: Purpose, claim: Claim, worth: Worth) -> bool {
-        match (claim, worth) {
-            (Claim::Owed | Claim::Demand, _) => true,
-            (_, Worth::Dead | Worth::Guest(_) | Worth::Spent(_)) => true,
-            (Claim::Copy, Worth::Copied(_)) => true,
+    fn may_evict(&self, access: Access, priority: Priority, cost: EvictionCost) -> bool {
+        match (priority, cost) {
+            (Priority::Required | Priority::Demand, _) => true,
+            (_, EvictionCost::Dead | EvictionCost::Remote(_) | EvictionCost::Cold(_)) => true,
+            (Priority::Copy, EvictionCost::Copied(_)) => true,
             (
-                Claim::Ahead(ticks),
-                Worth::Copied(Reverse(wait)) | Worth::Expected(Reverse(wait)),
-            ) => match purpose {
-                Purpose::Pass { track, .. } => {
-                    self.course(track).is_none_or(|course| course.duration_of(ticks) <= wait)
-                }
+                Priority::Prefetch(ticks),
+                EvictionCost::Copied(Reverse(wait)) | EvictionCost::Expected(Reverse(wait)),
+            ) => match access {
+                Access::Pass { scan, .. } => self
+                    .predictor(scan)
+                    .is_none_or(|predictor| predictor.duration_of(ticks) <= wait),
                 _ => false,
             },
             _ => false,
         }
     }
 
-    fn is_reading(&self, track: TrackId) -> bool {
-        self.course(track)
-            .is_some_and(|course| course.is_open() && course.direction() == Direction::Reading)
+    fn is_reading(&self, scan: ScanId) -> bool {
+        self.predictor(scan).is_some_and(|predictor| {
+            predictor.is_open() && predictor.direction() == Direction::Reading
+        })
     }
 
-    /// Where a block belongs after a use. A passer-by does not take it from a range that sweeps it.
-    fn next_shelf(&self, now: Duration, old: Shelf, purpose: Purpose) -> Shelf {
+    /// The queue for a block after an access. A block that a repeating scan expects to use again stays
+    /// in that scan's queue when someone else reads it once.
+    fn next_queue(&self, now: Duration, old: Queue, access: Access) -> Queue {
         let (copied, swept) = match old {
-            Shelf::Track { track, tick, copied } => {
-                let expected = |course: &Course| course.expected(now).contains(&tick);
-                (copied, self.is_reading(track) && self.course(track).is_some_and(expected))
+            Queue::Scan { scan, tick, copied } => {
+                let expected = |predictor: &ReusePredictor| predictor.expected(now).contains(&tick);
+                (copied, self.is_reading(scan) && self.predictor(scan).is_some_and(expected))
             }
             _ => (false, false),
         };
-        match purpose {
-            Purpose::Guest(stay) => Shelf::Guest { until: now.saturating_add(stay) },
-            Purpose::Loose if swept => old,
-            Purpose::Loose => Shelf::Loose { used_at: now },
-            Purpose::Pass { track, tick } => {
-                let own = matches!(old, Shelf::Track { track: owner, .. } if owner == track);
-                let takes_over = own || !swept || self.course(track).is_some_and(Course::repeats);
-                if takes_over { Shelf::Track { track, tick, copied } } else { old }
+        match access {
+            Access::Remote(ttl) => Queue::Remote { until: now.saturating_add(ttl) },
+            Access::Random if swept => old,
+            Access::Random => Queue::Random { used_at: now },
+            Access::Pass { scan, tick } => {
+                let own = matches!(old, Queue::Scan { scan: owner, .. } if owner == scan);
+                let takes_over =
+                    own || !swept || self.predictor(scan).is_some_and(ReusePredictor::repeats);
+                if takes_over { Queue::Scan { scan, tick, copied } } else { old }
             }
         }
     }
 
-    fn reshelve(&mut self, id: EntryId, change: impl FnOnce(Shelf) -> Shelf) {
+    fn requeue(&mut self, id: EntryId, change: impl FnOnce(Queue) -> Queue) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
-        let shelf = change(entry.shelf);
+        let queue = change(entry.queue);
         if entry.holders == 0 {
-            self.shelves.take(id, entry.shelf, entry.bytes);
-            self.shelves.put(id, shelf, entry.bytes);
+            self.queues.take(id, entry.queue, entry.bytes);
+            self.queues.put(id, queue, entry.bytes);
         }
-        entry.shelf = shelf;
+        entry.queue = queue;
     }
 
-    fn evict(&mut self, worth: Worth, id: EntryId) -> T {
+    fn evict(&mut self, cost: EvictionCost, id: EntryId) -> T {
         let entry = self.remove(id);
-        self.shelves.take(id, entry.shelf, entry.bytes);
-        if let Shelf::Track { track, .. } = entry.shelf
-            && !matches!(worth, Worth::Dead | Worth::Spent(_) | Worth::Copied(_))
-            && let Some(track) = self.shelves.track_mut(track)
+        self.queues.take(id, entry.queue, entry.bytes);
+        if let Queue::Scan { scan, .. } = entry.queue
+            && !matches!(cost, EvictionCost::Dead | EvictionCost::Cold(_) | EvictionCost::Copied(_))
+            && let Some(scan) = self.queues.scan_mut(scan)
         {
-            track.handle_overflow();
+            scan.handle_overflow();
         }
         entry.value
     }
 
     fn remove(&mut self, id: EntryId) -> Entry<T> {
-        let entry = self.entries.remove(&id).expect("shelves and holders name only live entries");
+        let entry = self.entries.remove(&id).expect("queues and holders name only live entries");
         self.by_key.remove(&entry.key);
-        if let Some(place) = entry.place.filter(|place| self.by_place.get(place) == Some(&id)) {
-            self.by_place.remove(&place);
+        if let Some(address) =
+            entry.address.filter(|address| self.by_address.get(address) == Some(&id))
+        {
+            self.by_address.remove(&address);
         }
         self.bytes -= entry.bytes;
         entry

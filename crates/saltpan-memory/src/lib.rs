@@ -3,18 +3,18 @@
 //! - [`Budget`] turns measurements of the node and its programs into a size for the cache.
 //! - [`allowances`] shares the slots that programs may hold among them.
 //! - [`Cache`] indexes blocks, and evicts the one whose next use is furthest away. It predicts
-//!   that from each range's [`Course`]: what was declared, and what the program was seen to do.
+//!   that with a [`ReusePredictor`] for each range, from its hints and the accesses so far.
 
 mod allowance;
 mod block;
 mod budget;
 mod cache;
-mod course;
-mod shelves;
-mod track;
+mod predictor;
+mod queues;
+mod scan;
 
 pub use allowance::{Want, allowances, allowances_by_user};
-pub use block::{Claim, EntryId, Key, Owner, Place, Purpose};
+pub use block::{Access, BlockAddress, EntryId, Key, Owner, Priority};
 pub use budget::{Budget, Usage};
 pub use cache::Cache;
-pub use course::{Course, Direction, TrackId};
+pub use predictor::{Direction, ReusePredictor, ScanId};

@@ -8,7 +8,7 @@ use saltpan_memory::Usage;
 use saltpan_proto::PAGE_BYTES;
 
 use super::cgroup::Cgroup;
-use crate::blocks::Blocks;
+use crate::block_cache::BlockCache;
 use crate::config::GatewayConfig;
 use crate::programs::Programs;
 
@@ -38,7 +38,7 @@ impl Gauge {
     pub fn measure(
         &mut self,
         now: Duration,
-        blocks: &Blocks,
+        blocks: &BlockCache,
         programs: &Programs,
     ) -> io::Result<Usage> {
         // Otherwise these would count twice: against the allowances, and as part of them.

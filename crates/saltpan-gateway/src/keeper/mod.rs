@@ -17,7 +17,7 @@ use saltpan_runtime::{Buffer, Counter, Host};
 
 pub(crate) use self::cgroup::contains_process;
 use self::gauge::Gauge;
-use crate::blocks::Blocks;
+use crate::block_cache::BlockCache;
 use crate::config::GatewayConfig;
 use crate::programs::Programs;
 
@@ -39,7 +39,7 @@ impl Keeper {
     pub fn start(
         config: &GatewayConfig,
         host: Host,
-        blocks: Arc<Blocks>,
+        blocks: Arc<BlockCache>,
         programs: Arc<Programs>,
     ) -> io::Result<Self> {
         let mut gauge = Gauge::open(config)?;
@@ -87,7 +87,7 @@ struct Watch {
     most_node_bytes: u64,
     keep_buffers_for: Duration,
     buffers_trimmed_at: Duration,
-    blocks: Arc<Blocks>,
+    blocks: Arc<BlockCache>,
     programs: Arc<Programs>,
     used: Counter,
     peak: Counter,

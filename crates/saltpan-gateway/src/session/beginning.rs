@@ -12,8 +12,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::range::{OpenRange, RangeUse};
 use super::state::Session;
-use super::transaction::{FORGOTTEN, Reservation};
-use super::work::{LEAST_PATIENCE_MS, Work, until_cancelled, with_timeout};
+use super::transaction::{FORGOTTEN, PendingTxn};
+use super::work::{MIN_TIMEOUT_MS, Work, until_cancelled, with_timeout};
 
 pub(super) fn begin(
     session: Arc<Session>,
@@ -32,7 +32,7 @@ pub(super) fn begin(
         placed: !matches!(intent, Intent::Append(_)),
     };
     let uses: Vec<_> = ranges.iter().map(use_of).collect();
-    let request = BeginRequest {
+    let read = BeginRequest {
         user: session.user.clone(),
         owner: lock_owner(session.pid, session.attachment.number, thread),
         ranges: ranges.into_iter().map(|(declared, _)| declared).collect(),
@@ -42,11 +42,11 @@ pub(super) fn begin(
     let forgotten = reservation.forgotten.clone();
     let work = async move {
         let lock_wait = lock_wait_ms.map(Duration::from_millis);
-        let txn = session.gateway.engine.begin_within(request, lock_wait).await?;
+        let txn = session.gateway.engine.begin_within(read, lock_wait).await?;
         open(&session, reservation, txn, &uses)
     };
     // The pool's own work is not waiting for locks, so a timeout of 0 takes free ones.
-    let in_all_ms = lock_wait_ms.map(|lock_wait_ms| lock_wait_ms.max(LEAST_PATIENCE_MS));
+    let in_all_ms = lock_wait_ms.map(|lock_wait_ms| lock_wait_ms.max(MIN_TIMEOUT_MS));
     let work = until_cancelled(work.boxed(), forgotten, FORGOTTEN);
     Ok(with_timeout(work, in_all_ms, "for its locks"))
 }
@@ -81,7 +81,7 @@ pub(super) fn inherit(session: &Session, handle: Handle, from: TxnId, range: u32
 /// Hands the program a transaction that the engine has begun.
 fn open(
     session: &Session,
-    reservation: Reservation,
+    reservation: PendingTxn,
     txn: Transaction,
     uses: &[RangeUse],
 ) -> Result<Reply> {

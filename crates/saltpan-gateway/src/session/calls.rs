@@ -10,7 +10,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::state::Session;
 use super::tickets::TICKET_BYTES;
-use super::work::{LEAST_PATIENCE_MS, Work, until_cancelled, with_timeout};
+use super::work::{MIN_TIMEOUT_MS, Work, until_cancelled, with_timeout};
 use super::{beginning, reading, writing};
 use crate::admission::Term;
 
@@ -60,11 +60,11 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
 }
 
 /// A call will not be started. If it carried bytes, its transaction must not commit without them.
-pub(super) fn turn_down(session: &Session, call: &Call, error: &Error) {
+pub(super) fn reject(session: &Session, call: &Call, error: &Error) {
     if let Call::Store { range, .. } | Call::Scatter { range, .. } | Call::Clear { range } = call
         && let Ok(txn) = session.transactions.get(range.txn)
     {
-        txn.spoil(error);
+        txn.poison(error);
     }
 }
 
@@ -86,7 +86,7 @@ fn wait_for_change(
         let found = engine.find_change(user, array, index, since).await?;
         found.ok_or_else(|| Error::Unavailable(format!("nothing changed in {timeout_ms} ms")))
     };
-    let in_all_ms = timeout_ms.map(|timeout_ms| timeout_ms.saturating_add(LEAST_PATIENCE_MS));
+    let in_all_ms = timeout_ms.map(|timeout_ms| timeout_ms.saturating_add(MIN_TIMEOUT_MS));
     with_timeout(work.map_ok(Reply::Version).boxed(), in_all_ms, "for a change")
 }
 

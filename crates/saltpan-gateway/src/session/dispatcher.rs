@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use super::intake::{Incoming, Intake};
+use super::receiver::{Incoming, Receiver};
 use super::state::Session;
 use super::{calls, wire};
 use crate::admission::{Charge, Term};
@@ -71,9 +71,9 @@ struct Dispatcher<'a> {
 
 impl Dispatcher<'_> {
     async fn read_messages(&mut self, reader: ReadHalf<'_>) -> io::Result<Infallible> {
-        let mut intake = Intake::new(BufReader::new(reader), self.session.share.clone());
+        let mut receiver = Receiver::new(BufReader::new(reader), self.session.share.clone());
         loop {
-            let incoming = intake.next().await?;
+            let incoming = receiver.next().await?;
             while let Some(Ok(finished)) = self.calls.try_join_next() {
                 self.cancellable.remove(&finished);
             }
@@ -82,16 +82,16 @@ impl Dispatcher<'_> {
                 Incoming::Dropped => continue,
                 Incoming::Unread { id, error } => {
                     // It may have been a store, without which no commit may go ahead.
-                    self.session.transactions.spoil_writers(&error);
-                    self.turn_down(id, error).await;
+                    self.session.transactions.poison_writers(&error);
+                    self.reject(id, error).await;
                     continue;
                 }
             };
             match message {
                 ToNode::Call { id, call } => self.start(id, call, bytes, charge).await,
                 ToNode::Cancel { id } => self.cancellable.get(&id).iter().for_each(|c| c.cancel()),
-                ToNode::GiveBack { slots } => self.session.loans.take_back(&slots, true),
-                ToNode::GiveBackUnused { slots } => self.session.loans.take_back(&slots, false),
+                ToNode::GiveBack { slots } => self.session.mapped.release(&slots, true),
+                ToNode::GiveBackUnused { slots } => self.session.mapped.release(&slots, false),
                 ToNode::Want { least, flowing, most } => self.want(Want { least, flowing, most }),
                 ToNode::Stalled { us } => self.session.account.stalled_us.add(us),
                 ToNode::Private { slots } => self.session.note_private(slots),
@@ -123,8 +123,8 @@ impl Dispatcher<'_> {
             _ => charge.wait_to_resize(bytes, if waits { Term::Long } else { Term::Short }).await,
         };
         if let Err(error) = admitted {
-            calls::turn_down(self.session, &call, &error);
-            return self.turn_down(id, error).await;
+            calls::reject(self.session, &call, &error);
+            return self.reject(id, error).await;
         }
         let cancel = waits.then(|| self.cancellable.entry(id).or_default().clone());
         let is_lookup = calls::is_lookup(&call);
@@ -147,7 +147,7 @@ impl Dispatcher<'_> {
         self.calls.spawn(async move { owner.threads.run(answer).await });
     }
 
-    async fn turn_down(&self, id: u64, error: Error) {
+    async fn reject(&self, id: u64, error: Error) {
         let frame = wire::frame(&ToProgram::Reply { id, reply: Err(error) });
         let mut charge = self.session.share.open();
         charge.set(frame.len() as u64);

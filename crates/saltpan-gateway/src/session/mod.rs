@@ -1,27 +1,26 @@
 //! One program's connection, from its greeting to its end.
 //!
-//! The `dispatcher` moves its messages, which `intake` reads,
-//! and `calls` hands each to `beginning`, `reading` or
-//! `writing`. Those work on the connection's `state`.
+//! The `receiver` reads its messages, the `dispatcher` admits each call and sends its answer, and
+//! `calls` hands it to `beginning`, `reading` or `writing`. Those work on the connection's `state`.
 
 mod beginning;
+mod block_read;
 mod calls;
 mod credentials;
 mod dispatcher;
 pub(crate) mod inheritance;
-mod intake;
-mod loans;
+mod mapped;
 mod merging;
 mod range;
 mod reading;
-mod request;
+mod receiver;
 mod small_reads;
 mod state;
 mod tickets;
 mod transaction;
-mod turns;
 mod wire;
 mod work;
+mod write_order;
 mod writing;
 
 use std::io;
@@ -34,14 +33,14 @@ use saltpan_proto::{Error, Result};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 
-use self::intake::{Incoming, Intake};
+use self::receiver::{Incoming, Receiver};
 use self::state::Session;
 use crate::admission::Term;
 use crate::gateway::Gateway;
 
 /// What the kernel keeps for a program that does not read is charged to the node. It doubles this.
 const SEND_BUFFER_BYTES: usize = 32 << 10;
-/// A stranger that says nothing holds a descriptor no longer than this.
+/// A client that sends nothing holds a descriptor no longer than this.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Serves a connection. When it ends, for whatever reason, its transactions are aborted.
@@ -54,11 +53,11 @@ pub(crate) async fn run(gateway: Arc<Gateway>, mut socket: UnixStream) {
     if error.kind() == io::ErrorKind::InvalidData {
         tracing::warn!(pid = session.pid, %error, "hanging up on a program that sent garbage");
         // It may still have slots mapped, which must keep their bytes until it hangs up too.
-        if !session.loans.is_empty() && socket.shutdown().await.is_ok() {
+        if !session.mapped.is_empty() && socket.shutdown().await.is_ok() {
             let _ = tokio::io::copy(&mut socket, &mut tokio::io::sink()).await;
         }
     }
-    session.loans.take_all_back();
+    session.mapped.release_all();
 }
 
 async fn greet(gateway: Arc<Gateway>, socket: &mut UnixStream) -> io::Result<Session> {
@@ -67,11 +66,11 @@ async fn greet(gateway: Arc<Gateway>, socket: &mut UnixStream) -> io::Result<Ses
     let charge = match share.charge(share.connection_bytes(), Term::Long) {
         Ok(charge) => charge,
         // Without waiting for its greeting, which it may never send.
-        Err(error) => return turn_away(socket, 0, error).await,
+        Err(error) => return reject_connection(socket, 0, error).await,
     };
     rustix::net::sockopt::set_socket_send_buffer_size(&*socket, SEND_BUFFER_BYTES)?;
-    let mut intake = Intake::new(&mut *socket, share);
-    let greeting = tokio::time::timeout(GREETING_TIMEOUT, intake.next()).await??;
+    let mut receiver = Receiver::new(&mut *socket, share);
+    let greeting = tokio::time::timeout(GREETING_TIMEOUT, receiver.next()).await??;
     let Incoming::Message { message: ToNode::Call { id, call }, .. } = greeting else {
         return Err(io::Error::other("the first message is not a call"));
     };
@@ -88,11 +87,11 @@ async fn greet(gateway: Arc<Gateway>, socket: &mut UnixStream) -> io::Result<Ses
             wire::send(socket, &ToProgram::Reply { id, reply: Ok(welcome) }, &descriptors).await?;
             Ok(session)
         }
-        Err(error) => turn_away(socket, id, error).await,
+        Err(error) => reject_connection(socket, id, error).await,
     }
 }
 
-async fn turn_away(socket: &mut UnixStream, id: u64, error: Error) -> io::Result<Session> {
+async fn reject_connection(socket: &mut UnixStream, id: u64, error: Error) -> io::Result<Session> {
     wire::send(socket, &ToProgram::Reply { id, reply: Err(error.clone()) }, &[]).await?;
     Err(io::Error::other(error))
 }

@@ -5,12 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use saltpan_memory::{Direction, Place, Purpose, TrackId};
+use saltpan_memory::{Access, BlockAddress, Direction, ScanId};
 use saltpan_proto::local::{BlockGrid, Hints, MAX_RUNS_OF_CALL};
 use saltpan_proto::{BLOCK_BYTES, Error, Opened, Result};
 
-use super::turns::Turns;
-use crate::blocks::Blocks;
+use super::write_order::WriteOrder;
+use crate::block_cache::BlockCache;
 
 /// A range of fewer blocks is a small read, not a sweep.
 const MIN_SWEPT_BLOCKS: u64 = 3;
@@ -27,16 +27,16 @@ pub(super) struct RangeUse {
 pub(super) struct OpenRange {
     pub grid: BlockGrid,
     pub writable: bool,
-    pub turns: Arc<Turns>,
+    pub write_order: Arc<WriteOrder>,
     hints: Hints,
     /// The same whenever this user declares these bytes this way, so that sweeps are recognised
     /// across transactions.
     identity: u64,
     /// Where its first block lies, if its blocks are on the array's own grid.
-    first_place: Option<Place>,
+    first_address: Option<BlockAddress>,
     array_bytes: u64,
     /// By [`Direction`], opened on first use. None once the transaction has ended.
-    tracks: Mutex<Option<[Option<TrackId>; 2]>>,
+    scans: Mutex<Option<[Option<ScanId>; 2]>>,
 }
 
 impl OpenRange {
@@ -50,12 +50,12 @@ impl OpenRange {
         Self {
             grid: BlockGrid::of(selection),
             writable,
-            turns: Arc::default(),
+            write_order: Arc::default(),
             hints,
             identity: hasher.finish(),
-            first_place: on_grid.then_some(Place { uid, array: array.id, block }),
+            first_address: on_grid.then_some(BlockAddress { uid, array: array.id, block }),
             array_bytes: array.spec.bytes(),
-            tracks: Mutex::new(Some([None; 2])),
+            scans: Mutex::new(Some([None; 2])),
         }
     }
 
@@ -91,52 +91,58 @@ impl OpenRange {
         runs.iter().map(|run| self.grid.locate(run.start).0).collect()
     }
 
-    pub fn place(&self, block: u64) -> Option<Place> {
-        self.first_place.map(|first| Place { block: first.block + block, ..first })
+    pub fn place(&self, block: u64) -> Option<BlockAddress> {
+        self.first_address.map(|first| BlockAddress { block: first.block + block, ..first })
     }
 
     /// Whether these bytes of a slot are all that the array has at `place`.
-    pub fn fills(&self, place: &Place, in_slot: &Range<u64>) -> bool {
+    pub fn fills(&self, place: &BlockAddress, in_slot: &Range<u64>) -> bool {
         let rest = self.array_bytes.saturating_sub(place.block * BLOCK_BYTES);
         *in_slot == (0..rest.min(BLOCK_BYTES))
     }
 
     /// Tells the cache that the program has reached a block.
-    pub fn visit(&self, blocks: &Blocks, direction: Direction, block: u64, key: u128) -> Purpose {
-        match self.track(blocks, direction) {
-            Some(track) => blocks.policy(|cache, now| cache.visit(now, track, block, key)),
-            None => Purpose::Loose,
+    pub fn visit(
+        &self,
+        blocks: &BlockCache,
+        direction: Direction,
+        block: u64,
+        key: u128,
+    ) -> Access {
+        match self.scan(blocks, direction) {
+            Some(scan) => blocks.policy(|cache, now| cache.visit(now, scan, block, key)),
+            None => Access::Random,
         }
     }
 
     /// None if there is no order to learn.
-    pub fn track(&self, blocks: &Blocks, direction: Direction) -> Option<TrackId> {
+    pub fn scan(&self, blocks: &BlockCache, direction: Direction) -> Option<ScanId> {
         let count = self.grid.blocks();
         if self.hints.random || count < MIN_SWEPT_BLOCKS {
             return None;
         }
-        let mut tracks = self.tracks.lock();
-        let track = &mut tracks.as_mut()?[direction as usize];
-        if track.is_none() {
-            *track = blocks.policy(|cache, now| {
-                cache.open_track(now, self.identity, direction, count, self.hints.sweeps)
+        let mut scans = self.scans.lock();
+        let scan = &mut scans.as_mut()?[direction as usize];
+        if scan.is_none() {
+            *scan = blocks.policy(|cache, now| {
+                cache.open_scan(now, self.identity, direction, count, self.hints.sweeps)
             });
         }
-        *track
+        *scan
     }
 
-    /// The track of its reads, if there were any.
-    pub fn reading_track(&self) -> Option<TrackId> {
-        self.tracks.lock().as_ref()?[Direction::Reading as usize]
+    /// The scan of its reads, if there were any.
+    pub fn reading_scan(&self) -> Option<ScanId> {
+        self.scans.lock().as_ref()?[Direction::Reading as usize]
     }
 
     /// Its transaction has ended. Unless it `committed`, nobody will read what it wrote.
-    pub fn close(&self, blocks: &Blocks, committed: bool) {
-        let tracks = self.tracks.lock().take();
-        for track in tracks.into_iter().flatten().flatten() {
+    pub fn close(&self, blocks: &BlockCache, committed: bool) {
+        let scans = self.scans.lock().take();
+        for scan in scans.into_iter().flatten().flatten() {
             blocks.policy(|cache, now| match self.writable && !committed {
-                true => cache.discard_track(track),
-                false => cache.close_track(now, track),
+                true => cache.discard_scan(scan),
+                false => cache.close_scan(now, scan),
             });
         }
     }

@@ -1,20 +1,20 @@
-//! Borrowing and loading: the calls that bring bytes to a program.
+//! The calls that bring bytes to a program: by mapping a cached block, or by copying.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use saltpan_engine::Urgency;
-use saltpan_memory::{Claim, Direction};
+use saltpan_memory::{Direction, Priority};
 use saltpan_proto::local::{RangeRef, Reply};
 use saltpan_proto::{Error, Result};
 
-use super::loans::Fetching;
-use super::request::Request;
+use super::block_read::BlockRead;
+use super::mapped::PendingSlot;
 use super::small_reads;
 use super::state::Session;
 use super::work::Work;
-use crate::account::Figure;
+use crate::account::Metric;
 
 /// A program may be this far over its allowance, which it may not have heard of yet.
 const GRACE_SLOTS: u32 = 4;
@@ -24,30 +24,30 @@ const RUNS_PER_LOAD: usize = 64;
 pub(super) fn borrow(session: Arc<Session>, at: RangeRef, block: u64, ahead: bool) -> Result<Work> {
     let (txn, range) = session.transactions.range(at)?;
     let packed = txn.ranges[range].grid.packed(block);
-    let request = Request::prepare(txn.clone(), range, packed.clone())?;
+    let read = BlockRead::prepare(txn.clone(), range, packed.clone())?;
     let shared = txn.clone();
     let work = async move {
         // A plan and a fetch take far more memory than the call is charged, so few run at once.
         let turn = session.share.loads.acquire().await;
-        let mut request = request.await?;
-        if request.is_zeros() {
-            session.account.add(Figure::ZeroBytes, request.len_bytes());
+        let mut read = read.await?;
+        if read.is_zeros() {
+            session.account.add(Metric::ZeroBytes, read.len_bytes());
             return Ok(Reply::Zeros);
         }
-        let promise = || session.loans.promise(session.allowance() + GRACE_SLOTS);
-        let lent = if ahead {
-            borrow_ahead(&session, &mut request).await?
-        } else if let Some(promise) = promise() {
-            Some(borrow_now(&session, &mut request, promise).await?)
+        let reserve_slot = || session.mapped.reserve_slot(session.allowance() + GRACE_SLOTS);
+        let slot_number = if ahead {
+            map_ahead(&session, &mut read).await?
+        } else if let Some(pending) = reserve_slot() {
+            Some(map_now(&session, &mut read, pending).await?)
         } else {
-            drop((request, turn));
-            let promise = session.wait_for_slot(promise).await?;
+            drop((read, turn));
+            let pending = session.wait_for_slot(reserve_slot).await?;
             let _turn = session.share.loads.acquire().await;
-            let mut request = Request::plan(shared, range, packed).await?;
-            Some(borrow_now(&session, &mut request, promise).await?)
+            let mut read = BlockRead::plan(shared, range, packed).await?;
+            Some(map_now(&session, &mut read, pending).await?)
         };
-        let Some(slot) = lent else {
-            session.account.add(Figure::PrefetchDeclinedBlocks, 1);
+        let Some(slot) = slot_number else {
+            session.account.add(Metric::PrefetchDeclinedBlocks, 1);
             return Ok(Reply::Declined);
         };
         Ok(Reply::Lent { slot })
@@ -55,29 +55,25 @@ pub(super) fn borrow(session: Arc<Session>, at: RangeRef, block: u64, ahead: boo
     Ok(txn.unless_forgotten(work.boxed()))
 }
 
-async fn borrow_ahead(session: &Session, request: &mut Request) -> Result<Option<u32>> {
-    let Some(promise) = session.loans.promise(session.allowance()) else { return Ok(None) };
-    request.visit(session, Direction::Reading);
-    let claim = Claim::Ahead(session.loans.fetching().into());
-    let Some(lease) = request.reserve(session, claim) else { return Ok(None) };
-    if request.fill(session, &lease, Urgency::Ahead).await? {
-        lease.mark_prefetched(&session.account);
+async fn map_ahead(session: &Session, read: &mut BlockRead) -> Result<Option<u32>> {
+    let Some(pending) = session.mapped.reserve_slot(session.allowance()) else { return Ok(None) };
+    read.visit(session, Direction::Reading);
+    let priority = Priority::Prefetch(session.mapped.fetching().into());
+    let Some(pinned) = read.reserve(session, priority) else { return Ok(None) };
+    if read.fill(session, &pinned, Urgency::Ahead).await? {
+        pinned.mark_prefetched(&session.account);
     }
-    Ok(Some(promise.lend(lease)))
+    Ok(Some(pending.map(pinned)))
 }
 
-async fn borrow_now(
-    session: &Session,
-    request: &mut Request,
-    promise: Fetching<'_>,
-) -> Result<u32> {
-    request.visit(session, Direction::Reading);
-    let lease = request.reserve(session, Claim::Owed).ok_or_else(|| {
+async fn map_now(session: &Session, read: &mut BlockRead, pending: PendingSlot<'_>) -> Result<u32> {
+    read.visit(session, Direction::Reading);
+    let pinned = read.reserve(session, Priority::Required).ok_or_else(|| {
         Error::Unavailable("the user's programs hold every slot of the node's cache".into())
     })?;
-    request.fill(session, &lease, Urgency::Demand).await?;
-    lease.mark_used();
-    Ok(promise.lend(lease))
+    read.fill(session, &pinned, Urgency::Demand).await?;
+    pinned.mark_used();
+    Ok(pending.map(pinned))
 }
 
 pub(super) fn load(
@@ -88,12 +84,12 @@ pub(super) fn load(
 ) -> Result<Work> {
     let (txn, range) = session.transactions.range(at)?;
     let (_, in_slot) = txn.ranges[range].locate(&packed)?;
-    let request = Request::prepare(txn.clone(), range, packed)?;
+    let read = BlockRead::prepare(txn.clone(), range, packed)?;
     let mut slot = session.workspace_slot(slot)?;
     let work = async move {
         let _room = session.make_room_in(&slot, in_slot).await?;
         let _turn = session.share.loads.acquire().await;
-        request.await?.load(&session, &mut slot).await?;
+        read.await?.load(&session, &mut slot).await?;
         Ok(Reply::Done)
     };
     Ok(txn.unless_forgotten(work.boxed()))
@@ -109,7 +105,7 @@ pub(super) fn gather(
     let bytes = txn.ranges[range].measure(&packed)?;
     let (mut slot, shared) = (session.workspace_slot(slot)?, txn.clone());
     let open = &txn.ranges[range];
-    let stored = open.turns.after_writes_to(&open.blocks_of(&packed));
+    let stored = open.write_order.after_writes_to(&open.blocks_of(&packed));
     let work = async move {
         let _room = session.make_room_in(&slot, 0..bytes).await?;
         let loads = 1 + packed.len() / RUNS_PER_LOAD;

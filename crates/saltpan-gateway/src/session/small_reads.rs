@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use saltpan_engine::{Encoded, Plan};
-use saltpan_memory::{Key, Owner, Purpose};
+use saltpan_memory::{Access, Key, Owner};
 use saltpan_proto::{Error, Result};
 
 use super::state::Session;
 use super::transaction::OpenTxn;
-use crate::account::Figure;
-use crate::blocks::Lease;
+use crate::account::Metric;
+use crate::block_cache::PinnedBlock;
 use crate::tiers::{Found, memory_failure};
 
 /// The bytes that are fetched and cached as one: a frame, or else exactly a run.
@@ -26,7 +26,7 @@ struct Unit<'a> {
 
 /// A cached block.
 enum Cached {
-    Whole(Lease),
+    Whole(PinnedBlock),
     Compressed(Encoded),
 }
 
@@ -49,7 +49,7 @@ pub(super) async fn read(
         }
         let len = out.len() as u64;
         match last_block.as_ref().and_then(|(_, cached)| cached.as_ref()) {
-            Some(Cached::Whole(lease)) => copy_from(lease, in_slot.start, out)?,
+            Some(Cached::Whole(pinned)) => copy_from(pinned, in_slot.start, out)?,
             Some(Cached::Compressed(frames)) => {
                 frames.decode_part((run.start - open.grid.packed(block).start) as usize, out)?;
             }
@@ -58,21 +58,21 @@ pub(super) async fn read(
                 continue;
             }
         }
-        session.account.add(Figure::MemoryHitBytes, len);
+        session.account.add(Metric::MemoryHitBytes, len);
     }
     drop(last_block);
 
     let (tiers, mut missing) = (&session.gateway.tiers, Vec::new());
     for mut unit in units.into_values() {
         match tiers.find_in_memory(&unit.plan) {
-            Some(bytes) => session.account.add(Figure::MemoryHitBytes, unit.fill_from(&bytes)?),
+            Some(bytes) => session.account.add(Metric::MemoryHitBytes, unit.fill_from(&bytes)?),
             None => missing.push(unit),
         }
     }
     let plans: Vec<_> = missing.iter().map(|unit| unit.plan.clone()).collect();
     let take = |at: usize, fetched| {
-        let Found { encoded, figure, .. } = Found::at_holders(fetched, Default::default());
-        session.account.add(figure, missing[at].fill_from(&encoded)?);
+        let Found { encoded, metric, .. } = Found::at_holders(fetched, Default::default());
+        session.account.add(metric, missing[at].fill_from(&encoded)?);
         // In a writable range, a run that is fetched is about to change. Its neighbours may not be.
         let is_wider = missing[at].runs.iter().all(|(_, out)| out.len() < encoded.len());
         if !open.writable || is_wider {
@@ -93,7 +93,7 @@ async fn find_block(
     let plan = txn.engine.plan(range, packed).await?;
     let key = Key { owner: Owner::User(session.user.uid), content: plan.key(), lead };
     let whole =
-        session.gateway.blocks.find(key, Purpose::Loose).filter(|lease| lease.frame().is_some());
+        session.gateway.blocks.find(key, Access::Random).filter(|pinned| pinned.frame().is_some());
     let compressed = || session.gateway.tiers.find_in_memory(&plan).map(Cached::Compressed);
     Ok(whole.map(Cached::Whole).or_else(compressed))
 }
@@ -111,16 +111,16 @@ async fn plan_run<'a>(
         let mut plan = txn.engine.plan(range, run.clone()).await?;
         if plan.is_zeros() {
             out.fill(0);
-            session.account.add(Figure::ZeroBytes, plan.len());
+            session.account.add(Metric::ZeroBytes, plan.len());
             break;
         }
         // The range may be only part of a block that another transaction has cached.
         let (block, lead) = open.grid.locate(run.start);
         let within =
-            |place| session.gateway.blocks.find_within(&place, (lead, &plan), Purpose::Loose);
-        if let Some(lease) = open.place(block).and_then(within) {
-            session.account.add(Figure::MemoryHitBytes, plan.len());
-            return copy_from(&lease, lead, out);
+            |place| session.gateway.blocks.find_within(&place, (lead, &plan), Access::Random);
+        if let Some(pinned) = open.place(block).and_then(within) {
+            session.account.add(Metric::MemoryHitBytes, plan.len());
+            return copy_from(&pinned, lead, out);
         }
         let mut unit = run.clone();
         if let Some(frame) = plan.first_frame() {
@@ -139,7 +139,7 @@ async fn plan_run<'a>(
     Ok(())
 }
 
-fn copy_from(block: &Lease, offset: u64, out: &mut [u8]) -> Result<()> {
+fn copy_from(block: &PinnedBlock, offset: u64, out: &mut [u8]) -> Result<()> {
     block.frame().expect("only filled blocks are found").read(offset, out).map_err(memory_failure)
 }
 

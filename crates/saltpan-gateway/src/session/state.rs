@@ -10,7 +10,7 @@ use saltpan_proto::share::Limit;
 use saltpan_proto::{Error, Result, User};
 use tokio::time::{Instant, sleep};
 
-use super::loans::Loans;
+use super::mapped::MappedSlots;
 use super::tickets::Tickets;
 use super::transaction::Transactions;
 use crate::account::Account;
@@ -19,7 +19,7 @@ use crate::gateway::Gateway;
 use crate::keeper;
 use crate::programs::{Attachment, Program};
 use crate::shared_memory::{Arena, Slot, Workspace};
-use crate::slots::{Promise, UserSlots};
+use crate::slots::{SlotReservation, UserSlots};
 
 /// How long a call waits for its user's programs to give slots back.
 const WAIT_FOR_SLOT: Duration = Duration::from_secs(10);
@@ -39,7 +39,7 @@ pub(super) struct Session {
     private_slots: Arc<AtomicU32>,
     pub attachment: Attachment,
     pub account: Arc<Account>,
-    pub loans: Loans,
+    pub mapped: MappedSlots,
     pub tickets: Tickets,
     pub transactions: Transactions,
 }
@@ -67,7 +67,7 @@ impl Session {
         Ok(Self {
             attachment: gateway.programs.attach(program),
             account,
-            loans: Loans::new(slots.clone()),
+            mapped: MappedSlots::new(slots.clone()),
             tickets: Tickets::default(),
             transactions: Transactions::new(share.clone()),
             charge: Mutex::new(charge),
@@ -109,19 +109,19 @@ impl Session {
         if slot.is_resident(bytes) {
             return Ok(None);
         }
-        let room = self.wait_for_slot(|| self.slots.promise()).await?;
+        let room = self.wait_for_slot(|| self.slots.reserve_slot()).await?;
         Ok(Some(Growth { workspace: &self.workspace, _room: room }))
     }
 
-    /// Waits until `promise` gives a slot.
-    pub async fn wait_for_slot<T>(&self, promise: impl Fn() -> Option<T>) -> Result<T> {
-        if let Some(promised) = promise() {
-            return Ok(promised);
+    /// Waits until `reserve_slot` gives a slot.
+    pub async fn wait_for_slot<T>(&self, reserve_slot: impl Fn() -> Option<T>) -> Result<T> {
+        if let Some(reserved) = reserve_slot() {
+            return Ok(reserved);
         }
         let (started, _turn) = (Instant::now(), self.waiting.lock().await);
         loop {
-            if let Some(promised) = promise() {
-                return Ok(promised);
+            if let Some(reserved) = reserve_slot() {
+                return Ok(reserved);
             } else if started.elapsed() > WAIT_FOR_SLOT {
                 let (uid, limit) = (self.user.uid, Limit::MappedBlocks);
                 self.gateway.engine.note_refusal(uid, limit, &self.slots.held_bytes);
@@ -136,7 +136,7 @@ impl Session {
 /// Room for pages that the node is about to give a workspace.
 pub(super) struct Growth<'a> {
     workspace: &'a Workspace,
-    _room: Promise,
+    _room: SlotReservation,
 }
 
 impl Drop for Growth<'_> {

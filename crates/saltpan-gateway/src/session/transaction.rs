@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 use super::range::OpenRange;
 use super::work::{Work, until_cancelled};
 use crate::admission::{Charge, Share, Term};
-use crate::blocks::Blocks;
+use crate::block_cache::BlockCache;
 
 /// About what the node keeps for a transaction, and for each of its ranges besides their text.
 const TRANSACTION_BYTES: u64 = 2 << 10;
@@ -30,9 +30,9 @@ pub(super) struct OpenTxn {
     /// Once a commit is asked for, forgetting the handle no longer stops it.
     pub committing: AtomicBool,
     /// Why some bytes that were sent never reached the engine.
-    spoilt: OnceLock<Error>,
+    poisoned: OnceLock<Error>,
     forgotten: CancellationToken,
-    blocks: Arc<Blocks>,
+    blocks: Arc<BlockCache>,
     memory: Mutex<Memory>,
 }
 
@@ -74,12 +74,12 @@ impl OpenTxn {
         Ok(())
     }
 
-    pub fn spoil(&self, error: &Error) {
-        self.spoilt.get_or_init(|| error.clone());
+    pub fn poison(&self, error: &Error) {
+        self.poisoned.get_or_init(|| error.clone());
     }
 
-    pub fn spoilt(&self) -> Option<&Error> {
-        self.spoilt.get()
+    pub fn poisoned(&self) -> Option<&Error> {
+        self.poisoned.get()
     }
 
     /// Ends `work` early if the transaction is forgotten, so that its locks are freed at once.
@@ -116,7 +116,7 @@ impl Transactions {
     }
 
     /// Takes a handle for a begin that is under way, and the memory for its ranges.
-    pub fn reserve(&self, handle: Handle, ranges: usize) -> Result<Reservation> {
+    pub fn reserve(&self, handle: Handle, ranges: usize) -> Result<PendingTxn> {
         let mut entries = self.entries.lock();
         if entries.contains_key(&handle) {
             return Err(Error::BadValue(format!("transaction handle {handle} is in use")));
@@ -125,7 +125,7 @@ impl Transactions {
             self.share.charge(TRANSACTION_BYTES + ranges as u64 * RANGE_BYTES, Term::Long)?;
         let forgotten = CancellationToken::new();
         entries.insert(handle, Entry { forgotten: forgotten.clone(), open: None });
-        Ok(Reservation { entries: self.entries.clone(), handle, forgotten, charge })
+        Ok(PendingTxn { entries: self.entries.clone(), handle, forgotten, charge })
     }
 
     pub fn get(&self, handle: Handle) -> Result<Arc<OpenTxn>> {
@@ -150,12 +150,12 @@ impl Transactions {
     }
 
     /// Keeps every writer that has not asked to commit from doing so.
-    pub fn spoil_writers(&self, error: &Error) {
+    pub fn poison_writers(&self, error: &Error) {
         let entries = self.entries.lock();
         let open = entries.values().filter_map(|entry| entry.open.as_ref());
         open.filter(|txn| !txn.committing.load(Ordering::Relaxed))
             .filter(|txn| txn.ranges.iter().any(|range| range.writable))
-            .for_each(|txn| txn.spoil(error));
+            .for_each(|txn| txn.poison(error));
     }
 
     pub fn forget_all(&self) {
@@ -165,20 +165,20 @@ impl Transactions {
 }
 
 /// A handle that is taken. It is free again if this is dropped before it is filled.
-pub(super) struct Reservation {
+pub(super) struct PendingTxn {
     entries: Arc<Mutex<HashMap<Handle, Entry>>>,
     handle: Handle,
     pub forgotten: CancellationToken,
     charge: Charge,
 }
 
-impl Reservation {
+impl PendingTxn {
     /// Makes the handle stand for a transaction, unless it was forgotten meanwhile.
     pub fn fill(
         mut self,
         engine: Transaction,
         ranges: Vec<OpenRange>,
-        blocks: Arc<Blocks>,
+        blocks: Arc<BlockCache>,
     ) -> Result<Arc<OpenTxn>> {
         // Several layers keep a copy of each range's description.
         let text = |it: &Opened| 3 * (it.array.spec.name.len() + it.array.spec.dtype.len()) as u64;
@@ -191,7 +191,7 @@ impl Reservation {
             engine,
             ranges,
             committing: AtomicBool::new(false),
-            spoilt: OnceLock::new(),
+            poisoned: OnceLock::new(),
             forgotten: self.forgotten.clone(),
             blocks,
         };
@@ -207,7 +207,7 @@ impl Reservation {
     }
 }
 
-impl Drop for Reservation {
+impl Drop for PendingTxn {
     fn drop(&mut self) {
         let mut entries = self.entries.lock();
         if entries.get(&self.handle).is_some_and(|entry| self.owns(entry)) {

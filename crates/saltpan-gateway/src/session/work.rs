@@ -9,7 +9,7 @@ use saltpan_proto::{Error, Result};
 use tokio_util::sync::CancellationToken;
 
 /// How long the directory is given to answer, however short the timeout of a call.
-pub(super) const LEAST_PATIENCE_MS: u64 = 2_000;
+pub(super) const MIN_TIMEOUT_MS: u64 = 2_000;
 
 pub(super) type Work = BoxFuture<'static, Result<Reply>>;
 

@@ -12,17 +12,17 @@ use saltpan_proto::local::{Handle, RangeRef, Reply};
 use saltpan_proto::{BLOCK_BYTES, Error, Result};
 use tokio::time::{Instant, timeout};
 
+use super::block_read::BlockRead;
 use super::merging;
 use super::range::OpenRange;
-use super::request::Request;
 use super::state::Session;
 use super::transaction::OpenTxn;
 use super::work::Work;
-use crate::account::Figure;
+use crate::account::Metric;
 
 /// An abort lets earlier stores land, so that the view keeps what it held, but frees the locks
 /// after this long whatever happens.
-const ABORT_PATIENCE: Duration = Duration::from_secs(2);
+const ABORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// No end call takes longer, whatever the program asks.
 const MAX_COMMIT_TIME: Duration = Duration::from_secs(10);
 
@@ -36,8 +36,8 @@ pub(super) fn store(
     let open = &txn.ranges[range];
     let checked = locate_runs(open, &packed).and_then(|at| Ok((at, session.workspace_slot(slot)?)));
     let ((block, in_slot), slot) =
-        checked.inspect_err(|error| spoil_if_writable(&txn, range, error))?;
-    let turn = open.turns.take(vec![block]);
+        checked.inspect_err(|error| poison_if_writable(&txn, range, error))?;
+    let turn = open.write_order.take(vec![block]);
     let shared = txn.clone();
     let work = async move {
         let start = in_slot.iter().map(|place| place.start).min().unwrap_or(0);
@@ -55,10 +55,10 @@ pub(super) fn store(
         let written = written.await;
         // A store that fails early must not let later ones overtake earlier ones.
         turn.come().await;
-        let written = written.inspect_err(|error| shared.spoil(error))?;
+        let written = written.inspect_err(|error| shared.poison(error))?;
         turn.fulfil();
         let bytes = runs.iter().map(|(_, bytes)| bytes.len() as u64).sum();
-        session.account.add(Figure::StoredBytes, bytes);
+        session.account.add(Metric::StoredBytes, bytes);
         keep_written(&session, shared, range, block, (bytes, written)).await;
         Ok(Reply::Done)
     };
@@ -76,9 +76,9 @@ pub(super) fn scatter(
     let open = &txn.ranges[range];
     let measured = check_writable(open).and_then(|()| open.measure(&packed));
     let checked = measured.and_then(|bytes| Ok((bytes, session.workspace_slot(slot)?)));
-    let (bytes, mut slot) = checked.inspect_err(|error| spoil_if_writable(&txn, range, error))?;
+    let (bytes, mut slot) = checked.inspect_err(|error| poison_if_writable(&txn, range, error))?;
     let blocks = open.blocks_of(&packed);
-    let turn = open.turns.take(blocks.clone());
+    let turn = open.write_order.take(blocks.clone());
     let shared = txn.clone();
     let work = async move {
         turn.come().await;
@@ -93,18 +93,18 @@ pub(super) fn scatter(
                 false => Ok(()),
             }
         };
-        written.await.inspect_err(|error| shared.spoil(error))?;
+        written.await.inspect_err(|error| shared.poison(error))?;
         turn.fulfil();
-        session.account.add(Figure::StoredBytes, bytes);
+        session.account.add(Metric::StoredBytes, bytes);
         Ok(Reply::Done)
     };
     Ok(txn.unless_forgotten(work.boxed()))
 }
 
 /// A commit that was sent behind a store must not go ahead without that store's bytes.
-fn spoil_if_writable(txn: &OpenTxn, range: usize, error: &Error) {
+fn poison_if_writable(txn: &OpenTxn, range: usize, error: &Error) {
     if txn.ranges[range].writable {
-        txn.spoil(error);
+        txn.poison(error);
     }
 }
 
@@ -136,35 +136,35 @@ async fn keep_written(
 ) {
     let (open, blocks) = (&txn.ranges[range], &session.gateway.blocks);
     if let Some(place) = open.place(block) {
-        let reader = open.reading_track();
+        let reader = open.reading_scan();
         blocks.policy(|cache, _| cache.supersede(&place, reader));
     }
     let packed = open.grid.packed(block);
     if bytes < packed.end - packed.start {
         return;
     }
-    let Some(track) = open.track(blocks, Direction::Writing) else { return };
-    if blocks.policy(|cache, _| cache.is_full_for(track)) {
-        // It would be the next to go. The track still counts it, to know its own pace.
+    let Some(scan) = open.scan(blocks, Direction::Writing) else { return };
+    if blocks.policy(|cache, _| cache.is_full_for(scan)) {
+        // It would be the next to go. The scan still counts it, to know its own pace.
         open.visit(blocks, Direction::Writing, block, 0);
         return;
     }
     // The bytes come back from the engine's buffer: the workspace may have changed since.
-    let Ok(mut request) = Request::plan(txn, range, packed).await else { return };
-    request.visit(session, Direction::Writing);
-    if !request.is_zeros() {
-        request.keep(session, written).await;
+    let Ok(mut read) = BlockRead::plan(txn, range, packed).await else { return };
+    read.visit(session, Direction::Writing);
+    if !read.is_zeros() {
+        read.keep(session, written).await;
     }
 }
 
 pub(super) fn clear(session: &Session, at: RangeRef) -> Result<Work> {
     let (txn, range) = session.transactions.range(at)?;
     check_writable(&txn.ranges[range])?;
-    let turn = txn.ranges[range].turns.take_all();
+    let turn = txn.ranges[range].write_order.take_all();
     let shared = txn.clone();
     let work = async move {
         turn.come().await;
-        shared.engine.clear(range).inspect_err(|error| shared.spoil(error))?;
+        shared.engine.clear(range).inspect_err(|error| shared.poison(error))?;
         turn.fulfil();
         Ok(Reply::Done)
     };
@@ -178,16 +178,16 @@ pub(super) fn commit(session: &Session, handle: Handle, within: Duration) -> Res
     let deadline = Instant::now() + within;
     let work = async move {
         let _ = timeout(within, stored).await;
-        if !txn.ranges.iter().all(|range| range.turns.all_fulfilled()) {
-            txn.spoil(&Error::Refused("its bytes could not be written in time".into()));
+        if !txn.ranges.iter().all(|range| range.write_order.all_fulfilled()) {
+            txn.poison(&Error::Refused("its bytes could not be written in time".into()));
         }
-        let committed = match txn.spoilt().cloned() {
+        let committed = match txn.poisoned().cloned() {
             None => txn.engine.commit(deadline.saturating_duration_since(Instant::now())).await,
-            Some(flaw) => {
+            Some(cause) => {
                 // Not waited for, since whatever held the stores up may hold this up too.
                 let txn = txn.clone();
                 tokio::spawn(async move { txn.engine.abort().await });
-                Err(refusal(flaw))
+                Err(refusal(cause))
             }
         };
         txn.close_ranges(committed.is_ok());
@@ -196,9 +196,9 @@ pub(super) fn commit(session: &Session, handle: Handle, within: Duration) -> Res
     Ok(work.boxed())
 }
 
-fn refusal(flaw: Error) -> Error {
-    match flaw {
-        Error::Refused(_) | Error::NoSpace(_) => flaw,
+fn refusal(cause: Error) -> Error {
+    match cause {
+        Error::Refused(_) | Error::NoSpace(_) => cause,
         other => Error::Refused(format!("one of its stores failed: {other}")),
     }
 }
@@ -207,7 +207,7 @@ pub(super) fn abort(session: &Session, handle: Handle) -> Result<Work> {
     let txn = session.transactions.get(handle)?;
     let stored = after_stores(&txn);
     let work = async move {
-        let _ = timeout(ABORT_PATIENCE, stored).await;
+        let _ = timeout(ABORT_TIMEOUT, stored).await;
         txn.engine.abort().await;
         txn.close_ranges(false);
         Ok(Reply::Done)
@@ -217,6 +217,7 @@ pub(super) fn abort(session: &Session, handle: Handle) -> Result<Work> {
 
 /// Ready once the stores that were sent so far are over.
 fn after_stores(txn: &OpenTxn) -> impl Future<Output = ()> + use<> {
-    let turns: Vec<_> = txn.ranges.iter().map(|range| range.turns.after_all()).collect();
-    future::join_all(turns).map(drop)
+    let write_order: Vec<_> =
+        txn.ranges.iter().map(|range| range.write_order.after_all()).collect();
+    future::join_all(write_order).map(drop)
 }

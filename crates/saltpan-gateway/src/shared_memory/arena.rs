@@ -122,15 +122,15 @@ impl Arena {
     }
 
     /// A slot with no memory behind it yet.
-    pub fn frame(self: &Arc<Self>, shape: Shape) -> Option<Frame> {
+    pub fn frame(self: &Arc<Self>, shape: Shape) -> Option<CacheSlot> {
         let slots = &mut self.slots.lock()[shape as usize];
         let slot = slots.freed.pop().map(|Reverse(slot)| slot).or_else(|| slots.fresh.next())?;
-        Some(Frame { arena: self.clone(), slot, shape, mapped_bytes: 0 })
+        Some(CacheSlot { arena: self.clone(), slot, shape, mapped_bytes: 0 })
     }
 }
 
 /// Sole ownership of one slot. Dropping it frees the slot's memory.
-pub(crate) struct Frame {
+pub(crate) struct CacheSlot {
     arena: Arc<Arena>,
     slot: u32,
     shape: Shape,
@@ -138,7 +138,7 @@ pub(crate) struct Frame {
     mapped_bytes: u64,
 }
 
-impl Frame {
+impl CacheSlot {
     pub fn slot(&self) -> u32 {
         self.slot
     }
@@ -213,7 +213,7 @@ impl Frame {
     }
 }
 
-impl Drop for Frame {
+impl Drop for CacheSlot {
     fn drop(&mut self) {
         self.free(0..self.shape.slot_bytes());
         self.arena.slots.lock()[self.shape as usize].freed.push(Reverse(self.slot));

@@ -10,7 +10,7 @@ use std::os::unix::fs::MetadataExt;
 
 use rustix::fs::{MemfdFlags, Mode, SealFlags};
 
-pub(crate) use arena::{Arena, Frame, Shape};
+pub(crate) use arena::{Arena, CacheSlot, Shape};
 pub(crate) use workspace::{Slot, Workspace};
 
 /// A sparse file in memory. Nobody can change its size, so no access of ours ever faults past its

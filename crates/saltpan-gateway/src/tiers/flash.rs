@@ -12,13 +12,13 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use saltpan_memory::Purpose;
+use saltpan_memory::Access;
 use saltpan_proto::BLOCK_BYTES;
 use saltpan_runtime::{Counter, Disk, File, Host};
 use tokio::sync::Semaphore;
 
 use super::tier::{Fingerprint, Offer, Tier, copies_in_flight};
-use crate::account::Figure;
+use crate::account::Metric;
 use crate::config::GatewayConfig;
 
 const FILE_NAME: &str = "copies";
@@ -29,7 +29,7 @@ const MIN_SLOWDOWN: u32 = 2;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Copies outstay their sweep by this long, for a job's next transaction.
 const LINGER: Duration = Duration::from_secs(30);
-const TIDY_INTERVAL: Duration = Duration::from_secs(1);
+const EXPIRE_INTERVAL: Duration = Duration::from_secs(1);
 /// Durable data comes first: with less than this free, all copies go.
 const MIN_FREE_BYTES: u64 = 1 << 30;
 
@@ -86,14 +86,14 @@ impl FlashCopies {
             host,
             disk,
         });
-        copies.host.spawn(Self::tidy_while_open(Arc::downgrade(&copies)));
+        copies.host.spawn(Self::expire_while_open(Arc::downgrade(&copies)));
         Ok(Some(copies))
     }
 
-    async fn write(&self, content: u128, slot: u64, bytes: Bytes, stay: Duration) {
+    async fn write(&self, content: u128, slot: u64, bytes: Bytes, ttl: Duration) {
         let fingerprint = Some(Fingerprint::of(&bytes));
         let written = self.file.write_at(slot * BLOCK_BYTES, vec![bytes]).await;
-        let copy = FlashCopy { slot, fingerprint, wanted_until: self.host.now() + stay + LINGER };
+        let copy = FlashCopy { slot, fingerprint, wanted_until: self.host.now() + ttl + LINGER };
         let unused = match written {
             Ok(()) => self.state.lock().copies.insert(content, copy),
             Err(_) => Some(copy),
@@ -108,16 +108,16 @@ impl FlashCopies {
         self.state.lock().free_slots.push(slot);
     }
 
-    async fn tidy_while_open(this: Weak<Self>) {
+    async fn expire_while_open(this: Weak<Self>) {
         while let Some(copies) = this.upgrade() {
-            copies.tidy().await;
+            copies.expire().await;
             drop(copies);
-            tokio::time::sleep(TIDY_INTERVAL).await;
+            tokio::time::sleep(EXPIRE_INTERVAL).await;
         }
     }
 
     /// Gives back the flash of copies that are no longer wanted, or of all if the disk is short.
-    async fn tidy(&self) {
+    async fn expire(&self) {
         let free_bytes = self.disk.free_bytes().await.unwrap_or(0);
         let now = self.host.now();
         let unwanted: Vec<_> = {
@@ -135,17 +135,17 @@ impl FlashCopies {
 
 #[async_trait]
 impl Tier for FlashCopies {
-    fn figure(&self) -> Figure {
-        Figure::FlashCacheHitBytes
+    fn metric(&self) -> Metric {
+        Metric::FlashCacheHitBytes
     }
 
-    async fn get(&self, content: u128, _: Purpose, stay: Duration) -> Option<Bytes> {
+    async fn get(&self, content: u128, _: Access, ttl: Duration) -> Option<Bytes> {
         let started = self.host.now();
         let (slot, fingerprint) = {
             let mut state = self.state.lock();
             let copy = state.copies.get_mut(&content)?;
             let fingerprint = copy.fingerprint?;
-            copy.wanted_until = started + stay + LINGER;
+            copy.wanted_until = started + ttl + LINGER;
             (copy.slot, fingerprint)
         };
         let bytes = self.file.read_at(slot * BLOCK_BYTES, fingerprint.len).await.ok();
@@ -164,7 +164,7 @@ impl Tier for FlashCopies {
         let mut state = self.state.lock();
         if let Some(copy) = state.copies.get_mut(&content).filter(|copy| copy.fingerprint.is_some())
         {
-            copy.wanted_until = now + reuse.stay + LINGER;
+            copy.wanted_until = now + reuse.ttl + LINGER;
             return true;
         }
         // What this node's flash holds already, or a nearer tier, gains nothing from a copy here.
@@ -182,9 +182,9 @@ impl Tier for FlashCopies {
         drop(state);
         let (this, bytes) = (self.clone(), offer.to_copy());
         self.host.spawn(async move {
-            this.write(content, slot, bytes, reuse.stay).await;
+            this.write(content, slot, bytes, reuse.ttl).await;
             if probe {
-                this.get(content, Purpose::Loose, reuse.stay).await;
+                this.get(content, Access::Random, reuse.ttl).await;
             }
             drop(permit);
         });

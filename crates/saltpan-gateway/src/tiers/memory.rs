@@ -9,47 +9,47 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use saltpan_engine::Encoded;
-use saltpan_memory::{Claim, Key, Owner, Purpose};
+use saltpan_memory::{Access, Key, Owner, Priority};
 
 use super::tier::{Offer, Tier, is_compact};
-use crate::account::Figure;
-use crate::blocks::{Blocks, Lease, Wanted};
+use crate::account::Metric;
+use crate::block_cache::{BlockCache, NewBlock, PinnedBlock};
 use crate::shared_memory::{Arena, Shape};
 
 pub(super) struct MemoryCopies {
-    blocks: Arc<Blocks>,
+    blocks: Arc<BlockCache>,
     arena: Arc<Arena>,
 }
 
 impl MemoryCopies {
-    pub fn new(blocks: &Arc<Blocks>) -> io::Result<Self> {
+    pub fn new(blocks: &Arc<BlockCache>) -> io::Result<Self> {
         Ok(Self { blocks: blocks.clone(), arena: blocks.arena(None)? })
     }
 
-    /// The copy of these bytes, which is then expected for this `purpose`.
-    pub fn find(&self, content: u128, purpose: Purpose) -> Option<Lease> {
-        self.blocks.find(key(content), purpose).filter(Lease::is_shareable)
+    /// The copy of these bytes, which is then expected for this `access`.
+    pub fn find(&self, content: u128, access: Access) -> Option<PinnedBlock> {
+        self.blocks.find(key(content), access).filter(PinnedBlock::is_shareable)
     }
 
     /// Keeps the frames of a whole block, if that leaves room for programs' windows.
-    pub fn keep_block(&self, content: u128, frames: &Encoded, purpose: Purpose) -> bool {
-        self.has_room() && self.keep(content, frames, (purpose, Claim::Copy)).is_some()
+    pub fn keep_block(&self, content: u128, frames: &Encoded, access: Access) -> bool {
+        self.has_room() && self.keep(content, frames, (access, Priority::Copy)).is_some()
     }
 
-    /// Keeps some bytes in the smaller of their two forms, if their claim is strong enough.
+    /// Keeps some bytes in the smaller of their two forms, if their priority allows.
     pub fn keep(
         &self,
         content: u128,
         bytes: &Encoded,
-        (purpose, claim): (Purpose, Claim),
+        (access, priority): (Access, Priority),
     ) -> Option<()> {
         let is_compact = is_compact(bytes);
         let len = if is_compact { bytes.flat_len() } else { bytes.len() } as u64;
         let shape = Shape::for_copy(len);
         let wanted =
-            Wanted { arena: &self.arena, key: key(content), len, shape, place: None, purpose };
+            NewBlock { arena: &self.arena, key: key(content), len, shape, place: None, access };
         // Another's copy of the same bytes may have come first, and be of another length.
-        let copy = self.blocks.reserve(&wanted, claim).filter(|copy| copy.bytes.end == len)?;
+        let copy = self.blocks.reserve(&wanted, priority).filter(|copy| copy.bytes.end == len)?;
         if let Some(mut filling) = copy.try_claim_fill() {
             let out = filling.frame().bytes_mut(0..len);
             if is_compact {
@@ -69,20 +69,20 @@ impl MemoryCopies {
 
 #[async_trait]
 impl Tier for MemoryCopies {
-    fn figure(&self) -> Figure {
-        Figure::MemoryHitBytes
+    fn metric(&self) -> Metric {
+        Metric::MemoryHitBytes
     }
 
-    async fn get(&self, content: u128, purpose: Purpose, _: Duration) -> Option<Bytes> {
-        self.find(content, purpose).map(Lease::into_bytes)
+    async fn get(&self, content: u128, access: Access, _: Duration) -> Option<Bytes> {
+        self.find(content, access).map(PinnedBlock::into_bytes)
     }
 
     async fn offer(self: Arc<Self>, offer: &Offer<'_>, _: bool) -> bool {
-        let (content, purpose) = (offer.content(), offer.purpose);
-        let keep = |frames| self.keep_block(content, frames, purpose);
+        let (content, access) = (offer.content(), offer.access);
+        let keep = |frames| self.keep_block(content, frames, access);
         // Compressing again is too dear to do in vain.
         let is_worth_asking = || offer.block.shrinks.get().is_none() || self.has_room();
-        self.find(content, purpose).is_some()
+        self.find(content, access).is_some()
             || (is_worth_asking() && offer.frames().is_some_and(keep))
     }
 }

@@ -7,11 +7,11 @@
 //! else.
 
 mod flash;
-mod lender;
 mod memory;
 mod messages;
 mod peers;
 mod relay;
+mod server;
 mod tier;
 
 use std::io;
@@ -19,22 +19,22 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use saltpan_engine::{Encoded, Engine, Fetched, Plan, Transaction, Urgency};
-use saltpan_memory::{Claim, Key, Purpose};
+use saltpan_memory::{Access, Key, Priority};
 use saltpan_proto::{Error, Result};
 use saltpan_runtime::{Counter, Disk, Service};
 
 use self::flash::FlashCopies;
-use self::lender::Lender;
 use self::memory::MemoryCopies;
 use self::peers::PeerCopies;
+use self::server::RemoteCacheServer;
 use self::tier::{Offer, Reuse, Tier, is_compact, open_copy};
-use crate::account::Figure;
-use crate::blocks::{Blocks, Lease};
+use crate::account::Metric;
+use crate::block_cache::{BlockCache, PinnedBlock};
 use crate::config::GatewayConfig;
 
 pub(crate) struct Tiers {
     engine: Engine,
-    blocks: Arc<Blocks>,
+    blocks: Arc<BlockCache>,
     /// The nearest first.
     tiers: Vec<Arc<dyn Tier>>,
     /// The first of them, which also serves small reads and takes written blocks.
@@ -47,28 +47,28 @@ pub(crate) struct Tiers {
 pub(crate) struct Found {
     pub encoded: Encoded,
     /// Where from.
-    pub figure: Figure,
+    pub metric: Metric,
     /// How long they took, if they came from other nodes' flash.
     remote_read: Option<Duration>,
 }
 
 impl Found {
     pub fn at_holders(Fetched { encoded, is_remote }: Fetched, took: Duration) -> Self {
-        let figure = if is_remote { Figure::PeerFlashHitBytes } else { Figure::LocalFlashHitBytes };
-        Self { encoded, figure, remote_read: is_remote.then_some(took) }
+        let metric = if is_remote { Metric::PeerFlashHitBytes } else { Metric::LocalFlashHitBytes };
+        Self { encoded, metric, remote_read: is_remote.then_some(took) }
     }
 }
 
 impl Tiers {
-    /// Also starts lending this node's spare memory.
+    /// Also starts serving this node's spare memory to peers, as a remote cache.
     pub async fn start(
         engine: &Engine,
-        blocks: &Arc<Blocks>,
+        blocks: &Arc<BlockCache>,
         cache_disk: Arc<dyn Disk>,
         config: &GatewayConfig,
     ) -> io::Result<Self> {
         let host = engine.host();
-        engine.network().serve(Service::Cache, Arc::new(Lender::new(blocks)?));
+        engine.network().serve(Service::Cache, Arc::new(RemoteCacheServer::new(blocks)?));
         let memory = Arc::new(MemoryCopies::new(blocks)?);
         let peers = Arc::new(PeerCopies::new(engine.clone(), config.memory_bytes));
         let mut tiers: Vec<Arc<dyn Tier>> = vec![memory.clone(), peers];
@@ -86,15 +86,15 @@ impl Tiers {
     pub async fn read(
         &self,
         (txn, plan): (&Transaction, &Plan),
-        (purpose, urgency): (Purpose, Urgency),
+        (access, urgency): (Access, Urgency),
         cached_as: Option<Key>,
     ) -> Result<Found> {
-        let stay = self.reuse(purpose).map_or(Duration::ZERO, |reuse| reuse.stay);
+        let ttl = self.reuse(access).map_or(Duration::ZERO, |reuse| reuse.ttl);
         let content = plan.key();
         for tier in &self.tiers {
-            let copy = tier.get(content, purpose, stay).await;
+            let copy = tier.get(content, access, ttl).await;
             if let Some(encoded) = copy.and_then(|copy| self.open(copy, plan)) {
-                return Ok(Found { encoded, figure: tier.figure(), remote_read: None });
+                return Ok(Found { encoded, metric: tier.metric(), remote_read: None });
             }
         }
         let started = self.engine.host().now();
@@ -104,8 +104,8 @@ impl Tiers {
                 Ok(fetched) => fetched,
                 Err(source) => match relay::fetch(&self.engine, source, key, plan.len()).await {
                     Some(encoded) => {
-                        let figure = Figure::PeerMemoryHitBytes;
-                        return Ok(Found { encoded, figure, remote_read: None });
+                        let metric = Metric::PeerMemoryHitBytes;
+                        return Ok(Found { encoded, metric, remote_read: None });
                     }
                     None => txn.fetch(plan, urgency).await,
                 },
@@ -118,14 +118,14 @@ impl Tiers {
     /// just been `found`, or else was there already, and would have to be compressed.
     pub async fn keep_nearer(
         &self,
-        block: &Lease,
-        purpose: Purpose,
+        block: &PinnedBlock,
+        access: Access,
         found: Option<Found>,
         compress: &(dyn Fn(&[u8]) -> Option<Encoded> + Sync),
     ) {
-        let Some(reuse) = self.reuse(purpose).filter(|_| self.is_crowded()) else {
+        let Some(reuse) = self.reuse(access).filter(|_| self.is_crowded()) else {
             // This also queues it apart from the copies, so that the next block can find its slot.
-            if found.is_some_and(|found| found.figure == Figure::MemoryHitBytes) {
+            if found.is_some_and(|found| found.metric == Metric::MemoryHitBytes) {
                 self.blocks.policy(|cache, _| cache.mark_copied(block.id));
             }
             return;
@@ -137,7 +137,7 @@ impl Tiers {
             block.shrinks.get_or_init(|| arrived.is_some());
         }
         let frames = arrived.map_or_else(OnceLock::new, |frames| Some(frames).into());
-        let offer = Offer { block, purpose, reuse, remote_read, frames, compress };
+        let offer = Offer { block, access, reuse, remote_read, frames, compress };
         let mut copied = false;
         for tier in &self.tiers {
             copied |= tier.clone().offer(&offer, copied).await;
@@ -150,27 +150,27 @@ impl Tiers {
 
     /// Offers this node's memory the frames of a block that was just written. Returns false if the
     /// block is better cached as it is: there is room for it, or it hardly shrinks.
-    pub fn keep_written(&self, content: u128, frames: &Encoded, purpose: Purpose) -> bool {
+    pub fn keep_written(&self, content: u128, frames: &Encoded, access: Access) -> bool {
         let is_better_compressed = self.compress && is_compact(frames) && self.is_crowded();
         if is_better_compressed {
-            self.memory.keep_block(content, frames, purpose);
+            self.memory.keep_block(content, frames, access);
         }
         is_better_compressed
     }
 
     /// A plan's bytes, if there is a copy of just those in this node's memory.
     pub fn find_in_memory(&self, plan: &Plan) -> Option<Encoded> {
-        open_copy(self.memory.find(plan.key(), Purpose::Loose)?.into_bytes(), plan.len())
+        open_copy(self.memory.find(plan.key(), Access::Random)?.into_bytes(), plan.len())
     }
 
     /// Keeps what a small read has fetched, among the least recently used.
     pub fn keep_small(&self, plan: &Plan, bytes: &Encoded) {
-        self.memory.keep(plan.key(), bytes, (Purpose::Loose, Claim::Demand));
+        self.memory.keep(plan.key(), bytes, (Access::Random, Priority::Demand));
     }
 
     /// These bytes are about to be overwritten, so their copy in memory goes first.
-    pub fn supersede(&self, plan: &Plan, purpose: Purpose) {
-        if let Some(copy) = self.memory.find(plan.key(), purpose) {
+    pub fn supersede(&self, plan: &Plan, access: Access) {
+        if let Some(copy) = self.memory.find(plan.key(), access) {
             self.blocks.policy(|cache, _| cache.mark_dead(copy.id));
         }
     }
@@ -187,9 +187,9 @@ impl Tiers {
         self.blocks.policy(|cache, now| cache.is_oversubscribed(now))
     }
 
-    fn reuse(&self, purpose: Purpose) -> Option<Reuse> {
-        let Purpose::Pass { track, .. } = purpose else { return None };
-        self.blocks.policy(|cache, _| cache.course(track).and_then(Reuse::of))
+    fn reuse(&self, access: Access) -> Option<Reuse> {
+        let Access::Pass { scan, .. } = access else { return None };
+        self.blocks.policy(|cache, _| cache.predictor(scan).and_then(Reuse::of))
     }
 }
 

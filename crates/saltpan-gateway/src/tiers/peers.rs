@@ -13,31 +13,31 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use saltpan_engine::Engine;
-use saltpan_memory::Purpose;
+use saltpan_memory::Access;
 use saltpan_proto::BLOCK_BYTES;
 use saltpan_runtime::{Lane, Message, Service};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::messages::{Answer, Ask, Request};
+use super::messages::{Operation, Request, Response};
 use super::tier::{Fingerprint, Offer, Tier, copies_in_flight};
-use crate::account::Figure;
+use crate::account::Metric;
 
 /// How long a sweep waits for its copies to keep up, before it leaves a block out.
-const PUT_PATIENCE: Duration = Duration::from_millis(250);
+const PUT_TIMEOUT: Duration = Duration::from_millis(250);
 /// With no room known, this many peers are asked, at most once in this interval.
-const SURVEY_PEERS: usize = 12;
-const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
-const SURVEY_PATIENCE: Duration = Duration::from_millis(100);
+const POLLED_PEERS: usize = 12;
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const POLL_TIMEOUT: Duration = Duration::from_millis(100);
 /// The index may name this many times the node's own memory.
-const MAX_BORROWED_MEMORIES: u64 = 64;
+const MAX_REMOTE_MEMORIES: u64 = 64;
 
 pub(super) struct PeerCopies {
     engine: Engine,
     max_copies: usize,
     state: Mutex<State>,
     puts: Arc<Semaphore>,
-    surveyed_at: tokio::sync::Mutex<Option<Duration>>,
+    polled_at: tokio::sync::Mutex<Option<Duration>>,
 }
 
 #[derive(Default)]
@@ -58,10 +58,10 @@ impl PeerCopies {
     pub fn new(engine: Engine, memory_bytes: u64) -> Self {
         Self {
             engine,
-            max_copies: (memory_bytes / BLOCK_BYTES * MAX_BORROWED_MEMORIES) as usize,
+            max_copies: (memory_bytes / BLOCK_BYTES * MAX_REMOTE_MEMORIES) as usize,
             state: Mutex::default(),
             puts: Arc::new(Semaphore::new(copies_in_flight(memory_bytes))),
-            surveyed_at: tokio::sync::Mutex::default(),
+            polled_at: tokio::sync::Mutex::default(),
         }
     }
 
@@ -69,11 +69,11 @@ impl PeerCopies {
         if let Some(peer) = self.take_room() {
             return Some(peer);
         }
-        let mut surveyed_at = self.surveyed_at.lock().await;
+        let mut polled_at = self.polled_at.lock().await;
         let now = self.engine.host().now();
-        if surveyed_at.is_none_or(|at| now > at + SURVEY_INTERVAL) {
-            *surveyed_at = Some(now);
-            self.survey(now).await;
+        if polled_at.is_none_or(|at| now > at + POLL_INTERVAL) {
+            *polled_at = Some(now);
+            self.poll_peers(now).await;
         }
         self.take_room()
     }
@@ -87,7 +87,7 @@ impl PeerCopies {
         Some(peer.clone())
     }
 
-    async fn survey(&self, now: Duration) {
+    async fn poll_peers(&self, now: Duration) {
         let mut peers = self.engine.peers();
         let first = self.engine.host().random() as usize % peers.len().max(1);
         peers.rotate_left(first);
@@ -98,21 +98,29 @@ impl PeerCopies {
                 state.copies.retain(|_, copy| copy.wanted_until > now);
             }
         }
-        let ask = async |(_, address): (_, String)| {
+        let operation = async |(_, address): (_, String)| {
             let peer: Arc<str> = address.into();
-            if let Some((answer, _)) = self.ask(&peer, Lane::Urgent, Ask::Spare, Bytes::new()).await
+            if let Some((answer, _)) =
+                self.call(&peer, Lane::Urgent, Operation::Spare, Bytes::new()).await
             {
                 self.state.lock().spare_bytes.insert(peer, answer.spare_bytes);
             }
         };
-        let asked: FuturesUnordered<_> = peers.into_iter().take(SURVEY_PEERS).map(ask).collect();
-        let _ = timeout(SURVEY_PATIENCE, asked.count()).await;
+        let asked: FuturesUnordered<_> =
+            peers.into_iter().take(POLLED_PEERS).map(operation).collect();
+        let _ = timeout(POLL_TIMEOUT, asked.count()).await;
     }
 
     /// A peer that does not answer is forgotten with all that it holds, so that it stalls one window
     /// of a sweep and not each of its blocks in turn.
-    async fn ask(&self, peer: &str, lane: Lane, ask: Ask, body: Bytes) -> Option<(Answer, Bytes)> {
-        let request = Message::with_body(&Request::V1(ask), body);
+    async fn call(
+        &self,
+        peer: &str,
+        lane: Lane,
+        operation: Operation,
+        body: Bytes,
+    ) -> Option<(Response, Bytes)> {
+        let request = Message::with_body(&Request::V1(operation), body);
         let reply = self.engine.network().call(peer, lane, Service::Cache, request).await;
         let answer = reply.ok().and_then(|reply| Some((reply.decode().ok()?, reply.body)));
         if answer.is_none() {
@@ -126,18 +134,19 @@ impl PeerCopies {
 
 #[async_trait]
 impl Tier for PeerCopies {
-    fn figure(&self) -> Figure {
-        Figure::PeerMemoryHitBytes
+    fn metric(&self) -> Metric {
+        Metric::PeerMemoryHitBytes
     }
 
-    async fn get(&self, content: u128, _: Purpose, stay: Duration) -> Option<Bytes> {
+    async fn get(&self, content: u128, _: Access, ttl: Duration) -> Option<Bytes> {
         let copy = {
             let mut state = self.state.lock();
             let copy = state.copies.get_mut(&content)?;
-            copy.wanted_until = self.engine.host().now() + stay;
+            copy.wanted_until = self.engine.host().now() + ttl;
             copy.clone()
         };
-        let answer = self.ask(&copy.peer, Lane::Read, Ask::Get { content, stay }, Bytes::new());
+        let answer =
+            self.call(&copy.peer, Lane::Read, Operation::Get { content, ttl }, Bytes::new());
         let body = answer.await.map(|(_, body)| body);
         let body = body.filter(|body| Fingerprint::of(body) == copy.fingerprint);
         if body.is_none() {
@@ -148,13 +157,13 @@ impl Tier for PeerCopies {
 
     /// Peers get a copy even if this node's memory has one, since that may have to make way.
     async fn offer(self: Arc<Self>, offer: &Offer<'_>, _: bool) -> bool {
-        let (content, stay) = (offer.content(), offer.reuse.stay);
+        let (content, ttl) = (offer.content(), offer.reuse.ttl);
         if self.state.lock().copies.contains_key(&content) {
             return true;
         }
         let Some(peer) = self.find_room().await else { return false };
-        let Ok(Ok(permit)) = timeout(PUT_PATIENCE, self.puts.clone().acquire_owned()).await else {
-            // Peers are slow to take blocks: leave them be until the next survey.
+        let Ok(Ok(permit)) = timeout(PUT_TIMEOUT, self.puts.clone().acquire_owned()).await else {
+            // Peers are slow to take blocks: leave them be until the next poll.
             self.state.lock().spare_bytes.clear();
             return false;
         };
@@ -164,9 +173,9 @@ impl Tier for PeerCopies {
         }
         self.engine.host().spawn(async move {
             let fingerprint = Fingerprint::of(&body);
-            let answer = this.ask(&peer, Lane::Write, Ask::Put { content, stay }, body).await;
+            let answer = this.call(&peer, Lane::Write, Operation::Put { content, ttl }, body).await;
             if answer.is_some_and(|(answer, _)| answer.held) {
-                let wanted_until = this.engine.host().now() + stay;
+                let wanted_until = this.engine.host().now() + ttl;
                 this.state
                     .lock()
                     .copies

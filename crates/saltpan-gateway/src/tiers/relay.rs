@@ -12,7 +12,7 @@ use saltpan_proto::NodeId;
 use saltpan_runtime::{Lane, Message, Service};
 use tokio::time::timeout;
 
-use super::messages::{Answer, Ask, Request};
+use super::messages::{Operation, Request, Response};
 use super::tier::open_copy;
 
 /// The other reader may itself still be waiting for the block.
@@ -28,8 +28,8 @@ pub(super) fn name(Key { owner, content, lead }: Key) -> Option<u128> {
 pub(super) async fn fetch(engine: &Engine, source: NodeId, key: Key, len: u64) -> Option<Encoded> {
     let Key { owner: Owner::User(uid), content, lead } = key else { return None };
     let address = engine.address_if_responsive(source)?;
-    let request = Message::new(&Request::V1(Ask::Relay { uid, content, lead }));
+    let request = Message::new(&Request::V1(Operation::Relay { uid, content, lead }));
     let call = engine.network().call(&address, Lane::Read, Service::Cache, request);
     let reply = timeout(RELAY_WITHIN, call).await.ok()?.ok()?;
-    reply.decode::<Answer>().ok()?.held.then(|| open_copy(reply.body, len))?
+    reply.decode::<Response>().ok()?.held.then(|| open_copy(reply.body, len))?
 }

@@ -10,25 +10,25 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use saltpan_engine::Encoded;
-use saltpan_memory::{Course, Purpose};
+use saltpan_memory::{Access, ReusePredictor};
 use saltpan_runtime::Buffer;
 
-use crate::account::Figure;
-use crate::blocks::Lease;
+use crate::account::Metric;
+use crate::block_cache::PinnedBlock;
 
 /// A copy is kept for a few periods of its sweep, within these bounds, and each read renews it.
-const STAY_PERIODS: u32 = 3;
-const MIN_STAY: Duration = Duration::from_secs(3);
-const MAX_STAY: Duration = Duration::from_secs(3600);
+const TTL_PERIODS: u32 = 3;
+const MIN_TTL: Duration = Duration::from_secs(3);
+const MAX_TTL: Duration = Duration::from_secs(3600);
 
 /// A place for copies that is nearer than their holders' flash. It may lose one at any time.
 #[async_trait]
 pub(super) trait Tier: Send + Sync {
     /// The line of the account that its hits go to.
-    fn figure(&self) -> Figure;
+    fn metric(&self) -> Metric;
 
-    /// The copy of this `content`, if it has a good one. That is then kept for `stay` more.
-    async fn get(&self, content: u128, purpose: Purpose, stay: Duration) -> Option<Bytes>;
+    /// The copy of this `content`, if it has a good one. That is then kept for `ttl` more.
+    async fn get(&self, content: u128, access: Access, ttl: Duration) -> Option<Bytes>;
 
     /// Takes a copy if that will pay, given whether a nearer tier has one. Returns whether it now
     /// has one, or is about to.
@@ -37,8 +37,8 @@ pub(super) trait Tier: Send + Sync {
 
 /// A block that will be swept again, and that does not fit in memory until then.
 pub(super) struct Offer<'a> {
-    pub block: &'a Lease,
-    pub purpose: Purpose,
+    pub block: &'a PinnedBlock,
+    pub access: Access,
     pub reuse: Reuse,
     /// How long it took, if it has just come from other nodes' flash.
     pub remote_read: Option<Duration>,
@@ -89,14 +89,14 @@ pub(super) fn open_copy(copy: Bytes, len: u64) -> Option<Encoded> {
 /// What is foreseen for a block that will be swept again.
 #[derive(Clone, Copy)]
 pub(super) struct Reuse {
-    pub stay: Duration,
+    pub ttl: Duration,
     pub sweeps_left: u32,
 }
 
 impl Reuse {
-    pub fn of(course: &Course) -> Option<Self> {
-        let stay = course.period().saturating_mul(STAY_PERIODS).clamp(MIN_STAY, MAX_STAY);
-        course.repeats().then_some(Self { stay, sweeps_left: course.sweeps_left() })
+    pub fn of(predictor: &ReusePredictor) -> Option<Self> {
+        let ttl = predictor.period().saturating_mul(TTL_PERIODS).clamp(MIN_TTL, MAX_TTL);
+        predictor.repeats().then_some(Self { ttl, sweeps_left: predictor.sweeps_left() })
     }
 }
 

@@ -64,7 +64,7 @@ fn a_program_over_its_allowance_waits_for_its_own_slots() {
     assert_eq!(program.call(Call::Borrow { range, block: 8, ahead: true }), Ok(Reply::Declined));
     let waiting = program.send(Call::Borrow { range, block: 8, ahead: false });
     std::thread::sleep(std::time::Duration::from_millis(100));
-    assert_eq!(program.figure("hit_memory_bytes") / MIB + program.flash_blocks(), 8);
+    assert_eq!(program.metric("hit_memory_bytes") / MIB + program.flash_blocks(), 8);
     program.tell(&ToNode::GiveBack { slots });
     assert!(matches!(program.answer(waiting), Ok(Reply::Lent { .. })));
 }

@@ -21,8 +21,8 @@ fn sweeps_keep_a_fixed_part_and_waste_no_prefetch() {
     (1..SWEEPS).for_each(|_| program.sweep(range, blocks, 1));
     let (later, least) = (program.flash_blocks() - first, (SWEEPS - 1) * (blocks - CACHE_BLOCKS));
     assert!(later >= least - WINDOW && later * 10 <= least * 11, "{later} for {least}");
-    assert!(program.figure("prefetched_blocks") > later * 9 / 10);
-    assert_eq!(program.figure("prefetch_wasted_blocks"), 0);
+    assert!(program.metric("prefetched_blocks") > later * 9 / 10);
+    assert_eq!(program.metric("prefetch_wasted_blocks"), 0);
 }
 
 #[test]
@@ -37,7 +37,7 @@ fn a_prefetch_that_is_evicted_unused_is_counted() {
     let Ok(Reply::Lent { slot }) = answer else { panic!("{answer:?}") };
     program.tell(&ToNode::GiveBackUnused { slots: vec![slot] });
     program.sweep(sweeping, 2 * CACHE_BLOCKS, 1);
-    assert_eq!(program.figure("prefetch_wasted_blocks"), 1);
+    assert_eq!(program.metric("prefetch_wasted_blocks"), 1);
     assert_eq!(pool.counter(0, "prefetch_wasted_blocks"), 1);
 }
 
@@ -89,8 +89,8 @@ fn a_small_read_fetches_only_its_bytes_takes_only_its_pages_and_is_cached() {
         let range = program.begin(array, Intent::Read(bytes(MIB + 4000..MIB + 4200))).unwrap();
         assert_eq!(program.load(range, 4000, 0..200).unwrap(), pattern(1, 1)[4000..4200]);
     }
-    assert_eq!(program.figure("hit_local_flash_bytes"), 200);
-    assert_eq!(program.figure("hit_memory_bytes"), 200);
+    assert_eq!(program.metric("hit_local_flash_bytes"), 200);
+    assert_eq!(program.metric("hit_memory_bytes"), 200);
     // The bytes are in the node's own memory, which no program can map.
     assert_eq!(program.cache.metadata().unwrap().blocks(), 0);
     wait_until("the cache to be measured", || pool.counter(0, "cache_bytes") == 4096);
@@ -110,10 +110,10 @@ fn a_small_read_uses_a_cached_whole_block_only_while_its_own_bytes_are_unchanged
 
     let range = program.read(array, 1);
     assert_eq!(program.load(range, 0, 200..300).unwrap(), pattern(1, 0)[200..300]);
-    assert_eq!(program.figure("hit_memory_bytes"), 100);
+    assert_eq!(program.metric("hit_memory_bytes"), 100);
     let straddling = program.load(range, 0, 199..300).unwrap();
     assert_eq!(straddling, [&[0], &pattern(1, 0)[200..300]].concat());
-    assert_eq!(program.figure("hit_memory_bytes"), 100);
+    assert_eq!(program.metric("hit_memory_bytes"), 100);
 }
 
 #[test]
@@ -164,11 +164,11 @@ fn a_strip_of_every_block_takes_one_request_for_each_holder_and_only_its_own_byt
             (1..HOLDERS as u64).contains(&requests) && read_bytes <= BLOCKS * most_run_bytes
         };
         assert!(costs.iter().any(is_cheap), "{name}: {costs:?}");
-        let hit_bytes = program.figure("hit_memory_bytes");
+        let hit_bytes = program.metric("hit_memory_bytes");
         program
             .gather(range, &[0, MIB].map(|block| block + (15 << 16)..block + (15 << 16) + 4096))
             .unwrap();
-        assert_eq!(program.figure("hit_memory_bytes"), hit_bytes + 2 * 4096);
+        assert_eq!(program.metric("hit_memory_bytes"), hit_bytes + 2 * 4096);
     }
     assert_eq!(program.cache.metadata().unwrap().blocks(), 0);
 }

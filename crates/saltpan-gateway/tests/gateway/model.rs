@@ -134,7 +134,7 @@ fn every_cache_and_tier_gives_the_bytes_of_the_readers_version() {
             (_, Some(view)) => view.check_by_loading(program, rng),
         }
     }
-    for figure in ["cache_expanded_bytes", "hit_peer_memory_bytes", "hit_peer_flash_bytes"] {
-        assert!((0..3).any(|node| pool.counter(node, figure) > 0), "nothing counted as {figure}");
+    for metric in ["cache_expanded_bytes", "hit_peer_memory_bytes", "hit_peer_flash_bytes"] {
+        assert!((0..3).any(|node| pool.counter(node, metric) > 0), "nothing counted as {metric}");
     }
 }

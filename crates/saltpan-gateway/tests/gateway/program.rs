@@ -116,13 +116,13 @@ impl Program {
     }
 
     /// Returns once the node has started on everything sent so far.
-    pub fn figure(&mut self, name: &str) -> u64 {
+    pub fn metric(&mut self, name: &str) -> u64 {
         let Ok(Reply::Account(account)) = self.call(Call::Account) else { panic!("no account") };
         account[name]
     }
 
     pub fn want(&mut self, least: u32, flowing: u32, most: u32) -> u32 {
-        self.figure("prefetched_blocks");
+        self.metric("prefetched_blocks");
         self.tell(&ToNode::Want { least, flowing, most });
         while !self.hear() {}
         self.allowance
@@ -259,6 +259,6 @@ impl Program {
 
     /// How many blocks this connection has had from durable copies.
     pub fn flash_blocks(&mut self) -> u64 {
-        (self.figure("hit_local_flash_bytes") + self.figure("hit_peer_flash_bytes")) / MIB
+        (self.metric("hit_local_flash_bytes") + self.metric("hit_peer_flash_bytes")) / MIB
     }
 }

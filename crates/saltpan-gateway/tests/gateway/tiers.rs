@@ -33,18 +33,18 @@ fn a_range_that_fits_in_idle_peers_reads_no_flash_after_its_first_sweep() {
     let (_pool, mut program, sweep) = start();
     assert_eq!(sweep(&mut program), BLOCKS);
     assert_eq!([(); 3].map(|()| sweep(&mut program)), [0; 3]);
-    assert!(program.figure("hit_peer_memory_bytes") >= 3 * (BLOCKS - CACHE_BLOCKS) * MIB);
+    assert!(program.metric("hit_peer_memory_bytes") >= 3 * (BLOCKS - CACHE_BLOCKS) * MIB);
 }
 
 #[test]
 fn a_peer_that_is_gone_or_wrong_costs_only_a_read_from_flash() {
     let (pool, mut program, sweep) = start();
     sweep(&mut program);
-    pool.meddle(Meddling { lenders_flip_a_bit: true, ..Meddling::default() });
+    pool.meddle(Meddling { remote_caches_flip_a_bit: true, ..Meddling::default() });
     assert!(sweep(&mut program) >= BLOCKS - CACHE_BLOCKS);
-    pool.meddle(Meddling { lenders_are_unreachable: true, ..Meddling::default() });
+    pool.meddle(Meddling { remote_caches_are_unreachable: true, ..Meddling::default() });
     assert!(sweep(&mut program) >= BLOCKS - CACHE_BLOCKS);
-    assert_eq!(program.figure("hit_peer_memory_bytes"), 0);
+    assert_eq!(program.metric("hit_peer_memory_bytes"), 0);
     pool.meddle(Meddling::default());
     wait_until("the peers to be used again", || sweep(&mut program) == 0);
 }
@@ -54,19 +54,19 @@ fn a_lender_takes_its_memory_back_for_its_own_sweeps() {
     let (pool, mut program, sweep) = start();
     sweep(&mut program);
     let own = program.filled("own", 20);
-    let mut lender = pool.connect(2);
-    let range = lender.read(own, 30);
+    let mut server = pool.connect(2);
+    let range = server.read(own, 30);
     for _ in 0..3 {
-        lender.sweep(range, 20, 1);
+        server.sweep(range, 20, 1);
         sweep(&mut program);
     }
-    assert_eq!(lender.flash_blocks(), 20);
+    assert_eq!(server.flash_blocks(), 20);
 }
 
 /// Node 0 has written an array that it can only hold compressed, and nobody lends memory.
 fn start_smooth() -> (Pool, Program, ArrayId) {
     let pool = Pool::start(2);
-    pool.meddle(Meddling { lenders_are_unreachable: true, ..Meddling::default() });
+    pool.meddle(Meddling { remote_caches_are_unreachable: true, ..Meddling::default() });
     let mut program = pool.connect(0);
     let array = program.create("a", BLOCKS, 0o644);
     program.write(array, BLOCKS, SMOOTH);
@@ -117,7 +117,11 @@ fn start_striped(flash_cache_blocks: u64) -> (Pool, Program, ArrayId) {
     let pool = Pool::with_flash_cache(5, flash_cache_blocks * MIB);
     let array = pool.connect(1).filled("a", BLOCKS);
     let read_delay = Duration::from_millis(100);
-    pool.meddle(Meddling { read_delay, lenders_are_unreachable: true, ..Meddling::default() });
+    pool.meddle(Meddling {
+        read_delay,
+        remote_caches_are_unreachable: true,
+        ..Meddling::default()
+    });
     // A small cache, so that most remote blocks have nowhere else to be.
     pool.set_used_bytes(0, MEMORY_BYTES);
     let program = pool.connect(0);
@@ -126,9 +130,9 @@ fn start_striped(flash_cache_blocks: u64) -> (Pool, Program, ArrayId) {
 
 /// Sweeps, and says how many blocks came over the network.
 fn remote_blocks(program: &mut Program, range: RangeRef) -> u64 {
-    let before = program.figure("hit_peer_flash_bytes");
+    let before = program.metric("hit_peer_flash_bytes");
     program.sweep(range, BLOCKS, 1);
-    (program.figure("hit_peer_flash_bytes") - before) / MIB
+    (program.metric("hit_peer_flash_bytes") - before) / MIB
 }
 
 #[test]
@@ -193,5 +197,5 @@ fn peers_are_lent_blocks_as_they_are_stored() {
         program.flash_blocks() == before
     });
     // Uncompressed, the peer could not hold them all.
-    assert!(program.figure("hit_peer_memory_bytes") > CACHE_BLOCKS * MIB);
+    assert!(program.metric("hit_peer_memory_bytes") > CACHE_BLOCKS * MIB);
 }

@@ -13,8 +13,8 @@ use saltpan_runtime::{Handler, Lane, Message, Network, Service, Unreachable};
 pub struct Meddling {
     /// Added to every read of another node's flash.
     pub read_delay: Duration,
-    pub lenders_are_unreachable: bool,
-    pub lenders_flip_a_bit: bool,
+    pub remote_caches_are_unreachable: bool,
+    pub remote_caches_flip_a_bit: bool,
     /// The node at this address reaches the directory, and nothing else.
     pub stranded: Option<&'static str>,
 }
@@ -53,7 +53,7 @@ impl Network for Plug {
     ) -> Result<Message, Unreachable> {
         let meddling = *self.wires.meddling.lock();
         self.wires.cache_calls.fetch_add((service == Service::Cache).into(), Ordering::Relaxed);
-        if service == Service::Cache && meddling.lenders_are_unreachable {
+        if service == Service::Cache && meddling.remote_caches_are_unreachable {
             return Err(Unreachable::Lost);
         }
         let is_cut = meddling.stranded.is_some_and(|node| (node == to) != (node == self.address));
@@ -65,7 +65,7 @@ impl Network for Plug {
             tokio::spawn(handler.handle(request)).await.map_err(|_| Unreachable::Lost)?;
         if service == Service::Engine && lane != Lane::Write && !reply.body.is_empty() {
             tokio::time::sleep(meddling.read_delay).await;
-        } else if service == Service::Cache && meddling.lenders_flip_a_bit {
+        } else if service == Service::Cache && meddling.remote_caches_flip_a_bit {
             let mut body = reply.body.to_vec();
             body.iter_mut().skip(12_345).take(1).for_each(|byte| *byte ^= 1);
             reply.body = body.into();

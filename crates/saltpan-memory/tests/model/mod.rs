@@ -5,7 +5,9 @@ pub mod workloads;
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
-use saltpan_memory::{Cache, Claim, Direction, EntryId, Key, Owner, Place, Purpose, TrackId};
+use saltpan_memory::{
+    Access, BlockAddress, Cache, Direction, EntryId, Key, Owner, Priority, ScanId,
+};
 use saltpan_proto::{ArrayId, BLOCK_BYTES};
 
 /// How many blocks each view holds: the one in use, and those borrowed ahead of it.
@@ -54,7 +56,7 @@ pub struct Misses {
 }
 
 struct View {
-    track: TrackId,
+    scan: ScanId,
     array: u64,
     first: u64,
     direction: Direction,
@@ -66,7 +68,7 @@ struct Driver {
     cache: Cache<()>,
     now: Duration,
     views: HashMap<usize, View>,
-    contents: HashMap<Place, u128>,
+    contents: HashMap<BlockAddress, u128>,
     uses: Vec<Use>,
     most_readers: usize,
     misses: u64,
@@ -105,10 +107,10 @@ impl Driver {
         match step {
             Step::Open { view, array, first, blocks, sweeps, direction } => {
                 let identity = (array << 48) ^ (first << 24) ^ blocks;
-                let track = self.cache.open_track(self.now, identity, direction, blocks, sweeps);
-                let track = track.expect("few are open");
+                let scan = self.cache.open_scan(self.now, identity, direction, blocks, sweeps);
+                let scan = scan.expect("few are open");
                 let window = VecDeque::new();
-                self.views.insert(view, View { track, array, first, direction, window });
+                self.views.insert(view, View { scan, array, first, direction, window });
                 let readers =
                     self.views.values().filter(|view| view.direction == Direction::Reading);
                 self.most_readers = self.most_readers.max(readers.count());
@@ -121,25 +123,26 @@ impl Driver {
             Step::Close { view } => {
                 let view = self.views.remove(&view).expect("the view is open");
                 view.window.iter().for_each(|&id| _ = self.cache.release(id, true));
-                self.cache.close_track(self.now, view.track);
+                self.cache.close_scan(self.now, view.scan);
             }
         }
     }
 
     fn touch(&mut self, view: &mut View, block: u64) {
-        let place = Place { uid: 0, array: ArrayId(view.array), block: view.first + block };
+        let address =
+            BlockAddress { uid: 0, array: ArrayId(view.array), block: view.first + block };
         let (fresh, written) = (self.uses.len() as u128, view.direction == Direction::Writing);
         if written {
-            self.contents.insert(place, fresh);
-            self.cache.supersede(&place, None);
+            self.contents.insert(address, fresh);
+            self.cache.supersede(&address, None);
         }
-        let content = *self.contents.entry(place).or_insert(fresh);
+        let content = *self.contents.entry(address).or_insert(fresh);
         self.uses.push(Use { content, written });
-        let names = (Key { owner: Owner::User(0), content, lead: 0 }, Some(place));
-        let purpose = self.cache.visit(self.now, view.track, block, content);
+        let names = (Key { owner: Owner::User(0), content, lead: 0 }, Some(address));
+        let access = self.cache.visit(self.now, view.scan, block, content);
         if written {
-            if !self.cache.is_full_for(view.track)
-                && let Some(id) = self.admit(names, purpose, Claim::Spare)
+            if !self.cache.is_full_for(view.scan)
+                && let Some(id) = self.admit(names, access, Priority::Opportunistic)
             {
                 self.cache.release(id, true);
             }
@@ -148,21 +151,21 @@ impl Driver {
         if view.window.len() == WINDOW {
             view.window.pop_front().map(|id| self.cache.release(id, true));
         }
-        let hit = self.cache.hold(self.now, &names.0, purpose).map(|(id, _)| id);
+        let hit = self.cache.hold(self.now, &names.0, access).map(|(id, _)| id);
         self.misses += u64::from(hit.is_none());
-        let id = hit.or_else(|| self.admit(names, purpose, Claim::Ahead(WINDOW as u64)));
+        let id = hit.or_else(|| self.admit(names, access, Priority::Prefetch(WINDOW as u64)));
         self.declined += u64::from(id.is_none());
-        view.window.extend(id.or_else(|| self.admit(names, purpose, Claim::Owed)));
+        view.window.extend(id.or_else(|| self.admit(names, access, Priority::Required)));
     }
 
     fn admit(
         &mut self,
-        names: (Key, Option<Place>),
-        purpose: Purpose,
-        claim: Claim,
+        names: (Key, Option<BlockAddress>),
+        access: Access,
+        priority: Priority,
     ) -> Option<EntryId> {
-        let room = self.cache.make_room(self.now, BLOCK_BYTES, (purpose, claim), &mut Vec::new());
-        room.then(|| self.cache.insert(self.now, names, BLOCK_BYTES, purpose, ()))
+        let room = self.cache.make_room(self.now, BLOCK_BYTES, (access, priority), &mut Vec::new());
+        room.then(|| self.cache.insert(self.now, names, BLOCK_BYTES, access, ()))
     }
 }
 

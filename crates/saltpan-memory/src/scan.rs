@@ -1,4 +1,4 @@
-//! The idle blocks of one range, and which of them the cache could best do without.
+//! One scan's eviction queues, and the cost of evicting each of its blocks.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, btree_set};
@@ -6,19 +6,19 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::block::EntryId;
-use crate::course::Course;
+use crate::predictor::ReusePredictor;
 
 const MAX_PAUSE_TICKS: u64 = 16;
 
 /// What evicting a block would cost. The least goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Worth {
-    /// Overwritten, or of a range that is forgotten.
+pub(crate) enum EvictionCost {
+    /// Overwritten, or its scan has been removed.
     Dead,
     /// Kept for a peer, until this time.
-    Guest(Duration),
-    /// No use is foreseen. It was last used at this time.
-    Spent(Duration),
+    Remote(Duration),
+    /// No further use is expected. It was last used at this time.
+    Cold(Duration),
     /// Wanted after this long, but a nearer tier than its holder's flash has a copy.
     Copied(Reverse<Duration>),
     /// Wanted after this long.
@@ -27,10 +27,10 @@ pub(crate) enum Worth {
     Imminent,
 }
 
-pub(crate) struct Track {
+pub(crate) struct Scan {
     /// Equal for transactions that declare the same thing.
     pub identity: u64,
-    pub course: Course,
+    pub predictor: ReusePredictor,
     /// After losing a block that it expected to use, it is offered no spare memory until this tick.
     full_until: u64,
     /// Doubles with each such loss in a transaction.
@@ -39,25 +39,25 @@ pub(crate) struct Track {
     idle: [BTreeSet<(u64, EntryId)>; 2],
 }
 
-impl Track {
-    pub fn new(identity: u64, course: Course) -> Self {
-        Self { identity, course, full_until: 0, pause_ticks: 0, idle: Default::default() }
+impl Scan {
+    pub fn new(identity: u64, predictor: ReusePredictor) -> Self {
+        Self { identity, predictor, full_until: 0, pause_ticks: 0, idle: Default::default() }
     }
 
     pub fn open(&mut self, now: Duration, sweeps: u32) {
-        self.course.open(now, sweeps);
+        self.predictor.open(now, sweeps);
         (self.full_until, self.pause_ticks) = (0, 0);
     }
 
     pub fn handle_overflow(&mut self) {
         if !self.is_full() {
-            self.full_until = self.course.clock() + self.pause_ticks + 1;
+            self.full_until = self.predictor.clock() + self.pause_ticks + 1;
             self.pause_ticks = (2 * self.pause_ticks + 1).min(MAX_PAUSE_TICKS);
         }
     }
 
     pub fn is_full(&self) -> bool {
-        self.course.clock() < self.full_until
+        self.predictor.clock() < self.full_until
     }
 
     pub fn idle_set(&mut self, copied: bool) -> &mut BTreeSet<(u64, EntryId)> {
@@ -70,27 +70,27 @@ impl Track {
 
     /// Its idle blocks that are not expected to be used, or that have a copy.
     pub fn cheap(&self, now: Duration) -> impl Iterator<Item = EntryId> {
-        let expected = self.course.expected(now);
+        let expected = self.predictor.expected(now);
         let kinds =
             [(true, 0..u64::MAX), (false, 0..expected.start), (false, expected.end..u64::MAX)];
         kinds.into_iter().flat_map(|(copied, ticks)| self.passed(copied, ticks)).map(|&(_, id)| id)
     }
 
     /// Its idle blocks that are not expected to be used, in a few sequences by age.
-    pub fn spent(
+    pub fn cold(
         &self,
         now: Duration,
     ) -> impl Iterator<Item = impl DoubleEndedIterator<Item = EntryId> + Clone> {
-        let expected = self.course.expected(now);
+        let expected = self.predictor.expected(now);
         [0..expected.start, expected.end..u64::MAX].into_iter().flat_map(|ticks| {
             [true, false].map(|copied| self.passed(copied, ticks.clone()).map(|&(_, id)| id))
         })
     }
 
     /// Its least valuable idle block.
-    pub fn victim(&self, now: Duration) -> Option<(Worth, EntryId)> {
-        let expected = self.course.expected(now);
-        let spent = || {
+    pub fn victim(&self, now: Duration) -> Option<(EvictionCost, EntryId)> {
+        let expected = self.predictor.expected(now);
+        let cold = || {
             let (_, id) = [0..expected.start, expected.end..u64::MAX]
                 .into_iter()
                 .flat_map(|ticks| {
@@ -98,25 +98,25 @@ impl Track {
                 })
                 .flatten()
                 .min()?;
-            Some((Worth::Spent(self.course.visited_at()), *id))
+            Some((EvictionCost::Cold(self.predictor.visited_at()), *id))
         };
-        let furthest = |copied: bool, worth: fn(Reverse<Duration>) -> Worth| {
+        let furthest = |copied: bool, cost: fn(Reverse<Duration>) -> EvictionCost| {
             let &(tick, id) = self.passed(copied, expected.clone()).next_back()?;
-            Some((worth(Reverse(self.course.wait_for(tick))), id))
+            Some((cost(Reverse(self.predictor.wait_for(tick))), id))
         };
         let trailing = || {
             let (_, id) = self.idle.iter().filter_map(BTreeSet::last).max()?;
-            Some((Worth::Imminent, *id))
+            Some((EvictionCost::Imminent, *id))
         };
-        spent()
-            .or_else(|| furthest(true, Worth::Copied))
-            .or_else(|| furthest(false, Worth::Expected))
+        cold()
+            .or_else(|| furthest(true, EvictionCost::Copied))
+            .or_else(|| furthest(false, EvictionCost::Expected))
             .or_else(trailing)
     }
 
     /// The idle blocks of these ticks that every stream has passed.
     fn passed(&self, copied: bool, ticks: Range<u64>) -> btree_set::Range<'_, (u64, EntryId)> {
-        let end = ticks.end.min(self.course.trailing_from());
+        let end = ticks.end.min(self.predictor.trailing_from());
         self.idle[usize::from(copied)]
             .range((ticks.start.min(end), EntryId::FIRST)..(end, EntryId::FIRST))
     }

@@ -1,4 +1,4 @@
-//! Keeps blocks for peers, in memory that this node has no use for; and passes hot blocks on.
+//! The remote cache's server: keeps peers' blocks in this node's spare memory, and relays hot blocks.
 
 use std::io;
 use std::sync::{Arc, Weak};
@@ -7,52 +7,52 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use saltpan_memory::{Claim, Key, Owner, Purpose};
+use saltpan_memory::{Access, Key, Owner, Priority};
 use saltpan_proto::BLOCK_BYTES;
 use saltpan_runtime::{Handler, Message};
 
 use super::memory;
-use super::messages::{Answer, Ask, Request};
-use crate::blocks::{Blocks, Lease, Wanted};
+use super::messages::{Operation, Request, Response};
+use crate::block_cache::{BlockCache, NewBlock, PinnedBlock};
 use crate::shared_memory::{Arena, Shape};
 
-pub(super) struct Lender {
+pub(super) struct RemoteCacheServer {
     /// The network outlives the gateway, and should not keep its cache alive.
-    blocks: Weak<Blocks>,
+    blocks: Weak<BlockCache>,
     arena: Arc<Arena>,
 }
 
-impl Lender {
-    pub fn new(blocks: &Arc<Blocks>) -> io::Result<Self> {
+impl RemoteCacheServer {
+    pub fn new(blocks: &Arc<BlockCache>) -> io::Result<Self> {
         let arena = blocks.arena(None)?;
         Ok(Self { blocks: Arc::downgrade(blocks), arena })
     }
 
     async fn answer(&self, request: Message) -> Option<Message> {
         let blocks = self.blocks.upgrade()?;
-        let Request::V1(ask) = request.decode().ok()?;
+        let Request::V1(operation) = request.decode().ok()?;
         let key = |content| Key { owner: Owner::Peer, content, lead: 0 };
-        let (held, body) = match ask {
-            Ask::Spare => (false, None),
-            Ask::Put { content, stay } => {
-                (self.put(&blocks, key(content), stay, &request.body).is_some(), None)
+        let (held, body) = match operation {
+            Operation::Spare => (false, None),
+            Operation::Put { content, ttl } => {
+                (self.put(&blocks, key(content), ttl, &request.body).is_some(), None)
             }
-            Ask::Get { content, stay } => {
-                let lease = blocks.find(key(content), Purpose::Guest(stay));
-                let body = lease.filter(Lease::is_shareable).map(Lease::into_bytes);
+            Operation::Get { content, ttl } => {
+                let pinned = blocks.find(key(content), Access::Remote(ttl));
+                let body = pinned.filter(PinnedBlock::is_shareable).map(PinnedBlock::into_bytes);
                 (body.is_some(), body)
             }
-            Ask::Relay { uid, content, lead } => {
+            Operation::Relay { uid, content, lead } => {
                 let body =
                     once_filled(&blocks, Key { owner: Owner::User(uid), content, lead }).await;
                 (body.is_some(), body)
             }
         };
         let spare_bytes = blocks.policy(|cache, now| cache.spare_bytes(now));
-        Some(Message::with_body(&Answer { held, spare_bytes }, body.unwrap_or_default()))
+        Some(Message::with_body(&Response { held, spare_bytes }, body.unwrap_or_default()))
     }
 
-    fn put(&self, blocks: &Arc<Blocks>, key: Key, stay: Duration, body: &Bytes) -> Option<()> {
+    fn put(&self, blocks: &Arc<BlockCache>, key: Key, ttl: Duration, body: &Bytes) -> Option<()> {
         let len = body.len() as u64;
         if !(1..=BLOCK_BYTES).contains(&len) {
             return None;
@@ -61,17 +61,19 @@ impl Lender {
         if blocks.policy(|cache, now| cache.is_oversubscribed(now)) {
             return None;
         }
-        let purpose = Purpose::Guest(stay);
-        let wanted = Wanted {
+        let access = Access::Remote(ttl);
+        let wanted = NewBlock {
             arena: &self.arena,
             key,
             len,
             shape: Shape::for_copy(len),
             place: None,
-            purpose,
+            access,
         };
         // Another node may have sent the same block in its other form.
-        let copy = blocks.reserve(&wanted, Claim::Spare).filter(|copy| copy.bytes.end == len)?;
+        let copy = blocks
+            .reserve(&wanted, Priority::Opportunistic)
+            .filter(|copy| copy.bytes.end == len)?;
         if let Some(mut filling) = copy.try_claim_fill() {
             filling.frame().bytes_mut(0..len).copy_from_slice(body);
             filling.finish();
@@ -81,16 +83,20 @@ impl Lender {
 }
 
 /// A copy of a cached block, after any fetch of it that is under way.
-async fn once_filled(blocks: &Arc<Blocks>, key: Key) -> Option<Bytes> {
-    let whole = blocks.find(key, Purpose::Loose);
+async fn once_filled(blocks: &Arc<BlockCache>, key: Key) -> Option<Bytes> {
+    let whole = blocks.find(key, Access::Random);
     if let Some(whole) = &whole {
         drop(whole.claim_fill().await);
     }
-    let compressed = blocks.find(memory::key(key.content), Purpose::Loose);
-    [compressed, whole].into_iter().flatten().find(Lease::is_shareable).map(Lease::into_bytes)
+    let compressed = blocks.find(memory::key(key.content), Access::Random);
+    [compressed, whole]
+        .into_iter()
+        .flatten()
+        .find(PinnedBlock::is_shareable)
+        .map(PinnedBlock::into_bytes)
 }
 
-impl Handler for Lender {
+impl Handler for RemoteCacheServer {
     fn handle(self: Arc<Self>, request: Message) -> BoxFuture<'static, Message> {
         async move { self.answer(request).await.unwrap_or_default() }.boxed()
     }

@@ -13,7 +13,7 @@ use crate::admission::{Charge, Share, Term};
 const SMALL_FRAME_BYTES: usize = 512;
 /// So is one of up to this length that is no call: it is dealt with at once.
 const GIVE_BACK_BYTES: usize = 16 << 10;
-/// A longer frame keeps to its user's [`Pace`](crate::pace::Pace).
+/// A longer frame keeps to its user's [`RateLimiter`](crate::rate_limit::RateLimiter).
 const UNPACED_BYTES: usize = 32 << 10;
 /// Decoding this much of a message's weight takes about as long as a byte of its frame does.
 const WEIGHT_PER_PACED_BYTE: u64 = 8;
@@ -29,13 +29,13 @@ pub(super) enum Incoming {
     Dropped,
 }
 
-pub(super) struct Intake<R> {
+pub(super) struct Receiver<R> {
     socket: R,
     share: Arc<Share>,
     work: u64,
 }
 
-impl<R: AsyncRead + Unpin> Intake<R> {
+impl<R: AsyncRead + Unpin> Receiver<R> {
     pub fn new(socket: R, share: Arc<Share>) -> Self {
         Self { socket, share, work: 0 }
     }
@@ -72,7 +72,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             |error| Ok(call.map_or(Incoming::Dropped, |id| Incoming::Unread { id, error }));
         let (is_paced, rest_bytes) = (len > UNPACED_BYTES, (len - SMALL_FRAME_BYTES) as u64);
         if is_paced {
-            self.share.pace.admit(len as u64, || self.share.threads.is_shared()).await;
+            self.share.rate_limit.admit(len as u64, || self.share.threads.is_shared()).await;
         }
         // A program can take for ever to send the rest.
         let mut charge = self.share.open();
@@ -89,7 +89,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             let decoded = self.share.in_turn(|| codec::decode_weighed(&frame, most_bytes)).await;
             let (message, bytes) = decoded.map_err(invalid)?;
             if is_paced && self.share.threads.is_shared() {
-                self.share.pace.spend(bytes / WEIGHT_PER_PACED_BYTE);
+                self.share.rate_limit.spend(bytes / WEIGHT_PER_PACED_BYTE);
             }
             let Some(message) = message else {
                 let advice = "the call is too large for this node; split it into several";
@@ -117,7 +117,7 @@ impl<R: AsyncRead + Unpin> Intake<R> {
             return read;
         }
         if bytes > UNPACED_BYTES as u64 {
-            self.share.pace.refund(rest.limit());
+            self.share.rate_limit.refund(rest.limit());
         }
         read.and(Err(io::ErrorKind::UnexpectedEof.into()))
     }

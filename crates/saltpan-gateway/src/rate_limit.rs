@@ -1,7 +1,7 @@
 //! Limits the rate of one user's large messages while another user has work.
 //!
 //! Reading, decoding and logging megabytes takes processor time on this node and on every voter.
-//! Turns on the node's threads do not bound that: a node that is kept busy is also the last that
+//! Sharing the node's threads does not bound that: a node that is kept busy is also the last that
 //! the kernel gives a core, and then every user's commits wait.
 
 use std::time::Duration;
@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(10);
 
-pub(crate) struct Pace {
+pub(crate) struct RateLimiter {
     bytes_per_second: u64,
     /// When the next message may start.
     free_at: Mutex<Instant>,
@@ -19,7 +19,7 @@ pub(crate) struct Pace {
     queue: tokio::sync::Mutex<()>,
 }
 
-impl Pace {
+impl RateLimiter {
     pub fn new(bytes_per_second: u64) -> Self {
         Self { bytes_per_second, free_at: Instant::now().into(), queue: Default::default() }
     }
@@ -61,15 +61,15 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn messages_wait_only_for_bytes_that_came_while_another_user_had_work() {
-        let (pace, start) = (Pace::new(100), Instant::now());
+        let (rate_limit, start) = (RateLimiter::new(100), Instant::now());
         let seconds_after = async |bytes, is_shared| {
-            pace.admit(bytes, || is_shared).await;
+            rate_limit.admit(bytes, || is_shared).await;
             start.elapsed().as_secs()
         };
         assert_eq!(seconds_after(1000, false).await, 0);
         assert_eq!(seconds_after(200, true).await, 0);
         assert_eq!(seconds_after(500, true).await, 2);
-        pace.refund(400);
+        rate_limit.refund(400);
         assert_eq!(seconds_after(900, true).await, 3);
         assert_eq!(seconds_after(900, false).await, 3);
         assert_eq!(seconds_after(1, true).await, 3);

@@ -1,24 +1,24 @@
-//! The way of one read through the cache and the tiers behind it.
+//! The path of one read through the cache and the tiers behind it.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use saltpan_engine::{Plan, Urgency, WrittenBlock};
-use saltpan_memory::{Claim, Direction, Key, Owner, Place, Purpose};
+use saltpan_memory::{Access, BlockAddress, Direction, Key, Owner, Priority};
 use saltpan_proto::Result;
 
 use super::range::OpenRange;
 use super::small_reads;
 use super::state::Session;
 use super::transaction::OpenTxn;
-use crate::account::Figure;
-use crate::blocks::{Lease, Wanted};
+use crate::account::Metric;
+use crate::block_cache::{NewBlock, PinnedBlock};
 use crate::shared_memory::{Shape, Slot};
 use crate::tiers::{Found, memory_failure};
 
 /// Some bytes of one block of a range, and which immutable bytes they turned out to be.
-pub(super) struct Request {
+pub(super) struct BlockRead {
     txn: Arc<OpenTxn>,
     range: usize,
     block: u64,
@@ -27,10 +27,10 @@ pub(super) struct Request {
     plan: Plan,
     /// The plan's key.
     content: u128,
-    purpose: Purpose,
+    access: Access,
 }
 
-impl Request {
+impl BlockRead {
     /// Checks the bytes now. The future plans them, after the stores that were sent before.
     pub fn prepare(
         txn: Arc<OpenTxn>,
@@ -38,7 +38,7 @@ impl Request {
         packed: Range<u64>,
     ) -> Result<impl Future<Output = Result<Self>>> {
         let (block, _) = txn.ranges[range].locate(&packed)?;
-        let stored = txn.ranges[range].turns.after_writes_to(&[block]);
+        let stored = txn.ranges[range].write_order.after_writes_to(&[block]);
         Ok(stored.then(move |()| Self::plan(txn, range, packed)))
     }
 
@@ -46,12 +46,12 @@ impl Request {
         let (block, in_slot) = txn.ranges[range].locate(&packed)?;
         let plan = txn.engine.plan(range, packed.clone()).await?;
         let content = plan.key();
-        Ok(Self { txn, range, block, packed, in_slot, plan, content, purpose: Purpose::Loose })
+        Ok(Self { txn, range, block, packed, in_slot, plan, content, access: Access::Random })
     }
 
     pub fn visit(&mut self, session: &Session, direction: Direction) {
         let (range, blocks) = (self.range(), &session.gateway.blocks);
-        self.purpose = range.visit(blocks, direction, self.block, self.content);
+        self.access = range.visit(blocks, direction, self.block, self.content);
     }
 
     pub fn is_zeros(&self) -> bool {
@@ -67,7 +67,7 @@ impl Request {
     pub async fn load(&mut self, session: &Session, slot: &mut Slot) -> Result<()> {
         let out = slot.bytes_mut(self.in_slot.clone());
         if self.is_zeros() {
-            session.account.add(Figure::ZeroBytes, self.plan.len());
+            session.account.add(Metric::ZeroBytes, self.plan.len());
             out.fill(0);
             return Ok(());
         }
@@ -76,25 +76,25 @@ impl Request {
             return small_reads::read(session, (&self.txn, self.range), &runs, out).await;
         }
         self.visit(session, Direction::Reading);
-        let lease = match self.range().writable {
+        let pinned = match self.range().writable {
             true => self.find(session),
-            false => self.reserve(session, Claim::Demand),
+            false => self.reserve(session, Priority::Demand),
         };
-        let Some(lease) = lease else { return self.read_uncached(session, out).await };
-        self.fill(session, &lease, Urgency::Demand).await?;
-        lease.mark_used();
-        let frame = lease.frame().expect("it was just filled");
+        let Some(pinned) = pinned else { return self.read_uncached(session, out).await };
+        self.fill(session, &pinned, Urgency::Demand).await?;
+        pinned.mark_used();
+        let frame = pinned.frame().expect("it was just filled");
         frame.read(self.in_slot.start, out).map_err(memory_failure)
     }
 
     async fn read_uncached(&self, session: &Session, out: &mut [u8]) -> Result<()> {
         let tiers = &session.gateway.tiers;
         let wanted = (&self.txn.engine, &self.plan);
-        let found = tiers.read(wanted, (self.purpose, Urgency::Demand), None).await?;
+        let found = tiers.read(wanted, (self.access, Urgency::Demand), None).await?;
         found.encoded.decode_part(0, out)?;
-        session.account.add(found.figure, self.plan.len());
+        session.account.add(found.metric, self.plan.len());
         if self.range().writable {
-            tiers.supersede(&self.plan, self.purpose);
+            tiers.supersede(&self.plan, self.access);
         }
         Ok(())
     }
@@ -113,33 +113,33 @@ impl Request {
         Key { owner: Owner::User(session.user.uid), content: self.content, lead }
     }
 
-    /// The block's place in the array, and whether the request is for all of it.
-    fn place(&self) -> Option<(Place, bool)> {
+    /// The block's place in the array, and whether the read is for all of it.
+    fn place(&self) -> Option<(BlockAddress, bool)> {
         let range = self.range();
         range.place(self.block).map(|place| (place, range.fills(&place, &self.in_slot)))
     }
 
     /// A cached block that has these bytes, or is about to.
-    fn find(&self, session: &Session) -> Option<Lease> {
+    fn find(&self, session: &Session) -> Option<PinnedBlock> {
         let blocks = &session.gateway.blocks;
-        blocks.find(self.key(session), self.purpose).or_else(|| {
+        blocks.find(self.key(session), self.access).or_else(|| {
             let (place, _) = self.place().filter(|&(_, whole)| !whole)?;
-            blocks.find_within(&place, (self.in_slot.start, &self.plan), self.purpose)
+            blocks.find_within(&place, (self.in_slot.start, &self.plan), self.access)
         })
     }
 
-    pub fn reserve(&self, session: &Session, claim: Claim) -> Option<Lease> {
+    pub fn reserve(&self, session: &Session, priority: Priority) -> Option<PinnedBlock> {
         self.find(session).or_else(|| {
             let place = self.place().filter(|&(_, whole)| whole);
-            let wanted = Wanted {
+            let wanted = NewBlock {
                 arena: &session.arena,
                 key: self.key(session),
                 len: self.plan.len(),
                 shape: Shape::for_len(self.plan.len()),
                 place: place.map(|(place, _)| (place, &self.plan)),
-                purpose: self.purpose,
+                access: self.access,
             };
-            session.gateway.blocks.reserve(&wanted, claim)
+            session.gateway.blocks.reserve(&wanted, priority)
         })
     }
 
@@ -147,20 +147,20 @@ impl Request {
     async fn fetch(
         &self,
         session: &Session,
-        lease: &Lease,
+        pinned: &PinnedBlock,
         urgency: Urgency,
     ) -> Result<Option<Found>> {
-        if lease.frame().is_some() {
+        if pinned.frame().is_some() {
             return Ok(None);
         }
         let (tiers, txn) = (&session.gateway.tiers, &self.txn.engine);
-        let Some(mut filling) = txn.wait_for(&self.plan, lease.claim_fill()).await else {
+        let Some(mut filling) = txn.wait_for(&self.plan, pinned.claim_fill()).await else {
             return Ok(None);
         };
-        let cached_as = self.is_large().then_some(lease.key);
-        let found = tiers.read((txn, &self.plan), (self.purpose, urgency), cached_as).await?;
+        let cached_as = self.is_large().then_some(pinned.key);
+        let found = tiers.read((txn, &self.plan), (self.access, urgency), cached_as).await?;
         let decode = |out: &mut [u8]| found.encoded.decode_part(0, out);
-        filling.frame().fill(lease.bytes.clone(), decode).map_err(memory_failure)??;
+        filling.frame().fill(pinned.bytes.clone(), decode).map_err(memory_failure)??;
         filling.finish();
         Ok(Some(found))
     }
@@ -170,25 +170,30 @@ impl Request {
     pub async fn keep(&self, session: &Session, written: Option<WrittenBlock>) {
         // A later store may have replaced it.
         if let Some(written) = written.filter(|written| written.key == self.content)
-            && session.gateway.tiers.keep_written(self.content, &written.compressed, self.purpose)
+            && session.gateway.tiers.keep_written(self.content, &written.compressed, self.access)
         {
             return;
         }
-        if let Some(lease) = self.reserve(session, Claim::Spare) {
-            let _ = self.fetch(session, &lease, Urgency::Demand).await;
+        if let Some(pinned) = self.reserve(session, Priority::Opportunistic) {
+            let _ = self.fetch(session, &pinned, Urgency::Demand).await;
         }
     }
 
     /// Makes sure that a block holds its bytes, for a program's use. Returns whether it was fetched.
-    pub async fn fill(&self, session: &Session, lease: &Lease, urgency: Urgency) -> Result<bool> {
-        let found = self.fetch(session, lease, urgency).await?;
-        let figure = found.as_ref().map(|found| found.figure);
-        session.account.add(figure.unwrap_or(Figure::MemoryHitBytes), self.plan.len());
+    pub async fn fill(
+        &self,
+        session: &Session,
+        pinned: &PinnedBlock,
+        urgency: Urgency,
+    ) -> Result<bool> {
+        let found = self.fetch(session, pinned, urgency).await?;
+        let metric = found.as_ref().map(|found| found.metric);
+        session.account.add(metric.unwrap_or(Metric::MemoryHitBytes), self.plan.len());
         // A block that was found around these bytes is left to those who read all of it.
-        if !self.range().writable && lease.is_shareable() && lease.key.content == self.content {
+        if !self.range().writable && pinned.is_shareable() && pinned.key.content == self.content {
             let compress = |plain: &[u8]| self.txn.engine.compress(self.range, plain);
-            session.gateway.tiers.keep_nearer(lease, self.purpose, found, &compress).await;
+            session.gateway.tiers.keep_nearer(pinned, self.access, found, &compress).await;
         }
-        Ok(figure.is_some())
+        Ok(metric.is_some())
     }
 }

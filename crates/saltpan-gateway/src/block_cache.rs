@@ -9,12 +9,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use saltpan_engine::{Outline, Plan};
-use saltpan_memory::{Cache, Claim, EntryId, Key, Place, Purpose};
+use saltpan_memory::{Access, BlockAddress, Cache, EntryId, Key, Priority};
 use saltpan_runtime::Host;
 use tokio::sync::OnceCell;
 
-use crate::account::{Account, Figure};
-use crate::shared_memory::{Arena, Frame, Shape};
+use crate::account::{Account, Metric};
+use crate::shared_memory::{Arena, CacheSlot, Shape};
 
 /// Some immutable bytes at their place in a slot, or the memory that is reserved for them.
 pub(crate) struct Block {
@@ -25,15 +25,15 @@ pub(crate) struct Block {
     /// For a whole block of an array: how to tell that a smaller read is part of it.
     outline: Option<Outline>,
     /// The frame until it is filled. Whoever holds this lock is the one fetch that all share.
-    empty: tokio::sync::Mutex<Option<Frame>>,
-    full: OnceCell<Frame>,
+    empty: tokio::sync::Mutex<Option<CacheSlot>>,
+    full: OnceCell<CacheSlot>,
     /// Who prefetched it, until a program uses it.
     unused_by: Mutex<Option<Arc<Account>>>,
 }
 
 impl Block {
     /// Its frame, once that holds the bytes.
-    pub fn frame(&self) -> Option<&Frame> {
+    pub fn frame(&self) -> Option<&CacheSlot> {
         self.full.get()
     }
 
@@ -54,7 +54,7 @@ impl Block {
 
     /// Counts it as a prefetch, and as a wasted one if it is evicted before `mark_used`.
     pub fn mark_prefetched(&self, account: &Arc<Account>) {
-        account.add(Figure::PrefetchedBlocks, 1);
+        account.add(Metric::PrefetchedBlocks, 1);
         *self.unused_by.lock() = Some(account.clone());
     }
 
@@ -62,9 +62,9 @@ impl Block {
         *self.unused_by.lock() = None;
     }
 
-    fn evicted(self: Arc<Self>) -> Option<Frame> {
+    fn evicted(self: Arc<Self>) -> Option<CacheSlot> {
         if let Some(account) = self.unused_by.lock().take() {
-            account.add(Figure::PrefetchWastedBlocks, 1);
+            account.add(Metric::PrefetchWastedBlocks, 1);
         }
         Arc::into_inner(self)?.full.into_inner()
     }
@@ -73,11 +73,11 @@ impl Block {
 /// The sole right to fill a block. Dropped unfinished, it passes to the next who waits.
 pub(crate) struct Filling<'a> {
     block: &'a Block,
-    empty: tokio::sync::MutexGuard<'a, Option<Frame>>,
+    empty: tokio::sync::MutexGuard<'a, Option<CacheSlot>>,
 }
 
 impl Filling<'_> {
-    pub fn frame(&mut self) -> &mut Frame {
+    pub fn frame(&mut self) -> &mut CacheSlot {
         self.empty.as_mut().expect("a filling is made only while the frame is there")
     }
 
@@ -89,14 +89,14 @@ impl Filling<'_> {
 }
 
 /// Keeps a block in its slot until it is dropped.
-pub(crate) struct Lease {
-    blocks: Arc<Blocks>,
+pub(crate) struct PinnedBlock {
+    blocks: Arc<BlockCache>,
     pub id: EntryId,
     pub key: Key,
     block: Option<Arc<Block>>,
 }
 
-impl Lease {
+impl PinnedBlock {
     /// Whether its bytes can be handed to the network or a disk as they lie.
     pub fn is_shareable(&self) -> bool {
         self.frame().is_some_and(|frame| frame.shape() != Shape::Sparse)
@@ -108,28 +108,28 @@ impl Lease {
     }
 }
 
-impl Clone for Lease {
+impl Clone for PinnedBlock {
     fn clone(&self) -> Self {
         self.blocks.cache.lock().hold_again(self.id);
         Self { blocks: self.blocks.clone(), id: self.id, key: self.key, block: self.block.clone() }
     }
 }
 
-impl Deref for Lease {
+impl Deref for PinnedBlock {
     type Target = Block;
 
     fn deref(&self) -> &Block {
-        self.block.as_ref().expect("present until the lease is dropped")
+        self.block.as_ref().expect("present until it is dropped")
     }
 }
 
-impl AsRef<[u8]> for Lease {
+impl AsRef<[u8]> for PinnedBlock {
     fn as_ref(&self) -> &[u8] {
         self.frame().map_or(&[], |frame| frame.bytes(self.bytes.clone()))
     }
 }
 
-impl Drop for Lease {
+impl Drop for PinnedBlock {
     fn drop(&mut self) {
         // Declared before the guard, so that memory is freed after the lock is released.
         let _removed;
@@ -140,24 +140,24 @@ impl Drop for Lease {
 }
 
 /// A block that somebody wants.
-pub(crate) struct Wanted<'a> {
+pub(crate) struct NewBlock<'a> {
     pub arena: &'a Arc<Arena>,
     pub key: Key,
     pub len: u64,
     pub shape: Shape,
     /// Given for a whole block of an array.
-    pub place: Option<(Place, &'a Plan)>,
-    pub purpose: Purpose,
+    pub place: Option<(BlockAddress, &'a Plan)>,
+    pub access: Access,
 }
 
-pub(crate) struct Blocks {
+pub(crate) struct BlockCache {
     host: Host,
     memory_bytes: u64,
     cache: Mutex<Cache<Arc<Block>>>,
     arenas: Mutex<HashMap<Option<u32>, Weak<Arena>>>,
 }
 
-impl Blocks {
+impl BlockCache {
     /// A cache with no room, until it is resized.
     pub fn new(host: Host, memory_bytes: u64) -> Self {
         Self { host, memory_bytes, cache: Mutex::new(Cache::new(0)), arenas: Mutex::default() }
@@ -195,7 +195,7 @@ impl Blocks {
     pub fn resize(&self, capacity_bytes: u64, at_most: usize) -> bool {
         let surplus: Vec<_> = self.policy(|cache, now| {
             cache.set_capacity(capacity_bytes);
-            std::iter::from_fn(|| cache.poll_surplus(now)).take(at_most).collect()
+            std::iter::from_fn(|| cache.poll_eviction(now)).take(at_most).collect()
         });
         let more = surplus.len() == at_most;
         surplus.into_iter().for_each(|block| drop(block.evicted()));
@@ -203,38 +203,38 @@ impl Blocks {
     }
 
     /// The block of this key, which may still be on its way.
-    pub fn find(self: &Arc<Self>, key: Key, purpose: Purpose) -> Option<Lease> {
-        self.policy(|cache, now| self.hold(cache, now, key, purpose))
+    pub fn find(self: &Arc<Self>, key: Key, access: Access) -> Option<PinnedBlock> {
+        self.policy(|cache, now| self.hold(cache, now, key, access))
     }
 
     /// The whole block at `place`, if `plan`'s bytes are in it, `lead` bytes from its start.
     pub fn find_within(
         self: &Arc<Self>,
-        place: &Place,
+        place: &BlockAddress,
         (lead, plan): (u64, &Plan),
-        purpose: Purpose,
-    ) -> Option<Lease> {
+        access: Access,
+    ) -> Option<PinnedBlock> {
         self.policy(|cache, now| {
-            let (&key, block) = cache.at_place(place)?;
+            let (&key, block) = cache.at_address(place)?;
             let whole = block.frame().and(block.outline.as_ref())?;
-            whole.has(lead, plan).then(|| self.hold(cache, now, key, purpose))?
+            whole.has(lead, plan).then(|| self.hold(cache, now, key, access))?
         })
     }
 
-    /// The wanted block, or else memory reserved for it, if its claim is strong enough.
-    pub fn reserve(self: &Arc<Self>, wanted: &Wanted, claim: Claim) -> Option<Lease> {
-        let Wanted { arena, key, len, shape, place, purpose } = *wanted;
+    /// The wanted block, or else memory reserved for it, if its priority allows the evictions that this takes.
+    pub fn reserve(self: &Arc<Self>, wanted: &NewBlock, priority: Priority) -> Option<PinnedBlock> {
+        let NewBlock { arena, key, len, shape, place, access } = *wanted;
         let bytes = u64::from(key.lead)..u64::from(key.lead) + len;
         let charge_bytes = Arena::charge_bytes(self.memory_bytes, shape, &bytes);
         let (mut cache, now) = (self.cache.lock(), self.host.now());
-        if let Some(lease) = self.hold(&mut cache, now, key, purpose) {
-            return Some(lease);
+        if let Some(pinned) = self.hold(&mut cache, now, key, access) {
+            return Some(pinned);
         }
         // Freeing pages and clearing new ones costs more than filling them, so a frame is reused.
-        let misfit = |old: &Frame| old.misfit_bytes(arena, shape, bytes.end);
-        let lookalike = cache.evict_lookalike(now, charge_bytes, |old| misfit(old.frame()?));
-        let mut evicted = Vec::from_iter(lookalike);
-        let admitted = cache.make_room(now, charge_bytes, (purpose, claim), &mut evicted);
+        let misfit = |old: &CacheSlot| old.misfit_bytes(arena, shape, bytes.end);
+        let similar = cache.evict_similar(now, charge_bytes, |old| misfit(old.frame()?));
+        let mut evicted = Vec::from_iter(similar);
+        let admitted = cache.make_room(now, charge_bytes, (access, priority), &mut evicted);
         let mut frames: Vec<_> = evicted.into_iter().filter_map(Block::evicted).collect();
         let warm = (0..frames.len()).filter_map(|at| Some((misfit(&frames[at])?, at))).min();
         let frame = admitted.then(|| match warm {
@@ -249,14 +249,14 @@ impl Blocks {
             full: OnceCell::new(),
             unused_by: Mutex::default(),
         });
-        let lease = block.map(Arc::new).map(|block| {
+        let pinned = block.map(Arc::new).map(|block| {
             let names = (key, place.map(|(place, _)| place));
-            let id = cache.insert(now, names, charge_bytes, purpose, block.clone());
-            Lease { blocks: self.clone(), id, key, block: Some(block) }
+            let id = cache.insert(now, names, charge_bytes, access, block.clone());
+            PinnedBlock { blocks: self.clone(), id, key, block: Some(block) }
         });
         // The other frames are freed after this, outside the lock.
         drop(cache);
-        lease
+        pinned
     }
 
     fn hold(
@@ -264,9 +264,9 @@ impl Blocks {
         cache: &mut Cache<Arc<Block>>,
         now: Duration,
         key: Key,
-        purpose: Purpose,
-    ) -> Option<Lease> {
-        let (id, block) = cache.hold(now, &key, purpose)?;
-        Some(Lease { blocks: self.clone(), id, key, block: Some(block.clone()) })
+        access: Access,
+    ) -> Option<PinnedBlock> {
+        let (id, block) = cache.hold(now, &key, access)?;
+        Some(PinnedBlock { blocks: self.clone(), id, key, block: Some(block.clone()) })
     }
 }

@@ -9,18 +9,18 @@ use std::ops::Range;
 use std::time::Duration;
 
 /// A visit at most this many ticks after the last is a trailing stream, not a new pass.
-const MAX_TRAIL_TICKS: u64 = 128;
+const MAX_LAG_TICKS: u64 = 128;
 /// The contents of this many blocks are compared from pass to pass. One would not do: a stencil's
 /// boundary stays the same while all the rest changes.
 const SAMPLES: usize = 16;
 /// How many samples it takes to change the verdict.
-const MAX_CONSTANCY: i8 = 3;
+const MAX_STABILITY: i8 = 3;
 /// A closed range is expected back within twice its usual cycle, and this much more.
 const GRACE: Duration = Duration::from_secs(1);
 
-/// Names one range's [`Course`] in a [`Cache`](crate::Cache).
+/// Names a *scan*: one range that programs pass over, in one transaction or in several.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct TrackId(pub(crate) u64);
+pub struct ScanId(pub(crate) u64);
 
 /// Whether blocks come from the pool or from the program.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,31 +31,31 @@ pub enum Direction {
     Writing,
 }
 
-/// The block by which passes are counted.
+/// Each return to this block counts as one pass.
 #[derive(Clone, Copy, Debug)]
-struct Landmark {
+struct ReferenceBlock {
     block: u64,
     tick: u64,
 }
 
-/// What is known of the way a program walks one range.
+/// Learns the period of one scan, and whether it repeats.
 #[derive(Clone, Debug)]
-pub struct Course {
+pub struct ReusePredictor {
     direction: Direction,
     blocks: u64,
     clock: u64,
     period_ticks: u64,
     /// How far behind the leading stream the last one follows, as a stencil's planes do.
-    trail_ticks: u64,
+    lag_ticks: u64,
     recent: VecDeque<(u64, u64)>,
-    landmark: Option<Landmark>,
+    reference: Option<ReferenceBlock>,
     declared_sweeps: u32,
     passes: u32,
-    /// It has come back more often than it declared, so it may well again.
-    habitual: bool,
+    /// It has made more passes than it declared, so further ones are expected.
+    repeats_undeclared: bool,
     samples: [Option<(u64, u128)>; SAMPLES],
-    /// Below zero if it mostly finds new bytes when it comes back.
-    constancy: i8,
+    /// Negative if most sampled blocks had new contents at their next visit.
+    stability: i8,
     /// Blocks visited before this tick have been overwritten since.
     current_from: u64,
     opened: (Duration, u64),
@@ -65,21 +65,21 @@ pub struct Course {
     cycle: Duration,
 }
 
-impl Course {
+impl ReusePredictor {
     pub(crate) fn new(direction: Direction, blocks: u64) -> Self {
         Self {
             direction,
             blocks,
             clock: 0,
             period_ticks: blocks,
-            trail_ticks: 0,
+            lag_ticks: 0,
             recent: VecDeque::new(),
-            landmark: None,
+            reference: None,
             declared_sweeps: 1,
             passes: 0,
-            habitual: false,
+            repeats_undeclared: false,
             samples: [None; SAMPLES],
-            constancy: 0,
+            stability: 0,
             current_from: 0,
             opened: (Duration::ZERO, 0),
             visited_at: Duration::ZERO,
@@ -109,44 +109,44 @@ impl Course {
     pub(crate) fn visit(&mut self, now: Duration, block: u64, content: u128) -> u64 {
         self.visited_at = now;
         if let Some(&(_, tick)) = self.recent.iter().rev().find(|&&(seen, _)| seen == block) {
-            self.trail_ticks = self.trail_ticks.max(self.clock - tick);
+            self.lag_ticks = self.lag_ticks.max(self.clock - tick);
             return tick;
         }
         let tick = self.clock;
         self.clock += 1;
         self.recent.push_back((block, tick));
-        if self.recent.len() as u64 > MAX_TRAIL_TICKS.min(self.blocks / 3) {
+        if self.recent.len() as u64 > MAX_LAG_TICKS.min(self.blocks / 3) {
             self.recent.pop_front();
         }
-        self.count_passes(Landmark { block, tick });
+        self.count_passes(ReferenceBlock { block, tick });
         self.sample(block, content);
         tick
     }
 
-    fn count_passes(&mut self, here: Landmark) {
-        match self.landmark {
+    fn count_passes(&mut self, here: ReferenceBlock) {
+        match self.reference {
             Some(last) if last.block == here.block => {
                 self.period_ticks = here.tick - last.tick;
-                self.habitual |= self.passes == 0 || self.passes >= self.declared_sweeps;
+                self.repeats_undeclared |= self.passes == 0 || self.passes >= self.declared_sweeps;
                 self.passes = self.passes.saturating_add(1);
             }
             Some(last) if here.tick - last.tick <= self.blocks + self.blocks / 8 => return,
-            // The landmark was not on the program's round, or there is no round.
+            // The reference block was not revisited within one pass; choose another.
             _ => self.passes = self.passes.saturating_add(1),
         }
-        self.landmark = Some(here);
+        self.reference = Some(here);
     }
 
     fn sample(&mut self, block: u64, content: u128) {
         let stride = self.blocks.div_ceil(SAMPLES as u64).max(1);
         let sample = &mut self.samples[(block / stride) as usize % SAMPLES];
         let (sampled, last) = sample.get_or_insert((block, content));
-        if *sampled != block || (self.passes <= 1 && !self.habitual) {
+        if *sampled != block || (self.passes <= 1 && !self.repeats_undeclared) {
             return;
         }
         let change = if std::mem::replace(last, content) == content { 1 } else { -1 };
-        self.constancy = (self.constancy + change).clamp(-MAX_CONSTANCY, MAX_CONSTANCY);
-        if let Some(pass_start) = self.landmark.filter(|_| self.constancy < 0) {
+        self.stability = (self.stability + change).clamp(-MAX_STABILITY, MAX_STABILITY);
+        if let Some(pass_start) = self.reference.filter(|_| self.stability < 0) {
             self.current_from = pass_start.tick;
         }
     }
@@ -163,7 +163,7 @@ impl Course {
 
     /// Whether the blocks of this pass will be wanted again.
     pub fn repeats(&self) -> bool {
-        (self.habitual && self.constancy >= 0)
+        (self.repeats_undeclared && self.stability >= 0)
             || self.direction == Direction::Writing
             || (self.is_open() && self.sweeps_left() > 0)
     }
@@ -191,10 +191,10 @@ impl Course {
         if self.closed_at.is_some_and(|closed| now > closed + 2 * self.cycle + GRACE) {
             return 0..0;
         }
-        // A block that was passed over when its turn came is not on the round after all.
+        // A block that has not been visited for one and a half periods is no longer expected.
         let overdue = self.clock.saturating_sub(self.period_ticks + self.period_ticks / 2);
         let start = overdue.max(self.current_from);
-        let end = match self.landmark {
+        let end = match self.reference {
             _ if self.repeats() => u64::MAX,
             Some(pass_start) if self.is_open() && self.passes > 0 => pass_start.tick,
             _ => 0,
@@ -204,7 +204,7 @@ impl Course {
 
     /// The first tick whose block a trailing stream has yet to pass.
     pub(crate) fn trailing_from(&self) -> u64 {
-        if self.is_open() { self.clock.saturating_sub(self.trail_ticks) } else { self.clock }
+        if self.is_open() { self.clock.saturating_sub(self.lag_ticks) } else { self.clock }
     }
 
     /// How long until the block of an expected tick is wanted.

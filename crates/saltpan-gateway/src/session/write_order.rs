@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 #[derive(Default)]
-pub(super) struct Turns {
+pub(super) struct WriteOrder {
     queue: Mutex<Queue>,
     finished: watch::Sender<u64>,
 }
@@ -21,24 +21,24 @@ struct Queue {
     last: HashMap<Option<u64>, u64>,
 }
 
-impl Turns {
+impl WriteOrder {
     /// The next turn to write some blocks.
-    pub fn take(self: &Arc<Self>, blocks: Vec<u64>) -> Turn {
+    pub fn take(self: &Arc<Self>, blocks: Vec<u64>) -> WriteTurn {
         self.take_for(blocks.into_iter().map(Some).collect())
     }
 
     /// The next turn to write the whole range.
-    pub fn take_all(self: &Arc<Self>) -> Turn {
+    pub fn take_all(self: &Arc<Self>) -> WriteTurn {
         self.take_for(vec![None])
     }
 
-    fn take_for(self: &Arc<Self>, blocks: Vec<Option<u64>>) -> Turn {
+    fn take_for(self: &Arc<Self>, blocks: Vec<Option<u64>>) -> WriteTurn {
         let mut queue = self.queue.lock();
         queue.issued += 1;
         queue.unfulfilled += 1;
         let number = queue.issued;
         queue.last.extend(blocks.iter().map(|&block| (block, number)));
-        Turn { turns: self.clone(), blocks, number }
+        WriteTurn { write_order: self.clone(), blocks, number }
     }
 
     /// Ready once the turns taken so far have written these blocks.
@@ -71,30 +71,30 @@ impl Turns {
 }
 
 /// Over when it is dropped. It is dropped before it has come only if its transaction is abandoned.
-pub(super) struct Turn {
-    turns: Arc<Turns>,
+pub(super) struct WriteTurn {
+    write_order: Arc<WriteOrder>,
     blocks: Vec<Option<u64>>,
     number: u64,
 }
 
-impl Turn {
+impl WriteTurn {
     pub async fn come(&self) {
-        self.turns.after(self.number - 1).await;
+        self.write_order.after(self.number - 1).await;
     }
 
     pub fn fulfil(self) {
-        self.turns.queue.lock().unfulfilled -= 1;
+        self.write_order.queue.lock().unfulfilled -= 1;
     }
 }
 
-impl Drop for Turn {
+impl Drop for WriteTurn {
     fn drop(&mut self) {
-        let mut queue = self.turns.queue.lock();
+        let mut queue = self.write_order.queue.lock();
         for block in &self.blocks {
             if queue.last.get(block) == Some(&self.number) {
                 queue.last.remove(block);
             }
         }
-        self.turns.finished.send_modify(|finished| *finished = self.number.max(*finished));
+        self.write_order.finished.send_modify(|finished| *finished = self.number.max(*finished));
     }
 }
