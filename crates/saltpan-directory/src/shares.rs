@@ -185,7 +185,10 @@ impl Directory {
     /// is stopped from writing, and never from reading.
     pub(crate) fn check_may_overwrite(&self, user: &User, array: &Array) -> Result<()> {
         let owner = array.access.owner;
-        if user.operator || self.catalog.operators.contains(&owner) || self.may_pin_more(owner) {
+        // Their memory is part of the owner's share, for which a commit waits instead of failing.
+        let pinned = Cost { memory_bytes: 0, ..self.arrays.usage.of(owner, Account::Pins) };
+        if user.operator || self.catalog.operators.contains(&owner) || self.may_keep(owner, pinned)
+        {
             return Ok(());
         }
         Err(Error::NoSpace(Limit::OldVersions.reached_by(owner)))
