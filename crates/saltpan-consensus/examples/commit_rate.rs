@@ -17,8 +17,8 @@ use saltpan_flash::DirectDisk;
 use saltpan_net::{NetConfig, PoolKey, TcpNetwork};
 use saltpan_proto::directory::{Answer, Applied, ArrayWrite, Command, Commit, Heartbeat, Query};
 use saltpan_proto::{
-    ArrayId, ArraySpec, CatalogChange, Extent, ExtentId, Holder, Layout, Life, NodeId, Piece,
-    Source, TxnId, User, VOTERS, Version,
+    ArrayId, ArraySpec, CatalogChange, Extent, Holder, Layout, Life, NodeId, Piece, Series,
+    SeriesId, Source, TxnId, User, VOTERS, Version,
 };
 use saltpan_runtime::{Buffer, Host, Metrics};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -46,23 +46,22 @@ impl Node {
 
     async fn append(&self, extents: u64, lives: &[(NodeId, Life)]) -> Result<Duration> {
         let txn = self.next_txn();
+        let id = SeriesId([self.id.0, 0, txn.sequence as u32]);
         let extent = |number: u64| Extent {
-            id: ExtentId(u128::from(self.id.0) << 96 | u128::from(txn.sequence << 16 | number)),
+            id: id.extent(number as u32),
             len: EXTENT_BYTES,
             layout: Layout::copies(3),
             holders: lives.iter().map(|&(node, _)| Some(Holder { node, placed_by: txn })).collect(),
             compressed_len: None,
             generation: 0,
         };
-        let piece = |number: u64| Piece {
-            bytes: number * EXTENT_BYTES..(number + 1) * EXTENT_BYTES,
-            source: Source::Extent { id: extent(number).id, offset: 0 },
-        };
-        let pieces = (0..extents).map(piece).collect();
+        let source = Source::Series { id, offset: 0 };
+        let pieces = vec![Piece { bytes: 0..extents * EXTENT_BYTES, source }];
         let writes =
             vec![ArrayWrite { array: ARRAY, appended_rows: Some(extents), pieces, tiles: vec![] }];
-        let (extents, lives) = ((0..extents).map(extent).collect(), lives.to_vec());
-        let commit = Command::Commit(Commit { txn, user: operator(), writes, extents, lives });
+        let (series, lives) =
+            (vec![Series::of(&Vec::from_iter((0..extents).map(extent)))], lives.to_vec());
+        let commit = Command::Commit(Commit { txn, user: operator(), writes, series, lives });
         let started = Instant::now();
         match self.control.submit(commit, WITHIN).await?? {
             Applied::Committed(_) => Ok(started.elapsed()),

@@ -108,7 +108,7 @@ fn main() {
             places.iter().map(|index| pool.tile_record(txn, field, index, packed.clone(), false));
         let commit = records.reduce(|mut all, one| {
             all.writes.extend(one.writes);
-            all.extents.extend(one.extents);
+            all.series.extend(one.series);
             all
         });
         time(what, pool, Command::Commit(commit.expect("there are tiles")));

@@ -1,8 +1,14 @@
 //! Loads a 60 TB map on 512 nodes and measures the directory, on one thread.
 //!
-//!     cargo run --release -p saltpan-directory --example scale
+//!     cargo run --release -p saltpan-directory --example scale [-- --ordered-ids]
+//!
+//! With `--ordered-ids` each extent has a record and an entry of its own, and only their ids are in
+//! order. That is the cheap alternative to series.
 
+use std::collections::BTreeSet;
 use std::hint::black_box;
+use std::num::NonZeroU32;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use saltpan_directory::{Directory, Steward};
@@ -10,9 +16,11 @@ use saltpan_proto::directory::*;
 use saltpan_proto::*;
 
 const NODES: u32 = 512;
-const EXTENTS: u64 = 900_000;
-const EXTENT_BYTES: u64 = 64 << 20;
-const LAYOUT: Layout = Layout { data: 8, spare: 2 };
+const RANKS: u64 = 1008;
+const EXTENTS_PER_RANK: u64 = 946;
+const EXTENT_BYTES: u64 = 60 << 20;
+const SLAB_BYTES: u64 = EXTENTS_PER_RANK * EXTENT_BYTES;
+const LAYOUT: Layout = Layout { data: 6, spare: 2 };
 const FIELD: ArrayId = ArrayId(1);
 const GRID: ArrayId = ArrayId(2);
 
@@ -37,6 +45,7 @@ struct Bench {
     directory: Directory,
     sequences: Vec<u64>,
     seed: u64,
+    has_ordered_ids_only: bool,
 }
 
 impl Bench {
@@ -60,8 +69,9 @@ impl Bench {
         TxnId { node, life: self.life(node), sequence: self.sequences[node.0 as usize] }
     }
 
-    fn new() -> Self {
-        let mut bench = Self { sequences: vec![0; NODES as usize], ..Self::default() };
+    fn new(has_ordered_ids_only: bool) -> Self {
+        let sequences = vec![0; NODES as usize];
+        let mut bench = Self { sequences, has_ordered_ids_only, ..Self::default() };
         for node in (0..NODES).map(NodeId) {
             let (address, domain) = (format!("node-{node}:7000"), node.to_string());
             let (after, capacity_bytes) = (Life(0), 1 << 40);
@@ -76,9 +86,7 @@ impl Bench {
             });
             bench.apply(Command::Ready { node, life: bench.life(node) });
         }
-        for (fresh_id, shape) in
-            [(FIELD, vec![EXTENTS * EXTENT_BYTES]), (GRID, vec![4096, 1 << 20])]
-        {
+        for (fresh_id, shape) in [(FIELD, vec![RANKS * SLAB_BYTES]), (GRID, vec![4096, 1 << 20])] {
             let (name, dtype, attrs) = (fresh_id.to_string(), "u1".into(), "{}".into());
             let spec = ArraySpec {
                 name,
@@ -109,39 +117,72 @@ impl Bench {
         txn
     }
 
-    /// Locks, and commits, the `slot`th extent of the field.
-    fn write(&mut self, slot: u64) {
-        let bytes = slot * EXTENT_BYTES..(slot + 1) * EXTENT_BYTES;
+    /// Locks some bytes of the field, and makes the record that overwrites them. As a node does, it
+    /// draws a random id, compresses, and takes four copysets in turn.
+    fn record(&mut self, bytes: Range<u64>) -> Command {
         let txn = self.lock(FIELD, vec![Axis::range(bytes.start as i64, bytes.end as i64)]);
-        let id = ExtentId(u128::from(self.random()) << 88 | u128::from(self.random()) << 48);
-        let nodes = (0..LAYOUT.width() as u32).map(|at| NodeId((txn.node.0 + at * 37) % NODES));
-        let holders = nodes.clone().map(|node| Some(Holder { node, placed_by: txn })).collect();
-        let lives = nodes.map(|node| (node, self.life(node))).collect();
-        let extents = vec![Extent {
-            id,
-            len: EXTENT_BYTES,
-            layout: LAYOUT,
-            holders,
-            compressed_len: None,
-            generation: 0,
-        }];
-        let pieces = vec![Piece { bytes, source: Source::Extent { id, offset: 0 } }];
+        let (id, mut lives) = ([(); 3].map(|()| self.random() as u32), BTreeSet::new());
+        let (mut extents, mut pieces) = (Vec::new(), Vec::new());
+        for (number, start) in (0..).zip(bytes.clone().step_by(EXTENT_BYTES as usize)) {
+            let (series, number_in_it) = match self.has_ordered_ids_only {
+                true => (SeriesId([id[0], id[1], number]), 0),
+                false => (SeriesId(id), number),
+            };
+            let nodes = (0..8).map(|at| NodeId((txn.node.0 + at * (1 + number % 4 * 16)) % NODES));
+            lives.extend(nodes.clone().map(|node| (node, self.life(node))));
+            let len = EXTENT_BYTES.min(bytes.end - start);
+            extents.push(Extent {
+                id: series.extent(number_in_it),
+                len,
+                compressed_len: NonZeroU32::new((len / 2 + self.random() % (len / 4)) as u32),
+                layout: LAYOUT,
+                holders: nodes.map(|node| Some(Holder { node, placed_by: txn })).collect(),
+                generation: 0,
+            });
+            let source =
+                Source::Series { id: series, offset: u64::from(number_in_it) * EXTENT_BYTES };
+            pieces.push(Piece { bytes: start..start + len, source });
+        }
+        let series =
+            extents.chunk_by(|a, b| a.id.series() == b.id.series()).map(Series::of).collect();
+        let (pieces, lives) = (Piece::joined(pieces), lives.into_iter().collect());
         let writes = vec![ArrayWrite { array: FIELD, appended_rows: None, pieces, tiles: vec![] }];
-        let applied =
-            self.apply(Command::Commit(Commit { txn, user: operator(), writes, extents, lives }));
-        assert!(matches!(applied, Applied::Committed(_)));
+        Command::Commit(Commit { txn, user: operator(), writes, series, lives })
     }
 
-    fn look_up(&mut self, version: Version, slots: u64) {
-        let start = self.random() % slots * EXTENT_BYTES;
-        let query = Query::Map {
-            array: FIELD,
-            version,
-            bytes: start..start + BLOCK_BYTES,
-            tiles_from: None,
-        };
-        let answer = self.directory.query(&query);
-        assert!(matches!(answer, Ok(Answer::Map(page)) if page.pieces.len() == 1));
+    /// Every rank overwrites its slab. The time is that of decoding and applying their records.
+    fn sweep(&mut self) {
+        let (mut barrier, mut log_bytes) = (Duration::ZERO, 0);
+        for rank in 0..RANKS {
+            let entry = codec::encode(&self.record(rank * SLAB_BYTES..(rank + 1) * SLAB_BYTES));
+            let start = Instant::now();
+            let applied = self.apply(codec::decode(&entry).expect("it decodes"));
+            assert!(matches!(applied, Applied::Committed(_)));
+            (barrier, log_bytes) = (barrier + start.elapsed(), log_bytes + entry.len());
+        }
+        let (start, mut entries) = (Instant::now(), u64::MAX);
+        while std::mem::replace(&mut entries, self.status().map_entries) != entries {
+            self.collect(Version(0));
+        }
+        println!(
+            "barrier: {barrier:.3?}, {} MiB of log; collection: {:.3?}; {entries} entries, {} extents",
+            log_bytes >> 20,
+            start.elapsed(),
+            self.status().extents
+        );
+    }
+
+    fn status(&self) -> status::DirectoryStatus {
+        let Ok(Answer::Status(status)) = self.directory.query(&Query::Status) else { panic!() };
+        status
+    }
+
+    fn look_up(&mut self, version: Version) {
+        let start = self.random() % (RANKS * SLAB_BYTES / BLOCK_BYTES) * BLOCK_BYTES;
+        let bytes = start..start + BLOCK_BYTES;
+        let answer =
+            self.directory.query(&Query::Map { array: FIELD, version, bytes, tiles_from: None });
+        assert!(matches!(answer, Ok(Answer::Map(page)) if !page.pieces.is_empty()));
     }
 
     fn collect(&mut self, pin: Version) {
@@ -151,20 +192,17 @@ impl Bench {
 
     fn maps(&mut self) {
         let pin = self.directory.version();
-        rate("look up a random block", 1_000_000, |_| self.look_up(pin, EXTENTS));
-        rate("lock, overwrite and collect, one old version pinned", 200_000, |count| {
-            let slot = self.random() % EXTENTS;
-            self.write(slot);
+        rate("look up a random block", 1_000_000, |_| self.look_up(pin));
+        rate("lock, overwrite 4 KiB and collect, one old version pinned", 200_000, |count| {
+            let start = self.random() % (RANKS * SLAB_BYTES / PAGE_BYTES) * PAGE_BYTES;
+            let record = self.record(start..start + PAGE_BYTES);
+            self.apply(record);
             if count % 2000 == 1999 {
                 self.collect(pin);
             }
         });
-        rate("look up a random block of the pinned version", 1_000_000, |_| {
-            self.look_up(pin, EXTENTS)
-        });
+        rate("look up a random block of the pinned version", 1_000_000, |_| self.look_up(pin));
         rate("collect, with nothing new to free", 50, |_| self.collect(pin));
-        rate("lock and overwrite one block, no collection", 20_000, |_| self.write(0));
-        rate("look up that block at the pinned version", 20_000, |_| self.look_up(pin, 1));
     }
 
     fn locks(&mut self) {
@@ -198,20 +236,11 @@ impl Bench {
 }
 
 fn main() {
-    let mut bench = Bench::new();
+    let mut bench = Bench::new(std::env::args().any(|arg| arg == "--ordered-ids"));
     let empty_bytes = resident_bytes();
-    rate("lock and commit one extent, while loading", EXTENTS, |slot| {
-        bench.write(slot);
-        if slot % 2000 == 1999 {
-            bench.collect(Version(0));
-        }
-    });
-    let bytes = resident_bytes() - empty_bytes;
-    println!(
-        "memory: {} MiB, {} bytes for each entry and its 8+2 extent",
-        bytes >> 20,
-        bytes / EXTENTS
-    );
+    bench.sweep();
+    println!("memory: {} MiB", (resident_bytes() - empty_bytes) >> 20);
+    (0..3).for_each(|_| bench.sweep());
 
     let start = Instant::now();
     let frozen = bench.directory.freeze();

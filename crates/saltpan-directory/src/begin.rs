@@ -18,6 +18,11 @@ const MAX_FIRST_PAGES: usize = 256;
 /// The most arrays for which one begin is told where their maps have changed.
 const MAX_CHANGED_MAPS: usize = 16;
 
+/// A page comes with the descriptors of series that have at most this many extents,
+const MAX_SHORT_SERIES: u32 = 128;
+/// up to this many in all.
+const MAX_EXTENTS_IN_PAGE: u32 = 8192;
+
 /// The pages that an answer already has. They are a convenience, so there are few of them.
 #[derive(Default)]
 struct FirstPages {
@@ -172,8 +177,14 @@ impl Directory {
         let page = map.page(bytes, tiles_from);
         let tiles = page.tiles.iter().chain(&page.overlay).map(|it| it.source);
         let sources = page.pieces.iter().map(|it| it.source).chain(tiles);
-        let ids: BTreeSet<_> = sources.filter_map(Source::extent).collect();
-        MapPage { extents: self.descriptors(ids), ..page }
+        let ids: BTreeSet<_> = sources.filter_map(Source::series).collect();
+        let all = ids.into_iter().filter_map(|id| Some(&self.series.get(id)?.series));
+        let mut extents = 0;
+        let short = all.filter(|series| series.count() <= MAX_SHORT_SERIES).take_while(|series| {
+            extents += series.count();
+            extents <= MAX_EXTENTS_IN_PAGE
+        });
+        MapPage { series: short.cloned().collect(), ..page }
     }
 }
 

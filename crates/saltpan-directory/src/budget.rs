@@ -7,7 +7,7 @@
 use std::cell::Cell;
 
 use saltpan_proto::directory::{Command, Stage, Upkeep};
-use saltpan_proto::{Error, Result, TOO_MANY_PIECES};
+use saltpan_proto::{Error, Result, Series, TOO_MANY_PIECES};
 
 /// The most steps that one kind of work may take, and what to tell a caller who needs more.
 #[derive(Clone, Copy, Debug)]
@@ -36,24 +36,36 @@ pub(crate) const PIECE_STEPS: u64 = 20;
 pub(crate) const RETIRE_STEPS: u64 = 20;
 /// To check a tile and index it, or to cut one out of another, for each axis of the array.
 pub(crate) const TILE_STEPS: u64 = 40;
-/// To check an extent and index it.
-pub(crate) const EXTENT_STEPS: u64 = 64;
+/// To check a series and index it, besides its extents and holders.
+pub(crate) const SERIES_STEPS: u64 = 64;
 /// A collection stops here, and the next one goes on.
 pub(crate) const COLLECTION_STEPS: u64 = 256 << 10;
 
+/// To go through this many extents of a series.
+pub(crate) fn steps_to_scan(extents: u64) -> u64 {
+    extents / 2
+}
+
+/// To check these series, index them, and refer to all their bytes.
+pub(crate) fn steps_to_list(series: &[Series]) -> u64 {
+    let steps =
+        |it: &Series| SERIES_STEPS * it.sets().len() as u64 + steps_to_scan(it.count().into());
+    series.iter().map(steps).sum()
+}
+
 /// The allowance with which a command is first logged: enough for most commands of its size.
 pub fn first_allowance(command: &Command) -> u64 {
-    let record = |pieces: usize, extents: usize| {
-        pieces as u64 * (PIECE_STEPS + 2 * RETIRE_STEPS) + extents as u64 * EXTENT_STEPS
+    let record = |pieces: usize, series: &[Series]| {
+        pieces as u64 * (PIECE_STEPS + 2 * RETIRE_STEPS) + 2 * steps_to_list(series)
     };
     let steps = match command {
         Command::Lock(request) => request.ranges.len() as u64 * 3 * RANGE_STEPS,
         Command::Commit(commit) | Command::Stage(Stage { commit, .. }) => {
             let pieces = commit.writes.iter().map(|write| write.pieces.len() + 1).sum();
             let tiles = commit.writes.iter().map(|write| write.tiles.len() as u64).sum::<u64>();
-            record(pieces, commit.extents.len()) + tiles * 64 * TILE_STEPS
+            record(pieces, &commit.series) + tiles * 64 * TILE_STEPS
         }
-        Command::Remap(remap) => record(remap.pieces.len() + 1024, remap.extents.len()),
+        Command::Remap(remap) => record(remap.pieces.len() + 1024, &remap.series),
         // These take no budget. They touch as many arrays as their user's quota allows.
         Command::Catalog { change, .. } if change.touches_many_arrays() => LOCKING.steps,
         Command::Upkeep(Upkeep::ReviewWaiters { .. }) => 32 * BASE_STEPS,

@@ -8,11 +8,11 @@ use saltpan_proto::planted::Bug;
 use saltpan_proto::{ArrayId, Error, Piece, Result, Selection, Source, Tile, TxnId};
 
 use crate::Directory;
-use crate::arrays::{Array, Edit, joined};
-use crate::budget::{Budget, EXTENT_STEPS, PIECE_STEPS, TILE_STEPS};
+use crate::arrays::{Array, Edit};
+use crate::budget::{Budget, PIECE_STEPS, TILE_STEPS, steps_to_list};
 use crate::decide::Attempt;
-use crate::extents::malformed;
-use crate::new_extents::NewExtents;
+use crate::new_series::NewSeries;
+use crate::series::malformed;
 
 impl Directory {
     pub(crate) fn commit(&mut self, commit: Commit, budget: &Budget) -> Result<Attempt> {
@@ -22,31 +22,32 @@ impl Directory {
         } else if self.locks.get(commit.txn).is_some_and(|request| request.asked.batch.is_some()) {
             return Err(malformed("it is a part of a batch"));
         }
-        budget.spend(commit.extents.len() as u64 * EXTENT_STEPS)?;
-        let mut new = self.check_new_extents(commit.txn, &commit.extents)?;
+        budget.spend(steps_to_list(&commit.series))?;
+        let mut new = self.check_new_series(commit.txn, &commit.series)?;
         self.check_record(&commit, &mut new, budget)?;
         let tile_entries = self.charge_for_tiles(commit.writes.iter(), budget)?;
         self.check_flash_room(&commit)?;
-        if let Some(unprotected) = self.unprotected(&commit.extents, &new, &commit.lives) {
+        if let Some(unprotected) = self.unprotected(commit.txn, &commit.series, &new, &commit.lives)
+        {
             return Ok(unprotected);
         }
         if !self.has_room_to_commit(&commit, tile_entries) {
             return Ok(Attempt::Crowded);
         }
 
-        let ids = self.stage(commit.extents, &new);
+        let ids = self.list(commit.series, &new);
         let appended_at = commit.writes.iter().filter_map(|write| self.write(write)).collect();
-        ids.into_iter().for_each(|id| self.extents.publish(id, None));
+        ids.into_iter().for_each(|id| self.series.remove_if_unused(id));
         let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some());
         appends.for_each(|write| self.locks.mark_stale(write.array));
         Ok(Attempt::Published(appended_at))
     }
 
-    /// Checks a record's writes against its user's rights, its locks and its `new` extents.
+    /// Checks a record's writes against its user's rights, its locks and its `new` series.
     pub(crate) fn check_record(
         &self,
         commit: &Commit,
-        new: &mut NewExtents,
+        new: &mut NewSeries,
         budget: &Budget,
     ) -> Result<()> {
         by_array(commit.writes.iter())
@@ -73,7 +74,7 @@ impl Directory {
         commit: &Commit,
         array: ArrayId,
         writes: &[&ArrayWrite],
-        new: &mut NewExtents,
+        new: &mut NewSeries,
         budget: &Budget,
     ) -> Result<()> {
         let array = self.arrays.existing(array).map_err(|gone| Error::Refused(gone.to_string()))?;
@@ -154,11 +155,11 @@ impl Directory {
     /// Maps one write that has been checked. Returns its first row if it is an append.
     pub(crate) fn write(&mut self, write: &ArrayWrite) -> Option<u64> {
         let (version, mut first_row) = (self.version, None);
-        let mut edit = Edit { array: write.array, version, extents: &mut self.extents };
+        let mut edit = Edit { array: write.array, version, series: &mut self.series };
         self.arrays.update(write.array, |array| {
             first_row = write.appended_rows.map(|_| array.spec.rows());
             let base = first_row.map_or(0, |_| array.spec.bytes());
-            for Piece { bytes, source } in joined(write.pieces.clone()) {
+            for Piece { bytes, source } in Piece::joined(write.pieces.clone()) {
                 let piece = Piece { bytes: base + bytes.start..base + bytes.end, source };
                 array.map.put(&mut edit, &piece, version);
             }

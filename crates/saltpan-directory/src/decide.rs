@@ -87,7 +87,7 @@ impl Directory {
                     Ok(Attempt::Busy) => return Ok(Applied::Busy),
                     Ok(Attempt::Staged) => return Ok(Applied::Staged(self.version)),
                     Ok(Attempt::Published(appended_at)) => {
-                        self.extents.close(txn..=txn);
+                        self.series.close(txn..=txn);
                         Ok(Committed { version: self.version, appended_at })
                     }
                     Err(error) => Err(error),
@@ -123,7 +123,7 @@ impl Directory {
     pub(crate) fn close(&mut self, txn: TxnId) -> Result<Applied> {
         let outcome = self.settle(txn);
         self.outcomes.close(txn);
-        self.extents.close(txn..=txn);
+        self.series.close(txn..=txn);
         outcome
     }
 

@@ -1,7 +1,7 @@
 //! The state machine: its parts, and which module carries out each command.
 
 use saltpan_proto::directory::{Applied, Command, Member, Membership, NodeState, Upkeep};
-use saltpan_proto::{ArrayId, Error, Life, NodeId, Result, ShardKey, TxnId, Version};
+use saltpan_proto::{ArrayId, Error, Garbage, Life, NodeId, Result, TxnId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::arrays::Arrays;
@@ -9,10 +9,10 @@ use crate::batches::Batches;
 use crate::budget::{Budget, LOCKING, PUBLISHING};
 use crate::catalog::Catalog;
 use crate::decide::Attempt;
-use crate::extents::Extents;
 use crate::locks::Locks;
 use crate::nodes::Nodes;
 use crate::outcomes::Outcomes;
+use crate::series::SeriesTable;
 
 /// Everything that the pool agrees on. Its serde form is the snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub struct Directory {
     pub(crate) nodes: Nodes,
     pub(crate) catalog: Catalog,
     pub(crate) arrays: Arrays,
-    pub(crate) extents: Extents,
+    pub(crate) series: SeriesTable,
     pub(crate) locks: Locks,
     pub(crate) batches: Batches,
     pub(crate) outcomes: Outcomes,
@@ -35,8 +35,8 @@ pub struct Frozen(Directory);
 /// What a command means for the world outside the directory.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Effects {
-    /// Shards that no extent lists any more, each with its holder.
-    pub garbage: Vec<(NodeId, ShardKey)>,
+    /// Shards that no series lists any more, each with its holder.
+    pub garbage: Vec<(NodeId, Garbage)>,
     /// Where an answer that was *Pending* may now be another.
     pub changed: Vec<Topic>,
 }
@@ -61,14 +61,14 @@ impl Directory {
         &self.nodes.membership
     }
 
-    /// A copy to encode while this one goes on changing. The maps and extents are shared, not copied.
+    /// A copy to encode while this one goes on changing. The maps and series are shared, not copied.
     pub fn freeze(&self) -> Frozen {
         Frozen(Self {
             version: self.version,
             nodes: self.nodes.clone(),
             catalog: self.catalog.clone(),
             arrays: self.arrays.clone(),
-            extents: self.extents.frozen(),
+            series: self.series.frozen(),
             locks: self.locks.frozen(),
             batches: self.batches.clone(),
             outcomes: self.outcomes.clone(),
@@ -108,7 +108,7 @@ impl Directory {
         self.review_newly_due(&Budget::new(budget.left(), LOCKING));
         let locks = self.locks.take_settled().into_iter().map(Topic::Locks);
         let changed = locks.chain(self.arrays.take_changed().into_iter().map(Topic::Array));
-        (applied, Effects { garbage: self.extents.take_freed(), changed: changed.collect() })
+        (applied, Effects { garbage: self.series.take_freed(), changed: changed.collect() })
     }
 
     fn dispatch(&mut self, command: Command, budget: &Budget) -> Result<Applied> {
@@ -128,7 +128,7 @@ impl Directory {
                 self.join(node, after, member, directory_bytes)
             }
             Command::Missing { node, shards } => {
-                shards.into_iter().for_each(|key| self.lose_shard(node, key));
+                self.lose_shards(node, &shards);
                 Ok(Applied::Done)
             }
             Command::Found { node, shards } => {
@@ -150,8 +150,8 @@ impl Directory {
             }
             Command::Refuse { txn } => self.ending_batch(txn, budget, |it| it.settle(txn)),
             Command::Close { txn } => self.ending_batch(txn, budget, |it| it.close(txn)),
-            Command::Relocate { txn, extent, lives } => {
-                self.decide(txn, |directory| directory.relocate(txn, extent, &lives))
+            Command::Relocate { txn, extents, lives } => {
+                self.decide(txn, |directory| directory.relocate(txn, extents, &lives))
             }
             Command::Remap(remap) => {
                 self.decide(remap.txn, |directory| match directory.remap(remap, budget) {
@@ -168,7 +168,7 @@ impl Directory {
             Upkeep::Expire { node, life } => self.expire(node, life),
             Upkeep::Collect { horizon, pins } => {
                 let horizon = horizon.min(Version(self.version.0 - 1));
-                self.arrays.collect(horizon, &pins.into_iter().collect(), &mut self.extents);
+                self.arrays.collect(horizon, &pins.into_iter().collect(), &mut self.series);
             }
             Upkeep::Overtake { txn } => return self.overtake(txn, budget),
             Upkeep::Drained { node, life } => self.drained(node, life),

@@ -43,7 +43,7 @@ impl Directory {
                 "draining node {node} would leave {count} {what} up, and it takes {FULL_COPIES} to survive two losses; add or start a node first"
             )));
         }
-        let held: u128 = members.keys().map(|&any| u128::from(self.extents.held_bytes(any))).sum();
+        let held: u128 = members.keys().map(|&any| u128::from(self.series.held_bytes(any))).sum();
         let offered: u128 = others.iter().map(|member| u128::from(member.capacity_bytes)).sum();
         if held * 100 > offered * MAX_DRAIN_FILL_PERCENT {
             return Err(Error::NoSpace(format!(
@@ -73,7 +73,7 @@ impl Directory {
     /// Whether a drain is under way, and the directory knows of nothing that it must wait for.
     pub(crate) fn is_emptied(&self, node: NodeId) -> bool {
         self.nodes.tenures.get(&node).is_some_and(|tenure| tenure.drain.is_some())
-            && self.extents.held_bytes(node) == 0
+            && self.series.held_bytes(node) == 0
             && self.locks.of_node(node).next().is_none()
     }
 

@@ -2,32 +2,37 @@
 //!
 //! Every voter must decide alike, so this is reckoned from counts and never measured.
 
-use saltpan_proto::{ArraySpec, Extent, Piece, SnapshotInfo, Source};
+use saltpan_proto::{ArraySpec, Piece, Series, SnapshotInfo, Source};
 
 use crate::Directory;
 
 /// Each includes its part of an image. An entry is priced as if it were retired, which is dearer,
 /// since deleting an array must never be refused.
 pub(crate) const ENTRY_BYTES: u64 = 160;
-const EXTENT_BYTES: u64 = 400;
-const SHARD_BYTES: u64 = 56;
-/// What a user is charged for an extent. Its layout is the pool's choice, and may change.
-pub(crate) const CHARGED_EXTENT_BYTES: u64 = EXTENT_BYTES + 4 * SHARD_BYTES;
+const SERIES_BYTES: u64 = 448;
+/// A row of a series' table, and the counts that it gets once parts of the series are overwritten.
+const EXTENT_BYTES: u64 = 32;
+const HOLDER_BYTES: u64 = 56;
 pub(crate) const HOLE_BYTES: u64 = 96;
 const ARRAY_BYTES: u64 = 2560;
 const ARRAY_IN_SNAPSHOT_BYTES: u64 = 576;
 /// While an image is made, a name or attributes are in the directory, its frozen copy and the image.
 const COPIES_OF_TEXT: u64 = 3;
 
-fn weight(entries: u64, extents: u64, shards: u64) -> u64 {
-    entries * ENTRY_BYTES + extents * EXTENT_BYTES + shards * SHARD_BYTES
+pub(crate) fn weight_of_series(series: &Series) -> u64 {
+    let holders: usize = series.sets().iter().map(|set| set.holders.len()).sum();
+    SERIES_BYTES + u64::from(series.count()) * EXTENT_BYTES + holders as u64 * HOLDER_BYTES
 }
 
-pub(crate) fn weight_of<'a>(pieces: impl Iterator<Item = &'a Piece>, extents: &[Extent]) -> u64 {
-    let shards = extents.iter().map(|extent| extent.holders.len() as u64).sum();
+/// What a user is charged for a series. Its holders are the pool's choice, and may change.
+pub(crate) fn charge_for_series(series: &Series) -> u64 {
+    SERIES_BYTES + u64::from(series.count()) * EXTENT_BYTES + 3 * HOLDER_BYTES
+}
+
+pub(crate) fn weight_of<'a>(pieces: impl Iterator<Item = &'a Piece>, series: &[Series]) -> u64 {
     // A hole has no entry of its own, but may split another.
-    let entries = pieces.map(|piece| if piece.source == Source::Hole { 1 } else { 2 }).sum();
-    weight(entries, extents.len() as u64, shards)
+    let entries: u64 = pieces.map(|piece| if piece.source == Source::Hole { 1 } else { 2 }).sum();
+    entries * ENTRY_BYTES + series.iter().map(weight_of_series).sum::<u64>()
 }
 
 pub(crate) fn weight_of_text(text: &str) -> u64 {
@@ -60,13 +65,12 @@ pub(crate) fn weight_of_snapshot_of<'a>(
 }
 
 impl Directory {
-    /// About the most memory that the maps, extents and catalog take on a voter, with an image.
+    /// About the most memory that the maps, series and catalog take on a voter, with an image.
     pub fn footprint_bytes(&self) -> u64 {
-        weight(self.arrays.map_entries(), self.extents.count(), self.extents.shards())
-            + self.catalog_bytes()
+        self.arrays.map_entries() * ENTRY_BYTES + self.series.memory_bytes() + self.catalog_bytes()
     }
 
-    /// The part that is not maps or extents.
+    /// The part that is not maps or series.
     pub(crate) fn catalog_bytes(&self) -> u64 {
         self.arrays.description_bytes() + self.catalog.snapshot_bytes
     }

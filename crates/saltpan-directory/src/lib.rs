@@ -4,7 +4,7 @@
 //! state on every voter. [`Steward`] is what the leader knows besides, from its clock and the
 //! heartbeats. It changes nothing itself: it proposes commands, and hands out chores.
 //!
-//! The state is in `nodes`, `catalog`, `arrays`, `extents`, `locks`, `batches` and `outcomes`. Most other
+//! The state is in `nodes`, `catalog`, `arrays`, `series`, `locks`, `batches` and `outcomes`. Most other
 //! modules carry out one kind of command or question across those parts: `directory` and `query`
 //! say which.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -18,16 +18,15 @@ mod commit;
 mod decide;
 mod directory;
 mod drain;
-mod extents;
 mod footprint;
-mod found;
+mod holdings;
 mod leaves;
 mod listing;
 mod lives;
 mod locking;
 mod locks;
 mod lost;
-mod new_extents;
+mod new_series;
 mod nodes;
 mod outcomes;
 mod publishing;
@@ -35,6 +34,7 @@ mod purge;
 mod query;
 mod regions;
 mod relocate;
+mod series;
 mod sets;
 mod shares;
 mod spans;

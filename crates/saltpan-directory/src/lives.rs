@@ -53,7 +53,7 @@ impl Directory {
     }
 
     pub(crate) fn put_in_service(&mut self, node: NodeId) {
-        let empty_at = (self.extents.held_bytes(node) == 0).then_some(self.version);
+        let empty_at = (self.series.held_bytes(node) == 0).then_some(self.version);
         self.change_member(node, |state, tenure| {
             *state = if tenure.drain.is_some() { NodeState::Draining } else { NodeState::Up };
             tenure.empty_at = empty_at.unwrap_or(tenure.empty_at);
@@ -76,7 +76,7 @@ impl Directory {
         if !Bug::NoFencing.is_planted() {
             self.outcomes.end_life(node, life);
             let txn = |sequence| TxnId { node, life, sequence };
-            self.extents.close(txn(0)..=txn(u64::MAX));
+            self.series.close(txn(0)..=txn(u64::MAX));
         }
         self.locks.release_node(node);
         self.batches.abort_those_of(node);
@@ -95,6 +95,6 @@ impl Directory {
         self.nodes.membership.changed = self.version;
         self.nodes.room_bytes = self.nodes.least_room_bytes();
         self.nodes.flash_bytes = self.nodes.total_flash_bytes();
-        self.extents.set_standing(self.nodes.standing());
+        self.series.set_standing(self.nodes.standing());
     }
 }

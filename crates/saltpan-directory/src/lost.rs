@@ -65,7 +65,7 @@ impl Directory {
     }
 
     /// The runs and the tiles within `bytes` that the `reachable` nodes cannot give. The runs ascend.
-    /// Every node that serves must be `reachable`. Looks only where an unreadable extent is used, and
+    /// Every node that serves must be `reachable`. Looks only where a damaged series is used, and
     /// finds too little if the budget runs out.
     pub(crate) fn unreadable<'a>(
         &'a self,
@@ -75,23 +75,20 @@ impl Directory {
         reachable: impl Fn(NodeId) -> bool + 'a,
         budget: &'a Budget,
     ) -> (impl Iterator<Item = Range<u64>> + 'a, Vec<Tile>) {
-        let index = self.extents.health().unreadable.get(&array.id).into_iter();
+        let index = self.series.health().unreadable.get(&array.id).into_iter();
         let near = index.flat_map(|index| index.visit(bytes.clone()));
         let near = near.take_while(|_| budget.try_spend(4)).flatten();
         let suspect: RangeSet<_> = near.map(|(span, _)| intersection(&span, &bytes)).collect();
         let (grid, mut tiles) = (array.map.live.grid(), Vec::new());
         for span in suspect.iter() {
             for tile in array.map.all_tiles(version, span.clone(), budget) {
-                let record = tile.source.extent().and_then(|id| self.extents.unreadable(id));
-                let (Some(extent), Source::Extent { offset, .. }) = (record, tile.source) else {
-                    continue;
-                };
-                budget.try_spend(TILE_STEPS);
-                let lost = extent.unreadable(&reachable).into_iter().filter_map(|lost| {
-                    let lost = lost.start.saturating_sub(offset)..lost.end.saturating_sub(offset);
-                    grid.clip(&grid.clip_in_source(tile, lost)?, span)
-                });
-                tiles.extend(lost);
+                let is_damaged = |id| self.series.health().damaged.contains(&id);
+                if tile.source.series().is_some_and(is_damaged) && budget.try_spend(TILE_STEPS) {
+                    let tile = grid.clip(tile, span);
+                    let lost =
+                        tile.iter().flat_map(|it| self.unreadable_in_tile(grid, it, &reachable));
+                    tiles.extend(lost.take_while(|_| budget.try_spend(8)));
+                }
             }
         }
         let pieces =
@@ -105,13 +102,33 @@ impl Directory {
         piece: &Piece,
         reachable: impl Fn(NodeId) -> bool,
     ) -> Vec<Range<u64>> {
-        let Source::Extent { id, offset } = piece.source else { return Vec::new() };
-        let used = offset..offset + length(&piece.bytes);
-        let in_array = |at| piece.bytes.start + (at - offset);
-        let lost = self.extents.get(id).map(|record| record.extent.unreadable(reachable));
-        let lost = lost.into_iter().flatten().map(|lost| intersection(&lost, &used));
-        lost.filter(|lost| !lost.is_empty())
-            .map(|lost| in_array(lost.start)..in_array(lost.end))
-            .collect()
+        let lost = self.unreadable_from(piece.source, length(&piece.bytes), reachable);
+        lost.map(|lost| piece.bytes.start + lost.start..piece.bytes.start + lost.end).collect()
+    }
+
+    /// Likewise the parts of one tile.
+    fn unreadable_in_tile(
+        &self,
+        grid: &Grid,
+        tile: &Tile,
+        reachable: impl Fn(NodeId) -> bool,
+    ) -> impl Iterator<Item = Tile> {
+        let lost = self.unreadable_from(tile.source, grid.source_len(tile), reachable);
+        lost.filter_map(|lost| grid.clip_in_source(tile, lost))
+    }
+
+    /// Which of the `len` bytes from `source` on cannot be read, counted from there.
+    pub(crate) fn unreadable_from(
+        &self,
+        source: Source,
+        len: u64,
+        reachable: impl Fn(NodeId) -> bool,
+    ) -> std::vec::IntoIter<Range<u64>> {
+        let Source::Series { id, offset } = source else { return Default::default() };
+        let lost =
+            self.series.get(id).map(|it| it.series.unreadable(&(offset..offset + len), reachable));
+        let mut lost = lost.unwrap_or_default();
+        lost.iter_mut().for_each(|lost| *lost = lost.start - offset..lost.end - offset);
+        lost.into_iter()
     }
 }

@@ -6,7 +6,7 @@ use saltpan_proto::directory::{Member, Membership, NodeState};
 use saltpan_proto::{Extent, Life, NodeId, TOLERATED_LOSSES, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::extents::Standing;
+use crate::series::Standing;
 
 pub(crate) const FULL_COPIES: usize = TOLERATED_LOSSES as usize + 1;
 

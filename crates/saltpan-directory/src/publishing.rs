@@ -8,16 +8,17 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::directory::Applied;
-use saltpan_proto::{Committed, Error, ExtentId, Piece, Result, Source, Tile, TxnId};
+use saltpan_proto::{Committed, Error, Piece, Result, SeriesId, Source, Tile, TxnId};
 
 use crate::Directory;
 use crate::arrays::{Array, ENTRIES_PER_TILE, Edit};
 use crate::batches::{Batch, Phase, Staging};
 use crate::budget::{
-    Budget, EXTENT_STEPS, PIECE_STEPS, PUBLISHING, RANGE_STEPS, RETIRE_STEPS, TILE_STEPS,
+    Budget, PIECE_STEPS, PUBLISHING, RANGE_STEPS, RETIRE_STEPS, SERIES_STEPS, TILE_STEPS,
 };
 use crate::decide::Attempt;
 use crate::footprint::ENTRY_BYTES;
+use crate::series::Reference;
 
 /// To take a piece out of a staging array, and to collect it there later.
 const MOVE_STEPS: u64 = PIECE_STEPS + 2 * RETIRE_STEPS;
@@ -64,7 +65,7 @@ impl Directory {
         for staging in &batch.staging {
             let target = self.arrays.existing(staging.target);
             let target = target.map_err(|gone| Error::Refused(gone.to_string()))?;
-            budget.spend(2 * EXTENT_STEPS + target.steps_to_open(&batch.user))?;
+            budget.spend(2 * SERIES_STEPS + target.steps_to_open(&batch.user))?;
             if target.is_being_published() {
                 return Ok(Attempt::Busy);
             }
@@ -73,7 +74,7 @@ impl Directory {
             if staging.appends {
                 target.check_append(staged.spec.rows())?;
             }
-            let serves = |node| self.extents.standing().serves(node);
+            let serves = |node| self.series.standing().serves(node);
             let (mut runs, tiles) =
                 self.unreadable(staged, self.version, 0..u64::MAX, serves, budget);
             if runs.next().is_some() || !tiles.is_empty() {
@@ -138,7 +139,7 @@ impl Directory {
         let stagings = self.batches.get(id).map(|batch| batch.staging.clone()).unwrap_or_default();
         let appended_at = stagings.iter().filter_map(|&staging| self.reveal(staging)).collect();
         self.outcomes.decide(id, Ok(Committed { version: self.version, appended_at }));
-        self.extents.close(id..=id);
+        self.series.close(id..=id);
         self.batches.set_phase(id, Phase::Ending);
         true
     }
@@ -165,12 +166,12 @@ impl Directory {
                 source: source_for(to, source),
             }];
             let _ = to.map.charge_for(&piece, !staging.appends, budget);
-            budget.try_spend(MOVE_STEPS);
+            budget.try_spend(MOVE_STEPS + 2 * self.series.steps_to_count(&segment.reference()));
             pieces.extend(piece);
         }
-        // Out before in, so that an extent is charged to one map at a time.
+        // Out before in, so that a series is charged to one map at a time.
         let version = self.version;
-        let mut edit = Edit { array: staging.id, version, extents: &mut self.extents };
+        let mut edit = Edit { array: staging.id, version, series: &mut self.series };
         let end = pieces.last().map_or(0, |last| last.bytes.end - shift);
         self.arrays.update(staging.id, |array| array.map.retire(&mut edit, &(0..end)));
         edit.array = staging.target;
@@ -195,10 +196,12 @@ impl Directory {
                 return false;
             }
             let mut tile = affordable_start(to, staged, budget);
+            let reference = Reference::tile(to.map.live.grid(), &tile);
+            budget.try_spend(4 * self.series.steps_to_count(&reference));
             tile.source = source_for(to, tile.source);
             let run = to.map.live.grid().as_run(&tile);
             let entries_before = self.arrays.map_entries();
-            let mut edit = Edit { array: staging.id, version, extents: &mut self.extents };
+            let mut edit = Edit { array: staging.id, version, series: &mut self.series };
             self.arrays.update(staging.id, |array| {
                 run.iter().for_each(|run| array.map.retire(&mut edit, &run.bytes));
                 array.map.retire_tile(&mut edit, &tile);
@@ -259,7 +262,7 @@ impl Directory {
                 self.batches.remove(id);
                 return true;
             };
-            budget.try_spend(EXTENT_STEPS);
+            budget.try_spend(SERIES_STEPS);
             self.arrays.update(staging.id, |array| {
                 array.map.clear(version);
                 array.close_epoch(version);
@@ -271,7 +274,7 @@ impl Directory {
 
 /// Staged zeros are a hole again, where that reads as zeros.
 fn source_for(target: &Array, staged: Source) -> Source {
-    let is_hole = staged.extent() == Some(ExtentId::ZEROS) && target.spec.fill.is_zeros();
+    let is_hole = staged.series() == Some(SeriesId::ZEROS) && target.spec.fill.is_zeros();
     if is_hole { Source::Hole } else { staged }
 }
 

@@ -1,16 +1,15 @@
 //! Answers to questions. None of them changes anything.
 
-use std::ops::Bound;
-
-use saltpan_proto::directory::{Answer, Query, Verdict};
-use saltpan_proto::{
-    ArrayId, Extent, ExtentId, Index, NodeId, Result, ShardKey, TxnId, User, Version,
-};
+use saltpan_proto::directory::{Answer, Query};
+use saltpan_proto::{ArrayId, Index, Result, SeriesId, User, Version};
 
 use crate::Directory;
 use crate::budget::{ANSWERING, Budget};
 
-const HOLDINGS_PAGE: usize = 4096;
+/// An answer about several series stops once it has gone through this many of their extents,
+const MAX_SCANNED_EXTENTS: u64 = 256 << 10;
+/// or this many if it lists them.
+const MAX_LISTED_EXTENTS: u64 = 32 << 10;
 
 impl Directory {
     /// Answers as of [`version`](Self::version). Whether that is recent enough is for the caller.
@@ -25,11 +24,22 @@ impl Directory {
             Query::Map { array, version, bytes, tiles_from } => {
                 Answer::Map(self.map(*array, *version, bytes, *tiles_from)?)
             }
-            Query::Extents(ids) => Answer::Extents(self.descriptors(ids.iter().copied())),
+            Query::Series(ids) => {
+                let ids = self.first_of(ids, |&id| id, MAX_LISTED_EXTENTS);
+                Answer::Series(ids.map(|&id| Some(self.series.get(id)?.series.clone())).collect())
+            }
             Query::Changed { user, array, index, since } => {
                 self.changed(user, *array, index, *since)?
             }
             Query::Holdings { node, after } => Answer::Holdings(self.holdings(*node, *after)),
+            Query::SeriesVerdicts { node, keys } => {
+                let keys = self.first_of(keys, |key| key.series, MAX_SCANNED_EXTENTS);
+                Answer::SeriesVerdicts(keys.map(|&key| self.series_verdict(*node, key)).collect())
+            }
+            Query::Shards { node, keys } => {
+                let keys = self.first_of(keys, |key| key.series, MAX_LISTED_EXTENTS / 4);
+                Answer::Shards(keys.map(|&key| self.listed_shards(*node, key)).collect())
+            }
             Query::Verdicts { node, shards } => {
                 Answer::Verdicts(shards.iter().map(|&key| self.verdict(*node, key)).collect())
             }
@@ -38,9 +48,20 @@ impl Directory {
         })
     }
 
-    pub(crate) fn descriptors(&self, ids: impl IntoIterator<Item = ExtentId>) -> Vec<Extent> {
-        let records = ids.into_iter().filter_map(|id| self.extents.get(id));
-        records.map(|record| record.extent.clone()).collect()
+    /// The first few of some questions about series, up to the one that brings them to `most` extents.
+    fn first_of<'a, T>(
+        &self,
+        questions: &'a [T],
+        series_of: impl Fn(&T) -> SeriesId,
+        most: u64,
+    ) -> impl Iterator<Item = &'a T> {
+        let mut extents = 0;
+        questions.iter().take_while(move |question| {
+            let count = self.series.get(series_of(question)).map_or(0, |it| it.series.count());
+            let before = extents;
+            extents += u64::from(count) + 4;
+            before < most
+        })
     }
 
     fn changed(&self, user: &User, id: ArrayId, index: &Index, since: Version) -> Result<Answer> {
@@ -54,35 +75,5 @@ impl Directory {
         let changed = array.last_append > since
             || (array.last_write > since && array.map.written_since(&selection, shown, &budget));
         Ok(if changed { Answer::Changed(self.version) } else { Answer::Pending })
-    }
-
-    fn holdings(&self, node: NodeId, after: Option<ShardKey>) -> Vec<ShardKey> {
-        let from = after.map_or(Bound::Unbounded, |key| Bound::Included(key.name.extent));
-        let shards = self.extents.held_by(node, from).flat_map(|record| record.extent.shards());
-        let keys = shards.filter(|&(holder, _)| holder == node).map(|(_, key)| key);
-        keys.filter(|&key| Some(key) > after).take(HOLDINGS_PAGE).collect()
-    }
-
-    /// A shard is published only by the command that commits whoever placed it. So once that can no
-    /// longer happen, a shard that is not listed is garbage, unless it may be a last copy.
-    fn verdict(&self, node: NodeId, key: ShardKey) -> Verdict {
-        if self.extents.is_listed(node, key) {
-            Verdict::Listed
-        } else if self.with_found(node, key).is_some() {
-            Verdict::Wanted
-        } else if self.may_need(key) {
-            Verdict::Undecided
-        } else if self.is_closed(key.placed_by) {
-            Verdict::Garbage
-        } else {
-            Verdict::Undecided
-        }
-    }
-
-    /// Whether a transaction needs no shard that it has not published, and never will.
-    fn is_closed(&self, txn: TxnId) -> bool {
-        let life_ended =
-            txn.life <= self.nodes.last_life(txn.node) && !self.nodes.is_alive(txn.node, txn.life);
-        life_ended || self.outcomes.is_closed(txn)
     }
 }

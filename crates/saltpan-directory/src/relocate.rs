@@ -1,60 +1,76 @@
-//! The results of chores: extents with other holders, and bytes in other extents.
+//! The results of chores: extents with other holders, and bytes in other series.
 
-use std::collections::{BTreeMap, BTreeSet};
-
+use itertools::Itertools;
 use saltpan_proto::directory::Remap;
-use saltpan_proto::{Error, Extent, Life, NodeId, Result, Source, TxnId};
+use saltpan_proto::{Error, Extent, ExtentId, Life, NodeId, Piece, Result, Series, TxnId};
 
 use crate::Directory;
-use crate::arrays::{Edit, joined};
-use crate::budget::{Budget, EXTENT_STEPS};
+use crate::arrays::Edit;
+use crate::budget::{Budget, steps_to_list};
 use crate::decide::Attempt;
-use crate::extents::{check_shape, malformed};
+use crate::holdings::lists;
+use crate::series::{check_shape, malformed};
 
 impl Directory {
+    /// Many nodes repair one series at once, so there is no version to compare. An extent is safe to
+    /// move if every shard that it keeps is still listed, and it ends up with no fewer spares.
     pub(crate) fn relocate(
         &mut self,
         txn: TxnId,
-        extent: Extent,
+        extents: Vec<Extent>,
         lives: &[(NodeId, Life)],
     ) -> Result<Attempt> {
-        check_shape(&extent)?;
-        let record = self.extents.get(extent.id);
-        let Some(record) = record.filter(|record| record.extent.generation == extent.generation)
-        else {
-            return Err(Error::Refused(format!("extent {} has moved or gone since", extent.id)));
-        };
-        let present: BTreeSet<_> = record.extent.shards().collect();
-        let (placed, kept): (Vec<_>, Vec<_>) =
-            extent.shards().partition(|(_, key)| key.placed_by == txn);
-        if (extent.len, extent.compressed_len) != (record.extent.len, record.extent.compressed_len)
-            || kept.iter().any(|shard| !present.contains(shard))
-        {
-            return Err(malformed(
-                "it changes an extent's size, or lists a shard that is not there",
-            ));
+        let follows = |a: &Extent, b: &Extent| a.id < b.id && a.id.series() == b.id.series();
+        if !extents.is_sorted_by(follows) {
+            return Err(malformed("its extents are out of order"));
         }
-        if let Some(missing) = self.find_missing(std::slice::from_ref(&extent)) {
+        let mut moves = Vec::new();
+        for new in extents {
+            let Some((record, old)) = self.series.extent(new.id) else { continue };
+            if (new.len, new.compressed_len) != (old.len, old.compressed_len) {
+                return Err(malformed("it changes an extent's size"));
+            }
+            if new.shards().all(|(node, key)| key.placed_by == txn || lists(&old, node, key)) {
+                moves.push((record, old, new));
+            }
+        }
+        let Some(&(record, ..)) = moves.first() else {
+            return Err(Error::Refused("its extents have moved or gone since".into()));
+        };
+        let new: Vec<_> = moves.iter().map(|(.., new)| new.clone()).collect();
+        check_shape(&Series::of(&new))?;
+        let descriptor = |id: ExtentId| new.iter().find(|extent| extent.id == id).cloned();
+        if let Some(missing) = self.find_missing(txn, descriptor) {
             return Ok(missing);
         }
-        let mut stale = self.stale(placed.iter().map(|&(node, _)| node), lives);
-        // A move may leave an extent short of spares, but never shorter than it found it.
-        let standing = self.extents.standing();
+        let shards = || new.iter().flat_map(Extent::shards);
+        let placed = shards().filter(|(_, key)| key.placed_by == txn).map(|(node, _)| node);
+        let (mut stale, standing) = (self.stale(placed, lives), self.series.standing());
         let wanted = standing.wanted_spares(record.scratch);
-        let floor = standing.spares_left(&record.extent).clamp(0, wanted);
-        if stale.is_empty() && standing.spares_left(&extent) >= floor {
-            let shares_domain =
-                record.shares_domain && self.nodes.holder_sharing_domain(&extent).is_some();
-            self.extents.replace(extent, shares_domain, self.version);
-            return Ok(Attempt::Published(Vec::new()));
+        let loses_spares = |(_, old, new): &(_, Extent, Extent)| {
+            standing.spares_of(new) < standing.spares_of(old).clamp(0, wanted)
+        };
+        if !stale.is_empty() || moves.iter().any(loses_spares) {
+            let kept = shards().filter(|(_, key)| key.placed_by != txn).map(|(node, _)| node);
+            stale.extend(kept.filter(|&node| !standing.serves(node)).sorted().dedup());
+            return Ok(Attempt::Stale(stale));
         }
-        stale.extend(kept.iter().map(|&(node, _)| node).filter(|&node| !standing.serves(node)));
-        Ok(Attempt::Stale(stale))
+
+        let (mut dropped, mut changes) = (Vec::new(), Vec::new());
+        for (_, old, new) in moves {
+            dropped.extend(old.shards().filter(|&(node, key)| !lists(&new, node, key)));
+            let shares_domain = record.sharing_domain.contains(&new.id.number())
+                && self.nodes.holder_sharing_domain(&new).is_some();
+            changes.push((new, shares_domain));
+        }
+        self.series.set_holders(changes, Some(self.version));
+        dropped.into_iter().for_each(|(node, key)| self.series.free_shard(node, key));
+        Ok(Attempt::Published(Vec::new()))
     }
 
     pub(crate) fn remap(&mut self, remap: Remap, budget: &Budget) -> Result<Attempt> {
-        let Remap { txn, array: id, read_at, pieces, tiles, extents, lives } = remap;
-        budget.spend(extents.len() as u64 * EXTENT_STEPS)?;
+        let Remap { txn, array: id, read_at, pieces, tiles, series, lives } = remap;
+        budget.spend(steps_to_list(&series))?;
         let array = self.arrays.existing(id).map_err(|gone| Error::Refused(gone.to_string()))?;
         if array.target.is_some() {
             return Err(malformed("it compacts a staging array"));
@@ -62,7 +78,7 @@ impl Directory {
             return Ok(Attempt::Busy);
         }
         let read_at = array.last_shown_by(read_at);
-        let mut new = self.check_new_extents(txn, &extents)?;
+        let mut new = self.check_new_series(txn, &series)?;
         new.check_pieces(&pieces, array.spec.bytes(), array.spec.scratch)?;
         new.check_tiles(&tiles, array, budget)?;
         array.map.charge_for_remap(&pieces, budget)?;
@@ -71,32 +87,22 @@ impl Directory {
         if read_at >= self.version {
             return Err(malformed("it read a version that does not exist"));
         }
-        if let Some(unprotected) = self.unprotected(&extents, &new, &lives) {
+        if let Some(unprotected) = self.unprotected(txn, &series, &new, &lives) {
             return Ok(unprotected);
         }
-        let pieces = joined(pieces);
-        if !self.has_room_to_remap(array, &pieces, &extents, tile_entries) {
+        let pieces = Piece::joined(pieces);
+        if !self.has_room_to_remap(array, &pieces, &series, tile_entries) {
             return Ok(Attempt::Crowded);
         }
 
-        let mut outdated_bytes: BTreeMap<_, u64> =
-            self.stage(extents, &new).into_iter().map(|extent| (extent, 0)).collect();
-        let mut edit = Edit { array: id, version: self.version, extents: &mut self.extents };
+        let ids = self.list(series, &new);
+        let mut edit = Edit { array: id, version: self.version, series: &mut self.series };
         self.arrays.update(id, |array| {
-            let mut note = |source: Source, outdated| {
-                if let Some(extent) = source.extent() {
-                    *outdated_bytes.entry(extent).or_default() += outdated;
-                }
-            };
-            pieces.iter().for_each(|it| note(it.source, array.map.remap(&mut edit, it, read_at)));
-            tiles
-                .iter()
-                .for_each(|it| note(it.source, array.map.remap_tile(&mut edit, it, read_at)));
+            pieces.iter().for_each(|piece| array.map.remap(&mut edit, piece, read_at));
+            tiles.iter().for_each(|tile| array.map.remap_tile(&mut edit, tile, read_at));
             array.open_epoch(edit.version);
         });
-        for (extent, outdated) in outdated_bytes {
-            self.extents.publish(extent, Some(outdated));
-        }
+        ids.into_iter().for_each(|id| self.series.remove_if_unused(id));
         Ok(Attempt::Published(Vec::new()))
     }
 }

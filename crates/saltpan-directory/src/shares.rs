@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use saltpan_proto::directory::{ArrayWrite, Commit};
 use saltpan_proto::share::{FLASH_FACTOR, Limit, USERS_FLASH_PERCENT, is_within_share};
 use saltpan_proto::status::UserStatus;
-use saltpan_proto::{Error, Extent, Piece, Result, Size, Source, User};
+use saltpan_proto::{Error, Piece, Result, Series, Size, Source, User};
 
 use crate::Directory;
 use crate::arrays::{Array, Epoch};
@@ -61,9 +61,9 @@ impl Directory {
 
     /// A commit that replaces at least as many entries as it adds may use the reserve.
     pub(crate) fn has_room_to_commit(&self, commit: &Commit, tile_entries: u64) -> bool {
-        let Commit { user, writes, extents, .. } = commit;
+        let Commit { user, writes, series, .. } = commit;
         let pieces = || writes.iter().flat_map(|write| &write.pieces);
-        let added_bytes = weight_of(pieces(), extents) + tile_entries * ENTRY_BYTES;
+        let added_bytes = weight_of(pieces(), series) + tile_entries * ENTRY_BYTES;
         let arrays = || writes.iter().filter_map(|write| self.arrays.get(write.array));
         let fits = |level| {
             arrays().all(|it| self.has_memory(it.access.owner, user.operator, added_bytes, level))
@@ -79,11 +79,11 @@ impl Directory {
         &self,
         array: &Array,
         pieces: &[Piece],
-        extents: &[Extent],
+        series: &[Series],
         tile_entries: u64,
     ) -> bool {
         let total_bytes =
-            self.footprint_bytes() + weight_of(pieces.iter(), extents) + tile_entries * ENTRY_BYTES;
+            self.footprint_bytes() + weight_of(pieces.iter(), series) + tile_entries * ENTRY_BYTES;
         let added = pieces.len() + tile_entries as usize;
         let replaced = || pieces.iter().map(|it| array.map.live.covered(&it.bytes)).sum::<usize>();
         total_bytes <= self.nodes.room_bytes / 4 * 3
@@ -275,7 +275,7 @@ impl Directory {
     /// Whether a user is within their share of flash, and would be with `per_mille` more. Coding
     /// and compression are taken to be the same for all users.
     fn has_flash(&self, uid: u32, per_mille: u64) -> bool {
-        let (usage, total_bytes) = (&self.arrays.usage, self.extents.all_held_bytes());
+        let (usage, total_bytes) = (&self.arrays.usage, self.series.all_held_bytes());
         let held = u128::from(total_bytes) * u128::from(usage.total_of(uid).data_bytes)
             / u128::from(usage.data_bytes().max(1));
         let added_bytes = held as u64 / 1000 * per_mille;
@@ -294,7 +294,7 @@ impl Directory {
 
     fn may_keep(&self, uid: u32, pinned: Cost) -> bool {
         let free_memory = self.room_bytes(Level::Ordinary).saturating_sub(self.footprint_bytes());
-        let free_flash = self.flash_bytes().saturating_sub(self.extents.all_held_bytes());
+        let free_flash = self.flash_bytes().saturating_sub(self.series.all_held_bytes());
         // Twice, because a job's ranks still hold views of one sweep while they commit the next.
         let quota_bytes = self.quota(uid).map_or(u64::MAX, |quota| quota.saturating_mul(2));
         pinned.memory_bytes <= free_memory.max(LEAST_PINNED_MEMORY_BYTES)

@@ -5,18 +5,18 @@ use std::collections::BTreeMap;
 
 use saltpan_proto::directory::{Applied, ArrayWrite, Commit, LockOwner, NodeState, Stage};
 use saltpan_proto::{
-    Access, ArrayId, Error, ExtentId, Piece, Result, Source, TxnId, User, Version,
+    Access, ArrayId, Error, Piece, Result, SeriesId, Source, TxnId, User, Version,
 };
 
 use crate::Directory;
 use crate::arrays::{Array, ENTRIES_PER_TILE};
 use crate::batches::{Batch, Staging};
-use crate::budget::{Budget, EXTENT_STEPS, PIECE_STEPS, TILE_STEPS};
+use crate::budget::{Budget, PIECE_STEPS, TILE_STEPS, steps_to_list};
 use crate::decide::Attempt;
-use crate::extents::malformed;
 use crate::footprint::{ENTRY_BYTES, weight_of, weight_of_array};
-use crate::new_extents::NewExtents;
+use crate::new_series::NewSeries;
 use crate::outcomes::Fate;
+use crate::series::malformed;
 use crate::spans::length;
 
 /// Each keeps an old version of every array that changes, until shortly after its end.
@@ -91,9 +91,9 @@ impl Directory {
         } else if number > records {
             return Err(malformed("an earlier record of its transaction is missing"));
         }
-        budget.spend(commit.extents.len() as u64 * EXTENT_STEPS)?;
-        let mut new = self.check_new_extents(commit.txn, &commit.extents)?;
-        self.allow_own_extents(&commit, &mut new);
+        budget.spend(steps_to_list(&commit.series))?;
+        let mut new = self.check_new_series(commit.txn, &commit.series)?;
+        self.allow_own_series(&commit, &mut new);
         self.check_record(&commit, &mut new, budget)?;
         let writes = commit.writes.iter().map(|write| self.redirect(id, write, budget));
         let writes = writes.collect::<Result<Vec<_>>>()?;
@@ -102,20 +102,21 @@ impl Directory {
         let claims =
             is_part.then(|| self.locks.claims_to_stage(commit.txn, id, budget)).transpose()?;
         let memory_bytes = self.check_stagings(id, &commit, &writes)? + tile_entries * ENTRY_BYTES;
-        if let Some(unprotected) = self.unprotected(&commit.extents, &new, &commit.lives) {
+        if let Some(unprotected) = self.unprotected(commit.txn, &commit.series, &new, &commit.lives)
+        {
             return Ok(unprotected);
         } else if !self.has_room_to_stage(&commit.user, memory_bytes) {
             return Ok(Attempt::Crowded);
         }
 
-        let Commit { txn, user, extents, .. } = commit;
+        let Commit { txn, user, series, .. } = commit;
         if self.batches.get(id).is_none() {
             let owner = self.locks.get(txn).map(|request| request.asked.owner);
             self.batches.insert(id, Batch::new(user.clone(), owner.unwrap_or_default(), None));
         }
-        let extents = self.stage(extents, &new);
+        let ids = self.list(series, &new);
         let appended_at = self.write_staged(id, &user, writes, continues_append);
-        extents.into_iter().for_each(|extent| self.extents.publish(extent, None));
+        ids.into_iter().for_each(|id| self.series.remove_if_unused(id));
         let Some((claims, batch)) = claims.zip(self.batches.get(id)) else {
             return Ok(Attempt::Staged);
         };
@@ -123,15 +124,15 @@ impl Directory {
         Ok(Attempt::Published(appended_at))
     }
 
-    /// A large transaction brings each extent once, and may have pieces of it in later records.
-    fn allow_own_extents(&self, commit: &Commit, new: &mut NewExtents) {
+    /// A large transaction brings each series once, and may have pieces of it in later records.
+    fn allow_own_series(&self, commit: &Commit, new: &mut NewSeries) {
         for write in commit.writes.iter().filter(|_| self.batches.get(commit.txn).is_some()) {
             let staging = ArrayId::staging(commit.txn, write.array, write.appended_rows.is_some());
-            for id in write.sources().filter_map(Source::extent) {
-                if let Some(record) = self.extents.get(id)
+            for id in write.sources().filter_map(Source::series) {
+                if let Some(record) = self.series.get(id)
                     && record.uses.iter().any(|&(array, _)| array == staging)
                 {
-                    new.allow(&record.extent);
+                    new.allow(&record.series);
                 }
             }
         }
@@ -145,7 +146,7 @@ impl Directory {
         for piece in &write.pieces {
             // Where a staging array has no piece its target shows through, so a hole needs one.
             if piece.source == Source::Hole && !appends {
-                budget.spend(PIECE_STEPS * length(&piece.bytes).div_ceil(ExtentId::ZEROS_BYTES))?;
+                budget.spend(PIECE_STEPS * length(&piece.bytes).div_ceil(SeriesId::ZEROS_BYTES))?;
                 pieces.extend(Piece::zeros(piece.bytes.clone()));
             } else {
                 pieces.push(piece.clone());
@@ -155,7 +156,7 @@ impl Directory {
         let mut staged = ArrayWrite { array: id, appended_rows, pieces, tiles: Vec::new() };
         for tile in &write.tiles {
             if tile.source == Source::Hole {
-                budget.spend(8 * TILE_STEPS * grid.len(tile).div_ceil(ExtentId::ZEROS_BYTES))?;
+                budget.spend(8 * TILE_STEPS * grid.len(tile).div_ceil(SeriesId::ZEROS_BYTES))?;
                 grid.zeros(tile).for_each(|zeros| staged.push_tile(grid, zeros));
             } else {
                 staged.tiles.push(tile.clone());
@@ -227,7 +228,7 @@ impl Directory {
             self.check_flash_to_stage(&commit.user, added_bytes as u64, allowed_for)?;
         }
         let pieces = writes.iter().flat_map(|staged| &staged.write.pieces);
-        Ok(weight_of(pieces, &commit.extents) + missing.values().sum::<u64>())
+        Ok(weight_of(pieces, &commit.series) + missing.values().sum::<u64>())
     }
 
     /// Returns the first row of each append, among the rows that the batch appends to its array.

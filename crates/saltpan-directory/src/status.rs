@@ -22,12 +22,12 @@ impl Directory {
             version: self.version,
             arrays: self.catalog.names.len() as u64,
             map_entries: self.arrays.map_entries(),
-            extents: self.extents.count(),
+            extents: self.series.extent_count(),
             stored_bytes: users.values().map(|user| user.stored_bytes).sum(),
-            under_protected_bytes: self.extents.health().under_protected_bytes,
+            under_protected_bytes: self.series.health().under_protected_bytes,
             lost_bytes,
             lost,
-            held_bytes: members.map(|&node| (node, self.extents.held_bytes(node))).collect(),
+            held_bytes: members.map(|&node| (node, self.series.held_bytes(node))).collect(),
             locks: self.lock_statuses().take(MAX_LISTED).collect(),
             old_versions: self.kept_by_snapshots().take(MAX_LISTED).collect(),
             users,
@@ -38,9 +38,9 @@ impl Directory {
         let (mut lost_bytes, mut lost) = (0, Vec::<(String, Range<u64>)>::new());
         // If the budget runs out, the loss is at least what has been counted.
         let (budget, listing) = (Budget::full(ANSWERING), Budget::full(ANSWERING));
-        let damaged = self.extents.health().unreadable.keys();
+        let damaged = self.series.health().unreadable.keys();
         for array in damaged.filter_map(|&id| self.arrays.existing(id).ok()) {
-            let serves = |node| self.extents.standing().serves(node);
+            let serves = |node| self.series.standing().serves(node);
             let (runs, tiles) = self.unreadable(array, self.version, 0..u64::MAX, serves, &budget);
             let (runs, grid) = (Vec::from_iter(runs), array.map.live.grid());
             lost_bytes +=

@@ -32,3 +32,7 @@ impl Backoff {
 pub(crate) fn unexpected(answer: impl std::fmt::Debug) -> Error {
     Error::Unavailable(format!("unexpected answer from the pool: {:.80}", format!("{answer:?}")))
 }
+
+/// Why bytes that a transaction had pinned cannot be read.
+pub(crate) const COLLECTED: &str =
+    "its version is gone, because this node was out of touch with the pool for too long";

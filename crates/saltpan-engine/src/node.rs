@@ -12,7 +12,7 @@ use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{Answer, Applied, Command, Query};
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::ProgramStatus;
-use saltpan_proto::{Error, ExtentId, Result, ShardKey};
+use saltpan_proto::{Error, Result, SeriesId, ShardKey};
 use saltpan_runtime::{Counter, Host, Network, Shares};
 use tokio::sync::Notify;
 
@@ -30,6 +30,7 @@ use crate::shards::flash_shares::FlashShares;
 use crate::shards::inbox::Inbox;
 use crate::shards::index_cache::IndexCache;
 use crate::shards::referrals::Referrals;
+use crate::shards::series_cache::SeriesCache;
 use crate::transaction::begin_queue::BeginQueue;
 use crate::transaction::map::MapCache;
 use crate::upkeep::unjudged::Unjudged;
@@ -53,12 +54,13 @@ pub(crate) struct Node {
     pub begins: BeginQueue,
     pub waiting: Waiting,
     pub maps: Mutex<MapCache>,
+    pub series: Arc<SeriesCache>,
     pub referrals: Mutex<Referrals>,
     pub frame_indexes: IndexCache,
     /// Shards that others are sending here.
     pub inbox: Inbox,
     pub cache: ShardCache,
-    /// Shards that have arrived, and that the directory has not yet listed or condemned.
+    /// Series that have arrived, and that the directory has not yet listed or called garbage.
     pub unjudged: Unjudged,
     /// What each user has on this flash that is not committed.
     pub flash_shares: FlashShares,
@@ -90,6 +92,7 @@ impl Node {
         store: ShardStore,
         config: Config,
     ) -> Self {
+        let series = Arc::new(SeriesCache::new(config.memory_bytes));
         Self {
             lease: Lease::default(),
             ids: Ids::default(),
@@ -98,7 +101,8 @@ impl Node {
             pins: Pins::default(),
             begins: BeginQueue::default(),
             waiting: Waiting::default(),
-            maps: Mutex::new(MapCache::new(config.memory_bytes, &control, host.metrics())),
+            maps: Mutex::new(MapCache::new(config.memory_bytes, &control, &host, &series)),
+            series,
             referrals: Mutex::new(Referrals::new(config.memory_bytes)),
             frame_indexes: IndexCache::new(config.memory_bytes),
             inbox: Inbox::new(config.transfer_bytes()),
@@ -140,8 +144,8 @@ impl Node {
         self.cache.remove_beside(key);
     }
 
-    pub fn new_extent_id(&self) -> ExtentId {
-        ExtentId(u128::from(self.host.random()) << 64 | u128::from(self.host.random()))
+    pub fn new_series_id(&self) -> SeriesId {
+        SeriesId([(); 3].map(|()| self.host.random() as u32))
     }
 
     /// Runs `work`, and adds the microseconds that it takes to one of the node's counters.

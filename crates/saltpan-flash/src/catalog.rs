@@ -1,10 +1,10 @@
 //! Which shard is in which slot, and when a slot may be used again. No I/O.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use saltpan_proto::{PAGE_BYTES, PoolId, ShardKey, ShardName};
+use saltpan_proto::{ExtentId, PAGE_BYTES, PoolId, ShardKey, ShardName};
 use saltpan_runtime::{Counter, Metrics};
 
 use crate::checksum_cache::SumCache;
@@ -119,6 +119,13 @@ impl Catalog {
 
     pub fn keys(&self) -> Vec<ShardKey> {
         self.index.keys().map(|key| key.unpack()).collect()
+    }
+
+    pub fn keys_of(&self, extents: RangeInclusive<ExtentId>) -> Vec<ShardKey> {
+        let (first, _) =
+            PackedKey::bounds(ShardName { extent: *extents.start(), data: 0, index: 0 });
+        let keys = self.index.range(first..).map(|(key, _)| key.unpack());
+        keys.take_while(|key| key.name.extent <= *extents.end()).collect()
     }
 
     pub fn find(&self, key: ShardKey) -> Option<SlotId> {

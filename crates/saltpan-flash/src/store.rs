@@ -1,12 +1,12 @@
 //! The store's public face.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use saltpan_proto::{ShardKey, ShardName};
+use saltpan_proto::{ExtentId, ShardKey, ShardName};
 use saltpan_runtime::{Disk, Host};
 use tokio::sync::oneshot;
 
@@ -77,6 +77,11 @@ impl ShardStore {
     /// Every placement that is here, in order, with those in quarantine.
     pub fn keys(&self) -> Vec<ShardKey> {
         self.0.catalog.lock().keys()
+    }
+
+    /// Those of them that are of these extents.
+    pub fn keys_of(&self, extents: RangeInclusive<ExtentId>) -> Vec<ShardKey> {
+        self.0.catalog.lock().keys_of(extents)
     }
 
     /// How many placements are here.

@@ -16,9 +16,10 @@ use saltpan_proto::{NodeId, PoolId};
 use saltpan_runtime::{Disk, Metrics};
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT: &str = "saltpan format 2";
-/// What release 0.1 wrote.
-const OLD_FORMAT: &str = "saltpan format 1";
+const FORMAT: &str = "saltpan format 3";
+/// Each with what wrote it.
+const OLD_FORMATS: [(&str, &str); 2] =
+    [("saltpan format 1", "saltpan 0.1"), ("saltpan format 2", "a development version of 0.2")];
 const IDENTITY: &str = "identity";
 /// The subdirectory with the node's replica of the range directory.
 pub const REPLICA: &str = "directory";
@@ -148,12 +149,14 @@ impl FlashDir {
         if let Some((found, sum)) = String::from_utf8_lossy(&identity).split_once('\n')
             && sum.trim_end() == checksum(found)
         {
-            ensure!(
-                !found.contains(OLD_FORMAT),
-                "saltpan 0.1 wrote it, in a format that this release does not read, and nothing in it \
-                 has been changed; start the pool with 0.1, `saltpan export` its data, and `saltpan \
-                 import` that into a new pool"
-            );
+            for (format, writer) in OLD_FORMATS {
+                ensure!(
+                    !found.contains(format),
+                    "{writer} wrote it, in a format that this release does not read, and nothing in it \
+                     has been changed; start the pool with that version, `saltpan export` its data, \
+                     and `saltpan import` that into a new pool"
+                );
+            }
             ensure!(
                 found == owner,
                 "it belongs to {found}, and this is {owner}; empty it, or choose another `dir`"

@@ -5,13 +5,13 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ExtentId, FRAME_BYTES, NodeId, PAGE_BYTES, TxnId};
+use crate::{ExtentId, FRAME_BYTES, NodeId, PAGE_BYTES, SeriesId, TxnId};
 
 /// How an extent is cut into shards, one for each holder. Any `data` of them give all its bytes.
 ///
 /// With one data shard, every shard is a full copy. Otherwise shard `i < data` is the `i`th slice
 /// of the bytes as they are, and the spare shards are Reed–Solomon parity.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Layout {
     /// How many shards it takes to read everything. At least 1.
     pub data: u8,
@@ -67,7 +67,7 @@ pub struct ShardKey {
 }
 
 /// A node that keeps a shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Holder {
     /// The node.
     pub node: NodeId,
@@ -75,7 +75,7 @@ pub struct Holder {
     pub placed_by: TxnId,
 }
 
-/// An extent's descriptor.
+/// An extent's descriptor. The directory keeps those of a [`Series`](crate::Series) as one table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
     /// Its identity.
@@ -89,7 +89,7 @@ pub struct Extent {
     pub layout: Layout,
     /// One for each shard; `None` where the holder reported that it no longer has it.
     pub holders: Vec<Option<Holder>>,
-    /// Goes up whenever the layout or the holders change.
+    /// That of its series, when the descriptor was taken from it.
     pub generation: u32,
 }
 
@@ -141,27 +141,26 @@ impl Extent {
 
     /// The offsets in this extent that cannot be read from the nodes that are `reachable`.
     pub fn unreadable(&self, reachable: impl Fn(NodeId) -> bool) -> Vec<Range<u64>> {
-        let present = |holder: &Option<Holder>| holder.is_some_and(|holder| reachable(holder.node));
-        let data = usize::from(self.layout.data);
         if self.spares(&reachable) >= 0 {
             return Vec::new();
         }
-        if self.compressed_len.is_some() {
-            // Only the index says which frames lie in which shard, and that may be among the lost.
-            return std::iter::once(0..self.len).collect();
-        }
-        let shard_bytes = self.shard_bytes();
-        let mut lost: Vec<Range<u64>> = Vec::new();
-        for (index, _) in (0u64..).zip(&self.holders[..data]).filter(|(_, holder)| !present(holder))
-        {
-            let stored = index * shard_bytes..((index + 1) * shard_bytes).min(self.stored_len());
-            if stored.is_empty() {
-                break;
-            }
-            lost.push(stored);
-        }
-        lost
+        let has_shard = |at: usize| self.holders[at].is_some_and(|holder| reachable(holder.node));
+        lost_ranges(self.layout, self.len, self.compressed_len.is_some(), has_shard).collect()
     }
+}
+
+/// The offsets that cannot be read, in an extent of `len` bytes that has too few shards to decode.
+pub(crate) fn lost_ranges(
+    layout: Layout,
+    len: u64,
+    is_compressed: bool,
+    has_shard: impl Fn(usize) -> bool,
+) -> impl Iterator<Item = Range<u64>> {
+    // Only the index says which frames lie in which shard, and that may be among the lost.
+    let (parts, part_bytes) =
+        if is_compressed { (1, len) } else { (layout.data.into(), layout.shard_bytes(len)) };
+    let lost = (0..parts).filter(move |&position| is_compressed || !has_shard(position as usize));
+    lost.map(move |it| it * part_bytes..len.min((it + 1) * part_bytes)).filter(|it| !it.is_empty())
 }
 
 /// Where a run of an array's bytes comes from.
@@ -170,16 +169,16 @@ impl Extent {
 pub enum Source {
     /// Nowhere: they read as the array's fill value, which is zeros unless it has another.
     Hole,
-    /// An extent's bytes from `offset` on.
-    Extent { id: ExtentId, offset: u64 },
+    /// The bytes of a series from `offset` on.
+    Series { id: SeriesId, offset: u64 },
 }
 
 impl Source {
-    /// Its extent, unless it is a hole.
-    pub fn extent(self) -> Option<ExtentId> {
+    /// Its series, unless it is a hole.
+    pub fn series(self) -> Option<SeriesId> {
         match self {
             Self::Hole => None,
-            Self::Extent { id, .. } => Some(id),
+            Self::Series { id, .. } => Some(id),
         }
     }
 
@@ -187,7 +186,7 @@ impl Source {
     pub fn advanced_by(self, bytes: u64) -> Self {
         match self {
             Self::Hole => Self::Hole,
-            Self::Extent { id, offset } => Self::Extent { id, offset: offset + bytes },
+            Self::Series { id, offset } => Self::Series { id, offset: offset + bytes },
         }
     }
 }
@@ -201,23 +200,29 @@ pub struct Piece {
     pub source: Source,
 }
 
-impl ExtentId {
-    /// Stands for [`ZEROS_BYTES`](Self::ZEROS_BYTES) of zeros, and has no record and no shards.
-    /// Zeros that are written to an array with another fill value are mapped to it.
-    pub const ZEROS: Self = Self(u128::MAX);
-    /// The length of [`ZEROS`](Self::ZEROS).
-    pub const ZEROS_BYTES: u64 = 1 << 31;
-}
-
 impl Piece {
-    /// The pieces that map `bytes` to [`ExtentId::ZEROS`]. Neighbours continue each other there,
+    /// The pieces that map `bytes` to [`SeriesId::ZEROS`]. Neighbours continue each other there,
     /// so the directory can join them.
     pub fn zeros(bytes: Range<u64>) -> impl Iterator<Item = Self> {
-        let step = ExtentId::ZEROS_BYTES;
+        let step = SeriesId::ZEROS_BYTES;
         (bytes.start / step..bytes.end.div_ceil(step)).filter_map(move |number| {
-            let source = Source::Extent { id: ExtentId::ZEROS, offset: 0 };
+            let source = Source::Series { id: SeriesId::ZEROS, offset: 0 };
             Self { bytes: number * step..(number + 1) * step, source }.clip(&bytes)
         })
+    }
+
+    /// Joins the pieces that continue each other both in the array and in their source.
+    pub fn joined(mut pieces: Vec<Self>) -> Vec<Self> {
+        pieces.dedup_by(|next, last| {
+            let len = last.bytes.end.wrapping_sub(last.bytes.start);
+            let continues =
+                last.bytes.end == next.bytes.start && last.source.advanced_by(len) == next.source;
+            if continues {
+                last.bytes.end = next.bytes.end;
+            }
+            continues
+        });
+        pieces
     }
 
     /// The part of this piece within `bytes`, if any.

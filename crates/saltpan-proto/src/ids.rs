@@ -45,8 +45,47 @@ id! {
     ArrayId(u64), "{:016x}"
 }
 id! {
-    /// A run of immutable bytes. Drawn at random by the node that writes it.
+    /// A run of immutable bytes: the id of its series, and then its number there.
     ExtentId(u128), "{:032x}"
+}
+
+/// A [`Series`](crate::Series). Drawn at random by the node that writes it.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct SeriesId(pub [u32; 3]);
+
+impl SeriesId {
+    /// Stands for [`ZEROS_BYTES`](Self::ZEROS_BYTES) of zeros, and has no record and no shards.
+    /// Zeros that are written to an array with another fill value are mapped to it.
+    pub const ZEROS: Self = Self([u32::MAX; 3]);
+    /// The length of [`ZEROS`](Self::ZEROS).
+    pub const ZEROS_BYTES: u64 = 1 << 31;
+
+    /// The id of one of its extents.
+    pub fn extent(self, number: u32) -> ExtentId {
+        ExtentId(self.0.into_iter().chain([number]).fold(0, |id, word| id << 32 | u128::from(word)))
+    }
+}
+
+impl ExtentId {
+    /// Its series.
+    pub fn series(self) -> SeriesId {
+        SeriesId([96, 64, 32].map(|shift| (self.0 >> shift) as u32))
+    }
+
+    /// Its number in that series.
+    pub fn number(self) -> u32 {
+        self.0 as u32
+    }
+}
+
+/// Adds a word to a hash, with the finalizer of SplitMix64.
+pub(crate) fn mix(hash: u64, word: u64) -> u64 {
+    let hash = (hash ^ word).wrapping_add(0x9E37_79B9_7F4A_7C15);
+    let hash = (hash ^ hash >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+    let hash = (hash ^ hash >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
+    hash ^ hash >> 31
 }
 
 /// A transaction, or any other job that changes the directory once: a catalog change, a repair.
@@ -76,13 +115,6 @@ impl ArrayId {
     /// computed, not drawn, so that a part's node can pin it without asking.
     pub fn staging(batch: TxnId, target: Self, appends: bool) -> Self {
         let words = [batch.node.0.into(), batch.life.0, batch.sequence, appends.into()];
-        // The finalizer of SplitMix64.
-        let mix = |hash: u64, word: u64| {
-            let hash = (hash ^ word).wrapping_add(0x9E37_79B9_7F4A_7C15);
-            let hash = (hash ^ hash >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
-            let hash = (hash ^ hash >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
-            hash ^ hash >> 31
-        };
         Self(words.into_iter().fold(mix(0, target.0), mix))
     }
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{ArraySpec, ExtentId, Piece, Selection, Source};
+use crate::{ArraySpec, Piece, Selection, SeriesId, Source};
 
 /// A stretch of each of a [`Grid`]'s axes.
 pub type Bounds = SmallVec<[Range<u64>; 4]>;
@@ -236,6 +236,12 @@ impl Grid {
         is_run.then(|| Piece { bytes: tile.span.clone(), source: tile.source })
     }
 
+    /// Two tiles as one, if the second goes on where the first ends, in the array and in their source.
+    pub fn join(&self, first: &Tile, second: &Tile) -> Option<Tile> {
+        let both = Tile { span: first.span.start..second.span.end, ..*first };
+        (self.clip(&both, &(first.span.end..u64::MAX))? == *second).then_some(both)
+    }
+
     /// The part of a tile within `span`, if any.
     pub fn clip(&self, tile: &Tile, span: &Range<u64>) -> Option<Tile> {
         self.restrict(tile, &self.bounds(tile), span)
@@ -275,27 +281,34 @@ impl Grid {
         Some((inside, rest))
     }
 
-    /// The part of a tile that lies at these `offsets` of its source, counted from its first byte.
-    pub fn clip_in_source(&self, tile: &Tile, offsets: Range<u64>) -> Option<Tile> {
-        let ((mask, packed), distance) = (self.selection(tile), self.distance_in_source(tile));
-        let first_from = |offset| {
-            let (mut low, mut high) = (packed.start, packed.end);
-            while low < high {
-                let middle = low.midpoint(high);
-                let is_before = distance(mask.array_offset(middle)) < offset;
-                (low, high) = if is_before { (middle + 1, high) } else { (low, middle) };
-            }
-            low
-        };
-        self.clip(tile, &mask.span_of(first_from(offsets.start)..first_from(offsets.end)))
+    /// Gives, for a distance from a tile's first byte in its source, how many of its bytes lie before.
+    pub fn rank_in_source(&self, tile: &Tile) -> impl Fn(u64) -> u64 + use<> {
+        // In its source the tile is a box in the corner of a grid with shorter axes.
+        let source = Self(self.position(tile.source_corner).map(|last| last + 1).collect());
+        let own = self.bounds(tile);
+        let bounds: Bounds = own.iter().map(|it| 0..it.end - it.start).collect();
+        let in_box = self.position(tile.span.start).zip(&own).map(|(at, own)| at - own.start);
+        let first = source.offset_in_row(in_box.collect::<SmallVec<[_; 4]>>().into_iter());
+        let (before, source_len) = (source.rank(&bounds, first), self.source_len(tile));
+        move |distance| source.rank(&bounds, first + distance.min(source_len)) - before
     }
 
-    /// The tiles that map a tile's bytes to [`ExtentId::ZEROS`].
+    /// The part of a tile that lies at these `offsets` of its source, counted from its first byte.
+    pub fn clip_in_source(&self, tile: &Tile, offsets: Range<u64>) -> Option<Tile> {
+        let (bounds, rank) = (self.bounds(tile), self.rank_in_source(tile));
+        let (before, ranks) = (self.rank(&bounds, tile.span.start), [offsets.start, offsets.end]);
+        let [first, end] = ranks.map(|distance| before + rank(distance));
+        let span =
+            (first < end).then(|| self.select(&bounds, first)..self.select(&bounds, end - 1) + 1);
+        self.restrict(tile, &bounds, &span?)
+    }
+
+    /// The tiles that map a tile's bytes to [`SeriesId::ZEROS`].
     pub fn zeros(&self, tile: &Tile) -> impl Iterator<Item = Tile> {
-        let (whole, step) = (self.repacked(tile, Source::Hole), ExtentId::ZEROS_BYTES);
+        let (whole, step) = (self.repacked(tile, Source::Hole), SeriesId::ZEROS_BYTES);
         (0..self.len(tile).div_ceil(step)).filter_map(move |number| {
             let part = self.clip_in_source(&whole, number * step..(number + 1) * step)?;
-            Some(Tile { source: Source::Extent { id: ExtentId::ZEROS, offset: 0 }, ..part })
+            Some(Tile { source: Source::Series { id: SeriesId::ZEROS, offset: 0 }, ..part })
         })
     }
 

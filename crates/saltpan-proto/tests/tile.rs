@@ -20,7 +20,7 @@ fn index() -> impl Strategy<Value = Index> {
 /// Each byte's offset in its source.
 fn bytes_of(grid: &Grid, tile: &Tile) -> BTreeMap<u64, u64> {
     let places = |piece: Piece| match piece.source {
-        Source::Extent { offset, .. } => piece.bytes.zip(offset..),
+        Source::Series { offset, .. } => piece.bytes.zip(offset..),
         Source::Hole => unreachable!("these tiles are not holes"),
     };
     grid.runs(tile).flat_map(places).collect()
@@ -37,7 +37,7 @@ proptest! {
         spans in [(0..300u64, 1..3000u64), (0..300u64, 1..3000u64)],
     ) {
         let spec = spec(shape, item_bytes);
-        let (grid, source) = (Grid::of(&spec), Source::Extent { id: ExtentId(1), offset: 7 });
+        let (grid, source) = (Grid::of(&spec), Source::Series { id: SeriesId::default(), offset: 7 });
         let mut tiles = Vec::new();
         for (index, (start, len)) in indexes.iter_mut().zip(spans) {
             index.0.truncate(spec.shape.len());
@@ -78,6 +78,11 @@ proptest! {
             let first = own[&part.span.start];
             let expected = own.clone().into_iter().filter(|(_, at)| (first + 1..first + 9).contains(at));
             prop_assert!(early.unwrap_or_default().into_iter().eq(expected));
+            let halves = [0..5, 5..u64::MAX].map(|offsets| grid.clip_in_source(part, offsets));
+            if let [Some(first), Some(second)] = &halves {
+                prop_assert_eq!(grid.join(first, second), Some(part.clone()));
+                prop_assert_eq!(grid.join(second, first), None);
+            }
             if own.len() == part.span.clone().count() {
                 prop_assert_eq!(grid.source_len(part), own.len() as u64);
             }

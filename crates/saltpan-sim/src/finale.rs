@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{Answer, Query};
-use saltpan_proto::{CatalogChange, Error, ShardKey};
+use saltpan_proto::{CatalogChange, Error};
 use saltpan_runtime::fake::Chance;
 
 use crate::arrays::{Array, Purpose, Slice, Tile};
@@ -98,19 +98,25 @@ async fn find_missing_copy(cluster: &Cluster) -> Result<(), String> {
         async |query| nodes[0].control.ask(query, Freshness::Newest, Duration::from_secs(5)).await;
     let mut ids = BTreeSet::new();
     for node in &nodes {
-        let mut after: Option<ShardKey> = None;
+        let mut after = None;
         loop {
             let answer = ask(Query::Holdings { node: node.engine.node(), after }).await;
             let Ok(Answer::Holdings(keys)) = answer else {
                 return Err(format!("holdings: {answer:?}"));
             };
             let Some(&last) = keys.last() else { break };
-            ids.extend(keys.iter().map(|key| key.name.extent));
+            ids.extend(keys.iter().map(|key| key.series));
             after = Some(last);
         }
     }
-    let answer = ask(Query::Extents(ids.into_iter().collect())).await;
-    let Ok(Answer::Extents(extents)) = answer else { return Err(format!("extents: {answer:?}")) };
+    let mut extents = Vec::new();
+    for id in ids {
+        let answer = ask(Query::Series(vec![id])).await;
+        let Ok(Answer::Series(found)) = answer else { return Err(format!("series: {answer:?}")) };
+        for series in found.into_iter().flatten() {
+            extents.extend((0..series.count()).filter_map(|number| series.descriptor(number)));
+        }
+    }
     let is_protected = async |extent: &saltpan_proto::Extent| {
         let mut domains = BTreeSet::new();
         for (holder, key) in extent.shards() {

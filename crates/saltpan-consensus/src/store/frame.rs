@@ -11,7 +11,7 @@ use super::StoreError;
 pub(crate) const PAGE_BYTES: usize = saltpan_proto::PAGE_BYTES as usize;
 pub(crate) const HEADER_BYTES: usize = 56;
 const MAGIC: u32 = u32::from_le_bytes(*b"SPDR");
-const FORMAT: u16 = 2;
+const FORMAT: u16 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::map::VersionedMap;
 use crate::budget::Budget;
-use crate::extents::Extents;
 use crate::footprint::{ENTRY_BYTES, weight_of_array};
+use crate::series::SeriesTable;
 use crate::usage::{Account, Cost, Payer};
 
 const FOR_EVER: Version = Version(u64::MAX);
@@ -247,7 +247,7 @@ impl Array {
         self.keepers.iter().filter(move |it| it.1 == (uid, Account::Pins)).map(|it| it.0)
     }
 
-    /// The memory that it takes besides its map entries and extents.
+    /// The memory that it takes besides its map entries and series.
     pub(super) fn description_bytes(&self) -> u64 {
         // Publishing copies each staged entry, and cannot be refused. So the copy is paid for now.
         let to_publish = self.target.as_ref().map_or(0, |_| self.map.live.entries() as u64);
@@ -313,14 +313,14 @@ impl Array {
         horizon: Version,
         held: &BTreeSet<Version>,
         keepers: Keepers,
-        extents: &mut Extents,
+        series: &mut SeriesTable,
         budget: &Budget,
     ) {
         self.keepers = keepers;
         for from in self.unneeded_epochs(horizon, held).collect::<Vec<_>>() {
             self.epochs.remove(&from);
         }
-        self.map.collect(self.passed_by(horizon), held, extents, budget);
+        self.map.collect(self.passed_by(horizon), held, series, budget);
         budget.try_spend(self.steps_to_collect(held));
     }
 }

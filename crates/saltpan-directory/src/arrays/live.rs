@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use saltpan_proto::{ExtentId, Grid, Piece, Source, Tile, Version};
+use saltpan_proto::{Grid, Piece, SeriesId, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
 use super::tiles::{self, ENTRIES_PER_TILE, LiveTiles, TileSegment};
 use crate::budget::{Budget, TILE_STEPS};
 use crate::leaves::{Keyed, Leaves};
+use crate::series::Reference;
 use crate::spans::{hull, intersection, length};
 
 /// Compaction works on one aligned window at a time.
@@ -22,14 +23,13 @@ const FRAGMENT_BYTES: u64 = 64 << 10;
 /// A window with this many fragments is worth compacting.
 const FRAGMENTED: u32 = 32;
 
-/// A run of an array's bytes that lies in one extent.
+/// A run of an array's bytes that lies in one series.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Segment {
     pub start: u64,
-    pub extent: ExtentId,
-    /// An extent is under 4 GiB.
-    pub offset: u32,
-    pub len: u32,
+    pub series: SeriesId,
+    pub offset: u64,
+    pub len: u64,
     /// The first version that maps these bytes here.
     pub born: Version,
     /// When a program last wrote them: before `born` if compaction has moved them since.
@@ -47,22 +47,26 @@ impl Keyed for Segment {
 
 impl Segment {
     pub fn bytes(&self) -> Range<u64> {
-        self.start..self.start + u64::from(self.len)
+        self.start..self.start + self.len
     }
 
     pub fn clip(&self, bytes: &Range<u64>) -> Option<Self> {
         let part = intersection(&self.bytes(), bytes);
         (!part.is_empty()).then(|| Self {
             start: part.start,
-            offset: self.offset + (part.start - self.start) as u32,
-            len: length(&part) as u32,
+            offset: self.offset + (part.start - self.start),
+            len: length(&part),
             ..*self
         })
     }
 
     pub fn piece(&self) -> Piece {
-        let source = Source::Extent { id: self.extent, offset: self.offset.into() };
+        let source = Source::Series { id: self.series, offset: self.offset };
         Piece { bytes: self.bytes(), source }
+    }
+
+    pub fn reference(&self) -> Reference<'static> {
+        Reference::run(self.series, self.offset, self.len)
     }
 
     fn is_fragment(&self) -> bool {
@@ -71,8 +75,8 @@ impl Segment {
 }
 
 /// What compaction made is never a fragment, so compaction comes to an end.
-fn is_fragment(len: u32, born: Version, written: Version) -> bool {
-    born == written && u64::from(len) < FRAGMENT_BYTES
+fn is_fragment(len: u64, born: Version, written: Version) -> bool {
+    born == written && len < FRAGMENT_BYTES
 }
 
 /// Those of some disjoint segments that lie within `bytes`, ascending and clipped.
@@ -184,7 +188,7 @@ impl LiveMap {
     pub fn stored_within(&self, bytes: &Range<u64>) -> u64 {
         let in_tiles = self.tiles_within(bytes, &Budget::unlimited());
         let in_tiles = in_tiles.iter().map(|(_, part)| self.grid.len(part));
-        self.within(bytes.clone()).map(|it| u64::from(it.len)).chain(in_tiles).sum()
+        self.within(bytes.clone()).map(|it| it.len).chain(in_tiles).sum()
     }
 
     pub fn under(&self, tile: &Tile, budget: &Budget) -> Under {
@@ -194,7 +198,7 @@ impl LiveMap {
         let mut under = Under::default();
         for (len, shared) in runs.chain(tiles.map(|(it, part)| (it.len, self.grid.len(&part)))) {
             under.bytes += shared;
-            *if shared == u64::from(len) { &mut under.covered } else { &mut under.cut } += 1;
+            *if shared == len { &mut under.covered } else { &mut under.cut } += 1;
         }
         under
     }
@@ -214,8 +218,8 @@ impl LiveMap {
         self.tiles.insert(&self.grid, segment);
     }
 
-    fn count(&mut self, start: u64, len: u32, born: Version, written: Version) {
-        self.bytes += u64::from(len);
+    fn count(&mut self, start: u64, len: u64, born: Version, written: Version) {
+        self.bytes += len;
         if is_fragment(len, born, written) {
             let number = start / WINDOW_BYTES;
             let window = self.windows.entry(number).or_default();
@@ -239,7 +243,7 @@ impl LiveMap {
         let runs = runs.map(|(run, shared)| (TileSegment::of_run(&self.grid, run), shared));
         let tiles = self.tiles_under(cutter, budget).into_iter();
         let tiles = tiles.map(|(whole, part)| (whole.clone(), self.grid.len(&part)));
-        runs.chain(tiles).map(|(it, shared)| (it.clone(), shared == u64::from(it.len))).collect()
+        runs.chain(tiles).map(|(it, shared)| (it.clone(), shared == it.len)).collect()
     }
 
     /// Takes exactly the bytes of `cutter` out of the tiles, and out of the segments too unless it is
@@ -298,8 +302,8 @@ impl LiveMap {
         (all.segments, all.tiles.all)
     }
 
-    fn uncount(&mut self, start: u64, len: u32, is_fragment: bool) {
-        self.bytes -= u64::from(len);
+    fn uncount(&mut self, start: u64, len: u64, is_fragment: bool) {
+        self.bytes -= len;
         let number = start / WINDOW_BYTES;
         if is_fragment && let Some(window) = self.windows.get_mut(&number) {
             window.fragments -= 1;

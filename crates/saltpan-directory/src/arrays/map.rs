@@ -1,10 +1,10 @@
-//! An array's map from bytes to extents, at every version that is kept.
+//! An array's map from bytes to series, at every version that is kept.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rangemap::RangeMap;
-use saltpan_proto::{ArrayId, ExtentId, Grid, Piece, Result, Selection, Source, Tile, Version};
+use saltpan_proto::{ArrayId, Grid, Piece, Result, Selection, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
 use super::changes::ChangeLog;
@@ -12,9 +12,9 @@ use super::live::{LiveMap, Segment};
 use super::retired::Retired;
 use super::tiles::{self, TileSegment};
 use crate::budget::{Budget, PIECE_STEPS, RETIRE_STEPS, TILE_STEPS};
-use crate::extents::{Extents, malformed};
-use crate::footprint::{CHARGED_EXTENT_BYTES, ENTRY_BYTES, HOLE_BYTES};
+use crate::footprint::{ENTRY_BYTES, HOLE_BYTES};
 use crate::leaves::Keyed;
+use crate::series::{Reference, SeriesTable, malformed};
 use crate::spans::length;
 
 /// The most pieces in a page.
@@ -37,8 +37,8 @@ pub(crate) struct VersionedMap {
     zeroed: RangeMap<u64, Version>,
     /// The last version that retired a segment. From it on, `live` alone has the answer.
     last_death: Version,
-    /// How many extents `live` names. An extent that several arrays share counts for one of them.
-    live_extents: u64,
+    /// The memory of the series that `live` names. One that several arrays share counts for one of them.
+    series_bytes: u64,
     changes: ChangeLog,
 }
 
@@ -46,21 +46,17 @@ pub(crate) struct VersionedMap {
 pub(crate) struct Edit<'a> {
     pub array: ArrayId,
     pub version: Version,
-    pub extents: &'a mut Extents,
+    pub series: &'a mut SeriesTable,
 }
 
-/// Joins the pieces that continue each other both in the array and in their source.
-pub(crate) fn joined(mut pieces: Vec<Piece>) -> Vec<Piece> {
-    pieces.dedup_by(|next, last| {
-        let both = Piece { bytes: last.bytes.start..next.bytes.end, source: last.source };
-        let continues =
-            last.bytes.end == next.bytes.start && both.clip(&next.bytes).as_ref() == Some(next);
-        if continues {
-            *last = both;
-        }
-        continues
-    });
-    pieces
+impl Edit<'_> {
+    fn refer(&mut self, reference: &Reference, span: &Range<u64>) -> u64 {
+        self.series.refer(reference, self.array, span, self.version)
+    }
+
+    fn retire(&mut self, reference: &Reference) -> u64 {
+        self.series.retire(reference, self.version)
+    }
 }
 
 impl VersionedMap {
@@ -71,7 +67,7 @@ impl VersionedMap {
     /// The memory of the newest version, and of the older ones that the horizon has yet to pass.
     pub fn unparked_memory_bytes(&self) -> u64 {
         let entries = (self.live.entries() + self.retired.recent_entries()) as u64;
-        entries * ENTRY_BYTES + self.live_extents * CHARGED_EXTENT_BYTES
+        entries * ENTRY_BYTES + self.series_bytes
     }
 
     /// The memory of the record of where holes were written.
@@ -167,11 +163,11 @@ impl VersionedMap {
         &mut self,
         horizon: Version,
         pins: &BTreeSet<Version>,
-        extents: &mut Extents,
+        series: &mut SeriesTable,
         budget: &Budget,
     ) {
-        let no_longer_live = self.retired.collect(horizon, pins, extents, budget);
-        self.live_extents = self.live_extents.saturating_sub(no_longer_live);
+        let no_longer_live = self.retired.collect(horizon, pins, self.live.grid(), series, budget);
+        self.series_bytes = self.series_bytes.saturating_sub(no_longer_live);
     }
 
     /// Retires everything, at no cost for now.
@@ -182,7 +178,7 @@ impl VersionedMap {
     }
 
     /// Maps a piece whose bytes a program wrote at `written`. It must not overlap another piece of
-    /// the same version, and its extent must exist.
+    /// the same version, and its series must exist.
     pub fn put(&mut self, edit: &mut Edit, piece: &Piece, written: Version) {
         self.note_changed(edit.version, &piece.bytes);
         if self.live.within(piece.bytes.clone()).nth(BULK_SEGMENTS).is_some() {
@@ -196,11 +192,11 @@ impl VersionedMap {
         }
         match piece.source {
             Source::Hole => self.note_zeroed(piece.bytes.clone(), edit.version),
-            Source::Extent { id, offset } => {
-                let (start, len) = (piece.bytes.start, length(&piece.bytes) as u32);
-                self.note_referred(edit, id, &piece.bytes, len);
-                let (offset, born) = (offset as u32, edit.version);
-                self.live.insert(Segment { start, extent: id, offset, len, born, written });
+            Source::Series { id, offset } => {
+                let (start, len, born) = (piece.bytes.start, length(&piece.bytes), edit.version);
+                let segment = Segment { start, series: id, offset, len, born, written };
+                self.series_bytes += edit.refer(&segment.reference(), &piece.bytes);
+                self.live.insert(segment);
             }
         }
     }
@@ -208,7 +204,7 @@ impl VersionedMap {
     /// Unmaps the segments in `bytes`, one at a time. Tiles stay.
     pub fn retire(&mut self, edit: &mut Edit, bytes: &Range<u64>) {
         for segment in self.live.cut(bytes) {
-            self.note_retired(edit, segment.extent, segment.len);
+            self.note_retired(edit.retire(&segment.reference()), edit.version);
             self.retired.insert(segment, edit.version);
         }
     }
@@ -219,10 +215,11 @@ impl VersionedMap {
         self.retire_tile(edit, tile);
         match tile.source {
             Source::Hole => self.note_zeroed(tile.span.clone(), edit.version),
-            Source::Extent { id, .. } => {
+            Source::Series { .. } => {
                 let segment =
                     TileSegment::new(self.live.grid(), tile.clone(), edit.version, written);
-                self.note_referred(edit, id, &tile.span, segment.len);
+                self.series_bytes +=
+                    edit.refer(&Reference::tile(self.live.grid(), tile), &tile.span);
                 self.live.insert_tile(segment);
             }
         }
@@ -231,7 +228,8 @@ impl VersionedMap {
     /// Unmaps a tile, or the parts of tiles that a run covers.
     pub fn retire_tile(&mut self, edit: &mut Edit, cutter: &Tile) {
         for segment in self.live.cut_tile(cutter, &Budget::unlimited()) {
-            self.note_retired(edit, segment.place().0, segment.len);
+            let uncharged = edit.retire(&Reference::tile(self.live.grid(), &segment.tile));
+            self.note_retired(uncharged, edit.version);
             self.retired.insert_tile(segment, edit.version);
         }
     }
@@ -250,32 +248,20 @@ impl VersionedMap {
         self.changes.since(version)
     }
 
-    fn note_retired(&mut self, edit: &mut Edit, extent: ExtentId, len: u32) {
-        if edit.extents.retire(extent, len.into(), edit.version) {
-            self.live_extents = self.live_extents.saturating_sub(1);
-        }
-        self.last_death = edit.version;
+    fn note_retired(&mut self, uncharged_bytes: u64, version: Version) {
+        self.series_bytes = self.series_bytes.saturating_sub(uncharged_bytes);
+        self.last_death = version;
     }
 
-    fn note_referred(&mut self, edit: &mut Edit, extent: ExtentId, span: &Range<u64>, len: u32) {
-        if edit.extents.get(extent).is_some_and(|record| record.live_bytes == 0) {
-            self.live_extents += 1;
-        }
-        edit.extents.refer(extent, edit.array, span, len.into());
-    }
-
-    /// Moves a tile, if all of it is mapped as it was at `read_at`. Otherwise returns its length.
-    pub fn remap_tile(&mut self, edit: &mut Edit, tile: &Tile, read_at: Version) -> u64 {
+    /// Moves a tile, if all of it is mapped as it was at `read_at`.
+    pub fn remap_tile(&mut self, edit: &mut Edit, tile: &Tile, read_at: Version) {
         let (grid, budget) = (self.live.grid(), Budget::unlimited());
         let under = self.live.tiles_under(tile, &budget);
         let old = under.iter().filter(|(whole, _)| whole.born <= read_at);
         let written = old.clone().map(|(whole, _)| whole.written).max().unwrap_or_default();
-        let len = grid.len(tile);
-        if old.map(|(_, part)| grid.len(part)).sum::<u64>() != len {
-            return len;
+        if old.map(|(_, part)| grid.len(part)).sum::<u64>() == grid.len(tile) {
+            self.put_tile(edit, tile, written);
         }
-        self.put_tile(edit, tile, written);
-        0
     }
 
     /// When a run that has tiles in it was last written, if it is all mapped as it was at `read_at`.
@@ -284,25 +270,24 @@ impl VersionedMap {
         tiles.first()?;
         let tiles =
             tiles.iter().map(|(it, part)| (it.born, it.written, self.live.grid().len(part)));
-        let runs = self.live.within(bytes.clone()).map(|it| (it.born, it.written, it.len.into()));
+        let runs = self.live.within(bytes.clone()).map(|it| (it.born, it.written, it.len));
         let old = tiles.chain(runs).filter(|&(born, ..)| born <= read_at);
         let (written, len) = old.fold((Version(0), 0), |all, it| (all.0.max(it.1), all.1 + it.2));
         (len == length(bytes)).then_some(written)
     }
 
-    /// Moves the bytes of `piece` that are mapped as they were at `read_at`. Returns how many
-    /// others it covers that are not zeros. Tiles are moved only if nothing at all has changed.
-    pub fn remap(&mut self, edit: &mut Edit, piece: &Piece, read_at: Version) -> u64 {
+    /// Moves the bytes of `piece` that are mapped as they were at `read_at`. Tiles
+    /// are moved only if nothing at all has changed.
+    pub fn remap(&mut self, edit: &mut Edit, piece: &Piece, read_at: Version) {
         if let Some(written) = self.written_if_unchanged(&piece.bytes, read_at) {
             self.put(edit, piece, written);
             self.live.compacted(piece.bytes.start);
-            return 0;
+            return;
         }
         let mut runs: Vec<(Range<u64>, Version)> = Vec::new();
-        let mut outdated_bytes = 0;
         for segment in self.live.within(piece.bytes.clone()) {
             match runs.last_mut() {
-                _ if segment.born > read_at => outdated_bytes += u64::from(segment.len),
+                _ if segment.born > read_at => {}
                 Some((run, written)) if run.end == segment.start => {
                     run.end = segment.bytes().end;
                     *written = segment.written.max(*written);
@@ -314,7 +299,6 @@ impl VersionedMap {
             piece.clip(&run).into_iter().for_each(|part| self.put(edit, &part, written));
         }
         self.live.compacted(piece.bytes.start);
-        outdated_bytes
     }
 
     fn note_zeroed(&mut self, bytes: Range<u64>, version: Version) {
@@ -416,7 +400,7 @@ impl VersionedMap {
             }
         }
         let pieces = found.iter().filter_map(|segment| segment.piece().clip(&bytes)).collect();
-        (bytes, joined(pieces))
+        (bytes, Piece::joined(pieces))
     }
 
     /// Every piece of `bytes` at a version that is kept. Ends early if the budget runs out.

@@ -25,7 +25,7 @@ impl MapAt<'_> {
         self.staged.into_iter().chain([self.array])
     }
 
-    /// The start of `bytes`, which is not empty, without the descriptors of its extents.
+    /// The start of `bytes`, which is not empty, without the descriptors of its series.
     pub fn page(&self, mut covers: Range<u64>, tiles_from: Option<u64>) -> MapPage {
         let mut runs_of = |layer: Option<(&Array, Version)>| {
             let (array, from) = layer.filter(|_| tiles_from.is_none())?;
@@ -47,7 +47,7 @@ impl MapAt<'_> {
             overlay.extend(staged.iter().map(|piece| grid.tile_of_run(piece)));
         }
         let pieces = lay_over(&below, staged, &covers);
-        MapPage { covers, pieces, tiles, overlay, more_tiles, grid, extents: Vec::new() }
+        MapPage { covers, pieces, tiles, overlay, more_tiles, grid, series: Vec::new() }
     }
 }
 

@@ -19,11 +19,11 @@ use self::array::Keepers;
 pub(crate) use self::array::{Array, Epoch};
 use self::holds::Holds;
 pub(crate) use self::live::{MAX_COMPACTED_SEGMENTS, Segment, WINDOW_BYTES};
-pub(crate) use self::map::{Edit, PAGE_PIECES, joined};
+pub(crate) use self::map::{Edit, PAGE_PIECES};
 pub(crate) use self::map_at::MapAt;
 pub(crate) use self::tiles::ENTRIES_PER_TILE;
 use crate::budget::{Budget, COLLECTION_STEPS, PUBLISHING};
-use crate::extents::Extents;
+use crate::series::SeriesTable;
 use crate::sets::set_member;
 use crate::usage::{Account, Cost, Payer, Usage};
 
@@ -104,7 +104,7 @@ impl Arrays {
         std::mem::take(&mut self.changed)
     }
 
-    /// The memory that all arrays take besides their map entries and extents.
+    /// The memory that all arrays take besides their map entries and series.
     pub fn description_bytes(&self) -> u64 {
         self.description_bytes
     }
@@ -155,7 +155,7 @@ impl Arrays {
     }
 
     /// Frees what nobody can read, for a bounded number of steps.
-    pub fn collect(&mut self, horizon: Version, pins: &BTreeSet<Pin>, extents: &mut Extents) {
+    pub fn collect(&mut self, horizon: Version, pins: &BTreeSet<Pin>, series: &mut SeriesTable) {
         // A delayed collection does not list the pins between its horizon and the last one.
         if horizon < self.horizon {
             return;
@@ -171,7 +171,7 @@ impl Arrays {
             let pins = self.get(id).map(|it| self.pins_on(it, pins, &budget)).unwrap_or_default();
             self.update(id, |array| {
                 let (held, keepers) = (held_epochs(array, &pins), keepers(array, &pins));
-                array.collect(horizon, &held, keepers, extents, &budget);
+                array.collect(horizon, &held, keepers, series, &budget);
             });
             self.charge_keepers(id);
         }

@@ -3,15 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use saltpan_proto::{ExtentId, Version};
+use saltpan_proto::{Grid, SeriesId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::live::{Segment, within};
 use super::tiles::{ENTRIES_PER_TILE, TileSegment};
-use crate::budget::{Budget, EXTENT_STEPS, RETIRE_STEPS};
-use crate::extents::Extents;
-use crate::footprint::{CHARGED_EXTENT_BYTES, ENTRY_BYTES};
+use crate::budget::{Budget, RETIRE_STEPS};
+use crate::footprint::{ENTRY_BYTES, charge_for_series};
 use crate::leaves::{Keyed, Leaves};
+use crate::series::{Record, Reference, SeriesTable};
 use crate::spans::{earliest_start, size_class};
 use crate::usage::Cost;
 
@@ -23,9 +23,9 @@ type Key = (u8, u64, Version);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Dead {
     start: u64,
-    extent: ExtentId,
-    offset: u32,
-    len: u32,
+    series: SeriesId,
+    offset: u64,
+    len: u64,
     born: Version,
     /// The first version that no longer has it.
     died: Version,
@@ -33,13 +33,13 @@ struct Dead {
 
 impl Dead {
     fn new(segment: Segment, died: Version) -> Self {
-        let Segment { start, extent, offset, len, born, .. } = segment;
-        Self { start, extent, offset, len, born, died }
+        let Segment { start, series, offset, len, born, .. } = segment;
+        Self { start, series, offset, len, born, died }
     }
 
     fn segment(&self) -> Segment {
-        let Self { start, extent, offset, len, born, .. } = *self;
-        Segment { start, extent, offset, len, born, written: born }
+        let Self { start, series, offset, len, born, .. } = *self;
+        Segment { start, series, offset, len, born, written: born }
     }
 }
 
@@ -58,7 +58,7 @@ struct Parked {
     cost: Cost,
 }
 
-/// Many segments that died together, just as the live map had them. Their extents still count them
+/// Many segments that died together, just as the live map had them. Their series still count them
 /// as live, until a collection gets to them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Bulk {
@@ -113,15 +113,13 @@ impl Retired {
         self.tiles.insert(TileSegment { died: Some(died), ..segment });
     }
 
-    /// What collection needs to know of a segment or a tile, and how many entries it counts as.
-    fn get(&self, key: Key) -> Option<(Dead, u64)> {
-        self.segments.get(key).map(|dead| (dead.clone(), 1)).or_else(|| {
-            let tile = self.tiles.get(key)?;
-            let TileSegment { len, born, died, .. } = *tile;
-            let dead =
-                Dead { start: key.1, extent: tile.place().0, offset: 0, len, born, died: died? };
-            Some((dead, ENTRIES_PER_TILE as u64))
-        })
+    /// The bytes of a segment or a tile, the versions that have it, and how many entries it counts as.
+    fn get<'a>(&'a self, key: Key, grid: &'a Grid) -> Option<(Reference<'a>, Range<Version>, u64)> {
+        if let Some(dead) = self.segments.get(key) {
+            return Some((dead.segment().reference(), dead.born..dead.died, 1));
+        }
+        let TileSegment { tile, born, died, .. } = self.tiles.get(key)?;
+        Some((Reference::tile(grid, tile), *born..(*died)?, ENTRIES_PER_TILE as u64))
     }
 
     pub fn recent_entries(&self) -> usize {
@@ -187,12 +185,13 @@ impl Retired {
     }
 
     /// Frees the segments that died by `horizon` and that none of `pins` sees, while the budget
-    /// lasts. Says how many extents it has found to have no live bytes left.
+    /// lasts. Gives the memory of the series that it has found to have no live bytes left.
     pub fn collect(
         &mut self,
         horizon: Version,
         pins: &BTreeSet<Version>,
-        extents: &mut Extents,
+        grid: &Grid,
+        series: &mut SeriesTable,
         budget: &Budget,
     ) -> u64 {
         let mut no_longer_live = 0;
@@ -204,30 +203,29 @@ impl Retired {
             still_pinned
         });
         while !budget.is_spent()
-            && let Some(key) = self.next_passed(horizon, extents, &mut no_longer_live)
+            && let Some((key, was_in_bulk)) = self.next_passed(horizon)
         {
-            let Some((segment, entries)) = self.get(key) else { continue };
-            let mut seeing = pins.range(segment.born..segment.died);
+            let Some((reference, versions, entries)) = self.get(key, grid) else { continue };
+            budget.try_spend(entries * RETIRE_STEPS);
+            if was_in_bulk {
+                budget.try_spend(series.steps_to_count(&reference));
+                no_longer_live += series.retire(&reference, horizon);
+            }
+            let mut seeing = pins.range(versions);
             if let Some(&first) = seeing.next() {
-                let last = seeing.next_back().map_or(first, |&last| last);
+                let (last, cost) =
+                    (*seeing.next_back().unwrap_or(&first), cost_of(&reference, series));
                 let parked = self.parked.entry((first, last)).or_default();
                 parked.keys.push(key);
-                let data_bytes = u64::from(segment.len);
-                let record = extents.get(segment.extent);
-                let part_of_extent =
-                    record.map_or(0, |it| CHARGED_EXTENT_BYTES * data_bytes / it.extent.len);
-                let memory_bytes = entries * ENTRY_BYTES + part_of_extent;
-                let flash_bytes = extents.flash_bytes(segment.extent, data_bytes);
-                parked.cost = parked.cost + Cost { memory_bytes, data_bytes, flash_bytes };
+                parked.cost = parked.cost
+                    + cost
+                    + Cost { memory_bytes: entries * ENTRY_BYTES, ..Cost::default() };
             } else {
-                let count = extents.count();
-                extents.release(segment.extent, segment.len.into());
-                budget.try_spend((count - extents.count()) * EXTENT_STEPS);
+                budget.try_spend(series.release(&reference, horizon));
                 if self.segments.remove(key).is_none() {
                     self.tiles.remove(key);
                 }
             }
-            budget.try_spend(entries * RETIRE_STEPS);
         }
         budget.try_spend(4 * self.parked.len() as u64);
         if self.recent.capacity() > 4 * self.recent.len() {
@@ -236,39 +234,47 @@ impl Retired {
         no_longer_live
     }
 
-    /// A segment that died by `horizon`, and that no collection has looked at.
-    fn next_passed(
-        &mut self,
-        horizon: Version,
-        extents: &mut Extents,
-        no_longer_live: &mut u64,
-    ) -> Option<Key> {
+    /// A segment that died by `horizon` and that no collection has looked at, and whether its series
+    /// still counts it as live.
+    fn next_passed(&mut self, horizon: Version) -> Option<(Key, bool)> {
         if self.recent.front().is_some_and(|&(died, _)| died <= horizon) {
-            return self.recent.pop_front().map(|(_, key)| key);
+            return self.recent.pop_front().map(|(_, key)| (key, false));
         }
         let bulk = self.bulks.front_mut().filter(|bulk| bulk.died <= horizon)?;
         let key = if let Some(first) = { bulk.segments.iter().next().map(Segment::key) } {
             let dead = Dead::new(bulk.segments.remove(first)?, bulk.died);
             let key = dead.key();
             self.segments.insert(dead);
+            self.entries_in_bulks -= 1;
             key
         } else {
             let key = bulk.tiles.iter().next()?.key();
             self.tiles.insert(TileSegment { died: Some(bulk.died), ..bulk.tiles.remove(key)? });
+            self.entries_in_bulks -= ENTRIES_PER_TILE;
             key
         };
         if bulk.segments.len() + bulk.tiles.len() == 0 {
             self.bulks.pop_front();
         }
-        let (dead, entries) = self.get(key)?;
-        self.entries_in_bulks -= entries as usize;
-        *no_longer_live += u64::from(extents.retire(dead.extent, dead.len.into(), horizon));
-        Some(key)
+        Some((key, true))
     }
 
     /// The flash that only pinned versions use, `pin` among them.
     pub fn flash_bytes(&self, pin: Version) -> u64 {
         let seen = self.parked.iter().filter(|&(&(first, last), _)| (first..=last).contains(&pin));
         seen.map(|(_, parked)| parked.cost.flash_bytes).sum()
+    }
+}
+
+/// What it costs to keep some bytes of a series, with their part of its record.
+fn cost_of(reference: &Reference, series: &SeriesTable) -> Cost {
+    let part = |it: &Record| {
+        u128::from(charge_for_series(&it.series)) * u128::from(reference.len)
+            / u128::from(it.series.bytes())
+    };
+    Cost {
+        memory_bytes: series.get(reference.series).map_or(0, part) as u64,
+        data_bytes: reference.len,
+        flash_bytes: series.flash_bytes(reference.series, reference.len),
     }
 }

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use saltpan_proto::{ExtentId, Grid, Source, Tile, Version};
+use saltpan_proto::{Grid, SeriesId, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
 use super::live::Segment;
@@ -20,11 +20,11 @@ const FIRST_SEARCH_STEPS: u64 = 128;
 /// Size class (see [`crate::spans`]), start and birth.
 pub(super) type Key = (u8, u64, Version);
 
-/// A tile that lies in one extent. The fields are as in a [`Segment`].
+/// A tile that lies in one series. The fields are as in a [`Segment`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TileSegment {
     pub tile: Tile,
-    pub len: u32,
+    pub len: u64,
     pub born: Version,
     pub written: Version,
     /// The first version that no longer has it, once it has been retired by itself.
@@ -41,7 +41,7 @@ impl Keyed for TileSegment {
 
 impl TileSegment {
     pub fn new(grid: &Grid, tile: Tile, born: Version, written: Version) -> Self {
-        Self { len: grid.len(&tile) as u32, tile, born, written, died: None }
+        Self { len: grid.len(&tile), tile, born, written, died: None }
     }
 
     pub fn of_run(grid: &Grid, run: &Segment) -> Self {
@@ -49,19 +49,20 @@ impl TileSegment {
         Self { tile: grid.tile_of_run(&run.piece()), len, born, written, died: None }
     }
 
-    /// Its extent, and where in that its first byte lies.
-    pub fn place(&self) -> (ExtentId, u64) {
-        match self.tile.source {
-            Source::Extent { id, offset } => (id, offset),
-            Source::Hole => (ExtentId::ZEROS, 0),
-        }
-    }
-
     pub fn as_run(&self) -> Option<Segment> {
-        let (&Self { len, born, written, .. }, (extent, offset)) = (self, self.place());
-        let (start, offset) = (self.tile.span.start, offset as u32);
-        let is_run = length(&self.tile.span) == u64::from(len);
-        is_run.then_some(Segment { start, extent, offset, len, born, written })
+        let (series, offset) = match self.tile.source {
+            Source::Series { id, offset } => (id, offset),
+            Source::Hole => (SeriesId::ZEROS, 0),
+        };
+        let (&Self { len, born, written, .. }, start) = (self, self.tile.span.start);
+        (length(&self.tile.span) == len).then_some(Segment {
+            start,
+            series,
+            offset,
+            len,
+            born,
+            written,
+        })
     }
 
     pub fn is_seen_by(&self, version: Version) -> bool {

@@ -80,11 +80,14 @@ impl Chores {
         match job {
             Job::Move(id) => self.repair.due(now, directory, id).is_some(),
             Job::Defragment(id, number) => compaction::is_window_due(directory, id, number, quiet),
-            Job::Evacuate(id) => directory.extents.get(id).is_some_and(|record| {
-                if directory.extents.standing().spares_left(&record.extent) < 0 {
-                    record.live_bytes > 0 && self.repair.is_given_up(now, record)
-                } else {
-                    record.touched <= quiet && directory.extents.wasteful().contains(&id)
+            Job::Evacuate(id) => directory.series.get(id.series()).is_some_and(|record| {
+                let number = id.number();
+                match record.series.get(number) {
+                    Some(extent) if directory.series.standing().spares_left(extent.set) < 0 => {
+                        record.live.of(&record.series, number) > 0
+                            && self.repair.is_given_up(now, extent.set)
+                    }
+                    _ => record.wasteful.get(&number).is_some_and(|&since| since <= quiet),
                 }
             }),
         }
@@ -151,10 +154,7 @@ impl Chores {
                 Job::Defragment(id, number) => {
                     compaction::defragment(directory, id, number, &budget)
                 }
-                Job::Evacuate(id) | Job::Move(id) => directory
-                    .extents
-                    .get(id)
-                    .and_then(|record| compaction::evacuate(directory, record, &budget)),
+                Job::Evacuate(id) | Job::Move(id) => compaction::evacuate(directory, id, &budget),
             };
             if let steps @ LONG_PLAN_STEPS.. = steps_before - budget.left() {
                 self.compaction.paused_until = now + PAUSE_PER_STEP * steps as u32;
@@ -171,13 +171,13 @@ impl Chores {
 /// Whether what a job is about has changed for the better since its chore was given out.
 fn has_progressed(directory: &Directory, job: Job, given_at: Version) -> bool {
     match job {
-        Job::Move(id) => directory.extents.get(id).is_none_or(|record| {
+        Job::Move(id) => directory.series.extent(id).is_none_or(|(record, extent)| {
             // A move that leaves the extent in need must not be repeated at full speed.
-            let key = (directory.extents.standing().spares_left(&record.extent), id);
-            record.moved > given_at && !directory.extents.health().needing_repair.contains(&key)
+            let key = (directory.series.standing().spares_of(&extent), id);
+            record.moved > given_at && !directory.series.health().needing_repair.contains(&key)
         }),
         Job::Evacuate(id) => {
-            directory.extents.get(id).is_none_or(|record| record.touched > given_at)
+            directory.series.extent(id).is_none_or(|(it, _)| it.touched > given_at)
         }
         Job::Defragment(id, number) => !compaction::is_window_due(directory, id, number, given_at),
     }

@@ -6,14 +6,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use saltpan_proto::directory::{Chore, Rewrite};
-use saltpan_proto::{ArrayId, ExtentId, Source, Version};
+use saltpan_proto::{ArrayId, ExtentId, SeriesId, Source, Version};
 
 use super::jobs::Job;
 use crate::Directory;
 use crate::arrays::{Array, MAX_COMPACTED_SEGMENTS, Segment, WINDOW_BYTES};
-use crate::budget::Budget;
-use crate::extents::Record;
-use crate::spans::{intersection, length};
+use crate::budget::{Budget, TILE_STEPS};
+use crate::series::Record;
+use crate::spans::length;
 
 /// A window that this many commits have fragmented is compacted without waiting for quiet.
 const BUSY_COMMITS: u32 = 512;
@@ -37,14 +37,33 @@ impl Compaction {
     pub fn candidates(&mut self, directory: &Directory) -> Vec<Job> {
         let windows = directory.arrays.fragmented_from(self.next_window);
         let windows = take_turn(windows, &mut self.next_window);
-        let extents =
-            |set: &BTreeSet<_>, next: &mut _| take_turn(set.range(*next..).copied(), next);
-        let damaged = extents(&directory.extents.health().partly_readable, &mut self.next_damaged);
-        let wasteful = extents(directory.extents.wasteful(), &mut self.next_wasteful);
+        let (health, wasteful) = (directory.series.health(), directory.series.wasteful());
+        let damaged = extents_from(directory, &health.partly_readable, self.next_damaged, |it| {
+            let standing = directory.series.standing();
+            let is_lost: Vec<_> =
+                it.series.sets().iter().map(|it| standing.spares_left(it) < 0).collect();
+            it.series.extents().filter(move |it| is_lost[it.set_number]).map(|it| it.number)
+        });
+        let wasteful =
+            extents_from(directory, wasteful, self.next_wasteful, |it| it.wasteful.keys().copied());
+        let damaged = take_turn(damaged, &mut self.next_damaged);
+        let wasteful = take_turn(wasteful, &mut self.next_wasteful);
         let evacuations = damaged.into_iter().chain(wasteful).map(Job::Evacuate);
         let windows = windows.into_iter().map(|(id, at)| Job::Defragment(id, at));
         evacuations.chain(windows).collect()
     }
+}
+
+/// Some extents of each of these series, from `first` on.
+fn extents_from<'a, N: Iterator<Item = u32>>(
+    directory: &'a Directory,
+    series: &'a BTreeSet<SeriesId>,
+    first: ExtentId,
+    numbers_of: impl Fn(&'a Record) -> N,
+) -> impl Iterator<Item = ExtentId> {
+    let records = series.range(first.series()..).filter_map(|&id| directory.series.get(id));
+    let ids = records.flat_map(move |it| numbers_of(it).map(|number| it.series.id.extent(number)));
+    ids.filter(move |&id| id >= first)
 }
 
 fn take_turn<T: Default>(mut rest: impl Iterator<Item = T>, next: &mut T) -> Vec<T> {
@@ -83,29 +102,35 @@ pub(super) fn defragment(
 }
 
 /// A chore for the first readable bytes that still map to an extent.
-pub(super) fn evacuate(directory: &Directory, record: &Record, budget: &Budget) -> Option<Chore> {
-    record.uses.iter().find_map(|(id, span)| {
-        let array = directory.arrays.get(*id).filter(|array| array.target.is_none())?;
-        let (live, extent) = (&array.map.live, record.extent.id);
-        let run = first_run(directory, live.within(span.clone()), extent);
-        let Some(run) = run else {
-            let (bytes, scratch) =
-                (first_tiled_span(directory, array, span, extent, budget)?, array.spec.scratch);
-            return Some(Chore::Compact {
-                array: *id,
-                bytes,
-                scratch,
-                rewrite: Rewrite::TilesIn(extent),
-            });
+pub(super) fn evacuate(directory: &Directory, id: ExtentId, budget: &Budget) -> Option<Chore> {
+    let record = directory.series.get(id.series())?;
+    let extent = (id.series(), record.series.get(id.number())?.bytes);
+    record.uses.iter().find_map(|(array, span)| {
+        let array = directory.arrays.get(*array).filter(|array| array.target.is_none())?;
+        let segments = array.map.live.within(span.clone()).take_while(|_| budget.try_spend(1));
+        let (bytes, rewrite) = match first_run(directory, segments, &extent) {
+            Some(run) => (run.start..run.end.min(run.start + WINDOW_BYTES), Rewrite::Runs),
+            None => {
+                (first_tiled_span(directory, array, span, &extent, budget)?, Rewrite::TilesIn(id))
+            }
         };
-        let bytes = run.start..run.end.min(run.start + WINDOW_BYTES);
-        Some(Chore::Compact {
-            array: *id,
-            bytes,
-            scratch: array.spec.scratch,
-            rewrite: Rewrite::Runs,
-        })
+        Some(Chore::Compact { array: array.id, bytes, scratch: array.spec.scratch, rewrite })
     })
+}
+
+/// A series, and the offsets of one of its extents.
+type Place = (SeriesId, Range<u64>);
+
+/// The part of an extent among the `len` bytes from `source` on, counted from there. May be empty.
+fn part_of((series, bytes): &Place, source: Source, len: u64) -> Range<u64> {
+    match source {
+        Source::Series { id, offset } if id == *series => {
+            let [start, end] =
+                [bytes.start, bytes.end].map(|it| it.saturating_sub(offset).min(len));
+            start..end
+        }
+        _ => 0..0,
+    }
 }
 
 /// A span in which the tiles that lie in `extent` are readable, and hold about a window's bytes at
@@ -114,22 +139,24 @@ fn first_tiled_span(
     directory: &Directory,
     array: &Array,
     within: &Range<u64>,
-    extent: ExtentId,
+    extent: &Place,
     budget: &Budget,
 ) -> Option<Range<u64>> {
     let grid = array.map.live.grid();
-    let serves = |node| directory.extents.standing().serves(node);
-    let lost = directory.extents.get(extent)?.extent.unreadable(serves);
+    let serves = |node| directory.series.standing().serves(node);
     let tiles = array.map.all_tiles(directory.version(), within.clone(), budget);
-    tiles.filter(|tile| tile.source.extent() == Some(extent)).find_map(|tile| {
-        let Source::Extent { offset, .. } = tile.source else { return None };
-        let used = offset..offset + grid.source_len(tile);
-        let lost = lost.iter().map(|lost| intersection(lost, &used)).filter(|it| !it.is_empty());
-        let readable = first_gap(used.clone(), &lost.collect::<Vec<_>>());
-        let run_bytes = length(&grid.bounds(tile)[0]);
+    let mut tiles =
+        tiles.filter(|it| it.source.series() == Some(extent.0) && budget.try_spend(TILE_STEPS));
+    tiles.find_map(|tile| {
+        let tile =
+            grid.clip_in_source(tile, part_of(extent, tile.source, grid.source_len(tile)))?;
+        let len = grid.source_len(&tile);
+        let readable =
+            first_gap(0..len, directory.unreadable_from(tile.source, len, serves).as_slice());
+        let run_bytes = length(&grid.bounds(&tile)[0]);
         let most_bytes = WINDOW_BYTES.min(run_bytes.saturating_mul(MAX_COMPACTED_SEGMENTS as u64));
         let end = readable.end.min(readable.start + most_bytes);
-        Some(grid.clip_in_source(tile, readable.start - offset..end - offset)?.span)
+        Some(grid.clip_in_source(&tile, readable.start..end)?.span)
     })
 }
 
@@ -138,13 +165,20 @@ fn first_tiled_span(
 fn first_run(
     directory: &Directory,
     segments: impl Iterator<Item = Segment>,
-    extent: ExtentId,
+    extent: &Place,
 ) -> Option<Range<u64>> {
-    let serves = |node| directory.extents.standing().serves(node);
+    let serves = |node| directory.series.standing().serves(node);
+    let parts = segments.flat_map(|segment| {
+        let (piece, start) = (segment.piece(), segment.start);
+        let ours = part_of(extent, piece.source, segment.len);
+        let (first, end) = (start + ours.start, start + ours.end);
+        let parts = [(start..first, false), (first..end, true), (end..u64::MAX, false)];
+        parts.into_iter().filter_map(move |(bytes, is_ours)| Some((piece.clip(&bytes)?, is_ours)))
+    });
     let mut run: Option<Range<u64>> = None;
-    for segment in segments.skip_while(|it| it.extent != extent).take(MAX_COMPACTED_SEGMENTS) {
-        let (bytes, is_ours) = (segment.bytes(), segment.extent == extent);
-        let readable = first_gap(bytes.clone(), &directory.unreadable_in(&segment.piece(), serves));
+    for (piece, is_ours) in parts.skip_while(|(_, is_ours)| !is_ours).take(MAX_COMPACTED_SEGMENTS) {
+        let bytes = piece.bytes.clone();
+        let readable = first_gap(bytes.clone(), &directory.unreadable_in(&piece, serves));
         let start = match &run {
             Some(_) if readable.start != bytes.start => break,
             Some(_) if !is_ours && length(&bytes) >= WINDOW_BYTES / 4 => break,

@@ -17,7 +17,7 @@ const MAX_FAILURES_KEPT: usize = 16_384;
 /// What a chore is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Job {
-    /// Other holders for an extent: repair, drain or rebalancing.
+    /// Other holders for an extent and the rest of its step: repair, drain or rebalancing.
     Move(ExtentId),
     /// Rewriting what is left of an extent that is mostly dead or partly lost.
     Evacuate(ExtentId),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use saltpan_proto::directory::{Heartbeat, Pin, Upkeep};
 use saltpan_proto::planted::Bug;
-use saltpan_proto::{Life, NodeId, ShardKey, Version};
+use saltpan_proto::{Garbage, Life, NodeId, Version};
 
 use crate::Directory;
 
@@ -24,7 +24,7 @@ struct Lease {
     heard: Duration,
     is_unreachable: bool,
     report: Option<Heartbeat>,
-    garbage: VecDeque<ShardKey>,
+    garbage: VecDeque<Garbage>,
 }
 
 #[derive(Debug, Default)]
@@ -120,11 +120,11 @@ impl Leases {
         Some((horizon, pins.filter(|_| !Bug::EarlyCollection.is_planted()).collect()))
     }
 
-    pub fn queue_garbage(&mut self, node: NodeId, key: ShardKey) {
+    pub fn queue_garbage(&mut self, node: NodeId, garbage: &Garbage) {
         if let Some(lease) = self.leases.get_mut(&node)
             && lease.garbage.len() < MAX_QUEUED_GARBAGE
         {
-            lease.garbage.push_back(key);
+            lease.garbage.push_back(garbage.clone());
         }
     }
 
@@ -132,7 +132,7 @@ impl Leases {
         self.leases.get(&node).is_some_and(|lease| !lease.garbage.is_empty())
     }
 
-    pub fn take_garbage(&mut self, node: NodeId) -> Vec<ShardKey> {
+    pub fn take_garbage(&mut self, node: NodeId) -> Vec<Garbage> {
         let Some(lease) = self.leases.get_mut(&node) else { return Vec::new() };
         lease.garbage.drain(..lease.garbage.len().min(MAX_GARBAGE_IN_REPLY)).collect()
     }

@@ -120,7 +120,10 @@ impl Steward {
     pub fn handle_applied(&mut self, now: Duration, directory: &Directory, effects: &Effects) {
         self.advance(now, directory);
         self.awaits_reports = self.awaits_reports || directory.arrays.awaits_horizon();
-        effects.garbage.iter().for_each(|&(node, key)| self.leases.queue_garbage(node, key));
+        effects
+            .garbage
+            .iter()
+            .for_each(|(node, garbage)| self.leases.queue_garbage(*node, garbage));
     }
 
     /// No voter can reach the node, so its lease need not run its full length.

@@ -4,14 +4,15 @@
 //! older than its arrival, so nothing moves back and forth. Newer data is spread by its writers.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
 use std::time::Duration;
 
 use saltpan_proto::directory::Chore;
-use saltpan_proto::{ExtentId, NodeId, Version};
+use saltpan_proto::{Extent, ExtentId, HolderSet, NodeId, Version};
 
 use super::jobs::{Job, Jobs};
 use crate::Directory;
+use crate::series::Record;
+use crate::spans::length;
 
 /// A node has its share once it is this full, relative to the pool.
 const FAIR_SHARE: f64 = 0.85;
@@ -33,6 +34,7 @@ pub(super) struct Rebalancing {
 
 #[derive(Debug)]
 struct Move {
+    extents: Vec<ExtentId>,
     from: NodeId,
     to: NodeId,
     bytes: f64,
@@ -45,7 +47,31 @@ fn capacity(directory: &Directory, node: NodeId) -> f64 {
 
 /// How full a node would be with `extra_bytes` more.
 fn fill(directory: &Directory, node: NodeId, extra_bytes: f64) -> f64 {
-    (directory.extents.held_bytes(node) as f64 + extra_bytes) / capacity(directory, node)
+    (directory.series.held_bytes(node) as f64 + extra_bytes) / capacity(directory, node)
+}
+
+/// The first step of a series in which a shard could move `from` one node `to` another: its extents
+/// are free, well protected and mostly live.
+fn movable(
+    directory: &Directory,
+    record: &Record,
+    (from, to): (NodeId, NodeId),
+    is_free: impl Fn(ExtentId) -> bool,
+) -> Vec<Extent> {
+    let (series, standing) = (&record.series, directory.series.standing());
+    let suits = |set: &HolderSet| {
+        standing.spares_left(set) >= standing.wanted_spares(false)
+            && set.nodes().any(|holder| holder == from)
+            && set.nodes().all(|holder| holder != to)
+    };
+    let suitable: Vec<_> = series.sets().iter().map(suits).collect();
+    let is_worth_it = |number| {
+        is_free(series.id.extent(number))
+            && record.live.of(series, number) * 2 > length(&series.bytes_of(number))
+    };
+    let first = series.extents().find(|it| suitable[it.set_number] && is_worth_it(it.number));
+    let step = first.into_iter().flat_map(|first| record.step_from(first.number));
+    step.filter(|extent| is_worth_it(extent.id.number())).collect()
 }
 
 impl Rebalancing {
@@ -59,7 +85,7 @@ impl Rebalancing {
         self.sources = fills.iter().take(SOURCES_TRIED).map(|&(_, node)| node).collect();
     }
 
-    /// A shard for `node` to take over, of an extent that has been left alone since `settled`.
+    /// Shards for `node` to take over, of a series that was written before `settled`.
     pub fn next(
         &mut self,
         now: Duration,
@@ -72,45 +98,50 @@ impl Rebalancing {
             return None;
         }
         let arrived = directory.nodes.tenures.get(&node)?.empty_at;
-        let standing = directory.extents.standing();
         self.forget_finished(now, directory, jobs);
         let (share, own_due) = (self.pool_fill * FAIR_SHARE, self.bytes_due(node));
         if fill(directory, node, own_due + MIN_SHORTFALL_BYTES) > share {
             return None;
         }
         for (source, source_due) in self.fullest_first(directory) {
-            let from = self.cursors.remove(&source).map_or(Bound::Unbounded, Bound::Excluded);
-            for record in directory.extents.held_by(source, from).take(MAX_LOOKED_AT) {
-                let (extent, job) = (&record.extent, Job::Move(record.extent.id));
-                let shard_bytes = extent.shard_bytes() as f64;
-                let source_left = fill(directory, source, source_due - shard_bytes);
-                self.cursors.insert(source, extent.id);
-                if !record.scratch
-                    && record.born < arrived
-                    && record.touched <= settled
-                    && record.live_bytes * 2 > extent.len
-                    && standing.spares_left(extent) >= standing.wanted_spares(false)
-                    && extent.shards().all(|(holder, _)| holder != node)
-                    && source_left >= fill(directory, node, own_due + shard_bytes).max(share)
-                    && jobs.is_open(now, job)
-                {
-                    self.moves
-                        .insert(extent.id, Move { from: source, to: node, bytes: shard_bytes });
-                    let (extent, vacate, prefer) = (extent.clone(), Some(source), Some(node));
-                    return Some((
-                        job,
-                        Chore::Reprotect { extent, vacate, prefer, scratch: false },
-                    ));
+            let after = self.cursors.remove(&source);
+            let records = directory.series.held_by(source, after.unwrap_or_default().series());
+            let last_of = |record: &Record| record.series.id.extent(u32::MAX);
+            for record in records.filter(|it| Some(last_of(it)) > after).take(MAX_LOOKED_AT) {
+                let is_old = !record.scratch && record.born < arrived && record.born <= settled;
+                let is_free = |id| Some(id) > after && is_old && self.is_free(now, jobs, id);
+                let mut extents = movable(directory, record, (source, node), is_free);
+                // The source keeps its own share, and ends up no emptier than the node.
+                let mut bytes = 0.0;
+                extents.retain(|extent| {
+                    let more = bytes + extent.shard_bytes() as f64;
+                    let fits = fill(directory, node, own_due + bytes) < share
+                        && fill(directory, source, source_due - more)
+                            >= fill(directory, node, own_due + more).max(share);
+                    bytes = if fits { more } else { bytes };
+                    fits
+                });
+                let ids: Vec<_> = extents.iter().map(|extent| extent.id).collect();
+                self.cursors.insert(source, ids.first().copied().unwrap_or(last_of(record)));
+                if let Some(&id) = ids.first() {
+                    self.moves.insert(id, Move { extents: ids, from: source, to: node, bytes });
+                    let (vacate, prefer) = (Some(source), Some(node));
+                    let chore = Chore::Reprotect { extents, vacate, prefer, scratch: false };
+                    return Some((Job::Move(id), chore));
                 }
             }
         }
         None
     }
 
+    fn is_free(&self, now: Duration, jobs: &Jobs, id: ExtentId) -> bool {
+        jobs.is_open(now, Job::Move(id)) && !self.moves.values().any(|it| it.extents.contains(&id))
+    }
+
     fn forget_finished(&mut self, now: Duration, directory: &Directory, jobs: &Jobs) {
         self.moves.retain(|&id, &mut Move { from, .. }| {
-            let record = directory.extents.get(id).filter(|_| !jobs.is_open(now, Job::Move(id)));
-            record.is_some_and(|record| record.extent.shards().any(|(holder, _)| holder == from))
+            let found = directory.series.extent(id).filter(|_| !jobs.is_open(now, Job::Move(id)));
+            found.is_some_and(|(_, extent)| extent.shards().any(|(holder, _)| holder == from))
         });
     }
 

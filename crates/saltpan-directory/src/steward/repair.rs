@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use saltpan_proto::directory::Chore;
-use saltpan_proto::{ExtentId, NodeId, Version};
+use saltpan_proto::{ExtentId, HolderSet, NodeId, Version};
 
 use super::jobs::{Job, Jobs};
 use crate::Directory;
-use crate::extents::Record;
 
 /// How long a holder may be away before its shards are made anew,
 const GRACE: Duration = Duration::from_secs(10);
@@ -36,7 +35,7 @@ impl Repair {
             return;
         }
         let from = self.cursor.take().unwrap_or_default();
-        for (looked_at, &key) in directory.extents.health().needing_repair.range(from..).enumerate()
+        for (looked_at, &key) in directory.series.health().needing_repair.range(from..).enumerate()
         {
             if looked_at == MAX_LOOKED_AT_PER_POLL || self.queue.len() == MAX_QUEUED {
                 self.cursor = Some(key);
@@ -64,35 +63,35 @@ impl Repair {
         }
     }
 
-    /// How many more losses an extent could take if the holders away for under `grace` came back.
-    fn spares_hoped_for(&self, now: Duration, record: &Record, grace: Duration) -> i16 {
-        record.extent.spares(|node| self.away.get(&node).is_none_or(|&since| now < since + grace))
+    /// How many more losses a set could take if the holders away for under `grace` came back.
+    fn spares_hoped_for(&self, now: Duration, set: &HolderSet, grace: Duration) -> i16 {
+        set.spares(|node| self.away.get(&node).is_none_or(|&since| now < since + grace))
     }
 
-    /// Whether an extent has been unreadable for longer than a restart takes.
-    pub fn is_given_up(&self, now: Duration, record: &Record) -> bool {
-        self.spares_hoped_for(now, record, GRACE) < 0
+    /// Whether a set has been beyond repair for longer than a restart takes.
+    pub fn is_given_up(&self, now: Duration, set: &HolderSet) -> bool {
+        self.spares_hoped_for(now, set, GRACE) < 0
     }
 
-    /// The chore for an extent, if it needs one now and there are nodes enough for it to help.
-    pub fn due(&self, now: Duration, directory: &Directory, id: ExtentId) -> Option<Chore> {
-        let (record, standing) = (directory.extents.get(id)?, directory.extents.standing());
-        let left = standing.spares_left(&record.extent);
-        let wanted = standing.wanted_spares(record.scratch);
+    /// If an extent needs other holders now, and there are nodes enough for that to help: the holder
+    /// that it must leave, if any.
+    pub fn due(
+        &self,
+        now: Duration,
+        directory: &Directory,
+        id: ExtentId,
+    ) -> Option<Option<NodeId>> {
+        let ((record, extent), standing) =
+            (directory.series.extent(id)?, directory.series.standing());
+        let set = record.series.get(id.number())?.set;
+        let (left, wanted) = (standing.spares_left(set), standing.wanted_spares(record.scratch));
         let grace = if left == 0 { SHORT_GRACE } else { GRACE };
-        let is_short = self.spares_hoped_for(now, record, grace) < wanted
+        let is_short = self.spares_hoped_for(now, set, grace) < wanted
             && self.up_nodes as i64 - 1 > i64::from(left);
-        let sharing =
-            record.shares_domain.then(|| directory.nodes.holder_sharing_domain(&record.extent));
-        let vacate = standing.leaving_holder(&record.extent).or(sharing.flatten());
-        (left >= 0 && (is_short || record.shares_domain || vacate.is_some())).then(|| {
-            Chore::Reprotect {
-                extent: record.extent.clone(),
-                vacate,
-                prefer: None,
-                scratch: record.scratch,
-            }
-        })
+        let shares_domain = record.sharing_domain.contains(&id.number());
+        let sharing = shares_domain.then(|| directory.nodes.holder_sharing_domain(&extent));
+        let vacate = standing.leaving_holder(set).or(sharing.flatten());
+        (left >= 0 && (is_short || shares_domain || vacate.is_some())).then_some(vacate)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -112,9 +111,14 @@ impl Repair {
     ) -> Option<(Job, Chore)> {
         while let Some(id) = self.queue.pop_front() {
             if jobs.is_open(now, Job::Move(id))
-                && let Some(chore) = self.due(now, directory, id)
+                && let Some(vacate) = self.due(now, directory, id)
+                && let Some(record) = directory.series.get(id.series())
             {
-                return Some((Job::Move(id), chore));
+                let (extents, scratch) = (record.step_from(id.number()).collect(), record.scratch);
+                return Some((
+                    Job::Move(id),
+                    Chore::Reprotect { extents, scratch, vacate, prefer: None },
+                ));
             }
         }
         None

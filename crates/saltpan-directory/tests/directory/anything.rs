@@ -12,6 +12,24 @@ use serde::de::DeserializeOwned;
 use crate::leader::Leader;
 use crate::pool::*;
 
+fn cut_into_a_long_series(pool: &mut Pool, cut: &Index) -> Command {
+    let array = pool.create(spec("e", &[8, 4, 2]));
+    let sweep = pool.sweep(array, &Index::default(), 7, &[0, 1, 2, 3]);
+    pool.must(Command::Commit(sweep));
+    Command::Commit(pool.sweep(array, cut, 5, &[1, 2, 3]))
+}
+
+/// Valid questions about what a node holds.
+fn about_holdings(node: NodeId, key: ShardKey) -> [Query; 4] {
+    let key = SeriesKey::of(key);
+    [
+        Query::Holdings { node, after: Some(key) },
+        Query::SeriesVerdicts { node, keys: vec![key] },
+        Query::Shards { node, keys: vec![key] },
+        Query::Series(vec![key.series]),
+    ]
+}
+
 /// A busy pool, and valid things to say to it.
 fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
     let mut pool = Pool::new(5);
@@ -37,6 +55,7 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
     let part = pool.lock_part(batch, 1, &[update(staged, 40..70)]);
     let of_part = pool.extent(part, 20, 1, &[1, 2, 3]);
     let mut commands = vec![
+        cut_into_a_long_series(&mut pool, &column),
         Command::OpenBatch { txn: pool.txn(1), user: user(1), owner },
         stage_command(batch, pool.record(part, staged, 45, &of_part)),
         stage_command(batch, pool.append_record(staged, 5)),
@@ -60,7 +79,7 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
         Command::Commit(pool.append_record(grid, 1)),
         Command::Commit(tiled),
         Command::Close { txn },
-        Command::Relocate { txn: repair, extent: moved, lives: pool.lives() },
+        Command::Relocate { txn: repair, extents: vec![moved], lives: pool.lives() },
         pool.remap(array, pool.version(), &[piece(5..50, &extent, 0)]).0,
         Command::Upkeep(Upkeep::Expire { node, life: pool.life(node.0) }),
         Command::Upkeep(Upkeep::Collect {
@@ -109,10 +128,9 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
         Query::Map { array: grid, version: Version(40), bytes: 3..70, tiles_from: Some(2) },
         Query::Changed { user: user(1), array: grid, index: strided, since: version },
         Query::Changed { user: user(1), array, index: index(3..9), since: version },
-        Query::Holdings { node, after: Some(key) },
         Query::Status,
     ];
-    (pool, commands, queries)
+    (pool, commands, [queries, about_holdings(node, key).into()].concat())
 }
 
 /// The encodings of some awkward numbers.

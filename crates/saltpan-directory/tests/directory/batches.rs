@@ -24,8 +24,8 @@ fn half_published() -> (Pool, [ArrayId; 2], TxnId) {
     (pool, arrays, batch)
 }
 
-fn extent_of(piece: &Piece) -> ExtentId {
-    let Source::Extent { id, .. } = piece.source else { panic!("a hole") };
+fn extent_of(piece: &Piece) -> SeriesId {
+    let Source::Series { id, .. } = piece.source else { panic!("a hole") };
     id
 }
 
@@ -84,7 +84,7 @@ fn other_changes_to_its_arrays_wait_and_are_not_lost() {
     let _ = pool.apply(compaction);
     let pieces = pool.map(array, pool.version(), 0..PIECES + 4).expect("it is there");
     assert_eq!(pieces.len() as u64, PIECES + 2);
-    let is_stale = |piece| extent_of(piece) == packed.id;
+    let is_stale = |piece| extent_of(piece) == packed.id.series();
     assert!(!pieces.iter().any(is_stale), "compaction brought back what the batch replaced");
 }
 

@@ -29,8 +29,8 @@ fn a_record_that_breaks_a_rule_is_refused_for_good_and_changes_nothing() {
         |_, commit| commit.user = user(2),
         |_, commit| commit.writes[0].pieces[0].bytes = 11..21,
         |_, commit| commit.writes.push(commit.writes[0].clone()),
-        |_, commit| commit.extents[0].len = 9,
-        |_, commit| commit.extents[0].holders[1] = commit.extents[0].holders[0],
+        |_, commit| change_extent(commit, |it| it.len = 9),
+        |_, commit| change_extent(commit, |it| it.holders[1] = it.holders[0]),
     ];
     for (number, spoil) in spoilers.into_iter().enumerate() {
         let (mut pool, good) = prepared();
@@ -59,9 +59,10 @@ fn hazard_4_a_holder_must_serve_in_the_life_that_acknowledged() {
         spoil(&mut pool);
         let stale = pool.must(Command::Commit(commit.clone()));
         assert_eq!(stale, Applied::StaleHolders(vec![NodeId(3)]));
-        commit.extents[0].holders[2] = None;
+        change_extent(&mut commit, |it| it.holders[2] = None);
         assert_eq!(pool.must(Command::Commit(commit.clone())), Applied::StaleHolders(vec![]));
-        commit.extents[0].holders[2] = Some(Holder { node: NodeId(4), placed_by: commit.txn });
+        let other = Holder { node: NodeId(4), placed_by: commit.txn };
+        change_extent(&mut commit, |it| it.holders[2] = Some(other));
         assert!(matches!(pool.must(Command::Commit(commit)), Applied::Committed(_)));
     }
 }
@@ -69,7 +70,7 @@ fn hazard_4_a_holder_must_serve_in_the_life_that_acknowledged() {
 #[test]
 fn hazard_5_a_late_delete_or_report_cannot_touch_a_shard_that_was_put_back() {
     let (mut pool, commit) = prepared();
-    let mut extent = commit.extents[0].clone();
+    let mut extent = extent_in(&commit);
     let old @ (node, key) = first_shard(&extent);
     assert_eq!(pool.verdict(old), Verdict::Undecided);
     pool.must(Command::Commit(commit));
@@ -78,7 +79,7 @@ fn hazard_5_a_late_delete_or_report_cannot_touch_a_shard_that_was_put_back() {
 
     let [outdated, relister, repair] = [4; 3].map(|node| pool.txn(node));
     let mut relocate = |txn, extent: &Extent| {
-        pool.apply(Command::Relocate { txn, extent: extent.clone(), lives: pool.lives() })
+        pool.apply(Command::Relocate { txn, extents: vec![extent.clone()], lives: pool.lives() })
     };
     assert!(relocate(outdated, &extent).is_err());
     extent.generation += 1;
@@ -90,8 +91,8 @@ fn hazard_5_a_late_delete_or_report_cannot_touch_a_shard_that_was_put_back() {
     let new = first_shard(&extent);
     assert_eq!([old, new].map(|shard| pool.verdict(shard)), [Verdict::Garbage, Verdict::Listed]);
     let holdings = |after| pool.directory.query(&Query::Holdings { node, after });
-    assert_eq!(holdings(None), Ok(Answer::Holdings(vec![new.1])));
-    assert_eq!(holdings(Some(new.1)), Ok(Answer::Holdings(vec![])));
+    assert_eq!(holdings(None), Ok(Answer::Holdings(vec![SeriesKey::of(new.1)])));
+    assert_eq!(holdings(Some(SeriesKey::of(new.1))), Ok(Answer::Holdings(vec![])));
 }
 
 #[test]
@@ -129,7 +130,7 @@ fn a_shard_that_could_bring_lost_bytes_back_is_kept_and_taken_back() {
 #[test]
 fn hazard_6_a_refusal_is_final_and_keeps_the_shards_until_the_close() {
     let (mut pool, commit) = prepared();
-    let (txn, shard) = (commit.txn, first_shard(&commit.extents[0]));
+    let (txn, shard) = (commit.txn, first_shard(&extent_in(&commit)));
     assert_eq!(pool.must(Command::Refuse { txn }), Applied::Outcome(Outcome::Refused));
     assert!(matches!(pool.apply(Command::Commit(commit)), Err(Error::Refused(_))));
     assert_eq!(pool.verdict(shard), Verdict::Undecided);

@@ -20,7 +20,7 @@ pub struct Leader {
     pub open_writers: u32,
     pub log: Vec<Upkeep>,
     pub chores: Vec<(u32, Chore)>,
-    pub deleted: Vec<(NodeId, ShardKey)>,
+    pub deleted: Vec<(NodeId, Garbage)>,
     done: BTreeMap<u32, Vec<u64>>,
     beats: u64,
 }
@@ -113,21 +113,25 @@ impl Leader {
                 let (remap, _) = pool.remap(array, pool.version(), &pieces);
                 pool.must(remap);
             }
-            Chore::Reprotect { mut extent, vacate, prefer, scratch } => {
+            Chore::Reprotect { mut extents, vacate, prefer, scratch } => {
                 let (txn, lives) = (pool.txn(node), pool.lives());
                 let stays = |id: NodeId| pool.state(id.0) == NodeState::Up && Some(id) != vacate;
-                let holds = |id: NodeId| extent.shards().any(|(holder, _)| holder == id);
-                let others = prefer.into_iter().chain(lives.iter().map(|&(id, _)| id));
-                let mut free =
-                    others.filter(|&id| stays(id) && !holds(id)).collect::<Vec<_>>().into_iter();
-                extent.layout.spare = if scratch { 0 } else { 2 };
-                extent.holders.resize(extent.layout.width(), None);
-                for holder in &mut extent.holders {
-                    if holder.is_none_or(|holder| !stays(holder.node)) {
-                        *holder = free.next().map(|node| Holder { node, placed_by: txn });
+                for extent in &mut extents {
+                    let holds = |id: NodeId| extent.shards().any(|(holder, _)| holder == id);
+                    let others = prefer.into_iter().chain(lives.iter().map(|&(id, _)| id));
+                    let mut free = others
+                        .filter(|&id| stays(id) && !holds(id))
+                        .collect::<Vec<_>>()
+                        .into_iter();
+                    extent.layout.spare = if scratch { 0 } else { 2 };
+                    extent.holders.resize(extent.layout.width(), None);
+                    for holder in &mut extent.holders {
+                        if holder.is_none_or(|holder| !stays(holder.node)) {
+                            *holder = free.next().map(|node| Holder { node, placed_by: txn });
+                        }
                     }
                 }
-                pool.must(Command::Relocate { txn, extent, lives });
+                pool.must(Command::Relocate { txn, extents, lives });
             }
         }
     }

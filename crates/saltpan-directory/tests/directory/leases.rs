@@ -71,7 +71,11 @@ fn hazard_3_a_new_leader_collects_only_once_every_node_with_a_lease_has_reported
     leader.run_ms(500);
     leader.send(delayed);
     leader.run_ms(500);
-    assert_eq!(leader.deleted, unread.shards().collect::<Vec<_>>());
+    let orders = |extent: &Extent| {
+        let order = |key| Garbage { key: SeriesKey::of(key), numbers: 0..Series::MAX_EXTENTS };
+        Vec::from_iter(extent.shards().map(|(node, key)| (node, order(key))))
+    };
+    assert_eq!(leader.deleted, orders(&unread));
     let mut status = leader.pool.status();
     leader.steward.annotate(&leader.pool.directory, &mut status);
     let old = &status.old_versions[0];
@@ -82,7 +86,7 @@ fn hazard_3_a_new_leader_collects_only_once_every_node_with_a_lease_has_reported
     // A dead node does not pin flash for ever, and if it wakes it gets an error.
     leader.silent.insert(3);
     leader.run_ms(4500);
-    assert!(read.shards().all(|shard| leader.deleted.contains(&shard)));
+    assert!(orders(&read).iter().all(|order| leader.deleted.contains(order)));
     assert!(leader.pool.map(array, pin.version, 0..100).is_err());
 }
 

@@ -11,5 +11,6 @@ mod leases;
 mod locks;
 mod model;
 mod pool;
+mod series;
 mod shares;
 mod tiles;

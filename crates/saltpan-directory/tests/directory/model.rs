@@ -10,7 +10,7 @@ use saltpan_proto::{Result, *};
 use crate::pool::*;
 
 /// Where each byte is. Two versions that agree on this have the same bytes.
-type Places = Vec<Option<(ExtentId, u64)>>;
+type Places = Vec<Option<(SeriesId, u64)>>;
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -47,7 +47,7 @@ struct Model {
     compacted: bool,
     pins: Vec<Version>,
     horizon: Version,
-    extents: BTreeSet<ExtentId>,
+    extents: BTreeSet<SeriesId>,
 }
 
 impl Model {
@@ -76,7 +76,7 @@ impl Model {
         Version(self.pool.version().0.saturating_sub(versions)).max(self.horizon)
     }
 
-    fn wrote(&mut self, bytes: Range<u64>, extent: Option<ExtentId>) {
+    fn wrote(&mut self, bytes: Range<u64>, extent: Option<SeriesId>) {
         let version = self.pool.version();
         let mut places = self.at(version).clone();
         places.resize(places.len().max(bytes.end as usize), None);
@@ -101,11 +101,11 @@ impl Model {
         for (offset, at) in (0..).zip(pieces.into_iter().flat_map(|piece| piece.bytes)) {
             if self.times[at as usize].1 <= read_at {
                 (places[at as usize], self.times[at as usize].1) =
-                    (Some((extent.id, offset)), version);
+                    (Some((extent.id.series(), offset)), version);
             }
         }
         self.history.insert(version, places);
-        self.extents.insert(extent.id);
+        self.extents.insert(extent.id.series());
         self.compacted = true;
     }
 
@@ -118,7 +118,7 @@ impl Model {
         let needed = (horizon.0..=self.pool.version().0).map(Version).chain(self.pins.clone());
         let needed: BTreeSet<_> =
             needed.flat_map(|version| self.at(version)).flatten().map(|&(id, _)| id).collect();
-        let freed: BTreeSet<_> = self.pool.garbage.iter().map(|(_, key)| key.name.extent).collect();
+        let freed: BTreeSet<_> = self.pool.garbage.iter().map(|(_, it)| it.key.series).collect();
         assert_eq!(&self.extents - &freed, needed);
         assert_eq!(self.pool.garbage.len(), 3 * freed.len());
         assert_eq!(self.pool.status().extents, needed.len() as u64);
@@ -128,7 +128,7 @@ impl Model {
         match step {
             Step::Write(bytes) => {
                 let extent = self.pool.write(self.array, bytes.clone());
-                self.wrote(bytes, Some(extent.id));
+                self.wrote(bytes, Some(extent.id.series()));
             }
             Step::Zero(bytes) => {
                 let txn = self.pool.lock(0, &[update(self.array, bytes.clone())]);
@@ -139,14 +139,14 @@ impl Model {
                     pieces,
                     tiles: vec![],
                 }];
-                let commit = Commit { txn, user: user(1), writes, extents: vec![], lives: vec![] };
+                let commit = Commit { txn, user: user(1), writes, series: vec![], lives: vec![] };
                 self.pool.must(Command::Commit(commit));
                 self.wrote(bytes, None);
             }
             Step::Append(rows) => {
                 let (commit, end) =
                     (self.pool.append_record(self.array, rows), self.times.len() as u64);
-                let id = commit.extents[0].id;
+                let id = commit.series[0].id;
                 let applied = self.pool.must(Command::Commit(commit));
                 let version = self.pool.version();
                 assert_eq!(
@@ -169,7 +169,7 @@ impl Model {
     fn read(&self, version: Version, bytes: Range<u64>) -> Result<Places> {
         let mut places = vec![None; (bytes.end - bytes.start) as usize];
         for piece in self.pool.map(self.array, version, bytes.clone())? {
-            let Source::Extent { id, offset } = piece.source else { continue };
+            let Source::Series { id, offset } = piece.source else { continue };
             for (offset, at) in (offset..).zip(piece.bytes) {
                 places[(at - bytes.start) as usize] = Some((id, offset));
             }
@@ -234,7 +234,7 @@ fn pages_of_an_old_version_join_up() {
     let mut pieces = pool.map(array, old, 0..40_000).unwrap();
     // A page may end inside a piece.
     pieces.dedup_by(|next, last| {
-        let continues = !matches!(next.source, Source::Extent { offset: 0, .. });
+        let continues = !matches!(next.source, Source::Series { offset: 0, .. });
         last.bytes.end = if continues { next.bytes.end } else { last.bytes.end };
         continues
     });

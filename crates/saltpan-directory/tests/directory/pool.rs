@@ -33,7 +33,24 @@ pub fn spec(name: &str, shape: &[u64]) -> ArraySpec {
 }
 
 pub fn piece(bytes: Range<u64>, extent: &Extent, offset: u64) -> Piece {
-    Piece { bytes, source: Source::Extent { id: extent.id, offset } }
+    Piece { bytes, source: Source::Series { id: extent.id.series(), offset } }
+}
+
+/// A series of one extent.
+pub fn series_of(extent: &Extent) -> Series {
+    Series::of(std::slice::from_ref(extent))
+}
+
+/// The first extent of a record.
+pub fn extent_in(commit: &Commit) -> Extent {
+    commit.series[0].descriptor(0).expect("it has one")
+}
+
+/// Changes the one extent of a record.
+pub fn change_extent(commit: &mut Commit, change: impl FnOnce(&mut Extent)) {
+    let mut extent = extent_in(commit);
+    change(&mut extent);
+    commit.series[0] = series_of(&extent);
 }
 
 pub fn stage_command(batch: TxnId, commit: Commit) -> Command {
@@ -44,7 +61,7 @@ pub fn stage_command(batch: TxnId, commit: Commit) -> Command {
 pub struct Pool {
     pub directory: Directory,
     /// Every shard that the directory has freed.
-    pub garbage: Vec<(NodeId, ShardKey)>,
+    pub garbage: Vec<(NodeId, Garbage)>,
     /// The allowances of the entries that the last command took, those of its reviews included.
     pub allowances: Vec<u64>,
     counter: u64,
@@ -193,7 +210,10 @@ impl Pool {
         let place = |(n, extent)| piece(start + n * len..start + (n + 1) * len, extent, 0);
         let mut commit = self.record(txn, array, start, &extents[0]);
         commit.writes[0].pieces = (0..).zip(&extents).map(place).collect();
-        let applied = self.must(stage_command(batch, Commit { extents, ..commit }));
+        let applied = self.must(stage_command(
+            batch,
+            Commit { series: extents.iter().map(series_of).collect(), ..commit },
+        ));
         assert!(matches!(applied, Applied::Committed(_)), "{applied:?}");
         self.close(txn);
     }
@@ -211,7 +231,7 @@ impl Pool {
         self.counter += 1;
         let holder = |&node| Some(Holder { node: NodeId(node), placed_by: txn });
         Extent {
-            id: ExtentId(self.counter.into()),
+            id: SeriesId([0, 0, self.counter as u32]).extent(0),
             len,
             layout: Layout { data, spare: nodes.len() as u8 - data },
             holders: nodes.iter().map(holder).collect(),
@@ -224,7 +244,7 @@ impl Pool {
     pub fn record(&self, txn: TxnId, array: ArrayId, start: u64, extent: &Extent) -> Commit {
         let pieces = vec![piece(start..start + extent.len, extent, 0)];
         let writes = vec![ArrayWrite { array, appended_rows: None, pieces, tiles: vec![] }];
-        Commit { txn, user: user(1), writes, extents: vec![extent.clone()], lives: self.lives() }
+        Commit { txn, user: user(1), writes, series: vec![series_of(extent)], lives: self.lives() }
     }
 
     /// The record of a write of these `packed` bytes of a range without steps: one extent, or a hole.
@@ -239,8 +259,11 @@ impl Pool {
         let Opened { array: info, selection, .. } =
             self.begin(array, index.clone(), None).expect("it exists").ranges.remove(0);
         let extent = self.extent(txn, packed.end - packed.start, 1, &[0, 1, 2]);
-        let source =
-            if is_hole { Source::Hole } else { Source::Extent { id: extent.id, offset: 0 } };
+        let source = if is_hole {
+            Source::Hole
+        } else {
+            Source::Series { id: extent.id.series(), offset: 0 }
+        };
         let grid = Grid::of(&info.spec);
         let whole = grid.tile_of(&selection, Source::Hole).expect("it has no steps");
         let tile = grid.repacked(
@@ -252,6 +275,45 @@ impl Pool {
         commit.writes[0].tiles = run.is_none().then_some(tile).into_iter().collect();
         commit.writes[0].pieces = run.into_iter().collect();
         commit
+    }
+
+    /// Locks a range without steps, and gives the record that writes it as one series. The extents have
+    /// two spares, and start on each of `nodes` in turn.
+    pub fn sweep(
+        &mut self,
+        array: ArrayId,
+        index: &Index,
+        extent_bytes: u64,
+        nodes: &[u32],
+    ) -> Commit {
+        let txn = self.lock(nodes[0], &[Declared { array, intent: Intent::Write(index.clone()) }]);
+        let ranges = vec![(Declared { array, intent: Intent::Write(index.clone()) }, None)];
+        let query = BeginQuery { user: user(1), ranges, at: None, batch: None };
+        let Ok(Answer::Begin(mut begun)) = self.directory.query(&Query::Begin(vec![query])) else {
+            panic!()
+        };
+        let Opened { array: info, selection, .. } =
+            begun.remove(0).expect("it exists").ranges.remove(0);
+        let (first, len) = (self.extent(txn, 0, nodes.len() as u8 - 2, nodes), selection.len());
+        let id = first.id.series();
+        let extent = |number: u64| {
+            let mut holders = first.holders.clone();
+            holders.rotate_left(number as usize % nodes.len());
+            let len = extent_bytes.min(len - number * extent_bytes);
+            Extent { id: id.extent(number as u32), len, holders, ..first }
+        };
+        let series = Series::of(&Vec::from_iter((0..len.div_ceil(extent_bytes)).map(extent)));
+        let grid = Grid::of(&info.spec);
+        let mut write = ArrayWrite { array, appended_rows: None, pieces: vec![], tiles: vec![] };
+        let tile = grid.tile_of(&selection, Source::Series { id, offset: 0 });
+        write.push_tile(&grid, tile.expect("it has no steps"));
+        Commit {
+            txn,
+            user: user(1),
+            writes: vec![write],
+            series: vec![series],
+            lives: self.lives(),
+        }
     }
 
     pub fn write_on(
@@ -294,7 +356,7 @@ impl Pool {
             packed.push(piece(bytes.clone(), &extent, extent.len));
             extent.len += bytes.end - bytes.start;
         }
-        let (extents, lives) = (vec![extent.clone()], self.lives());
+        let (series, lives) = (vec![series_of(&extent)], self.lives());
         (
             Command::Remap(Remap {
                 txn,
@@ -302,7 +364,7 @@ impl Pool {
                 read_at,
                 pieces: packed,
                 tiles: vec![],
-                extents,
+                series,
                 lives,
             }),
             extent,
@@ -341,8 +403,11 @@ impl Pool {
             assert!(page.covers.end <= bytes.end);
             for piece in &page.pieces {
                 assert_eq!(piece.clip(&page.covers).as_ref(), Some(piece));
-                let Source::Extent { id, .. } = piece.source else { continue };
-                assert!(page.extents.iter().any(|extent| extent.id == id));
+                let Source::Series { id, .. } = piece.source else { continue };
+                assert!(
+                    page.series.iter().any(|series| series.id == id)
+                        || self.series(id).count() > 128
+                );
             }
             bytes.start = page.covers.end;
             pieces.extend(page.pieces);
@@ -354,6 +419,13 @@ impl Pool {
     pub fn changed(&self, array: ArrayId, bytes: Range<u64>, since: Version) -> bool {
         let query = Query::Changed { user: user(1), array, index: index(bytes), since };
         self.directory.query(&query).expect("the array exists") != Answer::Pending
+    }
+
+    pub fn series(&self, id: SeriesId) -> Series {
+        let Ok(Answer::Series(found)) = self.directory.query(&Query::Series(vec![id])) else {
+            panic!()
+        };
+        Series::clone(found[0].as_ref().expect("it exists"))
     }
 
     pub fn status(&self) -> DirectoryStatus {

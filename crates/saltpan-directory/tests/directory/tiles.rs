@@ -13,7 +13,7 @@ use crate::pool::*;
 const SHAPE: [u64; 3] = [4, 5, 6];
 const BYTES: u64 = 120;
 
-type Places = Vec<Option<(ExtentId, u64)>>;
+type Places = Vec<Option<(SeriesId, u64)>>;
 
 fn write_tile(
     pool: &mut Pool,
@@ -21,10 +21,10 @@ fn write_tile(
     index: &Index,
     packed: Range<u64>,
     is_hole: bool,
-) -> ExtentId {
+) -> SeriesId {
     let txn = pool.lock(0, &[Declared { array, intent: Intent::Write(index.clone()) }]);
     let commit = pool.tile_record(txn, array, index, packed, is_hole);
-    let id = commit.extents[0].id;
+    let id = commit.series[0].id;
     assert!(matches!(pool.must(Command::Commit(commit)), Applied::Committed(_)));
     id
 }
@@ -61,7 +61,7 @@ fn read(pool: &Pool, array: ArrayId, version: Version, bytes: Range<u64>) -> Res
         let (page, _) = page(pool, array, version, next..bytes.end)?;
         let runs = page.tiles.iter().flat_map(|tile| page.grid.runs(tile)).chain(page.pieces);
         for Piece { bytes: run, source } in runs.filter_map(|run| run.clip(&page.covers)) {
-            let Source::Extent { id, offset } = source else { continue };
+            let Source::Series { id, offset } = source else { continue };
             for (offset, at) in (offset..).zip(run) {
                 assert_eq!(places[(at - bytes.start) as usize].replace((id, offset)), None);
             }
@@ -94,11 +94,11 @@ fn remap(
     let old = read(pool, array, version, 0..BYTES).expect("it is pinned");
     places.iter().try_for_each(|&at| old[at as usize].map(drop))?;
     let extent = pool.extent(txn, places.len() as u64, 1, &[0, 1, 2]);
-    let tile = page.grid.repacked(&tile, Source::Extent { id: extent.id, offset: 0 });
+    let tile = page.grid.repacked(&tile, Source::Series { id: extent.id.series(), offset: 0 });
     let pieces = Vec::from_iter(page.grid.as_run(&tile));
     let tiles = Vec::from_iter(pieces.is_empty().then_some(tile));
-    let (extents, lives) = (vec![extent], pool.lives());
-    Some((Remap { txn, array, read_at: version, pieces, tiles, extents, lives }, places))
+    let (series, lives) = (vec![series_of(&extent)], pool.lives());
+    Some((Remap { txn, array, read_at: version, pieces, tiles, series, lives }, places))
 }
 
 proptest! {
@@ -127,7 +127,7 @@ proptest! {
                     let read_at = *pins.last().unwrap();
                     let run = (kind == 7).then(|| start..BYTES.min(start + len % 40 + 1));
                     let Some((remap, moved)) = remap(&mut pool, array, read_at, run) else { continue };
-                    let id = remap.extents[0].id;
+                    let id = remap.series[0].id;
                     pool.must(Command::Remap(remap));
                     // Whatever it has moved must not have been written since it was read.
                     let now = read(&pool, array, pool.version(), 0..BYTES).unwrap();
@@ -220,7 +220,9 @@ fn a_lost_tile_is_loud_until_it_is_overwritten_and_its_neighbours_stay_readable(
         let at = pool.create(spec(&format!("like-{}", pool.version()), &[2, 1000, 1000]));
         let mut commit = pool.tile_record(txn, at, &index, 0..500_000, false);
         commit.writes[0].array = array;
-        commit.extents[0].holders.iter_mut().flatten().for_each(|it| it.node.0 += first);
+        change_extent(&mut commit, |it| {
+            it.holders.iter_mut().flatten().for_each(|it| it.node.0 += first)
+        });
         pool.must(Command::Commit(commit));
     };
     write_on(&mut pool, quarter(0, 0), 3);

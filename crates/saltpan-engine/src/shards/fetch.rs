@@ -13,11 +13,8 @@ use super::frame_index::FrameIndex;
 use super::peer::Failure;
 use super::reader::{Reader, refresh};
 use super::{Encoded, Location, Route, Urgency};
-use crate::calls::{Backoff, KEEP_TRYING_FOR};
+use crate::calls::{Backoff, COLLECTED, KEEP_TRYING_FOR};
 use crate::node::Node;
-
-const COLLECTED: &str =
-    "its version is gone, because this node was out of touch with the pool for too long";
 
 #[derive(Debug)]
 pub(crate) enum FetchError {

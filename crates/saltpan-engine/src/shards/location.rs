@@ -12,19 +12,21 @@ const REFRESH_EVERY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Location {
     id: ExtentId,
-    state: Mutex<State>,
+    extent: Mutex<Arc<Extent>>,
+    timer: RefreshTimer,
 }
 
-struct State {
-    extent: Arc<Extent>,
-    /// Unset until a reader first has to work round a holder.
-    refresh_at: Option<Duration>,
-}
+/// When to ask next. Unset until a reader first has to work round a holder. One answer is about a
+/// whole series, so its extents share a timer.
+pub(super) type RefreshTimer = Arc<Mutex<Option<Duration>>>;
 
 impl Location {
     pub fn new(extent: Extent) -> Arc<Self> {
-        let state = State { extent: Arc::new(extent), refresh_at: None };
-        Arc::new(Self { id: state.extent.id, state: Mutex::new(state) })
+        Self::sharing(extent, RefreshTimer::default())
+    }
+
+    pub(super) fn sharing(extent: Extent, timer: RefreshTimer) -> Arc<Self> {
+        Arc::new(Self { id: extent.id, extent: Mutex::new(extent.into()), timer })
     }
 
     pub fn id(&self) -> ExtentId {
@@ -32,23 +34,23 @@ impl Location {
     }
 
     pub fn extent(&self) -> Arc<Extent> {
-        self.state.lock().extent.clone()
+        self.extent.lock().clone()
     }
 
     /// Takes a descriptor unless it is older.
     pub fn update(&self, extent: Extent) {
-        let mut state = self.state.lock();
-        if extent.generation >= state.extent.generation {
-            state.extent = Arc::new(extent);
+        let mut known = self.extent.lock();
+        if extent.generation >= known.generation {
+            *known = Arc::new(extent);
         }
     }
 
     /// Whether it is time to ask the directory again. Says so to one caller only.
     pub(super) fn claim_refresh(&self, now: Duration) -> bool {
-        let mut state = self.state.lock();
-        let due = now >= *state.refresh_at.get_or_insert(now + REFRESH_EVERY);
+        let mut refresh_at = self.timer.lock();
+        let due = now >= *refresh_at.get_or_insert(now + REFRESH_EVERY);
         if due {
-            state.refresh_at = Some(now + REFRESH_EVERY);
+            *refresh_at = Some(now + REFRESH_EVERY);
         }
         due
     }

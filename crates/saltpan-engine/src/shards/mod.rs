@@ -23,6 +23,7 @@ pub(crate) mod referrals;
 mod room;
 #[cfg(test)]
 mod samples;
+pub(crate) mod series_cache;
 mod stored;
 
 pub(crate) use batch::{Batch, Route};

@@ -236,13 +236,15 @@ impl Reader<'_> {
 /// Asks where an extent is now and who is up. False if the directory does not list it: it is either
 /// not yet committed, or collected.
 pub(super) async fn refresh(node: &Node, location: &Location) -> saltpan_proto::Result<bool> {
-    let extents = node.ask(Query::Extents(vec![location.id()]));
-    let (extents, membership) = futures::join!(extents, node.ask(Query::Membership));
+    let series = node.ask(Query::Series(vec![location.id().series()]));
+    let (series, membership) = futures::join!(series, node.ask(Query::Membership));
     if let Answer::Membership(membership) = membership? {
         node.roster.update(membership);
     }
-    let Answer::Extents(mut extents) = extents? else { return Ok(false) };
-    Ok(extents.pop().map(|extent| location.update(extent)).is_some())
+    let Answer::Series(mut series) = series? else { return Ok(false) };
+    let cached = series.pop().flatten().map(|series| node.series.insert(series, node.host.now()));
+    let extent = cached.and_then(|cached| cached.series.descriptor(location.id().number()));
+    Ok(extent.map(|extent| location.update(extent)).is_some())
 }
 
 /// Cuts a range of stored bytes into ranges of its data shards, none longer than a block.

@@ -1,18 +1,19 @@
 //! Ending: protected first, published second.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use saltpan_proto::directory::{Applied, ArrayWrite, Command, Commit, Pin, Stage};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::share::Limit;
 use saltpan_proto::{
-    ArrayId, Committed, Error, Intent, MAX_COMMIT_PIECES, Outcome, Result, Source, TxnId, Version,
+    ArrayId, Committed, Error, ExtentId, Intent, MAX_COMMIT_PIECES, Outcome, Result, Series,
+    Source, TxnId, Version,
 };
 use saltpan_runtime::Counter;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::staged::{PIECES_PER_EXTENT, PIECES_PER_TILE, place_appends, split};
+use super::staged::{PIECES_PER_TILE, place_appends, split, weight_in_pieces};
 use super::{Role, Transaction};
 use crate::calls::unexpected;
 use crate::membership::{Floor, Job, Pinned};
@@ -230,7 +231,8 @@ fn commands(txn: &Transaction, is_costly: bool) -> Result<Vec<Command>> {
                 .iter()
                 .map(|write| write.pieces.len() + PIECES_PER_TILE * write.tiles.len())
                 .sum();
-            if pieces + PIECES_PER_EXTENT * commit.extents.len() <= config.record_pieces
+            if pieces + commit.series.iter().map(weight_in_pieces).sum::<usize>()
+                <= config.record_pieces
                 && !is_costly
             {
                 return Ok(vec![Command::Commit(commit)]);
@@ -253,9 +255,21 @@ fn with_own_appends(txn: &Transaction, committed: Committed) -> Result<Committed
 }
 
 fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
+    let extents = txn.ranges.iter().flat_map(|range| range.draft.extents());
+    let extents: BTreeMap<_, _> = extents.map(|extent| (extent.id(), extent)).collect();
+    let placed: Option<Vec<_>> = extents.values().map(|extent| extent.placed()).collect();
+    let placed = placed.ok_or_else(|| Error::Refused("a write was cut short".into()))?;
+    let lives = lives_of(&placed);
+    let extents: Vec<_> = placed.into_iter().map(|placed| placed.extent).collect();
+    let series = extents.chunk_by(|a, b| a.id.series() == b.id.series()).map(Series::of);
+    let mut series: BTreeMap<_, _> = series.map(|series| (series.id, series)).collect();
+    let start_of = |extent: ExtentId| {
+        let id = extent.series();
+        Source::Series { id, offset: series[&id].bytes_of(extent.number()).start }
+    };
     let writes: Vec<_> = (txn.ranges.iter().filter(|range| range.intent.writes()))
         .map(|range| {
-            let (pieces, tiles) = range.draft.pieces(&range.opened, pieces_left)?;
+            let (pieces, tiles) = range.draft.pieces(&range.opened, start_of, pieces_left)?;
             pieces_left = pieces_left.saturating_sub(pieces.len() + tiles.len());
             Ok(ArrayWrite {
                 array: range.opened.array.id,
@@ -270,18 +284,8 @@ fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
         })
         .collect::<Result<_>>()?;
     let sources = writes.iter().flat_map(ArrayWrite::sources);
-    let named: BTreeSet<_> = sources.filter_map(Source::extent).collect();
-    let extents = txn.outgoing.extents().into_iter().filter(|extent| named.contains(&extent.id()));
-    let placed: Vec<_> = extents
-        .map(|extent| extent.placed())
-        .collect::<Option<_>>()
-        .ok_or_else(|| Error::Refused("a write was cut short".into()))?;
-    let lives = lives_of(&placed);
-    Ok(Commit {
-        txn: txn.id,
-        user: txn.user.clone(),
-        writes,
-        extents: placed.into_iter().map(|placed| placed.extent).collect(),
-        lives,
-    })
+    let named: BTreeSet<_> = sources.filter_map(Source::series).collect();
+    series.retain(|id, _| named.contains(id));
+    let series = series.into_values().collect();
+    Ok(Commit { txn: txn.id, user: txn.user.clone(), writes, series, lives })
 }

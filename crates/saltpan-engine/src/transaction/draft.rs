@@ -8,11 +8,12 @@ use parking_lot::Mutex;
 use rangemap::RangeMap;
 use saltpan_codec::Grain;
 use saltpan_proto::{
-    BLOCK_BYTES, Error, Grid, Opened, PAGE_BYTES, Piece, Result, Source, TOO_MANY_PIECES, Tile,
+    BLOCK_BYTES, Error, ExtentId, Grid, Opened, PAGE_BYTES, Piece, Result, Source, TOO_MANY_PIECES,
+    Tile,
 };
 
 use super::edge_copier::EdgeCopier;
-use super::fresh::Fresh;
+use super::fresh::{ExtentIds, Fresh};
 use super::outgoing::Outgoing;
 use crate::shards::{Compressor, Encoded, Protection};
 
@@ -47,6 +48,8 @@ pub(super) struct Draft {
     /// Likewise for thin strips, and locked after `filling`. They are read back a few pages at a time,
     /// so they are not compressed, and are often merged, which frees whole extents of them.
     strips: tokio::sync::Mutex<Option<Arc<Fresh>>>,
+    /// Those for `filling`, and those for `strips`.
+    ids: [ExtentIds; 2],
     edges: Option<Box<EdgeCopier>>,
 }
 
@@ -61,6 +64,7 @@ impl Draft {
             written: Mutex::default(),
             filling: tokio::sync::Mutex::default(),
             strips: tokio::sync::Mutex::default(),
+            ids: Default::default(),
             edges: EdgeCopier::new(opened),
         }
     }
@@ -195,8 +199,8 @@ impl Draft {
             edges.send(outgoing).await;
         }
         let compressor = if for_strips { self.compressor.off() } else { self.compressor.clone() };
-        let rest = self.likely_rest(next);
-        *filling = Some(Fresh::open(outgoing, self.protection, compressor, rest).await);
+        let (ids, rest) = (&self.ids[usize::from(for_strips)], self.likely_rest(next));
+        *filling = Some(Fresh::open(outgoing, ids, self.protection, compressor, rest).await);
         outgoing.check_open()
     }
 
@@ -263,8 +267,25 @@ impl Draft {
         runs
     }
 
-    /// Everything written, by array offset. Fails rather than make more than `most` pieces and tiles.
-    pub fn pieces(&self, opened: &Opened, most: usize) -> Result<(Vec<Piece>, Vec<Tile>)> {
+    /// The extents that hold what was written, some more than once.
+    pub fn extents(&self) -> Vec<Arc<Fresh>> {
+        let extent_of = |(_, written): (_, &Written)| match written {
+            Written::In { extent, .. } => Some(extent.clone()),
+            Written::Zeros => None,
+        };
+        let mut extents: Vec<_> = self.written.lock().iter().filter_map(extent_of).collect();
+        extents.extend(self.edges.iter().flat_map(|edges| edges.extents()));
+        extents
+    }
+
+    /// Everything written, by array offset. `start_of` says where in its series each of its
+    /// [extents](Self::extents) starts. Fails rather than make more than `most` pieces and tiles.
+    pub fn pieces(
+        &self,
+        opened: &Opened,
+        start_of: impl Fn(ExtentId) -> Source,
+        most: usize,
+    ) -> Result<(Vec<Piece>, Vec<Tile>)> {
         let Opened { array, selection, .. } = opened;
         let (grid, mut zeros_left) = (Grid::of(&array.spec), MAX_MAPPED_ZEROS_BYTES);
         let whole = grid.tile_of(selection, Source::Hole).filter(|_| !selection.is_contiguous());
@@ -284,10 +305,19 @@ impl Draft {
             let fits = pieces.len() + tiles.len() <= most;
             if fits { Ok(()) } else { Err(Error::BadValue(TOO_MANY_PIECES.into())) }
         };
-        for (packed, written) in self.written.lock().iter() {
-            match written {
-                Written::Zeros if array.spec.fill.is_zeros() => push(packed.clone(), Source::Hole)?,
-                Written::Zeros => {
+        let piece_of = |(packed, written): (&Range<u64>, &Written)| {
+            let source = match written {
+                Written::Zeros => Source::Hole,
+                Written::In { extent, shift } => {
+                    start_of(extent.id()).advanced_by(packed.start.wrapping_add_signed(*shift))
+                }
+            };
+            Piece { bytes: packed.clone(), source }
+        };
+        let written = Piece::joined(self.written.lock().iter().map(piece_of).collect());
+        for Piece { bytes: packed, source } in written {
+            match source {
+                Source::Hole if !array.spec.fill.is_zeros() => {
                     let left = zeros_left.checked_sub(packed.end - packed.start);
                     zeros_left = left.ok_or_else(|| too_many_zeros(&array.spec.name))?;
                     // Shifted, so that the zeros of contiguous ranges continue each other.
@@ -298,14 +328,11 @@ impl Draft {
                         push(bytes.start - shift..bytes.end - shift, source)?;
                     }
                 }
-                Written::In { extent, shift } => {
-                    let offset = packed.start.wrapping_add_signed(*shift);
-                    push(packed.clone(), Source::Extent { id: extent.id(), offset })?;
-                }
+                source => push(packed, source)?,
             }
         }
         if let Some(edges) = &self.edges {
-            tiles = edges.divide(tiles);
+            tiles = edges.divide(tiles, |extent| start_of(extent.id()));
             tiles.retain(|tile| grid.as_run(tile).map(|run| pieces.push(run)).is_none());
             pieces.sort_by_key(|piece| piece.bytes.start);
         }

@@ -2,14 +2,14 @@
 //!
 //! A halo is a few bytes of every row of the next tile, and compressed bytes are read by the frame.
 //! So a rank with four neighbours would fetch and decode several times its own tile. Instead the
-//! writer copies each edge, a few cells wide, into an extent of its own. The commit maps the edges to
-//! those copies, and only the interior to the extents that have the whole tile.
+//! writer copies each edge, a few cells wide, into a series of its own. The commit maps the edges to
+//! those copies, and only the interior to the series that has the whole tile.
 
 use std::ops::Range;
 
 use rangemap::{RangeMap, RangeSet};
 use saltpan_proto::{
-    BLOCK_BYTES, Bounds, ExtentId, FRAME_BYTES, Grid, Opened, Selection, Source, Tile,
+    BLOCK_BYTES, Bounds, FRAME_BYTES, Grid, Opened, Selection, SeriesId, Source, Tile,
 };
 
 /// Models have halos of one to four cells. A wider one costs more to read, and is no less right.
@@ -70,27 +70,22 @@ impl Shape {
     }
 }
 
-/// The edges of some packed offsets, on their way to an extent.
+/// The edges of some packed offsets, on their way to their series.
 pub(super) struct Gathered {
     packed: Range<u64>,
     /// Each edge's bytes.
     pub bytes: Vec<Vec<u8>>,
 }
 
-/// Where the edges of some packed offsets have been copied to.
-#[derive(Clone, PartialEq, Eq)]
-struct Copied<E> {
-    extent: E,
-    /// One for each edge that has any bytes there.
-    tiles: Vec<Tile>,
-}
+/// Some of an edge that lies in one extent, from that extent's start.
+type Copy<E> = (E, Tile);
 
 /// `E` keeps an extent alive.
 pub(super) struct Edges<E> {
     shape: Shape,
     gathered: Option<Gathered>,
     /// Only where nothing has been written since.
-    copied: RangeMap<u64, Copied<E>>,
+    copied: RangeMap<u64, Vec<Copy<E>>>,
 }
 
 impl<E: Clone + Eq> Edges<E> {
@@ -139,28 +134,45 @@ impl<E: Clone + Eq> Edges<E> {
         self.gathered.take().filter(|it| it.packed.end - it.packed.start >= BLOCK_BYTES / 2)
     }
 
-    /// The edges lie end to end in an extent, from its start.
-    pub fn handle_copied(&mut self, gathered: &Gathered, extent: E, id: ExtentId) {
-        let (shape, mut offset) = (&self.shape, 0);
-        let tiles = shape.edges.iter().zip(&gathered.bytes).filter_map(|(edge, bytes)| {
-            let source = Source::Extent { id, offset };
-            offset += bytes.len() as u64;
-            Some(shape.grid.repacked(&shape.part(edge, gathered.packed.clone())?, source))
-        });
-        self.copied.insert(gathered.packed.clone(), Copied { extent, tiles: tiles.collect() });
+    pub fn count(&self) -> usize {
+        self.shape.edges.len()
+    }
+
+    /// Each edge's bytes lie end to end in its `extents`, which come with their sizes.
+    pub fn handle_copied(&mut self, gathered: &Gathered, extents: Vec<Vec<(E, u64)>>) {
+        let (shape, mut copies) = (&self.shape, Vec::new());
+        for (edge, extents) in shape.edges.iter().zip(extents) {
+            let Some(tile) = shape.part(edge, gathered.packed.clone()) else { continue };
+            let (tile, mut start) = (shape.grid.repacked(&tile, Source::Hole), 0);
+            for (extent, len) in extents {
+                let part = shape.grid.clip_in_source(&tile, start..start + len);
+                copies.extend(part.map(|part| (extent, part)));
+                start += len;
+            }
+        }
+        self.copied.insert(gathered.packed.clone(), copies);
+    }
+
+    pub fn extents(&self) -> Vec<E> {
+        self.copied
+            .iter()
+            .flat_map(|(_, copies)| copies)
+            .map(|(extent, _)| extent.clone())
+            .collect()
     }
 
     /// Tiles that map the same bytes as those that were `written`, with the copies for their edges.
-    pub fn divide(&self, written: Vec<Tile>) -> Vec<Tile> {
+    pub fn divide(&self, written: Vec<Tile>, start_of: impl Fn(&E) -> Source) -> Vec<Tile> {
         let Shape { grid, selection, interior, .. } = &self.shape;
         let (mut tiles, mut divided) = (Vec::new(), RangeSet::new());
+        let copied: RangeSet<_> = self.copied.iter().map(|(packed, _)| packed.clone()).collect();
         for tile in written {
             let (packed, mut next) = (selection.packed_within(tile.span.clone()), tile.span.start);
-            let is_stored = tile.source.extent().is_some_and(|id| id != ExtentId::ZEROS);
-            for (copied, _) in self.copied.overlapping(&packed).filter(|_| is_stored) {
+            let is_stored = tile.source.series().is_some_and(|id| id != SeriesId::ZEROS);
+            for copied in copied.overlapping(&packed).filter(|_| is_stored) {
                 let both = copied.start.max(packed.start)..copied.end.min(packed.end);
                 let span = selection.span_of(both.clone());
-                // Some of every extent stays mapped, since a view that outlives the commit reads it.
+                // Some of every series stays mapped, since a view that outlives the commit reads it.
                 let Some(inside) = grid.restrict(&tile, interior, &span) else { continue };
                 tiles.extend(grid.clip(&tile, &(next..span.start)).into_iter().chain([inside]));
                 divided.insert(both);
@@ -168,13 +180,18 @@ impl<E: Clone + Eq> Edges<E> {
             }
             tiles.extend(grid.clip(&tile, &(next..tile.span.end)));
         }
+        let mut edges = Vec::new();
         for packed in divided {
-            for (copied, Copied { tiles: edges, .. }) in self.copied.overlapping(&packed) {
+            for (copied, copies) in self.copied.overlapping(&packed) {
                 let span =
                     selection.span_of(copied.start.max(packed.start)..copied.end.min(packed.end));
-                tiles.extend(edges.iter().filter_map(|edge| grid.clip(edge, &span)));
+                let placed =
+                    copies.iter().map(|(extent, tile)| grid.repacked(tile, start_of(extent)));
+                edges.extend(placed.filter_map(|edge| grid.clip(&edge, &span)));
             }
         }
-        tiles
+        edges.sort_by_key(|edge| (edge.corners(), edge.span.start));
+        edges.dedup_by(|next, last| grid.join(last, next).map(|both| *last = both).is_some());
+        [tiles, edges].concat()
     }
 }

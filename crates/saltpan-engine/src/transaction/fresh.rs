@@ -11,11 +11,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use saltpan_flash::{Durability, StoreError};
 use saltpan_proto::share::{Limit, Payer};
-use saltpan_proto::{Error, ExtentId, Holder, Life, NodeId, Result, ShardKey};
+use saltpan_proto::{Error, ExtentId, Holder, Life, NodeId, Result, Series, ShardKey};
 use tokio::time::sleep;
 
 use super::outgoing::Outgoing;
 use crate::budget::Reservation;
+use crate::node::Node;
 use crate::shards::peer::Failure;
 use crate::shards::{
     Compressor, Encoded, FetchError, Filling, Limits, Location, Placed, Protection, Protector,
@@ -41,10 +42,26 @@ enum Stage {
     Failed(Error),
 }
 
+/// Numbers the extents that take one stream of bytes, so that they make few series.
+#[derive(Default)]
+pub(super) struct ExtentIds(Mutex<Option<ExtentId>>);
+
+impl ExtentIds {
+    fn next(&self, node: &Node) -> ExtentId {
+        let mut last = self.0.lock();
+        let next = match last.filter(|last| last.number() + 1 < Series::MAX_EXTENTS) {
+            Some(last) => last.series().extent(last.number() + 1),
+            None => node.new_series_id().extent(0),
+        };
+        *last.insert(next)
+    }
+}
+
 impl Fresh {
     /// A new extent of at most `most_bytes`, once the node's outbox has room for it.
     pub async fn open(
         outgoing: &Arc<Outgoing>,
+        ids: &ExtentIds,
         protection: Protection,
         compressor: Compressor,
         most_bytes: u64,
@@ -59,7 +76,7 @@ impl Fresh {
             Limits { stored_bytes: capacity, plain_bytes: most_bytes, compress_from_bytes };
         let stage = Mutex::new(Stage::Filling(Filling::new(limits, compressor), room));
         let fresh = Arc::new(Self {
-            id: node.new_extent_id(),
+            id: ids.next(node),
             protection,
             outgoing: outgoing.clone(),
             stage,
@@ -218,7 +235,7 @@ impl Fresh {
                 )
             })?;
             placed = self.place(placed, bytes, shun).await?;
-            // Repair may have moved what the directory holds of it, and readers have heard of that.
+            // Repair may have moved what it has staged, and readers have heard of that.
             placed.extent.generation = location.extent().generation;
             node.count("topped_up_bytes", placed.extent.len);
         }

@@ -1,7 +1,7 @@
 //! The slices of arrays' maps that this node has fetched. A map at a version never changes, and
 //! the next version starts with the slices that are the same there. A slice that is not cached is fetched, never taken for a hole.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,16 +9,18 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use saltpan_consensus::{Control, Freshness};
 use saltpan_proto::directory::{Answer, MapChanges, MapPage, Query};
-use saltpan_proto::{ArrayId, ExtentId, Grid, Result, Source, Version};
-use saltpan_runtime::{Counter, Metrics};
+use saltpan_proto::{ArrayId, Error, Grid, Piece, Result, SeriesId, Source, Tile, Version};
+use saltpan_runtime::{Counter, Host};
 
-use super::tile_parts::TilePart;
-use crate::calls::{KEEP_TRYING_FOR, unexpected};
-use crate::shards::location::Location;
+use super::locator::Locator;
+use crate::calls::{COLLECTED, KEEP_TRYING_FOR, unexpected};
+use crate::shards::series_cache::SeriesCache;
 
 const MAX_ARRAYS: usize = 128;
-/// A piece and its extent's descriptor take a few hundred bytes, so this allows about 3% of memory.
-const MEMORY_BYTES_PER_PIECE: u64 = 16 << 10;
+/// A piece takes about a hundred bytes, so this allows about 1% of memory.
+const MEMORY_BYTES_PER_PIECE: u64 = 8 << 10;
+/// A reader that lacks one series also asks for this many that follow it in the map.
+const SERIES_AHEAD: usize = 256;
 
 /// The newest map seen of each recently used array.
 pub(crate) struct MapCache {
@@ -32,6 +34,8 @@ pub(crate) struct MapCache {
 #[derive(Clone)]
 struct Directory {
     control: Control,
+    host: Host,
+    series: Arc<SeriesCache>,
     pages_fetched: Counter,
 }
 
@@ -42,10 +46,20 @@ struct Cached {
 }
 
 impl MapCache {
-    pub fn new(memory_bytes: u64, control: &Control, metrics: &Metrics) -> Self {
+    pub fn new(
+        memory_bytes: u64,
+        control: &Control,
+        host: &Host,
+        series: &Arc<SeriesCache>,
+    ) -> Self {
         let max_pieces = (memory_bytes / MEMORY_BYTES_PER_PIECE).max(1024) as usize;
-        let pages_fetched = metrics.counter("map_pages_fetched");
-        let directory = Directory { control: control.clone(), pages_fetched };
+        let pages_fetched = host.metrics().counter("map_pages_fetched");
+        let directory = Directory {
+            control: control.clone(),
+            host: host.clone(),
+            series: series.clone(),
+            pages_fetched,
+        };
         Self { arrays: BTreeMap::new(), max_pieces, clock: 0, directory }
     }
 
@@ -76,7 +90,7 @@ impl MapCache {
                 map
             }
         };
-        if let Some(page) = page.filter(|page| page.more_tiles.is_none()).and_then(Page::of) {
+        if let Some(page) = page.filter(|page| page.more_tiles.is_none()) {
             map.insert(page);
         }
         map
@@ -184,17 +198,62 @@ impl ArrayMap {
         }
     }
 
-    async fn fetch(&self, version: Version, bytes: Range<u64>) -> Result<Page> {
+    /// A locator that knows the `needed` series. If any must be fetched, so are some that `page` has
+    /// within `ahead`. The caller pins `version`.
+    pub async fn locator(
+        &self,
+        version: Version,
+        mut needed: Vec<SeriesId>,
+        (page, ahead): (&Page, Range<u64>),
+    ) -> Result<Locator> {
+        let Directory { control, host, series: cache, .. } = &self.directory;
+        let (mut locator, mut turn) = (Locator::default(), None);
+        needed.sort_unstable();
+        needed.dedup();
+        loop {
+            let now = host.now();
+            needed.retain(|&id| {
+                let cached = cache.get(id, now).map(|cached| locator.series.insert(id, cached));
+                cached.is_none() && id != SeriesId::ZEROS
+            });
+            if needed.is_empty() {
+                return Ok(locator);
+            } else if turn.is_none() {
+                turn = Some(self.fetching.lock().await);
+                continue;
+            }
+            let ahead = page.entries_in(ahead.clone()).map(|entry| entry.series).take(SERIES_AHEAD);
+            let ahead: BTreeSet<_> = ahead.filter(|&id| cache.get(id, now).is_none()).collect();
+            let ahead = ahead.into_iter().filter(|id| needed.binary_search(id).is_err());
+            let query = Query::Series(needed.iter().copied().chain(ahead).collect());
+            let answers =
+                match control.ask(query, Freshness::AtLeast(version), KEEP_TRYING_FOR).await? {
+                    Answer::Series(answers) if !answers.is_empty() => answers,
+                    other => return Err(unexpected(other)),
+                };
+            host.metrics().counter("series_fetched").add(answers.len() as u64);
+            let mut asked = needed.drain(..answers.len().min(needed.len()));
+            for series in answers {
+                match (asked.next(), series.map(|series| cache.insert(series, host.now()))) {
+                    (Some(id), Some(cached)) => drop(locator.series.insert(id, cached)),
+                    (Some(_), None) => return Err(Error::Unavailable(COLLECTED.into())),
+                    (None, _) => {}
+                }
+            }
+        }
+    }
+
+    async fn fetch(&self, version: Version, bytes: Range<u64>) -> Result<MapPage> {
         let mut page = self.ask(version, bytes, None).await?;
         while let Some(from) = page.more_tiles {
             let more = self.ask(version, page.covers.clone(), Some(from)).await?;
             (page.covers, page.more_tiles) = (more.covers, more.more_tiles);
             page.tiles.extend(more.tiles);
             page.overlay.extend(more.overlay);
-            page.extents.extend(more.extents);
+            page.series.extend(more.series);
         }
         page.pieces = page.pieces.iter().filter_map(|piece| piece.clip(&page.covers)).collect();
-        Page::of(page).ok_or_else(|| unexpected("a map without its extents"))
+        Ok(page)
     }
 
     async fn ask(
@@ -223,8 +282,10 @@ impl ArrayMap {
         page.covers.contains(&offset).then(|| page.clone())
     }
 
-    fn insert(&self, page: Page) -> Arc<Page> {
-        let (page, mut pages) = (Arc::new(page), self.pages.lock());
+    fn insert(&self, mut page: MapPage) -> Arc<Page> {
+        let Directory { host, series, .. } = &self.directory;
+        page.series.drain(..).for_each(|it| drop(series.insert(it, host.now())));
+        let (page, mut pages) = (Arc::new(Page::of(page)), self.pages.lock());
         let covered: Vec<_> =
             pages.by_start.range(page.covers.clone()).map(|(&start, _)| start).collect();
         for start in covered {
@@ -245,57 +306,41 @@ pub(crate) struct Page {
     entries: Vec<Entry>,
     /// Zeros that were written to an array with another fill value, ascending.
     zeros: Vec<Range<u64>>,
-    /// By start. Two may have some of the same bytes.
-    tiles: Vec<TilePart>,
+    /// By start, each with whether a batch has staged it. Two may have some of the same bytes.
+    tiles: Vec<(Tile, bool)>,
     /// For each of `tiles`, the furthest that it or an earlier one reaches.
     tiles_reach: Vec<u64>,
     pub grid: Grid,
 }
 
-/// A run of an array's bytes that lies in an extent.
+/// A run of an array's bytes that lies in a series.
 pub(crate) struct Entry {
     pub bytes: Range<u64>,
-    pub location: Arc<Location>,
-    /// Where the first byte lies in the extent.
+    pub series: SeriesId,
+    /// Where the first byte lies in the series.
     pub offset: u64,
 }
 
 impl Page {
-    fn of(page: MapPage) -> Option<Self> {
-        let locations: BTreeMap<_, _> =
-            page.extents.into_iter().map(|extent| (extent.id, Location::new(extent))).collect();
-        let mut zeros = Vec::new();
-        let entries = page.pieces.into_iter().filter_map(|piece| match piece.source {
-            Source::Hole => None,
-            Source::Extent { id: ExtentId::ZEROS, .. } => {
-                zeros.push(piece.bytes);
-                None
+    fn of(page: MapPage) -> Self {
+        let (mut entries, mut zeros) = (Vec::new(), Vec::new());
+        for Piece { bytes, source } in page.pieces {
+            match source {
+                Source::Hole => {}
+                Source::Series { id: SeriesId::ZEROS, .. } => zeros.push(bytes),
+                Source::Series { id, offset } => entries.push(Entry { bytes, series: id, offset }),
             }
-            Source::Extent { id, offset } => Some(locations.get(&id).map(|location| Entry {
-                bytes: piece.bytes,
-                location: location.clone(),
-                offset,
-            })),
-        });
-        let entries = entries.collect::<Option<_>>()?;
+        }
         let tiles = page.tiles.into_iter().map(|tile| (tile, false));
-        let tiles = tiles.chain(page.overlay.into_iter().map(|tile| (tile, true))).map(
-            |(tile, is_on_top)| {
-                let location = match tile.source.extent()? {
-                    ExtentId::ZEROS => None,
-                    id => Some(locations.get(&id)?.clone()),
-                };
-                Some(TilePart { tile, location, is_on_top })
-            },
-        );
-        let mut tiles: Vec<_> = tiles.collect::<Option<_>>()?;
-        tiles.sort_by_key(|part| part.tile.span.start);
-        let further = |reach: &mut u64, part: &TilePart| {
-            *reach = part.tile.span.end.max(*reach);
+        let mut tiles: Vec<_> =
+            tiles.chain(page.overlay.into_iter().map(|tile| (tile, true))).collect();
+        tiles.sort_by_key(|(tile, _)| tile.span.start);
+        let further = |reach: &mut u64, (tile, _): &(Tile, _)| {
+            *reach = tile.span.end.max(*reach);
             Some(*reach)
         };
         let tiles_reach = tiles.iter().scan(0, further).collect();
-        Some(Self { covers: page.covers, entries, zeros, tiles, tiles_reach, grid: page.grid })
+        Self { covers: page.covers, entries, zeros, tiles, tiles_reach, grid: page.grid }
     }
 
     /// The parts of its tiles that lie within `bytes`, and within a box if one is given.
@@ -303,18 +348,18 @@ impl Page {
         &self,
         bytes: Range<u64>,
         bounds: Option<&[Range<u64>]>,
-    ) -> impl Iterator<Item = TilePart> {
+    ) -> impl Iterator<Item = (Tile, bool)> {
         let Range { start, end } = bytes;
         let (start, end) = (start.max(self.covers.start), end.min(self.covers.end));
         let near = &self.tiles[self.tiles_reach.partition_point(|&reach| reach <= start)..];
-        let near = near.iter().take_while(move |part| part.tile.span.start < end);
-        near.filter(move |part| part.tile.span.end > start).filter_map(move |part| {
-            let tile = match bounds {
-                Some(bounds) if !self.grid.may_meet(part.tile.corners(), bounds) => None,
-                Some(bounds) => self.grid.restrict(&part.tile, bounds, &(start..end)),
-                None => self.grid.clip(&part.tile, &(start..end)),
+        let near = near.iter().take_while(move |(tile, _)| tile.span.start < end);
+        near.filter(move |(tile, _)| tile.span.end > start).filter_map(move |(tile, is_on_top)| {
+            let part = match bounds {
+                Some(bounds) if !self.grid.may_meet(tile.corners(), bounds) => None,
+                Some(bounds) => self.grid.restrict(tile, bounds, &(start..end)),
+                None => self.grid.clip(tile, &(start..end)),
             };
-            Some(TilePart { tile: tile?, location: part.location.clone(), ..*part })
+            Some((part?, *is_on_top))
         })
     }
 

@@ -14,7 +14,8 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::draft::Written;
 use super::fresh::Fresh;
-use super::{ArrayMap, TilePart};
+use super::map::Entry;
+use super::{ArrayMap, Locator, TilePart};
 use crate::node::Node;
 use crate::shards::Location;
 
@@ -208,20 +209,20 @@ impl Plan {
             for zeros in page.zeros_in(span.clone()) {
                 self.mark_written(planned(zeros));
             }
-            if page.has_tiles() {
-                let bounds = page.grid.bounds_around(selection);
-                self.tiles.extend(page.tiles_in(span.clone(), Some(&bounds)));
+            let bounds = page.has_tiles().then(|| page.grid.bounds_around(selection));
+            let tiles: Vec<_> =
+                bounds.iter().flat_map(|it| page.tiles_in(span.clone(), Some(it))).collect();
+            let entries = page.entries_in(span.clone()).map(|it| (it, planned(it.bytes.clone())));
+            let entries: Vec<_> = entries.filter(|(_, packed)| !packed.is_empty()).collect();
+            let needed = tiles.iter().filter_map(|(tile, _)| tile.source.series());
+            let needed = needed.chain(entries.iter().map(|(entry, _)| entry.series)).collect();
+            let ahead = (&*page, span.end..selection.span().end);
+            let mut locator = map.locator(version, needed, ahead).await?;
+            for tile in tiles {
+                locator.split_tile(&page.grid, tile, &mut self.tiles)?;
             }
-            for entry in page.entries_in(span) {
-                let packed = planned(entry.bytes.clone());
-                self.mark_written(packed.clone());
-                let shift = entry.offset as i64 - entry.bytes.start as i64;
-                self.push(Part {
-                    packed,
-                    origin: Origin::Committed(entry.location.clone()),
-                    shift,
-                    strided: true,
-                });
+            for (entry, packed) in entries {
+                self.push_entry(&mut locator, entry, packed)?;
             }
             next = selection.packed_within(page.covers.clone()).end;
         }
@@ -230,20 +231,45 @@ impl Plan {
         Ok(())
     }
 
+    /// Adds a part for each extent that has some of these `packed` offsets of an entry.
+    fn push_entry(
+        &mut self,
+        locator: &mut Locator,
+        entry: &Entry,
+        mut packed: Range<u64>,
+    ) -> Result<()> {
+        self.mark_written(packed.clone());
+        while !packed.is_empty() {
+            let first = self.range.selection.array_offset(packed.start);
+            let offset = entry.offset + (first - entry.bytes.start);
+            let (location, extent) = locator.extent_at(entry.series, offset)?;
+            let end = self
+                .range
+                .selection
+                .packed_within(0..first + (extent.end - offset))
+                .end
+                .min(packed.end);
+            let (origin, shift) =
+                (Origin::Committed(location), (offset - extent.start) as i64 - first as i64);
+            self.push(Part { packed: packed.start..end, origin, shift, strided: true });
+            packed.start = end;
+        }
+        Ok(())
+    }
+
     /// A tile that is read just as it was written is an ordinary part, with the key that it had then.
     fn simplify_lone_tile(&mut self) {
-        let ([TilePart { tile, location: Some(location), .. }], []) =
+        let ([TilePart { tile, location: Some(location), offset, .. }], []) =
             (&self.tiles[..], &self.parts[..])
         else {
             return;
         };
         let (grid, selection) = (Grid::of(&self.range.array.spec), &self.range.selection);
-        if let Source::Extent { offset, .. } = tile.source
-            && [grid.len(tile), grid.source_len(tile)] == [self.len(); 2]
+        if [grid.len(tile), grid.source_len(tile)] == [self.len(); 2]
             && grid.tile_of(selection, Source::Hole).is_some()
         {
             let (packed, origin) = (self.packed.clone(), Origin::Committed(location.clone()));
-            let shift = offset as i64 - packed.start as i64;
+            let shift = *offset as i64 - packed.start as i64;
             self.tiles.clear();
             self.mark_written(packed.clone());
             self.push(Part { packed, origin, shift, strided: false });

@@ -4,21 +4,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::{ArrayWrite, Commit, Stage};
-use saltpan_proto::{ArrayId, Source};
+use saltpan_proto::{ArrayId, Series, Source};
 
-/// About what an extent's descriptor takes in the log, in pieces.
-pub(super) const PIECES_PER_EXTENT: usize = 4;
 /// About what a tile takes to apply, in pieces.
 pub(super) const PIECES_PER_TILE: usize = 32;
+
+/// About what a series takes to log and apply, in pieces.
+pub(super) fn weight_in_pieces(series: &Series) -> usize {
+    4 + series.count() as usize / 8
+}
 
 /// Each record weighs about `most` pieces. Where the cuts fall does not depend on the extents' holders,
 /// so the records that are left can be made again after a holder has been replaced.
 pub(super) fn split(whole: Commit, most: usize) -> Vec<Stage> {
-    let Commit { txn, user, writes, extents, lives } = whole;
-    let mut unsent: BTreeMap<_, _> = extents.into_iter().map(|it| (it.id, it)).collect();
+    let Commit { txn, user, writes, series, lives } = whole;
+    let mut unsent: BTreeMap<_, _> = series.into_iter().map(|it| (it.id, it)).collect();
     let empty = |number, continues_append| {
-        let (writes, extents, lives) = (Vec::new(), Vec::new(), lives.clone());
-        let commit = Commit { txn, user: user.clone(), writes, extents, lives };
+        let (writes, series, lives) = (Vec::new(), Vec::new(), lives.clone());
+        let commit = Commit { txn, user: user.clone(), writes, series, lives };
         Stage { commit, batch: txn, number, continues_append }
     };
     let (mut full, mut record, mut weight) = (Vec::new(), empty(0, false), 0);
@@ -32,9 +35,9 @@ pub(super) fn split(whole: Commit, most: usize) -> Vec<Stage> {
                 full.push(std::mem::replace(&mut record, next));
                 weight = 0;
             }
-            if let Some(extent) = source.extent().and_then(|id| unsent.remove(&id)) {
-                record.commit.extents.push(extent);
-                weight += PIECES_PER_EXTENT;
+            if let Some(series) = source.series().and_then(|id| unsent.remove(&id)) {
+                weight += weight_in_pieces(&series);
+                record.commit.series.push(series);
             }
             weight += more;
         };

@@ -13,12 +13,14 @@ use crate::shards::location::Location;
 /// Runs that lie closer than this are cheaper to fetch together, gap and all.
 pub(super) const BRIDGED_GAP_BYTES: u64 = 32 << 10;
 
-/// A tile of the map, cut down to the span and the box that are wanted.
+/// A tile of the map, cut down to the span and the box that are wanted, and to one extent.
 #[derive(Clone)]
 pub(crate) struct TilePart {
     pub tile: Tile,
     /// Absent for written zeros.
     pub location: Option<Arc<Location>>,
+    /// Where its first byte lies in the extent.
+    pub offset: u64,
     /// A batch has staged it, and it hides whatever else the map has for its bytes.
     pub is_on_top: bool,
 }
@@ -79,7 +81,7 @@ impl TilePart {
     pub(super) fn runs(&self, grid: &Grid, selection: &Selection) -> Vec<Runs> {
         let ((mask, own), distance) =
             (grid.selection(&self.tile), grid.distance_in_source(&self.tile));
-        let first = if let Source::Extent { offset, .. } = self.tile.source { offset } else { 0 };
+        let first = self.offset;
         if grid.tile_of(selection, Source::Hole).is_some() {
             // A range without steps has all the bytes of its box.
             let packed = |offset| selection.packed_within(0..offset).end;

@@ -31,7 +31,7 @@ struct State {
 }
 
 fn is_small(chore: &Chore) -> bool {
-    matches!(chore, Chore::Reprotect { extent, .. } if extent.len <= SMALL_BYTES)
+    matches!(chore, Chore::Reprotect { extents, .. } if extents.iter().all(|it| it.len <= SMALL_BYTES))
 }
 
 impl Chores {
@@ -87,8 +87,8 @@ impl Chores {
 
 async fn run(node: &Arc<Node>, chore: Chore) {
     let result = match chore {
-        Chore::Reprotect { extent, scratch, vacate, prefer } => {
-            repair::reprotect(node, extent, scratch, vacate, prefer).await
+        Chore::Reprotect { extents, scratch, vacate, prefer } => {
+            repair::reprotect(node, extents, scratch, vacate, prefer).await
         }
         Chore::Compact { array, scratch, bytes, rewrite } => {
             compact::compact(node, array, scratch, bytes, rewrite).await

@@ -2,12 +2,14 @@
 //! the directory says so; silence is never a reason.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use saltpan_consensus::Freshness;
-use saltpan_proto::directory::{Answer, Command, Query, Verdict};
-use saltpan_proto::{Result, ShardKey};
+use saltpan_proto::directory::{Answer, Command, Query, SeriesVerdict, Verdict};
+use saltpan_proto::{Garbage, Result, Series, SeriesKey, ShardKey};
+use tokio::task::yield_now;
 use tokio::time::sleep;
 use tracing::{debug, warn};
 
@@ -23,14 +25,27 @@ const LEAST_AUDIT_INTERVAL: Duration = Duration::from_secs(15);
 const AUDIT_INTERVAL_PER_SHARD: Duration = Duration::from_millis(10);
 
 /// For a caller that must not be held up by a long list.
-pub(crate) fn delete_in_background(node: &Arc<Node>, garbage: Vec<ShardKey>) {
+pub(crate) fn delete_in_background(node: &Arc<Node>, garbage: Vec<Garbage>) {
     if !garbage.is_empty() {
         let node_for_task = node.clone();
-        node.host.spawn(async move { delete(&node_for_task, &garbage) });
+        node.host.spawn(async move {
+            for Garbage { key, numbers } in garbage {
+                delete(&node_for_task, &held(&node_for_task, key, numbers));
+                yield_now().await;
+            }
+        });
     }
 }
 
-fn delete(node: &Node, garbage: &[ShardKey]) {
+/// The shards here that a key covers, of the extents with these numbers.
+fn held(node: &Node, key: SeriesKey, numbers: Range<u32>) -> Vec<ShardKey> {
+    let extents = key.series.extent(numbers.start)..=key.series.extent(numbers.end - 1);
+    let mut keys = node.store.keys_of(extents);
+    keys.retain(|shard| shard.placed_by == key.placed_by);
+    keys
+}
+
+pub(super) fn delete(node: &Node, garbage: &[ShardKey]) {
     garbage.iter().for_each(|&key| node.delete_shard(key));
 }
 
@@ -46,7 +61,7 @@ pub(super) async fn judge_for_ever(node: Arc<Node>) {
             );
             node.count("damaged_shards", damaged.len() as u64);
             unreported.extend(damaged.iter().filter(|key| !key.placed_by.is_read_only()));
-            node.unjudged.ask_at(damaged, now);
+            node.unjudged.ask_at(damaged.into_iter().map(SeriesKey::of), now);
             // A pass that is under way is not made to start again by its own finds.
             node.damage_found.notify_waiters();
         }
@@ -56,42 +71,91 @@ pub(super) async fn judge_for_ever(node: Arc<Node>) {
         {
             unreported.truncate(unreported.len() - keys.len());
         }
-        node.unjudged.ask_at(node.store.take_recovered(), now);
+        node.unjudged.ask_at(node.store.take_recovered().into_iter().map(SeriesKey::of), now);
         for keys in node.unjudged.take_due(now).chunks(BATCH) {
-            let undecided = judge(&node, keys).await.unwrap_or_else(|_| keys.to_vec());
+            let freshness = Freshness::AtLeast(node.pins.newest_known());
+            let undecided = judge(&node, keys, freshness).await.unwrap_or_else(|_| keys.to_vec());
             node.unjudged.ask_at(undecided, node.host.now() + ASKED_AGAIN_AFTER);
         }
     }
 }
 
-/// Acts on the directory's verdicts, and returns the shards that have none yet.
-async fn judge(node: &Arc<Node>, keys: &[ShardKey]) -> Result<Vec<ShardKey>> {
-    let verdicts = Verdicts::ask(node, keys, Freshness::AtLeast(node.pins.newest_known())).await?;
-    delete(node, &verdicts.of(Verdict::Garbage));
-    verdicts.of(Verdict::Listed).into_iter().for_each(|key| node.flash_shares.release(key));
-    // Those missing may be in quarantine, which only a later verdict ends.
-    let missing = report_missing(node, verdicts.of(Verdict::Listed)).await?;
-    // Those found are judged once more, in case an earlier order to delete them crossed the report.
-    let found = report_found(node, verdicts.of(Verdict::Wanted)).await?;
-    Ok([verdicts.of(Verdict::Undecided), missing, found].concat())
+/// Acts on the directory's verdicts, and returns the keys that it must be asked about again.
+async fn judge(
+    node: &Arc<Node>,
+    mut keys: &[SeriesKey],
+    freshness: Freshness,
+) -> Result<Vec<SeriesKey>> {
+    let (mut undecided, mut differing) = (Vec::new(), Vec::new());
+    while !keys.is_empty() {
+        let query = Query::SeriesVerdicts { node: node.config.node, keys: keys.to_vec() };
+        let verdicts = match node.control.ask(query, freshness, PATIENCE).await? {
+            Answer::SeriesVerdicts(it) if (1..=keys.len()).contains(&it.len()) => it,
+            other => return Err(unexpected(other)),
+        };
+        for (&key, &verdict) in keys.iter().zip(&verdicts) {
+            if verdict == SeriesVerdict::Undecided {
+                undecided.push(key);
+                continue;
+            }
+            let shards = held(node, key, 0..Series::MAX_EXTENTS);
+            if verdict == SeriesVerdict::Garbage {
+                delete(node, &shards);
+            } else if verdict == SeriesVerdict::Listed(SeriesKey::digest(shards.iter().copied()))
+                && shards.iter().all(|shard| node.store.contains(shard))
+            {
+                shards.into_iter().for_each(|shard| node.flash_shares.release(shard));
+            } else {
+                differing.push(key);
+            }
+            yield_now().await;
+        }
+        keys = &keys[verdicts.len()..];
+    }
+    undecided
+        .extend(judge_shards(node, &differing, freshness).await?.into_iter().map(SeriesKey::of));
+    Ok(undecided)
 }
 
-struct Verdicts(Vec<(ShardKey, Verdict)>);
-
-impl Verdicts {
-    async fn ask(node: &Node, keys: &[ShardKey], freshness: Freshness) -> Result<Self> {
-        let query = Query::Verdicts { node: node.config.node, shards: keys.to_vec() };
-        match node.control.ask(query, freshness, PATIENCE).await? {
-            Answer::Verdicts(verdicts) if verdicts.len() == keys.len() => {
-                Ok(Self(keys.iter().copied().zip(verdicts).collect()))
-            }
-            other => Err(unexpected(other)),
+/// Compares the two lists shard by shard, and returns the shards that are not settled yet.
+async fn judge_shards(
+    node: &Arc<Node>,
+    mut keys: &[SeriesKey],
+    freshness: Freshness,
+) -> Result<Vec<ShardKey>> {
+    let (id, mut unsettled) = (node.config.node, Vec::new());
+    while !keys.is_empty() {
+        let query = Query::Shards { node: id, keys: keys.to_vec() };
+        let (answered, listed) = match node.control.ask(query, freshness, PATIENCE).await? {
+            Answer::Shards(it) if (1..=keys.len()).contains(&it.len()) => (it.len(), it.concat()),
+            other => return Err(unexpected(other)),
+        };
+        let here = keys[..answered].iter().flat_map(|&key| held(node, key, 0..Series::MAX_EXTENTS));
+        let mut unlisted: BTreeSet<_> = here.collect();
+        for key in &listed {
+            unlisted.remove(key);
+            node.flash_shares.release(*key);
         }
+        // Those missing may be in quarantine, which only a later verdict ends.
+        unsettled.extend(report_missing(node, listed).await?);
+        for shards in Vec::from_iter(unlisted).chunks(BATCH) {
+            let query = Query::Verdicts { node: id, shards: shards.to_vec() };
+            let verdicts = match node.control.ask(query, freshness, PATIENCE).await? {
+                Answer::Verdicts(verdicts) if verdicts.len() == shards.len() => verdicts,
+                other => return Err(unexpected(other)),
+            };
+            let with = |wanted| {
+                let judged = shards.iter().zip(&verdicts).filter(move |&(_, &it)| it == wanted);
+                judged.map(|(&key, _)| key).collect::<Vec<_>>()
+            };
+            delete(node, &with(Verdict::Garbage));
+            // Those found are judged once more, in case an earlier order to delete them crossed the report.
+            let found = report_found(node, with(Verdict::Wanted)).await?;
+            unsettled.extend([found, with(Verdict::Undecided), with(Verdict::Listed)].concat());
+        }
+        keys = &keys[answered..];
     }
-
-    fn of(&self, wanted: Verdict) -> Vec<ShardKey> {
-        self.0.iter().filter(|(_, verdict)| *verdict == wanted).map(|&(key, _)| key).collect()
-    }
+    Ok(unsettled)
 }
 
 /// Reports those of the `wanted` shards that are here, and returns them.
@@ -126,12 +190,12 @@ async fn report_missing(node: &Node, mut listed: Vec<ShardKey>) -> Result<Vec<Sh
 }
 
 /// Compares everything on this flash with the directory's list: reports what is missing and what
-/// would bring lost bytes back, and has the rest of what is unlisted judged.
+/// would bring lost bytes back, and deletes what is garbage.
 pub(crate) async fn audit(node: &Arc<Node>, freshness: Freshness) -> Result<()> {
-    let mut unlisted = BTreeSet::from_iter(node.store.keys());
-    node.cache.reconcile(&unlisted);
-    unlisted.retain(|key| !node.cache.owns(key));
-    let mut after = None;
+    let shards = BTreeSet::from_iter(node.store.keys());
+    node.cache.reconcile(&shards);
+    let shards = shards.into_iter().filter(|key| !key.placed_by.is_read_only());
+    let (mut keys, mut after) = (BTreeSet::from_iter(shards.map(SeriesKey::of)), None);
     loop {
         let query = Query::Holdings { node: node.config.node, after };
         let listed = match node.control.ask(query, freshness, PATIENCE).await? {
@@ -140,18 +204,11 @@ pub(crate) async fn audit(node: &Arc<Node>, freshness: Freshness) -> Result<()> 
         };
         let Some(&last) = listed.last() else { break };
         after = Some(last);
-        for key in &listed {
-            unlisted.remove(key);
-        }
-        report_missing(node, listed).await?;
+        keys.extend(listed);
     }
-    let unlisted: Vec<_> = unlisted.into_iter().collect();
-    // Now, so that the bytes are back by the time that a joining node is in service.
-    for keys in unlisted.chunks(BATCH) {
-        let verdicts = Verdicts::ask(node, keys, freshness).await?;
-        report_found(node, verdicts.of(Verdict::Wanted)).await?;
+    for keys in Vec::from_iter(keys).chunks(BATCH) {
+        node.unjudged.ask_at(judge(node, keys, freshness).await?, node.host.now());
     }
-    node.unjudged.ask_at(unlisted, node.host.now());
     Ok(())
 }
 

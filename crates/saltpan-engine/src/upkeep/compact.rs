@@ -9,8 +9,8 @@ use saltpan_codec::Grain;
 use saltpan_proto::directory::{Command, Pin, Remap, Rewrite};
 use saltpan_proto::share::Payer;
 use saltpan_proto::{
-    ArrayId, BLOCK_BYTES, Error, ExtentId, Grid, MAX_COMMIT_PIECES, PAGE_BYTES, Piece, Result,
-    Source, Tile, Version,
+    ArrayId, BLOCK_BYTES, Error, Grid, MAX_COMMIT_PIECES, PAGE_BYTES, Piece, Result, Series,
+    SeriesId, Source, Tile, Version,
 };
 use saltpan_runtime::Buffer;
 
@@ -47,7 +47,7 @@ pub(super) async fn compact(
     }
     let payer = Payer::Operator;
     let _room = node.outbox.reserve(payer, protection.bytes_in_flight(len)).await;
-    let (job, id) = (Job::start_chore(node).await?, node.new_extent_id());
+    let (job, id) = (Job::start_chore(node).await?, node.new_series_id());
     let compress_from_bytes = node.config.compress_from_bytes();
     let limits = Limits { stored_bytes: len, plain_bytes: len, compress_from_bytes };
     let mut filling = Filling::new(limits, Compressor::new(Grain::default()));
@@ -57,7 +57,7 @@ pub(super) async fn compact(
         }
         tokio::task::yield_now().await;
     }
-    let stored = finish(node, id, filling);
+    let stored = finish(node, id.extent(0), filling);
     let protector = Protector {
         node,
         job: job.id(),
@@ -67,21 +67,22 @@ pub(super) async fn compact(
         caches: false,
         shun: &[],
     };
-    let placed = [protector.protect(Placed::nowhere(id, &stored), &stored.bytes).await?];
+    let placed = [protector.protect(Placed::nowhere(id.extent(0), &stored), &stored.bytes).await?];
 
     let (pieces, tiles) = if tiles.is_empty() {
         (pieces_in(id, runs), Vec::new())
     } else {
         tiles_in(id, &grid, &tiles)
     };
-    let (lives, extents) = (lives_of(&placed), placed.map(|placed| placed.extent).into());
+    let (lives, series) =
+        (lives_of(&placed), vec![Series::of(&placed.map(|placed| placed.extent))]);
     job.publish(Command::Remap(Remap {
         txn: job.id(),
         array,
         read_at,
         pieces,
         tiles,
-        extents,
+        series,
         lives,
     }))
     .await?;
@@ -89,11 +90,11 @@ pub(super) async fn compact(
     Ok(())
 }
 
-/// The map's new entries, once the runs lie end to end in extent `id`.
-fn pieces_in(id: ExtentId, runs: Vec<Run>) -> Vec<Piece> {
+/// The map's new entries, once the runs lie end to end in series `id`.
+fn pieces_in(id: SeriesId, runs: Vec<Run>) -> Vec<Piece> {
     let (mut pieces, mut offset) = (Vec::<Piece>::new(), 0);
     for (bytes, ..) in runs {
-        let source = Source::Extent { id, offset };
+        let source = Source::Series { id, offset };
         offset += bytes.end - bytes.start;
         match pieces.last_mut() {
             Some(last) if last.bytes.end == bytes.start => last.bytes.end = bytes.end,
@@ -103,11 +104,11 @@ fn pieces_in(id: ExtentId, runs: Vec<Run>) -> Vec<Piece> {
     pieces
 }
 
-/// The map's new entries, once the tiles lie end to end in extent `id`.
-fn tiles_in(id: ExtentId, grid: &Grid, old: &[Tile]) -> (Vec<Piece>, Vec<Tile>) {
+/// The map's new entries, once the tiles lie end to end in series `id`.
+fn tiles_in(id: SeriesId, grid: &Grid, old: &[Tile]) -> (Vec<Piece>, Vec<Tile>) {
     let (mut pieces, mut tiles, mut offset) = (Vec::new(), Vec::new(), 0);
     for tile in old {
-        let tile = grid.repacked(tile, Source::Extent { id, offset });
+        let tile = grid.repacked(tile, Source::Series { id, offset });
         offset += grid.len(&tile);
         match grid.as_run(&tile) {
             Some(piece) => pieces.push(piece),
@@ -140,24 +141,40 @@ async fn entries(
     while next < window.end {
         let page = map.page(version, next..window.end).await?;
         found.grid.clone_from(&page.grid);
-        if !matches!(rewrite, Rewrite::TilesIn(_)) {
-            for entry in page.entries_in(next..window.end) {
-                let bytes = entry.bytes.start.max(next)..entry.bytes.end.min(window.end);
-                let offset = entry.offset + (bytes.start - entry.bytes.start);
-                found.runs.push((bytes, Some(entry.location.clone()), offset));
+        let takes_runs = !matches!(rewrite, Rewrite::TilesIn(_));
+        let entries: Vec<_> = page.entries_in(next..window.end).filter(|_| takes_runs).collect();
+        let is_wanted = |(tile, _): &(Tile, _)| match rewrite {
+            Rewrite::TilesIn(extent) => tile.source.series() == Some(extent.series()),
+            rewrite => rewrite == Rewrite::All,
+        };
+        let tiles: Vec<_> = page.tiles_in(next..window.end, None).filter(is_wanted).collect();
+        let needed = tiles.iter().filter_map(|(tile, _)| tile.source.series());
+        let needed = needed.chain(entries.iter().map(|entry| entry.series)).collect();
+        let (mut locator, mut parts) =
+            (map.locator(version, needed, (&page, 0..0)).await?, Vec::new());
+        for entry in entries {
+            let mut rest = entry.bytes.start.max(next)..entry.bytes.end.min(window.end);
+            while !rest.is_empty() {
+                let offset = entry.offset + (rest.start - entry.bytes.start);
+                let (location, extent) = locator.extent_at(entry.series, offset)?;
+                let end = rest.end.min(rest.start + (extent.end - offset));
+                found.runs.push((rest.start..end, Some(location), offset - extent.start));
+                rest.start = end;
             }
-            found.runs.extend(page.zeros_in(next..window.end).map(|bytes| (bytes, None, 0)));
         }
-        for TilePart { tile, location, .. } in page.tiles_in(next..window.end, None) {
-            let stays_tile = tile.source.extent().map(Rewrite::TilesIn) == Some(rewrite);
+        let zeros = page.zeros_in(next..window.end).filter(|_| takes_runs);
+        found.runs.extend(zeros.map(|bytes| (bytes, None, 0)));
+        tiles.into_iter().try_for_each(|tile| locator.split_tile(&page.grid, tile, &mut parts))?;
+        for TilePart { tile, location, offset, .. } in parts {
+            let stays_tile = location.as_ref().map(|it| Rewrite::TilesIn(it.id())) == Some(rewrite);
             if !stays_tile && rewrite != Rewrite::All {
                 continue;
             }
             let before = found.runs.len();
             let runs = page.grid.runs(&tile).take(MAX_COMMIT_PIECES.saturating_sub(before) + 1);
-            found.runs.extend(runs.map(|Piece { bytes, source }| {
-                let offset = if let Source::Extent { offset, .. } = source { offset } else { 0 };
-                (bytes, location.clone(), offset)
+            let distance = page.grid.distance_in_source(&tile);
+            found.runs.extend(runs.map(|Piece { bytes, .. }| {
+                (bytes.clone(), location.clone(), offset + distance(bytes.start))
             }));
             if found.runs.len() > MAX_COMMIT_PIECES {
                 found.runs.truncate(before);

@@ -17,7 +17,8 @@ use crate::node::Node;
 pub(crate) fn start(node: &Arc<Node>) {
     // Temporaries die with the programs that made them, and those died with the last process.
     let temporaries = node.store.keys().into_iter().filter(|key| key.placed_by.is_read_only());
-    delete_in_background(node, temporaries.collect());
+    let (node_for_task, temporaries) = (node.clone(), Vec::from_iter(temporaries));
+    node.host.spawn(async move { collect::delete(&node_for_task, &temporaries) });
     node.host.spawn(collect::judge_for_ever(node.clone()));
     node.host.spawn(collect::audit_for_ever(node.clone()));
     node.host.spawn(scrub::scrub_for_ever(node.clone()));

@@ -1,26 +1,60 @@
-//! Giving a committed extent a full set of holders again: repair, drain and rebalancing.
+//! Giving committed extents a full set of holders again: repair, drain and rebalancing.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use saltpan_proto::directory::Command;
 use saltpan_proto::share::Payer;
 use saltpan_proto::{Error, Extent, NodeId, Result};
+use tokio::time::Instant;
 
 use crate::membership::Job;
 use crate::node::Node;
 use crate::shards::{Location, Placed, Protection, Protector, fetch_whole, lives_of};
 
+/// After this long, what has been done is published, and the leader hands out the rest again.
+const STEP_TIME: Duration = Duration::from_secs(2);
+
 pub(super) async fn reprotect(
     node: &Arc<Node>,
-    extent: Extent,
+    extents: Vec<Extent>,
     scratch: bool,
     vacate: Option<NodeId>,
-    prefer: Option<NodeId>,
+    mut prefer: Option<NodeId>,
 ) -> Result<()> {
-    let (protection, len) = (Protection::of(scratch), extent.len);
+    let (job, started, mut done) = (Job::start_chore(node).await?, Instant::now(), Vec::new());
+    for extent in extents {
+        let placed = match place(node, &job, extent, Protection::of(scratch), vacate, prefer).await
+        {
+            Ok(placed) => placed,
+            Err(error) if done.is_empty() => return Err(error),
+            Err(_) => break,
+        };
+        // The others follow the first, so that the series gains one set and not one for each.
+        prefer = prefer.or(placed.lives().next().map(|(holder, _)| holder));
+        done.push(placed);
+        if started.elapsed() >= STEP_TIME {
+            break;
+        }
+    }
+    let lives = lives_of(&done);
+    let extents: Vec<_> = done.into_iter().map(|placed| placed.extent).collect();
+    let len = extents.iter().map(|extent| extent.len).sum();
+    job.publish(Command::Relocate { txn: job.id(), extents, lives }).await?;
+    node.count("repaired_bytes", len);
+    Ok(())
+}
+
+async fn place(
+    node: &Arc<Node>,
+    job: &Job,
+    extent: Extent,
+    protection: Protection,
+    vacate: Option<NodeId>,
+    prefer: Option<NodeId>,
+) -> Result<Placed> {
     let payer = Payer::Repair;
     let _room = node.outbox.reserve(payer, protection.bytes_in_flight(extent.stored_len())).await;
-    let job = Job::start_chore(node).await?;
     let bytes = fetch_whole(node, &Location::new(extent.clone())).await;
     let bytes = bytes.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
 
@@ -38,10 +72,5 @@ pub(super) async fn reprotect(
         caches: false,
         shun: vacate.as_slice(),
     };
-    let placed = [protector.protect(placed, &bytes).await?];
-
-    let (lives, [Placed { extent, .. }]) = (lives_of(&placed), placed);
-    job.publish(Command::Relocate { txn: job.id(), extent, lives }).await?;
-    node.count("repaired_bytes", len);
-    Ok(())
+    protector.protect(placed, &bytes).await
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::Pin;
 use crate::{
     ArrayId, CatalogChange, Committed, Declared, Extent, Grid, Life, NodeId, Outcome, Piece,
-    ShardKey, Source, Tile, TxnId, User, Version,
+    Series, ShardKey, Source, Tile, TxnId, User, Version,
 };
 
 /// One entry of the directory's log.
@@ -59,10 +59,10 @@ pub enum Command {
     /// `Refuse`, and whatever it placed without publishing is garbage. Only its own node says this.
     /// A transaction that committed is closed already.
     Close { txn: TxnId },
-    /// Replaces an extent's layout and holders, if its generation is still `extent.generation`.
-    /// Holders placed by `txn` are vouched for by `lives`; the others must be present holders.
-    /// Answers as `Commit` does.
-    Relocate { txn: TxnId, extent: Extent, lives: Vec<(NodeId, Life)> },
+    /// Replaces the layouts and holders of some extents of one series, ascending. Holders placed by
+    /// `txn` are vouched for by `lives`. An extent is left as it is if one of its other holders is no
+    /// longer listed. Answers as `Commit` does.
+    Relocate { txn: TxnId, extents: Vec<Extent>, lives: Vec<(NodeId, Life)> },
     /// Publishes a compaction. Answers as `Commit` does.
     Remap(Remap),
     /// What the leader decides by its clock and the heartbeats.
@@ -117,8 +117,8 @@ pub struct Commit {
     pub txn: TxnId,
     pub user: User,
     pub writes: Vec<ArrayWrite>,
-    /// The new extents that `writes` point at, each already synced on all its holders.
-    pub extents: Vec<Extent>,
+    /// The new series that `writes` point at, each extent already synced on all its holders.
+    pub series: Vec<Series>,
     /// The life in which each holder acknowledged its shards.
     pub lives: Vec<(NodeId, Life)>,
 }
@@ -135,7 +135,7 @@ pub struct Stage {
     pub continues_append: bool,
 }
 
-/// Points `pieces` and `tiles` of an array at compacted `extents`, but only the bytes that have not
+/// Points `pieces` and `tiles` of an array at compacted `series`, but only the bytes that have not
 /// been written or remapped since `read_at`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Remap {
@@ -144,7 +144,7 @@ pub struct Remap {
     pub read_at: Version,
     pub pieces: Vec<Piece>,
     pub tiles: Vec<Tile>,
-    pub extents: Vec<Extent>,
+    pub series: Vec<Series>,
     pub lives: Vec<(NodeId, Life)>,
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
-use crate::{ArrayId, Extent, ExtentId, Life, NodeId, ShardKey, Version};
+use crate::{ArrayId, Extent, ExtentId, Garbage, Life, NodeId, Version};
 
 /// A disk that serves its calls sooner than this is never called slow.
 pub const SLOW_FLASH_LATENCY: Duration = Duration::from_millis(100);
@@ -60,7 +60,7 @@ pub struct HeartbeatReply {
     /// only the members that have changed, and the node's client adds the others.
     pub membership: Option<Membership>,
     /// Shards that the node may delete. Best effort: nodes also ask.
-    pub garbage: Vec<ShardKey>,
+    pub garbage: Vec<Garbage>,
     /// The nodes whose disks are far slower than the others', and should be avoided.
     pub slow_disks: Vec<NodeId>,
     /// Background work, each with a number.
@@ -71,9 +71,14 @@ pub struct HeartbeatReply {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
 pub enum Chore {
-    /// Give the extent a full set of holders that are `Up`, other than `vacate`. Place new shards
+    /// Give these extents, which are of one series and on one set, a full set of holders that are `Up`, other than `vacate`. Place new shards
     /// on `prefer` if possible. This is repair, drain and rebalancing.
-    Reprotect { extent: Extent, scratch: bool, vacate: Option<NodeId>, prefer: Option<NodeId> },
+    Reprotect {
+        extents: Vec<Extent>,
+        scratch: bool,
+        vacate: Option<NodeId>,
+        prefer: Option<NodeId>,
+    },
     /// Rewrite the written bytes of this window of an array as few extents.
     Compact { array: ArrayId, scratch: bool, bytes: Range<u64>, rewrite: Rewrite },
 }
@@ -85,6 +90,6 @@ pub enum Rewrite {
     Runs,
     /// The runs and the tiles, which leave no hole between them, as one run.
     All,
-    /// Only the tiles that lie in this extent, as tiles.
+    /// Only the parts of tiles that lie in this extent, as tiles.
     TilesIn(ExtentId),
 }

@@ -13,4 +13,6 @@ pub use command::{
 };
 pub use heartbeat::{Chore, Heartbeat, HeartbeatReply, Pin, Rewrite, SLOW_FLASH_LATENCY};
 pub use membership::{Member, Membership, NodeState};
-pub use query::{Answer, BeginQuery, Begun, MapChanges, MapPage, PartSources, Query, Verdict};
+pub use query::{
+    Answer, BeginQuery, Begun, MapChanges, MapPage, PartSources, Query, SeriesVerdict, Verdict,
+};

@@ -2,14 +2,15 @@
 #![allow(missing_docs, reason = "the variants explain their fields")]
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
 use crate::status::DirectoryStatus;
 use crate::{
-    ArrayId, ArrayInfo, ArrayListing, Declared, Extent, ExtentId, Grid, Index, NodeId, Opened,
-    Outcome, Page, Piece, Result, ShardKey, SnapshotSummary, Tile, TxnId, User, Version,
+    ArrayId, ArrayInfo, ArrayListing, Declared, Grid, Index, NodeId, Opened, Outcome, Page, Piece,
+    Result, Series, SeriesId, SeriesKey, ShardKey, SnapshotSummary, Tile, TxnId, User, Version,
 };
 
 /// A question. Each is answered by the [`Answer`] of the same name.
@@ -31,13 +32,17 @@ pub enum Query {
     /// version has been collected. To get the rest of a page's tiles, ask again for what it covers,
     /// with its [`MapPage::more_tiles`] as `tiles_from`.
     Map { array: ArrayId, version: Version, bytes: Range<u64>, tiles_from: Option<u64> },
-    /// The present descriptors of those extents that still exist.
-    Extents(Vec<ExtentId>),
+    /// The present descriptors of these series, or of as many of the first as fit in an answer.
+    Series(Vec<SeriesId>),
     /// The newest version, once a commit later than `since` has written to the range or appended to
     /// the array. *Pending* until then. Compaction is not a change.
     Changed { user: User, array: ArrayId, index: Index, since: Version },
-    /// A page of the shards that a node should have, in order, from after `after`. Empty at the end.
-    Holdings { node: NodeId, after: Option<ShardKey> },
+    /// A page of what a node should have, in order, from after `after`. Empty at the end.
+    Holdings { node: NodeId, after: Option<SeriesKey> },
+    /// What a node should have of these keys, or of as many of the first as fit in an answer.
+    SeriesVerdicts { node: NodeId, keys: Vec<SeriesKey> },
+    /// Likewise, shard by shard.
+    Shards { node: NodeId, keys: Vec<SeriesKey> },
     /// Whether a node may delete these shards.
     Verdicts { node: NodeId, shards: Vec<ShardKey> },
     /// Who is in the pool.
@@ -58,9 +63,12 @@ pub enum Answer {
     Granted(Version),
     Outcome(Outcome),
     Map(MapPage),
-    Extents(Vec<Extent>),
+    /// `None` for one that is not committed yet, or has been collected.
+    Series(Vec<Option<Arc<Series>>>),
     Changed(Version),
-    Holdings(Vec<ShardKey>),
+    Holdings(Vec<SeriesKey>),
+    SeriesVerdicts(Vec<SeriesVerdict>),
+    Shards(Vec<Vec<ShardKey>>),
     Verdicts(Vec<Verdict>),
     Membership(Membership),
     Status(DirectoryStatus),
@@ -131,8 +139,20 @@ pub struct MapPage {
     pub more_tiles: Option<u64>,
     /// The array's, by which to interpret `tiles`.
     pub grid: Grid,
-    /// The descriptor of every extent that the page names.
-    pub extents: Vec<Extent>,
+    /// The descriptors of the short series that the page names. Nodes keep the long ones from one
+    /// version to the next, so they ask for those by themselves.
+    pub series: Vec<Arc<Series>>,
+}
+
+/// What a node should have of the shards that a [`SeriesKey`] covers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SeriesVerdict {
+    /// The series exists, and lists those with this [digest](SeriesKey::digest).
+    Listed(u64),
+    /// Whoever placed them may yet publish it, or this voter has not heard of its life.
+    Undecided,
+    /// It does not exist, and never will.
+    Garbage,
 }
 
 /// Whether a shard is needed. Nothing will rely on a shard that was once `Garbage`, so even a voter

@@ -1,0 +1,136 @@
+//! The series that a commit or a chore brings: whether they are well formed and protected.
+
+use std::collections::BTreeMap;
+
+use saltpan_proto::{
+    ExtentId, HolderSet, Life, NodeId, Piece, Result, Series, SeriesId, Source, Tile, TxnId,
+};
+
+use crate::Directory;
+use crate::arrays::Array;
+use crate::budget::{Budget, TILE_STEPS};
+use crate::decide::Attempt;
+use crate::series::{check_shape, malformed};
+use crate::spans::length;
+
+/// A record's new series, each with its size and whether only scratch arrays use it.
+pub(crate) struct NewSeries(BTreeMap<SeriesId, (u64, bool)>);
+
+impl NewSeries {
+    /// Checks that `pieces` ascend, end by `limit`, and lie inside new series.
+    pub fn check_pieces(&mut self, pieces: &[Piece], limit: u64, scratch: bool) -> Result<()> {
+        let mut floor = 0;
+        for Piece { bytes, source } in pieces {
+            if bytes.is_empty() || bytes.start < floor || bytes.end > limit {
+                return Err(malformed("its pieces are out of order or out of bounds"));
+            }
+            floor = bytes.end;
+            self.check_source(*source, length(bytes), scratch)?;
+        }
+        Ok(())
+    }
+
+    /// Checks that `tiles` are well formed, and lie inside the array and inside new series.
+    pub fn check_tiles(&mut self, tiles: &[Tile], array: &Array, budget: &Budget) -> Result<()> {
+        let grid = array.map.live.grid();
+        for tile in tiles {
+            budget.spend(TILE_STEPS)?;
+            if !grid.is_valid(tile, array.spec.bytes()) || grid.as_run(tile).is_some() {
+                return Err(malformed("a tile is out of shape or out of bounds"));
+            }
+            self.check_source(tile.source, grid.source_len(tile), array.spec.scratch)?;
+        }
+        Ok(())
+    }
+
+    fn check_source(&mut self, source: Source, len: u64, scratch: bool) -> Result<()> {
+        if let Source::Series { id, offset } = source {
+            let end = offset.saturating_add(len);
+            match self.0.get_mut(&id) {
+                Some((len, only_scratch)) if end <= *len => *only_scratch &= scratch,
+                None if id == SeriesId::ZEROS && end <= SeriesId::ZEROS_BYTES => {}
+                _ => return Err(malformed("a piece lies outside its series")),
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets pieces lie in a series that the same transaction has staged already.
+    pub fn allow(&mut self, series: &Series) {
+        self.0.entry(series.id).or_insert((series.bytes(), true));
+    }
+
+    fn is_scratch(&self, id: SeriesId) -> bool {
+        self.0.get(&id).is_some_and(|&(_, scratch)| scratch)
+    }
+}
+
+impl Directory {
+    pub(crate) fn check_new_series(&self, txn: TxnId, all: &[Series]) -> Result<NewSeries> {
+        let mut new = BTreeMap::new();
+        for series in all {
+            check_shape(series)?;
+            // A shard that anyone else placed may have been called garbage already.
+            let mut holders = series.sets().iter().flat_map(|set| &set.holders).flatten();
+            if holders.any(|holder| holder.placed_by != txn) {
+                return Err(malformed("a shard was placed by another transaction"));
+            }
+            let is_repeated = new.insert(series.id, (series.bytes(), true)).is_some();
+            if is_repeated || series.id == SeriesId::ZEROS || self.series.get(series.id).is_some() {
+                return Err(malformed("the id of a series is in use"));
+            }
+        }
+        Ok(NewSeries(new))
+    }
+
+    /// Of `nodes`, those that do not serve in the life that `lives` gives for them.
+    pub(crate) fn stale(
+        &self,
+        nodes: impl Iterator<Item = NodeId>,
+        lives: &[(NodeId, Life)],
+    ) -> Vec<NodeId> {
+        let mut good: BTreeMap<_, _> = nodes.map(|node| (node, None)).collect();
+        // A node may be listed in two lives, if it came back while the transaction was open.
+        for &(node, life) in lives {
+            if let Some(good) = good.get_mut(&node) {
+                let serves = self.nodes.is_alive(node, life) && self.series.standing().serves(node);
+                *good = Some(serves && good.unwrap_or(true));
+            }
+        }
+        good.into_iter().filter(|&(_, good)| good != Some(true)).map(|(node, _)| node).collect()
+    }
+
+    /// The shards or holders to replace, if the series are not safe to publish. The list is empty when
+    /// they only need more holders, as when the pool has grown since they were placed.
+    pub(crate) fn unprotected(
+        &self,
+        txn: TxnId,
+        all: &[Series],
+        new: &NewSeries,
+        lives: &[(NodeId, Life)],
+    ) -> Option<Attempt> {
+        let descriptor = |id: ExtentId| {
+            all.iter().find(|series| series.id == id.series())?.descriptor(id.number())
+        };
+        if let Some(missing) = self.find_missing(txn, descriptor) {
+            return Some(missing);
+        }
+        let stale = self.stale(all.iter().flat_map(Series::sets).flat_map(HolderSet::nodes), lives);
+        let standing = self.series.standing();
+        let has_too_few = |series: &Series| {
+            let wanted = standing.wanted_spares(new.is_scratch(series.id));
+            series.sets().iter().any(|set| standing.spares_left(set) < wanted)
+        };
+        (!stale.is_empty() || all.iter().any(has_too_few)).then_some(Attempt::Stale(stale))
+    }
+
+    /// Adds series that have been checked. The caller maps them, and then removes those that are unused.
+    pub(crate) fn list(&mut self, all: Vec<Series>, new: &NewSeries) -> Vec<SeriesId> {
+        let ids = all.iter().map(|series| series.id).collect();
+        for series in all {
+            let scratch = new.is_scratch(series.id);
+            self.series.insert(series, scratch, self.version);
+        }
+        ids
+    }
+}

@@ -1,0 +1,128 @@
+//! What the directory keeps about one series, and which descriptors it will not keep.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use saltpan_proto::{ArrayId, Error, Extent, ExtentRef, Result, Series, Version};
+use serde::{Deserialize, Serialize};
+
+use super::refcounts::Refcounts;
+
+/// Fewer dead bytes than this are not worth rewriting an extent for.
+const MIN_WASTE_BYTES: u64 = 64 << 10;
+/// One repair takes extents from one aligned window of this many, so that many nodes can share a series.
+const STEP_EXTENTS: u32 = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub series: Arc<Series>,
+    /// Only scratch arrays use it.
+    pub scratch: bool,
+    /// The extents that have two holders in one failure domain, and so are less safe than they look.
+    pub sharing_domain: BTreeSet<u32>,
+    /// For each array that it was written for, a span that holds all the bytes mapped to it.
+    pub uses: Vec<(ArrayId, Range<u64>)>,
+    pub born: Version,
+    /// When bytes of it were last overwritten.
+    pub touched: Version,
+    /// When an extent was last given new holders.
+    pub moved: Version,
+    /// What the newest versions map.
+    pub live: Refcounts,
+    /// What any kept version maps. An extent is freed when the last of its bytes is released.
+    pub kept: Refcounts,
+    /// The extents that are mostly dead, each with when it last lost bytes.
+    pub wasteful: BTreeMap<u32, Version>,
+    /// The size of the extents that have not been freed, and of all their shards.
+    pub plain_bytes: u64,
+    pub flash_bytes: u64,
+}
+
+impl Record {
+    pub(super) fn new(series: Series, scratch: bool, version: Version) -> Self {
+        let mut record = Self {
+            series: series.into(),
+            scratch,
+            sharing_domain: BTreeSet::new(),
+            uses: Vec::with_capacity(1),
+            born: version,
+            touched: version,
+            moved: version,
+            live: Refcounts::default(),
+            kept: Refcounts::default(),
+            wasteful: BTreeMap::new(),
+            plain_bytes: 0,
+            flash_bytes: 0,
+        };
+        record.measure();
+        record
+    }
+
+    pub(super) fn measure(&mut self) {
+        (self.plain_bytes, self.flash_bytes) = (0, 0);
+        for extent in self.series.extents() {
+            self.plain_bytes += extent.plain_len();
+            self.flash_bytes += extent.shard_bytes() * extent.set.holders.len() as u64;
+        }
+    }
+
+    /// Looks again at the extents at these offsets, whose counts have changed.
+    pub(super) fn review_waste(&mut self, offsets: &Range<u64>, now: Version) {
+        let Self { series, live, kept, wasteful, .. } = self;
+        if live.total() == 0 || (live.is_uniform(series) && kept.is_uniform(series)) {
+            return wasteful.clear();
+        }
+        for number in series.numbers_of(offsets) {
+            let (kept_bytes, len) = (kept.of(series, number), series.bytes_of(number).count());
+            let dead_bytes = (len as u64).saturating_sub(kept_bytes);
+            // While an old version is kept, a rewrite would free nothing.
+            if dead_bytes > kept_bytes.max(MIN_WASTE_BYTES)
+                && kept_bytes > 0
+                && live.of(series, number) == kept_bytes
+            {
+                wasteful.insert(number, now);
+            } else {
+                wasteful.remove(&number);
+            }
+        }
+    }
+
+    /// Extents with equal keys make up a *step*: they need the same repair, and get it together.
+    pub(super) fn step_key(&self, extent: &ExtentRef) -> (u32, usize, bool) {
+        let shares_domain = self.sharing_domain.contains(&extent.number);
+        (extent.number / STEP_EXTENTS, extent.set_number, shares_domain)
+    }
+
+    /// An extent and the later ones of its step.
+    pub fn step_from(&self, number: u32) -> impl Iterator<Item = Extent> {
+        let key_of = |number| self.series.get(number).map(|extent| self.step_key(&extent));
+        let (key, window_end) = (key_of(number), (number + 1).next_multiple_of(STEP_EXTENTS));
+        let alike = (number..window_end).filter(move |&number| key_of(number) == key);
+        alike.filter_map(|number| self.series.descriptor(number))
+    }
+}
+
+/// The refusal of a command that no sound node would send.
+pub(crate) fn malformed(problem: &str) -> Error {
+    Error::Refused(format!("its record is malformed: {problem}; this is a bug, please report it"))
+}
+
+/// Turns down a descriptor that no series may have.
+pub(crate) fn check_shape(series: &Series) -> Result<()> {
+    let sets = series.sets();
+    if series.count() > Series::MAX_EXTENTS
+        || !(1..=series.count() as usize).contains(&sets.len())
+        || series.bytes() > u64::from(series.count()) << 32
+        || !series.extents().all(|extent| extent.has_possible_size())
+        || sets.iter().any(|set| set.layout.data == 0 || set.layout.width() != set.holders.len())
+        || sets.iter().any(|set| set.holders.len() > usize::from(u8::MAX))
+    {
+        Err(malformed("an extent's size or layout is impossible"))
+    } else if sets.iter().any(|set| set.nodes().sorted().tuple_windows().any(|(a, b)| a == b)) {
+        Err(malformed("two shards of an extent are on one node"))
+    } else {
+        Ok(())
+    }
+}
