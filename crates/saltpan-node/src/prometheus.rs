@@ -1,21 +1,26 @@
 //! The node's figures in Prometheus's text format, at `/metrics`.
 
-use std::fmt::{Display, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
+use hyper::body::Incoming;
+use hyper::header::CONTENT_TYPE;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, Result, TEXT_FORMAT, TextEncoder};
 use saltpan_consensus::{Control, Freshness};
 use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{Answer, Membership, NodeState, Query};
 use saltpan_proto::status::DirectoryStatus;
 use saltpan_runtime::Metrics;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 const MAX_SCRAPES: usize = 8;
-const MAX_REQUEST_BYTES: u64 = 8 << 10;
+const MAX_REQUEST_BYTES: usize = 8 << 10;
 const SCRAPE_WITHIN: Duration = Duration::from_secs(5);
 const DIRECTORY_WITHIN: Duration = Duration::from_millis(1500);
 const ACCEPT_RETRY: Duration = Duration::from_millis(1500);
@@ -42,28 +47,25 @@ pub async fn serve(listener: TcpListener, sources: Sources) {
         };
         let sources = sources.clone();
         tokio::spawn(async move {
-            drop((tokio::time::timeout(SCRAPE_WITHIN, answer(stream, &sources)).await, turn));
+            let service = service_fn(|request| answer(request, &sources));
+            let mut server = http1::Builder::new();
+            server.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
+            let served = server.serve_connection(TokioIo::new(stream), service);
+            drop((tokio::time::timeout(SCRAPE_WITHIN, served).await, turn));
         });
     }
 }
 
-async fn answer(mut stream: TcpStream, sources: &Sources) -> std::io::Result<()> {
-    let mut lines = BufReader::new((&mut stream).take(MAX_REQUEST_BYTES)).lines();
-    let request = lines.next_line().await?.unwrap_or_default();
-    while lines.next_line().await?.is_some_and(|header| !header.is_empty()) {}
-    let (status, page) = match request.split([' ', '?']).collect::<Vec<_>>()[..] {
-        ["GET", "/metrics", ..] => ("200 OK", sources.page().await),
-        _ => ("404 Not Found", "the metrics are at /metrics\n".into()),
+async fn answer(request: Request<Incoming>, sources: &Sources) -> anyhow::Result<Response<String>> {
+    let (status, page) = match (request.method(), request.uri().path()) {
+        (&Method::GET, "/metrics") => (StatusCode::OK, sources.page().await?),
+        _ => (StatusCode::NOT_FOUND, "the metrics are at /metrics\n".into()),
     };
-    let response = format!(
-        "HTTP/1.1 {status}\r\nContent-Type: text/plain; version=0.0.4\r\nContent-Length: {}\r\nConnection: close\r\n\r\n{page}",
-        page.len()
-    );
-    stream.write_all(response.as_bytes()).await
+    Ok(Response::builder().status(status).header(CONTENT_TYPE, TEXT_FORMAT).body(page)?)
 }
 
 impl Sources {
-    async fn page(&self) -> String {
+    async fn page(&self) -> Result<String> {
         let ask = |query| self.control.ask(query, Freshness::Newest, DIRECTORY_WITHIN);
         let (role, membership) = (self.control.role(), ask(Query::Membership).await);
         let mut figures = self.metrics.read();
@@ -73,52 +75,48 @@ impl Sources {
         for name in ["damaged_shards", "flash_files_lost", "flash_read_errors"] {
             figures.entry(name.into()).or_default();
         }
-        let mut page = Page::default();
+        let page = Page(Registry::new_custom(Some("saltpan".into()), None)?);
         for (name, value) in figures {
-            page.node_figure(&name, value);
+            page.node_figure(&name, value as f64)?;
         }
-        page.gauge("voter", "Whether this node votes in the directory", role.voter.into());
-        page.gauge("leader", "Whether this node leads the directory", role.leader.into());
+        page.gauge("voter", "Whether this node votes in the directory", role.voter)?;
+        page.gauge("leader", "Whether this node leads the directory", role.leader)?;
         page.gauge(
             "directory_available",
             "Whether a quorum answered this node",
-            membership.is_ok().into(),
-        );
+            membership.is_ok(),
+        )?;
         // The pool's own figures come from the leader alone, so that there is one series of each.
         if role.leader
             && let Ok(Answer::Membership(membership)) = membership
             && let Ok(Answer::Status(status)) = ask(Query::Status).await
         {
-            page.pool_figures(&membership, &status);
+            page.pool_figures(&membership, &status)?;
         }
-        page.0
+        TextEncoder::new().encode_to_string(&page.0.gather())
     }
 }
 
-#[derive(Default)]
-struct Page(String);
+struct Page(Registry);
 
 impl Page {
-    fn node_figure(&mut self, name: &str, value: u64) {
+    /// Prometheus counts time in seconds.
+    fn node_figure(&self, name: &str, value: f64) -> Result<()> {
         let words = name.replace('_', " ");
         if let Some(stem) = name.strip_suffix("_us") {
-            // Prometheus counts time in seconds.
             let help = format!("This node's {} time, since it started", stem.replace('_', " "));
-            let series = [(String::new(), Duration::from_micros(value).as_secs_f64())];
-            self.family(&format!("{stem}_seconds_total"), "counter", &help, series);
+            self.counter(&format!("{stem}_seconds"), &help, value / 1e6)
         } else if let Some(stem) = name.strip_suffix("_latency_ms") {
             let help = format!("How long this node's {stem} takes for a call, now");
-            let series = [(String::new(), Duration::from_millis(value).as_secs_f64())];
-            self.family(&format!("{stem}_latency_seconds"), "gauge", &help, series);
+            self.gauge(&format!("{stem}_latency_seconds"), &help, value / 1e3)
         } else if is_level(name) {
-            self.gauge(name, &format!("This node's {words}, now"), value);
+            self.gauge(name, &format!("This node's {words}, now"), value)
         } else {
-            let help = format!("This node's {words}, since it started");
-            self.family(&format!("{name}_total"), "counter", &help, [(String::new(), value)]);
+            self.counter(name, &format!("This node's {words}, since it started"), value)
         }
     }
 
-    fn pool_figures(&mut self, membership: &Membership, status: &DirectoryStatus) {
+    fn pool_figures(&self, membership: &Membership, status: &DirectoryStatus) -> Result<()> {
         let waiting = status.locks.iter().filter(|lock| !lock.held).count() as u64;
         for (name, help, value) in [
             (
@@ -133,37 +131,33 @@ impl Page {
             ("pool_map_entries", "Entries in the maps of arrays", status.map_entries),
             ("pool_waiting_ranges", "Ranges that wait for a lock", waiting),
         ] {
-            self.gauge(name, help, value);
+            self.gauge(name, help, value as f64)?;
         }
         use NodeState::{Down, Drained, Draining, Joining, Up};
-        let states = [Joining, Up, Draining, Drained, Down].map(|state| {
-            let nodes = membership.members.values().filter(|member| member.state == state).count();
-            (format!("{{state=\"{state:?}\"}}").to_lowercase(), nodes as u64)
-        });
-        self.family("pool_nodes", "gauge", "Nodes in each state", states);
-    }
-
-    fn gauge(&mut self, name: &str, help: &str, value: u64) {
-        self.family(name, "gauge", help, [(String::new(), value)]);
-    }
-
-    fn family(
-        &mut self,
-        name: &str,
-        kind: &str,
-        help: &str,
-        series: impl IntoIterator<Item = (String, impl Display)>,
-    ) {
-        let _ = writeln!(self.0, "# HELP saltpan_{name} {help}.\n# TYPE saltpan_{name} {kind}");
-        for (labels, value) in series {
-            let _ = writeln!(self.0, "saltpan_{name}{labels} {value}");
+        let nodes = GaugeVec::new(Opts::new("pool_nodes", "Nodes in each state"), &["state"])?;
+        for state in [Joining, Up, Draining, Drained, Down] {
+            let count = membership.members.values().filter(|member| member.state == state).count();
+            nodes.with_label_values(&[format!("{state:?}").to_lowercase()]).set(count as f64);
         }
+        self.0.register(Box::new(nodes))
+    }
+
+    fn gauge(&self, name: &str, help: &str, value: impl Into<f64>) -> Result<()> {
+        let gauge = Gauge::new(name, help)?;
+        gauge.set(value.into());
+        self.0.register(Box::new(gauge))
+    }
+
+    fn counter(&self, name: &str, help: &str, value: f64) -> Result<()> {
+        let counter = Counter::new(format!("{name}_total"), help)?;
+        counter.inc_by(value);
+        self.0.register(Box::new(counter))
     }
 }
 
 /// Whether a figure can go down. The others are running totals.
 fn is_level(name: &str) -> bool {
-    name.starts_with("memory_")
+    ["memory_", "key_"].iter().any(|start| name.starts_with(start))
         || ["used_bytes", "capacity_bytes", "_depth"].iter().any(|end| name.ends_with(end))
         || [
             "cache_bytes",
