@@ -72,6 +72,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [fill-value](fill-value.md) | How does the map tell unwritten bytes from written zeros? |
 | [xarray-writes](xarray-writes.md) | How do we stop finding wrong values in the conversions for xarray? |
 | [stand-ins-and-status](stand-ins-and-status.md) | How do `up` and `status` avoid hopeful answers? |
+| [key-rotation](key-rotation.md) | How does the key change while the pool runs? |
 
 ## Checking
 

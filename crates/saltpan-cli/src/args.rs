@@ -8,6 +8,7 @@ use saltpan_proto::{NodeId, TxnId};
 
 use crate::catalog::CatalogCommand;
 use crate::founding::RebuildArgs;
+use crate::key::KeyArgs;
 use crate::locate::LocateArgs;
 use crate::standin::UpArgs;
 use crate::words::node_id;
@@ -84,6 +85,8 @@ pub enum Command {
         #[arg(long)]
         cancel: bool,
     },
+    /// Rotate the pool's key while it runs
+    Key(KeyArgs),
     /// Found a pool of real machines: run once, on the first of them
     Init {
         /// That machine's configuration

@@ -8,6 +8,7 @@ mod drain;
 mod exit;
 mod founding;
 mod hand_over;
+mod key;
 mod locate;
 mod locks;
 mod preload;
@@ -43,6 +44,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Exec { node: None, command } => preload::exec(&command, &[]),
         Command::Node { config } => saltpan_node::run(&Config::load(&config)?),
         Command::Init { config } => founding::init(&config),
+        Command::Key(args) => key::run(&target, &args),
         Command::RebuildDirectory(args) => founding::rebuild(&target, &args),
         Command::Status { json } => status::print(&target, json),
         Command::Top => top::run(&target),

@@ -10,3 +10,11 @@ pub fn node_id(text: &str) -> Result<NodeId, &'static str> {
 pub fn count(amount: usize, noun: &str) -> String {
     format!("{amount} {noun}{}", if amount == 1 { "" } else { "s" })
 }
+
+/// `2 nodes (3, 5)`. A long list is cut short.
+pub fn list(noun: &str, items: &[impl ToString]) -> String {
+    const MAX_LISTED: usize = 32;
+    let listed = Vec::from_iter(items.iter().take(MAX_LISTED).map(ToString::to_string));
+    let more = if items.len() > MAX_LISTED { ", ..." } else { "" };
+    format!("{} ({}{more})", count(items.len(), noun), listed.join(", "))
+}

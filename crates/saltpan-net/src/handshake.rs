@@ -13,7 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::frame::{Frame, HEADER_BYTES, Header, Kind, violation};
-use crate::key::PoolKey;
+use crate::key::{PoolKey, Secret};
 use crate::sealed::{Cipher, Session, TAG_BYTES};
 
 const PATTERN: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
@@ -30,15 +30,26 @@ pub async fn probe(address: &str, key: &PoolKey) -> io::Result<()> {
     dial(address, key, Lane::Control).await.map(drop)
 }
 
+/// While the key is being rotated, the peer may know only the secret before the newest.
 pub async fn dial(address: &str, key: &PoolKey, lane: Lane) -> io::Result<Session> {
+    for secret in key.secrets() {
+        match dial_with(address, secret, lane).await {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+            dialled => return dialled,
+        }
+    }
+    Err(wrong_key())
+}
+
+async fn dial_with(address: &str, secret: Secret, lane: Lane) -> io::Result<Session> {
     let mut stream = TcpStream::connect(address).await?;
     tune(&stream)?;
-    let mut noise = builder(key).build_initiator().map_err(io::Error::other)?;
+    let mut noise = builder(&secret).build_initiator().map_err(io::Error::other)?;
     send_greeting(&mut stream, &mut noise).await?;
     let mut greeting = [0; GREETING_BYTES];
     stream.read_exact(&mut greeting).await.map_err(|_| wrong_key())?;
     noise.read_message(&greeting, &mut []).map_err(|_| wrong_key())?;
-    let mut session = finish(stream, noise)?;
+    let mut session = finish(stream, noise, secret)?;
     let mut hello = [0; HEADER_BYTES + TAG_BYTES];
     session.sending.seal(&Header::of(&Frame::bare(Kind::Hello(lane))).encode(), &mut hello);
     session.stream.write_all(&hello).await?;
@@ -49,10 +60,13 @@ pub async fn accept(mut stream: TcpStream, key: &PoolKey) -> io::Result<(Session
     tune(&stream)?;
     let mut greeting = [0; GREETING_BYTES];
     stream.read_exact(&mut greeting).await?;
-    let mut noise = builder(key).build_responder().map_err(io::Error::other)?;
-    noise.read_message(&greeting, &mut []).map_err(|_| wrong_key())?;
+    let respond = |secret| {
+        let mut noise = builder(&secret).build_responder().ok()?;
+        noise.read_message(&greeting, &mut []).ok().map(|_| (noise, secret))
+    };
+    let (mut noise, secret) = key.secrets().find_map(respond).ok_or_else(wrong_key)?;
     send_greeting(&mut stream, &mut noise).await?;
-    let mut session = finish(stream, noise)?;
+    let mut session = finish(stream, noise, secret)?;
     let mut hello = [0; HEADER_BYTES + TAG_BYTES];
     session.stream.read_exact(&mut hello).await?;
     let mut plain = hello;
@@ -63,9 +77,9 @@ pub async fn accept(mut stream: TcpStream, key: &PoolKey) -> io::Result<(Session
     }
 }
 
-fn builder(key: &PoolKey) -> Builder<'_> {
+fn builder(secret: &Secret) -> Builder<'_> {
     Builder::new(PATTERN.parse().expect("a valid pattern"))
-        .psk(0, &key.0)
+        .psk(0, secret)
         .and_then(|builder| builder.prologue(PROLOGUE))
         .expect("each is set once")
 }
@@ -76,10 +90,10 @@ async fn send_greeting(stream: &mut TcpStream, noise: &mut HandshakeState) -> io
     stream.write_all(&greeting).await
 }
 
-fn finish(stream: TcpStream, noise: HandshakeState) -> io::Result<Session> {
+fn finish(stream: TcpStream, noise: HandshakeState, secret: Secret) -> io::Result<Session> {
     let keys = noise.into_stateless_transport_mode().map_err(io::Error::other)?;
     let (sending, receiving) = Cipher::pair(keys);
-    Ok(Session { stream, sending, receiving })
+    Ok(Session { stream, sending, receiving, secret })
 }
 
 fn wrong_key() -> io::Error {

@@ -54,7 +54,8 @@ pub async fn listen(shared: Arc<Shared>, listener: TcpListener) {
 
 async fn admit(shared: Arc<Shared>, stream: TcpStream, from: SocketAddr) {
     let admitted = async {
-        let handshake = handshake::accept(stream, &shared.key);
+        let key = shared.current_key();
+        let handshake = handshake::accept(stream, &key);
         let (session, lane) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         // A socket is polled by the runtime that registered it, so move it to its lane's.
         let _inside = shared.runtime(lane).enter();
@@ -76,11 +77,13 @@ async fn admit(shared: Arc<Shared>, stream: TcpStream, from: SocketAddr) {
 
 async fn serve(shared: Arc<Shared>, session: Session, lane: Lane, from: SocketAddr) {
     let counted = shared.count_connection();
+    let retired = shared.until_retired(session.secret);
     let (reader, writer) = session.split(REPLY_TIMEOUT);
     let (replies, mut queued) = mpsc::channel(MAX_CALLS + MAX_QUEUED_FRAMES);
     let ended = tokio::select! {
         ended = read_requests(&shared, reader, replies) => ended,
         ended = shared.write_frames(writer, &mut queued) => ended,
+        ended = retired => ended,
     };
     match ended {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => {

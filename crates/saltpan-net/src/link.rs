@@ -119,7 +119,7 @@ impl Link {
         lane: Lane,
         queued: &mut mpsc::Receiver<Frame>,
     ) -> io::Result<()> {
-        let session = handshake::dial(address, &shared.key, lane).await?;
+        let session = handshake::dial(address, &shared.current_key(), lane).await?;
         {
             // Under the lock, so that no call is told `NotSent` and then sent.
             let mut calls = self.calls.lock();
@@ -130,11 +130,13 @@ impl Link {
         }
         self.note_heard();
         let _counted = shared.count_connection();
+        let retired = shared.until_retired(session.secret);
         // A peer that reads nothing is left to the pings.
         let (reader, writer) = session.split(Duration::MAX);
         tokio::select! {
             ended = self.read_replies(shared, reader) => ended,
             ended = shared.write_frames(writer, queued) => ended,
+            ended = retired => ended,
         }
     }
 

@@ -67,6 +67,11 @@ impl TcpNetwork {
         Ok(network)
     }
 
+    /// Goes on with another key. Connections that were made with a secret which it lacks are closed.
+    pub fn set_key(&self, key: PoolKey) {
+        self.shared.key.send_replace(key);
+    }
+
     /// The address that was bound.
     pub fn local_address(&self) -> SocketAddr {
         self.bound

@@ -59,6 +59,8 @@ pub struct Session {
     pub stream: TcpStream,
     pub sending: Cipher,
     pub receiving: Cipher,
+    /// The secret that it proved.
+    pub secret: crate::key::Secret,
 }
 
 impl Session {

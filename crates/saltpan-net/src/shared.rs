@@ -6,11 +6,11 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use saltpan_runtime::{Counter, Handler, Lane, Metrics, Service};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::frame::{Frame, SERVICES};
-use crate::key::PoolKey;
+use crate::key::{PoolKey, Secret};
 use crate::sealed::Writer;
 
 /// The calls that one caller may have under way on one connection. So a user whose calls are slow to
@@ -24,7 +24,7 @@ pub const MAX_QUEUED_FRAMES: usize = 2 * CALLS_PER_CALLER;
 const THREADS_PER_LINK: usize = 4;
 
 pub struct Shared {
-    pub key: PoolKey,
+    pub key: watch::Sender<PoolKey>,
     /// Ends every task when the network is dropped.
     pub stopped: CancellationToken,
     pub data_received_bytes: Counter,
@@ -41,7 +41,7 @@ pub struct Shared {
 impl Shared {
     pub fn new(key: PoolKey, control: Handle, data: Handle, metrics: &Metrics) -> Self {
         Self {
-            key,
+            key: watch::Sender::new(key),
             stopped: CancellationToken::new(),
             data_received_bytes: metrics.counter("data_received_bytes"),
             rejected_connections: metrics.counter("rejected_connections"),
@@ -53,6 +53,16 @@ impl Shared {
             control,
             data,
         }
+    }
+
+    pub fn current_key(&self) -> PoolKey {
+        self.key.borrow().clone()
+    }
+
+    /// Returns once the key no longer has `secret`. Whoever has only that must not stay connected.
+    pub async fn until_retired(&self, secret: Secret) -> io::Result<()> {
+        let _ = self.key.subscribe().wait_for(|key| key.secrets().all(|it| it != secret)).await;
+        Ok(())
     }
 
     pub fn runtime(&self, lane: Lane) -> &Handle {

@@ -208,6 +208,23 @@ async fn idle_connections_are_closed_at_both_ends() {
 }
 
 #[tokio::test]
+async fn a_retired_secret_ends_its_connections() {
+    let old = PoolKey::generate();
+    let (both, thief) = (old.rotated(), Node::new(&old));
+    let (a, b) = (Node::new(&both), Node::new(&both));
+    a.call(&thief.address, Lane::Read, 0).await.unwrap();
+    thief.call(&b.address, Lane::Read, 0).await.unwrap();
+    let retire = async {
+        eventually(async || b.echo.0.lock().len() == 3).await;
+        b.network.set_key(both.without_previous());
+    };
+    let calls = (thief.call(&b.address, Lane::Read, 60_000), a.call(&b.address, Lane::Read, 500));
+    let (thiefs, members, ()) = tokio::join!(calls.0, calls.1, retire);
+    assert_eq!((thiefs, members), (Err(Unreachable::Lost), Ok(())));
+    assert_eq!(thief.call(&b.address, Lane::Read, 0).await, Err(Unreachable::NotSent));
+}
+
+#[tokio::test]
 async fn unauthenticated_peers_get_nothing_and_keep_no_member_out() {
     let (a, b) = Node::pair();
     let stranger = Node::new(&PoolKey::generate());

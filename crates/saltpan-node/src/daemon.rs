@@ -20,7 +20,7 @@ use tokio::task::JoinHandle;
 use crate::config::{Config, LogFormat};
 use crate::flash_dir::{self, FlashDir};
 use crate::prometheus::{self, Sources};
-use crate::{process, socket, usage};
+use crate::{key_file, process, socket, usage};
 
 /// From this much memory on, Raft has a thread apart from the pings.
 const LARGE_NODE: Size = Size(1 << 30);
@@ -58,6 +58,7 @@ pub fn run(config: &Config) -> Result<()> {
         NetConfig { listen: listen.into(), address: config.address.clone(), key: key.clone() };
     let network = TcpNetwork::bind(net, control.clone(), data.clone(), metrics.clone())
         .map_err(|error| cannot_listen(listen, error))?;
+    key_file::follow(config.clone(), key.clone(), network.clone(), metrics.clone())?;
     let scrapes = config.metrics.as_deref().map(|address| data.block_on(prometheus::bind(address)));
     let scrapes = scrapes.transpose()?;
     let (programs, _socket) = socket::bind(&config.socket)?;

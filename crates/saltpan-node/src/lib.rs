@@ -3,6 +3,7 @@
 mod config;
 mod daemon;
 mod flash_dir;
+mod key_file;
 mod offline;
 mod process;
 mod prometheus;

@@ -8,7 +8,7 @@ use saltpan_proto::share::Limit;
 
 use super::report::{Health, Node, Report};
 use crate::accounts::user_name;
-use crate::words::count;
+use crate::words::{count, list};
 
 impl Report {
     /// Fills in `health`, `problems` and `notes`.
@@ -84,18 +84,9 @@ impl Report {
 
     fn diagnose_nodes(&mut self) {
         let mut complain = |affected: fn(&Node) -> bool, what: &str| {
-            let ids: Vec<_> = self
-                .nodes
-                .iter()
-                .filter(|node| affected(node))
-                .map(|node| node.id.to_string())
-                .collect();
+            let ids = Vec::from_iter(self.nodes.iter().filter(|it| affected(it)).map(|it| it.id));
             if !ids.is_empty() {
-                self.problems.push(format!(
-                    "{} ({}) {what}",
-                    count(ids.len(), "node"),
-                    ids.join(", ")
-                ));
+                self.problems.push(format!("{} {what}", list("node", &ids)));
             }
         };
         complain(|node| node.state == NodeState::Joining, "still joining: give them a moment");
@@ -115,6 +106,17 @@ impl Report {
             |node| node.counter("quarantined_shards") + node.counter("flash_files_unreadable") > 0,
             "with shards that are damaged, unreadable or deleted: repair replaces them; look at the disk",
         );
+        complain(
+            |node| node.counter("key_file_unusable") > 0,
+            "with a key file that a restart could not use: copy it from another machine",
+        );
+        let rotating = self.nodes.iter().filter(|node| node.counter("key_has_previous") > 0);
+        if let ids @ [_, ..] = &Vec::from_iter(rotating.map(|node| node.id))[..] {
+            self.notes.push(format!(
+                "the old key still opens {}: run `saltpan key retire`, and copy its file",
+                list("node", ids)
+            ));
+        }
     }
 }
 
