@@ -135,6 +135,13 @@ impl Plan {
         self.parts.is_empty() && self.tiles.is_empty() && self.unwritten.is_empty()
     }
 
+    /// Whether all of them are the transaction's own writes, and have not left this node's memory.
+    pub fn is_buffered(&self) -> bool {
+        let is_buffered =
+            |part: &Part| matches!(&part.origin, Origin::Own(fresh) if fresh.placed().is_none());
+        self.tiles.is_empty() && self.parts.iter().all(is_buffered)
+    }
+
     /// If its first byte lies in a compressed extent, the packed offsets of that byte's whole frame:
     /// what a read of it has to fetch and decode in any case.
     pub fn first_frame(&self) -> Option<Range<u64>> {

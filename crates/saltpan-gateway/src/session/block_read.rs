@@ -174,7 +174,10 @@ impl BlockRead {
         {
             return;
         }
-        if let Some(pinned) = self.reserve(session, Priority::Opportunistic) {
+        // Bytes that have gone to their holders already are not worth fetching back.
+        if self.plan.is_buffered()
+            && let Some(pinned) = self.reserve(session, Priority::Opportunistic)
+        {
             let _ = self.fetch(session, &pinned, Urgency::Demand).await;
         }
     }
