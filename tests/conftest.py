@@ -69,6 +69,13 @@ def unprivileged() -> int | None:
 
 
 @pytest.fixture
+def all_spilled(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The programs that the test starts spill every large allocation, even one that would fit."""
+    env = StandIns.env.fget
+    monkeypatch.setattr(StandIns, "env", property(lambda self: env(self) | {"SALTPAN_HEAP": "0"}))
+
+
+@pytest.fixture
 def public_dir() -> Iterator[Path]:
     """A directory on disk that any user can write."""
     with tempfile.TemporaryDirectory(prefix="saltpan-test-", dir="/var/tmp") as dir:

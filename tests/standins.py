@@ -33,6 +33,8 @@ def peak_mib():  # Not ru_maxrss, which starts at the size of the process that r
 # The interpreter may live where only root can look, so the user changes after the imports.
 _BECOME = """
 import concurrent.futures.thread, ctypes, numpy.random, resource
+import multiprocessing.heap, multiprocessing.pool, multiprocessing.popen_fork
+import multiprocessing.queues, multiprocessing.synchronize
 os.setgroups([]); os.setgid({uid}); os.setuid({uid})
 ctypes.CDLL(None).prctl(4, 1)  # PR_SET_DUMPABLE, as after an exec
 """

@@ -128,6 +128,7 @@ def test_xarray_works_on_more_than_memory_without_dask(stand_ins, pool):
     assert stand_ins.total("oom_kills") == 0
 
 
+@pytest.mark.usefixtures("all_spilled")
 def test_columns_of_many_rows_are_cumulated_in_place_and_into_a_temporary(stand_ins, pool):
     """Strips this thin would take more entries in the directory than a range can afford."""
     rows, columns = 6000, 12_345

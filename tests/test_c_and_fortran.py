@@ -26,7 +26,7 @@ def prefix(tmp_path_factory):
 def build(prefix, tmp_path):
     """Compiles a program against the installed library, with warnings as errors."""
 
-    def build(source, static=False):
+    def build(source, static=False, extra=()):
         fortran = source.endswith(".f90")
         query = ["pkg-config", "--cflags", "--libs", "saltpan-fortran" if fortran else "saltpan"]
         env = os.environ | {"PKG_CONFIG_PATH": str(prefix / "lib/pkgconfig")}
@@ -38,7 +38,7 @@ def build(prefix, tmp_path):
         compiler = ["gfortran", "-fcheck=bounds"] if fortran else ["cc", "-std=c11", "-Wextra"]
         compiler[0] = BIN / "mpicc" if source.endswith("_mpi.c") else compiler[0]
         flags += ["-fopenmp"] * source.endswith("threads.f90")
-        flags.append(f"-I{tmp_path}")
+        flags += [f"-I{tmp_path}", *extra]
         program = tmp_path / Path(source).stem
         command = [*compiler, "-O2", "-Wall", "-Werror", ROOT / source, *flags, "-o", program]
         subprocess.run(command, check=True, cwd=tmp_path)
@@ -127,6 +127,19 @@ def test_large_allocations_spill(build, stand_ins, public_dir, monkeypatch, sour
         "exec", "--node", 0, "--", build(f"tests/native/{source}"), public_dir / "raw"
     )
     assert stand_ins.total("oom_kills") == 0
+
+
+@pytest.mark.parametrize("heap", ["", "0"], ids=["fits", "spills"])
+@pytest.mark.parametrize(
+    "allocator", ["-lc", "-lmimalloc", "-fsanitize=thread", "-fsanitize=leak", "-fsanitize=address"]
+)
+def test_a_program_may_have_its_own_allocator_and_fork_at_exit(
+    build, stand_ins, monkeypatch, allocator, heap
+):
+    monkeypatch.setenv("SALTPAN_FAULTS", "user")
+    monkeypatch.setenv("SALTPAN_HEAP", heap)
+    program = build("tests/native/own_allocator.c", extra=[allocator])
+    assert stand_ins.command("exec", "--node", 0, "--", program).stdout == "done\n"
 
 
 def test_a_program_whose_system_call_fails_on_a_view_is_told_why(

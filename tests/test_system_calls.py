@@ -227,6 +227,7 @@ def test_python_objects_spill_and_grow(stand_ins, pool, unprivileged):
     assert stand_ins.total("oom_kills") == 0
 
 
+@pytest.mark.usefixtures("all_spilled")
 def test_a_spill_that_is_freed_in_time_is_never_written(stand_ins, pool, unprivileged):
     code = """
         block = np.random.default_rng(0).bytes(1 << 20)
@@ -377,6 +378,7 @@ def test_mpi_passes_a_view_larger_than_memory(stand_ins, pool):
     pass_rows(stand_ins, pool, (1, 300 * MIB))
 
 
+@pytest.mark.usefixtures("all_spilled")
 def test_a_librarys_constructor_may_make_the_first_large_allocation(stand_ins, pool, public_dir):
     """The loader holds a lock meanwhile, which the threads that serve a spill need to start."""
     source = """

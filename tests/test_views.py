@@ -121,6 +121,7 @@ def test_hazard_8_the_nodes_death_under_a_view_is_loud(start_pool, unprivileged)
     assert "ocean/temp" in program.stderr.read()
 
 
+@pytest.mark.usefixtures("all_spilled")
 def test_views_and_copies_work_in_system_calls(stand_ins, pool, unprivileged, public_dir):
     expected = np.arange(12 * MIB, dtype="i4").reshape(12, MIB)
     pool.create("a", expected.shape, "i4", mode=0o666)[:] = expected
@@ -152,6 +153,7 @@ def test_views_and_copies_work_in_system_calls(stand_ins, pool, unprivileged, pu
     assert_array_equal(pool.open("a")[0], expected[1])
 
 
+@pytest.mark.usefixtures("all_spilled")
 def test_a_large_file_is_read_whole_inside_a_transaction(stand_ins, pool, unprivileged, public_dir):
     pool.create("a", 4, mode=0o666)
     np.arange(12 * MIB, dtype="i4").tofile(public_dir / "raw")

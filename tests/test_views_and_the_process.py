@@ -121,6 +121,7 @@ def test_a_forked_childs_store_to_a_view_is_loud(stand_ins, pool, size):
 
 
 @MECHANISMS
+@pytest.mark.usefixtures("all_spilled")
 def test_forked_workers_read_views_and_spilled_arrays(stand_ins, pool, unprivileged, mechanism):
     pool.create("a", (100, MIB), "u1", mode=0o666)[:] = np.arange(100, dtype="u1")[:, None]
     code = """
@@ -151,6 +152,7 @@ def test_forked_workers_read_views_and_spilled_arrays(stand_ins, pool, unprivile
     assert "read-only" in stand_ins.run(0, code, mechanism, unprivileged)
 
 
+@pytest.mark.usefixtures("all_spilled")
 def test_after_a_fork_each_process_has_its_own_spilled_array(stand_ins, pool):
     pool.create("a", 60 * MIB, "u1")[:] = 1
     code = """

@@ -1,4 +1,4 @@
-"""How much of the heap NumPy's large arrays may take before they spill."""
+"""How much memory this process may use."""
 
 import functools
 import math
@@ -10,32 +10,15 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from saltpan import _native
 from saltpan.account import format_bytes
 
 UNSPILLED_BYTES = 1 << 19
 """An array of this size is never spilled, so large jobs are done in such pieces."""
 
-_MOST_FOR_TEMPORARIES_BYTES = 1 << 30
 _LIMIT_FILES = {"": "memory.max", "memory": "memory.limit_in_bytes"}
 
 
-def spill_beyond_limit(connection: _native.Connection) -> None:
-    """From now on, let any large array spill that would risk the process's memory limit."""
-    _native.spill_beyond(connection, process_limit_bytes())
-
-
-def spill_temporaries(connection: _native.Connection) -> _native.Spilling:
-    """Let large temporaries spill for as long as the result is kept."""
-    # The ceiling is for large nodes, where many ranks would each take an eighth. A spill stays in
-    # memory there anyway, if the node has room.
-    share = min(connection.memory_bytes // 8, _MOST_FOR_TEMPORARIES_BYTES)
-    return _native.Spilling(connection, share)
-
-
-def empty_copy(
-    connection: _native.Connection, shape: tuple[int, ...], dtype: np.dtype[Any]
-) -> NDArray[Any]:
+def empty_copy(shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[Any]:
     """Room for a copy out of the pool: ordinary memory, unless that would risk the cap."""
     # NumPy would turn it down too. Spilled, a careless `huge[:]` would run until flash was full.
     if (size := math.prod(shape) * dtype.itemsize) > _machine_bytes():
@@ -43,7 +26,7 @@ def empty_copy(
             f"a copy of {format_bytes(size)} is larger than this machine's memory; "
             "open a view instead: `with array.read() as x`"
         )
-    return _native.allocate_copy(connection, process_limit_bytes(), lambda: np.empty(shape, dtype))
+    return np.empty(shape, dtype)
 
 
 @functools.cache

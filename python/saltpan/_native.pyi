@@ -1,15 +1,13 @@
 """The bindings in crates/saltpan-python. Calls that wait release the GIL."""
 
 import os
-from collections.abc import Callable, Sequence
-from typing import Any, Literal, TypeVar, final
+from collections.abc import Sequence
+from typing import Any, Literal, final
 
 from numpy.typing import NDArray
 
 from saltpan._indexing import Axis
 from saltpan.transaction import Range
-
-_T = TypeVar("_T")
 
 VERSION: str
 
@@ -80,11 +78,5 @@ class View:
 class PinnedSpan:
     def release(self) -> None: ...
 
-@final
-class Spilling:
-    def __new__(cls, connection: Connection, heap_share_bytes: int) -> Spilling: ...
-
-def allocate_copy(connection: Connection, limit_bytes: int, make: Callable[[], _T]) -> _T: ...
-def spill_beyond(connection: Connection, limit_bytes: int) -> None: ...
 def spill_holding(address: int) -> View | None: ...
 def system_call_advice() -> str | None: ...

@@ -230,7 +230,7 @@ class Array:
     def __getitem__(self, index: Any) -> Any:
         """A copy of a range, made in a transaction of its own."""
         with moving_off_a_dead_node(self.pool), self.read(index).copying() as transaction:
-            copy = _memory.empty_copy(self.pool._connection(), transaction.shapes[0], self.dtype)
+            copy = _memory.empty_copy(transaction.shapes[0], self.dtype)
             transaction.read_into(copy)
         return copy[()] if transaction._ranges[0].index.is_element else copy
 

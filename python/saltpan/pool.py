@@ -15,7 +15,7 @@ from typing import Any, Literal, SupportsIndex
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from saltpan import _encoding, _memory, _native, _numpy_files
+from saltpan import _encoding, _native, _numpy_files
 from saltpan.account import Account
 from saltpan.array import DIMENSIONS_KEY, Array, Pin
 from saltpan.batch import Batch, id_of
@@ -257,7 +257,6 @@ class Pool:
 
     def _adopt(self, connection: _native.Connection) -> None:
         self._native, self._pid = connection, os.getpid()
-        _memory.spill_beyond_limit(connection)
         _numpy_files.wrap()
 
     def _change(self, kind: str, **fields: object) -> str:

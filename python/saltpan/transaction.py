@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, Generic, Literal, TypeVar, cast
 import numpy as np
 from numpy.typing import NDArray
 
-from saltpan import _memory, _native
+from saltpan import _native
 from saltpan._indexing import Axis, Index
 from saltpan.errors import Unavailable
 
@@ -54,7 +54,6 @@ class _Open:
     connection: _native.Connection
     pid: int = field(default_factory=os.getpid)
     views: list[weakref.ref[NDArray[Any]]] = field(default_factory=list)
-    spilling: _native.Spilling | None = None
 
     def __post_init__(self) -> None:
         _OPEN.add(self)
@@ -133,7 +132,6 @@ class Transaction(_native.Scope, Generic[Views_co]):
         try:
             opened = self._begin()
             arrays = tuple(self._view(opened, *numbered) for numbered in enumerate(self.shapes))
-            opened.spilling = _memory.spill_temporaries(opened.connection)
             return cast(Views_co, arrays[0] if self._single else arrays)
         except BaseException:
             self._abandon()

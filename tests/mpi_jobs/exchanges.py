@@ -239,6 +239,8 @@ def start_values():
     return x
 
 
+if sys.argv[1] == "spill":
+    os.environ["SALTPAN_HEAP"] = "0"
 pool = saltpan.connect(os.environ["SALTPAN_POOL"], node=world.rank)
 array = pool.create(f"rank/{os.getpid()}", SHAPE, "i8")
 wrong = []
@@ -249,8 +251,7 @@ for name in chosen or EXCHANGES:
         if memory == "view":
             EXCHANGES[name](x)
         else:
-            # With a view open, temporaries spill once they have an eighth of the node's memory.
-            *_, spilled = (np.empty(SHAPE, "i8") for _ in range(4))
+            spilled = np.empty(SHAPE, "i8")
             assert saltpan.views.view_behind(spilled) is not None
             spilled[:] = x
             EXCHANGES[name](spilled)

@@ -3,7 +3,7 @@
 use std::ffi::{c_char, c_int};
 use std::path::Path;
 
-use saltpan_client::{BeginOptions, Pool, Result, preload};
+use saltpan_client::{BeginOptions, Pool, Result, spill};
 use saltpan_proto::{Declared, Intent, NodeId, Outcome, Version};
 
 use crate::argument::{Out, give, give_list, required, text, timeout, unsigned};
@@ -11,7 +11,7 @@ use crate::range::Range;
 use crate::status::status;
 
 fn adopt(pool: Pool) -> Result<Box<Pool>> {
-    preload::spill_large_allocations(&pool).map(|()| Box::new(pool))
+    spill::start(&pool).map(|()| Box::new(pool))
 }
 
 #[unsafe(no_mangle)]

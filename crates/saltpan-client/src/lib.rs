@@ -35,6 +35,7 @@ mod pool;
 pub mod preload;
 mod remote;
 mod session;
+pub mod spill;
 mod transaction;
 mod trap;
 mod view;

@@ -256,6 +256,7 @@ impl Link {
             if tidied.elapsed() >= TIDY_EVERY {
                 tidied = Instant::now();
                 self.memory.tidy(&|want| self.ask_for_room(want));
+                crate::spill::tidy(self);
             }
             events.clear();
             let room = rustix::buffer::spare_capacity(&mut events);

@@ -247,7 +247,7 @@ impl Pool {
     }
 
     /// A connection that works, as far as is known.
-    fn session(&self) -> Result<Arc<Session>> {
+    pub(crate) fn session(&self) -> Result<Arc<Session>> {
         let current = self.session.get()?;
         let session = Arc::clone(&lock(current));
         if session.is_usable() {

@@ -3,18 +3,11 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ffi::c_void;
-use std::path::PathBuf;
-use std::sync::{Mutex, OnceLock};
 
-use saltpan_proto::Size;
-use saltpan_proto::preload::{LEAST_SPILLED_BYTES, Spill, Spiller};
+use saltpan_proto::preload::{LARGE_BYTES, Request, Spiller};
 
-use crate::fork::PerProcess;
-use crate::interposer::{self, preloaded as interface};
-use crate::{Error, Pool, Result, View, lock};
-
-/// How much of the heap large allocations get before they spill: a size, or `all`.
-const HEAP_VARIABLE: &str = "SALTPAN_HEAP";
+use crate::interposer::preloaded as interface;
+use crate::spill;
 
 pub use crate::interposer::is_preloaded as is_loaded;
 
@@ -27,14 +20,14 @@ pub fn on_heap<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
-/// The system's allocator, kept from spilling. Whatever calls [`spill_large_allocations`] must have
+/// The system's allocator, kept from spilling. Whatever calls [`spill::start`] must have
 /// this as its `#[global_allocator]`, or the client could wait for itself to page its own buffers.
 pub struct HeapOnly;
 
 impl HeapOnly {
     #[inline]
     fn allocate(bytes: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
-        if bytes < LEAST_SPILLED_BYTES { allocate() } else { on_heap(allocate) }
+        if bytes < LARGE_BYTES { allocate() } else { on_heap(allocate) }
     }
 }
 
@@ -58,61 +51,33 @@ unsafe impl GlobalAlloc for HeapOnly {
     }
 }
 
-/// Where spills go, and the connection for them. That is made at the first spill, and is not the
-/// program's, which it may close whenever it likes.
-type Destination = Option<(PathBuf, Option<Pool>)>;
-
-fn destination() -> &'static Mutex<Destination> {
-    static OF_PROCESS: PerProcess<Mutex<Destination>> = PerProcess::new();
-    OF_PROCESS.get(|_| true, Mutex::default)
+/// Has `malloc` and its relatives go through [`spill`].
+pub(crate) fn start_spilling() {
+    static SPILLER: Spiller = Spiller { allocate, free, forget };
+    interface().inspect(|it| (it.start_spilling)(&SPILLER));
 }
 
-/// The first node that the program connected to, for forked children that connect to none.
-static FIRST_SOCKET: OnceLock<PathBuf> = OnceLock::new();
+unsafe extern "C" fn allocate(request: &Request) -> *mut c_void {
+    let &Request { bytes, old, may_spill, on_heap, context } = request;
+    // SAFETY: the function gets its own context.
+    let allocate = || spill::allocate(bytes, old, || may_spill(), || unsafe { on_heap(context) });
+    keeping_errno(allocate, |address| address.is_null())
+}
 
-/// From now on, sends this process's large allocations to the node of `pool`, once they have filled
-/// their share of its memory. See [`HeapOnly`].
-pub fn spill_large_allocations(pool: &Pool) -> Result<()> {
-    static SPILLER: Spiller = Spiller { allocate, free };
-    interposer::connect(pool);
-    let Some(interface) = interface() else { return Ok(()) };
-    let heap_bytes = match std::env::var(HEAP_VARIABLE).unwrap_or_default().as_str() {
-        "" => pool.memory_bytes() / 8,
-        "all" => u64::MAX,
-        size => {
-            size.parse::<Size>()
-                .map_err(|why| Error::BadValue(format!("{HEAP_VARIABLE}: {why}")))?
-                .0
-        }
-    };
-    FIRST_SOCKET.get_or_init(|| pool.socket().into());
-    let mut destination = lock(destination());
-    if destination.as_ref().is_none_or(|(socket, _)| socket != pool.socket()) {
-        *destination = Some((pool.socket().into(), None));
+extern "C" fn free(address: *mut c_void) {
+    keeping_errno(|| spill::free(address), |_| false);
+}
+
+unsafe extern "C" fn forget(address: *mut c_void, is_freed: bool) {
+    // SAFETY: the caller's promise.
+    keeping_errno(|| unsafe { spill::forget(address, is_freed) }, |()| false);
+}
+
+fn keeping_errno<T>(work: impl FnOnce() -> T, has_failed: impl FnOnce(&T) -> bool) -> T {
+    // SAFETY: it is this thread's own.
+    unsafe {
+        let (errno, result) = (*libc::__errno_location(), work());
+        *libc::__errno_location() = if has_failed(&result) { libc::ENOMEM } else { errno };
+        result
     }
-    (interface.start_spilling)(&SPILLER, heap_bytes as usize);
-    Ok(())
-}
-
-/// With no node to spill to, the allocation goes to the heap as it would without saltpan.
-extern "C" fn allocate(bytes: usize) -> Spill {
-    let pool = || {
-        let mut destination = lock(destination());
-        let first = || Some((FIRST_SOCKET.get()?.clone(), None));
-        *destination = destination.take().or_else(first);
-        let (socket, pool) = destination.as_mut()?;
-        *pool = pool.take().or_else(|| Pool::connect_socket(socket).ok());
-        pool.clone()
-    };
-    match pool().and_then(|pool| pool.spill(bytes as u64).ok()) {
-        Some(view) => {
-            Spill { address: view.as_ptr().cast(), handle: Box::into_raw(Box::new(view)).cast() }
-        }
-        None => Spill { address: std::ptr::null_mut(), handle: std::ptr::null_mut() },
-    }
-}
-
-unsafe extern "C" fn free(handle: *mut c_void) {
-    // SAFETY: `allocate` made it, and each spill is freed once.
-    drop(unsafe { Box::from_raw(handle.cast::<View>()) });
 }

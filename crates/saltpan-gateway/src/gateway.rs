@@ -24,15 +24,15 @@ pub(crate) struct Gateway {
     pub admission: Admission,
     pub inheritable: Inheritable,
     pub account: Arc<Account>,
+    pub keeper: Keeper,
 }
 
 impl Gateway {
-    /// The memory budget is kept for as long as the [`Keeper`] lives.
     pub async fn start(
         engine: Engine,
         cache_disk: Arc<dyn Disk>,
         config: GatewayConfig,
-    ) -> io::Result<(Self, Keeper)> {
+    ) -> io::Result<Self> {
         let host = engine.host().clone();
         let blocks = Arc::new(BlockCache::new(host.clone(), config.memory_bytes));
         let programs = Arc::new(Programs::new(config.memory_bytes));
@@ -43,9 +43,16 @@ impl Gateway {
         let listed = Arc::downgrade(&programs);
         engine.list_programs_with(move || listed.upgrade().map_or(Vec::new(), |all| all.busiest()));
         let inheritable = Inheritable::default();
-        Ok((
-            Self { config, engine, blocks, tiers, programs, admission, inheritable, account },
+        Ok(Self {
+            config,
+            engine,
+            blocks,
+            tiers,
+            programs,
+            admission,
+            inheritable,
+            account,
             keeper,
-        ))
+        })
     }
 }

@@ -41,8 +41,7 @@ pub async fn serve(
     cache_disk: Arc<dyn Disk>,
     config: GatewayConfig,
 ) -> io::Result<()> {
-    let (gateway, _keeper) = Gateway::start(engine, cache_disk, config).await?;
-    let gateway = Arc::new(gateway);
+    let gateway = Arc::new(Gateway::start(engine, cache_disk, config).await?);
     let mut sessions = JoinSet::new();
     loop {
         tokio::select! {

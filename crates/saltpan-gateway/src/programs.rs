@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use saltpan_memory::{Want, allowances_by_user};
 use saltpan_proto::BLOCK_BYTES;
 use saltpan_proto::status::ProgramStatus;
+use saltpan_runtime::Counter;
 use tokio::sync::watch;
 
 use crate::account::{Account, Metric};
@@ -29,6 +30,8 @@ pub(crate) struct Program {
     pub account: Arc<Account>,
     /// How much of its allowance it says that it holds in its own memory.
     pub private_slots: Arc<AtomicU32>,
+    /// The private memory that it has been granted, in bytes.
+    pub heap_claim: Counter,
 }
 
 /// What a program is told of its share.
@@ -42,6 +45,8 @@ pub(crate) struct Allowance {
 struct Share {
     program: Program,
     want: Want,
+    /// What a memory limit of the program's own leaves for its slots.
+    most_slots: u32,
     allowance: watch::Sender<Allowance>,
 }
 
@@ -74,7 +79,10 @@ impl Programs {
         let number = register.next_number;
         register.next_number += 1;
         let (sender, mut allowance) = watch::channel(Allowance::default());
-        register.shares.insert(number, Share { program, want: Want::default(), allowance: sender });
+        register.shares.insert(
+            number,
+            Share { program, want: Want::default(), most_slots: u32::MAX, allowance: sender },
+        );
         register.share_out();
         allowance.mark_unchanged();
         Attachment { programs: self.clone(), number, allowance }
@@ -113,6 +121,27 @@ impl Programs {
         all.into_iter().take(LISTED_PROGRAMS).map(|(_, status)| status).collect()
     }
 
+    /// What all programs want in order to stream their views at full speed.
+    pub fn flowing_bytes(&self) -> u64 {
+        let register = self.register.lock();
+        let wants = register.shares.values().map(|share| share.want);
+        wants
+            .filter(|want| want.flowing > 1)
+            .map(|want| u64::from(want.flowing) * BLOCK_BYTES)
+            .sum()
+    }
+
+    /// Keeps each of some programs to this much, or to the least that it needs.
+    pub fn limit_allowances(&self, programs: &[&Program], bytes: u64) {
+        let mut register = self.register.lock();
+        for share in register.shares.values_mut() {
+            if programs.iter().any(|program| program.pid == share.program.pid) {
+                share.most_slots = u32::try_from(bytes / BLOCK_BYTES).unwrap_or(u32::MAX);
+            }
+        }
+        register.share_out();
+    }
+
     pub fn list(&self) -> Vec<Program> {
         self.register.lock().shares.values().map(|share| share.program.clone()).collect()
     }
@@ -143,6 +172,7 @@ impl Register {
         let room =
             self.room_slots.min(if is_trusted { u32::MAX } else { self.untrusted_room_slots });
         for (share, slots) in self.shares.values().zip(allowances_by_user(room, &asked)) {
+            let slots = slots.min(share.most_slots.max(share.want.least).max(4));
             // Only programs that hold something care how many stream.
             let new =
                 Allowance { slots, streaming: if share.want.least > 0 { streaming } else { 0 } };

@@ -81,7 +81,7 @@ impl Budget {
 
     /// Whether use has eaten well into the slack, so that everything idle should be freed.
     pub fn is_tight(&self) -> bool {
-        self.headroom_bytes() < self.slack_bytes() / 2
+        self.headroom_bytes() < slack_bytes(self.memory_bytes) / 2
     }
 
     /// How soon to measure again: before programs could use up the headroom, if there is a cache
@@ -99,16 +99,26 @@ impl Budget {
         self.memory_bytes.saturating_sub(self.usage.used_bytes)
     }
 
-    /// Room for what programs take between a measurement and the cache's shrinking.
-    fn slack_bytes(&self) -> u64 {
-        (self.memory_bytes / 8).min(24 * MIB + self.memory_bytes / 32)
-    }
-
     fn spendable_bytes(&self) -> u64 {
         // Pages of files live in the slack until it is needed, so only a large share counts.
         let files = self.usage.file_bytes.min(self.memory_bytes / 8);
-        self.memory_bytes - self.slack_bytes().max(files)
+        self.memory_bytes - slack_bytes(self.memory_bytes).max(files)
     }
+}
+
+/// Room for what programs take between a measurement and the cache's shrinking.
+fn slack_bytes(memory_bytes: u64) -> u64 {
+    (memory_bytes / 8).min(24 * MIB + memory_bytes / 32)
+}
+
+/// How much programs' heaps may grow under a cap, of which `held_bytes` cannot be taken back.
+///
+/// A heap cannot be spilled later. So some room is always kept for the spills that may follow, and
+/// more for the windows of views that are open.
+pub fn heap_room_bytes(cap_bytes: u64, held_bytes: u64, window_bytes: u64) -> u64 {
+    let kept = (cap_bytes / 16).min(1024 * MIB).saturating_add(window_bytes);
+    let kept = kept.min(cap_bytes / 4).min(4096 * MIB);
+    (cap_bytes - slack_bytes(cap_bytes) - kept).saturating_sub(held_bytes)
 }
 
 fn fade(bytes: u64, elapsed: Duration, half_life: Duration) -> u64 {

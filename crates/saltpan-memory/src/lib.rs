@@ -15,6 +15,6 @@ mod scan;
 
 pub use allowance::{Want, allowances, allowances_by_user};
 pub use block::{Access, BlockAddress, EntryId, Key, Owner, Priority};
-pub use budget::{Budget, Usage};
+pub use budget::{Budget, Usage, heap_room_bytes};
 pub use cache::Cache;
 pub use predictor::{Direction, ReusePredictor, ScanId};

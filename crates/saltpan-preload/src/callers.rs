@@ -31,15 +31,16 @@ struct Search<'a> {
     first_in_c_library: Option<usize>,
 }
 
-pub fn forbid_spilling() -> bool {
+/// The client calls this, from within `malloc`.
+pub extern "C" fn may_spill() -> bool {
     let mut callers = [std::ptr::null_mut(); MOST_FRAMES];
     // SAFETY: the first call fills at most this many places, and `look` takes this search.
     unsafe {
         let count = libc::backtrace(callers.as_mut_ptr(), MOST_FRAMES as c_int) as usize;
         let mut search =
             Search { callers: &callers[..count], own_frames: 0, first_in_c_library: None };
-        libc::dl_iterate_phdr(Some(look), (&raw mut search).cast()) != 0
-            || search.first_in_c_library == Some(search.own_frames)
+        libc::dl_iterate_phdr(Some(look), (&raw mut search).cast()) == 0
+            && search.first_in_c_library != Some(search.own_frames)
     }
 }
 
@@ -58,7 +59,9 @@ unsafe extern "C" fn look(info: *mut libc::dl_phdr_info, _: usize, search: *mut 
     let name = path.to_bytes().rsplit(|&byte| byte == b'/').next().unwrap_or_default();
     let is_among = |prefixes: &[&str]| prefixes.iter().any(|it| name.starts_with(it.as_bytes()));
     if search.callers.first().is_some_and(is_in_it) {
-        search.own_frames = search.callers.iter().take_while(|it| is_in_it(it)).count();
+        // This function's, then the client's, then `malloc`'s.
+        let runs = search.callers.chunk_by(|a, b| is_in_it(a) == is_in_it(b));
+        search.own_frames = runs.take(3).map(<[_]>::len).sum();
     } else if is_among(&C_LIBRARY) {
         search.first_in_c_library = search.callers.iter().position(is_in_it);
     }

@@ -1,44 +1,61 @@
 //! `malloc` and its relatives, and so also Fortran's `allocate`, C++'s `new` and Numba's arrays.
 //!
-//! Large allocations get the heap until together they hold a share of the node's memory. Further
-//! ones are spills, which the node keeps in memory or on flash as its budget allows.
+//! Once the program has connected, the client library decides where each large allocation goes.
+//! Until then, and for good in a program with an allocator of its own, every call is passed on.
 
 use std::cell::Cell;
-use std::ffi::{c_int, c_void};
+use std::ffi::{c_char, c_int, c_void};
 use std::ptr::null_mut;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicPtr, AtomicUsize};
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use saltpan_proto::PAGE_BYTES;
-use saltpan_proto::preload::{LEAST_SPILLED_BYTES, Spiller};
+use saltpan_proto::preload::{LARGE_BYTES, Request, Spiller};
 
-use crate::callers;
+use crate::callers::may_spill;
 use crate::next::Next;
-use crate::spans::{self, Span};
+use crate::spans;
 
 type Address = *mut c_void;
 
-static SPILLER: AtomicPtr<Spiller> = AtomicPtr::new(null_mut());
-static HEAP_SHARE_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
-/// The large allocations that are on the heap.
-static HEAP_BYTES: AtomicIsize = AtomicIsize::new(0);
+static SPILLER: OnceLock<&'static Spiller> = OnceLock::new();
 
 thread_local! {
     static KEEP_ON_HEAP: Cell<bool> = const { Cell::new(false) };
 }
 
-pub extern "C" fn start_spilling(spiller: &'static Spiller, heap_bytes: usize) {
-    HEAP_SHARE_BYTES.store(heap_bytes, SeqCst);
-    SPILLER.store(std::ptr::from_ref(spiller).cast_mut(), SeqCst);
+/// Other allocators, such as mimalloc's and the sanitizers', free through functions of their own,
+/// which would take a spill for one of their blocks.
+pub extern "C" fn start_spilling(spiller: &'static Spiller) {
+    let library_of = |address: Address| {
+        // SAFETY: a zeroed description is valid, and the call only fills it in.
+        unsafe {
+            let mut found: libc::Dl_info = std::mem::zeroed();
+            libc::dladdr(address, &mut found);
+            found.dli_fbase
+        }
+    };
+    // SAFETY: looking a name up has no other effect.
+    let programs = unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"free".as_ptr()) };
+    let is_first = library_of(programs) == library_of(start_spilling as Address);
+    let is_libcs = move |heap: &Heap| {
+        library_of(heap.free as Address)
+            == library_of(Next::new("gnu_get_libc_version\0").address())
+    };
+    if is_first && heap().is_some_and(is_libcs) {
+        SPILLER.get_or_init(|| spiller);
+    }
 }
 
 pub extern "C" fn keep_on_heap(keep: bool) -> bool {
     KEEP_ON_HEAP.replace(keep)
 }
 
-/// How much of the node's memory a program's large allocations may take.
-pub fn share_bytes() -> usize {
-    HEAP_SHARE_BYTES.load(Relaxed)
+/// AddressSanitizer refuses to start behind a preloaded library, unless it is told that this is safe.
+#[unsafe(no_mangle)]
+extern "C" fn __asan_default_options() -> *const c_char {
+    c"verify_asan_link_order=0".as_ptr()
 }
 
 /// The allocator behind this one.
@@ -55,7 +72,7 @@ struct Heap {
 /// happens at the first allocation, before the process has a second thread.
 #[inline]
 fn heap() -> Option<&'static Heap> {
-    static HEAP: std::sync::OnceLock<Heap> = std::sync::OnceLock::new();
+    static HEAP: OnceLock<Heap> = OnceLock::new();
     static IS_FINDING: AtomicBool = AtomicBool::new(false);
     #[allow(clippy::missing_transmute_annotations, reason = "the fields have the types")]
     let find = || {
@@ -75,92 +92,79 @@ fn heap() -> Option<&'static Heap> {
     HEAP.get().or_else(|| (!IS_FINDING.swap(true, SeqCst)).then(|| HEAP.get_or_init(find)))
 }
 
-impl Heap {
-    /// What an allocation on the heap, or null, adds to the large ones.
-    ///
-    /// # Safety
-    /// It must be live.
-    #[inline]
-    unsafe fn large_bytes(&self, address: Address) -> isize {
-        // SAFETY: the caller's promise.
-        let bytes = unsafe { (self.usable_size)(address) };
-        if bytes >= LEAST_SPILLED_BYTES { bytes as isize } else { 0 }
-    }
-}
-
+/// The size of the spill that starts at an address.
 #[inline]
-fn count(change: isize) {
-    if change != 0 {
-        HEAP_BYTES.fetch_add(change, Relaxed);
-    }
-}
-
-/// A spill, which starts as zeros, if the heap's share has no room for `bytes` in place of `freed`.
-fn spill(bytes: usize, freed: isize) -> Option<Address> {
-    // SAFETY: it is null, or came from a reference that lasts for ever.
-    let spiller = unsafe { SPILLER.load(SeqCst).as_ref() }?;
-    let others = usize::try_from(HEAP_BYTES.load(Relaxed) - freed).unwrap_or(0);
-    if bytes < LEAST_SPILLED_BYTES || others.saturating_add(bytes) <= share_bytes() {
-        return None;
-    }
-    if keep_on_heap(true) {
-        return None;
-    }
-    let spill = (!callers::forbid_spilling()).then(|| (spiller.allocate)(bytes));
-    keep_on_heap(false);
-    let spill = spill.filter(|spill| !spill.address.is_null())?;
-    let Some(span) = spans::starting_at(spill.address.addr()) else {
-        // SAFETY: the table of spans is full, so nobody has seen this spill.
-        unsafe { (spiller.free)(spill.handle) };
-        return None;
-    };
-    span.handle.store(spill.handle, SeqCst);
-    span.spiller.store(std::ptr::from_ref(spiller).cast_mut(), SeqCst);
-    Some(spill.address)
-}
-
-/// The span of an allocation that was spilled.
-#[inline]
-fn spilled(address: Address) -> Option<&'static Span> {
+fn spilled_bytes(address: Address) -> Option<usize> {
     let may_be = address.addr().is_multiple_of(PAGE_BYTES as usize) && !address.is_null();
-    let span = may_be.then(|| spans::starting_at(address.addr()))??;
-    (!span.spiller.load(SeqCst).is_null()).then_some(span)
+    Some(may_be.then(|| spans::starting_at(address.addr()))??.end() - address.addr())
 }
 
+/// Has the client stop counting an allocation on the heap, if it is large.
+///
+/// # Safety
+/// It must be live or null. If `is_freed`, it must never be read again.
 #[inline]
-fn allocate(bytes: usize, alignment: usize, on_heap: impl FnOnce(&Heap) -> Address) -> Address {
-    let Some(heap) = heap() else { return null_mut() };
-    // The heap may round a size up past the limit.
-    if bytes < LEAST_SPILLED_BYTES / 2 {
-        return on_heap(heap);
+unsafe fn forget(heap: &Heap, address: Address, is_freed: bool) {
+    // SAFETY: the caller's promise.
+    unsafe {
+        if let Some(spiller) = SPILLER.get()
+            && (heap.usable_size)(address) >= LARGE_BYTES
+        {
+            (spiller.forget)(address, is_freed);
+        }
     }
-    let spill = (alignment <= PAGE_BYTES as usize).then(|| spill(bytes, 0)).flatten();
-    spill.unwrap_or_else(|| {
-        let address = on_heap(heap);
-        // SAFETY: it has just been allocated.
-        count(unsafe { heap.large_bytes(address) });
-        address
-    })
+}
+
+/// An allocation from `on_heap`, or a spill. It may be to replace `old`.
+///
+/// Sanitizers allocate before thread-local variables work, and look at who their caller is. So what
+/// is passed on touches none of those, and is a tail call.
+#[inline(always)]
+fn allocate(bytes: usize, old: Address, on_heap: impl FnMut(&Heap) -> Address) -> Address {
+    match SPILLER.get() {
+        Some(spiller) if bytes >= LARGE_BYTES => allocate_large(spiller, bytes, old, on_heap),
+        _ => heap().map_or(null_mut(), on_heap),
+    }
+}
+
+#[inline(never)]
+fn allocate_large<F>(spiller: &Spiller, bytes: usize, old: Address, mut on_heap: F) -> Address
+where
+    F: FnMut(&Heap) -> Address,
+{
+    unsafe extern "C" fn call<F: FnMut(&Heap) -> Address>(on_heap: Address) -> Address {
+        // SAFETY: it is the request's context.
+        heap().map_or(null_mut(), unsafe { &mut *on_heap.cast::<F>() })
+    }
+    if KEEP_ON_HEAP.get() {
+        return heap().map_or(null_mut(), on_heap);
+    }
+    let context = (&raw mut on_heap).cast();
+    // SAFETY: the context outlives the call.
+    unsafe { (spiller.allocate)(&Request { bytes, old, may_spill, on_heap: call::<F>, context }) }
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn malloc(bytes: usize) -> Address {
     // SAFETY: the program's call, passed on.
-    allocate(bytes, 1, |heap| unsafe { (heap.malloc)(bytes) })
+    allocate(bytes, null_mut(), move |heap| unsafe { (heap.malloc)(bytes) })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn calloc(count: usize, item_bytes: usize) -> Address {
     // SAFETY: the program's call, passed on.
-    allocate(count.saturating_mul(item_bytes), 1, |heap| unsafe {
-        (heap.calloc)(count, item_bytes)
-    })
+    let on_heap = move |heap: &Heap| unsafe { (heap.calloc)(count, item_bytes) };
+    allocate(count.saturating_mul(item_bytes), null_mut(), on_heap)
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn memalign(alignment: usize, bytes: usize) -> Address {
     // SAFETY: the program's call, passed on.
-    allocate(bytes, alignment, |heap| unsafe { (heap.memalign)(alignment, bytes) })
+    let on_heap = |heap: &Heap| unsafe { (heap.memalign)(alignment, bytes) };
+    match alignment <= PAGE_BYTES as usize {
+        true => allocate(bytes, null_mut(), on_heap),
+        false => heap().map_or(null_mut(), on_heap),
+    }
 }
 
 #[unsafe(no_mangle)]
@@ -184,14 +188,12 @@ unsafe extern "C" fn posix_memalign(out: *mut Address, alignment: usize, bytes: 
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn free(address: Address) {
-    // SAFETY: the program has this allocation, and gives it up. A spiller lasts for ever.
+    // SAFETY: the program has this allocation, and gives it up.
     unsafe {
-        if let Some(span) = spilled(address) {
-            let errno = *libc::__errno_location();
-            ((*span.spiller.swap(null_mut(), SeqCst)).free)(span.handle.load(SeqCst));
-            *libc::__errno_location() = errno;
+        if let Some(spiller) = spilled_bytes(address).and(SPILLER.get()) {
+            (spiller.free)(address);
         } else if let Some(heap) = heap() {
-            count(-heap.large_bytes(address));
+            forget(heap, address, true);
             (heap.free)(address);
         }
     }
@@ -199,31 +201,33 @@ unsafe extern "C" fn free(address: Address) {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn realloc(old: Address, bytes: usize) -> Address {
-    let Some(heap) = heap() else { return null_mut() };
-    // SAFETY: the program has `old`, and each copy is within both allocations.
+    // SAFETY: the program's call, passed on.
     unsafe {
-        let old_bytes = malloc_usable_size(old);
-        let new = match spilled(old) {
-            Some(_) if (old_bytes / 2..=old_bytes).contains(&bytes) => return old,
-            // Room to grow costs a spill nothing, and each move copies all of it.
-            Some(_) if bytes > old_bytes => {
-                spill(bytes.saturating_mul(2), 0).unwrap_or_else(|| malloc(bytes))
+        match SPILLER.get() {
+            Some(_) => resize(old, bytes),
+            None => heap().map_or(null_mut(), |heap| (heap.realloc)(old, bytes)),
+        }
+    }
+}
+
+#[inline(never)]
+unsafe fn resize(old: Address, bytes: usize) -> Address {
+    let (spilled, mut is_moved) = (spilled_bytes(old), false);
+    if spilled.is_some_and(|old_bytes| (old_bytes / 4..=old_bytes).contains(&bytes)) {
+        return old;
+    }
+    // SAFETY: the program has `old`, and the copy is within both allocations.
+    unsafe {
+        let new = allocate(bytes, old, |heap| {
+            if spilled.is_some() {
+                return (heap.malloc)(bytes);
             }
-            Some(_) => malloc(bytes),
-            None => {
-                let counted = heap.large_bytes(old);
-                let Some(new) = (bytes > old_bytes).then(|| spill(bytes, counted)).flatten() else {
-                    let new = (heap.realloc)(old, bytes);
-                    if !new.is_null() || bytes == 0 {
-                        count(heap.large_bytes(new) - counted);
-                    }
-                    return new;
-                };
-                new
-            }
-        };
-        if !new.is_null() && !old.is_null() {
-            new.copy_from_nonoverlapping(old, old_bytes.min(bytes));
+            is_moved = true;
+            forget(heap, old, false);
+            (heap.realloc)(old, bytes)
+        });
+        if !is_moved && !new.is_null() && !old.is_null() {
+            new.copy_from_nonoverlapping(old, malloc_usable_size(old).min(bytes));
             free(old);
         }
         new
@@ -232,9 +236,7 @@ unsafe extern "C" fn realloc(old: Address, bytes: usize) -> Address {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn malloc_usable_size(address: Address) -> usize {
-    match spilled(address) {
-        Some(span) => span.end() - address.addr(),
-        // SAFETY: the program's call, passed on.
-        None => heap().map_or(0, |heap| unsafe { (heap.usable_size)(address) }),
-    }
+    // SAFETY: the program's call, passed on.
+    let on_heap = || heap().map_or(0, |heap| unsafe { (heap.usable_size)(address) });
+    spilled_bytes(address).unwrap_or_else(on_heap)
 }

@@ -4,10 +4,8 @@
 //! only make a caller copy bytes needlessly, since nobody uses a span while it is added or removed.
 
 use std::ffi::c_void;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicPtr, AtomicUsize};
-
-use saltpan_proto::preload::Spiller;
 
 /// Each is a mapping, and the kernel allows about this many. Only those in use take memory.
 const MOST: usize = 1 << 16;
@@ -16,19 +14,10 @@ const MOST: usize = 1 << 16;
 pub struct Span {
     start: AtomicUsize,
     end: AtomicUsize,
-    /// For an allocation: who made it, and their name for it.
-    pub spiller: AtomicPtr<Spiller>,
-    pub handle: AtomicPtr<c_void>,
 }
 
-static SPANS: [Span; MOST] = [const {
-    Span {
-        start: AtomicUsize::new(0),
-        end: AtomicUsize::new(0),
-        spiller: AtomicPtr::new(std::ptr::null_mut()),
-        handle: AtomicPtr::new(std::ptr::null_mut()),
-    }
-}; MOST];
+static SPANS: [Span; MOST] =
+    [const { Span { start: AtomicUsize::new(0), end: AtomicUsize::new(0) } }; MOST];
 /// No later entry has ever been used.
 static USED: AtomicUsize = AtomicUsize::new(0);
 
@@ -58,7 +47,6 @@ pub extern "C" fn add(start: usize, end: usize) {
 pub extern "C" fn remove(start: usize) {
     if let Some(span) = starting_at(start) {
         span.end.store(0, SeqCst);
-        span.spiller.store(std::ptr::null_mut(), SeqCst);
         span.start.store(0, SeqCst);
     }
 }

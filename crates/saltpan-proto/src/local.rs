@@ -123,6 +123,8 @@ pub enum ToNode {
     Private { slots: u32 },
     /// For how much longer some thread of the program has waited for a view.
     Stalled { us: u64 },
+    /// Lowers what [`Call::ClaimHeap`] has claimed.
+    LowerHeapClaim { private_bytes: u64 },
 }
 
 impl ToNode {
@@ -203,6 +205,19 @@ pub enum Call {
     /// Like `Store`, for runs that lie in the slot as after a `Gather`. The node may overwrite the
     /// slot. If there is `leisure`, it first joins thin runs to their neighbours.
     Scatter { range: RangeRef, packed: Vec<Range<u64>>, slot: u32, leisure: bool },
+    /// Asks for memory before a large allocation. Answers `HeapLimit`, once the cache has made way.
+    ClaimHeap(HeapClaim),
+}
+
+/// How much memory a process wants to be sure of. It replaces its connection's last claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeapClaim {
+    /// All that it will hold that no file backs, once it has written what it has allocated.
+    pub private_bytes: u64,
+    /// The size of its views and spills, whose windows need memory too.
+    pub view_bytes: u64,
+    /// It is to keep within the node's budget even if no cgroup enforces that.
+    pub is_on_stand_in: bool,
 }
 
 /// From a node to a program.
@@ -250,5 +265,10 @@ pub enum Reply {
     Located {
         held_bytes: Vec<(NodeId, u64)>,
         until: u64,
+    },
+    /// The claim is granted if it is within the limit. The process may then pass it by `spare_bytes`.
+    HeapLimit {
+        limit_bytes: u64,
+        spare_bytes: u64,
     },
 }

@@ -7,8 +7,8 @@ use std::ffi::{CStr, c_void};
 /// The name of the preloaded library's [`Interface`]. Change its number with the interface.
 pub const SYMBOL: &CStr = c"saltpan_preload_2";
 
-/// Smaller allocations never spill: a spill holds about this much in memory anyway.
-pub const LEAST_SPILLED_BYTES: usize = 2 << 20;
+/// Smaller allocations never spill: a spill holds this much in memory anyway.
+pub const LARGE_BYTES: usize = crate::BLOCK_BYTES as usize;
 
 /// Settings that keep MPI ranks from reaching into each other's memory, where a view may have no
 /// page. They matter for buffers that the library cannot mirror. A user's own value is kept.
@@ -45,26 +45,34 @@ pub struct Interface {
     pub add_span: extern "C" fn(start: usize, end: usize),
     /// Forgets the span that starts here, before it is unmapped.
     pub remove_span: extern "C" fn(start: usize),
-    /// Spills each large allocation that would take those on the heap past `heap_bytes`.
-    pub start_spilling: extern "C" fn(spiller: &'static Spiller, heap_bytes: usize),
+    /// Hands every large allocation to the client from now on.
+    pub start_spilling: extern "C" fn(spiller: &'static Spiller),
     /// Sets whether this thread's allocations must stay on the heap, and returns what that was.
     pub keep_on_heap: extern "C" fn(keep: bool) -> bool,
 }
 
-/// How a client makes and frees spills.
+/// The client's functions for large allocations. None changes `errno` unless it fails.
 #[repr(C)]
 pub struct Spiller {
-    /// A span of at least `bytes` zeros, or a null address.
-    pub allocate: extern "C" fn(bytes: usize) -> Spill,
-    /// Frees a spill, by its handle.
-    pub free: unsafe extern "C" fn(handle: *mut c_void),
+    /// Puts one on the heap, or returns a span of zeros.
+    pub allocate: unsafe extern "C" fn(request: &Request) -> *mut c_void,
+    /// Frees such a span.
+    pub free: extern "C" fn(address: *mut c_void),
+    /// Stops counting one on the heap, before it is freed or resized.
+    pub forget: unsafe extern "C" fn(address: *mut c_void, is_freed: bool),
 }
 
-/// Memory that the node keeps, in its cache or on its flash.
+/// A large allocation that a program wants.
 #[repr(C)]
-pub struct Spill {
-    /// The start of its span.
-    pub address: *mut c_void,
-    /// What [`Spiller::free`] takes.
-    pub handle: *mut c_void,
+pub struct Request {
+    /// Its size.
+    pub bytes: usize,
+    /// The allocation that it replaces, or null.
+    pub old: *mut c_void,
+    /// Whether this caller can take a spill, and threads can be started for it.
+    pub may_spill: extern "C" fn() -> bool,
+    /// Makes it on the heap.
+    pub on_heap: unsafe extern "C" fn(context: *mut c_void) -> *mut c_void,
+    /// What that takes.
+    pub context: *mut c_void,
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use saltpan_client::{BeginOptions, Pool, default_mode, preload};
+use saltpan_client::{BeginOptions, Pool, default_mode, spill};
 use saltpan_proto::status::Counters;
 use saltpan_proto::{ArrayId, CatalogChange, NodeId, Outcome, Version};
 
@@ -26,7 +26,8 @@ impl Connection {
             Some(dir) => Pool::connect_to(&dir, node.map(NodeId)),
             None => Pool::connect(),
         })?;
-        waiting(py, || preload::spill_large_allocations(&pool))?;
+        crate::allocator::install(py)?;
+        waiting(py, || spill::start(&pool))?;
         Ok(Self { pool })
     }
 

@@ -4,7 +4,6 @@
 //! `python/saltpan/_native.pyi` describes this module.
 
 mod allocator;
-mod arenas;
 mod call;
 mod catalog;
 mod connection;
@@ -27,7 +26,6 @@ fn system_call_advice() -> Option<&'static str> {
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     saltpan_client::set_interrupt_check(call::interrupted);
     module.add("VERSION", env!("CARGO_PKG_VERSION"))?;
-    module.add_class::<allocator::Spilling>()?;
     module.add_class::<catalog::ArrayInfo>()?;
     module.add_class::<connection::Connection>()?;
     module.add_class::<scope::Scope>()?;
@@ -35,7 +33,5 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<view::PinnedSpan>()?;
     module.add_class::<view::View>()?;
     module.add_function(wrap_pyfunction!(system_call_advice, module)?)?;
-    module.add_function(wrap_pyfunction!(allocator::allocate_copy, module)?)?;
-    module.add_function(wrap_pyfunction!(allocator::spill_beyond, module)?)?;
     module.add_function(wrap_pyfunction!(allocator::spill_holding, module)?)
 }

@@ -45,6 +45,12 @@ pub(crate) fn view_before(address: usize) -> Option<super::View> {
     view.upgrade().map(super::View)
 }
 
+/// The size of them all, spills included.
+pub(crate) fn paged_bytes() -> u64 {
+    let alive: Vec<_> = lock(views()).values().filter_map(Weak::upgrade).collect();
+    alive.iter().map(|view| view.grid.len).sum()
+}
+
 /// Some views of one connection, and the new connection that has their snapshots.
 pub(crate) struct Inheritance {
     parent: Arc<Session>,

@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use saltpan_proto::local::BlockGrid;
 
-pub(crate) use self::inherit::{Inheritance, view_before};
+pub(crate) use self::inherit::{Inheritance, paged_bytes, view_before};
 use self::tiny::Tiny;
 use crate::fork::{self, Parental};
 use crate::interrupt::Patience;

@@ -237,7 +237,7 @@ impl Connection {
             ToNode::Forget { txn } => {
                 state.transactions -= usize::from(self.txns.remove(&txn).is_some());
             }
-            ToNode::Cancel { .. } | ToNode::Private { .. } | ToNode::Stalled { .. } => {}
+            _ => {}
         }
     }
 

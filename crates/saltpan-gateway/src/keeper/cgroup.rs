@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// `memory.stat` is costly, so it is read only this often while the kernel has no need to reclaim.
@@ -67,6 +67,26 @@ pub(crate) fn contains_process(dir: &Path, pid: u32) -> bool {
     paths
         .flat_map(|path| Path::new(path).ancestors())
         .any(|path| !path.as_os_str().is_empty() && dir.ends_with(path))
+}
+
+/// The cgroup with the lowest memory limit among those that a process is in, and that limit.
+pub(super) fn tightest_limit(pid: u32) -> Option<(PathBuf, u64)> {
+    let listed = fs::read_to_string(format!("/proc/{pid}/cgroup")).ok()?;
+    let limits = listed.lines().filter_map(|line| {
+        let (controller, path) = line.split_once(':')?.1.split_once(":/")?;
+        let file = match controller {
+            "" => "memory.max",
+            "memory" => "memory.limit_in_bytes",
+            _ => return None,
+        };
+        Some(Path::new(path).ancestors().filter_map(move |level| {
+            let dir = Path::new("/sys/fs/cgroup").join(controller).join(level);
+            let limit: u64 = fs::read_to_string(dir.join(file)).ok()?.trim().parse().ok()?;
+            // Version 1 writes no limit as nearly 2^63.
+            (limit < 1 << 62).then_some((dir, limit))
+        }))
+    });
+    limits.flatten().min_by_key(|&(_, limit)| limit)
 }
 
 fn read<'a>(file: &File, text: &'a mut [u8]) -> io::Result<&'a str> {

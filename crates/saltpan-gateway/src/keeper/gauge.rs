@@ -67,7 +67,7 @@ impl Gauge {
 }
 
 /// A process's resident memory, less files and shared memory. None if it has gone.
-fn private_bytes(pid: u32) -> Option<u64> {
+pub(super) fn private_bytes(pid: u32) -> Option<u64> {
     let statm = fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
     let mut pages = statm.split(' ').skip(1).map(str::parse::<u64>);
     let (resident, shared) = (pages.next()?.ok()?, pages.next()?.ok()?);

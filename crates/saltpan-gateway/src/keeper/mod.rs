@@ -4,6 +4,7 @@
 //! runtime before the cache gets out of its way.
 
 mod cgroup;
+mod claims;
 mod gauge;
 
 use std::io;
@@ -11,11 +12,13 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use saltpan_memory::Budget;
+use saltpan_memory::{Budget, Usage};
 use saltpan_proto::BLOCK_BYTES;
 use saltpan_runtime::{Buffer, Counter, Host};
 
 pub(crate) use self::cgroup::contains_process;
+use self::claims::Claims;
+pub(crate) use self::claims::Request as ClaimRequest;
 use self::gauge::Gauge;
 use crate::block_cache::BlockCache;
 use crate::config::GatewayConfig;
@@ -29,9 +32,13 @@ const SHRINK_STEP_SHARE: u64 = 512;
 const KEEP_BUFFERS_PER_GIB: Duration = Duration::from_secs(1);
 const MAX_KEEP_BUFFERS: Duration = Duration::from_secs(30);
 
+/// How often to look whether the cache has made way for a claim.
+const CLAIM_PAUSE: Duration = Duration::from_millis(1);
+
 /// Stops the thread when dropped.
 pub(crate) struct Keeper {
-    _running: mpsc::Sender<()>,
+    /// Each is a call in flight, which bounds them.
+    pub claims: mpsc::Sender<ClaimRequest>,
 }
 
 impl Keeper {
@@ -57,24 +64,27 @@ impl Keeper {
             used: host.metrics().counter("memory_used_bytes"),
             peak: host.metrics().counter("memory_peak_bytes"),
             cached: host.metrics().counter("cache_bytes"),
+            claims: Claims::new(config.memory_bytes, gauge.is_enforced()),
             gauge,
             host,
             blocks,
             programs,
         };
-        let mut pause = watch.step()?;
-        let (running, stopped) = mpsc::channel();
+        let mut pause = watch.step(None)?;
+        let (claims, requests) = mpsc::channel();
         std::thread::Builder::new().name("memory-keeper".into()).spawn(move || {
             // Only a privileged node may; others rely on the slack.
             let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20);
-            while stopped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
-                pause = watch.step().unwrap_or_else(|error| {
+            while let request @ (Ok(_) | Err(RecvTimeoutError::Timeout)) =
+                requests.recv_timeout(pause)
+            {
+                pause = watch.step(request.ok()).unwrap_or_else(|error| {
                     tracing::warn!(%error, "cannot measure memory; the cache keeps its size");
                     Duration::from_secs(1)
                 });
             }
         })?;
-        Ok(Self { _running: running })
+        Ok(Self { claims })
     }
 }
 
@@ -82,6 +92,7 @@ struct Watch {
     host: Host,
     gauge: Gauge,
     budget: Budget,
+    claims: Claims,
     floor_bytes: u64,
     /// The floor gives way so that the node itself, with its cache, stays under this.
     most_node_bytes: u64,
@@ -96,10 +107,15 @@ struct Watch {
 
 impl Watch {
     /// Measures and adjusts once. Returns how long to wait before the next time.
-    fn step(&mut self) -> io::Result<Duration> {
+    fn step(&mut self, request: Option<ClaimRequest>) -> io::Result<Duration> {
         let now = self.host.now();
         let usage = self.gauge.measure(now, &self.blocks, &self.programs)?;
-        self.budget.handle_usage(now, usage);
+        if let Some(request) = request {
+            self.claims.handle_request(now, request, usage, &self.programs);
+        }
+        let used_bytes = usage.used_bytes + self.claims.unwritten_bytes(&self.programs.list());
+        self.budget.handle_usage(now, Usage { used_bytes, ..usage });
+        let claims_wait = self.claims.poll(now, !self.budget.is_tight());
         self.programs.set_room(self.budget.slot_bytes().max(self.floor_bytes));
         let left_bytes = self.most_node_bytes.saturating_sub(self.gauge.node_bytes);
         let capacity_bytes = self.budget.cache_bytes().max(self.floor_bytes.min(left_bytes));
@@ -117,6 +133,8 @@ impl Watch {
         self.cached.set(usage.cache_bytes);
         Ok(if more_to_free {
             Duration::ZERO
+        } else if claims_wait {
+            CLAIM_PAUSE
         } else {
             self.budget.next_measurement().max(self.gauge.least_pause())
         })

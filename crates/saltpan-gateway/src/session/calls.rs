@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt, future};
-use saltpan_proto::local::{Call, Reply};
+use saltpan_proto::local::{Call, HeapClaim, Reply};
 use saltpan_proto::{ArrayId, Error, Index, Result, Version};
 use tokio_util::sync::CancellationToken;
 
@@ -13,6 +13,7 @@ use super::tickets::TICKET_BYTES;
 use super::work::{MIN_TIMEOUT_MS, Work, until_cancelled, with_timeout};
 use super::{beginning, reading, writing};
 use crate::admission::Term;
+use crate::keeper::ClaimRequest;
 
 /// Whether a call may wait for long, and so can be cancelled.
 pub(super) fn waits(call: &Call) -> bool {
@@ -50,6 +51,7 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
         Call::WaitForChange { array, index, since, timeout_ms } => {
             Ok(wait_for_change(shared, array, index, since, timeout_ms))
         }
+        Call::ClaimHeap(claim) => Ok(claim_heap(session, claim)),
         call => Ok(ask_engine(shared, call).boxed()),
     };
     let work = started.unwrap_or_else(|error| future::ready(Err(error)).boxed());
@@ -66,6 +68,13 @@ pub(super) fn reject(session: &Session, call: &Call, error: &Error) {
     {
         txn.poison(error);
     }
+}
+
+fn claim_heap(session: &Session, claim: HeapClaim) -> Work {
+    let (answer, reply) = tokio::sync::oneshot::channel();
+    let request = ClaimRequest { program: session.program.clone(), claim, answer };
+    let _ = session.gateway.keeper.claims.send(request);
+    reply.map_err(|_| Error::Unavailable("the node cannot measure its memory".into())).boxed()
 }
 
 /// Looks once more when the time is up, so that even a timeout of 0 finds what has already changed.

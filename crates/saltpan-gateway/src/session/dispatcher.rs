@@ -95,6 +95,10 @@ impl Dispatcher<'_> {
                 ToNode::Want { least, flowing, most } => self.want(Want { least, flowing, most }),
                 ToNode::Stalled { us } => self.session.account.stalled_us.add(us),
                 ToNode::Private { slots } => self.session.note_private(slots),
+                ToNode::LowerHeapClaim { private_bytes } => {
+                    let claim = &self.session.program.heap_claim;
+                    claim.set(claim.get().min(private_bytes));
+                }
                 ToNode::Forget { txn } => self.session.transactions.forget(txn),
             }
         }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -36,7 +36,7 @@ pub(super) struct Session {
     waiting: tokio::sync::Mutex<()>,
     pub arena: Arc<Arena>,
     pub workspace: Arc<Workspace>,
-    private_slots: Arc<AtomicU32>,
+    pub program: Program,
     pub attachment: Attachment,
     pub account: Arc<Account>,
     pub mapped: MappedSlots,
@@ -53,7 +53,6 @@ impl Session {
         let workspace = Arc::new(Workspace::new(slots.clone()).map_err(unavailable)?);
         let cgroup = gateway.config.cgroup.as_deref();
         let in_cgroup = cgroup.is_some_and(|dir| keeper::contains_process(dir, pid));
-        let private_slots = Arc::<AtomicU32>::default();
         let account = Arc::new(Account::of_connection(gateway.account.clone()));
         let program = Program {
             account: account.clone(),
@@ -62,10 +61,11 @@ impl Session {
             pid,
             in_cgroup,
             workspace: workspace.clone(),
-            private_slots: private_slots.clone(),
+            private_slots: Arc::default(),
+            heap_claim: Default::default(),
         };
         Ok(Self {
-            attachment: gateway.programs.attach(program),
+            attachment: gateway.programs.attach(program.clone()),
             account,
             mapped: MappedSlots::new(slots.clone()),
             tickets: Tickets::default(),
@@ -79,13 +79,13 @@ impl Session {
             pid,
             arena,
             workspace,
-            private_slots,
+            program,
         })
     }
 
     /// Takes the program's word for how much of its allowance it holds in its own memory.
     pub fn note_private(&self, slots: u32) {
-        self.private_slots.store(slots, Ordering::Relaxed);
+        self.program.private_slots.store(slots, Ordering::Relaxed);
     }
 
     pub fn allowance(&self) -> u32 {

@@ -1,0 +1,205 @@
+//! The process's claim on its node's memory: raised before the heap grows, and lowered at leisure.
+//!
+//! A program whose use is steady sends no messages, and measures itself only now and then.
+
+use std::path::PathBuf;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use saltpan_proto::Size;
+use saltpan_proto::local::{Call, HeapClaim, Reply, ToNode};
+
+use super::LARGE_BYTES;
+use super::heap::{self, Reservation};
+use crate::fork::{self, PerProcess};
+use crate::interrupt::{Patience, running_time};
+use crate::link::Link;
+use crate::{Error, Pool, Result, lock, view};
+
+/// A fixed limit on the process's private memory, in place of the node's word: a size, or `all`.
+const LIMIT_VARIABLE: &str = "SALTPAN_HEAP";
+/// After this long the node is taken to be frozen, and its last word stands.
+const ANSWER_LIMIT: Duration = Duration::from_secs(2);
+
+/// What the newest connection found. Forked children inherit it.
+struct Settings {
+    socket: PathBuf,
+    fixed_limit_bytes: Option<usize>,
+    /// It was started inside a stand-in's cap.
+    is_on_stand_in: bool,
+}
+
+/// Locked only while no fork can happen.
+static SETTINGS: Mutex<Option<Arc<Settings>>> = Mutex::new(None);
+/// How much more the process could have had, when it last looked.
+static ROOM_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
+
+/// All sizes but the credit are of the process's whole private memory.
+#[derive(Default)]
+struct Claim {
+    settings: Option<Arc<Settings>>,
+    /// It outlasts the program's own handle on the pool, as allocations do.
+    pool: Option<Pool>,
+    /// The connection that has the claim.
+    link: Weak<Link>,
+    claimed_bytes: usize,
+    /// By how much it may pass its claim without asking.
+    spare_bytes: usize,
+    /// The most that the node would have granted, when it last answered.
+    limit_bytes: usize,
+    /// The most that it has needed since the last tidying.
+    peak_bytes: usize,
+    /// What may be allocated before it measures again. Freeing adds nothing, since the allocator
+    /// may keep that memory.
+    credit_bytes: usize,
+}
+
+fn claim() -> &'static Mutex<Claim> {
+    static OF_PROCESS: PerProcess<Mutex<Claim>> = PerProcess::new();
+    let inherit = || {
+        let _no_fork = fork::withheld();
+        Mutex::new(Claim { settings: lock(&SETTINGS).clone(), ..Claim::default() })
+    };
+    OF_PROCESS.get(|_| true, inherit)
+}
+
+pub(super) fn start(pool: &Pool) -> Result<()> {
+    let fixed_limit_bytes = match std::env::var(LIMIT_VARIABLE).unwrap_or_default().as_str() {
+        "" => None,
+        "all" => Some(usize::MAX),
+        size => {
+            let bad = |why| Error::BadValue(format!("{LIMIT_VARIABLE}: {why}"));
+            Some(size.parse::<Size>().map_err(bad)?.0 as usize)
+        }
+    };
+    let own_socket = std::env::var_os("SALTPAN_SOCKET").map(PathBuf::from);
+    let is_on_stand_in = own_socket.is_some() && std::env::var_os("SALTPAN_NODE").is_some();
+    // `saltpan exec` turned huge pages off, since they fill a small cap faster than its cache can
+    // shrink. From here on the cache shrinks first.
+    if is_on_stand_in && fixed_limit_bytes.is_none() {
+        let _ = rustix::thread::disable_transparent_huge_pages(false);
+    }
+    let mut claim = lock(claim());
+    let is_own = |pool: &Pool| Some(pool.socket()) == own_socket.as_deref();
+    if is_own(pool) || !claim.pool.as_ref().is_some_and(is_own) {
+        claim.lower(0);
+        let socket = pool.socket().into();
+        let settings = Some(Arc::new(Settings { socket, fixed_limit_bytes, is_on_stand_in }));
+        let limit_bytes = heap::committed_bytes() + pool.memory_bytes() as usize / 4;
+        *claim = Claim { settings, pool: Some(pool.clone()), limit_bytes, ..Claim::default() };
+        let _no_fork = fork::withheld();
+        lock(&SETTINGS).clone_from(&claim.settings);
+    }
+    Ok(())
+}
+
+/// Makes room on the heap for `bytes`, or else returns the pool to spill to.
+pub(super) fn reserve(
+    bytes: usize,
+    may_spill: impl Fn() -> bool,
+) -> (Option<Reservation>, Option<Pool>) {
+    // A thread that holds the loader's lock must not wait for one that is connecting.
+    let mut claim = match claim().try_lock() {
+        Ok(claim) => claim,
+        Err(_) if may_spill() => lock(claim()),
+        Err(_) => return (None, None),
+    };
+    let Some(settings) = &claim.settings.clone() else { return (None, None) };
+    if claim.spend(settings, bytes) {
+        (Some(Reservation::new(bytes)), None)
+    } else if !may_spill() {
+        (None, None)
+    } else if claim.raise(settings, bytes)
+        || (heap::trim() && (claim.spend(settings, bytes) || claim.raise(settings, bytes)))
+    {
+        (Some(Reservation::new(bytes)), None)
+    } else {
+        (None, claim.connect(settings).cloned())
+    }
+}
+
+/// Whether the process has less room than this.
+pub(super) fn is_short_of(bytes: usize) -> bool {
+    ROOM_BYTES.load(Relaxed) < bytes
+}
+
+/// Gives up what has not been needed since the last call, if `link` has the claim.
+pub(crate) fn tidy(link: &Link) {
+    if let Ok(mut claim) = claim().try_lock()
+        && std::ptr::eq(claim.link.as_ptr(), link)
+    {
+        let needed = std::mem::take(&mut claim.peak_bytes).max(heap::committed_bytes());
+        if needed + LARGE_BYTES <= claim.claimed_bytes {
+            claim.lower(needed);
+        }
+    }
+}
+
+impl Claim {
+    /// Takes `bytes` from what has been granted already, if that is enough.
+    fn spend(&mut self, settings: &Settings, bytes: usize) -> bool {
+        if self.link.upgrade().is_none_or(|link| link.check().is_err()) {
+            (self.claimed_bytes, self.spare_bytes) = (0, 0);
+        }
+        if bytes <= self.credit_bytes {
+            self.credit_bytes -= bytes;
+            return true;
+        }
+        let needed = heap::committed_bytes().saturating_add(bytes);
+        let most = settings.fixed_limit_bytes.unwrap_or(self.claimed_bytes + self.spare_bytes);
+        self.note(needed, most, settings.fixed_limit_bytes.unwrap_or(self.limit_bytes))
+    }
+
+    /// Asks the node for `bytes` more than the process holds.
+    fn raise(&mut self, settings: &Settings, bytes: usize) -> bool {
+        let pool = self.connect(settings).filter(|_| settings.fixed_limit_bytes.is_none());
+        let Some(session) = pool.and_then(|pool| pool.session().ok()) else { return false };
+        let needed = heap::committed_bytes().saturating_add(bytes);
+        let call = Call::ClaimHeap(HeapClaim {
+            private_bytes: needed as u64,
+            view_bytes: view::paged_bytes(),
+            is_on_stand_in: settings.is_on_stand_in,
+        });
+        let answer = session.link.call(call, Patience::until(running_time() + ANSWER_LIMIT));
+        self.spare_bytes = 0;
+        if let Ok(Reply::HeapLimit { limit_bytes, spare_bytes }) = answer {
+            (self.limit_bytes, self.spare_bytes) = (limit_bytes as usize, spare_bytes as usize);
+        }
+        self.link = Arc::downgrade(&session.link);
+        // A claim that was not answered may yet be granted, and must then be lowered.
+        if needed <= self.limit_bytes || answer.is_err() {
+            self.claimed_bytes = needed;
+        }
+        self.note(
+            needed,
+            self.limit_bytes.min(needed.saturating_add(self.spare_bytes)),
+            self.limit_bytes,
+        )
+    }
+
+    /// Says whether `needed` is within `most`, and makes the rest of that the credit.
+    fn note(&mut self, needed: usize, most: usize, limit_bytes: usize) -> bool {
+        ROOM_BYTES.store(limit_bytes.saturating_sub(needed), Relaxed);
+        self.credit_bytes = most.saturating_sub(needed);
+        if needed <= most {
+            self.peak_bytes = self.peak_bytes.max(needed);
+        }
+        needed <= most
+    }
+
+    fn lower(&mut self, bytes: usize) {
+        (self.claimed_bytes, self.credit_bytes) = (bytes, 0);
+        if let Some(link) = self.link.upgrade() {
+            link.tell(&ToNode::LowerHeapClaim { private_bytes: bytes as u64 });
+        }
+    }
+
+    fn connect(&mut self, settings: &Settings) -> Option<&Pool> {
+        if self.pool.is_none() {
+            self.pool = Pool::connect_socket(&settings.socket).ok();
+        }
+        self.pool.as_ref()
+    }
+}

@@ -1,0 +1,106 @@
+//! Decides where a program's large allocations go: NumPy's, and `malloc`'s under `saltpan exec`.
+//!
+//! An allocation gets the ordinary heap whenever the node grants the process a `claim` on that much
+//! memory. Only one that would break the cap becomes a *spill*: a view of nameless scratch space,
+//! which the node keeps in memory or on flash.
+
+mod claim;
+mod heap;
+
+use std::collections::BTreeMap;
+use std::ffi::c_void;
+use std::sync::Mutex;
+
+use saltpan_proto::PAGE_BYTES;
+pub use saltpan_proto::preload::LARGE_BYTES;
+
+pub(crate) use self::claim::tidy;
+use crate::{Pool, Result, View, fork, interposer, lock, preload};
+
+type Address = *mut c_void;
+
+/// By address. A forked child inherits these, so it is locked only by [`with_spills`].
+static SPILLS: Mutex<BTreeMap<usize, View>> = Mutex::new(BTreeMap::new());
+
+fn with_spills<T>(work: impl FnOnce(&mut BTreeMap<usize, View>) -> T) -> T {
+    let _no_fork = fork::withheld();
+    work(&mut lock(&SPILLS))
+}
+
+/// From now on, has the node of `pool` account for this process's large allocations. The caller must
+/// have [`preload::HeapOnly`] as its global allocator.
+pub fn start(pool: &Pool) -> Result<()> {
+    interposer::connect(pool);
+    claim::start(pool)?;
+    preload::start_spilling();
+    Ok(())
+}
+
+/// A large allocation: from `on_heap`, or else a spill, which starts as zeros.
+///
+/// If it is to replace `old`, then `on_heap` resizes that if it is on the heap, and otherwise the
+/// caller copies and frees it. `may_spill` is asked only before the node is.
+pub fn allocate(
+    bytes: usize,
+    old: Address,
+    may_spill: impl Fn() -> bool,
+    on_heap: impl FnOnce() -> Address,
+) -> Address {
+    preload::on_heap(|| {
+        let growth = bytes.saturating_sub(heap::size_of(old).unwrap_or(0));
+        let (reservation, spill_to) = claim::reserve(growth, may_spill);
+        // Room to grow costs a spill nothing, and each move copies all of it.
+        let spill_bytes = if old.is_null() { bytes } else { bytes.saturating_mul(2) };
+        // With no node to spill to, the program does what it would without saltpan.
+        if let Some(view) = spill_to.and_then(|pool| pool.spill(spill_bytes as u64).ok()) {
+            let address = view.as_ptr().cast::<c_void>();
+            with_spills(|spills| spills.insert(address.addr(), view));
+            return address;
+        }
+        let old_bytes = heap::remove(old);
+        let new = on_heap();
+        match old_bytes {
+            _ if !new.is_null() => heap::insert(new, bytes),
+            Some(old_bytes) => heap::insert(old, old_bytes),
+            None => {}
+        }
+        drop(reservation);
+        new
+    })
+}
+
+/// The spill that starts at an address.
+pub fn find(address: Address) -> Option<View> {
+    is_page(address).then(|| with_spills(|spills| spills.get(&address.addr()).cloned()))?
+}
+
+/// Frees the spill that starts at an address, and says whether there was one.
+pub fn free(address: Address) -> bool {
+    is_page(address) && with_spills(|spills| spills.remove(&address.addr())).is_some()
+}
+
+/// The size of an allocation that [`allocate`] put on the heap.
+pub fn size_on_heap(address: Address) -> Option<usize> {
+    heap::size_of(address)
+}
+
+/// Stops counting an allocation on the heap, which the caller is about to resize or free.
+///
+/// # Safety
+/// If `is_freed`, its bytes must never be read again.
+pub unsafe fn forget(address: Address, is_freed: bool) {
+    // glibc keeps a freed block in its thread's arena, where no other thread can use it and where
+    // `malloc_trim` leaves it. Fresh pages are slower, so they go back only if memory is short.
+    if let Some(bytes) = heap::remove(address)
+        && is_freed
+        && claim::is_short_of(2 * bytes)
+        && rustix::thread::gettid() != rustix::process::getpid()
+    {
+        // SAFETY: these pages lie within the allocation, so none has the heap's own records.
+        let _ = unsafe { crate::mapping::drop_pages(heap::pages(address.addr(), bytes)) };
+    }
+}
+
+fn is_page(address: Address) -> bool {
+    !address.is_null() && address.addr().is_multiple_of(PAGE_BYTES as usize)
+}

@@ -1,0 +1,144 @@
+//! The one account of programs' heaps: who may allocate how much more, before they must spill.
+//!
+//! Memory in use is measured. A claim adds what a program has been granted and has not yet written,
+//! so that programs which allocate at the same moment are not all given the same room.
+
+use std::fs;
+use std::time::Duration;
+
+use saltpan_memory::{Usage, heap_room_bytes};
+use saltpan_proto::local::{HeapClaim, Reply};
+use tokio::sync::oneshot;
+
+use super::cgroup::{self, Cgroup};
+use super::gauge::private_bytes;
+use crate::programs::{Program, Programs};
+
+/// How long a program waits for the cache and the views' windows to make way. Then it spills.
+const MAKE_WAY_LIMIT: Duration = Duration::from_millis(500);
+/// A program may take this fraction of its share of the room without asking again, up to a bound.
+const SPARE_SHARE: u64 = 8;
+const MAX_SPARE_BYTES: u64 = 256 << 20;
+
+/// A program's request to raise its claim.
+pub(crate) struct Request {
+    pub program: Program,
+    pub claim: HeapClaim,
+    pub answer: oneshot::Sender<Reply>,
+}
+
+pub(super) struct Claims {
+    memory_bytes: u64,
+    is_enforced: bool,
+    /// Those that were granted, and for which the memory is not free yet.
+    waiting: Vec<Grant>,
+}
+
+struct Grant {
+    request: Request,
+    reply: Reply,
+    old_claim_bytes: u64,
+    until: Duration,
+}
+
+impl Claims {
+    pub fn new(memory_bytes: u64, is_enforced: bool) -> Self {
+        Self { memory_bytes, is_enforced, waiting: Vec::new() }
+    }
+
+    /// What has been granted and not yet written, of the memory that the node measures.
+    pub fn unwritten_bytes(&self, programs: &[Program]) -> u64 {
+        programs.iter().filter(|it| it.in_cgroup || !self.is_enforced).map(unwritten_bytes).sum()
+    }
+
+    /// Decides a request by the tightest limit that its program is under.
+    pub fn handle_request(
+        &mut self,
+        now: Duration,
+        request: Request,
+        usage: Usage,
+        all: &Programs,
+    ) {
+        let Request { program, claim, .. } = &request;
+        let old_claim_bytes = program.heap_claim.get();
+        program.heap_claim.set(0);
+        let programs = all.list();
+        let window_bytes = all.flowing_bytes().max(claim.view_bytes);
+        let room_in = |cap: u64, held: u64| heap_room_bytes(cap, held, window_bytes);
+        let is_capped = if self.is_enforced { program.in_cgroup } else { claim.is_on_stand_in };
+        let own_limit = cgroup::tightest_limit(program.pid)
+            .filter(|(_, limit)| !is_capped || *limit < self.memory_bytes);
+
+        let own_bytes = private_bytes(program.pid).unwrap_or(0);
+        let mut room = if is_capped {
+            let held = usage.used_bytes.saturating_sub(usage.cache_bytes + usage.workspace_bytes);
+            room_in(self.memory_bytes, held + self.unwritten_bytes(&programs))
+        } else {
+            let (total, available) = machine_bytes().unwrap_or((u64::MAX, u64::MAX));
+            let cache_bytes = if self.is_enforced { 0 } else { usage.cache_bytes };
+            let unwritten: u64 = programs.iter().map(unwritten_bytes).sum();
+            room_in(total, total.saturating_sub(available.saturating_add(cache_bytes)) + unwritten)
+        };
+        if let Some((dir, limit)) = own_limit
+            && let Ok((used, _)) = Cgroup::open(&dir, limit).and_then(|mut it| it.measure(now))
+        {
+            let inside: Vec<_> =
+                programs.iter().filter(|it| cgroup::contains_process(&dir, it.pid)).collect();
+            let held = inside.iter().fold(used, |held, it| {
+                (held + unwritten_bytes(it)).saturating_sub(it.workspace.resident_bytes())
+            });
+            room = room.min(room_in(limit, held));
+            // The kernel charges their workspaces to that cgroup too.
+            let growth =
+                Some(claim.private_bytes.saturating_sub(own_bytes)).filter(|&it| it <= room);
+            let for_windows = (limit / 8 * 7).saturating_sub(held + growth.unwrap_or(0));
+            all.limit_allowances(&inside, for_windows / inside.len().max(1) as u64);
+        }
+
+        let limit_bytes = own_bytes + room;
+        let left = limit_bytes.checked_sub(claim.private_bytes);
+        let spare_bytes =
+            (left.unwrap_or(0) / SPARE_SHARE / programs.len().max(1) as u64).min(MAX_SPARE_BYTES);
+        let reply = Reply::HeapLimit { limit_bytes, spare_bytes };
+        program.heap_claim.set(left.map_or(old_claim_bytes, |_| claim.private_bytes));
+        if left.is_some() && is_capped {
+            self.waiting.push(Grant {
+                request,
+                reply,
+                old_claim_bytes,
+                until: now + MAKE_WAY_LIMIT,
+            });
+        } else {
+            let _ = request.answer.send(reply);
+        }
+    }
+
+    /// Answers the grants once memory `is_free` for them. Says whether some still wait.
+    pub fn poll(&mut self, now: Duration, is_free: bool) -> bool {
+        for mut grant in self.waiting.extract_if(.., |grant| is_free || now >= grant.until) {
+            if !is_free {
+                grant.request.program.heap_claim.set(grant.old_claim_bytes);
+                grant.reply = Reply::HeapLimit { limit_bytes: 0, spare_bytes: 0 };
+            }
+            let _ = grant.request.answer.send(grant.reply);
+        }
+        !self.waiting.is_empty()
+    }
+}
+
+fn unwritten_bytes(program: &Program) -> u64 {
+    match program.heap_claim.get() {
+        0 => 0,
+        claim => claim.saturating_sub(private_bytes(program.pid).unwrap_or(0)),
+    }
+}
+
+/// The machine's memory, and how much of it is available.
+fn machine_bytes() -> Option<(u64, u64)> {
+    let text = fs::read_to_string("/proc/meminfo").ok()?;
+    let field = |name| {
+        let line = text.lines().find_map(|line| line.strip_prefix(name))?;
+        Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+    };
+    field("MemTotal:").zip(field("MemAvailable:"))
+}

@@ -1,0 +1,156 @@
+"""Only what would break the cap is spilled, by one account for all the programs of a node."""
+
+import subprocess
+import sys
+
+import pytest
+
+from bench.baselines.peers.caps import capped
+from standins import MIB, noise, wait_until
+
+# A process starts its pager for its first spill or large view.
+NOTHING_SPILLED = """
+for thread in os.listdir("/proc/self/task"):
+    assert "pager" not in open(f"/proc/self/task/{thread}/comm").read()
+"""
+
+PROGRAMS_THAT_FIT = {
+    "idle arrays and a dict": """
+idle = [np.ones(16 << 20, "u1") for _ in range(4)]
+assert len({key: None for key in range(1_000_000)}) == 1_000_000
+""",
+    "idle buffers of malloc": """
+idle = [bytes([n]) * (16 << 20) for n in range(8)]
+""",
+    "a work array in each step": """
+state = [np.ones(16 << 20, "u1") for _ in range(3)]
+with pool.create("small", 8, "u1").write():
+    for step in range(50):
+        state[0] = state[1] + state[2]
+        assert bytes([step]) * (16 << 20)
+""",
+    "one large array after another": """
+for step in range(10):
+    assert np.ones(130 << 20, "u1").all()
+""",
+    "an array that grows": """
+grown = bytearray()
+for step in range(120):
+    grown += bytes([step]) * (1 << 20)
+""",
+}
+
+
+@pytest.mark.parametrize("program", PROGRAMS_THAT_FIT)
+def test_a_program_that_fits_spills_nothing(start_pool, unprivileged, program):
+    stand_ins = start_pool(1)
+    # The cache is full, and has to make way.
+    array = stand_ins.connect().create("a", 200 * MIB, "u1")
+    array[:] = noise(0, 200 * MIB)
+    with array.read() as x:
+        wait_until(lambda: x.sum() and stand_ins.total("cache_bytes") > 160 * MIB, "a full cache")
+    x = None
+    stand_ins.run(0, PROGRAMS_THAT_FIT[program] + NOTHING_SPILLED, uid=unprivileged)
+    assert stand_ins.total("oom_kills") == 0
+
+
+def test_a_program_outside_the_cap_keeps_its_arrays_under_a_view(stand_ins, pool):
+    pool.create("a", 8 * MIB, "u1")
+    code = """
+import numpy as np, saltpan
+with saltpan.connect().open("a").read() as x:
+    kept = [x[: 1 << 20] + 1 for _ in range(400)]
+assert not any(map(saltpan.views.view_behind, kept))
+"""
+    subprocess.run([sys.executable, "-c", code], env=stand_ins.env, check=True)
+
+
+@pytest.mark.parametrize("allocate", ["np.empty(size, 'u1')", "np.frombuffer(malloc(size), 'u1')"])
+def test_four_workers_share_one_account(start_pool, unprivileged, allocate):
+    """Each would fit alone. None writes its arrays until all have allocated."""
+    stand_ins = start_pool(1)
+    code = f"""
+        import ctypes, multiprocessing
+        libc, everyone, size = ctypes.CDLL(None), multiprocessing.Barrier(4), 15 << 20
+        libc.malloc.restype = ctypes.POINTER(ctypes.c_char * size)
+        def malloc(size):
+            return libc.malloc(size).contents
+        def work():
+            arrays = [{allocate} for _ in range(6)]
+            everyone.wait()
+            for n, array in enumerate(arrays):
+                array[:] = n + 1
+            everyone.wait()
+            assert [array.min() for array in arrays] == [1, 2, 3, 4, 5, 6]
+        workers = [multiprocessing.Process(target=work) for _ in range(4)]
+        for worker in workers:
+            worker.start()
+        for worker in workers:
+            worker.join()
+            if worker.exitcode:
+                everyone.abort()
+        assert [worker.exitcode for worker in workers] == [0] * 4
+    """
+    stand_ins.run(0, code, uid=unprivileged)
+    assert stand_ins.total("oom_kills") == 0
+
+
+def test_memory_that_one_program_frees_goes_to_the_next(start_pool, unprivileged):
+    stand_ins = start_pool(1)
+    code = """
+        while size := int(input()):
+            kept = None
+            kept = np.ones(size, "u1")
+            print(saltpan.views.view_behind(kept) is None)
+    """
+    first, second = (stand_ins.start(0, code, uid=unprivileged) for _ in range(2))
+
+    def is_on_heap(program, size):
+        program.tell(str(size))
+        return program.hear() == "True"
+
+    assert is_on_heap(first, 100 * MIB)
+    assert not is_on_heap(second, 100 * MIB)
+    assert is_on_heap(second, 1)
+    assert is_on_heap(first, 1)
+    wait_until(lambda: is_on_heap(second, 100 * MIB), "the memory to be granted")
+    assert stand_ins.total("oom_kills") == 0
+
+
+def test_a_jobs_own_memory_limit_is_kept_too(stand_ins, pool):
+    """As under Slurm, where the job's cgroup is not its node's."""
+    code = """
+import numpy as np, saltpan
+saltpan.connect()
+kept = [np.full(20 << 20, n, "u1") for n in range(20)]
+assert [array.max() for array in kept] == list(range(20))
+assert saltpan.views.view_behind(kept[0]) is None
+"""
+    with capped(1, 256 * MIB) as caps:
+        subprocess.run(
+            [*caps.on_node(0), sys.executable, "-c", code], env=stand_ins.env, check=True
+        )
+
+
+@pytest.mark.usefixtures("all_spilled")
+def test_what_mpi_and_libc_allocate_is_never_spilled(stand_ins):
+    code = """
+        import ctypes
+        from mpi4py import MPI
+        libc, text = ctypes.CDLL(None), ctypes.create_string_buffer(b"x" * (12 << 20))
+        libc.malloc.restype = libc.strdup.restype = ctypes.c_void_p
+        def is_spilled(address):
+            ctypes.memset(address, 1, 1)
+            for line in open("/proc/self/smaps"):
+                if not line[0].isupper():
+                    start, end = (int(it, 16) for it in line.split()[0].split("-"))
+                elif line.startswith("VmFlags") and start <= address < end:
+                    return "dc" in line.split()  # Forked children get views in another way.
+        # Behind the back of any wrapper, as MPI's own Fortran bindings call it.
+        [path] = {line.split()[-1] for line in open("/proc/self/maps") if "/libmpi.so" in line}
+        by_mpi, size = ctypes.c_void_p(), ctypes.c_long(12 << 20)
+        mpi = ctypes.CDLL(path)
+        assert mpi.PMPI_Alloc_mem(size, MPI.INFO_NULL.handle, ctypes.byref(by_mpi)) == 0
+        print(*map(is_spilled, [libc.malloc(12 << 20), libc.strdup(text), by_mpi.value]))
+    """
+    assert stand_ins.run(0, code) == "True False False"
