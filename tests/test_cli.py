@@ -206,8 +206,8 @@ def test_ls_rm_chmod_chown_and_snapshot(stand_ins, pool):
         pool.create(name, (512, 512), "f4")
     stand_ins.command("chmod", "604", "other")
     stand_ins.command("chown", f"{NOBODY}:0", "other")
-    assert stand_ins.command("ls", "other").stdout.splitlines()[1].split() == (
-        ["other", "(512,", "512)", "<f4", "1", "MiB", "nobody", "root", "604"]
+    assert stand_ins.command("ls", "other").stdout.splitlines()[1].split()[:-2] == (
+        ["other", "(512,", "512)", "<f4", "1", "MiB", "nobody", "root", "604", "0", "B"]
     )
     stand_ins.command("snapshot", "create", "monday", "ocean")
     assert "monday" in stand_ins.command("snapshot", "ls").stdout

@@ -265,7 +265,8 @@ dimensions:
   time = UNLIMITED ; x = 2 ;
 variables:
   float v(time, x) ;
-    v:units = "°C" ; string v:note = "plain" ; v:gap = "a\000b" ; v:latin = "\351" ; v:none = "" ;
+    v:units = "°C" ; v:_FillValue = 1.f ; string v:note = "plain" ;
+    v:gap = "a\000b" ; v:latin = "\351" ; v:none = "" ;
   cloud sky(x) ;
   ubyte flags(x) ;
   string :title = "one" ; string :many = "a", "b" ; :history = "é\000" ;

@@ -285,7 +285,7 @@ def test_parallel_imports_leave_each_others_staging_alone(stand_ins, pool):
     )
     cleaner.hear()
     rename = pool.rename
-    pool.rename = lambda names: (time.sleep(1), rename(names))
+    pool.rename = lambda *args: (time.sleep(1), rename(*args))
     dataset = xr.Dataset({"v": ("x", [1, 2])})
     with ThreadPoolExecutor(12) as threads:
         list(threads.map(lambda n: write_dataset(dataset, f"d{n}", pool=pool), range(36)))

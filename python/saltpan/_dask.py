@@ -1,21 +1,16 @@
 """Letting a Dask computation outlive the node of one of its workers."""
 
-from __future__ import annotations
-
 import contextlib
 import sys
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
-from saltpan import _native
-from saltpan.errors import Error, OutcomeUnknown, Refused, Unavailable
-
-if TYPE_CHECKING:
-    from saltpan.pool import Pool
+from saltpan._client import Client
+from saltpan.errors import OutcomeUnknown, Refused, Unavailable
 
 
 @contextlib.contextmanager
-def moving_off_a_dead_node(pool: Pool) -> Iterator[None]:
+def moving_off_a_dead_node(pool: Client) -> Iterator[None]:
     """In a task whose worker has lost its node, retire the worker and run the task elsewhere.
 
     The error is raised as it is if no other worker reaches the pool: with no workers left, the
@@ -25,10 +20,10 @@ def moving_off_a_dead_node(pool: Pool) -> Iterator[None]:
         yield
     except (OutcomeUnknown, Refused, Unavailable) as error:
         worker = _current_worker()
-        if worker is None or _is_reachable(pool):
+        if worker is None or pool._is_reachable():
             raise
         distributed = sys.modules["distributed"]
-        answers = distributed.get_client().run(_is_reachable, pool, on_error="ignore")
+        answers = distributed.get_client().run(Client._is_reachable, pool, on_error="ignore")
         if not any(answers.values()):
             raise
         print(f"saltpan: closing this Dask worker: {error}", file=sys.stderr)
@@ -40,10 +35,3 @@ def _current_worker() -> Any:
     with contextlib.suppress(KeyError, ValueError):
         return sys.modules["distributed"].get_worker()
     return None
-
-
-def _is_reachable(pool: Pool) -> bool:
-    try:
-        return _native.Connection(pool._dir, pool._node).pool_id == pool.id
-    except Error:
-        return False

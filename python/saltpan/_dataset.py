@@ -17,10 +17,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from saltpan import _encoding
-from saltpan.array import DIMENSIONS_KEY, Array
+from saltpan.array import DIMENSIONS_KEY, LAYOUT_KEY, Array
 from saltpan.errors import NotFound
 
-_LAYOUT_KEY = "_SALTPAN"
 _MARKER = ".group"
 """An empty array of this name carries the attributes of a group that was written with no other."""
 
@@ -145,7 +144,7 @@ class Dataset:
             "groups": {path: asdict(self.groups[path]) for path in paths},
         }
         dims = {} if variable.dims is None else {DIMENSIONS_KEY: variable.dims}
-        return {**variable.attrs, **dims, _LAYOUT_KEY: {**layout, "storage": variable.storage}}
+        return {**variable.attrs, **dims, LAYOUT_KEY: {**layout, "storage": variable.storage}}
 
     def flat_dims(self) -> dict[str, tuple[str, ...]]:
         """Like `named_dims`, for one namespace: a group's own dimension is called `group/dim`."""
@@ -200,7 +199,7 @@ def from_arrays(name: str, arrays: Iterable[Array]) -> Dataset:
             with contextlib.suppress(TypeError, ValueError):
                 element = _encoding.encode_element(attrs["_FillValue"], array.dtype)
                 attrs["_FillValue"] = np.frombuffer(element, array.dtype)[0]
-        layout: Mapping[str, Any] = attrs.pop(_LAYOUT_KEY, {})
+        layout: Mapping[str, Any] = attrs.pop(LAYOUT_KEY, {})
         path = array.name[len(name) :].lstrip("/") or array.name.rpartition("/")[2]
         storage = layout.get("storage", {})
         variable = Variable(path, array.dims, array.shape, array.dtype, attrs, array, storage)
@@ -222,7 +221,7 @@ def from_arrays(name: str, arrays: Iterable[Array]) -> Dataset:
 
 def reopen(array: Array) -> Array:
     """The live array that a snapshot's stands for. Raises `NotFound` if it has been replaced."""
-    live = array.pool.open(array.name)
+    live: Array = array.pool.open(array.name)
     if live._id != array._id:
         raise NotFound(f"array {array.name!r} was replaced by another; write again")
     return live
@@ -242,7 +241,7 @@ def set_group(array: Array, group: Group) -> None:
     """Change what an array says of the group that it is in."""
 
     def edit(attrs: dict[str, Any]) -> None:
-        layout = attrs.setdefault(_LAYOUT_KEY, {"format": 1, "group": "", "groups": {}})
+        layout = attrs.setdefault(LAYOUT_KEY, {"format": 1, "group": "", "groups": {}})
         layout["groups"][layout["group"]] = asdict(group)
 
     array._edit_attrs(edit)

@@ -1,7 +1,8 @@
 """Changing a whole dataset at once: new arrays are built under hidden names, and then renamed.
 
 The builder holds a lock on one more hidden array, the *claim*, for as long as it works under it.
-Locks die with their process, so whoever gets a claim's lock knows that its builder is gone.
+Locks die with their process, and the directory deletes what is under a claim that nobody holds
+(crates/saltpan-directory/src/abandoned.rs).
 """
 
 import contextlib
@@ -10,8 +11,7 @@ import hashlib
 import operator
 import os
 import secrets
-import time
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 from numpy.typing import NDArray
@@ -32,7 +32,8 @@ from saltpan.pool import STAGING_PREFIX, Pool
 from saltpan.transaction import Transaction
 
 _COPIED_BYTES = 4 << 20
-_RESUMABLE_S = 24 * 3600
+RESUMABLE_PREFIX = f"{STAGING_PREFIX}/import-"
+"""The directory keeps these claims for a day."""
 _DEAD_BUILDER_S = 12
 """By then the pool has freed the locks of a builder that died with its node."""
 
@@ -43,6 +44,7 @@ class Stage:
     def __init__(self, pool: Pool, claim: str, name: str) -> None:
         self.pool, self.claim, self._name = pool, claim, name
         self.root = f"{claim}/new"
+        self._copied_at: int | None = None
 
     def create(self, dataset: Dataset, first_position: int = 0) -> list[Array]:
         """An empty array for each variable."""
@@ -75,13 +77,13 @@ class Stage:
         Each gets the permissions of the array that had its name, or else those of its dataset.
         """
         names = {each.name: self._name + each.name.removeprefix(self.root) for each in arrays}
-        present = {info.name: info for info in self.pool._arrays(self._name)}
+        present = {info.name: info for info in self.pool._arrays(self._name, with_attrs=False)}
         for hidden, name in names.items() if present else ():
             _copy_access(
                 self.pool, hidden, [present[name]] if name in present else present.values()
             )
         away = {name: f"{self.claim}/old/{number}" for number, name in enumerate(replacing)}
-        self.pool.rename(away | names)
+        self.pool.rename(away | names, self._copied_at)
 
     @contextlib.contextmanager
     def copying_in(
@@ -94,7 +96,8 @@ class Stage:
         The stored arrays stay locked during the block, which is to publish the longer ones.
         """
         live = [reopen(old) for old, _ in pairs]
-        with locked(self.pool.transaction(*(each.update() for each in live))):
+        with locked(lock := self.pool.transaction(*(each.update() for each in live))):
+            self._copied_at = lock.version  # Appends take no lock, and locks go with their node.
             for source, (old, new) in zip(live, pairs, strict=True):
                 for slab in slabs(old.shape, old.dtype.itemsize, _COPIED_BYTES):
                     index = (*slab, *map(slice, old.shape[len(slab) :]))
@@ -121,18 +124,17 @@ def stage(pool: Pool, name: str, key: str | None = None) -> Iterator[Stage]:
     """
     if not name:
         raise ValueError('a dataset needs a name, such as "ocean"')
-    built = Stage(pool, f"{STAGING_PREFIX}/{key or secrets.token_hex(8)}", name)
-    attrs = {"dataset": name, "keep_until": time.time() + _RESUMABLE_S * bool(key)}
+    claim = RESUMABLE_PREFIX + key if key else f"{STAGING_PREFIX}/{secrets.token_hex(8)}"
+    built = Stage(pool, claim, name)
     with contextlib.ExitStack() as stack:
         try:
-            stack.enter_context(_claimed(pool, built.claim, 0o600, _DEAD_BUILDER_S, attrs))
+            stack.enter_context(_claimed(pool, built.claim, 0o600, _DEAD_BUILDER_S))
         except Unavailable as error:
             hint = "; the same import may be running already" * bool(key)
             raise Unavailable(f"{error}{hint}") from None
         is_kept = False
         try:
-            if key:
-                built.open(built.claim).attrs = attrs
+            built.open(claim)
             remove_abandoned(pool)
             yield built
         except (KeyboardInterrupt, Unavailable):
@@ -151,7 +153,7 @@ def append_lock(pool: Pool, name: str) -> Iterator[None]:
     A lock on the dataset's own arrays would not do: they may be empty, or be replaced.
     """
     claim = f"{STAGING_PREFIX}/append-{hashlib.sha256(name.encode()).hexdigest()[:32]}"
-    with _claimed(pool, claim, 0o666, None, {"dataset": name}):
+    with _claimed(pool, claim, 0o666, None):
         try:
             yield
         finally:
@@ -174,11 +176,11 @@ def check_free(pool: Pool, name: str) -> None:
 
 
 def remove_abandoned(pool: Pool) -> None:
-    """Delete what this user's interrupted imports left behind, unless they may yet be resumed."""
+    """Delete this user's leftovers now, not in a few seconds, since a retry needs their flash."""
     for name in {"/".join(name.split("/")[:2]) for name in pool.list(STAGING_PREFIX)}:
         with contextlib.suppress(Deadlock, NotFound, PermissionDenied, Unavailable):
             claim = pool.open(name)
-            if claim.attrs.get("keep_until", 0) < time.time():
+            if not name.startswith(RESUMABLE_PREFIX):
                 with locked(claim.update(timeout=0)):
                     _remove(pool, claim._live_name())
 
@@ -205,15 +207,13 @@ def locked(transaction: Transaction[Any]) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def _claimed(
-    pool: Pool, name: str, mode: int, timeout: float | None, attrs: Mapping[str, Any]
-) -> Iterator[None]:
+def _claimed(pool: Pool, name: str, mode: int, timeout: float | None) -> Iterator[None]:
     """Lock the claim of this name. Until then, its last holder or a cleaner may delete it."""
     while True:
         with contextlib.ExitStack() as stack:
             try:
                 with contextlib.suppress(AlreadyExists):
-                    pool.create(name, 1, "u1", attrs=attrs, mode=mode)
+                    pool.create(name, 1, "u1", mode=mode)
                 claim = pool.open(name)
                 stack.enter_context(locked(claim.update(timeout=timeout)))
                 claim._live_name()

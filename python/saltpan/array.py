@@ -2,29 +2,34 @@
 
 from __future__ import annotations
 
+import contextlib
+import grp
 import math
 import operator
 import os
+import pwd
 from collections.abc import Mapping
-from typing import TYPE_CHECKING, Any, Literal
+from datetime import UTC, datetime
+from types import SimpleNamespace
+from typing import Any, Literal, cast
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from saltpan import _encoding, _indexing, _memory, _native
+from saltpan import _encoding, _html, _indexing, _memory, _native
+from saltpan._client import Client
 from saltpan._dask import moving_off_a_dead_node
 from saltpan.account import format_bytes
 from saltpan.attributes import Attributes, Edit
 from saltpan.errors import Error, NotFound, Unavailable
 from saltpan.transaction import Intent, Range, Transaction
 
-if TYPE_CHECKING:
-    from saltpan.pool import Pool
-
 Pattern = Literal["sequential", "random"]
 
 DIMENSIONS_KEY = "_ARRAY_DIMENSIONS"
 """The attribute that names an array's axes, as in Zarr."""
+LAYOUT_KEY = "_SALTPAN"
+"""The attribute that gives an array's place in its dataset."""
 
 
 class Pin:
@@ -47,15 +52,14 @@ class Array:
     It can be shared between threads, and pickled: the copy attaches to its own process's node.
 
     Attributes:
-        pool: The pool that it is in.
         name: Its name when it was opened.
         dtype: The type of its elements.
         ndim: How many axes it has.
         scratch: Whether the pool keeps only one copy of it.
     """
 
-    def __init__(self, pool: Pool, info: _native.ArrayInfo, pin: Pin | None = None) -> None:
-        self.pool = pool
+    def __init__(self, pool: Client, info: _native.ArrayInfo, pin: Pin | None = None) -> None:
+        self._client = pool
         self.name = info.name
         self.dtype = _encoding.decode_dtype(info.dtype, info.item_bytes)
         self.ndim = len(info.shape)
@@ -63,12 +67,17 @@ class Array:
         self._id = info.id
         self._fill = info.fill
         self._pin = pin
-        self._frozen = None if pin is None else _Description(info)
+        self._frozen = None if pin is None else _picklable(info)
+
+    @property
+    def pool(self) -> Any:
+        """The `Pool` that it is in."""
+        return self._client
 
     @property
     def shape(self) -> tuple[int, ...]:
         """Its newest shape: appends grow axis 0. In a snapshot, the shape that it had then."""
-        return self._describe().shape
+        return tuple(self._describe().shape)
 
     @property
     def size(self) -> int:
@@ -79,6 +88,16 @@ class Array:
     def nbytes(self) -> int:
         """Its size in bytes, written or not."""
         return self.size * self.dtype.itemsize
+
+    @property
+    def written_bytes(self) -> int:
+        """How many of its bytes have been written. Quotas count these, before compression."""
+        return self._describe().written_bytes
+
+    @property
+    def modified(self) -> datetime:
+        """When it was last written, or else made, to the second."""
+        return datetime.fromtimestamp(self._describe().modified_s, UTC)
 
     @property
     def fill_value(self) -> Any:
@@ -126,11 +145,16 @@ class Array:
 
     def chmod(self, mode: int) -> None:
         """Change who may read and write it."""
-        self.pool.chmod(self._live_name(), mode)
+        self._client._change("SetAccess", name=self._live_name(), mode=checked_mode(mode))
 
     def chown(self, owner: int | str | None = None, group: int | str | None = None) -> None:
         """Change its owner, which only an operator may do, or its group."""
-        self.pool.chown(self._live_name(), owner, group)
+        try:
+            uid = pwd.getpwnam(owner).pw_uid if isinstance(owner, str) else owner
+            gid = grp.getgrnam(group).gr_gid if isinstance(group, str) else group
+        except KeyError as error:
+            raise ValueError(f"no such user or group: {error}") from None
+        self._client._change("SetAccess", name=self._live_name(), owner=uid, group=gid)
 
     def read(
         self,
@@ -189,7 +213,7 @@ class Array:
         if self.ndim == 0:
             raise ValueError(f"array {self.name!r} has no axis to append to")
         declared = Range(self, "append", rows=operator.index(rows))
-        return Transaction(self.pool, [declared], timeout, single=True)
+        return Transaction(self._client, [declared], timeout, single=True)
 
     def wait_for_change(
         self, index: Any = ..., *, since: int | None = None, timeout: float | None = None
@@ -207,7 +231,7 @@ class Array:
         """
         self._check_live()
         axes = _indexing.parse(index, self.ndim).axes
-        connection = self.pool._connection()
+        connection = self._client._connection()
         if since is None:
             since = connection.begin([self._nothing()], None, timeout).version
         return connection.wait_for_change(self._id, axes, since, timeout)
@@ -221,7 +245,7 @@ class Array:
             node, and bytes that are kept as copies count on each.
         """
         declared = Range(self, "read", _indexing.parse(index, self.ndim))
-        transaction = self.pool._connection().begin([declared], self.version, None)
+        transaction = self._client._connection().begin([declared], self.version, None)
         try:
             return dict(transaction.locate(0))
         finally:
@@ -229,7 +253,7 @@ class Array:
 
     def __getitem__(self, index: Any) -> Any:
         """A copy of a range, made in a transaction of its own."""
-        with moving_off_a_dead_node(self.pool), self.read(index).copying() as transaction:
+        with moving_off_a_dead_node(self._client), self.read(index).copying() as transaction:
             copy = _memory.empty_copy(transaction.shapes[0], self.dtype)
             transaction.read_into(copy)
         return copy[()] if transaction._ranges[0].index.is_element else copy
@@ -254,7 +278,7 @@ class Array:
     def __dask_tokenize__(self) -> tuple[object, ...]:
         # Dask reuses the results of equal tasks, which is only right for bytes that cannot change.
         state = os.urandom(16) if self.version is None else self.version
-        return "saltpan.Array", self.pool.id, self._id, state
+        return "saltpan.Array", self._client.id, self._id, state
 
     def __repr__(self) -> str:
         notes = ", scratch" * self.scratch
@@ -267,6 +291,28 @@ class Array:
         size = format_bytes(math.prod(shape) * self.dtype.itemsize)
         return f"<saltpan.Array {self.name!r} {shape} {self.dtype}, {size}{notes}>"
 
+    def _repr_html_(self) -> str | None:
+        try:
+            info, dims = self._describe(), self.dims
+        except Error:
+            return None  # The plain `repr` says why.
+        owner = str(info.owner)
+        with contextlib.suppress(KeyError):
+            owner = pwd.getpwuid(info.owner).pw_name
+        lengths = [f"{dim}: {n}" for dim, n in zip(dims or (), info.shape, strict=False)]
+        facts = {
+            "Shape": f"({', '.join(lengths)})" if dims else tuple(info.shape),
+            "Type": f"{self.dtype}, {self.fill_value!s} until written",
+            "Size": f"{format_bytes(self.nbytes)}, {format_bytes(info.written_bytes)} written",
+            "Protection": "none: scratch" if self.scratch else "survives two node losses",
+            "Owner": f"{owner}, mode {info.mode:03o}",
+            "Modified": _html.date(self.modified),
+        }
+        facts |= {} if self.version is None else {"Version": f"{self.version}, in a snapshot"}
+        attrs = _encoding.decode_attrs(info.attrs)
+        shown = {key: attrs[key] for key in attrs if key not in (DIMENSIONS_KEY, LAYOUT_KEY)}
+        return _html.array(self.name, facts, shown)
+
     def _declare(
         self, intent: Intent, index: Any, sweeps: int, pattern: Pattern, timeout: float | None
     ) -> Transaction[NDArray[Any]]:
@@ -278,11 +324,11 @@ class Array:
             raise ValueError(f"pattern must be 'sequential' or 'random', not {pattern!r}")
         parsed = _indexing.parse(index, self.ndim)
         declared = Range(self, intent, parsed, sweeps=sweeps, random=pattern == "random")
-        return Transaction(self.pool, [declared], timeout, single=True)
+        return Transaction(self._client, [declared], timeout, single=True)
 
     def _assign(self, write: Transaction[Any], values: Any) -> None:
         source = values if isinstance(values, np.ndarray) else np.asarray(values, self.dtype)
-        with moving_off_a_dead_node(self.pool), write.copying() as transaction:
+        with moving_off_a_dead_node(self._client), write.copying() as transaction:
             source = _broadcast(source, transaction.shapes[0])
             if source.dtype == self.dtype and source.flags.c_contiguous:
                 transaction.write_from(source)
@@ -294,13 +340,13 @@ class Array:
         """A range that pins the array's version and covers as little as it can."""
         return Range(self, "read", _indexing.Index(((0, 0, 1),) if self.ndim else ()))
 
-    def _describe(self) -> _Description:
+    def _describe(self) -> _native.ArrayInfo:
         if self._frozen is not None:
             return self._frozen
-        info = self.pool._connection().open(self.name)
+        info = self._client._connection().open(self.name)
         if info.id != self._id:
             raise NotFound(f"array {self.name!r} was replaced by another; open it again")
-        return _Description(info)
+        return info
 
     def _edit_attrs(self, edit: Edit) -> dict[str, Any]:
         """Tries again if someone else changed them in between, so that neither change is lost."""
@@ -311,7 +357,7 @@ class Array:
             edit(values)
             new = _encoding.encode_attrs(values)
             try:
-                self.pool._change("SetAttrs", name=self.name, attrs=new, replacing=old)
+                self._client._change("SetAttrs", name=self.name, attrs=new, replacing=old)
             except Unavailable:
                 if self._describe().attrs == old:
                     raise
@@ -329,13 +375,16 @@ class Array:
             raise ValueError(f"a snapshot never changes; use pool.open({self.name!r}) instead")
 
 
-class _Description:
-    """The parts of an array's description that can change. Unlike the native record, it pickles."""
+def checked_mode(mode: int) -> int:
+    """Raises `ValueError` unless it is nine permission bits."""
+    if not 0 <= operator.index(mode) <= 0o777:
+        raise ValueError(f"a mode is from 0o000 to 0o777, not {mode:#o}; write it in octal")
+    return operator.index(mode)
 
-    def __init__(self, info: _native.ArrayInfo) -> None:
-        self.shape = tuple(info.shape)
-        self.attrs = info.attrs
-        self.owner, self.group, self.mode = info.owner, info.group, info.mode
+
+def _picklable(info: _native.ArrayInfo) -> _native.ArrayInfo:
+    fields = {name: getattr(info, name) for name in dir(info) if not name.startswith("_")}
+    return cast(_native.ArrayInfo, SimpleNamespace(**fields))
 
 
 def _broadcast(source: NDArray[Any], shape: tuple[int, ...]) -> NDArray[Any]:

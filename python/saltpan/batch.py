@@ -3,13 +3,11 @@
 from __future__ import annotations
 
 import os
-from typing import TYPE_CHECKING, Any, Self
+from typing import Any, Self
 
 from saltpan import _native
+from saltpan._client import Client
 from saltpan.errors import Unavailable
-
-if TYPE_CHECKING:
-    from saltpan.pool import Pool
 
 
 class Batch(_native.Scope):
@@ -37,7 +35,7 @@ class Batch(_native.Scope):
             appends. The `appended_at` of a part counts from there.
     """
 
-    def __init__(self, pool: Pool, begun: tuple[str, int] | None = None) -> None:
+    def __init__(self, pool: Client, begun: tuple[str, int] | None = None) -> None:
         self._pool = pool
         self._begun = begun
         self._open: tuple[_native.Transaction, int] | None = None
@@ -97,7 +95,7 @@ class Batch(_native.Scope):
             self._end(commit=False)
 
 
-def id_of(batch: Batch | str | None, pool: Pool) -> str | None:
+def id_of(batch: Batch | str | None, pool: Client) -> str | None:
     """The id for a `batch=` argument."""
     if batch is None or isinstance(batch, str):
         return batch

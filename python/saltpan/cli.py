@@ -48,7 +48,7 @@ def _parser() -> argparse.ArgumentParser:
     for flag, text in {
         "--drop": "leave this variable out",
         "--recode": "with --append, rewrite this stored variable in a type that holds both",
-        "--lossy": "let this variable's values be rounded, and made missing if they are invalid",
+        "--lossy": "let this variable's values be rounded, or become missing",
     }.items():
         load.add_argument(flag, metavar="VARIABLE", action="append", default=[], help=text)
     load.add_argument(

@@ -3,11 +3,9 @@
 from __future__ import annotations
 
 import builtins
-import grp
 import json
 import operator
 import os
-import pwd
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Literal, SupportsIndex
@@ -15,16 +13,17 @@ from typing import Any, Literal, SupportsIndex
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from saltpan import _encoding, _native, _numpy_files
+from saltpan import _encoding, _html, _native
+from saltpan._client import Client
 from saltpan.account import Account
-from saltpan.array import DIMENSIONS_KEY, Array, Pin
+from saltpan.array import DIMENSIONS_KEY, Array, Pin, checked_mode
 from saltpan.batch import Batch, id_of
 from saltpan.errors import Error, NotFound, OutcomeUnknown, Unavailable
 from saltpan.snapshot import Snapshot
 from saltpan.transaction import Transaction
 
 STAGING_PREFIX = ".staging"
-"""Where an import's arrays are until it is complete. `Pool.list` leaves them out."""
+"""Where datasets are built until they are complete. `Pool.list` leaves out what is there."""
 
 _connected: weakref.WeakValueDictionary[str, Pool] = weakref.WeakValueDictionary()
 """A connection of this process to each pool, by id, for unpickled arrays to share."""
@@ -52,7 +51,7 @@ def connect(dir: str | os.PathLike[str] | None = None, node: int | None = None) 
     return pool
 
 
-class Pool:
+class Pool(Client):
     """A connection to the pool, from `connect`. Threads may share it.
 
     After a fork, or a restart of its node, it connects again when it is next used. A pickled copy
@@ -61,16 +60,6 @@ class Pool:
     Attributes:
         id: The pool's identity.
     """
-
-    def __init__(self, dir: str | None, node: int | None) -> None:
-        self._dir, self._node = dir, node
-        self._adopt(_native.Connection(dir, node))
-        self.id = self._native.pool_id
-
-    @property
-    def node(self) -> int:
-        """The node that it is connected to."""
-        return self._native.node
 
     def create(
         self,
@@ -113,7 +102,7 @@ class Pool:
             "attrs": _encoding.encode_attrs(attrs or {}),
             "fill": [*_encoding.encode_fill(fill_value, attrs or {}, sample.dtype)],
         }
-        mode = None if mode is None else _checked_mode(mode)
+        mode = None if mode is None else checked_mode(mode)
         return Array(self, self._connection().create(json.dumps(spec), mode))
 
     def open(self, name: str) -> Array:
@@ -122,31 +111,34 @@ class Pool:
 
     def list(self, prefix: str = "") -> builtins.list[str]:
         """The sorted names of the array `prefix` and of the arrays under it; by default, of all."""
-        names = self._connection().names(prefix.rstrip("/"))
-        return [name for name in names if _is_listed(name, prefix)]
+        return [info.name for info in self._arrays(prefix, with_attrs=False)]
 
     def delete(self, name: str) -> None:
         """Delete an array. Open views and snapshots of it stay readable."""
         self._change("Delete", name=_checked_name(name))
 
-    def rename(self, names: Mapping[str, str]) -> None:
-        """Rename arrays, each key to its value, in one atomic change."""
-        self._change("Rename", names=[[*map(_checked_name, pair)] for pair in names.items()])
+    def rename(self, names: Mapping[str, str], unwritten_since: int | None = None) -> None:
+        """Rename arrays, each key to its value, in one atomic change.
+
+        With `unwritten_since`, raises `Unavailable` if an array whose name goes to another was
+        written after that version.
+        """
+        pairs = [[*map(_checked_name, pair)] for pair in names.items()]
+        self._change("Rename", names=pairs, unwritten_since=unwritten_since)
+
+    def move(self, source: str, target: str) -> None:
+        """Rename an array, or a dataset: all the arrays under `source`, in one atomic change."""
+        self._connection().move_arrays(_checked_name(source), _checked_name(target))
 
     def chmod(self, name: str, mode: int) -> None:
         """Change who may read and write an array."""
-        self._change("SetAccess", name=_checked_name(name), mode=_checked_mode(mode))
+        self.open(name).chmod(mode)
 
     def chown(
         self, name: str, owner: int | str | None = None, group: int | str | None = None
     ) -> None:
         """Change an array's owner, which only an operator may do, or its group."""
-        try:
-            uid = pwd.getpwnam(owner).pw_uid if isinstance(owner, str) else owner
-            gid = grp.getgrnam(group).gr_gid if isinstance(group, str) else group
-        except KeyError as error:
-            raise ValueError(f"no such user or group: {error}") from None
-        self._change("SetAccess", name=_checked_name(name), owner=uid, group=gid)
+        self.open(name).chown(owner, group)
 
     def purge(self, name: str) -> None:
         """Remove an array from other users' snapshots, and close its old versions to them.
@@ -247,28 +239,13 @@ class Pool:
     def __repr__(self) -> str:
         return f"<saltpan.Pool {self.id} through node {self.node}>"
 
-    def _connection(self) -> _native.Connection:
-        if self._pid != os.getpid():
-            fresh = _native.Connection(self._dir, self._node)
-            if fresh.pool_id != self.id:
-                raise Unavailable(f"pool {self.id} was replaced by another; connect again")
-            self._adopt(fresh)
-        return self._native
+    def _repr_html_(self) -> str:
+        title = f"{self.id} through node {self.node}"
+        return _html.listing("saltpan.Pool", title, self._arrays("", with_attrs=False))
 
-    def _adopt(self, connection: _native.Connection) -> None:
-        self._native, self._pid = connection, os.getpid()
-        _numpy_files.wrap()
-
-    def _change(self, kind: str, **fields: object) -> str:
-        return self._connection().change(json.dumps({kind: fields}))
-
-    def _arrays(self, prefix: str) -> builtins.list[_native.ArrayInfo]:
-        listed = self._connection().list(prefix.rstrip("/"))
-        return [info for info in listed if _is_listed(info.name, prefix)]
-
-
-def _is_listed(name: str, prefix: str) -> bool:
-    return bool(prefix) or not name.startswith(STAGING_PREFIX + "/")
+    def _arrays(self, prefix: str, *, with_attrs: bool = True) -> builtins.list[_native.ArrayInfo]:
+        listed = self._connection().list(prefix.rstrip("/"), with_attrs)
+        return [info for info in listed if prefix or not info.name.startswith(f"{STAGING_PREFIX}/")]
 
 
 def _attach(id: str, dir: str | None) -> Pool:
@@ -300,9 +277,3 @@ def _checked_shape(shape: Any) -> list[int]:
     if any(length >= 2**63 for length in lengths):
         raise ValueError(f"shape {tuple(lengths)} is too large")
     return lengths
-
-
-def _checked_mode(mode: int) -> int:
-    if not 0 <= operator.index(mode) <= 0o777:
-        raise ValueError(f"a mode is from 0o000 to 0o777, not {mode:#o}; write it in octal")
-    return operator.index(mode)

@@ -3,14 +3,12 @@
 from __future__ import annotations
 
 from collections.abc import Iterable, Iterator, Mapping
-from typing import TYPE_CHECKING, Self
+from typing import Any, Self
 
-from saltpan import _native
+from saltpan import _html, _native
+from saltpan._client import Client
 from saltpan.array import Array, Pin
 from saltpan.errors import NotFound
-
-if TYPE_CHECKING:
-    from saltpan.pool import Pool
 
 
 class _NotInSnapshot(NotFound, KeyError):
@@ -27,14 +25,15 @@ class Snapshot(Mapping[str, Array]):
     afterwards they read the right bytes or raise `Unavailable`.
 
     Attributes:
+        pool: The `Pool` that it is in.
         name: Its name, if it has one.
         version: The version that it shows.
     """
 
     def __init__(
-        self, pool: Pool, name: str | None, pin: Pin, arrays: Iterable[_native.ArrayInfo]
+        self, pool: Client, name: str | None, pin: Pin, arrays: Iterable[_native.ArrayInfo]
     ) -> None:
-        self.pool = pool
+        self.pool: Any = pool
         self.name = name
         self.version = pin.version
         self._pin = pin
@@ -69,6 +68,10 @@ class Snapshot(Mapping[str, Array]):
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    def _repr_html_(self) -> str:
+        title = f"{self.name or 'nameless'} at version {self.version}"
+        return _html.listing("saltpan.Snapshot", title, [it._describe() for it in self.values()])
 
     def __repr__(self) -> str:
         name = "" if self.name is None else f" {self.name!r}"

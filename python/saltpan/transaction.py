@@ -7,28 +7,36 @@ import weakref
 from collections.abc import Iterable, Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Any, Generic, Literal, TypeVar, cast
+from typing import Any, Generic, Literal, Protocol, TypeVar, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
 from saltpan import _native
+from saltpan._client import Client
 from saltpan._indexing import Axis, Index
 from saltpan.errors import Unavailable
 
-if TYPE_CHECKING:
-    from saltpan.array import Array
-    from saltpan.pool import Pool
-
 Views_co = TypeVar("Views_co", covariant=True)
 Intent = Literal["read", "write", "update", "append"]
+
+
+class _Array(Protocol):
+    """What a transaction needs to know of an `Array`."""
+
+    name: str
+    dtype: np.dtype[Any]
+    _id: int
+
+    @property
+    def version(self) -> int | None: ...
 
 
 @dataclass(frozen=True)
 class Range:
     """One declared range. The bindings read its attributes."""
 
-    array: Array
+    array: _Array
     intent: Intent
     index: Index = Index()  # noqa: RUF009 (it is immutable)
     rows: int = 0
@@ -92,7 +100,7 @@ class Transaction(_native.Scope, Generic[Views_co]):
 
     def __init__(
         self,
-        pool: Pool,
+        pool: Client,
         ranges: Sequence[Range],
         timeout: float | None,
         *,

@@ -1,18 +1,17 @@
 //! Arrays, snapshots and quotas.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
 use anyhow::{Result, anyhow, ensure};
 use clap::Subcommand;
 use saltpan_client::Pool;
-use saltpan_proto::{ArrayInfo, CatalogChange, Size, check_name};
+use saltpan_proto::{ArrayInfo, CatalogChange, STAGING_PREFIX, Size, check_name};
 
 use crate::accounts::{group_id, group_name, user_id, user_name};
 use crate::table;
 use crate::target::Target;
-
-/// Where imports keep arrays until they are whole. Listed only when asked for.
-const STAGING_PREFIX: &str = ".staging/";
+use crate::words::{count, date};
 
 #[derive(Subcommand)]
 pub enum CatalogCommand {
@@ -20,6 +19,16 @@ pub enum CatalogCommand {
     Ls {
         /// Only this array and those under it
         prefix: Option<String>,
+        /// One line for each dataset, with its totals
+        #[arg(short, long)]
+        summarize: bool,
+    },
+    /// Rename an array, or a dataset: all the arrays under a name, at once
+    Mv {
+        /// Its name now
+        from: String,
+        /// A name that has no arrays at or under it
+        to: String,
     },
     /// Delete arrays
     Rm {
@@ -94,7 +103,10 @@ fn mode(text: &str) -> Result<u16, &'static str> {
 pub fn run(target: &Target, command: CatalogCommand) -> Result<()> {
     let pool = target.connect()?;
     let changes = match command {
-        CatalogCommand::Ls { prefix } => return list(&pool, &prefix.unwrap_or_default()),
+        CatalogCommand::Ls { prefix, summarize } => {
+            return list(&pool, prefix.unwrap_or_default().trim_end_matches('/'), summarize);
+        }
+        CatalogCommand::Mv { from, to } => return Ok(pool.move_arrays(&from, &to)?),
         CatalogCommand::Quota { user: Some(user), limit: Some(limit) } => {
             let size = (limit != "none")
                 .then(|| limit.parse::<Size>())
@@ -138,7 +150,7 @@ pub fn run(target: &Target, command: CatalogCommand) -> Result<()> {
 
 /// Looks every name up first, so that one mistyped name leaves all the arrays as they are.
 fn resolve(pool: &Pool, names: &[String], recursive: bool) -> Result<impl Iterator<Item = String>> {
-    let mut found = std::collections::BTreeSet::new();
+    let mut found = BTreeSet::new();
     for name in names {
         let name = if recursive { name.trim_end_matches('/') } else { name };
         check_name(name)?;
@@ -149,8 +161,20 @@ fn resolve(pool: &Pool, names: &[String], recursive: bool) -> Result<impl Iterat
     Ok(found.into_iter())
 }
 
-fn list(pool: &Pool, prefix: &str) -> Result<()> {
-    let row = |ArrayInfo { spec, access, .. }: ArrayInfo| {
+fn list(pool: &Pool, prefix: &str, summarize: bool) -> Result<()> {
+    let is_hidden = |it: &ArrayInfo| prefix.is_empty() && it.spec.name.starts_with(STAGING_PREFIX);
+    let (staged, arrays): (Vec<_>, Vec<_>) = pool.list(prefix)?.into_iter().partition(is_hidden);
+    if summarize { list_datasets(prefix, &arrays) } else { list_arrays(&arrays) }?;
+    let staged_bytes = staged.iter().map(|array| array.written_bytes).sum();
+    if staged_bytes > 0 {
+        let size = Size(staged_bytes);
+        eprintln!("Unfinished imports and writes hold {size}; see `saltpan ls -s .staging`.");
+    }
+    Ok(())
+}
+
+fn list_arrays(arrays: &[ArrayInfo]) -> Result<()> {
+    let row = |ArrayInfo { spec, access, written_bytes, modified_s, .. }: &ArrayInfo| {
         let shape: Vec<_> = spec.shape.iter().map(u64::to_string).collect();
         vec![
             spec.name.clone(),
@@ -160,13 +184,40 @@ fn list(pool: &Pool, prefix: &str) -> Result<()> {
             user_name(access.owner),
             group_name(access.group),
             format!("{:03o}", access.mode),
+            Size(*written_bytes).to_string(),
+            date(*modified_s),
             if spec.scratch { "scratch" } else { "" }.into(),
         ]
     };
-    let headings = ["NAME", "SHAPE", "DTYPE", ">SIZE", "OWNER", "GROUP", "MODE", ""];
-    let mut arrays = pool.list(prefix.trim_end_matches('/'))?;
-    arrays.retain(|array| !prefix.is_empty() || !array.spec.name.starts_with(STAGING_PREFIX));
-    print(&headings, arrays.into_iter().map(row).collect())
+    let headings =
+        ["NAME", "SHAPE", "DTYPE", ">SIZE", "OWNER", "GROUP", "MODE", ">WRITTEN", "MODIFIED", ""];
+    print(&headings, arrays.iter().map(row).collect())
+}
+
+/// Adds the arrays up by the part of their names that follows `prefix`.
+fn list_datasets(prefix: &str, arrays: &[ArrayInfo]) -> Result<()> {
+    let mut datasets: BTreeMap<&str, Vec<&ArrayInfo>> = BTreeMap::new();
+    for array in arrays {
+        let name = &array.spec.name;
+        let end = name.match_indices('/').find(|&(at, _)| at > prefix.len());
+        datasets.entry(end.map_or(name, |(at, _)| &name[..at])).or_default().push(array);
+    }
+    let row = |(name, arrays): (&str, Vec<&ArrayInfo>)| {
+        let total = |bytes: fn(&&ArrayInfo) -> u64| {
+            Size(arrays.iter().map(bytes).fold(0, u64::saturating_add)).to_string()
+        };
+        let owners: BTreeSet<_> = arrays.iter().map(|array| array.access.owner).collect();
+        vec![
+            name.into(),
+            count(arrays.len(), "array"),
+            total(|array| array.spec.bytes()),
+            Vec::from_iter(owners.into_iter().map(user_name)).join(","),
+            total(|array| array.written_bytes),
+            date(arrays.iter().map(|array| array.modified_s).max().unwrap_or(0)),
+        ]
+    };
+    let headings = ["NAME", "", ">SIZE", "OWNER", ">WRITTEN", "MODIFIED"];
+    print(&headings, datasets.into_iter().map(row).collect())
 }
 
 fn list_snapshots(pool: &Pool) -> Result<()> {
@@ -176,9 +227,10 @@ fn list_snapshots(pool: &Pool) -> Result<()> {
             user_name(snapshot.owner),
             snapshot.version.to_string(),
             snapshot.arrays.to_string(),
+            date(snapshot.created_s),
         ]
     });
-    print(&["NAME", "OWNER", ">VERSION", ">ARRAYS"], rows.collect())
+    print(&["NAME", "OWNER", ">VERSION", ">ARRAYS", "CREATED"], rows.collect())
 }
 
 fn list_quotas(pool: &Pool) -> Result<()> {

@@ -6,6 +6,13 @@ pub fn node_id(text: &str) -> Result<NodeId, &'static str> {
     text.parse().map(NodeId).map_err(|_| "a node is a number, from 0")
 }
 
+/// `2031-01-05 14:30`, in the local time zone.
+pub fn date(unix_s: u64) -> String {
+    let time = i64::try_from(unix_s).ok().and_then(|s| jiff::Timestamp::from_second(s).ok());
+    let local = time.map(|time| time.to_zoned(jiff::tz::TimeZone::system()));
+    local.map_or_else(|| "-".into(), |local| local.strftime("%F %R").to_string())
+}
+
 /// `1 node`, `2 nodes`.
 pub fn count(amount: usize, noun: &str) -> String {
     format!("{amount} {noun}{}", if amount == 1 { "" } else { "s" })

@@ -129,6 +129,22 @@ impl Pool {
         ask!(self, Call::Array { name: name.into() }, Reply::Array(array) => array)
     }
 
+    /// Renames the array `from` and all those under it at once. There must be none at or under `to`.
+    pub fn move_arrays(&self, from: &str, to: &str) -> Result<()> {
+        let (from, to) = (from.trim_end_matches('/'), to.trim_end_matches('/'));
+        saltpan_proto::check_name(from).and(saltpan_proto::check_name(to))?;
+        let renamed = |it: ArrayInfo| (it.spec.name.clone(), it.spec.name.replacen(from, to, 1));
+        let names: Vec<_> = self.list(from)?.into_iter().map(renamed).collect();
+        if names.is_empty() {
+            let problem = format!("there is no array at or under {from:?}; see `saltpan ls`");
+            return Err(Error::NotFound(problem));
+        } else if let Some(ArrayInfo { spec, .. }) = self.list(to)?.first() {
+            let problem = format!("{:?} exists; choose another name than {to:?}", spec.name);
+            return Err(Error::AlreadyExists(problem));
+        }
+        self.change(CatalogChange::Rename { names, unwritten_since: None })
+    }
+
     /// Changes the catalog. If the answer is lost, the error is [`Error::OutcomeUnknown`].
     pub fn change(&self, change: CatalogChange) -> Result<()> {
         self.change_with_id(change).map(drop)

@@ -203,5 +203,7 @@ fn open(array: &Array, epoch: Epoch, intent: &Intent) -> Result<Opened> {
             (Selection::contiguous(0..rows * spec.row_bytes()), shape)
         }
     };
-    Ok(Opened { array: ArrayInfo { id: array.id, spec, access: array.access }, selection, shape })
+    let (id, access) = (array.id, array.access);
+    let array = ArrayInfo { id, spec, access, written_bytes: 0, modified_s: 0 };
+    Ok(Opened { array, selection, shape })
 }

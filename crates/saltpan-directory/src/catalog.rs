@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use saltpan_proto::{
-    Access, ArrayId, ArraySpec, CatalogChange, Error, Result, SnapshotInfo, User, Version,
-    check_name,
+    Access, ArrayId, ArraySpec, CatalogChange, Error, Result, STAGING_PREFIX, SnapshotInfo, User,
+    Version, check_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -61,7 +61,9 @@ impl Directory {
         match change {
             CatalogChange::Create { spec, mode } => self.create(user, spec, mode, fresh_id),
             CatalogChange::Delete { name } => self.delete(user, &name),
-            CatalogChange::Rename { names } => self.rename(user, names),
+            CatalogChange::Rename { names, unwritten_since } => {
+                self.rename(user, names, unwritten_since)
+            }
             CatalogChange::SetAttrs { name, attrs, replacing } => {
                 self.set_attrs(user, &name, attrs, replacing)
             }
@@ -128,9 +130,14 @@ impl Directory {
     }
 
     fn delete(&mut self, user: &User, name: &str) -> Result<()> {
-        let array = self.owned(user, name)?;
-        let (id, version) = (array.id, self.version);
-        self.catalog.names.remove(name);
+        self.owned(user, name)?;
+        self.remove(name);
+        Ok(())
+    }
+
+    pub(crate) fn remove(&mut self, name: &str) {
+        let Some(id) = self.catalog.names.remove(name) else { return };
+        let version = self.version;
         self.arrays.update(id, |array| {
             array.map.clear(version);
             array.close_epoch(version);
@@ -138,10 +145,14 @@ impl Directory {
             array.attrs = String::new();
         });
         self.locks.mark_stale(id);
-        Ok(())
     }
 
-    fn rename(&mut self, user: &User, names: Vec<(String, String)>) -> Result<()> {
+    fn rename(
+        &mut self,
+        user: &User,
+        names: Vec<(String, String)>,
+        unwritten_since: Option<Version>,
+    ) -> Result<()> {
         let sources: BTreeSet<_> = names.iter().map(|(from, _)| from).collect();
         let mut targets = BTreeMap::new();
         for (from, to) in &names {
@@ -150,6 +161,11 @@ impl Directory {
             let stays_taken = self.catalog.names.contains_key(to) && !sources.contains(to);
             if stays_taken || targets.insert(to, id).is_some() {
                 return Err(taken(to));
+            }
+            if let Some((since, replaced)) = unwritten_since.zip(self.named(to).ok())
+                && (replaced.last_write > since || replaced.is_being_published())
+            {
+                return Err(Error::Refused(format!("{to:?} was written meanwhile; run it again")));
             }
         }
         if sources.len() != names.len() {
@@ -200,18 +216,21 @@ impl Directory {
                 "snapshot {name:?} already exists; delete it or choose another name"
             )));
         }
-        let readable = || self.under(prefix).filter(|array| array.access.may_read(user));
+        let is_staged = |array: &Array| array.spec.name.starts_with(STAGING_PREFIX);
+        let readable =
+            || self.under(prefix).filter(|it| it.access.may_read(user) && !is_staged(it));
         let weight = weight_of_snapshot_of(&name, readable().map(|it| (&it.spec, &*it.attrs)));
         self.check_catalog_room(user, user.uid, 0, weight)?;
         self.check_flash(user, user.uid, 0)?;
-        let arrays: Vec<_> = readable().map(Array::info).collect();
+        let arrays: Vec<_> = readable().map(|array| array.info(true)).collect();
         if arrays.is_empty() {
             return Err(Error::NotFound(format!(
                 "there is no readable array under {prefix:.80}; `saltpan ls` lists the arrays"
             )));
         }
-        let version = self.version;
-        let snapshot = SnapshotInfo { name: name.clone(), owner: user.uid, version, arrays };
+        let (version, created_s) = (self.version, self.arrays.unix_s);
+        let snapshot =
+            SnapshotInfo { name: name.clone(), owner: user.uid, version, created_s, arrays };
         self.recharge_snapshot(user.uid, 0, weight);
         for info in &snapshot.arrays {
             self.arrays.update(info.id, |array| _ = array.snapshots.insert(version, user.uid));

@@ -173,6 +173,8 @@ impl Directory {
             Upkeep::Overtake { txn } => return self.overtake(txn, budget),
             Upkeep::Drained { node, life } => self.drained(node, life),
             Upkeep::Tick { elapsed_s } => self.outcomes.tick(elapsed_s),
+            Upkeep::SetDate { unix_s } => self.arrays.unix_s = unix_s,
+            Upkeep::DeleteAbandoned { claim } => self.delete_abandoned(&claim),
             Upkeep::FinishBatches { uid } => self.finish_batches(uid, budget),
             Upkeep::ReviewWaiters { uid } => return self.review_waiters(uid, budget),
         }

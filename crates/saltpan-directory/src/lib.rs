@@ -9,6 +9,7 @@
 //! say which.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod abandoned;
 mod arrays;
 mod batches;
 mod begin;

@@ -3,7 +3,7 @@
 use std::ops::Bound;
 
 use saltpan_proto::{
-    ArrayInfo, ArrayListing, ArraySpec, Error, Page, Result, SnapshotSummary, Version, check_name,
+    ArrayInfo, ArrayListing, Error, Page, Result, SnapshotSummary, Version, check_name,
 };
 
 use crate::Directory;
@@ -17,16 +17,11 @@ impl Directory {
     pub(crate) fn list_arrays(&self, listing: &ArrayListing) -> Result<Page<ArrayInfo>> {
         let ArrayListing { prefix, snapshot, with_attrs, after } = listing;
         let after = after.as_deref().unwrap_or("");
-        let attrs = |attrs: &String| if *with_attrs { attrs.clone() } else { String::new() };
         let text_bytes = |ArrayInfo { spec, .. }: &ArrayInfo| {
             spec.name.len() + spec.dtype.len() + spec.attrs.len()
         };
         let Some(name) = snapshot else {
-            let arrays = self.under_after(prefix, after).map(|array| ArrayInfo {
-                id: array.id,
-                spec: ArraySpec { attrs: attrs(&array.attrs), ..array.spec.clone() },
-                access: array.access,
-            });
+            let arrays = self.under_after(prefix, after).map(|array| array.info(*with_attrs));
             return Ok(page(arrays, text_bytes, self.catalog.last_rename));
         };
         check_name(name)?;
@@ -48,6 +43,7 @@ impl Directory {
                 name: name.clone(),
                 owner,
                 version,
+                created_s: snapshot.created_s,
                 arrays: snapshot.arrays.len() as u64,
             }
         });

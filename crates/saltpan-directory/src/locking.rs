@@ -1,9 +1,10 @@
 //! Turns lock requests into claims, and reviews the waiters whose turn may have come.
 
 use saltpan_proto::directory::{Answer, Applied, BeginQuery, LockRequest, NodeState};
-use saltpan_proto::{Error, Intent, Result, TxnId, check_ranges};
+use saltpan_proto::{Axis, Error, Index, Intent, Result, TxnId, check_ranges};
 
 use crate::Directory;
+use crate::arrays::Array;
 use crate::budget::{Budget, RANGE_STEPS};
 use crate::locks::{Claim, Request, Ticket, first_overlap};
 use crate::outcomes::Fate;
@@ -116,6 +117,13 @@ impl Directory {
         }
         claims.shrink_to_fit();
         budget.check().map(|()| claims)
+    }
+
+    /// Whether anyone holds a lock on part of an array, from this row on.
+    pub(crate) fn is_locked_from(&self, array: &Array, row: u64) -> bool {
+        let rows = Axis::Slice { start: row.try_into().ok(), stop: None, step: 1 };
+        let claim = Claim::resolve(array.id, &array.spec, &Index(vec![rows])).ok().flatten();
+        claim.is_some_and(|claim| self.locks.is_held(&claim, &Budget::of_steps(4096)))
     }
 
     /// The users who have waiters that only [`Upkeep::ReviewWaiters`] will look at.

@@ -15,7 +15,7 @@ impl Directory {
     /// Answers as of [`version`](Self::version). Whether that is recent enough is for the caller.
     pub fn query(&self, query: &Query) -> Result<Answer> {
         Ok(match query {
-            Query::Array { name } => Answer::Array(self.named(name)?.info()),
+            Query::Array { name } => Answer::Array(self.named(name)?.info(true)),
             Query::Arrays(listing) => Answer::Arrays(self.list_arrays(listing)?),
             Query::Snapshots { after } => Answer::Snapshots(self.list_snapshots(after.as_deref())),
             Query::Begin(begins) => Answer::Begin(self.begin_all(begins)),

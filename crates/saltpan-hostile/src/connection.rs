@@ -167,7 +167,7 @@ impl Connection {
             CatalogChange::Create { spec, .. } => {
                 Some(&spec.name).filter(is_valid).map(|name| json!({ "array": name }))
             }
-            CatalogChange::Rename { names } => {
+            CatalogChange::Rename { names, .. } => {
                 names.first().map(|(_, to)| to).filter(is_valid).map(|to| json!({ "array": to }))
             }
             CatalogChange::CreateSnapshot { name, .. } => {

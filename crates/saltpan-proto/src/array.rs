@@ -191,6 +191,10 @@ pub struct ArrayInfo {
     pub spec: ArraySpec,
     /// Who may use it.
     pub access: Access,
+    /// How many of its bytes have been written, before compression. Not given for a range.
+    pub written_bytes: u64,
+    /// When it was last written, or else made, in seconds since 1970. Not given for a range.
+    pub modified_s: u64,
 }
 
 /// A named version of every array under a prefix, kept until it is deleted.
@@ -202,6 +206,8 @@ pub struct SnapshotInfo {
     pub owner: u32,
     /// Begin at this version to read it.
     pub version: Version,
+    /// When it was made, in seconds since 1970.
+    pub created_s: u64,
     /// The arrays as they were then. They stay readable even if they are deleted later.
     pub arrays: Vec<ArrayInfo>,
 }
@@ -212,6 +218,10 @@ pub fn check_name_length(text: &str) -> Result<()> {
     if text.len() > MAX_NAME_BYTES + 1 { check_name(text) } else { Ok(()) }
 }
 
+/// Datasets are built under `.staging/CLAIM/`, while their builder holds a lock on the array
+/// `.staging/CLAIM`. Nothing there is listed by default, or kept for long without that lock.
+pub const STAGING_PREFIX: &str = ".staging/";
+
 /// A change to the catalog. Each happens whole or not at all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
@@ -221,7 +231,10 @@ pub enum CatalogChange {
     /// Deletes an array. Readers that have it open keep their version.
     Delete { name: String },
     /// Renames arrays together, each `(from, to)`: how an import becomes visible at once.
-    Rename { names: Vec<(String, String)> },
+    ///
+    /// With `unwritten_since`, it is `Refused` if an array whose name goes to another has been
+    /// written after that version, since that write would be lost.
+    Rename { names: Vec<(String, String)>, unwritten_since: Option<Version> },
     /// Replaces an array's attributes. `Refused` if they are no longer those in `replacing`.
     SetAttrs { name: String, attrs: String, replacing: Option<String> },
     /// Changes who may use an array. Only an operator may give it away.
@@ -256,7 +269,7 @@ impl CatalogChange {
             {
                 too_large("the attributes are over 1 MiB; store large values as arrays")
             }
-            Self::Rename { names } => {
+            Self::Rename { names, .. } => {
                 names.iter().try_for_each(|(from, to)| check_name(from).and(check_name(to)))
             }
             Self::CreateSnapshot { name, prefix } => {

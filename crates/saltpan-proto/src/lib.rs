@@ -20,8 +20,8 @@ mod tile;
 mod transaction;
 
 pub use array::{
-    Access, ArrayInfo, ArraySpec, CatalogChange, Fill, SnapshotInfo, User, check_name,
-    check_name_length,
+    Access, ArrayInfo, ArraySpec, CatalogChange, Fill, STAGING_PREFIX, SnapshotInfo, User,
+    check_name, check_name_length,
 };
 pub use error::{Error, Result};
 pub use extent::{Extent, Holder, Layout, Piece, ShardKey, ShardName, Source};

@@ -38,6 +38,8 @@ pub struct SnapshotSummary {
     pub owner: u32,
     /// The version that it keeps.
     pub version: Version,
+    /// When it was made, in seconds since 1970.
+    pub created_s: u64,
     /// How many arrays it has.
     pub arrays: u64,
 }

@@ -17,10 +17,13 @@ pub struct ArrayInfo {
     pub owner: u32,
     pub group: u32,
     pub mode: u16,
+    pub written_bytes: u64,
+    pub modified_s: u64,
 }
 
 impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
-    fn from(saltpan_proto::ArrayInfo { id, spec, access }: saltpan_proto::ArrayInfo) -> Self {
+    fn from(info: saltpan_proto::ArrayInfo) -> Self {
+        let saltpan_proto::ArrayInfo { id, spec, access, written_bytes, modified_s } = info;
         Self {
             id: id.0,
             name: spec.name,
@@ -33,6 +36,8 @@ impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
             owner: access.owner,
             group: access.group,
             mode: access.mode,
+            written_bytes,
+            modified_s,
         }
     }
 }

@@ -58,16 +58,17 @@ impl Connection {
         waiting(py, || self.pool.change_with_id(change)).map(|id| id.to_string())
     }
 
+    fn move_arrays(&self, py: Python<'_>, from: &str, to: &str) -> PyResult<()> {
+        waiting(py, || self.pool.move_arrays(from, to))
+    }
+
     fn open(&self, py: Python<'_>, name: &str) -> PyResult<ArrayInfo> {
         waiting(py, || self.pool.open(name)).map(Into::into)
     }
 
-    fn names(&self, py: Python<'_>, prefix: &str) -> PyResult<Vec<String>> {
-        Ok(waiting(py, || self.pool.list(prefix))?.into_iter().map(|it| it.spec.name).collect())
-    }
-
-    fn list(&self, py: Python<'_>, prefix: &str) -> PyResult<Vec<ArrayInfo>> {
-        Ok(waiting(py, || self.pool.list_with_attrs(prefix))?.into_iter().map(Into::into).collect())
+    fn list(&self, py: Python<'_>, prefix: &str, with_attrs: bool) -> PyResult<Vec<ArrayInfo>> {
+        let list = if with_attrs { Pool::list_with_attrs } else { Pool::list };
+        Ok(waiting(py, || list(&self.pool, prefix))?.into_iter().map(Into::into).collect())
     }
 
     fn snapshot_names(&self, py: Python<'_>) -> PyResult<Vec<String>> {

@@ -83,10 +83,12 @@ impl Transaction {
         self.inner.ranges().iter().map(|range| range.shape.clone()).collect()
     }
 
-    /// The array of each range at this version, with the attributes that it was `listed` with.
+    /// The array of each range at this version, with the attributes and figures that it was `listed` with.
     fn describe(&self, listed: Vec<PyRef<'_, ArrayInfo>>) -> Vec<ArrayInfo> {
         let describe = |(range, listed): (&Opened, PyRef<'_, ArrayInfo>)| ArrayInfo {
             attrs: listed.attrs.clone(),
+            written_bytes: listed.written_bytes,
+            modified_s: listed.modified_s,
             ..range.array.clone().into()
         };
         self.inner.ranges().iter().zip(listed).map(describe).collect()

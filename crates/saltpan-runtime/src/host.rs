@@ -19,6 +19,10 @@ pub trait Platform: Send + Sync + 'static {
     fn random(&self) -> u64;
     /// The time since some moment. It never goes back, but may jump ahead.
     fn now(&self) -> Duration;
+    /// The date in seconds since 1970, which may jump either way. A simulation has none.
+    fn unix_time_s(&self) -> u64 {
+        0
+    }
 }
 
 /// One node's tasks, clock, chance and counters.
@@ -65,6 +69,11 @@ impl Host {
         self.platform.now()
     }
 
+    /// See [`Platform::unix_time_s`].
+    pub fn unix_time_s(&self) -> u64 {
+        self.platform.unix_time_s()
+    }
+
     /// The node's counters.
     pub fn metrics(&self) -> &Metrics {
         &self.metrics
@@ -91,5 +100,9 @@ impl Platform for Machine {
 
     fn now(&self) -> Duration {
         self.started.elapsed()
+    }
+
+    fn unix_time_s(&self) -> u64 {
+        std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs())
     }
 }

@@ -81,7 +81,7 @@ def import_files(
         attrs: Attributes to read in place of the files' own, such as `{"temp": {"units": "K"}}`.
             `None` takes one away.
         recode: With `append`, stored variables to rewrite in a type that holds the files too.
-        lossy: Variables whose values may be rounded, and made missing if they are invalid.
+        lossy: Variables whose values may be rounded, or become missing.
         allow_repeats: Take a time, or another label of the dimension, more than once.
         executor: Processes to check and copy the files, such as Dask's `client.get_executor()`.
         helper: Only copy files for another process, on any node, that makes the same call.

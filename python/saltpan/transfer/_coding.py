@@ -88,7 +88,8 @@ class Coding:
     def convert(self, raw: NDArray[Any], target: "Coding", *, lossy: bool = False) -> NDArray[Any]:
         """The same values in another coding. Raises `InexactError` if that cannot hold them.
 
-        With `lossy`, numbers may be rounded, and those outside their valid range become missing.
+        With `lossy`, numbers may be rounded, and become missing if they are outside their own valid
+        range or equal the target's fill value.
         """
         if self == target:
             return raw
@@ -275,6 +276,8 @@ class Coding:
                 is_equal |= abs(read - given) * target._clock[0] < min(1000, self._clock[0] / 2)
             if self._calendar != target._calendar:
                 is_equal &= given * target._clock[0] >= _GREGORIAN_START_NS - target._clock[1]
+        if lossy:
+            states[is_equal & (read_states == _MISSING)] = _MISSING
         is_kept = (read_states == states) & (is_absent | is_equal)
         return new, is_kept | (states == _UNWRITTEN) & (read_states == _MISSING)
 

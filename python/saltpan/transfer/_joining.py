@@ -26,7 +26,7 @@ from saltpan._dataset import Dataset
 from saltpan._staging import Stage
 from saltpan.array import Array
 from saltpan.errors import Error, NotFound, Unavailable
-from saltpan.pool import STAGING_PREFIX, Pool
+from saltpan.pool import Pool
 from saltpan.transfer import _planning
 from saltpan.transfer._coding import Coding, InexactError
 from saltpan.transfer._copying import Shifted, SourceError, Tile, copy_variables, read_tile
@@ -91,7 +91,7 @@ class Join:
 
     def help(self) -> None:
         """Copy files for the leader, until none is left or it has ended."""
-        claim, deadline = f"{STAGING_PREFIX}/{self._key()}", time.monotonic() + _LEADER_WAIT_S
+        claim, deadline = _staging.RESUMABLE_PREFIX + self._key(), time.monotonic() + _LEADER_WAIT_S
         while f"{claim}/done" not in self.pool:
             if claim in self.pool and _staging.is_held(self.pool, claim):
                 deadline = time.monotonic() + 1
@@ -237,7 +237,7 @@ class Join:
             remedies = [f"`--recode {path}` to rewrite {self.name!r} in a type that holds both"]
             remedies *= self.append and path not in self.recode
             if path not in self.lossy:
-                remedies.append(f"`--lossy {path}` to round values, and make invalid ones missing")
+                remedies.append(f"`--lossy {path}` to let such values be rounded or become missing")
             remedy = ", or ".join(remedies) or f"`--drop {path}`"
             raise SourceError(f"{path!r} of {source}: {error}; pass {remedy}") from None
 

@@ -204,6 +204,11 @@ def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> _Raw:
     attrs |= variable.attrs
     if variable.dtype.kind == "b":
         attrs.pop("_FillValue", None)  # xarray would read what it masks as True.
+    # These types' fills can only be given at creation, which puts them before the other attributes.
+    is_plain = variable.dtype.kind in "iuf" and "enum" not in variable.storage
+    fill = None if is_plain else attrs.pop("_FillValue", None)
+    if "_FillValue" in attrs:
+        attrs["_FillValue"] = np.array(attrs["_FillValue"], datatype)
     if variable.dtype.names:
         datatype = group.createCompoundType(datatype, f"{name}_type")
     elif (enum := variable.storage.get("enum")) and variable.dtype.kind in "iu":
@@ -216,7 +221,7 @@ def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> _Raw:
         name,
         datatype,
         dims,
-        fill_value=attrs.pop("_FillValue", None),
+        fill_value=fill,
         chunksizes=chunks
         and [max(1, min(pair)) for pair in zip(chunks, variable.shape, strict=True)],
         **({"compression": "zlib", **zlib} if zlib else {}),
@@ -257,7 +262,7 @@ def _set_attrs(owner: Any, attrs: dict[str, Any], storage: dict[str, Any]) -> No
         if not _is_storable(value):
             value = json.dumps(value, default=lambda numpy_value: numpy_value.tolist())
         if not isinstance(value, str):
-            owner.setncattr(name, value)
+            owner.setncatts({name: value})  # Unlike `setncattr`, this takes `_FillValue`.
         elif (raw := storage.get("texts", {}).get(name, value.encode())) is None:
             owner.setncattr_string(name, value)
         else:

@@ -73,8 +73,8 @@ def _decode_fill(value: Any, dtype: np.dtype[Any]) -> Any:
 def _encode_fill(value: Any, dtype: np.dtype[Any]) -> Any:
     if dtype.kind == "c":
         return [_encode_fill(part, np.dtype(float)) for part in (value.real, value.imag)]
-    if dtype.kind in "fS":
-        return base64.b64encode(struct.pack("<d", value) if dtype.kind == "f" else value).decode()
+    if dtype.kind == "f":
+        return base64.b64encode(struct.pack("<d", value)).decode()
     return value
 
 
@@ -103,7 +103,7 @@ def _create(root: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
         attrs[DIMENSIONS_KEY] = dims
         options = {"fill_value": missing}
     else:
-        if missing is not None:
+        if missing is not None and dtype.kind != "S":  # With that, xarray could not open it.
             attrs["_FillValue"] = _encode_fill(missing, dtype)
         options = {"fill_value": storage.get("fill_value", missing), "dimension_names": dims}
     chunks = storage.get("chunks") or tile_shape(variable.shape, dtype.itemsize, None, _CHUNK_BYTES)

@@ -361,7 +361,11 @@ fn open(intent: &Intent) -> Opened {
     };
     let (selection, shape) = index.resolve(&spec.shape, 1).unwrap();
     let access = Access { owner: 0, group: 0, mode: 0o666 };
-    Opened { array: ArrayInfo { id: ArrayId(1), spec, access }, selection, shape }
+    Opened {
+        array: ArrayInfo { id: ArrayId(1), spec, access, written_bytes: 0, modified_s: 0 },
+        selection,
+        shape,
+    }
 }
 
 fn place(slot: u32, array_offset: u64) -> u64 {

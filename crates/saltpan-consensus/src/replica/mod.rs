@@ -270,7 +270,11 @@ impl Replica {
     /// Proposes what may be proposed, and carries out all that Raft then decides.
     fn drive_raft(&mut self) {
         if let Some(leader) = &mut self.leadership {
-            leader.pipeline.propose(self.cx.now(), &mut self.raft);
+            leader.pipeline.propose(
+                self.cx.now(),
+                self.cx.shared.host.unix_time_s(),
+                &mut self.raft,
+            );
         }
         loop {
             if self.writer.is_idle() {

@@ -41,6 +41,8 @@ pub(crate) struct Array {
     pub map: VersionedMap,
     pub last_write: Version,
     pub last_append: Version,
+    /// The date of its last write, or else of its making.
+    pub modified_s: u64,
     /// For a batch's staging array, the array that its bytes are meant for. No user can open it.
     pub target: Option<ArrayId>,
     /// For a staging array that is being published: the entries that its cuts have yet to add.
@@ -68,6 +70,7 @@ impl Array {
             access,
             last_write: Version(0),
             last_append: Version(0),
+            modified_s: 0,
             target: None,
             promised_entries: 0,
             hidden: VecDeque::new(),
@@ -78,9 +81,11 @@ impl Array {
         }
     }
 
-    pub fn info(&self) -> ArrayInfo {
-        let spec = ArraySpec { attrs: self.attrs.clone(), ..self.spec.clone() };
-        ArrayInfo { id: self.id, spec, access: self.access }
+    pub fn info(&self, with_attrs: bool) -> ArrayInfo {
+        let attrs = if with_attrs { self.attrs.clone() } else { String::new() };
+        let Self { id, access, modified_s, .. } = *self;
+        let spec = ArraySpec { attrs, ..self.spec.clone() };
+        ArrayInfo { id, spec, access, written_bytes: self.map.live.bytes(), modified_s }
     }
 
     pub fn is_deleted(&self) -> bool {

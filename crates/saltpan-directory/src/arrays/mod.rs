@@ -36,6 +36,8 @@ pub(crate) struct Arrays {
     fragmented: BTreeSet<ArrayId>,
     pub usage: Usage,
     pub holds: Holds,
+    /// The date of the entry that is being applied, in seconds since 1970. No promise depends on it.
+    pub unix_s: u64,
     /// What the keepers of each array's old versions were charged at the last collection.
     charged: BTreeMap<ArrayId, BTreeMap<Payer, Cost>>,
     map_entries: u64,
@@ -68,7 +70,8 @@ impl Arrays {
         self.get(id).map_or_else(|| id.to_string(), |array| array.spec.name.clone())
     }
 
-    pub fn insert(&mut self, array: Array) {
+    pub fn insert(&mut self, mut array: Array) {
+        array.modified_s = self.unix_s;
         self.usage.recharge(owner_of(&array), Cost::default(), array.owners_cost());
         self.description_bytes += array.description_bytes();
         self.by_id.insert(array.id, array);
@@ -85,6 +88,7 @@ impl Arrays {
         let before = (array.last_write, array.is_deleted());
         change(array);
         if before != (array.last_write, array.is_deleted()) {
+            array.modified_s = self.unix_s;
             self.changed.push(id);
         }
         self.map_entries += entries(array);

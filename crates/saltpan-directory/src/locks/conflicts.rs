@@ -43,6 +43,15 @@ impl Locks {
         self.conflicts(&self.held, of, |_| true, budget)
     }
 
+    /// Whether anyone holds a lock on a byte of `claim`. Says yes if the budget runs out.
+    pub fn is_held(&self, claim: &Claim, budget: &Budget) -> bool {
+        let mut near = self.held.candidates(claim.array, claim.keys(), budget);
+        near.any(|(ticket, place)| {
+            let other = self.by_ticket(ticket).and_then(|it| it.claims.get(place as usize));
+            other.is_some_and(|other| other.overlaps(claim, budget))
+        }) || budget.is_spent()
+    }
+
     pub fn waiters_ahead<'a>(
         &'a self,
         of: &'a Request,

@@ -31,6 +31,7 @@ const COLLECT_EVERY: Duration = Duration::from_millis(40);
 const LOOK_FOR_GARBAGE_EVERY: Duration = Duration::from_millis(5);
 const PAUSE_PER_LOOK: Duration = Duration::from_micros(10);
 const MAX_PAUSE: Duration = Duration::from_secs(2);
+const SCAN_STAGING_EVERY: Duration = Duration::from_secs(2);
 const TICK_EVERY: Duration = Duration::from_secs(60);
 
 /// Made anew for each leadership. Every `now` is from one clock with any origin.
@@ -41,6 +42,8 @@ pub struct Steward {
     clock: Duration,
     next_collect: Duration,
     last_tick: Duration,
+    last_staging_scan: Duration,
+    staging_cursor: String,
     /// There is overwritten data that the nodes' next reports may let go.
     awaits_reports: bool,
     leases: Leases,
@@ -59,6 +62,8 @@ impl Steward {
             clock: Duration::ZERO,
             next_collect: Duration::ZERO,
             last_tick: Duration::ZERO,
+            last_staging_scan: Duration::ZERO,
+            staging_cursor: String::new(),
             awaits_reports: false,
             leases,
             overtaking: Overtaking::default(),
@@ -144,6 +149,11 @@ impl Steward {
         self.chores.poll(clock, directory);
         self.awaits_reports = directory.arrays.awaits_horizon();
         upkeep.extend(self.collection(clock, directory));
+        if clock >= self.last_staging_scan + SCAN_STAGING_EVERY {
+            self.last_staging_scan = clock;
+            let claims = directory.find_abandoned(&mut self.staging_cursor);
+            upkeep.extend(claims.into_iter().map(|claim| Upkeep::DeleteAbandoned { claim }));
+        }
         if clock >= self.last_tick + TICK_EVERY {
             self.last_tick = clock;
             upkeep.push(Upkeep::Tick { elapsed_s: TICK_EVERY.as_secs() as u32 });

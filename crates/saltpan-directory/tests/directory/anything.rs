@@ -89,14 +89,9 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
         Command::Upkeep(Upkeep::Overtake { txn: waiter }),
         Command::Upkeep(Upkeep::ReviewWaiters { uid: 1 }),
         Command::Upkeep(Upkeep::Tick { elapsed_s: 100 }),
+        Command::Upkeep(Upkeep::DeleteAbandoned { claim: ".staging/a".into() }),
     ];
-    for change in [
-        CatalogChange::Create { spec: spec("c", &[3, 0, 2]), mode: 0o600 },
-        CatalogChange::Delete { name: "a".into() },
-        CatalogChange::Rename { names: vec![("a".into(), "b".into()), ("b".into(), "a".into())] },
-        CatalogChange::CreateSnapshot { name: "s".into(), prefix: String::new() },
-        CatalogChange::SetQuota { uid: 1, bytes: Some(100) },
-    ] {
+    for change in catalog_changes() {
         commands.push(Command::Catalog {
             txn: pool.txn(3),
             user: user(0),
@@ -131,6 +126,17 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
         Query::Status,
     ];
     (pool, commands, [queries, about_holdings(node, key).into()].concat())
+}
+
+fn catalog_changes() -> Vec<CatalogChange> {
+    let swapped = vec![("a".into(), "b".into()), ("b".into(), "a".into())];
+    vec![
+        CatalogChange::Create { spec: spec("c", &[3, 0, 2]), mode: 0o600 },
+        CatalogChange::Delete { name: "a".into() },
+        CatalogChange::Rename { names: swapped, unwritten_since: Some(Version(99)) },
+        CatalogChange::CreateSnapshot { name: "s".into(), prefix: String::new() },
+        CatalogChange::SetQuota { uid: 1, bytes: Some(100) },
+    ]
 }
 
 /// The encodings of some awkward numbers.

@@ -28,6 +28,7 @@ fn renames_happen_together_or_not_at_all() {
     let mut pool = Pool::new(3);
     ["a", "a/x", "a-b", "b"].into_iter().for_each(|name| _ = pool.create(spec(name, &[1])));
     let rename = |pairs: [(&str, &str); 2]| CatalogChange::Rename {
+        unwritten_since: None,
         names: pairs.map(|(from, to)| (from.into(), to.into())).into(),
     };
     let taken = pool.catalog(1, rename([("a", "c"), ("a/x", "b")]));
@@ -142,4 +143,23 @@ fn a_full_map_alone_stops_no_create() {
     let room_bytes = pool.directory.footprint_bytes();
     limit_room(&mut pool, room_bytes);
     pool.create(spec("b", &[1]));
+}
+
+#[test]
+fn a_resumable_import_is_deleted_a_day_after_its_last_write_unless_it_is_locked() {
+    let mut pool = Pool::new(3);
+    let delete_at = |pool: &mut Pool, hours: u64| {
+        pool.must(Command::Upkeep(Upkeep::SetDate { unix_s: hours * 3600 }));
+        pool.must(Command::Upkeep(Upkeep::DeleteAbandoned { claim: ".staging/import-a".into() }));
+        pool.directory.query(&Query::Array { name: ".staging/import-a/new/v".into() }).is_err()
+    };
+    let claim = pool.create(spec(".staging/import-a", &[1]));
+    let array = pool.create(spec(".staging/import-a/new/v", &[10]));
+    assert!(!delete_at(&mut pool, 23));
+    pool.write_on(array, 0..10, 1, &[0, 1, 2]);
+    assert!(!delete_at(&mut pool, 46));
+    let builder = pool.lock(0, &[update(claim, 0..1)]);
+    assert!(!delete_at(&mut pool, 99));
+    pool.must(Command::Close { txn: builder });
+    assert!(delete_at(&mut pool, 99));
 }

@@ -159,7 +159,8 @@ pub(crate) fn begin_spill(node: &Arc<Node>, user: &User, bytes: u64) -> Result<T
         fill: Default::default(),
     };
     spec.check()?;
-    let array = ArrayInfo { id: ArrayId(0), spec, access: Access { owner: 0, group: 0, mode: 0 } };
+    let access = Access { owner: 0, group: 0, mode: 0 };
+    let array = ArrayInfo { id: ArrayId(0), spec, access, written_bytes: 0, modified_s: 0 };
     let opened = Opened { array, selection: Selection::contiguous(0..bytes), shape: vec![bytes] };
     let id = read_only_id(node);
     Ok(Transaction {

@@ -57,7 +57,10 @@ pub fn large_changes(attacker: &mut Attacker) -> Attempt {
                     let attrs = calls::attrs(fresh(), 0);
                     CatalogChange::SetAttrs { name, attrs, replacing: Some(text) }
                 }
-                6 => CatalogChange::Rename { names: vec![Default::default(); len as usize / 2] },
+                6 => CatalogChange::Rename {
+                    names: vec![Default::default(); len as usize / 2],
+                    unwritten_since: None,
+                },
                 7 => CatalogChange::CreateSnapshot { name: other, prefix: text },
                 8 => CatalogChange::Delete { name: text },
                 _ => {

@@ -62,7 +62,10 @@ pub fn forbidden(attacker: &mut Attacker) -> Attempt {
                 2 => node.call(calls::begin(fresh(), vec![(rows, attacker.dice.pick(&intent))])),
                 3 => node.change(CatalogChange::SetQuota { uid, bytes: None }),
                 4 => node.change(CatalogChange::Delete { name }),
-                5 => node.change(CatalogChange::Rename { names: vec![(name, attacker.name())] }),
+                5 => node.change(CatalogChange::Rename {
+                    names: vec![(name, attacker.name())],
+                    unwritten_since: None,
+                }),
                 6 => node.change(CatalogChange::DeleteSnapshot { name: "victim/kept".into() }),
                 7 => node.change(CatalogChange::Purge { name }),
                 8 => {

@@ -89,6 +89,10 @@ pub enum Upkeep {
     ReviewWaiters { uid: u32 },
     /// Goes on publishing a user's batches, and clearing up after those that have ended.
     FinishBatches { uid: u32 },
+    /// The leader's date, in seconds since 1970, for the entries that follow.
+    SetDate { unix_s: u64 },
+    /// Deletes some of the arrays of a staged dataset, if it is still abandoned.
+    DeleteAbandoned { claim: String },
 }
 
 /// The thread that waits for or holds a lock. A cycle of owners is a deadlock.

@@ -28,6 +28,8 @@ pub(in crate::replica) struct Pipeline {
     staged: Vec<(Entry, Waiter)>,
     /// By the index of their entry.
     proposed: VecDeque<(u64, Waiter)>,
+    /// The date that the log has been told, which it is at most once a second.
+    logged_unix_s: u64,
 }
 
 /// What the leader must do once an entry has been applied.
@@ -99,7 +101,7 @@ impl Pipeline {
     }
 
     /// Hands Raft what is staged, and the commands whose turn has come.
-    pub fn propose(&mut self, now: Duration, raft: &mut RaftNode) {
+    pub fn propose(&mut self, now: Duration, unix_s: u64, raft: &mut RaftNode) {
         let (mut batch, mut batch_bytes) = (std::mem::take(&mut self.staged), 0);
         while batch_bytes < MAX_BATCH_BYTES
             && let Some((charge, (entry, waiter))) = self.queued.poll(now)
@@ -110,6 +112,10 @@ impl Pipeline {
         if batch.is_empty() {
             return;
         }
+        if unix_s != self.logged_unix_s {
+            let date = Record::Command(Command::Upkeep(Upkeep::SetDate { unix_s }), 0);
+            batch.insert(0, (entry_of(&date), Waiter::default()));
+        }
         let (entries, waiters): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         let waiters = (raft.last().index + 1..).zip(waiters);
         let proposal = Message {
@@ -119,6 +125,7 @@ impl Pipeline {
             ..Message::default()
         };
         if raft.raw.raft.step(proposal).is_ok() {
+            self.logged_unix_s = unix_s;
             return self.proposed.extend(waiters);
         }
         // Too much is uncommitted, or the lead is being handed over.

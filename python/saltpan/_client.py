@@ -1,0 +1,47 @@
+"""The connection that a pool's arrays, transactions and batches share."""
+
+import json
+import os
+
+from saltpan import _native, _numpy_files
+from saltpan.errors import Error, Unavailable
+
+
+class Client:
+    """The part of a `Pool` that knows nothing of arrays: a connection that is renewed after a fork.
+
+    Attributes:
+        id: The pool's identity.
+    """
+
+    def __init__(self, dir: str | None, node: int | None) -> None:
+        self._dir, self._node = dir, node
+        self._adopt(_native.Connection(dir, node))
+        self.id = self._native.pool_id
+
+    @property
+    def node(self) -> int:
+        """The node that it is connected to."""
+        return self._native.node
+
+    def _connection(self) -> _native.Connection:
+        if self._pid != os.getpid():
+            fresh = _native.Connection(self._dir, self._node)
+            if fresh.pool_id != self.id:
+                raise Unavailable(f"pool {self.id} was replaced by another; connect again")
+            self._adopt(fresh)
+        return self._native
+
+    def _adopt(self, connection: _native.Connection) -> None:
+        self._native, self._pid = connection, os.getpid()
+        _numpy_files.wrap()
+
+    def _is_reachable(self) -> bool:
+        try:
+            return _native.Connection(self._dir, self._node).pool_id == self.id
+        except Error:
+            return False
+
+    def _change(self, kind: str, **fields: object) -> str:
+        """Make a `CatalogChange`, and return its id."""
+        return self._connection().change(json.dumps({kind: fields}))
