@@ -10,11 +10,11 @@ BIN := $(VENV)/bin
 # Each pytest worker runs a whole pool, so more than a few only slow each other down.
 WORKERS ?= $(shell n=$$(nproc); echo $$((n < 8 ? 3 : 6)))
 DEBIAN_PACKAGES := gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev netcdf-bin nftables pkg-config ferret-datasets prometheus shellcheck systemd tmux
-SCRIPTS := .ci/run .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch
+SCRIPTS := .ci/run .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch deploy/wheel/build deploy/wheel/cc
 # Cargo would otherwise take make's two jobs for its own limit.
 APART := MAKEFLAGS= MFLAGS=
 
-.PHONY: test test-rust test-python test-hostile test-planted lint lint-rust lint-python lint-deploy format demo install packages
+.PHONY: test test-rust test-python test-hostile test-mpi test-planted lint lint-rust lint-python lint-deploy format demo install wheel packages
 
 test: packages
 	$(MAKE) -j2 --keep-going --output-sync=target test-rust test-python
@@ -29,6 +29,10 @@ test-python: install
 # It times a victim's commits, which other tests on the same disk would delay, so it runs alone.
 test-hostile: install
 	$(APART) $(BIN)/pytest tests/test_hostile.py
+
+# mpi4py's own suite on each MPI library, with its buffers in views and in spilled memory.
+test-mpi: packages install
+	SALTPAN_TEST_ALL_MPI=1 $(BIN)/pytest -n 2 tests/test_mpi.py
 
 # Shows that the history checker catches bugs that are planted in real nodes.
 test-planted: install
@@ -62,6 +66,10 @@ demo: install
 install: $(VENV)/locked
 	@echo "Building saltpan. The first time takes a few minutes."
 	$(APART) $(BIN)/pip install --quiet --no-build-isolation --no-deps --force-reinstall .
+
+# dist/saltpan-*-manylinux_2_28_*.whl, which runs on RHEL 8 and anything newer.
+wheel:
+	deploy/wheel/build
 
 packages:
 	.ci/install-packages $(DEBIAN_PACKAGES)

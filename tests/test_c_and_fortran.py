@@ -66,6 +66,23 @@ def test_the_c_example_carries_on_from_its_last_commit(build, stand_ins, pool, s
     np.testing.assert_array_equal(pool.open("heat/plate")[:], expected)
 
 
+@pytest.mark.parametrize(
+    "command",
+    [
+        "cc {root}/tests/native/calls.c $(saltpan flags)",
+        "cc -c $(saltpan flags --cflags) {root}/tests/native/calls.c && "
+        "cc calls.o $(saltpan flags --libs)",
+        "gfortran $(saltpan flags --fortran) {root}/tests/native/calls.f90",
+    ],
+    ids=["c", "in two steps", "fortran"],
+)
+def test_the_python_package_carries_the_library(stand_ins, tmp_path, command):
+    subprocess.run(
+        command.format(root=ROOT), shell=True, env=stand_ins.env, cwd=tmp_path, check=True
+    )
+    assert stand_ins.command("exec", "--node", 0, "--", tmp_path / "a.out").stdout.strip() == "ok"
+
+
 def test_the_mpi_example_publishes_whole_steps(build, stand_ins, pool):
     heat = build("examples/heat_mpi.c")
     for steps in (3, 6):

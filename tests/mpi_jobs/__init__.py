@@ -67,5 +67,11 @@ OPEN_MPI = Library(
     "mpicc.openmpi",
     "mpifort.openmpi",
     "libmpi.so.40",
-    {"OMPI_MCA_rmaps_base_oversubscribe": "1", "OMPI_MCA_hwloc_base_binding_policy": "none"},
+    {
+        "OMPI_MCA_rmaps_base_oversubscribe": "1",
+        "OMPI_MCA_hwloc_base_binding_policy": "none",
+        # Only `pt2pt` serves a window of one rank. Debian turns it off, and it takes no threads.
+        "OMPI_MCA_osc": "^ucx",
+        "MPI4PY_RC_THREAD_LEVEL": "serialized",
+    },
 )

@@ -84,8 +84,10 @@ def persistent(x):
         MPI.Prequest.Startall(requests)
         if step % 2:
             MPI.Request.Waitall(requests)
-        while MPI.Request.Waitany(requests) != MPI.UNDEFINED:
-            pass
+        else:
+            # Each is reported once, unless MPI has ended it early because it faces a wall.
+            done = set(iter(lambda: MPI.Request.Waitany(requests), MPI.UNDEFINED))
+            assert done >= {nth for nth in range(4) if (above, below)[nth % 2] != MPI.PROC_NULL}
         x[1] += x[0]
         x[-2] += x[-1]
     for request in requests:

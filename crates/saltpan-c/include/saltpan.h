@@ -164,8 +164,8 @@ saltpan_status saltpan_begin(saltpan_pool *pool, const saltpan_range *ranges, in
  * size. The view of a write or an append starts as zeros and replaces the whole range. It is
  * valid until the transaction is released, and writable until it commits.
  *
- * The kernel and network cards cannot fault a view's pages in: to give its bytes to a system call
- * or to MPI, pin or copy them. If its bytes are lost, the program says so and dies of SIGBUS. */
+ * MPI may be given a view. So may a system call, under `saltpan exec`; otherwise pin or copy its
+ * bytes first. If its bytes are lost, the program says so and dies of SIGBUS. */
 saltpan_status saltpan_view(saltpan_txn *txn, int range, void **data, size_t *bytes);
 
 /* The shape of a range at the transaction's version. Does not make a view. */
@@ -180,7 +180,7 @@ saltpan_status saltpan_copy_in(saltpan_txn *txn, int range, uint64_t offset, con
 
 typedef struct saltpan_span saltpan_span;
 
-/* Keeps part of a range's view in memory, so that system calls and MPI can use it, until it is
+/* Keeps part of a range's view in memory, so that the kernel or a device can use it, until it is
  * unpinned. It counts against the node's memory. Unpin before the commit. */
 saltpan_status saltpan_pin(saltpan_txn *txn, int range, uint64_t offset, size_t bytes,
                            saltpan_span **span);

@@ -40,6 +40,21 @@ pub enum Command {
         #[arg(required = true, trailing_var_arg = true, value_name = "CMD")]
         command: Vec<OsString>,
     },
+    /// Print the flags that compile a C or Fortran program with libsaltpan
+    #[command(after_help = "Examples:
+  cc heat.c $(saltpan flags) -o heat
+  gfortran $(saltpan flags --fortran) profile.f90 -o profile")]
+    Flags {
+        /// Name the Fortran module's sources too, which must come before the program's
+        #[arg(long)]
+        fortran: bool,
+        /// Only what compiling needs
+        #[arg(long)]
+        cflags: bool,
+        /// Only what linking needs
+        #[arg(long)]
+        libs: bool,
+    },
     /// Show the pool's health
     Status {
         /// Print every figure, as JSON

@@ -11,6 +11,7 @@ mod hand_over;
 mod key;
 mod locate;
 mod locks;
+mod package;
 mod preload;
 mod standin;
 mod status;
@@ -42,6 +43,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Down => standin::down(target.dir()?),
         Command::Exec { node: Some(node), command } => standin::exec(target.dir()?, node, &command),
         Command::Exec { node: None, command } => preload::exec(&command, &[]),
+        Command::Flags { fortran, cflags, libs } => package::print_flags(fortran, cflags, libs),
         Command::Node { config } => saltpan_node::run(&Config::load(&config)?),
         Command::Init { config } => founding::init(&config),
         Command::Key(args) => key::run(&target, &args),

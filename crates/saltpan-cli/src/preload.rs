@@ -1,13 +1,14 @@
 //! Finds the preloaded library, and starts programs with it.
 
 use std::ffi::OsString;
-use std::fs;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail};
 use saltpan_proto::preload::MPI_SETTINGS;
+
+use crate::package;
 
 /// The library's path, in place of the one that was installed with this command; or `none`.
 const VARIABLE: &str = "SALTPAN_PRELOAD";
@@ -25,19 +26,8 @@ pub fn library() -> Option<PathBuf> {
 /// In the Python package, if pip installed this command; else beside it, or in its `lib`.
 fn installed() -> Option<PathBuf> {
     let command = std::env::current_exe().ok()?;
-    let prefix = command.parent()?.parent()?;
-    let starting = |dir: &Path, start: &str| {
-        let entries = fs::read_dir(dir).into_iter().flatten().flatten();
-        let matching = entries.filter(|it| it.file_name().to_string_lossy().starts_with(start));
-        matching.map(|it| it.path()).collect::<Vec<_>>()
-    };
-    let pythons =
-        ["lib", "lib64"].into_iter().flat_map(|lib| starting(&prefix.join(lib), "python3"));
-    let packages =
-        pythons.flat_map(|it| ["site", "dist"].map(|kind| it.join(format!("{kind}-packages"))));
-    let in_packages = packages.flat_map(|it| starting(&it.join("saltpan"), "_preload."));
-    let others = [command.with_file_name(NAME), prefix.join("lib").join(NAME)];
-    in_packages.chain(others).find(|path| path.is_file())
+    let others = [command.with_file_name(NAME), command.parent()?.parent()?.join("lib").join(NAME)];
+    package::file("_preload.abi3.so").or_else(|| others.into_iter().find(|path| path.is_file()))
 }
 
 /// Becomes `command`, with the library after any that are preloaded already.

@@ -169,13 +169,6 @@ interpose! {
         let fill = |to, len, _| if next(to, len) == 0 { len as isize } else { -1 };
         bounce::read(&parts, false, fill).min(0) as c_int
     }
-    ["arc4random_buf"] next(to: Buffer, len: usize) -> () {
-        let Some(parts) = in_view(to, len) else { return next(to, len) };
-        bounce::read(&parts, true, |to, len, _| {
-            next(to, len);
-            len as isize
-        });
-    }
 }
 
 interpose! {

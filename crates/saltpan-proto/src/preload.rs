@@ -19,7 +19,8 @@ pub const MPI_SETTINGS: [(&str, &str); 7] = [
     ("OMPI_MCA_btl_vader_single_copy_mechanism", "emulated"),
     ("OMPI_MCA_smsc", "^cma,knem,xpmem"),
     ("FI_SHM_DISABLE_CMA", "1"),
-    ("UCX_TLS", "^cma,knem,xpmem"),
+    // It warns of any that it does not have, so the rarer ones are left.
+    ("UCX_TLS", "^cma"),
 ];
 
 /// What the client library offers.

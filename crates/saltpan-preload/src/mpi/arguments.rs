@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::abi::abi;
 use super::library::{Communicator, Datatype, Words};
-use super::signature::{Buffer, Peers, Shape, Signature, User};
+use super::signature::{Buffer, Peers, Report, Requests, Shape, Signature, User};
 
 /// The arguments of a call that the program is making. Pointers among them are good for what the
 /// standard says.
@@ -71,6 +71,33 @@ impl Arguments {
                 false => (self.0[at] as *mut u32).write(value as u32),
             }
         }
+    }
+
+    pub fn requests(&self, given: Requests) -> Vec<usize> {
+        match given {
+            Requests::One => vec![self.listed_handle(0, 0)],
+            Requests::ByValue => vec![self.handle(0)],
+            Requests::List => {
+                (0..self.int(0)).map(|it| self.listed_handle(1, it as usize)).collect()
+            }
+        }
+    }
+
+    /// Whether a call that has returned says that its `nth` request is complete.
+    pub fn reports(&self, given: Requests, report: Report, nth: usize) -> bool {
+        let at = if given == Requests::List { 2 } else { 1 };
+        let answer = || self.entry(at, 0, false);
+        match report {
+            Report::All => true,
+            Report::Flag => answer() != 0,
+            Report::Index => answer() == nth as isize,
+            Report::Indices => self.lists(at + 1, answer(), nth),
+        }
+    }
+
+    /// Whether `index` is among the first `count` entries of a list.
+    pub fn lists(&self, at: usize, count: isize, index: usize) -> bool {
+        (0..count).any(|nth| self.entry(at, nth as usize, false) == index as isize)
     }
 
     /// The parts that have bytes. `None` if the buffer means nothing at this rank, or if the call is

@@ -3,7 +3,8 @@
 //!
 //! `tests/test_mpi.py` checks this list against the headers of each MPI library that it runs.
 
-use super::signature::Action;
+use super::signature::Action::*;
+use super::signature::{Report, Requests};
 
 /// Defines one exported function.
 macro_rules! export {
@@ -44,8 +45,6 @@ macro_rules! calls {
         export!(concat!("P", $prefix, stringify!($name), $suffix), $action);
     )+};
 }
-
-use Action::*;
 
 // Point to point.
 calls! {
@@ -166,13 +165,15 @@ calls! {
 // Requests, and starting MPI.
 calls! {
     ["MPI_" * ""]
-    Start => Start { is_list: false };
-    Startall => Start { is_list: true };
-    Wait Test => Complete { is_list: false };
-    Waitall Waitany Waitsome Testall Testany Testsome
-    Request_get_status_all Request_get_status_any Request_get_status_some =>
-        Complete { is_list: true };
-    Request_get_status => GetStatus;
+    Start => Start(Requests::One);
+    Startall => Start(Requests::List);
+    Wait => Complete(Requests::One, Report::All);
+    Test => Complete(Requests::One, Report::Flag);
+    Request_get_status => Complete(Requests::ByValue, Report::Flag);
+    Waitall => Complete(Requests::List, Report::All);
+    Testall Request_get_status_all => Complete(Requests::List, Report::Flag);
+    Waitany Testany Request_get_status_any => Complete(Requests::List, Report::Index);
+    Waitsome Testsome Request_get_status_some => Complete(Requests::List, Report::Indices);
     Request_free => FreeRequest;
     Pready => Ready;
     Pready_range => ReadyRange;

@@ -134,17 +134,19 @@ impl Datatype {
 
     /// Copies items at `address` into `packed`, which they fill, with the library's own loads.
     pub fn pack(&self, address: usize, packed: &mut [u8]) {
-        self.in_steps(address, packed, |items, count, bytes, len, done| match self.is_huge() {
-            true => mpi!(Pack_c(items, count, self.handle, bytes, len, done, abi().comm_self)),
-            false => mpi!(Pack(items, count, self.handle, bytes, len, done, abi().comm_self)),
+        let comm = abi().comm_self;
+        self.in_steps(address, packed, |[at, count, of], bytes, len, done| match self.is_huge() {
+            true => mpi!(Pack_c(at, count, of, bytes, len, done, comm)),
+            false => mpi!(Pack(at, count, of, bytes, len, done, comm)),
         });
     }
 
     /// The reverse of [`Self::pack`].
     pub fn unpack(&self, packed: &mut [u8], address: usize) {
-        self.in_steps(address, packed, |items, count, bytes, len, done| match self.is_huge() {
-            true => mpi!(Unpack_c(bytes, len, done, items, count, self.handle, abi().comm_self)),
-            false => mpi!(Unpack(bytes, len, done, items, count, self.handle, abi().comm_self)),
+        let comm = abi().comm_self;
+        self.in_steps(address, packed, |[at, count, of], bytes, len, done| match self.is_huge() {
+            true => mpi!(Unpack_c(bytes, len, done, at, count, of, comm)),
+            false => mpi!(Unpack(bytes, len, done, at, count, of, comm)),
         });
     }
 
@@ -157,7 +159,7 @@ impl Datatype {
         &self,
         address: usize,
         packed: &mut [u8],
-        step: impl Fn(usize, usize, *mut u8, usize, *mut usize) -> bool,
+        step: impl Fn([usize; 3], *mut u8, usize, *mut usize) -> bool,
     ) {
         const STEP_BYTES: usize = 1 << 30;
         if self.is_huge() && crate::loaded::find(c"PMPI_Pack_c").is_none() {
@@ -170,7 +172,12 @@ impl Datatype {
         for (nth, bytes) in packed.chunks_mut(items * self.size).enumerate() {
             let address = address.wrapping_add_signed((nth * items) as isize * self.extent);
             let (len, mut done) = (bytes.len(), 0);
-            if !step(address, len / self.size, bytes.as_mut_ptr(), len, &raw mut done) {
+            // MPICH 4 will not pack from `MPI_BOTTOM`, which is zero.
+            let shifted =
+                (address == 0).then(|| OwnType::shifted(len / self.size, self.handle, -8));
+            let items =
+                shifted.as_ref().map_or([address, len / self.size, self.handle], |it| [8, 1, it.0]);
+            if !step(items, bytes.as_mut_ptr(), len, &raw mut done) {
                 crate::die("MPI could not pack a buffer in a view; commit its datatype first");
             }
         }
@@ -182,10 +189,18 @@ pub struct OwnType(pub usize);
 
 impl OwnType {
     pub fn contiguous(count: usize, of: usize) -> Self {
-        let mut handle = 0usize;
-        if !(mpi!(Type_contiguous(count, of, &raw mut handle))
-            && mpi!(Type_commit(&raw mut handle)))
-        {
+        Self::commit(|handle| mpi!(Type_contiguous(count, of, handle)))
+    }
+
+    fn shifted(count: usize, of: usize, bytes: isize) -> Self {
+        Self::commit(|handle| {
+            mpi!(Type_create_hindexed_block(1, count, &raw const bytes, of, handle))
+        })
+    }
+
+    fn commit(make: impl FnOnce(*mut usize) -> bool) -> Self {
+        let mut handle = 0;
+        if !(make(&raw mut handle) && mpi!(Type_commit(&raw mut handle))) {
             crate::die("MPI could not make a datatype for a buffer in a view; free some datatypes");
         }
         Self(handle)

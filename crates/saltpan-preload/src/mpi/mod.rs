@@ -25,10 +25,13 @@ use self::arguments::{Arguments, Part};
 use self::library::{Words, is_complete};
 use self::mirror::{Mirror, hull};
 use self::pending::{Key, Operation};
-use self::signature::{Action, Shape, Signature};
+use self::signature::{Action, Report, Requests, Shape, Signature};
 use self::windows::Exposed;
 use crate::next::Next;
 use crate::{client, loaded, spans};
+
+/// Stands for a buffer in a view that has nothing to move, so that any use of it would be loud.
+const UNMAPPED: usize = 4096;
 
 /// Points the references to MPI calls in all loaded libraries where they should be.
 pub fn rebind() {
@@ -98,15 +101,19 @@ impl Call {
                 "{name} cannot be given a view or a spilled array; give it memory from MPI_Alloc_mem"
             ));
         }
-        // A peer may read a window as soon as a fence returns, before a mirror could be stored.
-        let must_mirror = |parts: &Vec<Part>| {
-            let is_in_window = || windows::contain(&hull(parts.iter().map(Part::bounds)));
-            parts.iter().any(|part| spans::overlap(&part.bounds()))
-                && !(signature.window.is_some() && is_in_window())
-        };
-        let in_views =
-            |buffer| Some((buffer, arguments.parts(signature, buffer).filter(must_mirror)?));
-        let in_views: Vec<_> = signature.buffers.iter().filter_map(in_views).collect();
+        let mut in_views = Vec::new();
+        for buffer in &signature.buffers {
+            let parts = arguments.parts(signature, buffer).unwrap_or_default();
+            if parts.iter().any(|part| spans::overlap(&part.bounds())) {
+                // A peer may read a window as soon as a fence returns, before a mirror is stored.
+                let bounds = hull(parts.iter().map(Part::bounds));
+                if !(signature.window.is_some() && windows::contain(&bounds)) {
+                    in_views.push((buffer, parts));
+                }
+            } else if parts.is_empty() && spans::end_of(arguments.0[buffer.address]).is_some() {
+                arguments.0[buffer.address] = UNMAPPED + buffer.address * size_of::<u128>();
+            }
+        }
         if in_views.is_empty() {
             return self.forward(&arguments);
         }
@@ -119,12 +126,13 @@ impl Call {
         let mirrors = in_views.into_iter().map(replace).collect();
         let is_partitioned = matches!(signature.buffers[0].shape, Shape::Partitioned { .. });
         let operation = Operation::new(mirrors, signature.is_persistent, is_partitioned);
-        if !signature.is_persistent {
-            operation.each(|mirror| mirror.load(|_| true));
-        }
+        operation.each(|mirror| mirror.load(|_| true));
         let result = self.forward(&arguments);
-        if result != 0 || !outlives_call {
+        // MPICH 4 does a persistent collective's local copies already when it is set up.
+        if result != 0 || !outlives_call || signature.is_persistent {
             operation.finish();
+        }
+        if result != 0 {
             return result;
         }
         let keys = [
@@ -176,19 +184,15 @@ impl Call {
                 self.flush(&arguments, only(key))
             }
             Action::EndSplit => self.flush(&arguments, only(Key::SplitFile(arguments.0[0]))),
-            Action::Start { is_list } => self.start(&arguments, is_list),
-            Action::Complete { is_list } => {
-                self.complete(&arguments, || requests(&arguments, is_list))
-            }
-            Action::GetStatus => self.complete(&arguments, || vec![arguments.handle(0)]),
+            Action::Start(given) => self.start(&arguments, given),
+            Action::Complete(given, report) => self.complete(&arguments, given, report),
             Action::FreeRequest => self.free_request(&arguments),
             Action::Ready => self.ready(&arguments, 1, |index| index == first),
             Action::ReadyRange => {
                 self.ready(&arguments, 2, |index| (first..=second).contains(&index))
             }
             Action::ReadyList => self.ready(&arguments, 2, |index| {
-                (0..arguments.int(0))
-                    .any(|nth| arguments.entry(1, nth as usize, false) == index as isize)
+                arguments.lists(1, arguments.number(0, false), index)
             }),
             Action::Arrived => self.then(&arguments, || {
                 if arguments.entry(2, 0, false) != 0 {
@@ -224,8 +228,8 @@ impl Call {
         result
     }
 
-    fn start(&self, arguments: &Arguments, is_list: bool) -> c_int {
-        let before = requests(arguments, is_list);
+    fn start(&self, arguments: &Arguments, given: Requests) -> c_int {
+        let before = arguments.requests(given);
         for operation in before.iter().flat_map(|&request| pending::get(Key::Request(request))) {
             // The partitions of a send are loaded as each is declared ready.
             operation.each(|mirror| {
@@ -235,7 +239,7 @@ impl Call {
         }
         let result = self.forward(arguments);
         // Open MPI replaces the request of a buffered send that is still under way.
-        for (old, new) in before.into_iter().zip(requests(arguments, is_list)) {
+        for (old, new) in before.into_iter().zip(arguments.requests(given)) {
             if old != new {
                 let moved = pending::take(Key::Request(old)..=Key::Request(old));
                 moved.into_iter().for_each(|it| pending::insert(Key::Request(new), it));
@@ -254,23 +258,21 @@ impl Call {
         self.forward(arguments)
     }
 
-    /// For a call that may complete some of `requests`. It overwrites those that it frees; about the
-    /// others, MPI is asked if the call itself would not free them.
-    fn complete(&self, arguments: &Arguments, requests: impl Fn() -> Vec<usize>) -> c_int {
+    /// MPI is asked which are complete only after an error: MPICH would then take a persistent one for inactive.
+    fn complete(&self, arguments: &Arguments, given: Requests, report: Report) -> c_int {
         let with_operations = |request| (request, pending::get(Key::Request(request)));
-        let before: Vec<_> = requests().into_iter().map(with_operations).collect();
+        let before: Vec<_> = arguments.requests(given).into_iter().map(with_operations).collect();
         let result = self.forward(arguments);
-        let only_looks = self.next.name().contains("get_status");
-        for ((request, operations), after) in before.into_iter().zip(requests()) {
+        let after = arguments.requests(given);
+        for (nth, (request, operations)) in before.into_iter().enumerate() {
             for operation in operations {
-                let is_freed = after != request;
-                let may_be_over =
-                    (only_looks || operation.is_persistent) && operation.any(Mirror::is_active);
-                if is_freed || (may_be_over && is_complete(request)) {
+                if after[nth] != request {
                     operation.finish();
-                }
-                if is_freed {
                     pending::remove(Key::Request(request), &operation);
+                } else if arguments.reports(given, report, nth)
+                    && (result == 0 || is_complete(request))
+                {
+                    operation.finish();
                 }
             }
         }
@@ -294,11 +296,6 @@ impl Call {
         arguments.store(0, abi().request_null, !abi().has_int_handles);
         0
     }
-}
-
-fn requests(arguments: &Arguments, is_list: bool) -> Vec<usize> {
-    let (at, count) = if is_list { (1, arguments.int(0).max(0) as usize) } else { (0, 1) };
-    (0..count).map(|nth| arguments.listed_handle(at, nth)).collect()
 }
 
 fn each_mirror(request: usize, mut work: impl FnMut(&mut Mirror)) {

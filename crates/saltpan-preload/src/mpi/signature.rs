@@ -9,14 +9,8 @@ pub enum Action {
     Transfer(&'static str),
     Initialize,
     Finalize,
-    /// With `is_list`, it takes a count and that many requests; otherwise one request.
-    Start {
-        is_list: bool,
-    },
-    Complete {
-        is_list: bool,
-    },
-    GetStatus,
+    Start(Requests),
+    Complete(Requests, Report),
     FreeRequest,
     Ready,
     ReadyRange,
@@ -37,6 +31,25 @@ pub enum Action {
         at: usize,
     },
     FlushTarget,
+}
+
+/// How a call's first arguments give its requests.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Requests {
+    One,
+    ByValue,
+    /// A count, and that many.
+    List,
+}
+
+/// How the arguments after those tell which of them are complete.
+#[derive(Clone, Copy)]
+pub enum Report {
+    All,
+    Flag,
+    Index,
+    /// A count, and that many.
+    Indices,
 }
 
 pub struct Signature {

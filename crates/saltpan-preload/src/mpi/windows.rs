@@ -11,8 +11,9 @@ use crate::client::{self, Pin};
 use crate::staging::Staging;
 use crate::{lock, spans};
 
-/// Those of InfiniBand, RoCE and EFA; of Slingshot; and of Omni-Path.
-const RDMA_DEVICES: [&str; 3] = ["/dev/infiniband", "/dev/cxi0", "/dev/hfi1_0"];
+/// Each of these can reach a process's memory from outside it.
+const DEVICES: [&str; 5] =
+    ["/dev/infiniband", "/dev/cxi0", "/dev/hfi1_0", "/dev/knem", "/dev/xpmem"];
 
 /// Part of a view that is in a window. Peers reach it at any time, so it cannot be mirrored.
 pub struct Exposed {
@@ -48,7 +49,7 @@ fn only_this_process_touches_buffers() -> bool {
     let is_in_force = |(name, value)| std::env::var_os(name).is_some_and(|it| it == value);
     client::is_preloaded()
         && MPI_SETTINGS.into_iter().all(is_in_force)
-        && !RDMA_DEVICES.iter().any(|device| Path::new(device).exists())
+        && !DEVICES.iter().any(|device| Path::new(device).exists())
 }
 
 /// Lets go of the memory of a window that starts at `address`, or of all its memory.
