@@ -1,4 +1,4 @@
-//! Limits the rate of one user's large messages while another user has work.
+//! Limits the rate of one user's large messages and new connections while another user has work.
 //!
 //! Reading, decoding and logging megabytes takes processor time on this node and on every voter.
 //! Sharing the node's threads does not bound that: a node that is kept busy is also the last that

@@ -54,6 +54,9 @@ pub(super) async fn run(session: &Arc<Session>, socket: &mut UnixStream) -> io::
         ended = write_answers(writer, queued, allowance) => ended,
         ended = dispatcher.read_messages(reader) => ended,
     };
+    // Hanging up frees the user's share at once, but voters and holders still work on these calls.
+    let abandoned = Arc::strong_count(&dispatcher.in_flight) as u64 - 1;
+    session.share.rate_limit.spend(abandoned * session.share.call_bytes());
     session.transactions.forget_all();
     dispatcher.calls.shutdown().await;
     error

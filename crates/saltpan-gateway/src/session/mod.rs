@@ -68,6 +68,7 @@ async fn greet(gateway: Arc<Gateway>, socket: &mut UnixStream) -> io::Result<Ses
         // Without waiting for its greeting, which it may never send.
         Err(error) => return reject_connection(socket, 0, error).await,
     };
+    share.rate_limit.admit(share.connection_bytes(), || share.threads.is_shared()).await;
     rustix::net::sockopt::set_socket_send_buffer_size(&*socket, SEND_BUFFER_BYTES)?;
     let mut receiver = Receiver::new(&mut *socket, share);
     let greeting = tokio::time::timeout(GREETING_TIMEOUT, receiver.next()).await??;
