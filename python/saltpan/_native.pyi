@@ -57,6 +57,7 @@ class Connection:
         at: int | None,
         timeout: float | None,
         batch: str | None = None,
+        may_defer_lock: bool = False,
     ) -> Transaction: ...
 
 class Scope:

@@ -8,6 +8,7 @@ import math
 import operator
 import os
 import pwd
+import time
 from collections.abc import Mapping
 from datetime import UTC, datetime
 from types import SimpleNamespace
@@ -21,10 +22,14 @@ from saltpan._client import Client
 from saltpan._dask import moving_off_a_dead_node
 from saltpan.account import format_bytes
 from saltpan.attributes import Attributes, Edit
-from saltpan.errors import Error, NotFound, Unavailable
+from saltpan.errors import Error, NoSpace, NotFound, Refused, Unavailable
 from saltpan.transaction import Intent, Range, Transaction
 
 Pattern = Literal["sequential", "random"]
+
+_SMALL_WRITE_BYTES = 256 << 10
+_REPEAT_WITHIN_S = 5
+"""A later refusal is for a lost node, and repeating the write would double the stall."""
 
 DIMENSIONS_KEY = "_ARRAY_DIMENSIONS"
 """The attribute that names an array's axes, as in Zarr."""
@@ -260,7 +265,19 @@ class Array:
 
     def __setitem__(self, index: Any, values: Any) -> None:
         """Replace a range in a transaction of its own, broadcasting and casting as NumPy does."""
-        self._assign(self.write(index), values)
+        write = self.write(index)
+        values = values if isinstance(values, np.ndarray) else np.asarray(values, self.dtype)
+        if values.nbytes <= _SMALL_WRITE_BYTES:
+            # Nobody sees this transaction open, so its commit may take the lock: one log entry.
+            # That is refused if the lock is held for long, and may use a shape that is out of date.
+            write._may_defer_lock, started = True, time.monotonic()
+            try:
+                return self._assign(write, values)
+            except (Refused, ValueError) as error:
+                if isinstance(error, NoSpace) or time.monotonic() - started > _REPEAT_WITHIN_S:
+                    raise
+            write._may_defer_lock = False
+        return self._assign(write, values)
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
         if copy is False:

@@ -112,6 +112,7 @@ class Transaction(_native.Scope, Generic[Views_co]):
         self._timeout = timeout
         self._single = single
         self._batch = batch
+        self._may_defer_lock = False
         self._open: _Open | None = None
         self._begun: tuple[str, int, list[list[int]]] | None = None
         self.committed_version: int | None = None
@@ -203,7 +204,9 @@ class Transaction(_native.Scope, Generic[Views_co]):
         self.staged_version = None
         connection = self._pool._connection()
         at = next(iter(versions), None)
-        native = connection.begin(self._ranges, at, self._timeout, self._batch)
+        native = connection.begin(
+            self._ranges, at, self._timeout, self._batch, self._may_defer_lock
+        )
         try:
             self._begun = native.id, native.version, native.shapes
             self._open = _Open(native, connection)

@@ -91,6 +91,7 @@ unsafe fn begin(
     let ranges = unsafe { items(ranges, unsigned(count, "the number of ranges")?, "ranges") }?;
     let declared = ranges.iter().map(Range::declare).collect::<Result<Vec<_>>>()?;
     let options = BeginOptions {
+        may_defer_lock: false,
         at: options.map(|options| Version(options.version)).filter(|at| at.0 != 0),
         timeout: options.and_then(|options| timeout(options.timeout_s)),
         batch,

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use saltpan_proto::local::{BlockGrid, Call, Reply};
 
@@ -12,15 +12,17 @@ use crate::link::unexpected;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
 use crate::{
-    ArrayId, ArrayInfo, ArraySpec, Batch, CatalogChange, Counters, Declared, Error, Hints, Index,
-    NodeId, Outcome, PoolId, PoolStatus, Result, Transaction, TxnId, Version, View, locate, lock,
-    wire,
+    ArrayId, ArrayInfo, ArraySpec, Batch, CatalogChange, Committed, Counters, Declared, Error,
+    Hints, Index, Intent, NodeId, Outcome, PoolId, PoolStatus, Result, Transaction, TxnId, Version,
+    View, locate, lock, wire,
 };
 
 /// A running node answers well within this, if only to say that it has no quorum.
 const ANSWER_LIMIT: Duration = Duration::from_secs(30);
 /// How long after a call's own timeout its node is taken to be frozen.
 const TIMEOUT_GRACE: Duration = Duration::from_secs(10);
+/// An assignment that is refused later has met a lost node, and repeating it would double the stall.
+const REPEAT_WITHIN: Duration = Duration::from_secs(5);
 
 /// Makes a call and takes its answer apart.
 macro_rules! ask {
@@ -41,6 +43,9 @@ pub struct BeginOptions {
     pub timeout: Option<Duration>,
     /// Make it a part of the open [`Batch`] with this id.
     pub batch: Option<TxnId>,
+    /// Let the commit of one small write take its lock, which saves a log entry. Others may then
+    /// begin meanwhile, and the range's shape may be out of date. So use it only as [`Pool::assign`] does.
+    pub may_defer_lock: bool,
 }
 
 /// A connection to a pool through one of its nodes. Clones share it.
@@ -222,12 +227,30 @@ impl Pool {
             timeout_ms: milliseconds(options.timeout),
             thread: thread_id(),
             batch: options.batch,
+            may_defer_lock: options.may_defer_lock,
         };
         match session.link.call(call, patience_for(options.timeout))? {
             Reply::Begun { id, version, ranges: opened } if opened.len() == ranges.len() => {
                 Ok(Transaction::new(session, remote, (id, version), ranges, opened))
             }
             other => Err(unexpected(&other)),
+        }
+    }
+
+    /// Replaces a range in a transaction of its own. A small one usually takes one log entry.
+    pub fn assign(&self, array: ArrayId, index: Index, bytes: &[u8]) -> Result<Committed> {
+        let range = [(Declared { array, intent: Intent::Write(index) }, Hints::default())];
+        let attempt = |may_defer_lock| {
+            let txn = self.begin(&range, BeginOptions { may_defer_lock, ..Default::default() })?;
+            txn.write_from(0, 0, bytes)?;
+            txn.commit()
+        };
+        let started = Instant::now();
+        match attempt(true) {
+            Err(Error::Refused(_) | Error::BadIndex(_)) if started.elapsed() < REPEAT_WITHIN => {
+                attempt(false)
+            }
+            ended => ended,
         }
     }
 

@@ -60,7 +60,9 @@ pub fn first_allowance(command: &Command) -> u64 {
     };
     let steps = match command {
         Command::Lock(request) => request.ranges.len() as u64 * 3 * RANGE_STEPS,
-        Command::Commit(commit) | Command::Stage(Stage { commit, .. }) => {
+        Command::Commit(commit)
+        | Command::LockAndCommit { commit, .. }
+        | Command::Stage(Stage { commit, .. }) => {
             let pieces = commit.writes.iter().map(|write| write.pieces.len() + 1).sum();
             let tiles = commit.writes.iter().map(|write| write.tiles.len() as u64).sum::<u64>();
             record(pieces, &commit.series) + tiles * 64 * TILE_STEPS

@@ -101,7 +101,11 @@ impl Directory {
         self.version = version;
         let publishes = matches!(
             command,
-            Command::Commit(_) | Command::Stage(_) | Command::Publish { .. } | Command::Remap(_)
+            Command::Commit(_)
+                | Command::LockAndCommit { .. }
+                | Command::Stage(_)
+                | Command::Publish { .. }
+                | Command::Remap(_)
         );
         let budget = Budget::new(allowance, if publishes { PUBLISHING } else { LOCKING });
         let applied = self.dispatch(command, &budget);
@@ -143,6 +147,9 @@ impl Directory {
             }
             Command::Lock(request) => self.lock(request, budget),
             Command::Commit(commit) => self.decide_commit(commit, budget),
+            Command::LockAndCommit { request, rows, commit } => {
+                self.lock_and_commit(request, rows, commit, budget)
+            }
             Command::OpenBatch { txn, user, owner } => self.open_batch(txn, user, owner),
             Command::Stage(stage) => self.decide_stage(stage, budget),
             Command::Publish { txn } => {

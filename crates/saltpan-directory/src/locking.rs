@@ -1,6 +1,6 @@
 //! Turns lock requests into claims, and reviews the waiters whose turn may have come.
 
-use saltpan_proto::directory::{Answer, Applied, BeginQuery, LockRequest, NodeState};
+use saltpan_proto::directory::{Answer, Applied, BeginQuery, Commit, LockRequest, NodeState};
 use saltpan_proto::{Axis, Error, Index, Intent, Result, TxnId, check_ranges};
 
 use crate::Directory;
@@ -34,6 +34,38 @@ impl Directory {
             at: Some(self.version),
             batch: asked.batch,
         });
+        let granted = match self.enqueue(asked, budget)? {
+            Applied::Granted(granted) => granted,
+            other => return Ok(other),
+        };
+        let question = next_question.filter(|_| granted == self.version);
+        let begun = question.and_then(|query| self.begin_all(&[query]).pop()?.ok());
+        Ok(begun.map_or(Applied::Granted(granted), Applied::Begun))
+    }
+
+    pub(crate) fn lock_and_commit(
+        &mut self,
+        asked: LockRequest,
+        rows: u64,
+        commit: Commit,
+        budget: &Budget,
+    ) -> Result<Applied> {
+        if self.outcomes.fate(asked.txn) == Fate::Undecided {
+            let mut arrays = asked.ranges.iter().filter_map(|range| self.arrays.get(range.array));
+            if arrays.any(|array| array.spec.rows() != rows) {
+                self.refuse(asked.txn, Error::Refused("its array has grown; run it again".into()));
+            } else if let later @ (Applied::Queued | Applied::OverBudget) =
+                self.enqueue(asked, budget)?
+            {
+                return Ok(later);
+            }
+        }
+        self.decide_commit(commit, budget)
+    }
+
+    /// Grants or queues an undecided transaction's request, unless that has been done.
+    fn enqueue(&mut self, asked: LockRequest, budget: &Budget) -> Result<Applied> {
+        let txn = asked.txn;
         if self.locks.get(txn).is_none() {
             match self.admit(asked, budget) {
                 Ok((request, blocker)) => self.locks.place(request, blocker, self.version),
@@ -44,11 +76,7 @@ impl Directory {
                 }
             }
         }
-        let granted = self.locks.get(txn).and_then(|request| request.granted);
-        let Some(granted) = granted else { return Ok(Applied::Queued) };
-        let question = next_question.filter(|_| granted == self.version);
-        let begun = question.and_then(|query| self.begin_all(&[query]).pop()?.ok());
-        Ok(begun.map_or(Applied::Granted(granted), Applied::Begun))
+        Ok(self.locks.get(txn).and_then(|it| it.granted).map_or(Applied::Queued, Applied::Granted))
     }
 
     fn admit(&self, asked: LockRequest, budget: &Budget) -> Result<Placement> {

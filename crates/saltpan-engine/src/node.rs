@@ -32,6 +32,7 @@ use crate::shards::index_cache::IndexCache;
 use crate::shards::referrals::Referrals;
 use crate::shards::series_cache::SeriesCache;
 use crate::transaction::begin_queue::BeginQueue;
+use crate::transaction::deferred_lock::RecentArrays;
 use crate::transaction::map::MapCache;
 use crate::upkeep::unjudged::Unjudged;
 use crate::waiting::Waiting;
@@ -53,6 +54,7 @@ pub(crate) struct Node {
     pub pins: Pins,
     pub begins: BeginQueue,
     pub waiting: Waiting,
+    pub recent_arrays: RecentArrays,
     pub maps: Mutex<MapCache>,
     pub series: Arc<SeriesCache>,
     pub referrals: Mutex<Referrals>,
@@ -101,6 +103,7 @@ impl Node {
             pins: Pins::default(),
             begins: BeginQueue::default(),
             waiting: Waiting::default(),
+            recent_arrays: RecentArrays::default(),
             maps: Mutex::new(MapCache::new(config.memory_bytes, &control, &host, &series)),
             series,
             referrals: Mutex::new(Referrals::new(config.memory_bytes)),

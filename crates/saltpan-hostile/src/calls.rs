@@ -25,6 +25,7 @@ impl Begin {
         let Self { at, timeout_ms, thread, hints, batch } = self;
         let ranges = ranges.into_iter().map(|(array, intent)| (Declared { array, intent }, hints));
         Call::Begin {
+            may_defer_lock: false,
             txn,
             ranges: ranges.collect(),
             at,

@@ -158,6 +158,8 @@ pub enum Call {
         thread: u64,
         /// The batch of which it is a part.
         batch: Option<TxnId>,
+        /// If it is one small write, its commit may take its lock, or else be refused.
+        may_defer_lock: bool,
     },
     /// Opens a batch, which is then a transaction with no ranges. Answers `Begun`.
     BeginBatch { txn: Handle, thread: u64 },

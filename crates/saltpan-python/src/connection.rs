@@ -110,7 +110,7 @@ impl Connection {
         waiting(py, || self.pool.batch()).map(|batch| Transaction::new(batch.into()))
     }
 
-    #[pyo3(signature = (ranges, at, timeout, batch=None))]
+    #[pyo3(signature = (ranges, at, timeout, batch=None, may_defer_lock=false))]
     fn begin(
         &self,
         py: Python<'_>,
@@ -118,12 +118,13 @@ impl Connection {
         at: Option<u64>,
         timeout: Option<f64>,
         batch: Option<&str>,
+        may_defer_lock: bool,
     ) -> PyResult<Transaction> {
         let ranges = ranges.into_iter().map(RangeArg::declare).collect::<PyResult<Vec<_>>>()?;
         let (at, timeout) = (at.map(Version), call::timeout(timeout)?);
         let begin = || {
             let batch = batch.map(str::parse).transpose()?;
-            self.pool.begin(&ranges, BeginOptions { at, timeout, batch })
+            self.pool.begin(&ranges, BeginOptions { at, timeout, batch, may_defer_lock })
         };
         waiting(py, begin).map(Transaction::new)
     }

@@ -55,6 +55,8 @@ pub struct Begun {
     pub version: Version,
     /// The version at which it sees the ranges that it writes. Only a part's can be later.
     pub write_version: Version,
+    /// It holds its lock only within its commit, and sees no version.
+    pub is_lock_deferred: bool,
     /// Each range's size in bytes.
     pub lens: Vec<usize>,
 }

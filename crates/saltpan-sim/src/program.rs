@@ -203,9 +203,11 @@ impl Program {
             |tile: &Tile| Declared { array: ids[tile.array as usize], intent: tile.intent() };
         let ranges = tiles.iter().map(declare).collect();
         let batch = self.batch.filter(|_| at.is_none());
+        let is_fixed = tiles.iter().all(|tile| tile.array != Array::Log);
         let record = Record::open(&self.cluster, self.node.number, tiles, at, batch);
+        let may_defer_lock = is_fixed && record.index.is_multiple_of(2);
         let (owner, batch) = (record.owner(), batch.map(|batch| batch.id));
-        let request = BeginRequest { user: operator(), owner, ranges, at, batch };
+        let request = BeginRequest { user: operator(), owner, ranges, at, batch, may_defer_lock };
         let txn = record.note_begun(self.node.engine.begin(request).await)?;
         Ok((record, txn))
     }
@@ -330,6 +332,7 @@ impl Record {
             id: txn.id(),
             version: txn.version(),
             write_version: txn.write_version(),
+            is_lock_deferred: txn.is_lock_deferred(),
             lens: (0..txn.ranges().len()).map(|range| len_of(txn, range)).collect(),
         });
         self.note(|txn, now| {

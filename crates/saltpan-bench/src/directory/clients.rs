@@ -90,7 +90,7 @@ impl Cells {
     pub fn open(&self, pool: &Pool, at: Option<Version>) -> Result<Transaction> {
         let whole = Declared { array: self.array, intent: Intent::Read(Index::default()) };
         let hints = Hints { random: true, ..Hints::default() };
-        Ok(pool.begin(&[(whole, hints)], BeginOptions { at, timeout: None, batch: None })?)
+        Ok(pool.begin(&[(whole, hints)], BeginOptions { at, ..BeginOptions::default() })?)
     }
 
     /// Reads in popular rows, all in one transaction. Most reads are of the bytes beside the cell.
@@ -132,13 +132,17 @@ impl Cells {
 /// A client, and what it has committed to its rows since they were loaded.
 pub struct Committer {
     pub pool: Pool,
+    /// Whether it begins and ends each transaction, as `with a.write(i)` does, or assigns, as `a[i] = x`.
+    pub locks_first: bool,
+    /// The mean time from one commit to the next in its last loop.
+    pub period: Duration,
     number: u64,
     counts: BTreeMap<u64, u64>,
 }
 
 impl Committer {
     pub fn new(pool: Pool, number: u64) -> Self {
-        Self { pool, number, counts: BTreeMap::new() }
+        Self { pool, locks_first: false, period: Duration::ZERO, number, counts: BTreeMap::new() }
     }
 
     pub fn load(&self, cells: &Cells, log: &mut Log) -> Result<()> {
@@ -157,32 +161,44 @@ impl Committer {
 
     /// Returns the commit's version.
     fn write(&self, cells: &Cells, row: u64, count: u64) -> saltpan_client::Result<u64> {
+        if !self.locks_first {
+            return Ok(self.pool.assign(cells.array, cell_of(row), &cell(row, count))?.version.0);
+        }
         let txn = begin(&self.pool, cells.array, Intent::Write(cell_of(row)))?;
         txn.write_from(0, 0, &cell(row, count))?;
         Ok(txn.commit()?.version.0)
     }
 
-    /// Times each whole transaction, begin included, under `name`.
+    /// Times each whole transaction under `name`. With a `period`, one is due that often, and is timed
+    /// from then, so that a stall counts against all that it delays.
     pub fn commit_until(
         &mut self,
         cells: &Cells,
         until: Instant,
-        pause: Duration,
+        period: Option<Duration>,
         name: &str,
         log: &mut Log,
     ) {
         let (own_rows, failed) =
             ((cells.rows - self.number).div_ceil(cells.all_clients), format!("failed_{name}"));
-        while Instant::now() < until {
+        let (started, mut commits) = (Instant::now(), 0);
+        let first = started + period.unwrap_or_default().mul_f64(rand::random());
+        loop {
+            let due = period.map_or_else(Instant::now, |period| first + period * commits);
+            if due.max(Instant::now()) >= until {
+                return self.period = (until - started) / commits.max(1);
+            }
+            std::thread::sleep(due.saturating_duration_since(Instant::now()));
+            commits += 1;
             let row = zipf(own_rows) * cells.all_clients + self.number;
             let count = self.counts.get(&row).map_or(2, |count| count + 1);
-            let written = log.time(name, || self.write(cells, row, count));
+            let written = self.write(cells, row, count);
+            log.record(name, due.elapsed());
             if let Some(version) = log.tolerate(&failed, written) {
                 log.note_committed(tick_now(), version);
                 self.counts.insert(row, count);
                 *cells.last_commit() = Some((row, count));
             }
-            std::thread::sleep(pause);
         }
     }
 

@@ -24,8 +24,16 @@ use crate::snapshot::Interval;
 use crate::team::Team;
 
 /// In the phases that are not about commits, one committer on each node goes on at this pace.
-const BACKGROUND_PAUSE: Duration = Duration::from_millis(50);
-const PHASES: [Phase; 4] = [Phase::Warming, Phase::Lookups, Phase::Begins, Phase::Commits];
+const BACKGROUND_PERIOD: Duration = Duration::from_millis(50);
+const PHASES: [Phase; 7] = [
+    Phase::Warming,
+    Phase::Lookups,
+    Phase::Versions,
+    Phase::Begins,
+    Phase::Locked,
+    Phase::Commits,
+    Phase::Half,
+];
 
 #[derive(Clone, Debug, PartialEq, clap::Args, Serialize, Deserialize)]
 pub struct Directory {
@@ -61,9 +69,16 @@ enum Phase {
     Warming,
     /// Small reads inside transactions that stay open, all at one version, as a job's are.
     Lookups,
+    /// As the last, but each client moves on to the newest version every second.
+    Versions,
     /// A transaction for each small read.
     Begins,
+    /// Small commits that take their locks at a begin call.
+    Locked,
+    /// Small assignments, as fast as they go.
     Commits,
+    /// Likewise, at half that rate.
+    Half,
     /// One committer on each node, while two voters die.
     Failover,
 }
@@ -99,7 +114,7 @@ impl Directory {
         team.snapshot("load", &mut log)?;
         let mut pinned = Some(cells.open(&team.pool, None)?);
         for phase in PHASES {
-            pinned.take_if(|_| phase == Phase::Begins);
+            pinned.take_if(|_| phase == Phase::Versions);
             let at = pinned.as_ref().map(Transaction::version);
             log.merge(self.run(phase, at, &cells, &mut committers)?);
             team.snapshot(&phase.name(), &mut log)?;
@@ -124,16 +139,26 @@ impl Directory {
         let (name, until) = (phase.name(), Instant::now() + Duration::from_secs(self.seconds));
         Log::of_threads(committers.iter_mut().enumerate(), |(place, client), log| {
             log.mark(&name);
+            client.locks_first = phase == Phase::Locked;
             match (phase, place) {
-                (Phase::Commits, _) => {
-                    client.commit_until(cells, until, Duration::ZERO, "commit", log)
+                (Phase::Locked, _) => client.commit_until(cells, until, None, "locked_commit", log),
+                (Phase::Commits, _) => client.commit_until(cells, until, None, "commit", log),
+                (Phase::Half, _) => {
+                    let period = Some(2 * client.period);
+                    client.commit_until(cells, until, period, "commit_at_half_load", log);
                 }
                 (_, 0) => {
                     let name = format!("commit_during_{name}");
-                    client.commit_until(cells, until, BACKGROUND_PAUSE, &name, log);
+                    client.commit_until(cells, until, Some(BACKGROUND_PERIOD), &name, log);
                 }
                 (Phase::Warming | Phase::Lookups, _) => {
                     cells.look_up_until(&cells.open(&client.pool, at)?, until, &name, log)?;
+                }
+                (Phase::Versions, _) => {
+                    while Instant::now() < until {
+                        let next = until.min(Instant::now() + Duration::from_secs(1));
+                        cells.look_up_until(&cells.open(&client.pool, None)?, next, &name, log)?;
+                    }
                 }
                 (Phase::Begins, _) => cells.begin_until(&client.pool, until, log)?,
                 (Phase::Failover, _) => {}
@@ -169,17 +194,31 @@ impl Directory {
     pub fn report(&self, log: &Log, report: &mut Report) {
         let skew = Duration::from_millis(self.clock_skew_ms);
         report.check(freshness::holds(log, skew), "a begin missed a commit that had returned");
-        report.check(log.count("failed_commit") == 0, "a commit failed without a fault");
+        let failed = ["failed_commit", "failed_locked_commit", "failed_commit_at_half_load"];
+        report.check(
+            failed.iter().all(|name| log.count(name) == 0),
+            "a commit failed without a fault",
+        );
         let rate = |count: u64, phase| count as f64 / log.seconds(phase, phase);
         let (lookups, begins) = (log.latency("lookups").count, log.latency("begin_and_read").count);
         report.figure("load_commits_per_s", rate(log.latency("load_commit").count, "load"));
         let cold = log.latency("warming").count;
         report.figure("warming_lookups_per_s", rate(cold, "warming"));
         report.figure("lookups_per_s", rate(lookups, "lookups"));
+        report.figure(
+            "lookups_across_versions_per_s",
+            rate(log.latency("versions").count, "versions"),
+        );
+        report.figure("locked_commits_per_s", rate(log.latency("locked_commit").count, "locked"));
+        report.figure(
+            "half_load_commits_per_s",
+            rate(log.latency("commit_at_half_load").count, "half"),
+        );
         report.figure("begins_per_s", rate(begins, "begins"));
         report.figure("commits_per_s", rate(log.latency("commit").count, "commits"));
 
-        let names = ["empty", "load", "warming", "lookups", "begins", "commits"];
+        let names =
+            ["empty", "load", "warming", "lookups", "versions", "begins", "locked", "commits"];
         let intervals = names.windows(2).filter_map(|pair| log.interval(pair[0], pair[1]));
         let intervals: Vec<_> = intervals.collect();
         for (name, interval) in names[1..].iter().zip(&intervals) {
@@ -187,7 +226,7 @@ impl Directory {
             let directory_cores = interval.leader_cores("directory_cpu_us");
             report.figure(&format!("{name}_leader_directory_thread_cores"), directory_cores);
         }
-        let [load, warming, looking, beginning, _] = &intervals[..] else { return };
+        let [load, warming, looking, _, beginning, ..] = &intervals[..] else { return };
         let share =
             |interval: &Interval, name, of: u64| interval.gains(name).sum() as f64 / of as f64;
         report.figure("warming_share_at_a_voter", share(warming, "map_pages_fetched", cold));

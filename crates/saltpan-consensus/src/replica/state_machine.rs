@@ -98,10 +98,11 @@ impl StateMachine {
 }
 
 fn is_relied_on(command: &Command) -> bool {
-    use Command::{Catalog, Close, Commit, Drain, Publish, Refuse, Stage, Undrain};
+    use Command::{Catalog, Close, Commit, Drain, LockAndCommit, Publish, Refuse, Stage, Undrain};
     matches!(
         command,
         Commit(_)
+            | LockAndCommit { .. }
             | Stage(_)
             | Publish { .. }
             | Catalog { .. }

@@ -13,6 +13,7 @@ use saltpan_proto::{
 use tokio::time::{Instant, timeout_at};
 
 use super::begin_query::{ask_at, ask_in_batch};
+use super::deferred_lock::DeferredLock;
 use super::outgoing::Outgoing;
 use super::{ArrayMap, Draft, OpenRange, Role, Transaction};
 use crate::calls::{Backoff, unexpected};
@@ -32,9 +33,17 @@ pub struct BeginRequest {
     pub at: Option<Version>,
     /// The batch of which it is a part.
     pub batch: Option<TxnId>,
+    /// The commit may take the lock, if this is one small write. The caller shows the open
+    /// transaction to nobody, and runs it again without this if it is refused.
+    pub may_defer_lock: bool,
 }
 
 impl BeginRequest {
+    fn lock_request(&self, txn: TxnId) -> LockRequest {
+        let Self { user, owner, ranges, batch, .. } = self.clone();
+        LockRequest { txn, user, owner, ranges, batch }
+    }
+
     fn any(&self, test: fn(&Intent) -> bool) -> bool {
         self.ranges.iter().any(|range| test(&range.intent))
     }
@@ -63,8 +72,13 @@ pub(crate) async fn begin(
     let pin = |pins: &mut dyn Iterator<Item = (ArrayId, Version)>| {
         node.pins.pin(pins.map(|(array, version)| Pin { array, version, uid }), request.owner.pid)
     };
-    let Footing { job, at, floor: _floor, begun } =
-        find_footing(node, &request, leave_queue_at).await?;
+    let may_defer = request.may_defer_lock && request.batch.is_none();
+    let known = may_defer.then(|| node.recent_arrays.open(&request.ranges)).flatten();
+    let rows = known.as_ref().map(|opened| opened.array.spec.rows());
+    let Footing { job, at, floor: _floor, begun } = match known {
+        Some(opened) => without_lock(node, &request, opened).await?,
+        None => find_footing(node, &request, leave_queue_at).await?,
+    };
     // A floor does not hold a version that is older than itself.
     let _early = at.map(|at| pin(&mut request.ranges.iter().map(|range| (range.array, at))));
     let (begun, maps) = match begun {
@@ -82,6 +96,10 @@ pub(crate) async fn begin(
     node.count("begins", 1);
 
     let id = job.as_ref().map_or_else(|| read_only_id(node), Job::id);
+    let deferred_lock = rows.map(|rows| DeferredLock { request: request.lock_request(id), rows });
+    if may_defer && deferred_lock.is_none() {
+        begun.ranges.iter().for_each(|opened| node.recent_arrays.note(&opened.array));
+    }
     let reads = request.ranges.iter().any(|range| range.intent.reads());
     let ranges = (begun.ranges.iter().zip(request.ranges).zip(maps))
         .map(|((opened, Declared { intent, .. }), map)| OpenRange {
@@ -102,6 +120,7 @@ pub(crate) async fn begin(
         pins: Arc::new(vec![pins].into()),
         job: job.map(Arc::new),
         inherited_job: None,
+        deferred_lock,
     })
 }
 
@@ -145,6 +164,7 @@ pub(crate) async fn begin_batch(
         outgoing: Outgoing::new(node.clone(), job.id(), Payer::of(user), false),
         job: Some(Arc::new(job)),
         inherited_job: None,
+        deferred_lock: None,
     })
 }
 
@@ -176,6 +196,7 @@ pub(crate) fn begin_spill(node: &Arc<Node>, user: &User, bytes: u64) -> Result<T
         outgoing: Outgoing::new(node.clone(), id, Payer::of(user), false),
         job: None,
         inherited_job: None,
+        deferred_lock: None,
     })
 }
 
@@ -208,6 +229,7 @@ impl Transaction {
             outgoing: Outgoing::new(self.node.clone(), id, self.outgoing.payer, false),
             job: None,
             inherited_job: writer.filter(|_| intent.writes()).cloned(),
+            deferred_lock: None,
         })
     }
 }
@@ -263,6 +285,14 @@ async fn is_leaving(node: &Node) -> bool {
     as_last_heard() && (refresh_membership(node).await.is_err() || as_last_heard())
 }
 
+async fn without_lock(node: &Arc<Node>, request: &BeginRequest, opened: Opened) -> Result<Footing> {
+    let job = Job::start_locking(node, &request.user, request.owner).await?;
+    node.count("locks_deferred", 1);
+    let floor = node.pins.floor();
+    let begun = Begun { version: floor.version, ranges: vec![opened], ..Begun::default() };
+    Ok(Footing { job: Some(job), at: None, floor, begun: Some(begun) })
+}
+
 async fn find_footing(
     node: &Arc<Node>,
     request: &BeginRequest,
@@ -310,8 +340,7 @@ async fn lock(
     let granted = |version, floor, begun| {
         Ok(Some(Footing { job: Some(job), at: Some(version), floor, begun }))
     };
-    let BeginRequest { user, owner, ranges, batch, .. } = request.clone();
-    match node.submit(Command::Lock(LockRequest { txn, user, owner, ranges, batch })).await? {
+    match node.submit(Command::Lock(request.lock_request(txn))).await? {
         Applied::Granted(version) => return granted(version, floor, None),
         Applied::Begun(begun) => return granted(begun.version, floor, Some(begun)),
         Applied::Queued => {}

@@ -13,6 +13,7 @@ use saltpan_proto::{
 use saltpan_runtime::Counter;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::deferred_lock::{DeferredLock, await_grant};
 use super::staged::{PIECES_PER_TILE, place_appends, split, weight_in_pieces};
 use super::{Role, Transaction};
 use crate::calls::unexpected;
@@ -53,6 +54,9 @@ pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Commit
         }
     };
     job.mark_committed();
+    if txn.is_lock_deferred() {
+        txn.node.recent_arrays.note(&txn.opened[0].array);
+    }
     let batch = if let Role::Part(batch, _) = txn.role { Some(batch) } else { None };
     txn.pins.lock().push(pin_written(txn, batch, committed.version));
     txn.node.pins.observe(committed.version);
@@ -121,6 +125,12 @@ async fn protect_and_publish(
         };
         let next_floor = txn.node.pins.floor();
         txn.outgoing.mark_proposed();
+        let command = match (command, txn.deferred_lock.clone()) {
+            (Command::Commit(commit), Some(DeferredLock { request, rows })) => {
+                Command::LockAndCommit { request, rows, commit }
+            }
+            (command, _) => command,
+        };
         match txn.node.control.submit(command, UNTIL_STOPPED).await {
             Ok(Ok(Applied::Committed(committed))) if staged_records > 0 => {
                 return with_own_appends(txn, committed);
@@ -146,6 +156,7 @@ async fn protect_and_publish(
                 txn.outgoing.replace_missing(&missing).await?;
                 unsent.clear();
             }
+            Ok(Ok(Applied::Queued)) => await_grant(&txn.node, txn.id, txn.user.uid).await?,
             Ok(Ok(Applied::TooCostly)) if !held.is_costly => held.is_costly = true,
             Ok(Ok(Applied::Crowded)) => {
                 // The floor moves up, or it would hold up the collection that makes the room.

@@ -4,6 +4,7 @@ mod begin;
 mod begin_query;
 pub(crate) mod begin_queue;
 mod commit;
+pub(crate) mod deferred_lock;
 mod draft;
 mod edge_copier;
 mod edges;
@@ -32,6 +33,7 @@ use saltpan_proto::{
 
 pub use self::begin::BeginRequest;
 pub(crate) use self::begin::{begin, begin_batch, begin_spill};
+use self::deferred_lock::DeferredLock;
 use self::draft::Draft;
 use self::forks::Forks;
 pub(crate) use self::locator::Locator;
@@ -64,6 +66,8 @@ pub struct Transaction {
     job: Option<Arc<Job>>,
     /// For a fork, the job whose writes it reads. If that aborts, they last until it is dropped.
     inherited_job: Option<Arc<Job>>,
+    /// Present if it holds no lock yet.
+    deferred_lock: Option<DeferredLock>,
 }
 
 impl Drop for Transaction {
@@ -132,6 +136,11 @@ impl Transaction {
     /// The version at which it sees the ranges that it writes.
     pub fn write_version(&self) -> Version {
         if let Role::Part(_, locked_at) = self.role { locked_at } else { self.version }
+    }
+
+    /// Whether its commit takes its lock. Its version then means nothing.
+    pub fn is_lock_deferred(&self) -> bool {
+        self.deferred_lock.is_some()
     }
 
     /// Its ranges, in the order declared.

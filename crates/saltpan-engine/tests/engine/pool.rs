@@ -95,7 +95,16 @@ pub async fn begin(
     let index = Index(vec![Axis::range(bytes.start as i64, bytes.end as i64)]);
     let (ranges, owner) =
         (vec![Declared { array, intent: intent(index) }], LockOwner { pid: 1, thread: 1 });
-    engine.begin(BeginRequest { user: operator(), owner, ranges, at: None, batch: None }).await
+    engine
+        .begin(BeginRequest {
+            user: operator(),
+            owner,
+            ranges,
+            at: None,
+            batch: None,
+            may_defer_lock: false,
+        })
+        .await
 }
 
 /// All of a transaction's one range.

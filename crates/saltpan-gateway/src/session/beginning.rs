@@ -19,7 +19,7 @@ pub(super) fn begin(
     session: Arc<Session>,
     handle: Handle,
     ranges: Vec<(Declared, Hints)>,
-    (at, batch): (Option<Version>, Option<TxnId>),
+    (at, batch, may_defer_lock): (Option<Version>, Option<TxnId>, bool),
     thread: u64,
     lock_wait_ms: Option<u64>,
 ) -> Result<Work> {
@@ -38,6 +38,7 @@ pub(super) fn begin(
         ranges: ranges.into_iter().map(|(declared, _)| declared).collect(),
         at,
         batch,
+        may_defer_lock,
     };
     let forgotten = reservation.forgotten.clone();
     let work = async move {

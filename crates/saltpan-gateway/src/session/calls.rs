@@ -29,8 +29,8 @@ pub(super) fn is_lookup(call: &Call) -> bool {
 pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<CancellationToken>) -> Work {
     let shared = session.clone();
     let started = match call {
-        Call::Begin { txn, ranges, at, timeout_ms, thread, batch } => {
-            beginning::begin(shared, txn, ranges, (at, batch), thread, timeout_ms)
+        Call::Begin { txn, ranges, at, timeout_ms, thread, batch, may_defer_lock } => {
+            beginning::begin(shared, txn, ranges, (at, batch, may_defer_lock), thread, timeout_ms)
         }
         Call::BeginBatch { txn, thread } => beginning::begin_batch(shared, txn, thread),
         Call::BeginSpill { txn, bytes } => beginning::begin_spill(&shared, txn, bytes),

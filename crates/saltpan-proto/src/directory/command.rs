@@ -45,6 +45,9 @@ pub enum Command {
     /// Publishes a transaction and frees its locks. Answers `Committed`, `StaleHolders` or
     /// `Crowded`; any error is a final refusal.
     Commit(Commit),
+    /// `Lock` and then `Commit`, in one entry. Answers `Queued` while the lock is not granted. It is
+    /// refused unless its one array still has this many `rows`.
+    LockAndCommit { request: LockRequest, rows: u64, commit: Commit },
     /// Opens a batch, whose parts will read this version. Answers `Granted`.
     OpenBatch { txn: TxnId, user: User, owner: LockOwner },
     /// Stages a part of a batch, and answers as `Commit` does. Or stages one record of a large

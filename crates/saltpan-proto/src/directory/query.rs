@@ -88,7 +88,7 @@ pub struct BeginQuery {
 }
 
 /// A transaction's view of the directory. The lists have one entry for each declared range.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Begun {
     pub version: Version,
     pub ranges: Vec<Opened>,

@@ -217,7 +217,9 @@ fn apply(
         let mut packed = 0;
         for run in tile.runs(model.bytes.len()) {
             let run = run.start..run.end.min(run.start + view.bytes.len() - packed);
-            let is_rival = |other| other > begun.write_version && Some(other) != sibling;
+            let is_rival = |other| {
+                !begun.is_lock_deferred && other > begun.write_version && Some(other) != sibling
+            };
             if let Some(other) = model.overwrite(&run, &view, packed, is_rival, commit.version) {
                 let name = txn.describe();
                 return Promise::Serialized

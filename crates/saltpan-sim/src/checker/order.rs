@@ -68,7 +68,7 @@ pub fn check_real_time(history: &History) -> Result<(), Violation> {
 fn events_of(txn: &Txn) -> Vec<(Moment, Event, &Txn)> {
     let Some((returned, Ok(begun))) = &txn.begun else { return Vec::new() };
     let mut events = vec![(*returned, Event::Learnt(begun.version), txn)];
-    if txn.at.is_none() || txn.batch.is_some() {
+    if (txn.at.is_none() || txn.batch.is_some()) && !begun.is_lock_deferred {
         events.push((txn.called, Event::Began(begun.write_version), txn));
     }
     if let (Some(called), Some(committed)) = (txn.commit_called, txn.committed()) {

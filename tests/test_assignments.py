@@ -1,0 +1,62 @@
+"""`a[i] = x`, whose commit takes its lock: one log entry, and the same rules as any other write."""
+
+import threading
+import time
+
+import numpy as np
+import pytest
+
+import saltpan
+
+
+def test_a_small_assignment_that_follows_another_does_not_ask_the_directory_to_begin(stand_ins):
+    array = stand_ins.connect(0).create("a", 4096, "u1")
+    before = stand_ins.counters("locks_deferred")[0]
+    deadline = time.monotonic() + 60
+    while stand_ins.counters("locks_deferred")[0] == before:
+        assert time.monotonic() < deadline
+        for value in range(20):
+            array[:] = value
+    assert (stand_ins.connect(1).open("a")[:] == 19).all()
+
+
+@pytest.mark.parametrize("held_s", [0.3, 2.5])
+def test_an_assignment_waits_for_a_holder_however_long(stand_ins, pool, held_s):
+    array = pool.create("a", 8, "i4")
+    other = stand_ins.connect(1).open("a")
+    assign = threading.Thread(target=lambda: array.__setitem__(np.s_[:4], 7))
+    with other.update(np.s_[:2]) as x:
+        array[4:] = 1
+        assign.start()
+        assign.join(held_s)
+        assert assign.is_alive()
+        assert not array[:4].any()
+        x[:] = 5
+    assign.join()
+    assert array[:].tolist() == [7] * 4 + [1] * 4
+
+
+def test_an_assignment_sees_rows_that_another_node_has_just_appended(stand_ins, pool):
+    for name, assign, expected in [
+        ("last", lambda a: a.__setitem__(-1, 7), [1, 1, 7]),
+        ("all", lambda a: a.__setitem__(np.s_[:], [7, 8, 9]), [7, 8, 9]),
+        ("new", lambda a: a.__setitem__(2, 7), [1, 1, 7]),
+    ]:
+        array = pool.create(name, 2, "i4")
+        with stand_ins.connect(1).open(name).append(1) as row:
+            row[:] = 2
+            array[:] = 1
+        assign(array)
+        assert array[:].tolist() == expected
+
+
+def test_an_assignment_raises_what_a_begin_would(pool):
+    array = pool.create("a", 8, "i4")
+    with array.write(np.s_[:2]):
+        array[4:] = 1
+        with pytest.raises(saltpan.Deadlock):
+            array[:] = 2
+    array[:] = 3
+    pool.delete("a")
+    with pytest.raises(saltpan.NotFound):
+        array[:] = 4
