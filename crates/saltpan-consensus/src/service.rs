@@ -8,10 +8,11 @@ use futures::future::BoxFuture;
 use saltpan_proto::{NodeId, Version};
 use saltpan_runtime::{Handler, Lane, Message, Service, Unreachable};
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use crate::shared::{SERVED_KIB, Shared};
 use crate::watermark;
-use crate::wire::{Call, Envelope, Reply, Report, Request, Response, weight_kib};
+use crate::wire::{Call, Envelope, LEADER_POLL_HOLD, Reply, Report, Request, Response, weight_kib};
 
 impl Handler for Shared {
     fn handle(self: Arc<Self>, request: Message) -> BoxFuture<'static, Message> {
@@ -19,6 +20,9 @@ impl Handler for Shared {
             return std::future::ready(Message::default()).boxed();
         };
         self.view.lock().learn_commit(committed);
+        if let Call::Poll { .. } | Call::AwaitLeader { .. } | Call::Relay { .. } = call {
+            self.host.metrics().counter("directory_polls_served").add(1);
+        }
         if let Call::Relay { to, request } = call {
             return Box::pin(async move {
                 let reply = self.relay(&to, request).await;
@@ -29,6 +33,16 @@ impl Handler for Shared {
             return Box::pin(async move {
                 let reply = watermark::flush(&self, committed).await;
                 self.response(voter_set_since, reply)
+            });
+        }
+        if let Call::AwaitLeader { sender, after_term } = call {
+            self.hear_from(&sender);
+            return Box::pin(async move {
+                let changed = self.leader_changed.notified();
+                if self.leader.lock().as_ref().is_none_or(|leader| leader.term <= after_term) {
+                    let _ = timeout(LEADER_POLL_HOLD, changed).await;
+                }
+                self.response(voter_set_since, Reply::Report(self.report(sender.node, None)))
             });
         }
         let share = match call {

@@ -199,7 +199,10 @@ impl Shared {
     /// Asks a node for its report, and for its membership too if `with_membership`.
     pub async fn poll(&self, to: &str, with_membership: bool) -> Result<Report, Unreachable> {
         let membership = with_membership.then(|| self.view.lock().membership.changed);
-        let request = self.poll_request(membership);
+        self.ask_for_report(to, self.poll_request(membership)).await
+    }
+
+    pub async fn ask_for_report(&self, to: &str, request: Message) -> Result<Report, Unreachable> {
         let Reply::Report(mut report) = self.call(to, Lane::Control, request).await? else {
             return Err(Unreachable::Lost);
         };

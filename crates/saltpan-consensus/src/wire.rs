@@ -1,6 +1,7 @@
 //! The messages of `Service::Directory`, and the entries of the log.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use saltpan_proto::directory::{
@@ -14,6 +15,8 @@ use crate::Position;
 use crate::identity::{Rank, Sender};
 use crate::match_indexes::MatchIndexes;
 use crate::voter_set::VoterSet;
+
+pub(crate) const LEADER_POLL_HOLD: Duration = Duration::from_millis(300);
 
 /// The memory that a request takes once it is decoded, and `extra_kib`. At most half of the caller's
 /// share, so that small calls cannot keep the largest out for ever.
@@ -74,6 +77,11 @@ pub(crate) enum Call {
     Poll {
         sender: Sender,
         membership: Option<Version>,
+    },
+    /// A `Poll` that is answered once a leader of a later term is known, or after [`LEADER_POLL_HOLD`].
+    AwaitLeader {
+        sender: Sender,
+        after_term: u64,
     },
     /// An encoded [`Request`] to pass on, from a node that cannot reach `to` itself.
     Relay {

@@ -1,4 +1,7 @@
 //! Leader discovery: looks for the leader while any call suspects it, and works out why there is none.
+//!
+//! Every node does this at once, just when the voters have an election to hold. So a voter *holds*
+//! each poll until it knows of a new leader, and other nodes are asked only when the voters fail.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -6,18 +9,22 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltpan_proto::NodeId;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::recovery_poll::remedy;
 use crate::shared::{RelayRoute, Shared};
 use crate::voter_set::{VoterSet, list};
-use crate::wire::{Activity, Report};
+use crate::wire::{Activity, Call, LEADER_POLL_HOLD, Report};
 
 pub(super) const ROUND: Duration = Duration::from_millis(50);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The pause before a node that did not answer is asked again, for each member of the pool.
+const RETRY_PAUSE_PER_MEMBER: Duration = Duration::from_micros(500);
 const RELAY_PAUSE: Duration = Duration::from_millis(250);
-/// The voters that we know may all have been replaced, so a few other nodes are asked too.
+/// The voters that we know may all have been replaced, so other nodes are asked too: this many in
+/// each round while no voter answers, and otherwise one whenever the search has gone on so long.
 const OTHERS_PER_ROUND: usize = 3;
+const ASK_ANOTHER_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Search {
@@ -25,8 +32,21 @@ struct Search {
     under_way: BTreeSet<String>,
     /// The voters through which the leader is being asked.
     relays_under_way: BTreeSet<String>,
-    /// The last answer from each address that gave one when it was last asked.
-    reports: BTreeMap<String, Report>,
+    /// What each address last said, or `None` if it did not answer, and when.
+    reports: BTreeMap<String, (Option<Report>, Instant)>,
+    rounds_without_leader: u32,
+}
+
+impl Search {
+    /// What an address has said or failed to say lately, if it has been asked.
+    fn recent(&self, address: &str) -> Option<Option<Activity>> {
+        let (report, at) = self.reports.get(address)?;
+        (at.elapsed() < 2 * POLL_TIMEOUT).then(|| report.as_ref().map(|report| report.activity))
+    }
+
+    fn activity(&self, address: &str) -> Activity {
+        self.recent(address).flatten().unwrap_or_default()
+    }
 }
 
 pub(crate) async fn run(shared: Arc<Shared>) {
@@ -34,7 +54,7 @@ pub(crate) async fn run(shared: Arc<Shared>) {
     loop {
         shared.leader_suspected.notified().await;
         try_relays(&shared, &search);
-        let addresses = addresses_to_ask(&shared, &search.lock());
+        let addresses = addresses_to_ask(&shared, &mut search.lock());
         for address in addresses {
             if search.lock().under_way.insert(address.clone()) {
                 shared.host.spawn(ask(shared.clone(), search.clone(), address));
@@ -44,59 +64,84 @@ pub(crate) async fn run(shared: Arc<Shared>) {
     }
 }
 
-/// While the leader does not answer, calls go through the voter that last got an answer from it.
-/// All are tried at once: taking them in turn could outlast this node's lease.
+/// While the leader does not answer, calls go through a voter that still hears it. All are tried at
+/// once: taking them in turn could outlast this node's lease.
 fn try_relays(shared: &Arc<Shared>, search: &Arc<Mutex<Search>>) {
     let Some(leader) = shared.leader.lock().as_ref().map(|leader| leader.address.clone()) else {
         return;
     };
     let mut known = search.lock();
-    if known.reports.contains_key(&leader) && !known.under_way.contains(&leader) {
+    let answered = known.reports.get(&leader).filter(|(report, _)| report.is_some());
+    if answered.is_some_and(|(_, at)| at.elapsed() < 2 * LEADER_POLL_HOLD) {
         return;
     }
     for via in shared.relays_to(&leader) {
-        if known.relays_under_way.insert(via.clone()) {
-            let relay_route = RelayRoute { leader: leader.clone(), via };
-            shared.host.spawn(try_relay_route(shared.clone(), search.clone(), relay_route));
+        if known.activity(&via) == Activity::Following && known.relays_under_way.insert(via.clone())
+        {
+            let route = RelayRoute { leader: leader.clone(), via };
+            shared.host.spawn(try_relay(shared.clone(), search.clone(), route));
         }
     }
 }
 
-async fn try_relay_route(shared: Arc<Shared>, search: Arc<Mutex<Search>>, relay_route: RelayRoute) {
-    let answers =
-        timeout(POLL_TIMEOUT, shared.answers_through(&relay_route.via, &relay_route.leader)).await;
-    if answers == Ok(true) {
-        *shared.relay_route.lock() = Some(relay_route.clone());
+async fn try_relay(shared: Arc<Shared>, search: Arc<Mutex<Search>>, route: RelayRoute) {
+    if timeout(POLL_TIMEOUT, shared.answers_through(&route.via, &route.leader)).await == Ok(true) {
+        *shared.relay_route.lock() = Some(route.clone());
     }
-    sleep(RELAY_PAUSE).await;
-    search.lock().relays_under_way.remove(&relay_route.via);
+    sleep(RELAY_PAUSE.max(retry_pause(&shared))).await;
+    search.lock().relays_under_way.remove(&route.via);
 }
 
-fn addresses_to_ask(shared: &Shared, search: &Search) -> BTreeSet<String> {
+fn retry_pause(shared: &Shared) -> Duration {
+    RETRY_PAUSE_PER_MEMBER * shared.view.lock().membership.members.len() as u32
+}
+
+fn addresses_to_ask(shared: &Shared, search: &mut Search) -> BTreeSet<String> {
     let mut addresses = shared.view.lock().voter_addresses();
-    let leads =
-        |address| search.reports.get(address).is_some_and(|r| r.activity == Activity::Leading);
-    if !addresses.iter().any(leads) {
-        let mut others = Vec::from_iter(&shared.all_addresses() - &addresses);
-        others.retain(|other| *other != shared.config.address);
-        for _ in 0..OTHERS_PER_ROUND.min(others.len()) {
-            addresses.insert(others.swap_remove(shared.host.random() as usize % others.len()));
-        }
+    let has_leader = addresses.iter().any(|voter| search.activity(voter) == Activity::Leading);
+    search.rounds_without_leader = if has_leader { 0 } else { search.rounds_without_leader + 1 };
+    let is_absent =
+        |voter: &String| matches!(search.recent(voter), Some(None | Some(Activity::Absent)));
+    let count = if addresses.iter().all(is_absent) {
+        OTHERS_PER_ROUND
+    } else if ROUND * search.rounds_without_leader >= ASK_ANOTHER_AFTER {
+        search.rounds_without_leader = 0;
+        1
+    } else {
+        return addresses;
+    };
+    let mut others = Vec::from_iter(&shared.all_addresses() - &addresses);
+    others.retain(|other| *other != shared.config.address);
+    for _ in 0..count.min(others.len()) {
+        addresses.insert(others.swap_remove(shared.host.random() as usize % others.len()));
     }
     addresses
 }
 
+/// The first poll of a search is not held, so that a relay or a diagnosis does not wait for it.
 async fn ask(shared: Arc<Shared>, search: Arc<Mutex<Search>>, address: String) {
-    let report = timeout(POLL_TIMEOUT, shared.poll(&address, false)).await;
-    let mut search = search.lock();
-    search.under_way.remove(&address);
-    match report {
-        Ok(Ok(report)) => search.reports.insert(address, report),
-        _ => search.reports.remove(&address),
+    let sender = shared.sender();
+    let call = if search.lock().activity(&address) > Activity::Absent {
+        let term = shared.leader.lock().as_ref().map_or(0, |leader| leader.term);
+        Call::AwaitLeader { sender, after_term: term }
+    } else {
+        Call::Poll { sender, membership: None }
     };
-    let reports = search.reports.values().map(|report| (report.sender.node, report)).collect();
-    let diagnosis = diagnose(&shared.view.lock().voter_set, &reports);
-    *shared.diagnosis.lock() = diagnosis;
+    let report = timeout(POLL_TIMEOUT, shared.ask_for_report(&address, shared.request(call))).await;
+    let report = report.ok().and_then(Result::ok);
+    let pause = report.is_none().then(|| retry_pause(&shared));
+    {
+        let mut search = search.lock();
+        search.reports.insert(address.clone(), (report, Instant::now()));
+        let reports = search.reports.values().filter_map(|(report, _)| report.as_ref());
+        let reports = reports.map(|report| (report.sender.node, report)).collect();
+        let diagnosis = diagnose(&shared.view.lock().voter_set, &reports);
+        *shared.diagnosis.lock() = diagnosis;
+    }
+    if let Some(pause) = pause {
+        sleep(pause).await;
+    }
+    search.lock().under_way.remove(&address);
 }
 
 fn diagnose(voter_set: &VoterSet, reports: &BTreeMap<NodeId, &Report>) -> String {

@@ -389,3 +389,26 @@ fn with_any_two_nodes_down_no_commit_waits_long_for_a_witness() {
         }
     });
 }
+
+#[test]
+fn a_failover_costs_each_node_of_a_large_pool_few_polls() {
+    for_seeds(0..2, async |world| {
+        let pool = Pool::up(world, 64).await;
+        let leader = pool.leader().unwrap();
+        let voter = pool.voters().into_iter().find(|&voter| voter != leader).unwrap();
+        let others = pool.all_but(&pool.voters());
+        let polls = || -> u64 {
+            let of = |&node: &usize| {
+                pool.nodes[node].host.host().metrics().counter("directory_polls_served").get()
+            };
+            pool.all().iter().map(of).sum()
+        };
+        let (before, killed_at) = (polls(), pool.world.now());
+        [leader, voter].into_iter().for_each(|node| pool.kill(node));
+        pool.write(others[0], seconds(2)).await.unwrap();
+        let stall = pool.world.now() - killed_at;
+        sleep(seconds(1)).await;
+        let each = (polls() - before) / others.len() as u64;
+        assert!(each <= 20, "{each} polls served for each node, in a stall of {stall:?}");
+    });
+}
