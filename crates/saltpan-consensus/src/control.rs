@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use saltpan_directory::first_allowance;
 use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, HeartbeatReply, Membership, Query,
 };
@@ -14,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::client::{NoAnswer, Readers, call_leader, discovery};
 use crate::shared::Shared;
 use crate::store::StoreError;
-use crate::wire::{Call, Freshness, Reply, weight_kib};
+use crate::wire::{Call, Freshness, Reply, Submission, weight_kib};
 use crate::{Config, DuplicateNode, Role, duplicates, supervisor, watermark};
 
 /// An entry must fit in a message with room to spare, and in a voter's memory several times.
@@ -72,8 +73,15 @@ impl Control {
         within: Duration,
     ) -> Result<Result<Applied>, NoAnswer> {
         let (caller, started) = (Caller::of_this_task(), Instant::now());
-        let request =
-            self.shared.request(Call::Submit { caller, command, instance: self.instance() });
+        let reporter = match command {
+            Command::Missing { node, .. } | Command::Found { node, .. } => {
+                Some((node, self.instance()))
+            }
+            _ => None,
+        };
+        let allowance = first_allowance(&command);
+        let submission = Submission { reporter, ..Submission::new(caller, command, allowance) };
+        let request = self.shared.request(Call::Submit(submission));
         if request.head.len() > MAX_COMMAND_BYTES {
             let size_mib = request.head.len() >> 20;
             return Ok(Err(Error::BadValue(format!(

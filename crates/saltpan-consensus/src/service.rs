@@ -12,7 +12,9 @@ use tokio::time::timeout;
 
 use crate::shared::{SERVED_KIB, Shared};
 use crate::watermark;
-use crate::wire::{Call, Envelope, LEADER_POLL_HOLD, Reply, Report, Request, Response, weight_kib};
+use crate::wire::{
+    Call, Envelope, LEADER_POLL_HOLD, Reply, Report, Request, Response, Submission, weight_kib,
+};
 
 impl Handler for Shared {
     fn handle(self: Arc<Self>, request: Message) -> BoxFuture<'static, Message> {
@@ -46,7 +48,7 @@ impl Handler for Shared {
             });
         }
         let share = match call {
-            Call::Submit { caller, .. } | Call::Ask { caller, .. } => {
+            Call::Submit(Submission { caller, .. }) | Call::Ask { caller, .. } => {
                 Some(self.served.try_take(caller, weight_kib(&request, 1, SERVED_KIB)))
             }
             _ => None,

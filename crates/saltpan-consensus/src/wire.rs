@@ -7,7 +7,7 @@ use bytes::Bytes;
 use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, HeartbeatReply, Membership, Query,
 };
-use saltpan_proto::{NodeId, Result, Version};
+use saltpan_proto::{NodeId, Result, Version, codec};
 use saltpan_runtime::{Caller, Message};
 use serde::{Deserialize, Serialize};
 
@@ -53,12 +53,7 @@ pub(crate) enum Call {
         offset: u64,
         bytes: Bytes,
     },
-    /// `instance` is that of the process that sends it.
-    Submit {
-        caller: Caller,
-        command: Command,
-        instance: u64,
-    },
+    Submit(Submission),
     /// `hold_ms` is how long the answer may be held back while it is *Pending*.
     Ask {
         caller: Caller,
@@ -90,6 +85,24 @@ pub(crate) enum Call {
     },
     /// Save now the commit that comes with this: only three voters have it. Answered once synced.
     FlushWatermark,
+}
+
+/// A command, encoded by its sender so that the leader decodes it only to apply it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Submission {
+    pub caller: Caller,
+    /// An encoded [`Record::Command`], and its allowance.
+    pub record: Bytes,
+    pub allowance: u64,
+    /// For a report about a node's disk: that node, and the instance of the process that sends it.
+    pub reporter: Option<(NodeId, u64)>,
+}
+
+impl Submission {
+    pub fn new(caller: Caller, command: Command, allowance: u64) -> Self {
+        let record = codec::encode(&Record::Command(command, allowance));
+        Self { caller, record, allowance, reporter: None }
+    }
 }
 
 /// How new an answer must be.
@@ -202,7 +215,6 @@ pub(crate) enum Record {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use saltpan_proto::codec;
 
     use super::*;
 

@@ -34,7 +34,7 @@ impl Directory {
             at: Some(self.version),
             batch: asked.batch,
         });
-        let granted = match self.enqueue(asked, budget)? {
+        let granted = match self.enqueue(asked, false, budget)? {
             Applied::Granted(granted) => granted,
             other => return Ok(other),
         };
@@ -55,19 +55,29 @@ impl Directory {
             if arrays.any(|array| array.spec.rows() != rows) {
                 self.refuse(asked.txn, Error::Refused("its array has grown; run it again".into()));
             } else if let later @ (Applied::Queued | Applied::OverBudget) =
-                self.enqueue(asked, budget)?
+                self.enqueue(asked, true, budget)?
             {
                 return Ok(later);
             }
         }
-        self.decide_commit(commit, budget)
+        let applied = self.decide_commit(commit, budget);
+        self.locks.momentary = None;
+        applied
     }
 
     /// Grants or queues an undecided transaction's request, unless that has been done.
-    fn enqueue(&mut self, asked: LockRequest, budget: &Budget) -> Result<Applied> {
+    fn enqueue(
+        &mut self,
+        asked: LockRequest,
+        is_momentary: bool,
+        budget: &Budget,
+    ) -> Result<Applied> {
         let txn = asked.txn;
         if self.locks.get(txn).is_none() {
             match self.admit(asked, budget) {
+                Ok((request, None)) if is_momentary => {
+                    self.locks.momentary = Some(Request { granted: Some(self.version), ..request });
+                }
                 Ok((request, blocker)) => self.locks.place(request, blocker, self.version),
                 Err(_) if budget.wants_more() => return Ok(Applied::OverBudget),
                 Err(error) => {

@@ -46,7 +46,10 @@ pub fn run(config: &Config) -> Result<()> {
     FlashDir::check(&config.dir, key.pool_id(), config.id)?;
     process::prepare(config.log.unwrap_or(LogFormat::Json), config.data_threads());
     // Raft and the pings have a thread to themselves, so that bulk work can never look like death.
-    let control = start_threads("control", 1)?;
+    // A large node has several, since as the leader it takes calls from every other.
+    let control_threads =
+        if config.memory >= LARGE_NODE { config.data_threads().div_ceil(3) } else { 1 };
+    let control = start_threads("control", control_threads.min(4))?;
     // A large node's directory can take seconds to write down, which must not hold up the pings.
     let raft =
         if config.memory >= LARGE_NODE { start_threads("raft", 1)? } else { control.clone() };

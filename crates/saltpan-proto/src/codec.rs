@@ -11,7 +11,11 @@ use crate::{Error, Result};
 
 /// Encodes a value.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    postcard::to_stdvec(value).expect("every saltpan type can be encoded").into()
+    // Most values are small, and then take one allocation instead of a vector's repeated growth.
+    match postcard::to_slice(value, &mut [0; 512]) {
+        Ok(small) => Bytes::copy_from_slice(small),
+        Err(_) => postcard::to_stdvec(value).expect("every saltpan type can be encoded").into(),
+    }
 }
 
 /// Decodes exactly one value. Any input is safe: garbage gives an error.

@@ -129,6 +129,14 @@ impl Cells {
     }
 }
 
+#[derive(Clone, Copy)]
+pub enum Pace {
+    /// Each commit starts this long after the last has ended.
+    Pausing(Duration),
+    /// One is due this often, and is timed from then, so that a stall counts against all that it delays.
+    Every(Duration),
+}
+
 /// A client, and what it has committed to its rows since they were loaded.
 pub struct Committer {
     pub pool: Pool,
@@ -169,22 +177,24 @@ impl Committer {
         Ok(txn.commit()?.version.0)
     }
 
-    /// Times each whole transaction under `name`. With a `period`, one is due that often, and is timed
-    /// from then, so that a stall counts against all that it delays.
+    /// Times each whole transaction, begin included, under `name`.
     pub fn commit_until(
         &mut self,
         cells: &Cells,
         until: Instant,
-        period: Option<Duration>,
+        pace: Pace,
         name: &str,
         log: &mut Log,
     ) {
         let (own_rows, failed) =
             ((cells.rows - self.number).div_ceil(cells.all_clients), format!("failed_{name}"));
         let (started, mut commits) = (Instant::now(), 0);
-        let first = started + period.unwrap_or_default().mul_f64(rand::random());
+        let offset: f64 = rand::random();
         loop {
-            let due = period.map_or_else(Instant::now, |period| first + period * commits);
+            let due = match pace {
+                Pace::Pausing(pause) => Instant::now() + pause,
+                Pace::Every(period) => started + period.mul_f64(offset + f64::from(commits)),
+            };
             if due.max(Instant::now()) >= until {
                 return self.period = (until - started) / commits.max(1);
             }

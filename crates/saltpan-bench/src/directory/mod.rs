@@ -16,7 +16,7 @@ use saltpan_client::{Transaction, Version};
 use saltpan_proto::Size;
 use serde::{Deserialize, Serialize};
 
-use self::clients::{Cells, Committer, ROW_BYTES};
+use self::clients::{Cells, Committer, Pace, ROW_BYTES};
 use crate::log::Log;
 use crate::losses::{self, STALL_LIMIT_MS, Victims};
 use crate::report::Report;
@@ -24,7 +24,8 @@ use crate::snapshot::Interval;
 use crate::team::Team;
 
 /// In the phases that are not about commits, one committer on each node goes on at this pace.
-const BACKGROUND_PERIOD: Duration = Duration::from_millis(50);
+const BACKGROUND: Pace = Pace::Pausing(Duration::from_millis(50));
+const FLAT_OUT: Pace = Pace::Pausing(Duration::ZERO);
 const PHASES: [Phase; 7] = [
     Phase::Warming,
     Phase::Lookups,
@@ -141,15 +142,17 @@ impl Directory {
             log.mark(&name);
             client.locks_first = phase == Phase::Locked;
             match (phase, place) {
-                (Phase::Locked, _) => client.commit_until(cells, until, None, "locked_commit", log),
-                (Phase::Commits, _) => client.commit_until(cells, until, None, "commit", log),
+                (Phase::Locked, _) => {
+                    client.commit_until(cells, until, FLAT_OUT, "locked_commit", log)
+                }
+                (Phase::Commits, _) => client.commit_until(cells, until, FLAT_OUT, "commit", log),
                 (Phase::Half, _) => {
-                    let period = Some(2 * client.period);
-                    client.commit_until(cells, until, period, "commit_at_half_load", log);
+                    let pace = Pace::Every(2 * client.period);
+                    client.commit_until(cells, until, pace, "commit_at_half_load", log);
                 }
                 (_, 0) => {
                     let name = format!("commit_during_{name}");
-                    client.commit_until(cells, until, Some(BACKGROUND_PERIOD), &name, log);
+                    client.commit_until(cells, until, BACKGROUND, &name, log);
                 }
                 (Phase::Warming | Phase::Lookups, _) => {
                     cells.look_up_until(&cells.open(&client.pool, at)?, until, &name, log)?;

@@ -164,8 +164,8 @@ impl Replica {
                     (Freshness::Newest, None) => question.decline(),
                 }
             }
-            (Call::Submit { caller, command, instance }, Some(leader)) => {
-                leader.handle_submit(state, caller, command, instance, responder);
+            (Call::Submit(submission), Some(leader)) => {
+                leader.handle_submit(state, submission, responder);
             }
             (Call::Admit { sender, committed }, Some(leader)) => {
                 leader.handle_admit(state, &sender, committed, responder);

@@ -93,6 +93,9 @@ pub(crate) struct Locks {
     /// The waiters that the command being applied has granted or ended.
     #[serde(skip)]
     settled: Vec<TxnId>,
+    /// Granted for the command being applied and no longer, so it is in no index.
+    #[serde(skip)]
+    pub momentary: Option<Request>,
 }
 
 /// The ways to find requests other than by their bytes.
@@ -170,7 +173,8 @@ impl Locks {
     }
 
     pub fn get(&self, txn: TxnId) -> Option<&Request> {
-        self.by_ticket(*self.lookup.tickets.get(&txn)?)
+        let momentary = self.momentary.as_ref().filter(|request| request.asked.txn == txn);
+        momentary.or_else(|| self.by_ticket(*self.lookup.tickets.get(&txn)?))
     }
 
     pub fn by_ticket(&self, ticket: Ticket) -> Option<&Request> {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use raft::ReadState;
 use saltpan_directory::Steward;
-use saltpan_proto::directory::{Applied, Command, Heartbeat, Upkeep};
+use saltpan_proto::directory::{Applied, Heartbeat, Upkeep};
 use saltpan_proto::{Error, NodeId};
 use saltpan_runtime::Caller;
 
@@ -28,7 +28,7 @@ use super::transport::Transport;
 use crate::identity::Sender;
 use crate::inbox::{Responder, decline};
 use crate::position::Position;
-use crate::wire::{Admission, Reply};
+use crate::wire::{Admission, Reply, Submission};
 
 /// Lasts for one term. Dropping it tells every waiting caller to try again.
 #[derive(Default)]
@@ -64,19 +64,17 @@ impl Leadership {
     pub fn handle_submit(
         &mut self,
         state: &StateMachine,
-        caller: Caller,
-        command: Command,
-        instance: u64,
+        submission: Submission,
         responder: Responder,
     ) {
         // What a clone finds on its disk says nothing about the node's own.
-        if let Command::Missing { node, .. } | Command::Found { node, .. } = &command
-            && state.member(*node).is_none_or(|member| member.instance != instance)
+        if let Some((node, instance)) = submission.reporter
+            && state.member(node).is_none_or(|member| member.instance != instance)
         {
             let why = format!("this process has not joined the pool as node {node}");
             return drop(responder.send(Reply::Applied(Err(Error::Unavailable(why)))));
         }
-        self.pipeline.queue(caller, command, Some(responder));
+        self.pipeline.submit(submission, responder);
     }
 
     /// A node that has moved must join first. That fences the process at its old address, which
@@ -230,7 +228,7 @@ impl Leadership {
             // What is done for a user's waiters takes that user's turn.
             Upkeep::Overtake { txn } => {
                 let caller = state.directory.lock_user(txn).map_or(Caller::Pool, Caller::User);
-                self.pipeline.queue(caller, Command::Upkeep(upkeep), None);
+                self.pipeline.queue_upkeep(caller, upkeep);
             }
             Upkeep::Expire { .. } => self.unconfirmed.expiries.push(upkeep),
             // A drained node may be switched off, so it first leaves the voter set. This comes again.

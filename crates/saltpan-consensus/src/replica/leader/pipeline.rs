@@ -13,7 +13,7 @@ use super::proposals::{Charge, Proposals};
 use crate::inbox::{Responder, decline};
 use crate::position::Position;
 use crate::replica::raft_node::RaftNode;
-use crate::wire::Record;
+use crate::wire::{Record, Submission};
 
 /// Raft takes or declines a batch whole, so one that is large is not made larger.
 const MAX_BATCH_BYTES: usize = 1 << 20;
@@ -46,9 +46,22 @@ pub(super) struct Waiter {
 
 impl Pipeline {
     /// Queues a command for its caller's turn.
-    pub(super) fn queue(&mut self, caller: Caller, command: Command, responder: Option<Responder>) {
-        let charge = Charge { caller, allowance: first_allowance(&command) };
-        self.queue_with(charge, command, Waiter { responder, ..Waiter::default() });
+    pub(super) fn submit(&mut self, submission: Submission, responder: Responder) {
+        self.queue(submission, Waiter { responder: Some(responder), ..Waiter::default() });
+    }
+
+    /// Likewise for what the leader does on a caller's behalf.
+    pub(super) fn queue_upkeep(&mut self, caller: Caller, upkeep: Upkeep) {
+        let reviews = match upkeep {
+            Upkeep::ReviewWaiters { uid } | Upkeep::FinishBatches { uid } => Some(uid),
+            _ => None,
+        };
+        let command = Command::Upkeep(upkeep);
+        let allowance = first_allowance(&command);
+        self.queue(
+            Submission::new(caller, command, allowance),
+            Waiter { reviews, ..Waiter::default() },
+        );
     }
 
     /// Queues a command whose allowance has run out, with a larger one.
@@ -56,23 +69,14 @@ impl Pipeline {
         if let Some(Charge { caller, allowance }) = waiter.charge
             && let Ok(Record::Command(command, _)) = codec::decode(record)
         {
-            self.queue_with(
-                Charge { caller, allowance: next_allowance(allowance) },
-                command,
-                waiter,
-            );
+            self.queue(Submission::new(caller, command, next_allowance(allowance)), waiter);
         }
     }
 
-    fn queue_with(&mut self, charge: Charge, command: Command, mut waiter: Waiter) {
-        if let Command::Upkeep(Upkeep::ReviewWaiters { uid } | Upkeep::FinishBatches { uid }) =
-            command
-        {
-            self.reviewing.insert(uid);
-            waiter.reviews = Some(uid);
-        }
-        let entry = entry_of(&Record::Command(command, charge.allowance));
-        self.queued.push(charge, (entry, waiter));
+    fn queue(&mut self, Submission { caller, record, allowance, .. }: Submission, waiter: Waiter) {
+        self.reviewing.extend(waiter.reviews);
+        let entry = Entry { data: record, ..Entry::default() };
+        self.queued.push(Charge { caller, allowance }, (entry, waiter));
     }
 
     /// Goes on with the batches and the waiters for which the entries so far had no steps left.
@@ -85,7 +89,7 @@ impl Pipeline {
         work.extend(batches.map(|uid| (uid, Upkeep::FinishBatches { uid })));
         work.retain(|uid, _| !self.reviewing.contains(uid));
         for (uid, upkeep) in work {
-            self.queue(Caller::User(uid), Command::Upkeep(upkeep), None);
+            self.queue_upkeep(Caller::User(uid), upkeep);
         }
     }
 
