@@ -13,6 +13,9 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [versioned-map](versioned-map.md) | How is a map of a million entries kept at many versions? |
 | [range-locks](range-locks.md) | How are locks exact to the byte, fair, and cheap? |
 | [bounded-work](bounded-work.md) | How is the work of any log entry bounded, and shared among users? |
+| [fairness](fairness.md) | Which few mechanisms keep one user from crowding out another? |
+| [one-entry-writes](one-entry-writes.md) | How does `a[i] = x` take one log entry, and what limits small commits? |
+| [failover](failover.md) | Why did a failover grow with the pool? |
 | [tiles](tiles.md) | How is a tile of a million rows one entry of the map, and its halo cheap to read? |
 | [collection](collection.md) | When may an old version go, if reads are not logged? |
 | [consensus-library](consensus-library.md) | Which Raft library, and what is built around it? |

@@ -1,0 +1,35 @@
+# One log entry for a small write
+
+**Problem.** A small write took two entries, a lock and a commit: ten of its thirteen syncs, and nearly all of the leader's thread, which
+stopped at 13,000 commits a second ([small-commits](small-commits.md), [directory-scale](directory-scale.md)).
+
+## Which writes can do with one
+
+A `write` range is held exclusively from begin to end. That is a promise, and a program can see it: it can use a range as a mutex.
+
+| Option, weighed on paper | Verdict |
+|---|---|
+| Take every small write's lock at its commit, or only if it stays open for long | Breaks that promise. And an end call cannot queue for more than 10 s. |
+| Keep such locks in the leader's memory, and log them only on a conflict | A begin still needs a round trip and a quorum, which cost more than the sync. Every failover would refuse the open writes. |
+| **Only for `a[i] = x` and `Pool::assign`, whose open transaction nobody sees** | Chosen. |
+
+Such a begin now stays on its node. It resolves the range against what the node last heard of the array, the bytes go to their holders,
+and one entry, `LockAndCommit`, checks the rights, the shape and the lock, and publishes. Two assignments never wait for each other.
+
+What can go wrong, and what happens then:
+
+- **The lock is held.** The entry queues like any request, and the commit goes on when it is granted. After 1 s it is refused, and the
+  client repeats the write with an ordinary begin, which may wait for ever. Refusing at once would be simpler, but the directory
+  remembers each refusal for days, and an ordinary job on contended cells would have used up its share of them.
+- **The array has grown**, so `a[-1]` means other bytes. The entry names the rows that it assumed, and is refused and repeated. The node
+  then stops deferring for that array.
+- **The directory has stopped.** A begin would have said `Unavailable`; a commit can only say `OutcomeUnknown`. So a node defers only
+  within 250 ms of the directory's last answer about that array. A lone write still takes two entries. A run of writes takes one each.
+
+Half of the simulation's small writes take this path, and its checker sees to it that none lands on a range that another holds.
+
+## The leader's thread
+
+Its profile was flat, so the gains are from doing less: the sender encodes the record, where the leader decoded it, encoded it and
+decoded it again; a lock that lasts one entry goes into no index; and a small message takes one allocation. A node of 1 GiB or more
+takes its calls on up to four threads.
