@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::LockOwner;
-use saltpan_proto::{ArrayId, Error, Life, NodeId, Result, TxnId, User, Version};
+use saltpan_proto::{ArrayId, Error, Life, NodeId, Result, Tile, TxnId, User, Version};
 use serde::{Deserialize, Serialize};
 
 /// In the order in which the leader works on a user's batches.
@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 pub(crate) enum Phase {
     /// It will commit, and its pieces are moving into the real maps, where nobody sees them yet.
     Publishing,
+    /// Its end has been asked for, and the entries that it cuts are being split. It is still undecided,
+    /// and is open again after that.
+    Splitting,
     /// It has been decided. Its staging arrays and its locks are being dropped.
     Ending,
     Open,
@@ -34,6 +37,8 @@ pub(crate) struct Batch {
     pub staging: Vec<Staging>,
     /// How many of those have been emptied into their targets.
     pub moved: usize,
+    /// Those of its staging arrays that involve tiles, once its end has been asked for.
+    pub outlines: BTreeMap<ArrayId, Outline>,
     /// The bytes of its user's own arrays that it will replace, which its quota allows for.
     pub replaced_bytes: u64,
 }
@@ -45,14 +50,31 @@ pub(crate) struct Staging {
     pub appends: bool,
     /// What publishing it adds to the target's stored bytes.
     pub growth_bytes: i128,
-    /// How many times its tiles meet an entry of the target, and its runs meet a tile.
-    pub crossings: u64,
+}
+
+/// The bytes that a staging array has, as few tiles.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Outline {
+    /// Those under which the target has yet to be unmapped.
+    pub cutters: Vec<Tile>,
+    /// Along how many of them it has been split.
+    pub split: usize,
 }
 
 impl Batch {
     pub fn new(user: User, owner: LockOwner, version: Option<Version>) -> Self {
         let (phase, staging) = (Phase::Open, Vec::new());
-        Self { user, owner, version, phase, records: 0, staging, moved: 0, replaced_bytes: 0 }
+        Self {
+            user,
+            owner,
+            version,
+            phase,
+            records: 0,
+            staging,
+            moved: 0,
+            outlines: BTreeMap::new(),
+            replaced_bytes: 0,
+        }
     }
 }
 
@@ -100,16 +122,22 @@ impl Batches {
         self.get(id).is_some_and(|batch| batch.phase == Phase::Publishing)
     }
 
+    pub fn phase(&self, id: TxnId) -> Option<Phase> {
+        self.get(id).map(|batch| batch.phase)
+    }
+
     pub fn set_phase(&mut self, id: TxnId, phase: Phase) {
         let Some(batch) = self.by_id.get_mut(&id) else { return };
         let uid = batch.user.uid;
         self.unfinished.remove(&(uid, std::mem::replace(&mut batch.phase, phase), id));
-        self.unfinished.insert((uid, phase, id));
+        if phase != Phase::Open {
+            self.unfinished.insert((uid, phase, id));
+        }
     }
 
-    /// Aborts a transaction's batch, if it has one that is open.
+    /// Aborts a transaction's batch, if it has one that is undecided.
     pub fn abort(&mut self, id: TxnId) {
-        if self.get(id).is_some_and(|batch| batch.phase == Phase::Open) {
+        if self.get(id).is_some_and(|batch| matches!(batch.phase, Phase::Open | Phase::Splitting)) {
             self.set_phase(id, Phase::Ending);
         }
     }

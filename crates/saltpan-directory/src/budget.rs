@@ -2,7 +2,7 @@
 //!
 //! Work is counted in *steps*, never in time, so that every voter stops at the same point. A step is
 //! about one visit to an entry of an index. Each log entry carries its allowance. One that runs out
-//! changes nothing, and the leader logs it again with more, up to the limit for its kind.
+//! changes nothing that can be seen, and the leader logs it again with more, up to the limit for its kind.
 
 use std::cell::Cell;
 
@@ -135,6 +135,11 @@ impl Budget {
 
     pub fn left(&self) -> u64 {
         self.left.get()
+    }
+
+    /// What an [unlimited](Self::unlimited) budget has spent.
+    pub fn used(&self) -> u64 {
+        self.limit.steps - self.left.get()
     }
 
     pub fn is_spent(&self) -> bool {

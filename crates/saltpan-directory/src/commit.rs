@@ -5,10 +5,10 @@ use std::ops::Range;
 
 use saltpan_proto::directory::{ArrayWrite, Commit};
 use saltpan_proto::planted::Bug;
-use saltpan_proto::{ArrayId, Error, Piece, Result, Selection, Source, Tile, TxnId};
+use saltpan_proto::{ArrayId, Error, Grid, Piece, Result, Selection, Source, Tile, TxnId, Version};
 
 use crate::Directory;
-use crate::arrays::{Array, Edit};
+use crate::arrays::{Array, Edit, LiveMap, TileSegment};
 use crate::budget::{Budget, PIECE_STEPS, TILE_STEPS, steps_to_list};
 use crate::decide::Attempt;
 use crate::new_series::NewSeries;
@@ -25,16 +25,17 @@ impl Directory {
         budget.spend(steps_to_list(&commit.series))?;
         let mut new = self.check_new_series(commit.txn, &commit.series)?;
         self.check_record(&commit, &mut new, budget)?;
-        let tile_entries = self.charge_for_tiles(commit.writes.iter(), budget)?;
         self.check_flash_room(&commit)?;
         if let Some(unprotected) = self.unprotected(commit.txn, &commit.series, &new, &commit.lives)
         {
             return Ok(unprotected);
         }
-        if !self.has_room_to_commit(&commit, tile_entries) {
+        let cuts = self.prepare_cuts(commit.writes.iter(), &commit.user, budget)?;
+        let Some(cuts) = cuts.filter(|_| self.has_room_to_commit(&commit)) else {
             return Ok(Attempt::Crowded);
-        }
+        };
 
+        self.unmap(&cuts);
         let ids = self.list(commit.series, &new);
         let appended_at = commit.writes.iter().filter_map(|write| self.write(write)).collect();
         ids.into_iter().for_each(|id| self.series.remove_if_unused(id));
@@ -53,20 +54,6 @@ impl Directory {
         by_array(commit.writes.iter())
             .iter()
             .try_for_each(|(&id, writes)| self.check_writes(commit, id, writes, new, budget))
-    }
-
-    /// Charges for the tiles that some writes are or cut, and says how many entries that adds.
-    pub(crate) fn charge_for_tiles<'a>(
-        &self,
-        writes: impl Iterator<Item = &'a ArrayWrite>,
-        budget: &Budget,
-    ) -> Result<u64> {
-        let in_place = by_array(writes.filter(|write| write.appended_rows.is_none()));
-        let charge = |(&id, writes): (_, &Vec<&ArrayWrite>)| {
-            let writes = writes.iter().map(|write| (&write.pieces[..], &write.tiles[..]));
-            self.arrays.get(id).map_or(Ok(0), |array| array.map.charge_for_tiles(writes, budget))
-        };
-        in_place.iter().map(charge).sum()
     }
 
     fn check_writes(
@@ -107,7 +94,8 @@ impl Directory {
         if in_place.windows(2).any(|pair| pair[0].end > pair[1].start) {
             return Err(malformed("two of its writes overlap"));
         }
-        Ok(())
+        let tiles = writes.iter().flat_map(|write| &write.tiles);
+        check_disjoint(array.map.live.grid(), in_place.into_iter().cloned(), tiles, budget)
     }
 
     /// Checks that a tile lies within one range of which the transaction holds the lock.
@@ -152,7 +140,7 @@ impl Directory {
         Ok(())
     }
 
-    /// Maps one write that has been checked. Returns its first row if it is an append.
+    /// Maps one write that has been checked, and [unmapped](Self::unmap). Returns its first row if it is an append.
     pub(crate) fn write(&mut self, write: &ArrayWrite) -> Option<u64> {
         let (version, mut first_row) = (self.version, None);
         let mut edit = Edit { array: write.array, version, series: &mut self.series };
@@ -175,6 +163,31 @@ impl Directory {
         });
         first_row
     }
+}
+
+/// Checks that `tiles` share no byte with each other or with `runs`, which are disjoint.
+pub(crate) fn check_disjoint<'a>(
+    grid: &Grid,
+    runs: impl Iterator<Item = Range<u64>>,
+    tiles: impl Iterator<Item = &'a Tile>,
+    budget: &Budget,
+) -> Result<()> {
+    let mut tiles = tiles.peekable();
+    if tiles.peek().is_none() {
+        return Ok(());
+    }
+    let (mut seen, any) = (LiveMap::new(grid.clone()), Version(0));
+    let runs = runs.map(|bytes| grid.tile_of_run(&Piece { bytes, source: Source::Hole }));
+    runs.for_each(|run| seen.insert_tile(TileSegment::new(grid, run, any, any)));
+    for tile in tiles {
+        let overlaps = seen.under(tile, budget).bytes > 0;
+        budget.spend(2 * TILE_STEPS * grid.lengths().len() as u64)?;
+        if overlaps {
+            return Err(malformed("two of its writes overlap"));
+        }
+        seen.insert_tile(TileSegment::new(grid, tile.clone(), any, any));
+    }
+    Ok(())
 }
 
 fn by_array<'a>(

@@ -69,7 +69,7 @@ impl Directory {
     }
 
     /// Runs `attempt` if the transaction is undecided; otherwise says again what became of it.
-    /// `attempt` must change nothing unless it publishes.
+    /// `attempt` must change nothing that can be seen unless it publishes.
     pub(crate) fn decide(
         &mut self,
         txn: TxnId,

@@ -5,13 +5,14 @@
 use saltpan_proto::{ArraySpec, Piece, Series, SnapshotInfo, Source};
 
 use crate::Directory;
+use crate::arrays::ENTRIES_PER_TILE;
 
 /// Each includes its part of an image. An entry is priced as if it were retired, which is dearer,
 /// since deleting an array must never be refused.
 pub(crate) const ENTRY_BYTES: u64 = 160;
 const SERIES_BYTES: u64 = 448;
-/// A row of a series' table, and the counts that it gets once parts of the series are overwritten.
-const EXTENT_BYTES: u64 = 32;
+/// A row of a series' table, its part of a snapshot, and the count that it gets once parts of the series are overwritten.
+const EXTENT_BYTES: u64 = 30;
 const HOLDER_BYTES: u64 = 56;
 pub(crate) const HOLE_BYTES: u64 = 96;
 const ARRAY_BYTES: u64 = 2560;
@@ -29,10 +30,15 @@ pub(crate) fn charge_for_series(series: &Series) -> u64 {
     SERIES_BYTES + u64::from(series.count()) * EXTENT_BYTES + 3 * HOLDER_BYTES
 }
 
-pub(crate) fn weight_of<'a>(pieces: impl Iterator<Item = &'a Piece>, series: &[Series]) -> u64 {
+pub(crate) fn weight_of<'a>(
+    pieces: impl Iterator<Item = &'a Piece>,
+    tiles: usize,
+    series: &[Series],
+) -> u64 {
     // A hole has no entry of its own, but may split another.
     let entries: u64 = pieces.map(|piece| if piece.source == Source::Hole { 1 } else { 2 }).sum();
-    entries * ENTRY_BYTES + series.iter().map(weight_of_series).sum::<u64>()
+    (entries + (tiles * ENTRIES_PER_TILE) as u64) * ENTRY_BYTES
+        + series.iter().map(weight_of_series).sum::<u64>()
 }
 
 pub(crate) fn weight_of_text(text: &str) -> u64 {

@@ -16,6 +16,7 @@ mod begin;
 mod budget;
 mod catalog;
 mod commit;
+mod cuts;
 mod decide;
 mod directory;
 mod drain;

@@ -1,5 +1,7 @@
 //! Publishing a batch, and clearing up after it, in log entries of bounded cost.
 //!
+//! First the entries that it would cut are [split](crate::cuts), which can still be refused.
+//!
 //! A batch may have more pieces than one entry can map. So they are moved into the real maps over as
 //! many entries as it takes, without starting a new epoch: readers see each array as of its epoch's
 //! start, and notice nothing. Commits to those arrays wait meanwhile. The last entry starts the new
@@ -8,23 +10,18 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::directory::Applied;
-use saltpan_proto::{Committed, Error, Piece, Result, SeriesId, Source, Tile, TxnId};
+use saltpan_proto::{Committed, Error, Piece, Result, SeriesId, Source, TxnId};
 
 use crate::Directory;
-use crate::arrays::{Array, ENTRIES_PER_TILE, Edit};
-use crate::batches::{Batch, Phase, Staging};
-use crate::budget::{
-    Budget, PIECE_STEPS, PUBLISHING, RANGE_STEPS, RETIRE_STEPS, SERIES_STEPS, TILE_STEPS,
-};
+use crate::arrays::{Array, Edit, Split};
+use crate::batches::{Outline, Phase, Staging};
+use crate::budget::{Budget, PIECE_STEPS, RANGE_STEPS, RETIRE_STEPS, SERIES_STEPS, TILE_STEPS};
+use crate::cuts::{outline, steps_to_outline};
 use crate::decide::Attempt;
-use crate::footprint::ENTRY_BYTES;
 use crate::series::Reference;
 
 /// To take a piece out of a staging array, and to collect it there later.
 const MOVE_STEPS: u64 = PIECE_STEPS + 2 * RETIRE_STEPS;
-
-/// A staged entry that would take more steps than this to move is moved in parts.
-const MOST_STEPS_PER_MOVE: u64 = 1 << 20;
 
 impl Directory {
     /// The users who have batches that only [`Upkeep::FinishBatches`] will get on with.
@@ -58,10 +55,22 @@ impl Directory {
 
     /// Once this has passed, the batch commits whatever becomes of its node.
     fn start_publishing(&mut self, txn: TxnId, budget: &Budget) -> Result<Attempt> {
+        match self.batches.phase(txn) {
+            Some(Phase::Splitting) => return Ok(Attempt::Busy),
+            Some(Phase::Open) => match self.split_for_batch(txn, budget) {
+                Split::Done { .. } => {}
+                Split::OutOfRoom => return Ok(Attempt::Crowded),
+                Split::OutOfSteps => {
+                    self.batches.set_phase(txn, Phase::Splitting);
+                    return Ok(Attempt::Busy);
+                }
+            },
+            _ => {}
+        }
         let Some(batch) = self.batches.get(txn).filter(|batch| batch.phase == Phase::Open) else {
             return Err(Error::Refused(format!("transaction {txn} is not an open batch")));
         };
-        let (mut growth, mut promised) = (BTreeMap::new(), Vec::new());
+        let mut growth = BTreeMap::new();
         for staging in &batch.staging {
             let target = self.arrays.existing(staging.target);
             let target = target.map_err(|gone| Error::Refused(gone.to_string()))?;
@@ -83,15 +92,9 @@ impl Directory {
                     target.spec.name
                 )));
             }
-            let entries = entries_from_cuts(staging, staged, target, budget)?;
-            promised.push((staging.id, entries));
             let (data_bytes, memory_bytes) = growth.entry(target.access.owner).or_insert((0, 0));
             *data_bytes += staging.growth_bytes;
-            *memory_bytes += staged.map.unparked_memory_bytes() + entries * ENTRY_BYTES;
-        }
-        let promised_bytes = promised.iter().map(|&(_, entries)| entries * ENTRY_BYTES).sum();
-        if promised_bytes > 0 && !self.has_room_to_stage(&batch.user, promised_bytes) {
-            return Ok(Attempt::Crowded);
+            *memory_bytes += staged.map.unparked_memory_bytes();
         }
         // The batch's own user has been paying all along.
         for (&owner, &(data_bytes, memory_bytes)) in
@@ -102,15 +105,60 @@ impl Directory {
         let claims = self.locks.claims_to_stage(txn, txn, budget)?;
         budget.check()?;
 
-        let (version, Batch { owner, staging, .. }) = (self.version, batch.clone());
+        let (version, owner, staging) = (self.version, batch.owner, batch.staging.clone());
         // A transaction that staged itself must keep its locks even if its node is lost now.
         self.locks.hand_to_batch(txn, (txn, owner), claims);
         staging.iter().for_each(|it| self.arrays.update(it.target, |it| it.hide_changes(version)));
-        for (id, entries) in promised {
-            self.arrays.update(id, |staged| staged.promised_entries = entries);
-        }
         self.batches.set_phase(txn, Phase::Publishing);
         Ok(Attempt::Busy)
+    }
+
+    /// Splits the entries that a batch would cut, from where it last stopped.
+    fn split_for_batch(&mut self, id: TxnId, budget: &Budget) -> Split {
+        let Some(batch) = self.batches.get_mut(id) else { return Split::OutOfRoom };
+        let (stagings, is_operator) = (batch.staging.clone(), batch.user.operator);
+        let (mut outlines, mut split) = (std::mem::take(&mut batch.outlines), None);
+        for staging in stagings.iter().filter(|staging| !staging.appends) {
+            // A split may turn runs into tiles, which a batch that is being published does not look
+            // for. This one cannot start before that has ended, and then it comes here again.
+            if self.arrays.get(staging.target).is_some_and(Array::is_being_published) {
+                continue;
+            }
+            let arrays = self.arrays.get(staging.id).zip(self.arrays.get(staging.target));
+            let Some((staged, target)) = arrays.map(|(a, b)| (&a.map.live, &b.map.live)) else {
+                continue;
+            };
+            let is_done = |it: &Outline| it.split == it.cutters.len();
+            if staged.tiles().len() + target.tiles().len() == 0
+                || outlines.get(&staging.id).is_some_and(is_done)
+            {
+                continue;
+            } else if budget.is_spent() {
+                split = Some(Split::OutOfSteps);
+                break;
+            }
+            let Outline { cutters, split: done } =
+                outlines.entry(staging.id).or_insert_with(|| {
+                    let tiles: Vec<_> = staged.tiles().iter().map(|it| it.tile.clone()).collect();
+                    budget.try_spend(
+                        staged.entries() as u64 + steps_to_outline(staged.grid(), tiles.len()),
+                    );
+                    let runs = staged.within(0..u64::MAX).map(|segment| segment.piece());
+                    Outline { cutters: outline(staged.grid(), runs, tiles), split: 0 }
+                });
+            let (more, end) =
+                self.split_along(staging.target, &cutters[*done..], is_operator, budget);
+            *done += more;
+            if *done < cutters.len() {
+                split = Some(end);
+                break;
+            }
+        }
+        self.batches
+            .get_mut(id)
+            .into_iter()
+            .for_each(|it| it.outlines = std::mem::take(&mut outlines));
+        split.unwrap_or(Split::Done { steps_to_unmap: 0 })
     }
 
     /// Works on a user's batches that are no longer open, while the budget lasts.
@@ -125,13 +173,24 @@ impl Directory {
     }
 
     fn finish(&mut self, id: TxnId, budget: &Budget) -> bool {
-        (!self.batches.is_publishing(id) || self.publish(id, budget)) && self.clear_up(id, budget)
+        match self.batches.phase(id) {
+            Some(Phase::Splitting) => {
+                let is_over = self.split_for_batch(id, budget) != Split::OutOfSteps;
+                self.batches.set_phase(id, if is_over { Phase::Open } else { Phase::Splitting });
+                is_over
+            }
+            Some(Phase::Publishing) => self.publish(id, budget) && self.clear_up(id, budget),
+            _ => self.clear_up(id, budget),
+        }
     }
 
     /// Moves pieces while the budget lasts, and at least one. Says whether the batch has committed.
     fn publish(&mut self, id: TxnId, budget: &Budget) -> bool {
         while let Some(&staging) = self.batches.get(id).and_then(|it| it.staging.get(it.moved)) {
-            if !self.move_pieces(staging, budget) {
+            if !(self.unmap_under(id, staging, budget)
+                && self.move_pieces(staging, budget)
+                && self.move_tiles(staging, budget))
+            {
                 return false;
             }
             self.batches.get_mut(id).into_iter().for_each(|batch| batch.moved += 1);
@@ -144,15 +203,26 @@ impl Directory {
         true
     }
 
-    /// Says whether the staging array is empty now.
+    /// Retires what lies under a staging array, if tiles are involved. Says whether that is done.
+    fn unmap_under(&mut self, id: TxnId, staging: Staging, budget: &Budget) -> bool {
+        let outline = self.batches.get_mut(id).and_then(|it| it.outlines.get_mut(&staging.id));
+        let Some(Outline { cutters, .. }) = outline else { return true };
+        let mut edit =
+            Edit { array: staging.target, version: self.version, series: &mut self.series };
+        self.arrays.update(staging.target, |array| {
+            while cutters.pop_if(|it| array.map.unmap(&mut edit, it, budget)).is_some()
+                && !budget.is_spent()
+            {}
+        });
+        cutters.is_empty()
+    }
+
+    /// Says whether the staging array has no runs left.
     fn move_pieces(&mut self, staging: Staging, budget: &Budget) -> bool {
         let (Some(from), Some(to)) = (self.arrays.get(staging.id), self.arrays.get(staging.target))
         else {
             return true;
         };
-        if !staging.appends && to.map.live.tiles().len() > 0 {
-            return self.move_tiles(staging, budget);
-        }
         let shift = if staging.appends { to.spec.bytes() } else { 0 };
         let (mut pieces, mut is_all) = (Vec::new(), true);
         for segment in from.map.live.within(0..u64::MAX) {
@@ -166,7 +236,7 @@ impl Directory {
                 source: source_for(to, source),
             }];
             let _ = to.map.charge_for(&piece, !staging.appends, budget);
-            budget.try_spend(MOVE_STEPS + 2 * self.series.steps_to_count(&segment.reference()));
+            budget.try_spend(MOVE_STEPS + self.series.steps_to_count(&segment.reference()));
             pieces.extend(piece);
         }
         // Out before in, so that a series is charged to one map at a time.
@@ -178,45 +248,30 @@ impl Directory {
         self.arrays.update(staging.target, |array| {
             pieces.iter().for_each(|piece| array.map.put(&mut edit, piece, version));
         });
-        is_all && self.move_tiles(staging, budget)
+        is_all
     }
 
-    /// Moves what is or may cut tiles. That goes an entry at a time, since each cut changes what the
-    /// next costs. Moves something, if there is anything.
+    /// Says whether the staging array has no tiles left. Moves one, if there is any.
     fn move_tiles(&mut self, staging: Staging, budget: &Budget) -> bool {
-        let version = self.version;
-        for moved in 0.. {
-            let arrays = self.arrays.get(staging.id).zip(self.arrays.get(staging.target));
-            let Some((staged, to)) =
-                arrays.and_then(|(from, to)| Some((from.map.live.first()?, to)))
-            else {
-                break;
-            };
-            if moved > 0 && budget.is_spent() {
-                return false;
+        let (version, mut tiles) = (self.version, Vec::new());
+        let mut edit = Edit { array: staging.id, version, series: &mut self.series };
+        self.arrays.update(staging.id, |array| {
+            while (tiles.is_empty() || !budget.is_spent())
+                && let Some(tile) = array.map.pop_tile(&mut edit, budget)
+            {
+                let reference = Reference::tile(array.map.live.grid(), &tile);
+                budget.try_spend(4 * TILE_STEPS + edit.series.steps_to_count(&reference));
+                tiles.push(tile);
             }
-            let mut tile = affordable_start(to, staged, budget);
-            let reference = Reference::tile(to.map.live.grid(), &tile);
-            budget.try_spend(4 * self.series.steps_to_count(&reference));
-            tile.source = source_for(to, tile.source);
-            let run = to.map.live.grid().as_run(&tile);
-            let entries_before = self.arrays.map_entries();
-            let mut edit = Edit { array: staging.id, version, series: &mut self.series };
-            self.arrays.update(staging.id, |array| {
-                run.iter().for_each(|run| array.map.retire(&mut edit, &run.bytes));
-                array.map.retire_tile(&mut edit, &tile);
-            });
-            edit.array = staging.target;
-            self.arrays.update(staging.target, |array| match &run {
-                Some(run) => array.map.put(&mut edit, run, version),
-                None => array.map.put_tile(&mut edit, &tile, version),
-            });
-            let added = self.arrays.map_entries().saturating_sub(entries_before);
-            self.arrays.update(staging.id, |staged| {
-                staged.promised_entries = staged.promised_entries.saturating_sub(added);
-            });
-        }
-        true
+        });
+        edit.array = staging.target;
+        self.arrays.update(staging.target, |array| {
+            for mut tile in tiles {
+                tile.source = source_for(array, tile.source);
+                array.map.put_tile(&mut edit, &tile, version);
+            }
+        });
+        self.arrays.get(staging.id).is_none_or(|staged| staged.map.live.tiles().len() == 0)
     }
 
     /// Lets readers see what a staging array held. Returns the first of its rows if they are appended.
@@ -276,46 +331,4 @@ impl Directory {
 fn source_for(target: &Array, staged: Source) -> Source {
     let is_hole = staged.series() == Some(SeriesId::ZEROS) && target.spec.fill.is_zeros();
     if is_hole { Source::Hole } else { staged }
-}
-
-/// How many entries publishing adds by cutting those of the target. It cannot be stopped once it has
-/// begun, and each cut may multiply what the next adds, so the cuts of tiles are all tried first.
-fn entries_from_cuts(
-    staging: &Staging,
-    staged: &Array,
-    target: &Array,
-    budget: &Budget,
-) -> Result<u64> {
-    let live = &staged.map.live;
-    if staging.crossings == 0 || live.tiles().len() == 0 {
-        // A run leaves what was before it and what was after it, and what it replaces is kept.
-        return Ok(staging.crossings * 2 * ENTRIES_PER_TILE as u64);
-    }
-    let tried = budget.spend(live.entries() as u64).and_then(|()| {
-        let pieces: Vec<_> = live.within(0..u64::MAX).map(|segment| segment.piece()).collect();
-        let tiles: Vec<_> = live.tiles().iter().map(|segment| segment.tile.clone()).collect();
-        target.map.charge_for_tiles([(&pieces[..], &tiles[..])].into_iter(), budget)
-    });
-    tried.map_err(|_| {
-        Error::BadValue(format!(
-            "its tiles cut across too many earlier writes to {:?}; use several transactions or batches, or write to a new array",
-            target.spec.name
-        ))
-    })
-}
-
-/// As much of a tile as can be put into `target` in good time. Charges for that.
-fn affordable_start(target: &Array, mut tile: Tile, budget: &Budget) -> Tile {
-    let (map, grid) = (&target.map, target.map.live.grid());
-    loop {
-        let (trial, run) = (Budget::new(MOST_STEPS_PER_MOVE, PUBLISHING), grid.as_run(&tile));
-        let tiles = if run.is_some() { &[][..] } else { std::slice::from_ref(&tile) };
-        let fits = map.charge_for(run.as_slice(), true, &trial).is_ok()
-            && map.charge_for_tiles([(run.as_slice(), tiles)].into_iter(), &trial).is_ok();
-        budget.try_spend(8 * TILE_STEPS + MOST_STEPS_PER_MOVE - trial.left());
-        match grid.clip_in_source(&tile, 0..grid.source_len(&tile) / 16) {
-            Some(start) if !fits => tile = start,
-            _ => return tile,
-        }
-    }
 }

@@ -7,6 +7,7 @@ use saltpan_proto::{Error, Extent, ExtentId, Life, NodeId, Piece, Result, Series
 use crate::Directory;
 use crate::arrays::Edit;
 use crate::budget::{Budget, steps_to_list};
+use crate::commit::check_disjoint;
 use crate::decide::Attempt;
 use crate::holdings::lists;
 use crate::series::{check_shape, malformed};
@@ -82,8 +83,8 @@ impl Directory {
         new.check_pieces(&pieces, array.spec.bytes(), array.spec.scratch)?;
         new.check_tiles(&tiles, array, budget)?;
         array.map.charge_for_remap(&pieces, budget)?;
-        let tile_entries =
-            array.map.charge_for_tiles([(&pieces[..], &tiles[..])].into_iter(), budget)?;
+        let grid = array.map.live.grid();
+        check_disjoint(grid, pieces.iter().map(|it| it.bytes.clone()), tiles.iter(), budget)?;
         if read_at >= self.version {
             return Err(malformed("it read a version that does not exist"));
         }
@@ -91,8 +92,16 @@ impl Directory {
             return Ok(unprotected);
         }
         let pieces = Piece::joined(pieces);
-        if !self.has_room_to_remap(array, &pieces, &series, tile_entries) {
+        if !self.has_room_to_remap(array, &pieces, &series, tiles.len()) {
             return Ok(Attempt::Crowded);
+        } else if array.map.live.tiles().len() > 0 {
+            let runs = pieces.iter().map(|piece| grid.tile_of_run(piece));
+            let cutters: Vec<_> = runs.chain(tiles.iter().cloned()).collect();
+            let Some(steps) = self.split_along_all(id, &cutters, true, budget)? else {
+                return Ok(Attempt::Crowded);
+            };
+            // It also looks at what it replaces, to see whether that has changed.
+            budget.spend(2 * steps)?;
         }
 
         let ids = self.list(series, &new);

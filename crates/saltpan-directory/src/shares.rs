@@ -32,6 +32,8 @@ const ASSURED_BATCHES: usize = 2;
 /// How far something may fill the directory, in sixteenths of its room. Compaction may fill it all.
 #[derive(Clone, Copy)]
 enum Level {
+    /// For splitting entries, which is not undone if the write that needed it is refused.
+    Splitting = 12,
     Ordinary = 14,
     /// For an operator's changes to the catalog, and for commits that leave it no larger in the end.
     Reserve = 15,
@@ -60,17 +62,29 @@ impl Directory {
     }
 
     /// A commit that replaces at least as many entries as it adds may use the reserve.
-    pub(crate) fn has_room_to_commit(&self, commit: &Commit, tile_entries: u64) -> bool {
+    pub(crate) fn has_room_to_commit(&self, commit: &Commit) -> bool {
         let Commit { user, writes, series, .. } = commit;
         let pieces = || writes.iter().flat_map(|write| &write.pieces);
-        let added_bytes = weight_of(pieces(), series) + tile_entries * ENTRY_BYTES;
+        let tiles = writes.iter().map(|write| write.tiles.len()).sum::<usize>();
+        let added_bytes = weight_of(pieces(), tiles, series);
         let arrays = || writes.iter().filter_map(|write| self.arrays.get(write.array));
         let fits = |level| {
             arrays().all(|it| self.has_memory(it.access.owner, user.operator, added_bytes, level))
         };
-        let tiles = writes.iter().map(|write| write.tiles.len()).sum::<usize>();
         let replaced = || writes.iter().map(|write| self.entries_replaced(write)).sum::<usize>();
         fits(Level::Ordinary) || (fits(Level::Reserve) && replaced() >= pieces().count() + tiles)
+    }
+
+    /// How many entries a split may add to an owner's map. A few are always allowed, if any commit is.
+    pub(crate) fn room_to_split(&self, owner: u32, is_operator: bool) -> usize {
+        let fits = |entries: usize, level| {
+            self.has_memory(owner, is_operator, entries as u64 * ENTRY_BYTES, level)
+        };
+        let with_bit = |found, bit: u32| {
+            if fits(found | 1 << bit, Level::Splitting) { found | 1 << bit } else { found }
+        };
+        let least = if fits(FEW_PIECES, Level::Reserve) { FEW_PIECES } else { 0 };
+        (0..28).rev().fold(0, with_bit).max(least)
     }
 
     /// The entries that compaction replaces stay until they are collected, or for as long as a reader
@@ -80,11 +94,10 @@ impl Directory {
         array: &Array,
         pieces: &[Piece],
         series: &[Series],
-        tile_entries: u64,
+        tiles: usize,
     ) -> bool {
-        let total_bytes =
-            self.footprint_bytes() + weight_of(pieces.iter(), series) + tile_entries * ENTRY_BYTES;
-        let added = pieces.len() + tile_entries as usize;
+        let total_bytes = self.footprint_bytes() + weight_of(pieces.iter(), tiles, series);
+        let added = pieces.len() + tiles;
         let replaced = || pieces.iter().map(|it| array.map.live.covered(&it.bytes)).sum::<usize>();
         total_bytes <= self.nodes.room_bytes / 4 * 3
             || (total_bytes <= self.nodes.room_bytes

@@ -9,11 +9,11 @@ use saltpan_proto::{
 };
 
 use crate::Directory;
-use crate::arrays::{Array, ENTRIES_PER_TILE};
+use crate::arrays::Array;
 use crate::batches::{Batch, Staging};
 use crate::budget::{Budget, PIECE_STEPS, TILE_STEPS, steps_to_list};
 use crate::decide::Attempt;
-use crate::footprint::{ENTRY_BYTES, weight_of, weight_of_array};
+use crate::footprint::{weight_of, weight_of_array};
 use crate::new_series::NewSeries;
 use crate::outcomes::Fate;
 use crate::series::malformed;
@@ -23,6 +23,8 @@ use crate::spans::length;
 const MAX_BATCHES_PER_USER: usize = 256;
 /// They all change at one version, so in one log entry.
 const MAX_STAGING_ARRAYS: usize = 4096;
+/// The most steps that a write spends on finding how many stored bytes it replaces.
+const COUNTING_STEPS: u64 = 4 << 20;
 
 /// One write of a record, as it goes into its staging array.
 struct StagedWrite {
@@ -33,10 +35,6 @@ struct StagedWrite {
     added_bytes: i128,
     /// The stored bytes of the target that it is the first to cover.
     replaced_bytes: u64,
-    /// About how many entries it will add to the target's map by being or cutting tiles.
-    tile_entries: u64,
-    /// See [`Staging::crossings`].
-    crossings: u64,
 }
 
 impl Directory {
@@ -97,18 +95,19 @@ impl Directory {
         self.check_record(&commit, &mut new, budget)?;
         let writes = commit.writes.iter().map(|write| self.redirect(id, write, budget));
         let writes = writes.collect::<Result<Vec<_>>>()?;
-        let tile_entries = self.charge_for_tiles(writes.iter().map(|it| &it.write), budget)?
-            + writes.iter().map(|it| it.tile_entries).sum::<u64>();
         let claims =
             is_part.then(|| self.locks.claims_to_stage(commit.txn, id, budget)).transpose()?;
-        let memory_bytes = self.check_stagings(id, &commit, &writes)? + tile_entries * ENTRY_BYTES;
+        let memory_bytes = self.check_stagings(id, &commit, &writes)?;
         if let Some(unprotected) = self.unprotected(commit.txn, &commit.series, &new, &commit.lives)
         {
             return Ok(unprotected);
-        } else if !self.has_room_to_stage(&commit.user, memory_bytes) {
-            return Ok(Attempt::Crowded);
         }
+        let cuts = self.prepare_cuts(writes.iter().map(|it| &it.write), &commit.user, budget)?;
+        let Some(cuts) = cuts.filter(|_| self.has_room_to_stage(&commit.user, memory_bytes)) else {
+            return Ok(Attempt::Crowded);
+        };
 
+        self.unmap(&cuts);
         let Commit { txn, user, series, .. } = commit;
         if self.batches.get(id).is_none() {
             let owner = self.locks.get(txn).map(|request| request.asked.owner);
@@ -164,8 +163,7 @@ impl Directory {
         }
         staging.map_or(Ok(()), |it| it.map.charge_for(&staged.pieces, !appends, budget))?;
         let (below, above) = (&target.map.live, staging.map(|staging| &staging.map.live));
-        let (mut added_bytes, mut replaced_bytes, mut cut) = (0, 0, staged.tiles.len());
-        let mut crossings = 0;
+        let (mut added_bytes, mut replaced_bytes, mut counted_steps) = (0, 0, 0);
         let pieces = staged.pieces.iter().filter(|piece| piece.source != Source::Hole);
         for tile in pieces.map(|it| grid.tile_of_run(it)).chain(staged.tiles.iter().cloned()) {
             added_bytes += i128::from(grid.len(&tile));
@@ -173,26 +171,19 @@ impl Directory {
                 let staged_bytes = above.map_or(0, |above| above.under(&tile, budget).bytes);
                 added_bytes -= i128::from(staged_bytes);
                 // Too few, if an earlier part covered a hole here. Then the batch is charged more.
-                let under = below.under(&tile, budget);
-                replaced_bytes += under.bytes.saturating_sub(staged_bytes);
-                let is_run = grid.as_run(&tile).is_some();
-                cut += if is_run { 0 } else { 2 * under.cut };
-                crossings += match is_run {
-                    true if below.tiles().len() == 0 => 0,
-                    true => under.cut as u64,
-                    false => (under.covered + under.cut) as u64,
-                };
+                // Likewise if it covers too many entries to count, which must not refuse it.
+                let counting = Budget::of_steps(COUNTING_STEPS.saturating_sub(counted_steps));
+                replaced_bytes += below.under(&tile, &counting).bytes.saturating_sub(staged_bytes);
+                counted_steps += counting.used();
             }
         }
-        budget.spend(8 * TILE_STEPS * staged.tiles.len() as u64)?;
+        budget.spend(counted_steps + 8 * TILE_STEPS * staged.tiles.len() as u64)?;
         Ok(StagedWrite {
-            tile_entries: (cut * ENTRIES_PER_TILE) as u64,
             staging: id,
             target: target.id,
             write: staged,
             added_bytes,
             replaced_bytes,
-            crossings,
         })
     }
 
@@ -228,7 +219,8 @@ impl Directory {
             self.check_flash_to_stage(&commit.user, added_bytes as u64, allowed_for)?;
         }
         let pieces = writes.iter().flat_map(|staged| &staged.write.pieces);
-        Ok(weight_of(pieces, &commit.series) + missing.values().sum::<u64>())
+        let tiles = writes.iter().map(|staged| staged.write.tiles.len()).sum();
+        Ok(weight_of(pieces, tiles, &commit.series) + missing.values().sum::<u64>())
     }
 
     /// Returns the first row of each append, among the rows that the batch appends to its array.
@@ -249,13 +241,7 @@ impl Directory {
             }
             if self.arrays.get(*staging).is_none() {
                 let appends = write.appended_rows.is_some();
-                made.push(Staging {
-                    id: *staging,
-                    target: target.id,
-                    appends,
-                    growth_bytes: 0,
-                    crossings: 0,
-                });
+                made.push(Staging { id: *staging, target: target.id, appends, growth_bytes: 0 });
                 self.arrays.insert(staging_array(*staging, target, appends, user, self.version));
             }
             if let Some(rows) = write.appended_rows.filter(|_| place == 0 && continues_append) {
@@ -264,19 +250,17 @@ impl Directory {
                     .update(*staging, |it| it.spec.shape[0] = it.spec.rows().saturating_sub(rows));
             }
             appended_at.extend(self.write(write));
-            let (growth_bytes, crossings) = growth.entry(*staging).or_insert((0, 0));
-            *growth_bytes += staged.added_bytes - i128::from(staged.replaced_bytes);
-            *crossings += staged.crossings;
+            *growth.entry(*staging).or_insert(0) +=
+                staged.added_bytes - i128::from(staged.replaced_bytes);
         }
         if let Some(batch) = self.batches.get_mut(id) {
             batch.staging.extend(made);
             for staging in &mut batch.staging {
-                let (growth_bytes, crossings) = growth.get(&staging.id).unwrap_or(&(0, 0));
-                staging.growth_bytes += growth_bytes;
-                staging.crossings += crossings;
+                staging.growth_bytes += growth.get(&staging.id).unwrap_or(&0);
             }
             batch.replaced_bytes += replaced_bytes;
             batch.records += 1;
+            batch.outlines.clear();
         }
         appended_at
     }

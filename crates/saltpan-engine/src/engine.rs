@@ -20,6 +20,7 @@ use crate::calls::{Backoff, unexpected};
 use crate::membership::{Issued, Job, keep_lease};
 use crate::node::{Node, PATIENCE};
 use crate::shards::{PeerHandler, peer};
+use crate::upkeep::flatten;
 use crate::{BeginRequest, Config, Transaction, status, transaction, upkeep};
 
 /// One node's part in the pool. Clones share it.
@@ -107,7 +108,16 @@ impl Engine {
         lock_wait: Option<Duration>,
     ) -> Result<Transaction> {
         let leave_queue_at = lock_wait.and_then(|wait| Instant::now().checked_add(wait));
-        transaction::begin(&self.0, request, leave_queue_at).await
+        let locks: Vec<_> = request.ranges.iter().map(|range| range.intent.locks()).collect();
+        let transaction = transaction::begin(&self.0, request, leave_queue_at).await?;
+        for (range, _) in transaction.ranges().iter().zip(locks).filter(|&(_, locks)| locks) {
+            if flatten::has_many_runs(range)
+                && let Err(error) = Box::pin(flatten::flatten(&self.0, range)).await
+            {
+                tracing::debug!(%error, "tiles under a range with steps were not all rewritten");
+            }
+        }
+        Ok(transaction)
     }
 
     /// Opens a batch, which is a transaction with no ranges. Its commit publishes its parts.

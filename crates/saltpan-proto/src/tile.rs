@@ -242,6 +242,21 @@ impl Grid {
         (self.clip(&both, &(first.span.end..u64::MAX))? == *second).then_some(both)
     }
 
+    /// A hole that has just the bytes of two tiles, if the second follows the first along one axis.
+    pub fn union(&self, first: &Tile, second: &Tile) -> Option<Tile> {
+        let (mut bounds, other) = (self.bounds(first), self.bounds(second));
+        let mut differing = bounds.iter_mut().zip(other).filter(|(own, other)| *own != other);
+        match (differing.next(), differing.next()) {
+            (None, _) if first.span.end <= second.span.start => {}
+            (Some((own, other)), None) if own.end == other.start => own.end = other.end,
+            _ => return None,
+        }
+        let span = first.span.start.min(second.span.start)..first.span.end.max(second.span.end);
+        let both =
+            self.repacked(&Tile { span, corners: self.corners(&bounds), ..*first }, Source::Hole);
+        (self.len(&both) == self.len(first) + self.len(second)).then_some(both)
+    }
+
     /// The part of a tile within `span`, if any.
     pub fn clip(&self, tile: &Tile, span: &Range<u64>) -> Option<Tile> {
         self.restrict(tile, &self.bounds(tile), span)

@@ -45,8 +45,6 @@ pub(crate) struct Array {
     pub modified_s: u64,
     /// For a batch's staging array, the array that its bytes are meant for. No user can open it.
     pub target: Option<ArrayId>,
-    /// For a staging array that is being published: the entries that its cuts have yet to add.
-    pub promised_entries: u64,
     /// The versions in which the map held pieces of a batch that was not yet visible, oldest first.
     hidden: VecDeque<Range<Version>>,
     /// Only its owner may read the versions before this one.
@@ -72,7 +70,6 @@ impl Array {
             last_append: Version(0),
             modified_s: 0,
             target: None,
-            promised_entries: 0,
             hidden: VecDeque::new(),
             purged_at: Version(0),
             snapshots: BTreeMap::new(),
@@ -258,7 +255,7 @@ impl Array {
         let to_publish = self.target.as_ref().map_or(0, |_| self.map.live.entries() as u64);
         weight_of_array(&self.spec, &self.attrs)
             + self.map.holes_memory_bytes()
-            + (to_publish + self.promised_entries) * ENTRY_BYTES
+            + to_publish * ENTRY_BYTES
     }
 
     /// What its owner pays for.

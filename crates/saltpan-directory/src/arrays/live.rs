@@ -7,7 +7,7 @@ use saltpan_proto::{Grid, Piece, SeriesId, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
 use super::tiles::{self, ENTRIES_PER_TILE, LiveTiles, TileSegment};
-use crate::budget::{Budget, TILE_STEPS};
+use crate::budget::{Budget, RETIRE_STEPS, TILE_STEPS};
 use crate::leaves::{Keyed, Leaves};
 use crate::series::Reference;
 use crate::spans::{hull, intersection, length};
@@ -107,6 +107,14 @@ pub(crate) struct Under {
     pub cut: usize,
 }
 
+/// How far [`LiveMap::split_along`] got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Split {
+    Done { steps_to_unmap: u64 },
+    OutOfSteps,
+    OutOfRoom,
+}
+
 /// Disjoint segments and tiles. Bytes in none of them hold the fill value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LiveMap {
@@ -129,12 +137,6 @@ impl LiveMap {
 
     pub fn tiles(&self) -> &Leaves<TileSegment> {
         &self.tiles.all
-    }
-
-    /// Any one entry, as a tile.
-    pub fn first(&self) -> Option<Tile> {
-        let run = self.segments.iter().next().map(|run| self.grid.tile_of_run(&run.piece()));
-        run.or_else(|| Some(self.tiles.all.iter().next()?.tile.clone()))
     }
 
     pub fn entries(&self) -> usize {
@@ -234,40 +236,87 @@ impl LiveMap {
         }
     }
 
-    /// What a [cut](Self::cut_tile) would touch, as tiles, each with whether it would take all of
-    /// it. A cutter that is a run touches only tiles.
-    pub fn touched_by(&self, cutter: &Tile, budget: &Budget) -> Vec<(TileSegment, bool)> {
-        let is_run = self.grid.as_run(cutter).is_some();
-        let runs = if is_run { Vec::new() } else { self.segments_under(cutter, budget) };
-        let runs = runs.into_iter().take_while(|_| budget.try_spend(4));
-        let runs = runs.map(|(run, shared)| (TileSegment::of_run(&self.grid, run), shared));
-        let tiles = self.tiles_under(cutter, budget).into_iter();
+    /// The entries that share a byte with `cutter`, as tiles, each with whether it has all of theirs. A
+    /// cutter that is a run touches only tiles. Also gives the steps that the search took.
+    fn touched_by(&self, cutter: &Tile) -> (Vec<(TileSegment, bool)>, u64) {
+        let (is_run, search) = (self.grid.as_run(cutter).is_some(), Budget::unlimited());
+        let runs = if is_run { Vec::new() } else { self.segments_under(cutter, &search) };
+        let runs =
+            runs.into_iter().map(|(run, shared)| (TileSegment::of_run(&self.grid, run), shared));
+        let tiles = self.tiles_under(cutter, &search).into_iter();
         let tiles = tiles.map(|(whole, part)| (whole.clone(), self.grid.len(&part)));
-        runs.chain(tiles).map(|(it, shared)| (it.clone(), shared == it.len)).collect()
+        let touched = runs.chain(tiles).map(|(it, shared)| (it.clone(), shared == it.len));
+        let touched: Vec<_> = touched.collect();
+        let steps = TILE_STEPS + search.used() + 4 * touched.len() as u64;
+        (touched, steps)
+    }
+
+    /// Splits the entries that lie partly in `cutter`, while the map has fewer than `most_entries`. Every
+    /// byte stays as it was, and as old. It works for as long as the budget lasts, and at least for as
+    /// long as it has searched, so that many calls together search for no longer than they work.
+    pub fn split_along(&mut self, cutter: &Tile, most_entries: usize, budget: &Budget) -> Split {
+        let (touched, search_steps) = self.touched_by(cutter);
+        let work = Budget::of_steps(budget.left().max(search_steps));
+        let retire_steps: u64 = touched.iter().map(|(it, _)| self.steps_to_retire(it)).sum();
+        let mut split = Split::Done { steps_to_unmap: search_steps + retire_steps };
+        for (whole, _) in touched.into_iter().filter(|(_, is_covered)| !is_covered) {
+            if work.is_spent() || self.entries() >= most_entries {
+                split = if work.is_spent() { Split::OutOfSteps } else { Split::OutOfRoom };
+                break;
+            }
+            let inside = self.take_out(whole, Some(cutter), &work);
+            self.insert_tile(inside);
+        }
+        budget.try_spend(search_steps + work.used() + u64::from(work.is_spent()));
+        split
     }
 
     /// Takes exactly the bytes of `cutter` out of the tiles, and out of the segments too unless it is
-    /// a run. What is left stays as old as it was. Stops half done if the budget runs out.
-    pub fn cut_tile(&mut self, cutter: &Tile, budget: &Budget) -> Vec<TileSegment> {
-        let (mut taken, steps) = (Vec::new(), TILE_STEPS * self.grid.lengths().len() as u64);
-        for (whole, is_covered) in self.touched_by(cutter, budget) {
-            let parts = if is_covered { None } else { self.grid.split(&whole.tile, cutter) };
-            let (inside, rest) = parts.unwrap_or((whole.tile.clone(), Vec::new()));
-            if !budget.try_spend(steps * (1 + rest.len() as u64)) {
-                break;
-            }
-            match whole.as_run() {
-                Some(run) => drop(self.segments.remove(run.key())),
-                None => self.tiles.remove(&self.grid, whole.key()),
-            }
-            let TileSegment { len, born, written, .. } = whole;
-            for part in rest {
-                self.insert_tile(TileSegment::new(&self.grid, part, born, written));
-            }
-            self.uncount(whole.tile.span.start, len, is_fragment(len, born, written));
-            taken.push(TileSegment::new(&self.grid, inside, born, written));
+    /// a run. Stops as [`Self::split_along`] does, and says whether it is done.
+    pub fn cut_tile(&mut self, cutter: &Tile, budget: &Budget) -> (Vec<TileSegment>, bool) {
+        let (touched, search_steps) = self.touched_by(cutter);
+        let (work, count) = (Budget::of_steps(budget.left().max(search_steps)), touched.len());
+        let touched = touched.into_iter().take_while(|_| !work.is_spent());
+        let taken: Vec<_> = touched
+            .map(|(it, is_covered)| self.take_out(it, (!is_covered).then_some(cutter), &work))
+            .collect();
+        budget.try_spend(search_steps.saturating_add(work.used()));
+        let is_done = taken.len() == count;
+        (taken, is_done)
+    }
+
+    /// Takes out any one tile.
+    pub fn pop_tile(&mut self, budget: &Budget) -> Option<TileSegment> {
+        let first = self.tiles.all.iter().next()?.clone();
+        Some(self.take_out(first, None, budget))
+    }
+
+    /// Takes out an entry, or only the part of it that lies in `cutter`.
+    fn take_out(
+        &mut self,
+        whole: TileSegment,
+        cutter: Option<&Tile>,
+        budget: &Budget,
+    ) -> TileSegment {
+        let parts = cutter.and_then(|cutter| self.grid.split(&whole.tile, cutter));
+        let (inside, rest) = parts.unwrap_or((whole.tile.clone(), Vec::new()));
+        let steps_per_part = TILE_STEPS * self.grid.lengths().len() as u64;
+        budget.try_spend(self.steps_to_retire(&whole) + steps_per_part * rest.len() as u64);
+        match whole.as_run() {
+            Some(run) => drop(self.segments.remove(run.key())),
+            None => self.tiles.remove(&self.grid, whole.key()),
         }
-        taken
+        let TileSegment { len, born, written, .. } = whole;
+        for part in rest {
+            self.insert_tile(TileSegment::new(&self.grid, part, born, written));
+        }
+        self.uncount(whole.tile.span.start, len, is_fragment(len, born, written));
+        TileSegment::new(&self.grid, inside, born, written)
+    }
+
+    fn steps_to_retire(&self, entry: &TileSegment) -> u64 {
+        let axes = self.grid.lengths().len() as u64;
+        if entry.as_run().is_some() { RETIRE_STEPS } else { TILE_STEPS * axes }
     }
 
     /// Takes exactly `bytes` out of the segments. What is left of a segment stays as old as it was.

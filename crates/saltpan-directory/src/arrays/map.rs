@@ -4,17 +4,16 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use rangemap::RangeMap;
-use saltpan_proto::{ArrayId, Grid, Piece, Result, Selection, Source, Tile, Version};
+use saltpan_proto::{ArrayId, Grid, Piece, Result, Selection, SeriesId, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
 use super::changes::ChangeLog;
 use super::live::{LiveMap, Segment};
 use super::retired::Retired;
 use super::tiles::{self, TileSegment};
-use crate::budget::{Budget, PIECE_STEPS, RETIRE_STEPS, TILE_STEPS};
+use crate::budget::{Budget, PIECE_STEPS, RETIRE_STEPS};
 use crate::footprint::{ENTRY_BYTES, HOLE_BYTES};
-use crate::leaves::Keyed;
-use crate::series::{Reference, SeriesTable, malformed};
+use crate::series::{Reference, SeriesTable};
 use crate::spans::length;
 
 /// The most pieces in a page.
@@ -54,8 +53,8 @@ impl Edit<'_> {
         self.series.refer(reference, self.array, span, self.version)
     }
 
-    fn retire(&mut self, reference: &Reference) -> u64 {
-        self.series.retire(reference, self.version)
+    fn retire(&mut self, id: SeriesId, len: u64) -> u64 {
+        self.series.retire(id, len, self.version)
     }
 }
 
@@ -83,67 +82,6 @@ impl VersionedMap {
             budget.spend(replaced.min(BULK_SEGMENTS) as u64 * RETIRE_STEPS)?;
         }
         Ok(())
-    }
-
-    /// Likewise for putting `tiles`, and for what `pieces` cut out of the map's own tiles. Says how
-    /// many entries that adds. One cut makes more work for the next, so they are all tried, on a copy
-    /// of the entries that they touch.
-    pub fn charge_for_tiles<'a>(
-        &self,
-        writes: impl Iterator<Item = (&'a [Piece], &'a [Tile])> + Clone,
-        budget: &Budget,
-    ) -> Result<u64> {
-        const NEW: Version = Version(u64::MAX);
-        let has_tiles = writes.clone().any(|(_, tiles)| !tiles.is_empty());
-        if self.live.tiles().len() == 0 && !has_tiles {
-            return Ok(0);
-        }
-        let grid = self.live.grid();
-        let cutters = || {
-            writes.clone().flat_map(|(pieces, tiles)| {
-                pieces.iter().map(|piece| grid.tile_of_run(piece)).chain(tiles.iter().cloned())
-            })
-        };
-        let (mut copy, mut copied) = (LiveMap::new(grid.clone()), BTreeSet::new());
-        let (steps, mut added) = (TILE_STEPS * grid.lengths().len() as u64, 0);
-        for cutter in cutters() {
-            for (touched, is_covered) in self.live.touched_by(&cutter, budget) {
-                if is_covered {
-                    budget.spend(if touched.as_run().is_some() { RETIRE_STEPS } else { steps })?;
-                } else if !has_tiles {
-                    // A run leaves what was before it and what was after it, and nothing else.
-                    budget.spend(4 * steps + 2 * TILE_STEPS)?;
-                    added += 1;
-                } else if copied.insert(touched.key()) && budget.try_spend(steps) {
-                    copy.insert_tile(touched);
-                }
-            }
-            budget.spend(PIECE_STEPS)?;
-        }
-        if !has_tiles {
-            return Ok(added);
-        }
-        let (before, mut retired) = (copy.entries(), 0);
-        for cutter in cutters() {
-            let taken = copy.cut_tile(&cutter, budget);
-            budget.check()?;
-            let new = TileSegment::new(grid, cutter, NEW, Version(0));
-            let runs = new.as_run().map(|run| copy.cut(&run.bytes())).unwrap_or_default();
-            if taken
-                .iter()
-                .map(|it| it.born)
-                .chain(runs.iter().map(|it| it.born))
-                .any(|it| it == NEW)
-            {
-                return Err(malformed("two of its writes overlap"));
-            }
-            retired += taken.len() * tiles::ENTRIES_PER_TILE;
-            if new.as_run().is_none() {
-                budget.spend(steps)?;
-                copy.insert_tile(new);
-            }
-        }
-        Ok((copy.entries() + retired).saturating_sub(before) as u64)
     }
 
     /// Likewise for [`Self::remap`], which may put a piece for each segment that it finds.
@@ -178,18 +116,10 @@ impl VersionedMap {
     }
 
     /// Maps a piece whose bytes a program wrote at `written`. It must not overlap another piece of
-    /// the same version, and its series must exist.
+    /// the same version, and its series must exist. Tiles under it must have been [unmapped](Self::unmap).
     pub fn put(&mut self, edit: &mut Edit, piece: &Piece, written: Version) {
         self.note_changed(edit.version, &piece.bytes);
-        if self.live.within(piece.bytes.clone()).nth(BULK_SEGMENTS).is_some() {
-            let segments = self.live.cut_in_bulk(&piece.bytes);
-            self.retired.insert_in_bulk((segments, Default::default()), edit.version);
-            self.last_death = edit.version;
-        }
-        self.retire(edit, &piece.bytes);
-        if self.live.tiles().len() > 0 {
-            self.retire_tile(edit, &self.live.grid().tile_of_run(piece));
-        }
+        self.retire_runs(edit, &piece.bytes);
         match piece.source {
             Source::Hole => self.note_zeroed(piece.bytes.clone(), edit.version),
             Source::Series { id, offset } => {
@@ -201,18 +131,27 @@ impl VersionedMap {
         }
     }
 
+    /// Unmaps the segments in `bytes`, in bulk if they are many. Tiles stay.
+    fn retire_runs(&mut self, edit: &mut Edit, bytes: &Range<u64>) {
+        if self.live.within(bytes.clone()).nth(BULK_SEGMENTS).is_some() {
+            let segments = self.live.cut_in_bulk(bytes);
+            self.retired.insert_in_bulk((segments, Default::default()), edit.version);
+            self.last_death = edit.version;
+        }
+        self.retire(edit, bytes);
+    }
+
     /// Unmaps the segments in `bytes`, one at a time. Tiles stay.
     pub fn retire(&mut self, edit: &mut Edit, bytes: &Range<u64>) {
         for segment in self.live.cut(bytes) {
-            self.note_retired(edit.retire(&segment.reference()), edit.version);
+            self.note_retired(edit.retire(segment.series, segment.len), edit.version);
             self.retired.insert(segment, edit.version);
         }
     }
 
-    /// [`Self::put`], for a tile of more than one run.
+    /// [`Self::put`], for a tile of more than one run. All under it must have been unmapped.
     pub fn put_tile(&mut self, edit: &mut Edit, tile: &Tile, written: Version) {
         self.note_changed(edit.version, &tile.span);
-        self.retire_tile(edit, tile);
         match tile.source {
             Source::Hole => self.note_zeroed(tile.span.clone(), edit.version),
             Source::Series { .. } => {
@@ -225,13 +164,29 @@ impl VersionedMap {
         }
     }
 
-    /// Unmaps a tile, or the parts of tiles that a run covers.
-    pub fn retire_tile(&mut self, edit: &mut Edit, cutter: &Tile) {
-        for segment in self.live.cut_tile(cutter, &Budget::unlimited()) {
-            let uncharged = edit.retire(&Reference::tile(self.live.grid(), &segment.tile));
-            self.note_retired(uncharged, edit.version);
-            self.retired.insert_tile(segment, edit.version);
+    /// Retires all that lies in `cutter`, while the budget lasts. Says whether it is done.
+    pub fn unmap(&mut self, edit: &mut Edit, cutter: &Tile, budget: &Budget) -> bool {
+        let (taken, is_done) = self.live.cut_tile(cutter, budget);
+        taken.into_iter().for_each(|segment| self.retire_tile(edit, segment));
+        if let Some(run) = self.live.grid().as_run(cutter).filter(|_| is_done) {
+            let _ = self.charge_for(std::slice::from_ref(&run), true, budget);
+            self.retire_runs(edit, &run.bytes);
         }
+        is_done
+    }
+
+    /// Retires any one tile, and returns it.
+    pub fn pop_tile(&mut self, edit: &mut Edit, budget: &Budget) -> Option<Tile> {
+        let segment = self.live.pop_tile(budget)?;
+        self.retire_tile(edit, segment.clone());
+        Some(segment.tile)
+    }
+
+    fn retire_tile(&mut self, edit: &mut Edit, segment: TileSegment) {
+        let series = segment.tile.source.series();
+        let uncharged = series.map_or(0, |id| edit.retire(id, segment.len));
+        self.note_retired(uncharged, edit.version);
+        self.retired.insert_tile(segment, edit.version);
     }
 
     /// A map of one page is as quickly fetched again, so only larger ones keep a log.
@@ -260,6 +215,7 @@ impl VersionedMap {
         let old = under.iter().filter(|(whole, _)| whole.born <= read_at);
         let written = old.clone().map(|(whole, _)| whole.written).max().unwrap_or_default();
         if old.map(|(_, part)| grid.len(part)).sum::<u64>() == grid.len(tile) {
+            self.unmap(edit, tile, &budget);
             self.put_tile(edit, tile, written);
         }
     }
@@ -280,6 +236,7 @@ impl VersionedMap {
     /// are moved only if nothing at all has changed.
     pub fn remap(&mut self, edit: &mut Edit, piece: &Piece, read_at: Version) {
         if let Some(written) = self.written_if_unchanged(&piece.bytes, read_at) {
+            self.unmap(edit, &self.live.grid().tile_of_run(piece), &Budget::unlimited());
             self.put(edit, piece, written);
             self.live.compacted(piece.bytes.start);
             return;

@@ -208,8 +208,7 @@ impl Retired {
             let Some((reference, versions, entries)) = self.get(key, grid) else { continue };
             budget.try_spend(entries * RETIRE_STEPS);
             if was_in_bulk {
-                budget.try_spend(series.steps_to_count(&reference));
-                no_longer_live += series.retire(&reference, horizon);
+                no_longer_live += series.retire(reference.series, reference.len, horizon);
             }
             let mut seeing = pins.range(versions);
             if let Some(&first) = seeing.next() {

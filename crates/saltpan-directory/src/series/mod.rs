@@ -202,7 +202,7 @@ impl SeriesTable {
         let id = reference.series;
         let Some((_, record)) = self.records.get_mut(id) else { return 0 };
         let (record, health) = (Arc::make_mut(record), &mut self.indexes.health);
-        let charge = if record.live.total() == 0 { charge_for_series(&record.series) } else { 0 };
+        let charge = if record.live_bytes == 0 { charge_for_series(&record.series) } else { 0 };
         // A batch refers to a series long after it was listed, and may have lost some of it meanwhile.
         let is_damaged = health.damaged.contains(&id);
         if is_damaged {
@@ -215,7 +215,7 @@ impl SeriesTable {
         if is_damaged {
             health.count_uses(id, &record.uses, true);
         }
-        record.live.add(&record.series, reference, 1);
+        record.live_bytes += reference.len;
         record.kept.add(&record.series, reference, 1);
         record.review_waste(&reference.offsets, now);
         set_member(&mut self.indexes.wasteful, id, !record.wasteful.is_empty());
@@ -224,14 +224,11 @@ impl SeriesTable {
 
     /// Notes that only older versions map some bytes. If they were the last of their series, gives
     /// the memory that was charged for it.
-    pub fn retire(&mut self, reference: &Reference, now: Version) -> u64 {
-        let Some((id, record)) = self.records.get_mut(reference.series) else { return 0 };
+    pub fn retire(&mut self, id: SeriesId, len: u64, now: Version) -> u64 {
+        let Some((_, record)) = self.records.get_mut(id) else { return 0 };
         let record = Arc::make_mut(record);
-        record.live.add(&record.series, reference, -1);
-        record.touched = now;
-        record.review_waste(&reference.offsets, now);
-        set_member(&mut self.indexes.wasteful, *id, !record.wasteful.is_empty());
-        if record.live.total() == 0 { charge_for_series(&record.series) } else { 0 }
+        (record.live_bytes, record.touched) = (record.live_bytes - len, now);
+        if record.live_bytes == 0 { charge_for_series(&record.series) } else { 0 }
     }
 
     /// Notes that no version maps some retired bytes any more, and frees the extents of which they

@@ -29,8 +29,8 @@ pub(crate) struct Record {
     pub touched: Version,
     /// When an extent was last given new holders.
     pub moved: Version,
-    /// What the newest versions map.
-    pub live: Refcounts,
+    /// How many of its bytes the newest versions map.
+    pub live_bytes: u64,
     /// What any kept version maps. An extent is freed when the last of its bytes is released.
     pub kept: Refcounts,
     /// The extents that are mostly dead, each with when it last lost bytes.
@@ -50,7 +50,7 @@ impl Record {
             born: version,
             touched: version,
             moved: version,
-            live: Refcounts::default(),
+            live_bytes: 0,
             kept: Refcounts::default(),
             wasteful: BTreeMap::new(),
             plain_bytes: 0,
@@ -70,23 +70,26 @@ impl Record {
 
     /// Looks again at the extents at these offsets, whose counts have changed.
     pub(super) fn review_waste(&mut self, offsets: &Range<u64>, now: Version) {
-        let Self { series, live, kept, wasteful, .. } = self;
-        if live.total() == 0 || (live.is_uniform(series) && kept.is_uniform(series)) {
+        let Self { series, kept, wasteful, .. } = self;
+        if kept.is_uniform(series) {
             return wasteful.clear();
         }
         for number in series.numbers_of(offsets) {
             let (kept_bytes, len) = (kept.of(series, number), series.bytes_of(number).count());
             let dead_bytes = (len as u64).saturating_sub(kept_bytes);
-            // While an old version is kept, a rewrite would free nothing.
-            if dead_bytes > kept_bytes.max(MIN_WASTE_BYTES)
-                && kept_bytes > 0
-                && live.of(series, number) == kept_bytes
-            {
+            if kept_bytes > 0 && dead_bytes > kept_bytes.max(MIN_WASTE_BYTES) {
                 wasteful.insert(number, now);
             } else {
                 wasteful.remove(&number);
             }
         }
+    }
+
+    /// Whether an extent has been mostly dead since `quiet`. While an old version of the series is
+    /// kept, a rewrite might free nothing.
+    pub fn is_worth_rewriting(&self, number: u32, quiet: Version) -> bool {
+        self.live_bytes == self.kept.total()
+            && self.wasteful.get(&number).is_some_and(|&it| it <= quiet)
     }
 
     /// Extents with equal keys make up a *step*: they need the same repair, and get it together.

@@ -84,10 +84,9 @@ impl Chores {
                 let number = id.number();
                 match record.series.get(number) {
                     Some(extent) if directory.series.standing().spares_left(extent.set) < 0 => {
-                        record.live.of(&record.series, number) > 0
-                            && self.repair.is_given_up(now, extent.set)
+                        record.live_bytes > 0 && self.repair.is_given_up(now, extent.set)
                     }
-                    _ => record.wasteful.get(&number).is_some_and(|&since| since <= quiet),
+                    _ => record.is_worth_rewriting(number, quiet),
                 }
             }),
         }

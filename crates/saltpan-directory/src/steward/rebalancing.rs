@@ -67,7 +67,7 @@ fn movable(
     let suitable: Vec<_> = series.sets().iter().map(suits).collect();
     let is_worth_it = |number| {
         is_free(series.id.extent(number))
-            && record.live.of(series, number) * 2 > length(&series.bytes_of(number))
+            && record.kept.of(series, number) * 2 > length(&series.bytes_of(number))
     };
     let first = series.extents().find(|it| suitable[it.set_number] && is_worth_it(it.number));
     let step = first.into_iter().flat_map(|first| record.step_from(first.number));
@@ -108,7 +108,10 @@ impl Rebalancing {
             let records = directory.series.held_by(source, after.unwrap_or_default().series());
             let last_of = |record: &Record| record.series.id.extent(u32::MAX);
             for record in records.filter(|it| Some(last_of(it)) > after).take(MAX_LOOKED_AT) {
-                let is_old = !record.scratch && record.born < arrived && record.born <= settled;
+                let is_old = !record.scratch
+                    && record.born < arrived
+                    && record.born <= settled
+                    && record.live_bytes * 2 > record.kept.total();
                 let is_free = |id| Some(id) > after && is_old && self.is_free(now, jobs, id);
                 let mut extents = movable(directory, record, (source, node), is_free);
                 // The source keeps its own share, and ends up no emptier than the node.

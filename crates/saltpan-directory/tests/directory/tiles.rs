@@ -176,6 +176,38 @@ proptest! {
     }
 }
 
+proptest! {
+    /// Parts that are neighbours are unmapped together, and those that overlap are retries.
+    #[test]
+    fn a_batch_replaces_exactly_the_bytes_of_its_parts(
+        batches in prop::collection::vec(prop::collection::vec((tile(), 0..4u8, 1..BYTES), 1..12), 1..4),
+    ) {
+        let mut pool = Pool::new(3);
+        let (array, mut places) = (pool.create(spec("a", &SHAPE)), vec![None; BYTES as usize]);
+        for parts in batches {
+            let (batch, before) = (pool.open_batch(0), (pool.version(), places.clone()));
+            for (index, kind, len) in parts {
+                let selection = index.resolve(&SHAPE, 1).unwrap().0;
+                let packed = 0..if kind == 0 { len.min(selection.len()) } else { selection.len() };
+                let range = Declared { array, intent: Intent::Write(index.clone()) };
+                let txn = pool.lock_part(batch, 1, &[range]);
+                let record = pool.tile_record(txn, array, &index, packed.clone(), kind == 1);
+                for (offset, at) in (0..).zip(selection.runs_of(packed).flatten()) {
+                    places[at as usize] = (kind != 1).then_some((record.series[0].id, offset));
+                }
+                pool.must(stage_command(batch, record));
+            }
+            pool.must(Command::Publish { txn: batch });
+            prop_assert_eq!(&read(&pool, array, pool.version(), 0..BYTES).unwrap(), &places);
+            prop_assert_eq!(read(&pool, array, before.0, 0..BYTES).unwrap(), before.1);
+            (0..2).for_each(|_| pool.collect(&[]));
+            let needed: BTreeSet<_> = places.iter().flatten().map(|it| it.0).collect();
+            prop_assert_eq!(pool.status().extents, needed.len() as u64);
+            prop_assert_eq!(pool.status().stored_bytes, places.iter().flatten().count() as u64);
+        }
+    }
+}
+
 fn quarter(y: i64, x: i64) -> Index {
     Index(vec![Axis::ALL, Axis::range(y * 500, y * 500 + 500), Axis::range(x * 500, x * 500 + 500)])
 }
@@ -260,6 +292,67 @@ fn thousands_of_columns_come_in_several_answers_and_are_merged_once_they_leave_n
     assert_eq!(leader.chores[0].1, all);
 }
 
+/// Stages a part for each of `side` x `side` tiles, which together leave a margin, but for `skipped`.
+fn stage_tiles(pool: &mut Pool, array: ArrayId, side: i64, skipped: impl Fn(i64) -> bool) -> TxnId {
+    let batch = pool.open_batch(0);
+    for number in (0..side * side).filter(|&number| !skipped(number)) {
+        let [y, x] = [number / side, number % side].map(|at| Axis::range(2 * at + 1, 2 * at + 3));
+        let index = Index(vec![Axis::ALL, y, x]);
+        let txn =
+            pool.lock_part(batch, 1, &[Declared { array, intent: Intent::Write(index.clone()) }]);
+        let record = pool.tile_record(txn, array, &index, 0..4 * DAYS, false);
+        pool.must(stage_command(batch, record));
+        pool.close(txn);
+    }
+    batch
+}
+
+const DAYS: u64 = 730;
+
+fn appended_daily(pool: &mut Pool) -> ArrayId {
+    let array = pool.create(spec("a", &[DAYS, 66, 66]));
+    for day in 0..DAYS {
+        write_tile(pool, array, &Index(vec![Axis::At(day as i64)]), 0..66 * 66, false);
+    }
+    array
+}
+
+#[test]
+fn a_batch_of_tiles_cuts_each_earlier_write_once() {
+    let mut pool = Pool::new(3);
+    let array = appended_daily(&mut pool);
+    let batch = stage_tiles(&mut pool, array, 32, |_| false);
+    assert!(matches!(pool.must(Command::Publish { txn: batch }), Applied::Committed(_)));
+    // Each day is a middle and four margins, and the staging array is not collected yet.
+    assert!(pool.status().map_entries <= 3 * (5 * DAYS + 2 * 1024));
+}
+
+#[test]
+fn a_batch_with_too_many_cuts_for_one_entry_is_paced_and_may_still_be_refused() {
+    for is_refused in [false, true] {
+        let mut pool = Pool::new(3);
+        let array = appended_daily(&mut pool);
+        let all = 0..DAYS * 66 * 66;
+        let before = read(&pool, array, pool.version(), all.clone()).unwrap();
+        let batch = stage_tiles(&mut pool, array, 12, |number| number % 5 == 0);
+        assert_eq!(pool.log(Command::Publish { txn: batch }), Ok(Applied::Busy));
+        pool.log(Command::Upkeep(Upkeep::FinishBatches { uid: 1 })).unwrap();
+        pool.restore();
+        assert!(read(&pool, array, pool.version(), all.clone()).unwrap() == before);
+        let end = if is_refused {
+            Command::Refuse { txn: batch }
+        } else {
+            Command::Publish { txn: batch }
+        };
+        pool.must(end);
+        assert!(pool.allowances.iter().all(|&steps| steps < 1 << 20));
+        let after = read(&pool, array, pool.version(), all).unwrap();
+        let changed =
+            before.iter().zip(after).filter(|(before, after)| *before != after).count() as u64;
+        assert_eq!(changed, if is_refused { 0 } else { 115 * 4 * DAYS });
+    }
+}
+
 /// Each point cuts the one old tile into more rows, and each column then crosses all of those.
 #[test]
 fn a_batch_whose_cuts_multiply_is_turned_down_before_it_can_overfill_the_directory() {
@@ -270,8 +363,10 @@ fn a_batch_whose_cuts_multiply_is_turned_down_before_it_can_overfill_the_directo
         let half = |y, x| Index(vec![y, x, Axis::range(0, 2)]);
         write_tile(&mut pool, array, &half(Axis::ALL, Axis::ALL), 0..4000 * 4001 * 2, false);
         let batch = pool.open_batch(0);
-        let points = (0..count).map(|at| (half(Axis::At(2 * at + 1), Axis::At(0)), 2));
-        let columns = (0..count).map(|at| (half(Axis::ALL, Axis::At(2 * at + 2)), 8000));
+        // Narrower, so that the cuts are made in the worst order.
+        let point = |y| Index(vec![Axis::At(y), Axis::range(0, 2), Axis::At(0)]);
+        let points = (0..count).map(|at| (point(2 * at + 1), 2));
+        let columns = (0..count).map(|at| (half(Axis::ALL, Axis::At(2 * at + 3)), 8000));
         for (index, len) in points.chain(columns) {
             let range = Declared { array, intent: Intent::Write(index.clone()) };
             let txn = pool.lock_part(batch, 1, &[range]);

@@ -4,6 +4,7 @@
 mod chores;
 mod collect;
 mod compact;
+pub(crate) mod flatten;
 mod repair;
 mod scrub;
 pub(crate) mod unjudged;

@@ -208,7 +208,7 @@ pub enum Applied {
     /// Granted by this very record, to a small transaction that reads nothing. This is what it would
     /// have asked next.
     Begun(super::Begun),
-    /// Nothing changed, because the entry's allowance of work ran out. The leader logs the command
+    /// Nothing that can be seen has changed, because the entry's allowance of work ran out. The leader logs the command
     /// again with more, so no caller sees this.
     OverBudget,
     /// The commit is too costly for any one entry. It is still undecided: stage it in small records.

@@ -1,0 +1,139 @@
+//! Making room in a map for writes that are tiles, or that land on tiles.
+//!
+//! A tile may cut thousands of older entries, and each cut changes what the next one costs. So those
+//! entries are first *split* along the write's outline. That changes nothing that a reader can see, so
+//! it may stop at any point, for lack of steps or of memory, and go on later or never. What is left to
+//! do at the commit is to retire whole entries, which takes no memory and a known time.
+
+use std::collections::BTreeMap;
+
+use saltpan_proto::directory::ArrayWrite;
+use saltpan_proto::{ArrayId, Grid, Piece, Result, Source, Tile, User};
+
+use crate::Directory;
+use crate::arrays::{Edit, Split};
+use crate::budget::{Budget, TILE_STEPS};
+
+/// The outline of what is written to each array, where tiles are involved.
+pub(crate) type Cuts = Vec<(ArrayId, Vec<Tile>)>;
+
+/// Few tiles that have just the bytes of these runs and tiles, which are disjoint. A job's tiles
+/// together are mostly one box, which covers whole what each of them alone would cut.
+pub(crate) fn outline(
+    grid: &Grid,
+    runs: impl Iterator<Item = Piece>,
+    mut tiles: Vec<Tile>,
+) -> Vec<Tile> {
+    let merge = |tiles: &mut Vec<Tile>| {
+        tiles.dedup_by(|next, last| grid.union(last, next).map(|both| *last = both).is_some());
+    };
+    let row_bytes: u64 = grid.lengths().iter().product();
+    // One round makes each tile and its edges one box, and another joins those.
+    for _ in 0..if tiles.len() > 1 { 2 } else { 0 } {
+        tiles.sort_by_key(|tile| (tile.corners(), tile.span.start));
+        merge(&mut tiles);
+        for axis in 0..grid.lengths().len() {
+            tiles.sort_by_cached_key(|tile| {
+                let mut others = grid.bounds(tile);
+                let start = others.remove(axis).start;
+                let others: Vec<_> = others.iter().map(|it| (it.start, it.end)).collect();
+                (others, tile.span.start / row_bytes, (tile.span.end - 1) / row_bytes, start)
+            });
+            merge(&mut tiles);
+        }
+    }
+    let mut runs: Vec<_> = runs.map(|run| Piece { source: Source::Hole, ..run }).collect();
+    runs.sort_by_key(|run| run.bytes.start);
+    tiles.extend(Piece::joined(runs).iter().map(|run| grid.tile_of_run(run)));
+    tiles
+}
+
+/// About what [`outline`] costs.
+pub(crate) fn steps_to_outline(grid: &Grid, tiles: usize) -> u64 {
+    tiles as u64 * TILE_STEPS * grid.lengths().len() as u64
+}
+
+impl Directory {
+    /// Splits what these writes would cut, and pays for [unmapping](Self::unmap) what they cover. `None`
+    /// if the directory has no memory for that. If the budget runs out, the next attempt has less to do.
+    pub(crate) fn prepare_cuts<'a>(
+        &mut self,
+        writes: impl Iterator<Item = &'a ArrayWrite>,
+        user: &User,
+        budget: &Budget,
+    ) -> Result<Option<Cuts>> {
+        let mut by_array: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for write in writes.filter(|write| write.appended_rows.is_none()) {
+            by_array.entry(write.array).or_default().push(write);
+        }
+        let mut cuts = Vec::new();
+        for (id, writes) in by_array {
+            let Some(live) = self.arrays.get(id).map(|array| &array.map.live) else { continue };
+            let tiles: Vec<_> = writes.iter().flat_map(|write| &write.tiles).cloned().collect();
+            if tiles.is_empty() && live.tiles().len() == 0 {
+                continue;
+            }
+            budget.spend(steps_to_outline(live.grid(), tiles.len()))?;
+            let runs = writes.iter().flat_map(|write| &write.pieces).cloned();
+            let cutters = outline(live.grid(), runs, tiles);
+            let Some(steps) = self.split_along_all(id, &cutters, user.operator, budget)? else {
+                return Ok(None);
+            };
+            budget.spend(steps)?;
+            cuts.push((id, cutters));
+        }
+        Ok(Some(cuts))
+    }
+
+    /// Gives the steps that unmapping them all will take, or `None` if there is no memory to split.
+    pub(crate) fn split_along_all(
+        &mut self,
+        id: ArrayId,
+        cutters: &[Tile],
+        is_operator: bool,
+        budget: &Budget,
+    ) -> Result<Option<u64>> {
+        let (_, split) = self.split_along(id, cutters, is_operator, budget);
+        budget.check()?;
+        Ok(if let Split::Done { steps_to_unmap } = split { Some(steps_to_unmap) } else { None })
+    }
+
+    /// Splits an array's entries along these cutters in turn. Says how many are done, and why it stopped.
+    pub(crate) fn split_along(
+        &mut self,
+        id: ArrayId,
+        cutters: &[Tile],
+        is_operator: bool,
+        budget: &Budget,
+    ) -> (usize, Split) {
+        let Some(array) = self.arrays.get(id) else { return (0, Split::OutOfRoom) };
+        let most_entries =
+            array.map.live.entries() + self.room_to_split(array.access.owner, is_operator);
+        let (mut done, mut steps, mut stop) = (0, 0, None);
+        self.arrays.update(id, |array| {
+            while let (Some(cutter), None) = (cutters.get(done), &stop) {
+                match array.map.live.split_along(cutter, most_entries, budget) {
+                    Split::Done { steps_to_unmap } => {
+                        (done, steps) = (done + 1, steps + steps_to_unmap);
+                        stop = (budget.is_spent() && done < cutters.len())
+                            .then_some(Split::OutOfSteps);
+                    }
+                    unfinished => stop = Some(unfinished),
+                }
+            }
+        });
+        (done, stop.unwrap_or(Split::Done { steps_to_unmap: steps }))
+    }
+
+    /// Retires all that lies under some writes, which must follow in the same command.
+    pub(crate) fn unmap(&mut self, cuts: &Cuts) {
+        for &(id, ref cutters) in cuts {
+            let mut edit = Edit { array: id, version: self.version, series: &mut self.series };
+            self.arrays.update(id, |array| {
+                cutters
+                    .iter()
+                    .for_each(|it| _ = array.map.unmap(&mut edit, it, &Budget::unlimited()));
+            });
+        }
+    }
+}
