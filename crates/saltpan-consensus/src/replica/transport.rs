@@ -7,7 +7,7 @@ use bytes::Bytes;
 use protobuf::Message as _;
 use raft::prelude::{Message, MessageType};
 use saltpan_proto::NodeId;
-use saltpan_runtime::Service;
+use saltpan_runtime::{Lane, Service};
 
 use super::context::Context;
 use super::raft_node::{MAX_MESSAGE_BYTES, RaftNode};
@@ -100,6 +100,22 @@ impl Transport {
         }
         let all = full.into_iter().chain(by_node).filter(|(_, messages)| !messages.is_empty());
         all.filter_map(|(to, messages)| self.seal(cx, raft, to, messages)).collect()
+    }
+
+    /// Has a voter stand for election at once. Raft says so only after the voter has caught up, and
+    /// behind all else on the control lane. Over a lossy link, another connection is likely to be first.
+    pub fn urge_to_stand(&self, cx: &Context, raft: &RaftNode, voter: NodeId) {
+        let (from, to, term) = (raft.raw.raft.id, raft_id(voter), raft.term());
+        let message =
+            Message { msg_type: MessageType::MsgTimeoutNow, from, to, term, ..Message::default() };
+        for lane in [Lane::Urgent, Lane::Read, Lane::Write] {
+            for Outgoing { address, request } in self.pack(cx, raft, vec![message.clone()]) {
+                let shared = cx.shared.clone();
+                cx.shared
+                    .host
+                    .spawn(async move { drop(shared.call(&address, lane, request).await) });
+            }
+        }
     }
 
     fn seal(

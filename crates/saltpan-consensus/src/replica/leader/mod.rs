@@ -206,7 +206,7 @@ impl Leadership {
         transport: &Transport,
         gave_way_at: &mut Option<u64>,
     ) {
-        self.slowness.tick(cx, raft, &state.voter_set, gave_way_at);
+        self.slowness.tick(cx, raft, &state.voter_set, transport, gave_way_at);
         if !raft.leads() {
             return;
         }

@@ -5,6 +5,7 @@
 
 use crate::replica::context::Context;
 use crate::replica::raft_node::RaftNode;
+use crate::replica::transport::Transport;
 use crate::voter_set::{VoterSet, raft_id};
 
 /// How long its flash may lack an entry that a quorum of the others has synced.
@@ -20,6 +21,7 @@ const HAND_OVER_TICKS: u64 = 10;
 /// If all are equally slow, a new leader is no cure. So a node that has never seen a quick round
 /// in this leadership gives way only this often.
 const RESPITE_TICKS: u64 = 600;
+const SLOW_LINK: &str = "its messages are slow";
 
 /// What one leadership has seen of itself.
 #[derive(Default)]
@@ -62,9 +64,7 @@ impl SlowLeaderDetector {
             return Some("its flash is slower than the other voters'");
         }
         let slow_since = self.slow_since.or(self.round_began);
-        slow_since
-            .filter(|since| now - since > MAX_SLOW_LINK_TICKS)
-            .map(|_| "its messages are slow")
+        slow_since.filter(|since| now - since > MAX_SLOW_LINK_TICKS).map(|_| SLOW_LINK)
     }
 
     /// Hands the lead over if this node is slow. `gave_way_at` is the tick at which it last did.
@@ -73,6 +73,7 @@ impl SlowLeaderDetector {
         cx: &Context,
         raft: &mut RaftNode,
         voter_set: &VoterSet,
+        transport: &Transport,
         gave_way_at: &mut Option<u64>,
     ) {
         let now = cx.ticks;
@@ -91,6 +92,9 @@ impl SlowLeaderDetector {
             tracing::warn!(node = %cx.node(), "the leader gives way, because {why}");
             (self.giving_way_since, *gave_way_at) = (Some(now), Some(now));
             raft.raw.transfer_leader(raft_id(successor));
+            if why == SLOW_LINK {
+                transport.urge_to_stand(cx, raft, successor);
+            }
         }
     }
 }
