@@ -23,8 +23,6 @@ use crate::report::Report;
 use crate::snapshot::Interval;
 use crate::team::Team;
 
-/// In the phases that are not about commits, one committer on each node goes on at this pace.
-const BACKGROUND: Pace = Pace::Pausing(Duration::from_millis(50));
 const FLAT_OUT: Pace = Pace::Pausing(Duration::ZERO);
 const PHASES: [Phase; 7] = [
     Phase::Warming,
@@ -56,6 +54,9 @@ pub struct Directory {
     /// How long each phase runs.
     #[arg(long, default_value_t = 10)]
     seconds: u64,
+    /// In the phases that are not about commits, one client of each worker commits, with this pause.
+    #[arg(long, default_value_t = 50)]
+    commit_pause_ms: u64,
     /// By how much the machines' clocks may differ, for the check of freshness between them.
     #[arg(long, default_value_t = 0)]
     clock_skew_ms: u64,
@@ -152,7 +153,8 @@ impl Directory {
                 }
                 (_, 0) => {
                     let name = format!("commit_during_{name}");
-                    client.commit_until(cells, until, BACKGROUND, &name, log);
+                    let pace = Pace::Pausing(Duration::from_millis(self.commit_pause_ms));
+                    client.commit_until(cells, until, pace, &name, log);
                 }
                 (Phase::Warming | Phase::Lookups, _) => {
                     cells.look_up_until(&cells.open(&client.pool, at)?, until, &name, log)?;

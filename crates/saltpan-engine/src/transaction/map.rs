@@ -17,6 +17,8 @@ use crate::calls::{COLLECTED, KEEP_TRYING_FOR, unexpected};
 use crate::shards::series_cache::SeriesCache;
 
 const MAX_ARRAYS: usize = 128;
+/// Each version copies the list of pages, so a map that commits have cut into more is fetched anew.
+const MAX_PAGES: usize = 4096;
 /// A piece takes about a hundred bytes, so this allows about 1% of memory.
 const MEMORY_BYTES_PER_PIECE: u64 = 8 << 10;
 /// A reader that lacks one series also asks for this many that follow it in the map.
@@ -96,7 +98,7 @@ impl MapCache {
         map
     }
 
-    /// Moves an array's cached map on to a later version, with the pages that have not changed.
+    /// Moves an array's cached map on to a later version, without the bytes that have changed.
     pub(super) fn advance(&mut self, changes: &MapChanges) {
         let map = self.private(changes.array);
         let cached = self.arrays.get_mut(&changes.array);
@@ -106,9 +108,11 @@ impl MapCache {
         };
         let changed: RangeSet<_> =
             changes.spans.iter().filter(|it| !it.is_empty()).cloned().collect();
-        let mut pages = cached.map.pages.lock().clone();
-        pages.by_start.retain(|_, page| !changed.overlaps(&page.covers));
-        pages.weight = pages.by_start.values().map(|page| page.weight()).sum();
+        let mut pages = match Arc::get_mut(&mut cached.map) {
+            Some(unused) => std::mem::take(unused.pages.get_mut()),
+            None => cached.map.pages.lock().clone(),
+        };
+        pages.remove(&changed);
         *map.pages.lock() = pages;
         (cached.version, cached.map) = (changes.to, map);
     }
@@ -149,15 +153,42 @@ struct Pages {
 }
 
 impl Pages {
-    /// What to ask for: up to the next cached page, and from the last one if that is near, so that
-    /// reads in any order fetch each piece once and in few pages.
-    fn gap_around(&self, wanted: &Range<u64>) -> Range<u64> {
+    /// Keeps the rest of each page that has changed, so that a small commit costs a reader one small fetch.
+    fn remove(&mut self, changed: &RangeSet<u64>) {
+        let touched = |span: &Range<u64>| {
+            let before = self.by_start.range(..span.end).rev().map(|(_, page)| &page.covers);
+            let start = span.start;
+            before.take_while(move |covers| covers.end > start).map(|covers| covers.start)
+        };
+        for start in BTreeSet::from_iter(changed.iter().flat_map(touched)) {
+            let Some(page) = self.by_start.remove(&start) else { continue };
+            self.weight -= page.weight();
+            for part in changed.gaps(&page.covers).filter_map(|bytes| page.clip(bytes)) {
+                self.weight += part.weight();
+                self.by_start.insert(part.covers.start, Arc::new(part));
+            }
+        }
+        if self.by_start.len() > MAX_PAGES {
+            *self = Self::default();
+        }
+    }
+
+    /// What to ask for: every gap in `wanted`, on to the next cached page or `limit`, and from the last
+    /// one if that is near. So reads in any order fetch the map in few pages.
+    fn gap_around(&self, wanted: &Range<u64>, limit: u64) -> Range<u64> {
         let before =
             self.by_start.range(..=wanted.start).next_back().map(|(_, page)| page.covers.end);
         let start = before
             .filter(|end| (*end..end.saturating_add(self.reach_bytes)).contains(&wanted.start));
-        let after = self.by_start.range(wanted.start + 1..).next().map(|(&start, _)| start);
-        start.unwrap_or(wanted.start)..after.unwrap_or(u64::MAX).min(wanted.end)
+        let mut end = wanted.end.max(wanted.start + 1);
+        for (_, page) in self.by_start.range(wanted.start..end).rev() {
+            if page.covers.end < end {
+                break;
+            }
+            end = page.covers.start;
+        }
+        let after = self.by_start.range(end..).next().map(|(&start, _)| start);
+        start.unwrap_or(wanted.start)..after.unwrap_or(u64::MAX).min(limit)
     }
 }
 
@@ -172,9 +203,14 @@ impl ArrayMap {
         })
     }
 
-    /// A page that covers `wanted.start`. If one must be fetched, it reaches towards `wanted.end`.
+    /// A page that covers `wanted.start`. If one must be fetched, it reaches towards `limit`.
     /// The caller pins `version`.
-    pub async fn page(&self, version: Version, wanted: Range<u64>) -> Result<Arc<Page>> {
+    pub async fn page(
+        &self,
+        version: Version,
+        wanted: Range<u64>,
+        limit: u64,
+    ) -> Result<Arc<Page>> {
         if let Some(page) = self.cached(wanted.start) {
             return Ok(page);
         }
@@ -183,7 +219,7 @@ impl ArrayMap {
             if let Some(page) = self.cached(wanted.start) {
                 return Ok(page);
             }
-            let bytes = self.pages.lock().gap_around(&wanted);
+            let bytes = self.pages.lock().gap_around(&wanted, limit);
             let page = self.fetch(version, bytes.clone()).await?;
             let covers = page.covers.clone();
             let page = self.insert(page);
@@ -286,11 +322,7 @@ impl ArrayMap {
         let Directory { host, series, .. } = &self.directory;
         page.series.drain(..).for_each(|it| drop(series.insert(it, host.now())));
         let (page, mut pages) = (Arc::new(Page::of(page)), self.pages.lock());
-        let covered: Vec<_> =
-            pages.by_start.range(page.covers.clone()).map(|(&start, _)| start).collect();
-        for start in covered {
-            pages.weight -= pages.by_start.remove(&start).map_or(0, |old| old.weight());
-        }
+        pages.remove(&RangeSet::from_iter([page.covers.clone()]));
         if pages.weight > self.max_pieces {
             *pages = Pages::default();
         }
@@ -341,6 +373,22 @@ impl Page {
         };
         let tiles_reach = tiles.iter().scan(0, further).collect();
         Self { covers: page.covers, entries, zeros, tiles, tiles_reach, grid: page.grid }
+    }
+
+    /// The page of only some of its bytes. `None` if it has tiles, which are not worth cutting.
+    fn clip(&self, covers: Range<u64>) -> Option<Self> {
+        let clip = |entry: &Entry| {
+            let bytes = entry.bytes.start.max(covers.start)..entry.bytes.end.min(covers.end);
+            Entry { offset: entry.offset + (bytes.start - entry.bytes.start), bytes, ..*entry }
+        };
+        (!self.has_tiles()).then(|| Self {
+            entries: self.entries_in(covers.clone()).map(clip).collect(),
+            zeros: self.zeros_in(covers.clone()).collect(),
+            covers: covers.clone(),
+            tiles: Vec::new(),
+            tiles_reach: Vec::new(),
+            grid: self.grid.clone(),
+        })
     }
 
     /// The parts of its tiles that lie within `bytes`, and within a box if one is given.

@@ -208,7 +208,7 @@ impl Plan {
         let mut next = packed.start;
         while next < packed.end {
             let span = selection.span_of(next..packed.end);
-            let page = map.page(version, span.start..selection.span().end).await?;
+            let page = map.page(version, span.clone(), selection.span().end).await?;
             let planned = |bytes: Range<u64>| {
                 let picked = selection.packed_within(bytes);
                 picked.start.max(next)..picked.end.min(packed.end)

@@ -139,7 +139,7 @@ async fn entries(
     let map = node.maps.lock().private(array);
     let (mut found, mut next) = (Entries::default(), window.start);
     while next < window.end {
-        let page = map.page(version, next..window.end).await?;
+        let page = map.page(version, next..window.end, window.end).await?;
         found.grid.clone_from(&page.grid);
         let takes_runs = !matches!(rewrite, Rewrite::TilesIn(_));
         let entries: Vec<_> = page.entries_in(next..window.end).filter(|_| takes_runs).collect();

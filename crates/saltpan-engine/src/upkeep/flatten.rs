@@ -69,6 +69,6 @@ pub(crate) fn has_many_runs(range: &Opened) -> bool {
 }
 
 async fn tiles_in(map: &ArrayMap, version: Version, bytes: Range<u64>, end: u64) -> Result<u64> {
-    let page = map.page(version, bytes.start..end).await?;
+    let page = map.page(version, bytes.start..end, end).await?;
     Ok(page.tiles_in(bytes, None).count() as u64)
 }
