@@ -22,3 +22,4 @@ Older entries keep the words of their day.
 | lend, loan (to a program); lender (to peers) | map, pin; remote cache server |
 | spoil (a transaction); figure | poison; metric |
 | intake; pace; turns (in the gateway) | receiver; rate limiter; write order |
+| life | incarnation |

@@ -17,7 +17,7 @@ use saltpan_flash::DirectDisk;
 use saltpan_net::{NetConfig, PoolKey, TcpNetwork};
 use saltpan_proto::directory::{Answer, Applied, ArrayWrite, Command, Commit, Heartbeat, Query};
 use saltpan_proto::{
-    ArrayId, ArraySpec, CatalogChange, Extent, Holder, Layout, Life, NodeId, Piece, Series,
+    ArrayId, ArraySpec, CatalogChange, Extent, Holder, Incarnation, Layout, NodeId, Piece, Series,
     SeriesId, Source, TxnId, User, VOTERS, Version,
 };
 use saltpan_runtime::{Buffer, Host, Metrics};
@@ -33,7 +33,7 @@ const WITHIN: Duration = Duration::from_secs(10);
 
 struct Node {
     id: NodeId,
-    life: Life,
+    incarnation: Incarnation,
     control: Control,
     sequence: AtomicU64,
 }
@@ -41,17 +41,24 @@ struct Node {
 impl Node {
     fn next_txn(&self) -> TxnId {
         let sequence = self.sequence.fetch_add(1, Ordering::Relaxed) + 1;
-        TxnId { node: self.id, life: self.life, sequence }
+        TxnId { node: self.id, incarnation: self.incarnation, sequence }
     }
 
-    async fn append(&self, extents: u64, lives: &[(NodeId, Life)]) -> Result<Duration> {
+    async fn append(
+        &self,
+        extents: u64,
+        incarnations: &[(NodeId, Incarnation)],
+    ) -> Result<Duration> {
         let txn = self.next_txn();
         let id = SeriesId([self.id.0, 0, txn.sequence as u32]);
         let extent = |number: u64| Extent {
             id: id.extent(number as u32),
             len: EXTENT_BYTES,
             layout: Layout::copies(3),
-            holders: lives.iter().map(|&(node, _)| Some(Holder { node, placed_by: txn })).collect(),
+            holders: incarnations
+                .iter()
+                .map(|&(node, _)| Some(Holder { node, placed_by: txn }))
+                .collect(),
             compressed_len: None,
             generation: 0,
         };
@@ -59,9 +66,10 @@ impl Node {
         let pieces = vec![Piece { bytes: 0..extents * EXTENT_BYTES, source }];
         let writes =
             vec![ArrayWrite { array: ARRAY, appended_rows: Some(extents), pieces, tiles: vec![] }];
-        let (series, lives) =
-            (vec![Series::of(&Vec::from_iter((0..extents).map(extent)))], lives.to_vec());
-        let commit = Command::Commit(Commit { txn, user: operator(), writes, series, lives });
+        let (series, incarnations) =
+            (vec![Series::of(&Vec::from_iter((0..extents).map(extent)))], incarnations.to_vec());
+        let commit =
+            Command::Commit(Commit { txn, user: operator(), writes, series, incarnations });
         let started = Instant::now();
         match self.control.submit(commit, WITHIN).await?? {
             Applied::Committed(_) => Ok(started.elapsed()),
@@ -89,27 +97,27 @@ async fn start(id: NodeId, dir: &Path, key: &PoolKey, runtime: &Handle) -> Resul
     let (address, domain) = (address(id.0), id.to_string());
     let join = Command::Join {
         node: id,
-        after: Life(0),
+        after: Incarnation(0),
         instance: 1,
         address,
         domain,
         capacity_bytes: 1 << 50,
         directory_bytes: 1 << 40,
     };
-    let Applied::Joined(life) = control.submit(join, WITHIN).await?? else {
+    let Applied::Joined(incarnation) = control.submit(join, WITHIN).await?? else {
         return Err("cannot join".into());
     };
-    control.submit(Command::Ready { node: id, life }, WITHIN).await??;
-    host.spawn(hold_lease(control.clone(), id, life));
-    Ok(Arc::new(Node { id, life, control, sequence: AtomicU64::new(0) }))
+    control.submit(Command::Ready { node: id, incarnation }, WITHIN).await??;
+    host.spawn(hold_lease(control.clone(), id, incarnation));
+    Ok(Arc::new(Node { id, incarnation, control, sequence: AtomicU64::new(0) }))
 }
 
-async fn hold_lease(control: Control, node: NodeId, life: Life) {
+async fn hold_lease(control: Control, node: NodeId, incarnation: Incarnation) {
     let mut horizon = Version(0);
     for sequence in 1.. {
         let heartbeat = Heartbeat {
             node,
-            life,
+            incarnation,
             sequence,
             horizon,
             pins: Vec::new(),
@@ -128,11 +136,11 @@ async fn hold_lease(control: Control, node: NodeId, life: Life) {
 async fn load(nodes: &[Arc<Node>], clients: usize, time: Duration) -> Result<Vec<Duration>> {
     let started = Instant::now();
     let client = |node: &Arc<Node>| {
-        let (node, lives) = (node.clone(), holders(nodes));
+        let (node, incarnations) = (node.clone(), holders(nodes));
         tokio::spawn(async move {
             let mut latencies = Vec::new();
             while started.elapsed() < time {
-                latencies.push(node.append(1, &lives).await?);
+                latencies.push(node.append(1, &incarnations).await?);
             }
             Result::Ok(latencies)
         })
@@ -144,8 +152,8 @@ async fn load(nodes: &[Arc<Node>], clients: usize, time: Duration) -> Result<Vec
     Ok(latencies)
 }
 
-fn holders(nodes: &[Arc<Node>]) -> Vec<(NodeId, Life)> {
-    nodes.iter().take(3).map(|node| (node.id, node.life)).collect()
+fn holders(nodes: &[Arc<Node>]) -> Vec<(NodeId, Incarnation)> {
+    nodes.iter().take(3).map(|node| (node.id, node.incarnation)).collect()
 }
 
 fn report(what: &str, mut latencies: Vec<Duration>, time: Duration) {

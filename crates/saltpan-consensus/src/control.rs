@@ -8,7 +8,7 @@ use saltpan_directory::first_allowance;
 use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, HeartbeatReply, Membership, Query,
 };
-use saltpan_proto::{Error, Life, Result, Version};
+use saltpan_proto::{Error, Incarnation, Result, Version};
 use saltpan_runtime::{Caller, Disk, Host, Lane, Message, Network, Permit, Service, Shares};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -141,9 +141,9 @@ impl Control {
         self.shared.instance()
     }
 
-    /// The life that this process's next `Join` must end. Ask for the newest membership first. If
+    /// The incarnation that this process's next `Join` must end. Ask for the newest membership first. If
     /// another process is this node, it never returns, and [`Self::duplicate`] does.
-    pub async fn prepare_join(&self) -> Life {
+    pub async fn prepare_join(&self) -> Incarnation {
         duplicates::prepare_join(&self.shared).await
     }
 

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use saltpan_proto::directory::{Member, NodeState};
-use saltpan_proto::{Life, TOLERATED_LOSSES};
+use saltpan_proto::{Incarnation, TOLERATED_LOSSES};
 use saltpan_runtime::Lane;
 use tokio::time::{sleep, timeout};
 
@@ -34,8 +34,8 @@ pub(crate) async fn watch_until_joined(shared: Arc<Shared>) {
     }
 }
 
-/// The life that this process's next `Join` ends. Never returns if the process is to stop instead.
-pub(crate) async fn prepare_join(shared: &Shared) -> Life {
+/// The incarnation that this process's next `Join` ends. Never returns if the process is to stop instead.
+pub(crate) async fn prepare_join(shared: &Shared) -> Incarnation {
     let member = shared.own_member();
     if let Some(member) = &member
         && member.instance != shared.instance()
@@ -46,7 +46,7 @@ pub(crate) async fn prepare_join(shared: &Shared) -> Life {
         }
         succeed(shared, member);
     }
-    let after = member.map_or(Life(0), |member| member.life);
+    let after = member.map_or(Incarnation(0), |member| member.incarnation);
     if !shared.with_claim(|claim| claim.begin_join(after)) {
         std::future::pending::<()>().await;
     }
@@ -82,7 +82,7 @@ fn succeed(shared: &Shared, member: &Member) {
     if member.address != shared.config.address {
         shared.with_claim(|claim| {
             if claim.lost_to().is_none() {
-                claim.succeeds = claim.succeeds.max(member.life);
+                claim.succeeds = claim.succeeds.max(member.incarnation);
             }
         });
     }

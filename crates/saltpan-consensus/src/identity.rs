@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::{Member, Membership};
-use saltpan_proto::{Life, NodeId};
+use saltpan_proto::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// More processes than this with one id are found a few at a time.
@@ -32,16 +32,18 @@ pub struct DuplicateNode {
 pub(crate) struct Sender {
     pub node: NodeId,
     pub address: String,
-    /// The newest life of its node, at another address, whose process it has found to be gone.
-    pub succeeds: Life,
+    /// The newest incarnation of its node, at another address, whose process it has found to be gone.
+    pub succeeds: Incarnation,
 }
 
 impl Sender {
-    /// Whether the node has joined from another address, in a life that this sender does not
+    /// Whether the node has joined from another address, in an incarnation that this sender does not
     /// succeed. Such a sender takes no part in Raft or in a recovery poll.
     pub fn is_fenced(&self, membership: &Membership) -> bool {
         let member = membership.members.get(&self.node);
-        member.is_some_and(|member| member.address != self.address && member.life > self.succeeds)
+        member.is_some_and(|member| {
+            member.address != self.address && member.incarnation > self.succeeds
+        })
     }
 }
 
@@ -49,9 +51,9 @@ impl Sender {
 /// frozen once its process is to stop, so two processes never both give way to each other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Rank {
-    /// The life that it has or had, or that its `Join` would end.
-    life: Life,
-    /// It may have sent that `Join`, so it comes before the process that had the life.
+    /// The incarnation that it has or had, or that its `Join` would end.
+    incarnation: Incarnation,
+    /// It may have sent that `Join`, so it comes before the process that had the incarnation.
     is_joining: bool,
     /// Breaks ties.
     pub instance: u64,
@@ -61,7 +63,7 @@ pub(crate) struct Rank {
 pub(crate) struct Claim {
     rank: Rank,
     /// See [`Sender::succeeds`].
-    pub succeeds: Life,
+    pub succeeds: Incarnation,
     has_joined: bool,
     /// The address of the process to which it has given way.
     lost_to: Option<String>,
@@ -70,7 +72,7 @@ pub(crate) struct Claim {
 impl Claim {
     pub fn new(instance: u64) -> Self {
         let rank = Rank { instance, ..Rank::default() };
-        Self { rank, succeeds: Life(0), has_joined: false, lost_to: None }
+        Self { rank, succeeds: Incarnation(0), has_joined: false, lost_to: None }
     }
 
     pub fn rank(&self) -> Rank {
@@ -86,8 +88,8 @@ impl Claim {
     pub fn handle_member(&mut self, member: &Member) {
         if member.instance == self.rank.instance {
             self.has_joined = true;
-            self.raise(member.life, false);
-        } else if self.has_joined && member.life > self.rank.life {
+            self.raise(member.incarnation, false);
+        } else if self.has_joined && member.incarnation > self.rank.incarnation {
             self.lost_to.get_or_insert_with(|| member.address.clone());
         }
     }
@@ -99,15 +101,15 @@ impl Claim {
         }
     }
 
-    /// Whether it may send a `Join` that ends the life `after`.
-    pub fn begin_join(&mut self, after: Life) -> bool {
+    /// Whether it may send a `Join` that ends the incarnation `after`.
+    pub fn begin_join(&mut self, after: Incarnation) -> bool {
         self.raise(after, true);
         self.lost_to.is_none()
     }
 
-    fn raise(&mut self, life: Life, is_joining: bool) {
+    fn raise(&mut self, incarnation: Incarnation, is_joining: bool) {
         if self.lost_to.is_none() {
-            self.rank = self.rank.max(Rank { life, is_joining, ..self.rank });
+            self.rank = self.rank.max(Rank { incarnation, is_joining, ..self.rank });
         }
     }
 }
@@ -115,13 +117,16 @@ impl Claim {
 /// The addresses from which each node id has been heard since its last `Join`. Clones that start
 /// together are not in the directory yet, and learn of each other from these.
 #[derive(Default)]
-pub(crate) struct Sightings(BTreeMap<NodeId, (Life, BTreeSet<String>)>);
+pub(crate) struct Sightings(BTreeMap<NodeId, (Incarnation, BTreeSet<String>)>);
 
 impl Sightings {
     pub fn add(&mut self, sender: &Sender, membership: &Membership) {
-        let life = membership.members.get(&sender.node).map_or(Life(0), |member| member.life);
+        let incarnation = membership
+            .members
+            .get(&sender.node)
+            .map_or(Incarnation(0), |member| member.incarnation);
         let (since, addresses) = self.0.entry(sender.node).or_default();
-        if std::mem::replace(since, life) != life {
+        if std::mem::replace(since, incarnation) != incarnation {
             addresses.clear();
         }
         if !addresses.contains(&sender.address) {
@@ -143,11 +148,11 @@ mod tests {
 
     use super::*;
 
-    fn member(instance: u64, life: u64) -> Member {
+    fn member(instance: u64, incarnation: u64) -> Member {
         Member {
             address: format!("host-{instance}"),
             domain: String::new(),
-            life: Life(life),
+            incarnation: Incarnation(incarnation),
             instance,
             state: NodeState::Up,
             capacity_bytes: 0,
@@ -159,17 +164,17 @@ mod tests {
         let mut original = Claim::new(1);
         original.handle_member(&member(1, 5));
         let (mut early, mut late) = (Claim::new(2), Claim::new(3));
-        assert!(late.begin_join(Life(5)));
+        assert!(late.begin_join(Incarnation(5)));
         for clone in [&mut early, &mut late] {
             clone.handle_member(&member(1, 5));
             clone.handle_duplicate(original.rank(), "host-1");
         }
         assert_eq!((early.lost_to(), late.lost_to()), (Some("host-1"), None));
-        assert!(!early.begin_join(Life(5)) && early.rank() < original.rank());
+        assert!(!early.begin_join(Incarnation(5)) && early.rank() < original.rank());
     }
 
     #[test]
-    fn a_member_stops_for_a_later_life_but_not_for_one_that_a_rebuild_brought_back() {
+    fn a_member_stops_for_a_later_incarnation_but_not_for_one_that_a_rebuild_brought_back() {
         let mut original = Claim::new(1);
         original.handle_member(&member(1, 5));
         original.handle_member(&member(2, 3));

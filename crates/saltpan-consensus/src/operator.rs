@@ -99,7 +99,7 @@ pub async fn rebuild(disk: Arc<dyn Disk>, config: &Config) -> Result<Rebuilt> {
     let mut directory = replay_all(&contents)?;
     // Every node must join again: what it holds, and what it has open, may be ahead of this log.
     for (node, member) in directory.membership().members.clone() {
-        let expire = Command::Upkeep(Upkeep::Expire { node, life: member.life });
+        let expire = Command::Upkeep(Upkeep::Expire { node, incarnation: member.incarnation });
         let _ = directory.apply(Version(start.index), expire);
         start.index += 1;
     }

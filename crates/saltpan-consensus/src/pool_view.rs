@@ -45,7 +45,12 @@ impl PoolView {
             return false;
         }
         for (&node, member) in &membership.members {
-            if self.membership.members.get(&node).is_none_or(|known| known.life != member.life) {
+            if self
+                .membership
+                .members
+                .get(&node)
+                .is_none_or(|known| known.incarnation != member.incarnation)
+            {
                 self.learn_address(node, &member.address);
             }
         }

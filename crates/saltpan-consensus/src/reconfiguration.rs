@@ -148,7 +148,7 @@ impl Observation<'_> {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use saltpan_proto::Life;
+    use saltpan_proto::Incarnation;
     use saltpan_proto::directory::Member;
 
     use super::*;
@@ -181,7 +181,7 @@ mod tests {
                let member = |&(domain, state): &(u8, u8)| Member {
                    address: String::new(),
                    domain: domain.to_string(),
-                   life: Life(1),
+                   incarnation: Incarnation(1),
     instance: 1,
                    state: match state {
                        0 => NodeState::Down,

@@ -204,7 +204,7 @@ pub(crate) fn remedy(silent: &[NodeId]) -> String {
 
 #[cfg(test)]
 mod tests {
-    use saltpan_proto::Life;
+    use saltpan_proto::Incarnation;
     use saltpan_proto::directory::Member;
 
     use super::*;
@@ -242,7 +242,7 @@ mod tests {
         Member {
             address: "old".into(),
             domain: String::new(),
-            life: Life(1),
+            incarnation: Incarnation(1),
             instance: 1,
             state: NodeState::Up,
             capacity_bytes: 0,

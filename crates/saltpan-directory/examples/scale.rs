@@ -59,14 +59,18 @@ impl Bench {
         self.directory.apply(version, command).0.expect("the command is valid")
     }
 
-    fn life(&self, node: NodeId) -> Life {
-        self.directory.membership().members[&node].life
+    fn incarnation(&self, node: NodeId) -> Incarnation {
+        self.directory.membership().members[&node].incarnation
     }
 
     fn txn(&mut self) -> TxnId {
         let node = NodeId(self.random() as u32 % NODES);
         self.sequences[node.0 as usize] += 1;
-        TxnId { node, life: self.life(node), sequence: self.sequences[node.0 as usize] }
+        TxnId {
+            node,
+            incarnation: self.incarnation(node),
+            sequence: self.sequences[node.0 as usize],
+        }
     }
 
     fn new(has_ordered_ids_only: bool) -> Self {
@@ -74,7 +78,7 @@ impl Bench {
         let mut bench = Self { sequences, has_ordered_ids_only, ..Self::default() };
         for node in (0..NODES).map(NodeId) {
             let (address, domain) = (format!("node-{node}:7000"), node.to_string());
-            let (after, capacity_bytes) = (Life(0), 1 << 40);
+            let (after, capacity_bytes) = (Incarnation(0), 1 << 40);
             bench.apply(Command::Join {
                 node,
                 after,
@@ -84,7 +88,7 @@ impl Bench {
                 capacity_bytes,
                 directory_bytes: 1 << 40,
             });
-            bench.apply(Command::Ready { node, life: bench.life(node) });
+            bench.apply(Command::Ready { node, incarnation: bench.incarnation(node) });
         }
         for (fresh_id, shape) in [(FIELD, vec![RANKS * SLAB_BYTES]), (GRID, vec![4096, 1 << 20])] {
             let (name, dtype, attrs) = (fresh_id.to_string(), "u1".into(), "{}".into());
@@ -121,7 +125,7 @@ impl Bench {
     /// draws a random id, compresses, and takes four copysets in turn.
     fn record(&mut self, bytes: Range<u64>) -> Command {
         let txn = self.lock(FIELD, vec![Axis::range(bytes.start as i64, bytes.end as i64)]);
-        let (id, mut lives) = ([(); 3].map(|()| self.random() as u32), BTreeSet::new());
+        let (id, mut incarnations) = ([(); 3].map(|()| self.random() as u32), BTreeSet::new());
         let (mut extents, mut pieces) = (Vec::new(), Vec::new());
         for (number, start) in (0..).zip(bytes.clone().step_by(EXTENT_BYTES as usize)) {
             let (series, number_in_it) = match self.has_ordered_ids_only {
@@ -129,7 +133,7 @@ impl Bench {
                 false => (SeriesId(id), number),
             };
             let nodes = (0..8).map(|at| NodeId((txn.node.0 + at * (1 + number % 4 * 16)) % NODES));
-            lives.extend(nodes.clone().map(|node| (node, self.life(node))));
+            incarnations.extend(nodes.clone().map(|node| (node, self.incarnation(node))));
             let len = EXTENT_BYTES.min(bytes.end - start);
             extents.push(Extent {
                 id: series.extent(number_in_it),
@@ -145,9 +149,9 @@ impl Bench {
         }
         let series =
             extents.chunk_by(|a, b| a.id.series() == b.id.series()).map(Series::of).collect();
-        let (pieces, lives) = (Piece::joined(pieces), lives.into_iter().collect());
+        let (pieces, incarnations) = (Piece::joined(pieces), incarnations.into_iter().collect());
         let writes = vec![ArrayWrite { array: FIELD, appended_rows: None, pieces, tiles: vec![] }];
-        Command::Commit(Commit { txn, user: operator(), writes, series, lives })
+        Command::Commit(Commit { txn, user: operator(), writes, series, incarnations })
     }
 
     /// Every rank overwrites its slab. The time is that of decoding and applying their records.
@@ -225,7 +229,10 @@ impl Bench {
     fn upkeep(&mut self) {
         rate("end a node's lease", 2, |node| {
             let node = NodeId(node as u32 * 37);
-            self.apply(Command::Upkeep(Upkeep::Expire { node, life: self.life(node) }));
+            self.apply(Command::Upkeep(Upkeep::Expire {
+                node,
+                incarnation: self.incarnation(node),
+            }));
         });
         rate("status", 1000, |_| _ = black_box(self.directory.query(&Query::Status)));
         let mut steward = Steward::new(Duration::ZERO, &self.directory);

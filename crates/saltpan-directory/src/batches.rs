@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::LockOwner;
-use saltpan_proto::{ArrayId, Error, Life, NodeId, Result, Tile, TxnId, User, Version};
+use saltpan_proto::{ArrayId, Error, Incarnation, NodeId, Result, Tile, TxnId, User, Version};
 use serde::{Deserialize, Serialize};
 
 /// In the order in which the leader works on a user's batches.
@@ -143,7 +143,7 @@ impl Batches {
     }
 
     pub fn abort_those_of(&mut self, node: NodeId) {
-        let from = self.by_id.range(TxnId { node, life: Life(0), sequence: 0 }..);
+        let from = self.by_id.range(TxnId { node, incarnation: Incarnation(0), sequence: 0 }..);
         let ids: Vec<_> = from.map(|(&id, _)| id).take_while(|id| id.node == node).collect();
         ids.into_iter().for_each(|id| self.abort(id));
     }
@@ -164,7 +164,7 @@ impl Batches {
     }
 
     fn unfinished_from(&self, uid: u32) -> Option<(u32, TxnId)> {
-        let least = TxnId { node: NodeId(0), life: Life(0), sequence: 0 };
+        let least = TxnId { node: NodeId(0), incarnation: Incarnation(0), sequence: 0 };
         self.unfinished
             .range((uid, Phase::Publishing, least)..)
             .next()

@@ -26,7 +26,8 @@ impl Directory {
         let mut new = self.check_new_series(commit.txn, &commit.series)?;
         self.check_record(&commit, &mut new, budget)?;
         self.check_flash_room(&commit)?;
-        if let Some(unprotected) = self.unprotected(commit.txn, &commit.series, &new, &commit.lives)
+        if let Some(unprotected) =
+            self.unprotected(commit.txn, &commit.series, &new, &commit.incarnations)
         {
             return Ok(unprotected);
         }

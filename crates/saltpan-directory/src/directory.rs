@@ -1,7 +1,7 @@
 //! The state machine: its parts, and which module carries out each command.
 
 use saltpan_proto::directory::{Applied, Command, Member, Membership, NodeState, Upkeep};
-use saltpan_proto::{ArrayId, Error, Garbage, Life, NodeId, Result, TxnId, Version};
+use saltpan_proto::{ArrayId, Error, Garbage, Incarnation, NodeId, Result, TxnId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::arrays::Arrays;
@@ -127,8 +127,9 @@ impl Directory {
                 capacity_bytes,
                 directory_bytes,
             } => {
-                let (life, state) = (Life(self.version.0), NodeState::Joining);
-                let member = Member { address, domain, life, instance, state, capacity_bytes };
+                let (incarnation, state) = (Incarnation(self.version.0), NodeState::Joining);
+                let member =
+                    Member { address, domain, incarnation, instance, state, capacity_bytes };
                 self.join(node, after, member, directory_bytes)
             }
             Command::Missing { node, shards } => {
@@ -139,7 +140,7 @@ impl Directory {
                 self.take_back(node, &shards);
                 Ok(Applied::Done)
             }
-            Command::Ready { node, life } => self.ready(node, life).map(done),
+            Command::Ready { node, incarnation } => self.ready(node, incarnation).map(done),
             Command::Drain { node, user } => self.drain(node, &user).map(done),
             Command::Undrain { node, user } => self.undrain(node, &user).map(done),
             Command::Catalog { txn, user, change, fresh_id } => {
@@ -157,8 +158,8 @@ impl Directory {
             }
             Command::Refuse { txn } => self.ending_batch(txn, budget, |it| it.settle(txn)),
             Command::Close { txn } => self.ending_batch(txn, budget, |it| it.close(txn)),
-            Command::Relocate { txn, extents, lives } => {
-                self.decide(txn, |directory| directory.relocate(txn, extents, &lives))
+            Command::Relocate { txn, extents, incarnations } => {
+                self.decide(txn, |directory| directory.relocate(txn, extents, &incarnations))
             }
             Command::Remap(remap) => {
                 self.decide(remap.txn, |directory| match directory.remap(remap, budget) {
@@ -172,13 +173,13 @@ impl Directory {
 
     fn upkeep(&mut self, upkeep: Upkeep, budget: &Budget) -> Applied {
         match upkeep {
-            Upkeep::Expire { node, life } => self.expire(node, life),
+            Upkeep::Expire { node, incarnation } => self.expire(node, incarnation),
             Upkeep::Collect { horizon, pins } => {
                 let horizon = horizon.min(Version(self.version.0 - 1));
                 self.arrays.collect(horizon, &pins.into_iter().collect(), &mut self.series);
             }
             Upkeep::Overtake { txn } => return self.overtake(txn, budget),
-            Upkeep::Drained { node, life } => self.drained(node, life),
+            Upkeep::Drained { node, incarnation } => self.drained(node, incarnation),
             Upkeep::Tick { elapsed_s } => self.outcomes.tick(elapsed_s),
             Upkeep::SetDate { unix_s } => self.arrays.unix_s = unix_s,
             Upkeep::DeleteAbandoned { claim } => self.delete_abandoned(&claim),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::{Error, Life, MAX_DRAIN_FILL_PERCENT, NodeId, Result, User};
+use saltpan_proto::{Error, Incarnation, MAX_DRAIN_FILL_PERCENT, NodeId, Result, User};
 
 use crate::Directory;
 use crate::nodes::{FULL_COPIES, Tenure};
@@ -77,8 +77,8 @@ impl Directory {
             && self.locks.of_node(node).next().is_none()
     }
 
-    pub(crate) fn drained(&mut self, node: NodeId, life: Life) {
-        if self.nodes.last_life(node) == life && self.is_emptied(node) {
+    pub(crate) fn drained(&mut self, node: NodeId, incarnation: Incarnation) {
+        if self.nodes.last_incarnation(node) == incarnation && self.is_emptied(node) {
             self.change_member(node, |state, tenure| {
                 (*state, tenure.drain) = (NodeState::Drained, None);
             });

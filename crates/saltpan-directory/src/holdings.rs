@@ -60,9 +60,9 @@ impl Directory {
 
     /// Whether a transaction needs no shard that it has not published, and never will.
     fn is_closed(&self, txn: TxnId) -> bool {
-        let life_ended =
-            txn.life <= self.nodes.last_life(txn.node) && !self.nodes.is_alive(txn.node, txn.life);
-        life_ended || self.outcomes.is_closed(txn)
+        let incarnation_ended = txn.incarnation <= self.nodes.last_incarnation(txn.node)
+            && !self.nodes.is_alive(txn.node, txn.incarnation);
+        incarnation_ended || self.outcomes.is_closed(txn)
     }
 
     /// Unlists shards that their holder no longer has. They are not freed: an order to delete one

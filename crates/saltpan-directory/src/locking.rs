@@ -252,7 +252,7 @@ impl Directory {
         match (self.locks.get(txn), self.outcomes.fate(txn)) {
             (Some(request), _) => Ok(request.granted.map_or(Answer::Pending, Answer::Granted)),
             (None, Fate::Undecided) => Ok(Answer::Pending),
-            (None, _) if txn.life.0 > self.version.0 => Ok(Answer::Pending),
+            (None, _) if txn.incarnation.0 > self.version.0 => Ok(Answer::Pending),
             (None, _) => Err(self.why_no_locks(txn)),
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::{
-    ExtentId, HolderSet, Life, NodeId, Piece, Result, Series, SeriesId, Source, Tile, TxnId,
+    ExtentId, HolderSet, Incarnation, NodeId, Piece, Result, Series, SeriesId, Source, Tile, TxnId,
 };
 
 use crate::Directory;
@@ -83,17 +83,18 @@ impl Directory {
         Ok(NewSeries(new))
     }
 
-    /// Of `nodes`, those that do not serve in the life that `lives` gives for them.
+    /// Of `nodes`, those that do not serve in the incarnation that `incarnations` gives for them.
     pub(crate) fn stale(
         &self,
         nodes: impl Iterator<Item = NodeId>,
-        lives: &[(NodeId, Life)],
+        incarnations: &[(NodeId, Incarnation)],
     ) -> Vec<NodeId> {
         let mut good: BTreeMap<_, _> = nodes.map(|node| (node, None)).collect();
-        // A node may be listed in two lives, if it came back while the transaction was open.
-        for &(node, life) in lives {
+        // A node may be listed in two incarnations, if it came back while the transaction was open.
+        for &(node, incarnation) in incarnations {
             if let Some(good) = good.get_mut(&node) {
-                let serves = self.nodes.is_alive(node, life) && self.series.standing().serves(node);
+                let serves =
+                    self.nodes.is_alive(node, incarnation) && self.series.standing().serves(node);
                 *good = Some(serves && good.unwrap_or(true));
             }
         }
@@ -107,7 +108,7 @@ impl Directory {
         txn: TxnId,
         all: &[Series],
         new: &NewSeries,
-        lives: &[(NodeId, Life)],
+        incarnations: &[(NodeId, Incarnation)],
     ) -> Option<Attempt> {
         let descriptor = |id: ExtentId| {
             all.iter().find(|series| series.id == id.series())?.descriptor(id.number())
@@ -115,7 +116,8 @@ impl Directory {
         if let Some(missing) = self.find_missing(txn, descriptor) {
             return Some(missing);
         }
-        let stale = self.stale(all.iter().flat_map(Series::sets).flat_map(HolderSet::nodes), lives);
+        let stale =
+            self.stale(all.iter().flat_map(Series::sets).flat_map(HolderSet::nodes), incarnations);
         let standing = self.series.standing();
         let has_too_few = |series: &Series| {
             let wanted = standing.wanted_spares(new.is_scratch(series.id));

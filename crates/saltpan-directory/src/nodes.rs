@@ -1,9 +1,9 @@
-//! What the directory knows of each node. `lives` and `drain` change it.
+//! What the directory knows of each node. `incarnations` and `drain` change it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::{Member, Membership, NodeState};
-use saltpan_proto::{Extent, Life, NodeId, TOLERATED_LOSSES, Version};
+use saltpan_proto::{Extent, Incarnation, NodeId, TOLERATED_LOSSES, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::series::Standing;
@@ -18,7 +18,7 @@ pub(crate) struct Tenure {
     pub leased: bool,
     /// The version of the last change to the member.
     pub changed: Version,
-    /// When the drain that is under way was asked for. It outlasts the node's life.
+    /// When the drain that is under way was asked for. It outlasts the node's incarnation.
     pub drain: Option<Version>,
     /// When it last came into service holding nothing. It is owed a share of older data.
     pub empty_at: Version,
@@ -39,13 +39,14 @@ impl Nodes {
         self.membership.members.get(&node).map(|member| member.state)
     }
 
-    /// The node's present or last life, 0 if it has had none.
-    pub fn last_life(&self, node: NodeId) -> Life {
-        self.membership.members.get(&node).map_or(Life(0), |member| member.life)
+    /// The node's present or last incarnation, 0 if it has had none.
+    pub fn last_incarnation(&self, node: NodeId) -> Incarnation {
+        self.membership.members.get(&node).map_or(Incarnation(0), |member| member.incarnation)
     }
 
-    pub fn is_alive(&self, node: NodeId, life: Life) -> bool {
-        self.last_life(node) == life && self.tenures.get(&node).is_some_and(|tenure| tenure.leased)
+    pub fn is_alive(&self, node: NodeId, incarnation: Incarnation) -> bool {
+        self.last_incarnation(node) == incarnation
+            && self.tenures.get(&node).is_some_and(|tenure| tenure.leased)
     }
 
     pub fn up(&self) -> impl Iterator<Item = (NodeId, &Member)> {

@@ -1,15 +1,15 @@
-//! What became of each transaction, kept as runs of each life's sequence numbers.
+//! What became of each transaction, kept as runs of each incarnation's sequence numbers.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use rangemap::RangeInclusiveSet;
 use roaring::RoaringTreemap;
-use saltpan_proto::{Committed, Life, NodeId, Result, TxnId};
+use saltpan_proto::{Committed, Incarnation, NodeId, Result, TxnId};
 use serde::{Deserialize, Serialize};
 
 /// An outcome is remembered for at least this long, and at most twice as long.
 const REMEMBER_S: u64 = 48 * 3600;
-/// Repeats come within seconds, so full answers are kept only for each life's latest decisions,
+/// Repeats come within seconds, so full answers are kept only for each incarnation's latest decisions,
 const MAX_ANSWERS: usize = 2048;
 const MAX_ANSWER_BYTES: usize = 256 << 10;
 /// and only this long after its end.
@@ -21,11 +21,11 @@ pub(crate) enum Fate {
     Undecided,
     Committed,
     Refused,
-    /// Forgotten, or of a life that the directory has not seen.
+    /// Forgotten, or of an incarnation that the directory has not seen.
     Unknown,
 }
 
-/// The transactions of one life, by sequence number.
+/// The transactions of one incarnation, by sequence number.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Ledger {
     decided: RangeInclusiveSet<u64>,
@@ -53,24 +53,25 @@ fn weight(answer: &Result<Committed>) -> usize {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Outcomes {
-    ledgers: BTreeMap<(NodeId, Life), Ledger>,
+    ledgers: BTreeMap<(NodeId, Incarnation), Ledger>,
     /// The sum of all ticks. It runs no faster than real time.
     clock_s: u64,
 }
 
 impl Outcomes {
-    pub fn start_life(&mut self, node: NodeId, life: Life) {
-        self.ledgers.insert((node, life), Ledger { marked_s: self.clock_s, ..Ledger::default() });
+    pub fn start_incarnation(&mut self, node: NodeId, incarnation: Incarnation) {
+        self.ledgers
+            .insert((node, incarnation), Ledger { marked_s: self.clock_s, ..Ledger::default() });
     }
 
-    pub fn end_life(&mut self, node: NodeId, life: Life) {
-        if let Some(ledger) = self.ledgers.get_mut(&(node, life)) {
+    pub fn end_incarnation(&mut self, node: NodeId, incarnation: Incarnation) {
+        if let Some(ledger) = self.ledgers.get_mut(&(node, incarnation)) {
             ledger.ended_s.get_or_insert(self.clock_s);
         }
     }
 
     fn ledger(&self, txn: TxnId) -> Option<&Ledger> {
-        self.ledgers.get(&(txn.node, txn.life))
+        self.ledgers.get(&(txn.node, txn.incarnation))
     }
 
     pub fn fate(&self, txn: TxnId) -> Fate {
@@ -92,7 +93,7 @@ impl Outcomes {
 
     /// Records the fate of a transaction that is undecided.
     pub fn decide(&mut self, txn: TxnId, answer: Result<Committed>) {
-        let Some(ledger) = self.ledgers.get_mut(&(txn.node, txn.life)) else { return };
+        let Some(ledger) = self.ledgers.get_mut(&(txn.node, txn.incarnation)) else { return };
         let run = txn.sequence..=txn.sequence;
         ledger.decided.insert(run.clone());
         if answer.is_ok() {
@@ -111,7 +112,7 @@ impl Outcomes {
 
     /// Notes that a decided transaction needs none of the shards that it did not publish.
     pub fn close(&mut self, txn: TxnId) {
-        if let Some(ledger) = self.ledgers.get_mut(&(txn.node, txn.life)) {
+        if let Some(ledger) = self.ledgers.get_mut(&(txn.node, txn.incarnation)) {
             ledger.closed.insert(txn.sequence..=txn.sequence);
         }
     }

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use saltpan_proto::directory::Remap;
-use saltpan_proto::{Error, Extent, ExtentId, Life, NodeId, Piece, Result, Series, TxnId};
+use saltpan_proto::{Error, Extent, ExtentId, Incarnation, NodeId, Piece, Result, Series, TxnId};
 
 use crate::Directory;
 use crate::arrays::Edit;
@@ -19,7 +19,7 @@ impl Directory {
         &mut self,
         txn: TxnId,
         extents: Vec<Extent>,
-        lives: &[(NodeId, Life)],
+        incarnations: &[(NodeId, Incarnation)],
     ) -> Result<Attempt> {
         let follows = |a: &Extent, b: &Extent| a.id < b.id && a.id.series() == b.id.series();
         if !extents.is_sorted_by(follows) {
@@ -46,7 +46,7 @@ impl Directory {
         }
         let shards = || new.iter().flat_map(Extent::shards);
         let placed = shards().filter(|(_, key)| key.placed_by == txn).map(|(node, _)| node);
-        let (mut stale, standing) = (self.stale(placed, lives), self.series.standing());
+        let (mut stale, standing) = (self.stale(placed, incarnations), self.series.standing());
         let wanted = standing.wanted_spares(record.scratch);
         let loses_spares = |(_, old, new): &(_, Extent, Extent)| {
             standing.spares_of(new) < standing.spares_of(old).clamp(0, wanted)
@@ -70,7 +70,7 @@ impl Directory {
     }
 
     pub(crate) fn remap(&mut self, remap: Remap, budget: &Budget) -> Result<Attempt> {
-        let Remap { txn, array: id, read_at, pieces, tiles, series, lives } = remap;
+        let Remap { txn, array: id, read_at, pieces, tiles, series, incarnations } = remap;
         budget.spend(steps_to_list(&series))?;
         let array = self.arrays.existing(id).map_err(|gone| Error::Refused(gone.to_string()))?;
         if array.target.is_some() {
@@ -88,7 +88,7 @@ impl Directory {
         if read_at >= self.version {
             return Err(malformed("it read a version that does not exist"));
         }
-        if let Some(unprotected) = self.unprotected(txn, &series, &new, &lives) {
+        if let Some(unprotected) = self.unprotected(txn, &series, &new, &incarnations) {
             return Ok(unprotected);
         }
         let pieces = Piece::joined(pieces);

@@ -98,7 +98,8 @@ impl Directory {
         let claims =
             is_part.then(|| self.locks.claims_to_stage(commit.txn, id, budget)).transpose()?;
         let memory_bytes = self.check_stagings(id, &commit, &writes)?;
-        if let Some(unprotected) = self.unprotected(commit.txn, &commit.series, &new, &commit.lives)
+        if let Some(unprotected) =
+            self.unprotected(commit.txn, &commit.series, &new, &commit.incarnations)
         {
             return Ok(unprotected);
         }

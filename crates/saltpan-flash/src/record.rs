@@ -4,7 +4,9 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut};
-use saltpan_proto::{ExtentId, Life, NodeId, PAGE_BYTES, PoolId, ShardKey, ShardName, TxnId};
+use saltpan_proto::{
+    ExtentId, Incarnation, NodeId, PAGE_BYTES, PoolId, ShardKey, ShardName, TxnId,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::checksum::{SUM_BYTES, block_bytes};
@@ -28,7 +30,7 @@ impl PackedKey {
 
     /// The lowest and the highest key of this name.
     pub fn bounds(name: ShardName) -> (Self, Self) {
-        let placed_by = TxnId { node: NodeId(0), life: Life(0), sequence: 0 };
+        let placed_by = TxnId { node: NodeId(0), incarnation: Incarnation(0), sequence: 0 };
         let lowest = Self::from(ShardKey { name, placed_by });
         let mut highest = lowest;
         highest.0[Self::NAME_BYTES..].fill(u8::MAX);
@@ -44,7 +46,7 @@ impl PackedKey {
         };
         let placed_by = TxnId {
             node: NodeId(from.get_u32()),
-            life: Life(from.get_u64()),
+            incarnation: Incarnation(from.get_u64()),
             sequence: from.get_u64(),
         };
         ShardKey { name, placed_by }
@@ -58,7 +60,7 @@ impl From<ShardKey> for PackedKey {
         to.put_u128(name.extent.0);
         to.put_slice(&[name.data, name.index]);
         to.put_u32(placed_by.node.0);
-        to.put_u64(placed_by.life.0);
+        to.put_u64(placed_by.incarnation.0);
         to.put_u64(placed_by.sequence);
         Self(packed)
     }

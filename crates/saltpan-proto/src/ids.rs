@@ -34,7 +34,7 @@ id! {
 }
 id! {
     /// One stay of a node in the pool, from a join until its lease ends: the version of that join.
-    Life(u64), "{}"
+    Incarnation(u64), "{}"
 }
 id! {
     /// A point in the directory's history. Every log entry makes a higher one.
@@ -93,9 +93,9 @@ pub(crate) fn mix(hash: u64, word: u64) -> u64 {
 pub struct TxnId {
     /// The node that runs it.
     pub node: NodeId,
-    /// That node's life. The transaction cannot commit in any other.
-    pub life: Life,
-    /// Counts from 1 in each life. Read-only transactions count from [`TxnId::FIRST_READ_ONLY`].
+    /// That node's incarnation. The transaction cannot commit in any other.
+    pub incarnation: Incarnation,
+    /// Counts from 1 in each incarnation. Read-only transactions count from [`TxnId::FIRST_READ_ONLY`].
     pub sequence: u64,
 }
 
@@ -114,7 +114,7 @@ impl ArrayId {
     /// The hidden array in which a batch stages what it writes to `target`, or what it appends. It is
     /// computed, not drawn, so that a part's node can pin it without asking.
     pub fn staging(batch: TxnId, target: Self, appends: bool) -> Self {
-        let words = [batch.node.0.into(), batch.life.0, batch.sequence, appends.into()];
+        let words = [batch.node.0.into(), batch.incarnation.0, batch.sequence, appends.into()];
         Self(words.into_iter().fold(mix(0, target.0), mix))
     }
 }
@@ -122,8 +122,8 @@ impl ArrayId {
 impl fmt::Display for TxnId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.sequence.checked_sub(Self::FIRST_READ_ONLY) {
-            Some(sequence) => write!(f, "{}.{}.r{sequence}", self.node, self.life),
-            None => write!(f, "{}.{}.{}", self.node, self.life, self.sequence),
+            Some(sequence) => write!(f, "{}.{}.r{sequence}", self.node, self.incarnation),
+            None => write!(f, "{}.{}.{}", self.node, self.incarnation, self.sequence),
         }
     }
 }
@@ -134,14 +134,14 @@ impl FromStr for TxnId {
     fn from_str(text: &str) -> Result<Self, Error> {
         let parse = || {
             let (node, rest) = text.split_once('.')?;
-            let (life, sequence) = rest.split_once('.')?;
+            let (incarnation, sequence) = rest.split_once('.')?;
             let sequence = match sequence.strip_prefix('r') {
                 Some(digits) => digits.parse::<u64>().ok()?.checked_add(Self::FIRST_READ_ONLY)?,
                 None => sequence.parse().ok()?,
             };
             Some(Self {
                 node: NodeId(node.parse().ok()?),
-                life: Life(life.parse().ok()?),
+                incarnation: Incarnation(incarnation.parse().ok()?),
                 sequence,
             })
         };

@@ -25,7 +25,7 @@ pub use array::{
 };
 pub use error::{Error, Result};
 pub use extent::{Extent, Holder, Layout, Piece, ShardKey, ShardName, Source};
-pub use ids::{ArrayId, ExtentId, Life, NodeId, PoolId, SeriesId, TxnId, Version};
+pub use ids::{ArrayId, ExtentId, Incarnation, NodeId, PoolId, SeriesId, TxnId, Version};
 pub use index::{Axis, Index};
 pub use listing::{ArrayListing, Page, SnapshotSummary};
 pub use selection::Selection;

@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use saltpan_proto::*;
 
 const SERIES: SeriesId = SeriesId([1, 2, 3]);
-const JOB: TxnId = TxnId { node: NodeId(0), life: Life(1), sequence: 1 };
+const JOB: TxnId = TxnId { node: NodeId(0), incarnation: Incarnation(1), sequence: 1 };
 
 fn extent(number: u32, len: u64, nodes: impl Iterator<Item = Option<u32>>) -> Extent {
     let holder = |node| Holder { node: NodeId(node), placed_by: JOB };

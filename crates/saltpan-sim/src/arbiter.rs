@@ -78,8 +78,13 @@ fn with_each_append(txn: &Txn, mut landed: Committed) -> Committed {
 /// Sending a record that has landed again only fetches its result. The checker takes that as a
 /// claim, to be borne out by every read, so a wrong one can fail a run but cannot pass it.
 async fn find_landing(node: Node, txn: TxnId) -> Option<Committed> {
-    let repeat =
-        Commit { txn, user: operator(), writes: Vec::new(), series: Vec::new(), lives: Vec::new() };
+    let repeat = Commit {
+        txn,
+        user: operator(),
+        writes: Vec::new(),
+        series: Vec::new(),
+        incarnations: Vec::new(),
+    };
     match node.control.submit(Command::Commit(repeat), Duration::from_secs(8)).await {
         Ok(Ok(Applied::Committed(committed))) => Some(committed),
         _ => None,

@@ -16,7 +16,7 @@ use rustix::fs::MemfdFlags;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use saltpan_client::*;
 use saltpan_proto::local::{ARENA_BYTES, BlockGrid, Call, RangeRef, Reply, ToNode, ToProgram};
-use saltpan_proto::{Life, codec};
+use saltpan_proto::{Incarnation, codec};
 
 const BLOCK: usize = BLOCK_BYTES as usize;
 
@@ -340,7 +340,7 @@ impl Connection {
         let selections = ranges.iter().map(|opened| opened.selection.clone()).collect();
         self.txns.insert(txn, Txn { bytes, ranges: selections, failed: false });
         state.transactions += 1;
-        let id = TxnId { node: NodeId(0), life: Life(1), sequence: txn };
+        let id = TxnId { node: NodeId(0), incarnation: Incarnation(1), sequence: txn };
         Reply::Begun { id, version: Version(1), ranges }
     }
 }

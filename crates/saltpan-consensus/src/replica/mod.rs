@@ -25,7 +25,7 @@ use std::time::Duration;
 use raft::prelude::{Entry, Message, MessageType};
 use saltpan_directory::Steward;
 use saltpan_proto::directory::Answer;
-use saltpan_proto::{Life, codec};
+use saltpan_proto::{Incarnation, codec};
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -207,7 +207,7 @@ impl Replica {
     }
 
     /// For `succeeds`, see [`crate::identity::Sender::succeeds`]; this is its value at the start.
-    fn tick(&mut self, succeeds: Life) -> Result<(), Exit> {
+    fn tick(&mut self, succeeds: Incarnation) -> Result<(), Exit> {
         self.cx.ticks += 1;
         // Another process has been this node meanwhile, and may have voted.
         if self.cx.shared.is_fenced() || self.cx.shared.sender().succeeds != succeeds {

@@ -6,7 +6,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use saltpan_consensus::{Control, Freshness};
 use saltpan_proto::directory::{Answer, Applied, Command, Heartbeat, Query};
-use saltpan_proto::{ArrayId, ArraySpec, CatalogChange, Error, Life, NodeId, TxnId, User, Version};
+use saltpan_proto::{
+    ArrayId, ArraySpec, CatalogChange, Error, Incarnation, NodeId, TxnId, User, Version,
+};
 use saltpan_runtime::Host;
 use tokio::time::sleep;
 
@@ -24,7 +26,7 @@ pub struct Agent {
     pub control: Control,
     host: Host,
     ledger: Arc<Mutex<Ledger>>,
-    /// The last transaction of the present life.
+    /// The last transaction of the present incarnation.
     txn: Arc<Mutex<Option<TxnId>>>,
 }
 
@@ -35,16 +37,16 @@ impl Agent {
 
     pub async fn hold_lease(self, address: String, domain: String) {
         loop {
-            if let Some(life) = self.join(&address, &domain).await {
-                *self.txn.lock() = Some(TxnId { node: self.node, life, sequence: 0 });
-                self.beat(life).await;
+            if let Some(incarnation) = self.join(&address, &domain).await {
+                *self.txn.lock() = Some(TxnId { node: self.node, incarnation, sequence: 0 });
+                self.beat(incarnation).await;
                 *self.txn.lock() = None;
             }
             sleep(Duration::from_millis(20)).await;
         }
     }
 
-    async fn join(&self, address: &str, domain: &str) -> Option<Life> {
+    async fn join(&self, address: &str, domain: &str) -> Option<Incarnation> {
         self.control.ask(Query::Membership, Freshness::Newest, WITHIN).await.ok()?;
         let join = Command::Join {
             node: self.node,
@@ -55,19 +57,23 @@ impl Agent {
             capacity_bytes: 1 << 30,
             directory_bytes: 1 << 40,
         };
-        let Ok(Ok(Applied::Joined(life))) = self.control.submit(join, WITHIN).await else {
+        let Ok(Ok(Applied::Joined(incarnation))) = self.control.submit(join, WITHIN).await else {
             return None;
         };
-        self.control.submit(Command::Ready { node: self.node, life }, WITHIN).await.ok()?.ok()?;
-        Some(life)
+        self.control
+            .submit(Command::Ready { node: self.node, incarnation }, WITHIN)
+            .await
+            .ok()?
+            .ok()?;
+        Some(incarnation)
     }
 
-    async fn beat(&self, life: Life) {
+    async fn beat(&self, incarnation: Incarnation) {
         let mut horizon = Version(0);
         for sequence in 1.. {
             let heartbeat = Heartbeat {
                 node: self.node,
-                life,
+                incarnation,
                 sequence,
                 horizon,
                 pins: Vec::new(),

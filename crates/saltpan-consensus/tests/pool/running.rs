@@ -114,8 +114,9 @@ fn a_leader_that_reaches_only_a_bare_quorum_ends_nobodys_lease() {
         let mut quorum =
             pool.choose(2, pool.voters().into_iter().filter(|&v| v != leader).collect());
         quorum.push(leader);
-        let lives = || pool.all().into_iter().map(|node| Some(pool.agent(node)?.next_txn()?.life));
-        let before: Vec<_> = lives().collect();
+        let incarnations =
+            || pool.all().into_iter().map(|node| Some(pool.agent(node)?.next_txn()?.incarnation));
+        let before: Vec<_> = incarnations().collect();
         for node in pool.all_but(&quorum) {
             pool.network.cut(&address(leader), &address(node));
         }
@@ -126,7 +127,7 @@ fn a_leader_that_reaches_only_a_bare_quorum_ends_nobodys_lease() {
             }
         };
         futures::future::join_all(pool.all().repeat(3).into_iter().map(write)).await;
-        assert_eq!(lives().collect::<Vec<_>>(), before);
+        assert_eq!(incarnations().collect::<Vec<_>>(), before);
     });
 }
 

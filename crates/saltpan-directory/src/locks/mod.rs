@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use saltpan_proto::directory::{LockOwner, LockRequest};
-use saltpan_proto::{ArrayId, Life, NodeId, TxnId, Version};
+use saltpan_proto::{ArrayId, Incarnation, NodeId, TxnId, Version};
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub(crate) use self::claim::Claim;
@@ -23,7 +23,7 @@ use crate::sets::set_member;
 
 /// A request's place in the queue: the version that logged it.
 pub(crate) type Ticket = Version;
-/// A thread of a node. A node's requests all go when its life ends.
+/// A thread of a node. A node's requests all go when its incarnation ends.
 type Owner = (NodeId, u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -186,7 +186,8 @@ impl Locks {
     }
 
     pub fn of_node(&self, node: NodeId) -> impl Iterator<Item = TxnId> {
-        let from = self.lookup.tickets.range(TxnId { node, life: Life(0), sequence: 0 }..);
+        let from =
+            self.lookup.tickets.range(TxnId { node, incarnation: Incarnation(0), sequence: 0 }..);
         from.map(|(&txn, _)| txn).take_while(move |txn| txn.node == node)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use saltpan_proto::{ArrayId, ExtentId, Life, NodeId, Version};
+use saltpan_proto::{ArrayId, ExtentId, Incarnation, NodeId, Version};
 
 use crate::Directory;
 
@@ -28,7 +28,7 @@ pub(super) enum Job {
 #[derive(Debug)]
 struct Assignment {
     job: Job,
-    life: Life,
+    incarnation: Incarnation,
     given_at: Version,
     deadline: Duration,
 }
@@ -62,12 +62,12 @@ impl Jobs {
     }
 
     pub fn assign(&mut self, now: Duration, directory: &Directory, job: Job, node: NodeId) -> u64 {
-        let (life, given_at) = (directory.nodes.last_life(node), directory.version());
+        let (incarnation, given_at) = (directory.nodes.last_incarnation(node), directory.version());
         self.last_number = self.last_number.wrapping_add(1);
         self.workers.insert(job, node);
         self.out.insert(
             (node, self.last_number),
-            Assignment { job, life, given_at, deadline: now + TIMEOUT },
+            Assignment { job, incarnation, given_at, deadline: now + TIMEOUT },
         );
         self.last_number
     }
@@ -101,7 +101,7 @@ impl Jobs {
     /// Takes back the chores that are overdue, or whose node has gone.
     pub fn reclaim(&mut self, now: Duration, directory: &Directory) {
         let lost = self.out.iter().filter(|&(&(node, _), assignment)| {
-            now >= assignment.deadline || !directory.nodes.is_alive(node, assignment.life)
+            now >= assignment.deadline || !directory.nodes.is_alive(node, assignment.incarnation)
         });
         for chore in lost.map(|(&chore, _)| chore).collect::<Vec<_>>() {
             self.finish(now, chore, |_, _| true);

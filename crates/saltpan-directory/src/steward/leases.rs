@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use saltpan_proto::directory::{Heartbeat, Pin, Upkeep};
 use saltpan_proto::planted::Bug;
-use saltpan_proto::{Garbage, Life, NodeId, Version};
+use saltpan_proto::{Garbage, Incarnation, NodeId, Version};
 
 use crate::Directory;
 
@@ -20,7 +20,7 @@ const MAX_GARBAGE_IN_REPLY: usize = 4096;
 
 #[derive(Debug, Default)]
 struct Lease {
-    life: Life,
+    incarnation: Incarnation,
     heard: Duration,
     is_unreachable: bool,
     report: Option<Heartbeat>,
@@ -36,16 +36,17 @@ pub(super) struct Leases {
 }
 
 impl Leases {
-    /// Keeps exactly one entry for each life that has a lease.
+    /// Keeps exactly one entry for each incarnation that has a lease.
     pub fn follow(&mut self, now: Duration, directory: &Directory) {
         let membership = directory.membership();
         if std::mem::replace(&mut self.membership, membership.changed) == membership.changed {
             return;
         }
-        self.leases.retain(|&node, lease| directory.nodes.is_alive(node, lease.life));
+        self.leases.retain(|&node, lease| directory.nodes.is_alive(node, lease.incarnation));
         for (&node, member) in &membership.members {
-            if directory.nodes.is_alive(node, member.life) {
-                let lease = Lease { life: member.life, heard: now, ..Lease::default() };
+            if directory.nodes.is_alive(node, member.incarnation) {
+                let lease =
+                    Lease { incarnation: member.incarnation, heard: now, ..Lease::default() };
                 self.leases.entry(node).or_insert(lease);
             }
         }
@@ -67,7 +68,7 @@ impl Leases {
         overdue.map(|(&node, _)| node)
     }
 
-    /// Counts only while the node is silent: otherwise the failed probe may be of its last life.
+    /// Counts only while the node is silent: otherwise the failed probe may be of its last incarnation.
     pub fn note_unreachable(&mut self, now: Duration, node: NodeId) {
         if let Some(lease) = self.leases.get_mut(&node) {
             lease.is_unreachable = now >= lease.heard + OVERDUE;
@@ -78,18 +79,19 @@ impl Leases {
     pub fn poll(&mut self, now: Duration, directory: &Directory) -> Vec<Upkeep> {
         let mut upkeep = Vec::new();
         for (&node, tenure) in &directory.nodes.tenures {
-            let (lease, life) = (self.leases.get(&node), directory.nodes.last_life(node));
+            let (lease, incarnation) =
+                (self.leases.get(&node), directory.nodes.last_incarnation(node));
             // Only a node that knows of its drain has stopped taking transactions.
             let is_idle = |report: &Heartbeat| {
                 report.open_writers == 0 && Some(report.membership) >= tenure.drain
             };
             let decision =
                 if lease.is_some_and(|lease| lease.is_unreachable || now >= lease.heard + LEASE) {
-                    Upkeep::Expire { node, life }
+                    Upkeep::Expire { node, incarnation }
                 } else if directory.is_emptied(node)
                     && lease.is_none_or(|lease| lease.report.as_ref().is_some_and(is_idle))
                 {
-                    Upkeep::Drained { node, life }
+                    Upkeep::Drained { node, incarnation }
                 } else {
                     continue;
                 };

@@ -90,14 +90,14 @@ impl Steward {
         heartbeat: Heartbeat,
     ) -> HeartbeatReply {
         let clock = self.advance(now, directory);
-        let Heartbeat { node, life, chores_wanted, .. } = heartbeat;
+        let Heartbeat { node, incarnation, chores_wanted, .. } = heartbeat;
         let (version, membership) = (directory.version(), directory.membership());
-        let leased = directory.nodes.is_alive(node, life);
-        // What an earlier life knew may have been undone by a rebuild.
+        let leased = directory.nodes.is_alive(node, incarnation);
+        // What an earlier incarnation knew may have been undone by a rebuild.
         let known = if leased { heartbeat.membership } else { Version(0) };
         let mut reply = HeartbeatReply {
-            // A later life began in an entry that this leader has yet to apply.
-            alive: leased || life.0 > version.0,
+            // A later incarnation began in an entry that this leader has yet to apply.
+            alive: leased || incarnation.0 > version.0,
             version,
             hurry: false,
             membership: (membership.changed > heartbeat.membership)

@@ -79,9 +79,9 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
         Command::Commit(pool.append_record(grid, 1)),
         Command::Commit(tiled),
         Command::Close { txn },
-        Command::Relocate { txn: repair, extents: vec![moved], lives: pool.lives() },
+        Command::Relocate { txn: repair, extents: vec![moved], incarnations: pool.incarnations() },
         pool.remap(array, pool.version(), &[piece(5..50, &extent, 0)]).0,
-        Command::Upkeep(Upkeep::Expire { node, life: pool.life(node.0) }),
+        Command::Upkeep(Upkeep::Expire { node, incarnation: pool.incarnation(node.0) }),
         Command::Upkeep(Upkeep::Collect {
             horizon: Version(30),
             pins: vec![Pin { array, version, uid: 1 }],

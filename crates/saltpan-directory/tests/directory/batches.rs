@@ -65,7 +65,7 @@ fn readers_notice_nothing_until_the_last_entry_whatever_is_collected_meanwhile()
 #[test]
 fn a_batch_that_has_begun_to_be_published_commits_though_its_node_is_lost() {
     let (mut pool, arrays, batch) = half_published();
-    let expire = Upkeep::Expire { node: batch.node, life: batch.life };
+    let expire = Upkeep::Expire { node: batch.node, incarnation: batch.incarnation };
     pool.log(Command::Upkeep(expire)).expect("it cannot fail");
     assert_eq!(pool.must(Command::Refuse { txn: batch }), Applied::Outcome(Outcome::Committed));
     assert_eq!(seen(&pool, arrays, None), [PIECES as usize + 1; 2]);

@@ -71,7 +71,7 @@ fn a_shard_that_is_taken_back_beside_another_in_its_domain_is_moved_on() {
     let Command::Join { domain, .. } = &mut join else { unreachable!() };
     *domain = "0".into();
     pool.must(join);
-    pool.must(Command::Ready { node: NodeId(5), life: pool.life(5) });
+    pool.must(Command::Ready { node: NodeId(5), incarnation: pool.incarnation(5) });
     let array = pool.create(spec("a", &[100]));
     let (_, key) = pool.write(array, 0..100).shards().last().unwrap();
 

@@ -45,13 +45,16 @@ fn a_record_that_breaks_a_rule_is_refused_for_good_and_changes_nothing() {
 }
 
 #[test]
-fn hazard_4_a_holder_must_serve_in_the_life_that_acknowledged() {
+fn hazard_4_a_holder_must_serve_in_the_incarnation_that_acknowledged() {
     let spoilers: [fn(&mut Pool); 3] = [
         |pool| pool.expire(3),
         |pool| pool.start(3),
         |pool| {
             pool.drain(3).expect("there is room");
-            pool.must(Command::Upkeep(Upkeep::Drained { node: NodeId(3), life: pool.life(3) }));
+            pool.must(Command::Upkeep(Upkeep::Drained {
+                node: NodeId(3),
+                incarnation: pool.incarnation(3),
+            }));
         },
     ];
     for spoil in spoilers {
@@ -79,7 +82,11 @@ fn hazard_5_a_late_delete_or_report_cannot_touch_a_shard_that_was_put_back() {
 
     let [outdated, relister, repair] = [4; 3].map(|node| pool.txn(node));
     let mut relocate = |txn, extent: &Extent| {
-        pool.apply(Command::Relocate { txn, extents: vec![extent.clone()], lives: pool.lives() })
+        pool.apply(Command::Relocate {
+            txn,
+            extents: vec![extent.clone()],
+            incarnations: pool.incarnations(),
+        })
     };
     assert!(relocate(outdated, &extent).is_err());
     extent.generation += 1;
@@ -136,17 +143,18 @@ fn hazard_6_a_refusal_is_final_and_keeps_the_shards_until_the_close() {
     assert_eq!(pool.verdict(shard), Verdict::Undecided);
     pool.close(txn);
     assert_eq!(pool.verdict(shard), Verdict::Garbage);
-    let unheard_of = ShardKey { placed_by: TxnId { life: Life(999), ..txn }, ..shard.1 };
+    let unheard_of =
+        ShardKey { placed_by: TxnId { incarnation: Incarnation(999), ..txn }, ..shard.1 };
     assert_eq!(pool.verdict((shard.0, unheard_of)), Verdict::Undecided);
 }
 
 #[test]
 fn hazard_6_an_outcome_lasts_two_days_and_then_is_an_error() {
-    for life_ends in [false, true] {
+    for incarnation_ends in [false, true] {
         let (mut pool, commit) = prepared();
         let txn = commit.txn;
         pool.must(Command::Commit(commit));
-        if life_ends {
+        if incarnation_ends {
             pool.start(0);
         }
         for hour in 1..=100 {
@@ -157,7 +165,7 @@ fn hazard_6_an_outcome_lasts_two_days_and_then_is_an_error() {
                 other => panic!("after {hour} h: {other:?}"),
             }
         }
-        let never = Command::Refuse { txn: TxnId { life: Life(2), ..txn } };
+        let never = Command::Refuse { txn: TxnId { incarnation: Incarnation(2), ..txn } };
         assert!(matches!(pool.apply(never), Err(Error::NotFound(_))));
     }
 }

@@ -94,7 +94,7 @@ fn one_users_locks_take_a_bounded_memory_and_leave_room_for_others() {
             *directory_bytes = 64 << 20;
         }
         pool.must(join);
-        pool.must(Command::Ready { node: NodeId(node), life: pool.life(node) });
+        pool.must(Command::Ready { node: NodeId(node), incarnation: pool.incarnation(node) });
     }
     let create = CatalogChange::Create { spec: spec("a", &[2, 1 << 30]), mode: 0o666 };
     let array = pool.catalog(1, create).unwrap();

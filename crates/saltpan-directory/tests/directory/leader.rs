@@ -54,7 +54,7 @@ impl Leader {
         let pins = self.pins.iter().filter(|&&(reader, _)| reader == node);
         Heartbeat {
             node: NodeId(node),
-            life: self.pool.life(node),
+            incarnation: self.pool.incarnation(node),
             sequence: self.beats,
             horizon: self.pool.version(),
             pins: pins.map(|&(_, pin)| (pin, 42)).collect(),
@@ -85,7 +85,7 @@ impl Leader {
                 self.now += Duration::from_millis(50);
                 self.poll();
             }
-            for (id @ NodeId(node), _) in self.pool.lives() {
+            for (id @ NodeId(node), _) in self.pool.incarnations() {
                 if self.silent.contains(&node) {
                     continue;
                 }
@@ -114,11 +114,11 @@ impl Leader {
                 pool.must(remap);
             }
             Chore::Reprotect { mut extents, vacate, prefer, scratch } => {
-                let (txn, lives) = (pool.txn(node), pool.lives());
+                let (txn, incarnations) = (pool.txn(node), pool.incarnations());
                 let stays = |id: NodeId| pool.state(id.0) == NodeState::Up && Some(id) != vacate;
                 for extent in &mut extents {
                     let holds = |id: NodeId| extent.shards().any(|(holder, _)| holder == id);
-                    let others = prefer.into_iter().chain(lives.iter().map(|&(id, _)| id));
+                    let others = prefer.into_iter().chain(incarnations.iter().map(|&(id, _)| id));
                     let mut free = others
                         .filter(|&id| stays(id) && !holds(id))
                         .collect::<Vec<_>>()
@@ -131,7 +131,7 @@ impl Leader {
                         }
                     }
                 }
-                pool.must(Command::Relocate { txn, extents, lives });
+                pool.must(Command::Relocate { txn, extents, incarnations });
             }
         }
     }

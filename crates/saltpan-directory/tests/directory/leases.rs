@@ -37,17 +37,18 @@ fn hazard_10_a_paused_leader_or_a_clock_jump_expires_nobody() {
 }
 
 #[test]
-fn a_life_is_called_dead_only_when_it_certainly_is() {
+fn an_incarnation_is_called_dead_only_when_it_certainly_is() {
     let mut leader = Leader::new(Pool::new(3));
     let old = leader.heartbeat(1);
-    let unapplied = Heartbeat { life: Life(leader.pool.version().0 + 1), ..old.clone() };
+    let unapplied =
+        Heartbeat { incarnation: Incarnation(leader.pool.version().0 + 1), ..old.clone() };
     assert!(leader.send(unapplied).alive && leader.send(old.clone()).alive);
     let join = leader.pool.join_command(1);
     let joined = leader.pool.apply(join.clone());
     assert_eq!(leader.pool.apply(join.clone()), joined);
     assert!(!leader.send(old).alive);
     leader.pool.start(1);
-    assert!(leader.pool.apply(join).is_err(), "a delayed join must not end a later life");
+    assert!(leader.pool.apply(join).is_err(), "a delayed join must not end a later incarnation");
     assert_eq!(leader.pool.state(1), NodeState::Up);
 }
 

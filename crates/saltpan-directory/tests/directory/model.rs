@@ -139,7 +139,8 @@ impl Model {
                     pieces,
                     tiles: vec![],
                 }];
-                let commit = Commit { txn, user: user(1), writes, series: vec![], lives: vec![] };
+                let commit =
+                    Commit { txn, user: user(1), writes, series: vec![], incarnations: vec![] };
                 self.pool.must(Command::Commit(commit));
                 self.wrote(bytes, None);
             }

@@ -120,12 +120,21 @@ impl Pool {
         self.apply(command).expect("the command is valid")
     }
 
-    pub fn life(&self, node: u32) -> Life {
-        self.directory.membership().members.get(&NodeId(node)).map_or(Life(0), |member| member.life)
+    pub fn incarnation(&self, node: u32) -> Incarnation {
+        self.directory
+            .membership()
+            .members
+            .get(&NodeId(node))
+            .map_or(Incarnation(0), |member| member.incarnation)
     }
 
-    pub fn lives(&self) -> Vec<(NodeId, Life)> {
-        self.directory.membership().members.iter().map(|(&id, member)| (id, member.life)).collect()
+    pub fn incarnations(&self) -> Vec<(NodeId, Incarnation)> {
+        self.directory
+            .membership()
+            .members
+            .iter()
+            .map(|(&id, member)| (id, member.incarnation))
+            .collect()
     }
 
     pub fn state(&self, node: u32) -> NodeState {
@@ -135,7 +144,7 @@ impl Pool {
     pub fn join_command(&self, node: u32) -> Command {
         Command::Join {
             node: NodeId(node),
-            after: self.life(node),
+            after: self.incarnation(node),
             instance: self.version().0,
             address: format!("node-{node}:1"),
             domain: node.to_string(),
@@ -146,11 +155,14 @@ impl Pool {
 
     pub fn start(&mut self, node: u32) {
         self.must(self.join_command(node));
-        self.must(Command::Ready { node: NodeId(node), life: self.life(node) });
+        self.must(Command::Ready { node: NodeId(node), incarnation: self.incarnation(node) });
     }
 
     pub fn expire(&mut self, node: u32) {
-        self.must(Command::Upkeep(Upkeep::Expire { node: NodeId(node), life: self.life(node) }));
+        self.must(Command::Upkeep(Upkeep::Expire {
+            node: NodeId(node),
+            incarnation: self.incarnation(node),
+        }));
     }
 
     pub fn drain(&mut self, node: u32) -> Result<Applied> {
@@ -159,7 +171,7 @@ impl Pool {
 
     pub fn txn(&mut self, node: u32) -> TxnId {
         self.counter += 1;
-        TxnId { node: NodeId(node), life: self.life(node), sequence: self.counter }
+        TxnId { node: NodeId(node), incarnation: self.incarnation(node), sequence: self.counter }
     }
 
     pub fn catalog(&mut self, uid: u32, change: CatalogChange) -> Result<ArrayId> {
@@ -244,7 +256,13 @@ impl Pool {
     pub fn record(&self, txn: TxnId, array: ArrayId, start: u64, extent: &Extent) -> Commit {
         let pieces = vec![piece(start..start + extent.len, extent, 0)];
         let writes = vec![ArrayWrite { array, appended_rows: None, pieces, tiles: vec![] }];
-        Commit { txn, user: user(1), writes, series: vec![series_of(extent)], lives: self.lives() }
+        Commit {
+            txn,
+            user: user(1),
+            writes,
+            series: vec![series_of(extent)],
+            incarnations: self.incarnations(),
+        }
     }
 
     /// The record of a write of these `packed` bytes of a range without steps: one extent, or a hole.
@@ -312,7 +330,7 @@ impl Pool {
             user: user(1),
             writes: vec![write],
             series: vec![series],
-            lives: self.lives(),
+            incarnations: self.incarnations(),
         }
     }
 
@@ -356,7 +374,7 @@ impl Pool {
             packed.push(piece(bytes.clone(), &extent, extent.len));
             extent.len += bytes.end - bytes.start;
         }
-        let (series, lives) = (vec![series_of(&extent)], self.lives());
+        let (series, incarnations) = (vec![series_of(&extent)], self.incarnations());
         (
             Command::Remap(Remap {
                 txn,
@@ -365,7 +383,7 @@ impl Pool {
                 pieces: packed,
                 tiles: vec![],
                 series,
-                lives,
+                incarnations,
             }),
             extent,
         )

@@ -97,8 +97,8 @@ fn remap(
     let tile = page.grid.repacked(&tile, Source::Series { id: extent.id.series(), offset: 0 });
     let pieces = Vec::from_iter(page.grid.as_run(&tile));
     let tiles = Vec::from_iter(pieces.is_empty().then_some(tile));
-    let (series, lives) = (vec![series_of(&extent)], pool.lives());
-    Some((Remap { txn, array, read_at: version, pieces, tiles, series, lives }, places))
+    let (series, incarnations) = (vec![series_of(&extent)], pool.incarnations());
+    Some((Remap { txn, array, read_at: version, pieces, tiles, series, incarnations }, places))
 }
 
 proptest! {

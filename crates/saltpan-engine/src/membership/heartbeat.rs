@@ -1,4 +1,4 @@
-//! Joining the pool, staying in it, and joining again when a life ends.
+//! Joining the pool, staying in it, and joining again when an incarnation ends.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{Answer, Applied, Command, Heartbeat, Query};
-use saltpan_proto::{Life, Result};
+use saltpan_proto::{Incarnation, Result};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
@@ -25,15 +25,15 @@ const NAMED_SLOW_AFTER: Duration = Duration::from_secs(4);
 
 pub(crate) async fn keep_lease(node: Arc<Node>) {
     loop {
-        let life = retry(|| join(&node)).await;
+        let incarnation = retry(|| join(&node)).await;
         // The report may be long, and the lease must be renewed meanwhile.
         tokio::select! {
             biased;
-            () = beat_until_expired(&node, life) => {}
-            () = enter_service(&node, life) => {}
+            () = beat_until_expired(&node, incarnation) => {}
+            () = enter_service(&node, incarnation) => {}
         }
-        node.lease.set_life(None);
-        warn!(%life, "this node's lease has ended; joining again");
+        node.lease.set_incarnation(None);
+        warn!(%incarnation, "this node's lease has ended; joining again");
         node.count("leases_lost", 1);
     }
 }
@@ -49,7 +49,7 @@ async fn retry<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> T {
     }
 }
 
-async fn join(node: &Node) -> Result<Life> {
+async fn join(node: &Node) -> Result<Incarnation> {
     refresh_membership(node).await?;
     let config = &node.config;
     let command = Command::Join {
@@ -62,7 +62,7 @@ async fn join(node: &Node) -> Result<Life> {
         directory_bytes: config.directory_bytes,
     };
     match node.submit(command).await? {
-        Applied::Joined(life) => Ok(life),
+        Applied::Joined(incarnation) => Ok(incarnation),
         other => Err(unexpected(other)),
     }
 }
@@ -79,16 +79,16 @@ pub(crate) async fn refresh_membership(node: &Node) -> Result<()> {
 
 /// A node cannot know that its disk is current, so it says what it lacks before it counts as a copy.
 /// Never returns.
-async fn enter_service(node: &Arc<Node>, life: Life) {
+async fn enter_service(node: &Arc<Node>, incarnation: Incarnation) {
     retry(|| upkeep::audit(node, Freshness::Newest)).await;
-    retry(|| node.submit(Command::Ready { node: node.config.node, life })).await;
+    retry(|| node.submit(Command::Ready { node: node.config.node, incarnation })).await;
     retry(|| refresh_membership(node)).await;
-    node.lease.set_life(Some(life));
-    info!(%life, "in service");
+    node.lease.set_incarnation(Some(incarnation));
+    info!(%incarnation, "in service");
     std::future::pending().await
 }
 
-async fn beat_until_expired(node: &Arc<Node>, life: Life) {
+async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
     let chores = Chores::new(node.clone());
     let mut backoff = Backoff::new();
     for sequence in 1.. {
@@ -96,7 +96,7 @@ async fn beat_until_expired(node: &Arc<Node>, life: Life) {
         let chores_done = chores.done();
         let heartbeat = Heartbeat {
             node: node.config.node,
-            life,
+            incarnation,
             sequence,
             horizon,
             pins,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use saltpan_proto::{Life, NodeId, TxnId};
+use saltpan_proto::{Incarnation, NodeId, TxnId};
 use serde::{Deserialize, Serialize};
 
 /// What a node knows of an id of its own.
@@ -14,7 +14,7 @@ pub(crate) enum Issued {
     To(Option<u32>),
     /// To a job that has ended.
     Ended,
-    /// This process is not in that life, or not yet, so it cannot tell.
+    /// This process is not in that incarnation, or not yet, so it cannot tell.
     InAnotherLife,
 }
 
@@ -23,43 +23,47 @@ pub(crate) struct Ids(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// The life and the sequence of the last id that can commit.
-    last: (Life, u64),
+    /// The incarnation and the sequence of the last id that can commit.
+    last: (Incarnation, u64),
     /// The jobs that have not ended, each with its user.
     running: BTreeMap<TxnId, Option<u32>>,
     read_only_count: u64,
 }
 
 impl Ids {
-    /// The next id for a job that can commit, in `life` or a later one. It is `uid`'s until retired.
-    pub fn next(&self, node: NodeId, life: Life, uid: Option<u32>) -> TxnId {
+    /// The next id for a job that can commit, in `incarnation` or a later one. It is `uid`'s until retired.
+    pub fn next(&self, node: NodeId, incarnation: Incarnation, uid: Option<u32>) -> TxnId {
         let mut state = self.0.lock();
-        let (last_life, last_sequence) = state.last;
-        state.last = if life > last_life { (life, 1) } else { (last_life, last_sequence + 1) };
-        let id = TxnId { node, life: state.last.0, sequence: state.last.1 };
+        let (last_incarnation, last_sequence) = state.last;
+        state.last = if incarnation > last_incarnation {
+            (incarnation, 1)
+        } else {
+            (last_incarnation, last_sequence + 1)
+        };
+        let id = TxnId { node, incarnation: state.last.0, sequence: state.last.1 };
         state.running.insert(id, uid);
         id
     }
 
     /// The next id for a transaction that the directory never hears of.
-    pub fn next_read_only(&self, node: NodeId, life: Option<Life>) -> TxnId {
+    pub fn next_read_only(&self, node: NodeId, incarnation: Option<Incarnation>) -> TxnId {
         let mut state = self.0.lock();
         let sequence = TxnId::FIRST_READ_ONLY + state.read_only_count;
         state.read_only_count += 1;
-        TxnId { node, life: life.unwrap_or_default(), sequence }
+        TxnId { node, incarnation: incarnation.unwrap_or_default(), sequence }
     }
 
     pub fn retire(&self, id: TxnId) {
         self.0.lock().running.remove(&id);
     }
 
-    /// What is known of `id`, now that this is `node` in `life`.
-    pub fn issued(&self, id: TxnId, node: NodeId, life: Option<Life>) -> Issued {
+    /// What is known of `id`, now that this is `node` in `incarnation`.
+    pub fn issued(&self, id: TxnId, node: NodeId, incarnation: Option<Incarnation>) -> Issued {
         let state = self.0.lock();
         match state.running.get(&id) {
-            _ if (node, life) != (id.node, Some(id.life)) => Issued::InAnotherLife,
+            _ if (node, incarnation) != (id.node, Some(id.incarnation)) => Issued::InAnotherLife,
             Some(&uid) => Issued::To(uid),
-            None if (id.life, id.sequence) > state.last => Issued::NotYet,
+            None if (id.incarnation, id.sequence) > state.last => Issued::NotYet,
             None => Issued::Ended,
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use saltpan_consensus::{Freshness, on_behalf_of};
 use saltpan_proto::directory::{Applied, Command, LockOwner, Query};
 use saltpan_proto::share::Limit;
-use saltpan_proto::{Error, Life, Result, TxnId, User};
+use saltpan_proto::{Error, Incarnation, Result, TxnId, User};
 use saltpan_runtime::Counter;
 use tokio::time::{Instant, timeout};
 
@@ -64,10 +64,10 @@ impl Job {
         if let Some(uid) = uid {
             wait_for_aborts(node, uid).await?;
         }
-        let life = Self::wait_for_service(node).await?;
+        let incarnation = Self::wait_for_service(node).await?;
         Ok(Self {
             node: node.clone(),
-            id: node.ids.next(node.config.node, life, uid),
+            id: node.ids.next(node.config.node, incarnation, uid),
             uid,
             owner: None,
             holds_up_drain: false,
@@ -88,10 +88,10 @@ impl Job {
         }
     }
 
-    /// The node's life, once it is in service.
-    pub async fn wait_for_service(node: &Node) -> Result<Life> {
+    /// The node's incarnation, once it is in service.
+    pub async fn wait_for_service(node: &Node) -> Result<Incarnation> {
         match timeout(PATIENCE, node.lease.ready()).await {
-            Ok(life) => Ok(life),
+            Ok(incarnation) => Ok(incarnation),
             Err(_) => Err(why_not_in_service(node).await),
         }
     }
@@ -100,9 +100,9 @@ impl Job {
         self.id
     }
 
-    /// Whether it is known that this job can no longer commit, because its node's life is over.
+    /// Whether it is known that this job can no longer commit, because its node's incarnation is over.
     pub fn has_lapsed(&self) -> bool {
-        self.node.lease.life() != Some(self.id.life)
+        self.node.lease.incarnation() != Some(self.id.incarnation)
     }
 
     pub fn mark_committed(&self) {
@@ -145,9 +145,9 @@ impl Job {
         }
     }
 
-    /// Sends a command until it is answered, or the end of the job's life has the same effect.
+    /// Sends a command until it is answered, or the end of the job's incarnation has the same effect.
     fn insist(&self, command: Command) {
-        let (node, life) = (self.node.clone(), self.id.life);
+        let (node, incarnation) = (self.node.clone(), self.id.incarnation);
         let owner = self.owner.filter(|_| !self.ended.load(Ordering::Relaxed));
         let closer = self.uid.filter(|_| matches!(command, Command::Close { .. }));
         if let Some(uid) = closer {
@@ -158,7 +158,7 @@ impl Job {
         node.lease.releasing.send_modify(|owners| owners.extend(owner));
         let send = async move {
             let mut backoff = Backoff::new();
-            while node.lease.life() == Some(life)
+            while node.lease.incarnation() == Some(incarnation)
                 && node.control.submit(command.clone(), PATIENCE).await.is_err()
             {
                 backoff.wait().await;

@@ -1,10 +1,10 @@
-//! The life that this node believes it is in. Nothing is safe because of that belief: the directory
-//! checks the life named in every commit.
+//! The incarnation that this node believes it is in. Nothing is safe because of that belief: the directory
+//! checks the incarnation named in every commit.
 
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
-use saltpan_proto::Life;
+use saltpan_proto::Incarnation;
 use saltpan_proto::directory::LockOwner;
 use tokio::sync::{Notify, watch};
 
@@ -12,8 +12,8 @@ const HURRY_FOR: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Lease {
-    /// Set once the node has reported what it holds, and cleared when it learns that its life ended.
-    life: watch::Sender<Option<Life>>,
+    /// Set once the node has reported what it holds, and cleared when it learns that its incarnation ended.
+    incarnation: watch::Sender<Option<Incarnation>>,
     /// How many jobs that could commit are open.
     pub open_writers: AtomicU32,
     /// The threads whose last locks are being freed in the background, once for each job.
@@ -25,12 +25,12 @@ pub(crate) struct Lease {
 }
 
 impl Lease {
-    pub fn life(&self) -> Option<Life> {
-        *self.life.borrow()
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        *self.incarnation.borrow()
     }
 
-    pub fn set_life(&self, life: Option<Life>) {
-        self.life.send_replace(life);
+    pub fn set_incarnation(&self, incarnation: Option<Incarnation>) {
+        self.incarnation.send_replace(incarnation);
     }
 
     /// Notes that a large shard has arrived. Its commit will probably leave an old version to
@@ -47,9 +47,10 @@ impl Lease {
     }
 
     /// Waits until the node is in service.
-    pub async fn ready(&self) -> Life {
-        let mut life = self.life.subscribe();
-        let current = life.wait_for(Option::is_some).await.ok().and_then(|life| *life);
+    pub async fn ready(&self) -> Incarnation {
+        let mut incarnation = self.incarnation.subscribe();
+        let current =
+            incarnation.wait_for(Option::is_some).await.ok().and_then(|incarnation| *incarnation);
         current.expect("the sender outlives this call")
     }
 }

@@ -83,10 +83,13 @@ impl Roster {
             if membership.changed <= known.changed {
                 return false;
             }
-            // What was seen of a node says nothing about its next life.
-            let life_in =
-                |membership: &Membership, id| membership.members.get(&id).map(|member| member.life);
-            self.peers.lock().retain(|&id, _| life_in(known, id) == life_in(&membership, id));
+            // What was seen of a node says nothing about its next incarnation.
+            let incarnation_in = |membership: &Membership, id| {
+                membership.members.get(&id).map(|member| member.incarnation)
+            };
+            self.peers
+                .lock()
+                .retain(|&id, _| incarnation_in(known, id) == incarnation_in(&membership, id));
             *known = Arc::new(membership);
             true
         });

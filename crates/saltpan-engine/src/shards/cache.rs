@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use saltpan_flash::{Durability, ShardStore};
-use saltpan_proto::{ExtentId, Life, ShardKey, ShardName, TxnId};
+use saltpan_proto::{ExtentId, Incarnation, ShardKey, ShardName, TxnId};
 use saltpan_runtime::{Counter, Host, Metrics};
 use tokio::sync::oneshot;
 
@@ -40,7 +40,8 @@ struct Entry {
 
 impl ShardCache {
     pub fn new(store: ShardStore, config: &Config, metrics: &Metrics) -> Self {
-        let placed_by = TxnId { node: config.node, life: Life(0), sequence: u64::MAX };
+        let placed_by =
+            TxnId { node: config.node, incarnation: Incarnation(0), sequence: u64::MAX };
         Self {
             store,
             placed_by,

@@ -50,7 +50,7 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
         }
         Request::Report => Reply::Report(status::own_report(node)),
         Request::Whose { txn } => {
-            Reply::Issued(node.ids.issued(txn, node.config.node, node.lease.life()))
+            Reply::Issued(node.ids.issued(txn, node.config.node, node.lease.incarnation()))
         }
     };
     Ok(Message::new(&reply))
@@ -94,13 +94,13 @@ async fn put(
     acknowledge(node, key)
 }
 
-/// The life is read first: a shard that is here afterwards is here in that life.
+/// The incarnation is read first: a shard that is here afterwards is here in that incarnation.
 fn acknowledge(node: &Node, key: ShardKey) -> Result<Reply, Failure> {
-    let life = node.lease.life().ok_or(Failure::Unresponsive)?;
+    let incarnation = node.lease.incarnation().ok_or(Failure::Unresponsive)?;
     if !node.store.contains(&key) {
         return Err(Failure::Absent);
     }
-    Ok(Reply::Stored { life, load: own_load(node) })
+    Ok(Reply::Stored { incarnation, load: own_load(node) })
 }
 
 fn own_load(node: &Node) -> Load {

@@ -34,7 +34,7 @@ pub(crate) use filling::{Filling, Limits};
 pub(crate) use holder::PeerHandler;
 pub(crate) use location::Location;
 pub use peer::Urgency;
-pub(crate) use placed::{Placed, has_lapsed, lives_of};
+pub(crate) use placed::{Placed, has_lapsed, incarnations_of};
 pub(crate) use placement::{Load, Protection};
 pub(crate) use protect::{Protector, finish, planned_extent_bytes};
 pub(crate) use room::{ShardUse, admit, check_room};

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use saltpan_flash::StoreError;
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::NodeReport;
-use saltpan_proto::{Life, NodeId, ShardKey, ShardName, TxnId};
+use saltpan_proto::{Incarnation, NodeId, ShardKey, ShardName, TxnId};
 use saltpan_runtime::{Lane, Message, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -63,9 +63,9 @@ pub(super) enum Reply {
     Credit(u64),
     /// There is a queue, and it is moving. Ask again.
     Busy,
-    /// The shard is on flash, says the holder in this life.
+    /// The shard is on flash, says the holder in this incarnation.
     Stored {
-        life: Life,
+        incarnation: Incarnation,
         load: Load,
     },
     /// How each read went. The bytes of those that went well are in the body, end to end.
@@ -102,7 +102,7 @@ impl From<StoreError> for Failure {
     }
 }
 
-/// Puts a shard on a node's flash, and gives the life in which it was acknowledged.
+/// Puts a shard on a node's flash, and gives the incarnation in which it was acknowledged.
 pub(super) async fn put(
     node: &Node,
     holder: NodeId,
@@ -110,7 +110,7 @@ pub(super) async fn put(
     shard: Bytes,
     synced: bool,
     payer: Payer,
-) -> Result<Life, Failure> {
+) -> Result<Incarnation, Failure> {
     let bytes = shard.len() as u64;
     let (lane, credit) = if bytes <= SMALL_BYTES {
         (Lane::Urgent, None)
@@ -145,17 +145,21 @@ async fn wait_for_credit(
     }
 }
 
-/// The life in which a node now vouches for a shard.
-pub(super) async fn confirm(node: &Node, holder: NodeId, key: ShardKey) -> Result<Life, Failure> {
+/// The incarnation in which a node now vouches for a shard.
+pub(super) async fn confirm(
+    node: &Node,
+    holder: NodeId,
+    key: ShardKey,
+) -> Result<Incarnation, Failure> {
     let (reply, _) =
         call(node, holder, Lane::Urgent, Message::new(&Request::Confirm { key })).await?;
     acknowledgement(node, holder, reply)
 }
 
-fn acknowledgement(node: &Node, holder: NodeId, reply: Reply) -> Result<Life, Failure> {
-    let Reply::Stored { life, load } = reply else { return Err(Failure::Unresponsive) };
+fn acknowledgement(node: &Node, holder: NodeId, reply: Reply) -> Result<Incarnation, Failure> {
+    let Reply::Stored { incarnation, load } = reply else { return Err(Failure::Unresponsive) };
     node.roster.note_load(holder, load);
-    Ok(life)
+    Ok(incarnation)
 }
 
 /// Part of a shard, checked by its holder.

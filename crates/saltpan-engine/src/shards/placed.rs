@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::directory::{Membership, NodeState};
-use saltpan_proto::{Extent, ExtentId, Layout, Life, NodeId};
+use saltpan_proto::{Extent, ExtentId, Incarnation, Layout, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::stored::Stored;
 
-/// An extent's holders, and the life in which each acknowledged its shard.
+/// An extent's holders, and the incarnation in which each acknowledged its shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Placed {
     pub extent: Extent,
     /// By position. `None` for a vacancy, and for a holder that the directory already lists.
-    pub(super) lives: Vec<Option<Life>>,
+    pub(super) incarnations: Vec<Option<Incarnation>>,
 }
 
 impl Placed {
@@ -31,16 +31,16 @@ impl Placed {
 
     /// An extent as the directory lists it.
     pub fn listed(extent: Extent) -> Self {
-        Self { lives: vec![None; extent.holders.len()], extent }
+        Self { incarnations: vec![None; extent.holders.len()], extent }
     }
 
-    /// The lives that a commit must vouch for.
-    pub fn lives(&self) -> impl Iterator<Item = (NodeId, Life)> + '_ {
+    /// The incarnations that a commit must vouch for.
+    pub fn incarnations(&self) -> impl Iterator<Item = (NodeId, Incarnation)> + '_ {
         self.extent
             .holders
             .iter()
-            .zip(&self.lives)
-            .filter_map(|(holder, life)| Some(((*holder)?.node, (*life)?)))
+            .zip(&self.incarnations)
+            .filter_map(|(holder, incarnation)| Some(((*holder)?.node, (*incarnation)?)))
     }
 
     pub fn is_full(&self) -> bool {
@@ -49,9 +49,9 @@ impl Placed {
 
     /// Gives up on the holders that are `unfit`.
     pub fn vacate(&mut self, unfit: impl Fn(NodeId) -> bool) {
-        for (holder, life) in self.extent.holders.iter_mut().zip(&mut self.lives) {
+        for (holder, incarnation) in self.extent.holders.iter_mut().zip(&mut self.incarnations) {
             if holder.is_some_and(|holder| unfit(holder.node)) {
-                (*holder, *life) = (None, None);
+                (*holder, *incarnation) = (None, None);
             }
         }
     }
@@ -63,7 +63,7 @@ impl Placed {
         }
         self.extent.layout = layout;
         self.extent.holders.resize(layout.width(), None);
-        self.lives.resize(layout.width(), None);
+        self.incarnations.resize(layout.width(), None);
     }
 
     /// The holder of each position, if it has one.
@@ -72,24 +72,24 @@ impl Placed {
     }
 }
 
-/// Whether an acknowledgement given in `life` is from a node that has since left or restarted.
-pub(crate) fn has_lapsed(membership: &Membership, node: NodeId, life: Life) -> bool {
+/// Whether an acknowledgement given in `incarnation` is from a node that has since left or restarted.
+pub(crate) fn has_lapsed(membership: &Membership, node: NodeId, incarnation: Incarnation) -> bool {
     membership.members.get(&node).is_some_and(|member| match member.state {
         // It will be asked again once it is up.
         NodeState::Joining => false,
-        NodeState::Up => member.life > life,
-        _ => member.life >= life,
+        NodeState::Up => member.incarnation > incarnation,
+        _ => member.incarnation >= incarnation,
     })
 }
 
-/// For each holder, the earliest life in which it acknowledged any of these extents.
-pub(crate) fn lives_of(extents: &[Placed]) -> Vec<(NodeId, Life)> {
-    let mut lives = BTreeMap::new();
-    for (node, life) in extents.iter().flat_map(Placed::lives) {
-        lives
+/// For each holder, the earliest incarnation in which it acknowledged any of these extents.
+pub(crate) fn incarnations_of(extents: &[Placed]) -> Vec<(NodeId, Incarnation)> {
+    let mut incarnations = BTreeMap::new();
+    for (node, incarnation) in extents.iter().flat_map(Placed::incarnations) {
+        incarnations
             .entry(node)
-            .and_modify(|earliest: &mut Life| *earliest = life.min(*earliest))
-            .or_insert(life);
+            .and_modify(|earliest: &mut Incarnation| *earliest = incarnation.min(*earliest))
+            .or_insert(incarnation);
     }
-    lives.into_iter().collect()
+    incarnations.into_iter().collect()
 }

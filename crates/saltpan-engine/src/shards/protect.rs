@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use saltpan_proto::share::{Limit, Payer};
-use saltpan_proto::{Error, ExtentId, Holder, Life, NodeId, Result, ShardKey, TxnId};
+use saltpan_proto::{Error, ExtentId, Holder, Incarnation, NodeId, Result, ShardKey, TxnId};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::peer::{self, Failure, SMALL_BYTES};
@@ -205,10 +205,10 @@ impl<'a> Protector<'a> {
             };
             late_at = is_small.then(|| Instant::now() + started.elapsed() + MAX_LAG);
             match result {
-                Ok(life) => {
+                Ok(incarnation) => {
                     placed.extent.holders[position] =
                         Some(Holder { node: targets[position], placed_by: self.job });
-                    placed.lives[position] = Some(life);
+                    placed.incarnations[position] = Some(incarnation);
                 }
                 Err(failure) => failed.push((targets[position], failure)),
             }
@@ -244,13 +244,14 @@ impl<'a> Protector<'a> {
 impl Placed {
     /// Asks the holders that are in `doubt` whether they still have their shards. One that has
     /// restarted and does is kept, which is far cheaper than sending the shard again.
-    pub async fn reconfirm(&mut self, node: &Node, doubt: impl Fn(NodeId, Life) -> bool) {
-        for position in 0..self.lives.len() {
-            let (Some(holder), Some(life)) = (self.extent.holders[position], self.lives[position])
+    pub async fn reconfirm(&mut self, node: &Node, doubt: impl Fn(NodeId, Incarnation) -> bool) {
+        for position in 0..self.incarnations.len() {
+            let (Some(holder), Some(incarnation)) =
+                (self.extent.holders[position], self.incarnations[position])
             else {
                 continue;
             };
-            if !doubt(holder.node, life) {
+            if !doubt(holder.node, incarnation) {
                 continue;
             }
             let name = self.extent.shard_name(position);
@@ -259,7 +260,7 @@ impl Placed {
             let confirmed =
                 if is_up { peer::confirm(node, holder.node, key).await.ok() } else { None };
             match confirmed {
-                Some(later) if later > life => self.lives[position] = Some(later),
+                Some(later) if later > incarnation => self.incarnations[position] = Some(later),
                 _ => self.vacate(|id| id == holder.node),
             }
         }

@@ -248,7 +248,7 @@ impl OpenRange {
 }
 
 pub(super) fn read_only_id(node: &Node) -> TxnId {
-    node.ids.next_read_only(node.config.node, node.lease.life())
+    node.ids.next_read_only(node.config.node, node.lease.incarnation())
 }
 
 async fn check_allowed(node: &Node, request: &BeginRequest) -> Result<()> {

@@ -18,7 +18,7 @@ use super::staged::{PIECES_PER_TILE, place_appends, split, weight_in_pieces};
 use super::{Role, Transaction};
 use crate::calls::unexpected;
 use crate::membership::{Floor, Job, Pinned};
-use crate::shards::lives_of;
+use crate::shards::incarnations_of;
 
 /// The end of the time allowed is kept for getting the directory's last word.
 const LAST_WORD: Duration = Duration::from_millis(700);
@@ -120,7 +120,9 @@ async fn protect_and_publish(
         }
         let command = unsent.pop_front().ok_or_else(|| unexpected("too many staged records"))?;
         let vouched = match &command {
-            Command::Commit(commit) | Command::Stage(Stage { commit, .. }) => commit.lives.clone(),
+            Command::Commit(commit) | Command::Stage(Stage { commit, .. }) => {
+                commit.incarnations.clone()
+            }
             _ => Vec::new(),
         };
         let next_floor = txn.node.pins.floor();
@@ -147,7 +149,8 @@ async fn protect_and_publish(
             }
             Ok(Ok(Applied::StaleHolders(stale))) => {
                 txn.node.count("commits_topped_up", 1);
-                let doubt = |id, life| stale.contains(&id) && vouched.contains(&(id, life));
+                let doubt =
+                    |id, incarnation| stale.contains(&id) && vouched.contains(&(id, incarnation));
                 txn.outgoing.mend(&doubt).await?;
                 unsent.clear();
             }
@@ -270,7 +273,7 @@ fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
     let extents: BTreeMap<_, _> = extents.map(|extent| (extent.id(), extent)).collect();
     let placed: Option<Vec<_>> = extents.values().map(|extent| extent.placed()).collect();
     let placed = placed.ok_or_else(|| Error::Refused("a write was cut short".into()))?;
-    let lives = lives_of(&placed);
+    let incarnations = incarnations_of(&placed);
     let extents: Vec<_> = placed.into_iter().map(|placed| placed.extent).collect();
     let series = extents.chunk_by(|a, b| a.id.series() == b.id.series()).map(Series::of);
     let mut series: BTreeMap<_, _> = series.map(|series| (series.id, series)).collect();
@@ -298,5 +301,5 @@ fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
     let named: BTreeSet<_> = sources.filter_map(Source::series).collect();
     series.retain(|id, _| named.contains(id));
     let series = series.into_values().collect();
-    Ok(Commit { txn: txn.id, user: txn.user.clone(), writes, series, lives })
+    Ok(Commit { txn: txn.id, user: txn.user.clone(), writes, series, incarnations })
 }

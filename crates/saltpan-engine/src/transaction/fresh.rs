@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use saltpan_flash::{Durability, StoreError};
 use saltpan_proto::share::{Limit, Payer};
-use saltpan_proto::{Error, ExtentId, Holder, Life, NodeId, Result, Series, ShardKey};
+use saltpan_proto::{Error, ExtentId, Holder, Incarnation, NodeId, Result, Series, ShardKey};
 use tokio::time::sleep;
 
 use super::outgoing::Outgoing;
@@ -204,7 +204,7 @@ impl Fresh {
     }
 
     /// Replaces or reconfirms the holders that are in `doubt`.
-    pub async fn mend(&self, doubt: impl Fn(NodeId, Life) -> bool) -> Result<()> {
+    pub async fn mend(&self, doubt: impl Fn(NodeId, Incarnation) -> bool) -> Result<()> {
         let _turn = self.mending.lock().await;
         let Some((mut placed, location)) = self.located() else { return Ok(()) };
         placed.reconfirm(&self.outgoing.node, doubt).await;

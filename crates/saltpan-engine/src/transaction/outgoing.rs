@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use saltpan_proto::share::Payer;
-use saltpan_proto::{Error, Life, NodeId, Result, ShardKey, TxnId};
+use saltpan_proto::{Error, Incarnation, NodeId, Result, ShardKey, TxnId};
 use tokio::sync::watch;
 use tokio::time::{Duration, timeout};
 
@@ -130,9 +130,11 @@ impl Outgoing {
     }
 
     /// Replaces or reconfirms, in every extent, the holders that are in `doubt`.
-    pub async fn mend(&self, doubt: &(dyn Fn(NodeId, Life) -> bool + Sync)) -> Result<()> {
+    pub async fn mend(&self, doubt: &(dyn Fn(NodeId, Incarnation) -> bool + Sync)) -> Result<()> {
         let needs_it = |extent: &Arc<Fresh>| {
-            extent.placed().is_some_and(|placed| placed.lives().any(|(id, life)| doubt(id, life)))
+            extent.placed().is_some_and(|placed| {
+                placed.incarnations().any(|(id, incarnation)| doubt(id, incarnation))
+            })
         };
         let extents: Vec<_> = self.extents().into_iter().filter(needs_it).collect();
         let mends = stream::iter(extents).map(|extent| async move { extent.mend(doubt).await });
@@ -170,7 +172,7 @@ async fn top_up(outgoing: Weak<Outgoing>) {
         if changed || unchecked {
             let now = membership.borrow_and_update().clone();
             outgoing.topping_up.send_replace(true);
-            let mended = outgoing.mend(&|id, life| has_lapsed(&now, id, life)).await;
+            let mended = outgoing.mend(&|id, incarnation| has_lapsed(&now, id, incarnation)).await;
             outgoing.topping_up.send_replace(false);
             unchecked = changed || mended.is_err();
         }

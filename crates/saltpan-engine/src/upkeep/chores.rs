@@ -15,7 +15,7 @@ const AT_ONCE: u32 = 2;
 const SMALL_AT_ONCE: u32 = 32;
 const SMALL_BYTES: u64 = 64 << 10;
 
-/// The chores of one life.
+/// The chores of one incarnation.
 pub(crate) struct Chores {
     node: Arc<Node>,
     state: Arc<Mutex<State>>,
@@ -45,7 +45,7 @@ impl Chores {
 
     /// How many more the leader may hand out.
     pub fn wanted(&self) -> u32 {
-        if self.node.lease.life().is_none() {
+        if self.node.lease.incarnation().is_none() {
             return 0;
         }
         let state = self.state.lock();

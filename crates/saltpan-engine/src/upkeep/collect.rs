@@ -220,7 +220,7 @@ pub(super) async fn audit_for_ever(node: Arc<Node>) {
         sleep(interval + Duration::from_millis(node.host.random() % 5000)).await;
         // Any voter will do: what a stale list gets wrong is checked again before anything changes.
         let freshness = Freshness::AtLeast(node.pins.newest_known());
-        if node.lease.life().is_some()
+        if node.lease.incarnation().is_some()
             && let Err(error) = audit(&node, freshness).await
         {
             debug!(%error, "an audit was cut short");

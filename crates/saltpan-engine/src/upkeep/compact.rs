@@ -18,7 +18,7 @@ use crate::membership::Job;
 use crate::node::Node;
 use crate::shards::{
     Compressor, FetchError, Filling, Limits, Location, Placed, Protection, Protector, Route,
-    Urgency, fetch, finish, lives_of,
+    Urgency, fetch, finish, incarnations_of,
 };
 use crate::transaction::TilePart;
 
@@ -74,8 +74,8 @@ pub(super) async fn compact(
     } else {
         tiles_in(id, &grid, &tiles)
     };
-    let (lives, series) =
-        (lives_of(&placed), vec![Series::of(&placed.map(|placed| placed.extent))]);
+    let (incarnations, series) =
+        (incarnations_of(&placed), vec![Series::of(&placed.map(|placed| placed.extent))]);
     job.publish(Command::Remap(Remap {
         txn: job.id(),
         array,
@@ -83,7 +83,7 @@ pub(super) async fn compact(
         pieces,
         tiles,
         series,
-        lives,
+        incarnations,
     }))
     .await?;
     node.count("compacted_bytes", len);

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::membership::Job;
 use crate::node::Node;
-use crate::shards::{Location, Placed, Protection, Protector, fetch_whole, lives_of};
+use crate::shards::{Location, Placed, Protection, Protector, fetch_whole, incarnations_of};
 
 /// After this long, what has been done is published, and the leader hands out the rest again.
 const STEP_TIME: Duration = Duration::from_secs(2);
@@ -31,16 +31,16 @@ pub(super) async fn reprotect(
             Err(_) => break,
         };
         // The others follow the first, so that the series gains one set and not one for each.
-        prefer = prefer.or(placed.lives().next().map(|(holder, _)| holder));
+        prefer = prefer.or(placed.incarnations().next().map(|(holder, _)| holder));
         done.push(placed);
         if started.elapsed() >= STEP_TIME {
             break;
         }
     }
-    let lives = lives_of(&done);
+    let incarnations = incarnations_of(&done);
     let extents: Vec<_> = done.into_iter().map(|placed| placed.extent).collect();
     let len = extents.iter().map(|extent| extent.len).sum();
-    job.publish(Command::Relocate { txn: job.id(), extents, lives }).await?;
+    job.publish(Command::Relocate { txn: job.id(), extents, incarnations }).await?;
     node.count("repaired_bytes", len);
     Ok(())
 }

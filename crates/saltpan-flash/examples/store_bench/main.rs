@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use saltpan_flash::{Durability, ShardStore, StoreConfig};
-use saltpan_proto::{ExtentId, Life, NodeId, PoolId, ShardKey, ShardName, TxnId};
+use saltpan_proto::{ExtentId, Incarnation, NodeId, PoolId, ShardKey, ShardName, TxnId};
 use saltpan_runtime::{Disk, Host, Metrics};
 
 use crate::bare::BareFile;
@@ -30,7 +30,7 @@ trait Store: Sized {
 fn key(number: u64) -> ShardKey {
     let extent =
         ExtentId(u128::from(number).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835));
-    let placed_by = TxnId { node: NodeId(0), life: Life(1), sequence: number };
+    let placed_by = TxnId { node: NodeId(0), incarnation: Incarnation(1), sequence: number };
     ShardKey { name: ShardName { extent, data: 1, index: 0 }, placed_by }
 }
 

@@ -8,14 +8,17 @@ mod real;
 
 use bytes::Bytes;
 use saltpan_flash::{Durability, ShardStore, StoreConfig, StoreError};
-use saltpan_proto::{ExtentId, Life, NodeId, PoolId, ShardKey, ShardName, TxnId};
+use saltpan_proto::{ExtentId, Incarnation, NodeId, PoolId, ShardKey, ShardName, TxnId};
 use saltpan_runtime::fake::{Chance, FakeDisk, FakeHost, World};
 
 const CONFIG: StoreConfig = StoreConfig::new(PoolId(7), 1 << 30);
 
 fn key(number: u64) -> ShardKey {
     let name = ShardName { extent: ExtentId(number.into()), data: 1, index: 0 };
-    ShardKey { name, placed_by: TxnId { node: NodeId(1), life: Life(2), sequence: 3 } }
+    ShardKey {
+        name,
+        placed_by: TxnId { node: NodeId(1), incarnation: Incarnation(2), sequence: 3 },
+    }
 }
 
 /// The bytes of shard `number`.

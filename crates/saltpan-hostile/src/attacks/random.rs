@@ -1,7 +1,7 @@
 //! Well-formed calls in any order, with the numbers at which arithmetic overflows.
 
 use saltpan_proto::local::{Call, Handle, Hints, ToNode};
-use saltpan_proto::{ArrayId, ArraySpec, Axis, Index, Intent, Life, NodeId, TxnId, Version};
+use saltpan_proto::{ArrayId, ArraySpec, Axis, Incarnation, Index, Intent, NodeId, TxnId, Version};
 
 use crate::attacker::Attacker;
 use crate::calls::{self, Begin};
@@ -104,8 +104,8 @@ fn call(dice: &mut Dice, txn: Handle, arrays: &[ArrayId]) -> Call {
         }
         10 => calls::wait(dice.pick(arrays), index(dice), dice.extreme(), Some(dice.below(50))),
         _ => {
-            let (node, life) = (NodeId(dice.extreme() as u32), Life(dice.extreme()));
-            Call::Outcome { id: TxnId { node, life, sequence: dice.extreme() } }
+            let (node, incarnation) = (NodeId(dice.extreme() as u32), Incarnation(dice.extreme()));
+            Call::Outcome { id: TxnId { node, incarnation, sequence: dice.extreme() } }
         }
     }
 }

@@ -5,7 +5,9 @@ use std::os::unix::fs::FileExt;
 
 use rustix::fs::{SeekFrom, seek};
 use saltpan_proto::local::{Call, Handle, Reply, ToNode};
-use saltpan_proto::{ArrayId, BLOCK_BYTES, CatalogChange, Intent, Life, NodeId, TxnId, Version};
+use saltpan_proto::{
+    ArrayId, BLOCK_BYTES, CatalogChange, Incarnation, Intent, NodeId, TxnId, Version,
+};
 
 use crate::attacker::Attacker;
 use crate::calls::{self, Begin, every, index, range, whole};
@@ -31,7 +33,7 @@ pub fn outcomes(attacker: &mut Attacker) -> Attempt {
                     2 => TxnId { sequence: (id.sequence + dice.below(400)).max(201) - 200, ..id },
                     _ => TxnId {
                         node: dice.pick(&[id.node, NodeId(9999)]),
-                        life: Life(dice.below(2 * id.life.0 + 2)),
+                        incarnation: Incarnation(dice.below(2 * id.incarnation.0 + 2)),
                         sequence: dice.below(1 << 40),
                     },
                 };

@@ -5,19 +5,19 @@ use serde::{Deserialize, Serialize};
 
 use super::Pin;
 use crate::{
-    ArrayId, CatalogChange, Committed, Declared, Extent, Grid, Life, NodeId, Outcome, Piece,
+    ArrayId, CatalogChange, Committed, Declared, Extent, Grid, Incarnation, NodeId, Outcome, Piece,
     Series, ShardKey, Source, Tile, TxnId, User, Version,
 };
 
 /// One entry of the directory's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Ends the node's last life and starts a new one, as `Joining`. A repeat by the same process
-    /// gives the same life, and a Join whose `after` is not the node's last life (0 for none) is
-    /// turned down, so a delayed one cannot end a later life. Answers `Joined`.
+    /// Ends the node's last incarnation and starts a new one, as `Joining`. A repeat by the same process
+    /// gives the same incarnation, and a Join whose `after` is not the node's last incarnation (0 for none) is
+    /// turned down, so a delayed one cannot end a later incarnation. Answers `Joined`.
     Join {
         node: NodeId,
-        after: Life,
+        after: Incarnation,
         /// See [`Member::instance`](super::Member::instance).
         instance: u64,
         address: String,
@@ -30,8 +30,8 @@ pub enum Command {
     /// placed can then not be committed.
     Missing { node: NodeId, shards: Vec<ShardKey> },
     /// The node has reported every missing shard, and counts from now on. If a drain was under way
-    /// when its last life ended, the drain goes on.
-    Ready { node: NodeId, life: Life },
+    /// when its last incarnation ended, the drain goes on.
+    Ready { node: NodeId, incarnation: Incarnation },
     /// Starts a drain, unless it would leave too few nodes or too little flash.
     Drain { node: NodeId, user: User },
     /// Calls a drain off, or puts a drained node that is still running back in service.
@@ -57,15 +57,15 @@ pub enum Command {
     /// a final refusal.
     Publish { txn: TxnId },
     /// Refuses a transaction unless it has committed, and frees its locks. Answers `Outcome`. Its
-    /// shards stay until it is closed or its node's life ends, for views that outlive it.
+    /// shards stay until it is closed or its node's incarnation ends, for views that outlive it.
     Refuse { txn: TxnId },
     /// `Refuse`, and whatever it placed without publishing is garbage. Only its own node says this.
     /// A transaction that committed is closed already.
     Close { txn: TxnId },
     /// Replaces the layouts and holders of some extents of one series, ascending. Holders placed by
-    /// `txn` are vouched for by `lives`. An extent is left as it is if one of its other holders is no
+    /// `txn` are vouched for by `incarnations`. An extent is left as it is if one of its other holders is no
     /// longer listed. Answers as `Commit` does.
-    Relocate { txn: TxnId, extents: Vec<Extent>, lives: Vec<(NodeId, Life)> },
+    Relocate { txn: TxnId, extents: Vec<Extent>, incarnations: Vec<(NodeId, Incarnation)> },
     /// Publishes a compaction. Answers as `Commit` does.
     Remap(Remap),
     /// What the leader decides by its clock and the heartbeats.
@@ -78,14 +78,14 @@ pub enum Command {
 /// Decisions that need a clock. The leader makes them and logs them, so the state machine has none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Upkeep {
-    /// Ends a life: its locks are freed and its open transactions refused.
-    Expire { node: NodeId, life: Life },
+    /// Ends an incarnation: its locks are freed and its open transactions refused.
+    Expire { node: NodeId, incarnation: Incarnation },
     /// No node reads a version older than `horizon`, except through `pins`.
     Collect { horizon: Version, pins: Vec<Pin> },
     /// Grants a request that has long been blocked only by other waiters.
     Overtake { txn: TxnId },
     /// Ends a drain, if the node holds no shard and no lock.
-    Drained { node: NodeId, life: Life },
+    Drained { node: NodeId, incarnation: Incarnation },
     /// At least this long has passed since the last tick. Ages the record of outcomes.
     Tick { elapsed_s: u32 },
     /// Looks at those of a user's waiters for which earlier entries had no steps left.
@@ -102,7 +102,7 @@ pub enum Upkeep {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LockOwner {
     pub pid: u32,
-    /// Unique among the threads attached to the node in this life.
+    /// Unique among the threads attached to the node in this incarnation.
     pub thread: u64,
 }
 
@@ -126,8 +126,8 @@ pub struct Commit {
     pub writes: Vec<ArrayWrite>,
     /// The new series that `writes` point at, each extent already synced on all its holders.
     pub series: Vec<Series>,
-    /// The life in which each holder acknowledged its shards.
-    pub lives: Vec<(NodeId, Life)>,
+    /// The incarnation in which each holder acknowledged its shards.
+    pub incarnations: Vec<(NodeId, Incarnation)>,
 }
 
 /// A record whose writes are to be kept safe, but not yet shown.
@@ -152,7 +152,7 @@ pub struct Remap {
     pub pieces: Vec<Piece>,
     pub tiles: Vec<Tile>,
     pub series: Vec<Series>,
-    pub lives: Vec<(NodeId, Life)>,
+    pub incarnations: Vec<(NodeId, Incarnation)>,
 }
 
 /// What a transaction wrote to one of its ranges.
@@ -186,7 +186,7 @@ impl ArrayWrite {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Applied {
     Done,
-    Joined(Life),
+    Joined(Incarnation),
     /// The locks have been held since this version.
     Granted(Version),
     Queued,
@@ -195,7 +195,7 @@ pub enum Applied {
     /// A batch is being published or cleared away, and this has to wait for that. Send it again.
     Busy,
     Committed(Committed),
-    /// These holders are gone, or not in the life given. The transaction is still undecided:
+    /// These holders are gone, or not in the incarnation given. The transaction is still undecided:
     /// replace them and send it again.
     StaleHolders(Vec<NodeId>),
     /// Their holders have lost these shards since acknowledging them. The transaction is still

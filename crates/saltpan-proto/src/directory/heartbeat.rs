@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
-use crate::{ArrayId, Extent, ExtentId, Garbage, Life, NodeId, Version};
+use crate::{ArrayId, Extent, ExtentId, Garbage, Incarnation, NodeId, Version};
 
 /// A disk that serves its calls sooner than this is never called slow.
 pub const SLOW_FLASH_LATENCY: Duration = Duration::from_millis(100);
@@ -27,9 +27,9 @@ pub struct Pin {
 pub struct Heartbeat {
     /// The sender.
     pub node: NodeId,
-    /// The life that it believes it is in.
-    pub life: Life,
-    /// Counts up in each life, so that a delayed report never replaces a later one.
+    /// The incarnation that it believes it is in.
+    pub incarnation: Incarnation,
+    /// Counts up in each incarnation, so that a delayed report never replaces a later one.
     pub sequence: u64,
     /// The node will never read a version older than this, except through `pins`.
     pub horizon: Version,
@@ -50,7 +50,7 @@ pub struct Heartbeat {
 /// The leader's answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeartbeatReply {
-    /// False if that life has certainly ended: the node must join again.
+    /// False if that incarnation has certainly ended: the node must join again.
     pub alive: bool,
     /// A version that is committed.
     pub version: Version,

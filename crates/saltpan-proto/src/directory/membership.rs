@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Life, NodeId, Version};
+use crate::{Incarnation, NodeId, Version};
 
 /// A node's standing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,9 +36,9 @@ pub struct Member {
     pub address: String,
     /// Nodes that may fail together share a domain.
     pub domain: String,
-    /// Its present or last life.
-    pub life: Life,
-    /// The process that has or had that life. Each process draws its own number at random.
+    /// Its present or last incarnation.
+    pub incarnation: Incarnation,
+    /// The process that has or had that incarnation. Each process draws its own number at random.
     pub instance: u64,
     /// Its standing.
     pub state: NodeState,

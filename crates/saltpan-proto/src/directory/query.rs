@@ -149,7 +149,7 @@ pub struct MapPage {
 pub enum SeriesVerdict {
     /// The series exists, and lists those with this [digest](SeriesKey::digest).
     Listed(u64),
-    /// Whoever placed them may yet publish it, or this voter has not heard of its life.
+    /// Whoever placed them may yet publish it, or this voter has not heard of its incarnation.
     Undecided,
     /// It does not exist, and never will.
     Garbage,
@@ -161,7 +161,7 @@ pub enum SeriesVerdict {
 pub enum Verdict {
     /// An extent lists it.
     Listed,
-    /// Whoever placed it may yet publish it, this voter has not heard of its life, or its extent
+    /// Whoever placed it may yet publish it, this voter has not heard of its incarnation, or its extent
     /// cannot be read just now.
     Undecided,
     /// No extent lists it, and no transaction ever will.

@@ -227,7 +227,7 @@ mod study;
 
 #[cfg(test)]
 mod tests {
-    use saltpan_proto::Life;
+    use saltpan_proto::Incarnation;
     use saltpan_proto::directory::Member;
 
     use super::*;
@@ -237,7 +237,7 @@ mod tests {
             instance: 1,
             address: String::new(),
             domain: (id % domains).to_string(),
-            life: Life(1),
+            incarnation: Incarnation(1),
             state: if down.contains(&id) { NodeState::Down } else { NodeState::Up },
             capacity_bytes: 0,
         };

@@ -1,8 +1,8 @@
-//! A node's lives: joining, coming into service, and the end of its lease, which fences it.
+//! A node's incarnations: joining, coming into service, and the end of its lease, which fences it.
 
 use saltpan_proto::directory::{Applied, Member, NodeState};
 use saltpan_proto::planted::Bug;
-use saltpan_proto::{Error, Life, NodeId, Result, TxnId};
+use saltpan_proto::{Error, Incarnation, NodeId, Result, TxnId};
 
 use crate::Directory;
 use crate::nodes::Tenure;
@@ -10,40 +10,40 @@ use crate::nodes::Tenure;
 const MAX_LABEL_BYTES: usize = 512;
 
 impl Directory {
-    /// `member` is the node as it will be, in a life that starts at this version.
+    /// `member` is the node as it will be, in an incarnation that starts at this version.
     pub(crate) fn join(
         &mut self,
         node: NodeId,
-        after: Life,
+        after: Incarnation,
         member: Member,
         directory_bytes: u64,
     ) -> Result<Applied> {
-        let last = self.nodes.last_life(node);
+        let last = self.nodes.last_incarnation(node);
         if after != last {
             let known = self.nodes.membership.members.get(&node);
             if known.is_some_and(|known| known.instance == member.instance) {
                 return Ok(Applied::Joined(last));
             }
             return Err(Error::Unavailable(format!(
-                "node {node}'s last life is {last}, not {after}; read the membership and join again"
+                "node {node}'s last incarnation is {last}, not {after}; read the membership and join again"
             )));
         }
         if member.address.len().max(member.domain.len()) > MAX_LABEL_BYTES {
             let problem = format!("an address or domain has at most {MAX_LABEL_BYTES} bytes");
             return Err(Error::BadValue(problem));
         }
-        self.end_life(node, last);
-        let life = member.life;
-        self.outcomes.start_life(node, life);
+        self.end_incarnation(node, last);
+        let incarnation = member.incarnation;
+        self.outcomes.start_incarnation(node, incarnation);
         self.nodes.membership.members.insert(node, member);
         self.change_member(node, |_, tenure| {
             (tenure.leased, tenure.directory_bytes) = (true, directory_bytes);
         });
-        Ok(Applied::Joined(life))
+        Ok(Applied::Joined(incarnation))
     }
 
-    pub(crate) fn ready(&mut self, node: NodeId, life: Life) -> Result<()> {
-        if !self.nodes.is_alive(node, life) {
+    pub(crate) fn ready(&mut self, node: NodeId, incarnation: Incarnation) -> Result<()> {
+        if !self.nodes.is_alive(node, incarnation) {
             return Err(Error::Unavailable(format!("node {node}'s lease has ended; join again")));
         }
         if self.nodes.state(node) == Some(NodeState::Joining) {
@@ -60,9 +60,9 @@ impl Directory {
         });
     }
 
-    pub(crate) fn expire(&mut self, node: NodeId, life: Life) {
-        if self.nodes.is_alive(node, life) {
-            self.end_life(node, life);
+    pub(crate) fn expire(&mut self, node: NodeId, incarnation: Incarnation) {
+        if self.nodes.is_alive(node, incarnation) {
+            self.end_incarnation(node, incarnation);
             self.change_member(node, |state, tenure| {
                 tenure.leased = false;
                 if *state != NodeState::Drained {
@@ -72,10 +72,10 @@ impl Directory {
         }
     }
 
-    fn end_life(&mut self, node: NodeId, life: Life) {
+    fn end_incarnation(&mut self, node: NodeId, incarnation: Incarnation) {
         if !Bug::NoFencing.is_planted() {
-            self.outcomes.end_life(node, life);
-            let txn = |sequence| TxnId { node, life, sequence };
+            self.outcomes.end_incarnation(node, incarnation);
+            let txn = |sequence| TxnId { node, incarnation, sequence };
             self.series.close(txn(0)..=txn(u64::MAX));
         }
         self.locks.release_node(node);
