@@ -11,6 +11,9 @@ BIN := $(VENV)/bin
 WORKERS ?= $(shell n=$$(nproc); echo $$((n < 8 ? 3 : 6)))
 DEBIAN_PACKAGES := gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev netcdf-bin nftables pkg-config ferret-datasets prometheus shellcheck systemd tmux
 SCRIPTS := .ci/run .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch deploy/wheel/build deploy/wheel/cc
+TIMED_TESTS := tests/test_costs.py tests/test_hostile.py
+# Only root can act as a second user. For anyone else those tests are counted as left out.
+NEED_ROOT := $(if $(filter 0,$(shell id -u)),,-- --skip users::)
 # Cargo would otherwise take make's two jobs for its own limit.
 APART := MAKEFLAGS= MFLAGS=
 
@@ -21,14 +24,14 @@ test: packages
 	$(MAKE) test-hostile
 
 test-rust:
-	$(APART) cargo test --locked --workspace --no-fail-fast
+	$(APART) cargo test --locked --workspace --no-fail-fast $(NEED_ROOT)
 
 test-python: install
-	$(APART) $(BIN)/pytest -n $(WORKERS) --dist worksteal --durations 10 --ignore tests/test_hostile.py
+	$(APART) $(BIN)/pytest -n $(WORKERS) --dist worksteal --durations 10 $(TIMED_TESTS:%=--ignore %)
 
-# It times a victim's commits, which other tests on the same disk would delay, so it runs alone.
+# These time a victim's commits, which other tests on the same disk would delay, so they run alone.
 test-hostile: install
-	$(APART) $(BIN)/pytest tests/test_hostile.py
+	$(APART) $(BIN)/pytest $(TIMED_TESTS)
 
 # mpi4py's own suite on each MPI library, with its buffers in views and in spilled memory.
 test-mpi: packages install

@@ -1,4 +1,7 @@
-"""Large requests succeed, abusive ones are turned down, and neither stops another user."""
+"""Large requests succeed, abusive ones are turned down, and neither stops another user.
+
+These time a neighbour's commits, so `make test` runs them with no other test beside them.
+"""
 
 import contextlib
 from collections.abc import Iterator
@@ -6,11 +9,8 @@ from collections.abc import Iterator
 import numpy as np
 import pytest
 
+from hostile.record import LONGEST_PAUSE_S
 from standins import MIB, StandIns, noise
-
-# The pool's own pauses are far shorter. This leaves room for a test machine that is overloaded, and
-# is still a fraction of the 15 s and more for which these requests once stopped the pool.
-LONGEST_PAUSE_S = 4
 
 NEIGHBOUR = """
     os.set_blocking(0, False)
@@ -28,17 +28,19 @@ NEIGHBOUR = """
 
 
 @contextlib.contextmanager
-def neighbour_is_unharmed(stand_ins: StandIns, uid: int | None) -> Iterator[None]:
+def neighbour_is_unharmed(stand_ins: StandIns, uid: int) -> Iterator[None]:
     pids = stand_ins.counters("pid")
     neighbour = stand_ins.start(1, NEIGHBOUR, uid=uid)
     assert neighbour.hear() == "ready"
     yield
-    assert float(neighbour.finish()) < LONGEST_PAUSE_S
+    longest_s = float(neighbour.finish())
+    print(f"the neighbour's longest commit took {longest_s:.3f} s")
+    assert longest_s < LONGEST_PAUSE_S
     assert stand_ins.counters("pid") == pids
     assert stand_ins.total("oom_kills") == 0
 
 
-def test_eight_ranks_each_write_4096_columns(start_pool, unprivileged):
+def test_eight_ranks_each_write_4096_columns(start_pool, second_user):
     stand_ins = start_pool(8)
     array = stand_ins.connect().create("a", (2, 8 * 4096), "u1")
     rank = """
@@ -50,7 +52,7 @@ def test_eight_ranks_each_write_4096_columns(start_pool, unprivileged):
             print("held")
             input()
     """
-    with neighbour_is_unharmed(stand_ins, unprivileged):
+    with neighbour_is_unharmed(stand_ins, second_user):
         ranks = [stand_ins.start(node, rank, node) for node in range(8)]
         assert [rank.hear() for rank in ranks] == ["held"] * 8
         for rank in ranks:
@@ -62,13 +64,13 @@ def test_eight_ranks_each_write_4096_columns(start_pool, unprivileged):
     assert np.array_equal(array[:], expected.reshape(array.shape))
 
 
-def test_crafted_strides_are_turned_down(start_pool, unprivileged):
+def test_crafted_strides_are_turned_down(start_pool, second_user):
     stand_ins = start_pool(5)
     pool = stand_ins.connect()
     array = pool.create("a", 1 << 50, "u1")
     steps = [(1 << 33) + n * 8192 for n in range(4096)]
     combs = [array.write(np.s_[n : 65_000 * step : step]) for n, step in enumerate(steps)]
-    with neighbour_is_unharmed(stand_ins, unprivileged):
+    with neighbour_is_unharmed(stand_ins, second_user):
         for _ in range(5):
             with pytest.raises(ValueError, match="fewer and larger"), pool.transaction(*combs):
                 pass
@@ -77,14 +79,14 @@ def test_crafted_strides_are_turned_down(start_pool, unprivileged):
             pass
 
 
-def test_5000_columns_are_read_from_an_array_in_2000_pieces(start_pool, unprivileged):
+def test_5000_columns_are_read_from_an_array_in_2000_pieces(start_pool, second_user):
     stand_ins = start_pool(5)
     pool = stand_ins.connect()
     array = pool.create("a", (4000, 5000), "u1")
     expected = np.zeros(array.shape, "u1")
     # Rows with holes between them, which compaction cannot join.
     array[::2] = expected[::2] = noise(1, 2000 * 5000).reshape(2000, 5000)
-    with neighbour_is_unharmed(stand_ins, unprivileged):
+    with neighbour_is_unharmed(stand_ins, second_user):
         columns = [array.read(np.s_[:, j]) for j in range(5000)]
         with pool.transaction(*columns).copying() as transaction:
             column = np.empty(4000, "u1")
@@ -94,7 +96,7 @@ def test_5000_columns_are_read_from_an_array_in_2000_pieces(start_pool, unprivil
     assert max(stand_ins.counters("memory_peak_bytes")) < 200 * MIB
 
 
-def test_8000_waiters_do_not_slow_a_neighbour(start_pool, unprivileged):
+def test_8000_waiters_do_not_slow_a_neighbour(start_pool, second_user):
     stand_ins = start_pool(5, memory="1GiB")
     array = stand_ins.connect().create("a", 8, "u1")
     waiters = """
@@ -114,7 +116,7 @@ def test_8000_waiters_do_not_slow_a_neighbour(start_pool, unprivileged):
             thread.join()
         print(len(gave_up))
     """
-    with neighbour_is_unharmed(stand_ins, unprivileged), array.write():
+    with neighbour_is_unharmed(stand_ins, second_user), array.write():
         programs = [stand_ins.start(node, waiters) for node in range(4)]
         assert [program.finish() for program in programs] == ["2000"] * 4
     array[:] = 1

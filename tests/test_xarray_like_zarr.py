@@ -71,6 +71,8 @@ KINDS = [
     Kind("m8[s]", (0, 7200), (90, -(2**63))),
     Kind("O", _noleap("2001-02-28", "2001-03-01"), _noleap("2001-03-01T06"), _DAYS),
 ]
+NOT_IN_3 = ("u1", "i8", "c16")
+"""The stored types that netCDF-3 lacks."""
 _DIMS = st.sampled_from([("t",), ("t", "x"), ("x", "t"), ("x",), ()])
 _VARIABLE = st.tuples(st.sampled_from(KINDS), _DIMS)
 
@@ -218,29 +220,27 @@ def test_random_writes_leave_what_they_do_in_zarr(pool, data):
 
 @pytest.mark.parametrize("form", ["NETCDF4", "NETCDF3_64BIT", 2, 3])
 def test_every_kind_reads_the_same_from_a_file_its_import_and_their_exports(pool, tmp_path, form):
-    rng, tried = np.random.default_rng(0), 0
+    rng = np.random.default_rng(0)
     for number, kind in enumerate(KINDS):
         dataset = xr.Dataset({"v": (("t", "x"), kind.values(rng, (3, 4), risky=False))})
         dataset.v.encoding = dict(kind.encoding)
         source = tmp_path / f"{number}.{'zarr' if isinstance(form, int) else 'nc'}"
-        try:
-            if isinstance(form, int):
-                dataset.to_zarr(source, zarr_format=form)
-            else:
+        if isinstance(form, int):
+            dataset.to_zarr(source, zarr_format=form)
+        elif form == "NETCDF3_64BIT" and dataset.v.encoding.get("dtype", kind.dtype) in NOT_IN_3:
+            with pytest.raises(ValueError, match="safely cast|complex"):
                 dataset.to_netcdf(source, format=form, engine="netcdf4")
-            expected = xr.load_dataset(source)
-        except (OverflowError, ValueError):
-            continue  # The format has no such type.
-        tried += 1
+            continue
+        else:
+            dataset.to_netcdf(source, format=form, engine="netcdf4", auto_complex=True)
+        expected = xr.load_dataset(source)
         import_dataset(pool, source, "d")
         assert_equal(xr.load_dataset("d", engine="saltpan", pool=pool), expected)
         # Writing back what was read must change nothing.
         write_dataset(expected, "d", mode="r+", pool=pool)
         for target in (tmp_path / "out.nc", tmp_path / "out.zarr"):
             export_dataset(pool, "d", target, overwrite=True)
-            options = {"auto_complex": True} if target.suffix == ".nc" else {}
-            exported = xr.load_dataset(target, **options)
-            # netCDF-4 has no byte strings, so the guide says that they come back as text.
-            assert_equal(exported.astype("S") if kind.dtype == "S2" else exported, expected)
+            is_complex = expected.v.dtype.kind == "c" and target.suffix == ".nc"
+            options = {"auto_complex": True} if is_complex else {}
+            assert_equal(xr.load_dataset(target, **options), expected)
         pool.delete("d/v")
-    assert tried >= len(KINDS) - 4

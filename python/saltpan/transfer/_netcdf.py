@@ -55,6 +55,8 @@ class _Raw:
             # A string field is an array of letters in the file. A cast would repeat its first.
             compound = self._variable.datatype
             values = values.astype(compound.dtype_view).view(compound.dtype)
+        elif values.dtype.kind == "S" and values.dtype.itemsize > 1:
+            values = np.array(values, order="C")[..., None].view("S1")
         else:
             values = values.astype(self._variable.dtype)
         with _LIBRARY:
@@ -214,6 +216,16 @@ def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> _Raw:
     elif (enum := variable.storage.get("enum")) and variable.dtype.kind in "iu":
         datatype = _enum_type(group, datatype, **enum)
     chunks = variable.storage.get("chunks")
+    chunks = chunks and [max(1, min(pair)) for pair in zip(chunks, variable.shape, strict=True)]
+    if variable.dtype.kind == "S" and (width := variable.dtype.itemsize) > 1:
+        # Bytes lie along one more dimension, as xarray writes them.
+        dims, chunks = (*dims, f"string{width}"), chunks and [*chunks, width]
+        while len(group.dimensions.get(dims[-1], range(width))) != width:
+            dims = (*dims[:-1], f"{dims[-1]}_")
+        if dims[-1] not in group.dimensions:
+            group.createDimension(dims[-1], width)
+        if len(fill or "") > 1:  # It could only be one letter.
+            attrs["missing_value"], fill = fill, None
     zlib = variable.storage.get("zlib")
     # Filling first would write everything twice. But netCDF4 masks a byte's default fill only then.
     (group.set_fill_on if variable.storage.get("is_prefilled") else group.set_fill_off)()
@@ -222,8 +234,7 @@ def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> _Raw:
         datatype,
         dims,
         fill_value=fill,
-        chunksizes=chunks
-        and [max(1, min(pair)) for pair in zip(chunks, variable.shape, strict=True)],
+        chunksizes=chunks,
         **({"compression": "zlib", **zlib} if zlib else {}),
     )
     _set_attrs(created, attrs, variable.storage)
@@ -240,8 +251,10 @@ def _enum_type(group: Any, dtype: Any, name: str, labels: dict[str, int]) -> Any
 def _storable_type(variable: Variable) -> tuple[Any, dict[str, Any]]:
     """The nearest type that netCDF has, and attributes from which xarray restores the real one."""
     dtype = variable.dtype.newbyteorder("=")
-    if dtype.kind == "U" or (dtype.kind == "S" and dtype.itemsize > 1):
+    if dtype.kind == "U":
         return str, {}
+    if dtype.kind == "S":
+        return "S1", {}
     if dtype.kind == "b":
         return "i1", {"dtype": "bool"}
     if dtype == np.float16:
@@ -251,7 +264,7 @@ def _storable_type(variable: Variable) -> tuple[Any, dict[str, Any]]:
         if count == 1 and unit in _TIME_UNITS:
             since = " since 1970-01-01" * (dtype.kind == "M")
             return "i8", {"units": _TIME_UNITS[unit] + since}
-    elif dtype.names or dtype.kind in "Sc" or (dtype.kind in "iuf" and dtype.itemsize <= 8):
+    elif dtype.names or dtype.kind == "c" or (dtype.kind in "iuf" and dtype.itemsize <= 8):
         return dtype, {}
     raise ValueError(f"netCDF has no type for {variable.path!r} ({dtype}); export to *.zarr")
 

@@ -19,9 +19,7 @@ const SECRET: u64 = 0x5ec;
 
 /// Runs on a thread that belongs to another user, also in the `extra` group. Only root can.
 fn as_second_user(extra: u32, act: impl FnOnce() + Send) {
-    if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: only root can act as a second user");
-    }
+    assert!(rustix::process::geteuid().is_root(), "run this as root, or pass `--skip users::`");
     let (uid, gid) = (Uid::from_raw(NOBODY), Gid::from_raw(NOBODY));
     // More groups than the node's first guess.
     let groups: Vec<_> = (1000..1100).chain([extra]).map(Gid::from_raw).collect();
