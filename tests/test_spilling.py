@@ -154,3 +154,41 @@ def test_what_mpi_and_libc_allocate_is_never_spilled(stand_ins):
         print(*map(is_spilled, [libc.malloc(12 << 20), libc.strdup(text), by_mpi.value]))
     """
     assert stand_ins.run(0, code) == "True False False"
+
+
+def test_workers_are_forked_over_1500_spilled_arrays(start_pool, unprivileged):
+    stand_ins = start_pool(1)
+    code = """
+        import multiprocessing
+        arrays = [np.full(1 << 20, n % 251, "u1") for n in range(1600)]
+        views = [saltpan.views.view_behind(array) for array in arrays]
+        assert sum(view is not None for view in views) >= 1450
+        assert len({view.address for view in views if view}) < 50, "each view costs every fork"
+        def ends(n):
+            return int(arrays[n][0]), int(arrays[n][-1])
+        with multiprocessing.Pool(8) as workers:
+            assert workers.map(ends, range(1600)) == [(n % 251, n % 251) for n in range(1600)]
+    """
+    stand_ins.run(0, code, uid=unprivileged)
+    assert stand_ins.total("oom_kills") == 0
+
+
+@pytest.mark.usefixtures("all_spilled")
+def test_spills_that_share_a_view_start_as_zeros_and_keep_their_bytes(stand_ins, unprivileged):
+    code = """
+        rng, kept = np.random.default_rng(0), {}
+        for turn in range(1, 256):
+            slot, size = rng.integers(50), rng.integers(1 << 20, 2 << 20)
+            value, old = kept.pop(slot, (0, b""))
+            assert bytes(old).count(value) == len(old)
+            if turn % 3 == 0 and isinstance(old, bytearray):
+                old += bytes([value]) * size
+                kept[slot] = value, old
+                continue
+            new = np.zeros(size, "u1") if turn % 2 else bytearray(bytes(size))
+            assert not np.frombuffer(new, "u1").any()
+            np.frombuffer(new, "u1")[:] = turn
+            kept[slot] = turn, new
+        assert all(bytes(array).count(value) == len(array) for value, array in kept.values())
+    """
+    stand_ins.run(0, code, uid=unprivileged)

@@ -228,7 +228,8 @@ def test_python_objects_spill_and_grow(stand_ins, pool, unprivileged):
 
 
 @pytest.mark.usefixtures("all_spilled")
-def test_a_spill_that_is_freed_in_time_is_never_written(stand_ins, pool, unprivileged):
+def test_a_spill_that_is_freed_in_time_is_never_written(start_pool, unprivileged):
+    stand_ins = start_pool(3)  # A node that has just had a large program holds memory back.
     code = """
         block = np.random.default_rng(0).bytes(1 << 20)
         for turn in range(20):

@@ -53,7 +53,7 @@ unsafe impl GlobalAlloc for HeapOnly {
 
 /// Has `malloc` and its relatives go through [`spill`].
 pub(crate) fn start_spilling() {
-    static SPILLER: Spiller = Spiller { allocate, free, forget };
+    static SPILLER: Spiller = Spiller { allocate, size_of, free, forget };
     interface().inspect(|it| (it.start_spilling)(&SPILLER));
 }
 
@@ -62,6 +62,10 @@ unsafe extern "C" fn allocate(request: &Request) -> *mut c_void {
     // SAFETY: the function gets its own context.
     let allocate = || spill::allocate(bytes, old, || may_spill(), || unsafe { on_heap(context) });
     keeping_errno(allocate, |address| address.is_null())
+}
+
+extern "C" fn size_of(address: *mut c_void) -> usize {
+    spill::find(address).map_or(0, |(bytes, _)| bytes)
 }
 
 extern "C" fn free(address: *mut c_void) {

@@ -113,11 +113,19 @@ fn slack_bytes(memory_bytes: u64) -> u64 {
 
 /// How much programs' heaps may grow under a cap, of which `held_bytes` cannot be taken back.
 ///
-/// A heap cannot be spilled later. So some room is always kept for the spills that may follow, and
-/// more for the windows of views that are open.
-pub fn heap_room_bytes(cap_bytes: u64, held_bytes: u64, window_bytes: u64) -> u64 {
-    let kept = (cap_bytes / 16).min(1024 * MIB).saturating_add(window_bytes);
-    let kept = kept.min(cap_bytes / 4).min(4096 * MIB);
+/// A heap cannot be spilled later. So some room is always kept for the spills that may follow, more
+/// for the windows of open views, and more for a program with many `allocations`, which will
+/// probably make many more.
+pub fn heap_room_bytes(
+    cap_bytes: u64,
+    held_bytes: u64,
+    window_bytes: u64,
+    allocations: u64,
+) -> u64 {
+    let for_views =
+        (cap_bytes / 16).min(1024 * MIB).saturating_add(window_bytes).min(cap_bytes / 4);
+    let kept = for_views.saturating_add(allocations.saturating_mul(MIB));
+    let kept = kept.min(cap_bytes / 8 * 3).min(4096 * MIB);
     (cap_bytes - slack_bytes(cap_bytes) - kept).saturating_sub(held_bytes)
 }
 

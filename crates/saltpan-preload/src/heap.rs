@@ -92,11 +92,15 @@ fn heap() -> Option<&'static Heap> {
     HEAP.get().or_else(|| (!IS_FINDING.swap(true, SeqCst)).then(|| HEAP.get_or_init(find)))
 }
 
-/// The size of the spill that starts at an address.
+/// Who spilled an allocation, if it was spilled.
 #[inline]
-fn spilled_bytes(address: Address) -> Option<usize> {
+fn spiller_of(address: Address) -> Option<&'static Spiller> {
     let may_be = address.addr().is_multiple_of(PAGE_BYTES as usize) && !address.is_null();
-    Some(may_be.then(|| spans::starting_at(address.addr()))??.end() - address.addr())
+    SPILLER.get().copied().filter(|_| may_be && spans::contain(address, 1))
+}
+
+fn spilled_bytes(address: Address) -> Option<usize> {
+    spiller_of(address).map(|spiller| (spiller.size_of)(address))
 }
 
 /// Has the client stop counting an allocation on the heap, if it is large.
@@ -190,7 +194,7 @@ unsafe extern "C" fn posix_memalign(out: *mut Address, alignment: usize, bytes: 
 unsafe extern "C" fn free(address: Address) {
     // SAFETY: the program has this allocation, and gives it up.
     unsafe {
-        if let Some(spiller) = spilled_bytes(address).and(SPILLER.get()) {
+        if let Some(spiller) = spiller_of(address) {
             (spiller.free)(address);
         } else if let Some(heap) = heap() {
             forget(heap, address, true);

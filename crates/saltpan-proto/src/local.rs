@@ -218,6 +218,8 @@ pub struct HeapClaim {
     pub private_bytes: u64,
     /// The size of its views and spills, whose windows need memory too.
     pub view_bytes: u64,
+    /// How many large allocations it has on the heap.
+    pub allocations: u64,
     /// It is to keep within the node's budget even if no cgroup enforces that.
     pub is_on_stand_in: bool,
 }

@@ -55,9 +55,11 @@ pub struct Interface {
 /// The client's functions for large allocations. None changes `errno` unless it fails.
 #[repr(C)]
 pub struct Spiller {
-    /// Puts one on the heap, or returns a span of zeros.
+    /// Puts one on the heap, or returns a spill: zeros within a span, which start on a page.
     pub allocate: unsafe extern "C" fn(request: &Request) -> *mut c_void,
-    /// Frees such a span.
+    /// The size of a spill.
+    pub size_of: extern "C" fn(address: *mut c_void) -> usize,
+    /// Frees a spill.
     pub free: extern "C" fn(address: *mut c_void),
     /// Stops counting one on the heap, before it is freed or resized.
     pub forget: unsafe extern "C" fn(address: *mut c_void, is_freed: bool),

@@ -34,10 +34,11 @@ struct Handler {
 static NUMPYS_OWN: OnceLock<Handler> = OnceLock::new();
 static FROM_FILE: OnceLock<usize> = OnceLock::new();
 
-/// The spill that starts at `address`, if there is one.
+/// The view of the spill that starts at `address`, if there is one.
 #[pyfunction]
 pub fn spill_holding(address: usize) -> Option<crate::view::View> {
-    spill::find(std::ptr::without_provenance_mut(address)).map(crate::view::View::new)
+    spill::find(std::ptr::without_provenance_mut(address))
+        .map(|(_, view)| crate::view::View::new(view))
 }
 
 /// Puts this allocator in front of NumPy's default one, once.
@@ -105,7 +106,7 @@ unsafe extern "C" fn calloc(context: usize, count: usize, item_bytes: usize) -> 
 }
 
 unsafe extern "C" fn realloc(context: usize, old: *mut c_void, bytes: usize) -> *mut c_void {
-    let spilled = spill::find(old).map(|view| view.len());
+    let spilled = spill::find(old).map(|(bytes, _)| bytes);
     let mut is_moved = false;
     // SAFETY: NumPy's call, passed on for null or for its own memory. NumPy may call this without
     // the GIL. Its own `realloc` is safe then, and its `malloc` is not.

@@ -160,6 +160,7 @@ impl Claim {
         let call = Call::ClaimHeap(HeapClaim {
             private_bytes: needed as u64,
             view_bytes: view::paged_bytes(),
+            allocations: heap::count() as u64,
             is_on_stand_in: settings.is_on_stand_in,
         });
         let answer = session.link.call(call, Patience::until(running_time() + ANSWER_LIMIT));

@@ -63,6 +63,10 @@ pub(super) fn remove(address: *mut c_void) -> Option<usize> {
     Some(bytes)
 }
 
+pub(super) fn count() -> usize {
+    heap().allocations.len()
+}
+
 pub(super) fn size_of(address: *mut c_void) -> Option<usize> {
     heap().allocations.get(&address.addr()).copied()
 }

@@ -6,26 +6,17 @@
 
 mod claim;
 mod heap;
+mod spills;
 
-use std::collections::BTreeMap;
 use std::ffi::c_void;
-use std::sync::Mutex;
 
 use saltpan_proto::PAGE_BYTES;
 pub use saltpan_proto::preload::LARGE_BYTES;
 
 pub(crate) use self::claim::tidy;
-use crate::{Pool, Result, View, fork, interposer, lock, preload};
+use crate::{Pool, Result, View, interposer, mapping, preload};
 
 type Address = *mut c_void;
-
-/// By address. A forked child inherits these, so it is locked only by [`with_spills`].
-static SPILLS: Mutex<BTreeMap<usize, View>> = Mutex::new(BTreeMap::new());
-
-fn with_spills<T>(work: impl FnOnce(&mut BTreeMap<usize, View>) -> T) -> T {
-    let _no_fork = fork::withheld();
-    work(&mut lock(&SPILLS))
-}
 
 /// From now on, has the node of `pool` account for this process's large allocations. The caller must
 /// have [`preload::HeapOnly`] as its global allocator.
@@ -52,10 +43,8 @@ pub fn allocate(
         // Room to grow costs a spill nothing, and each move copies all of it.
         let spill_bytes = if old.is_null() { bytes } else { bytes.saturating_mul(2) };
         // With no node to spill to, the program does what it would without saltpan.
-        if let Some(view) = spill_to.and_then(|pool| pool.spill(spill_bytes as u64).ok()) {
-            let address = view.as_ptr().cast::<c_void>();
-            with_spills(|spills| spills.insert(address.addr(), view));
-            return address;
+        if let Some(address) = spill_to.and_then(|pool| spills::allocate(&pool, spill_bytes)) {
+            return mapping::pointer(address);
         }
         let old_bytes = heap::remove(old);
         let new = on_heap();
@@ -69,14 +58,14 @@ pub fn allocate(
     })
 }
 
-/// The spill that starts at an address.
-pub fn find(address: Address) -> Option<View> {
-    is_page(address).then(|| with_spills(|spills| spills.get(&address.addr()).cloned()))?
+/// The size of the spill that starts at an address, and the view that holds it.
+pub fn find(address: Address) -> Option<(usize, View)> {
+    is_page(address).then(|| spills::find(address.addr()))?
 }
 
 /// Frees the spill that starts at an address, and says whether there was one.
 pub fn free(address: Address) -> bool {
-    is_page(address) && with_spills(|spills| spills.remove(&address.addr())).is_some()
+    is_page(address) && spills::free(address.addr())
 }
 
 /// The size of an allocation that [`allocate`] put on the heap.
@@ -97,7 +86,7 @@ pub unsafe fn forget(address: Address, is_freed: bool) {
         && rustix::thread::gettid() != rustix::process::getpid()
     {
         // SAFETY: these pages lie within the allocation, so none has the heap's own records.
-        let _ = unsafe { crate::mapping::drop_pages(heap::pages(address.addr(), bytes)) };
+        let _ = unsafe { mapping::drop_pages(heap::pages(address.addr(), bytes)) };
     }
 }
 

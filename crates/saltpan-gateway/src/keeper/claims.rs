@@ -64,7 +64,8 @@ impl Claims {
         program.heap_claim.set(0);
         let programs = all.list();
         let window_bytes = all.flowing_bytes().max(claim.view_bytes);
-        let room_in = |cap: u64, held: u64| heap_room_bytes(cap, held, window_bytes);
+        let room_in =
+            |cap: u64, held: u64| heap_room_bytes(cap, held, window_bytes, claim.allocations);
         let is_capped = if self.is_enforced { program.in_cgroup } else { claim.is_on_stand_in };
         let own_limit = cgroup::tightest_limit(program.pid)
             .filter(|(_, limit)| !is_capped || *limit < self.memory_bytes);
