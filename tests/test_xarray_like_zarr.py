@@ -228,7 +228,7 @@ def test_every_kind_reads_the_same_from_a_file_its_import_and_their_exports(pool
         if isinstance(form, int):
             dataset.to_zarr(source, zarr_format=form)
         elif form == "NETCDF3_64BIT" and dataset.v.encoding.get("dtype", kind.dtype) in NOT_IN_3:
-            with pytest.raises(ValueError, match="safely cast|complex"):
+            with pytest.raises(ValueError, match=r"safely cast|complex"):
                 dataset.to_netcdf(source, format=form, engine="netcdf4")
             continue
         else:
