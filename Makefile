@@ -9,7 +9,7 @@ VENV ?= .venv
 BIN := $(VENV)/bin
 # Each pytest worker runs a whole pool, so more than a few only slow each other down.
 WORKERS ?= $(shell n=$$(nproc); echo $$((n < 8 ? 3 : 6)))
-DEBIAN_PACKAGES := gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev netcdf-bin nftables pkg-config ferret-datasets prometheus shellcheck systemd tmux
+DEBIAN_PACKAGES := gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev netcdf-bin nftables pkg-config ferret-datasets prometheus shellcheck slurm-client slurmctld slurmd systemd tmux
 SCRIPTS := .ci/run .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch deploy/wheel/build deploy/wheel/cc
 TIMED_TESTS := tests/test_costs.py tests/test_hostile.py
 # Only root can act as a second user. For anyone else those tests are counted as left out.

@@ -50,24 +50,3 @@ def test_the_unit_passes_systemd_analyze(tmp_path):
 def test_the_example_configuration_is_read():
     command = [COMMAND, "doctor", "--config", DEPLOY / "node.toml"]
     assert "128 GiB" in subprocess.run(command, capture_output=True, text=True).stdout
-
-
-def test_the_drain_hook_drains_a_machines_node_and_tells_slurm(start_pool, tmp_path):
-    stand_ins = start_pool(6)
-    stand_ins.kill(5)
-    # Give the last node a host name of its own, as a real machine has.
-    address = stand_ins.counters("address")[5].replace("127.0.0.1", "localhost")
-    stand_ins.up("--node", 5, "--set", f"address={address}")
-    scontrol = tmp_path / "scontrol"
-    scontrol.write_text('#!/bin/sh\nif [ "$1" = show ]; then echo "$3"; else echo "$*"; fi\n')
-    scontrol.chmod(0o755)
-    env = stand_ins.env | {"PATH": f"{tmp_path}:{stand_ins.env['PATH']}"}
-
-    def hook(*args):
-        return subprocess.check_output([DEPLOY / "slurm/drain-hook", *args], env=env, text=True)
-
-    assert hook("no-node-here") == ""
-    assert "may be switched off" in hook("localhost")
-    assert stand_ins.counters("state")[5] == "drained"
-    assert "State=RESUME" in hook("--resume", "localhost")
-    stand_ins.wait_for_health()

@@ -2,16 +2,35 @@
 # sbatch job.sbatch PROGRAM [ARGS...]
 #
 # Each rank attaches to the saltpan node of its own machine: there is nothing to stage in or out.
-# If a machine dies, Slurm runs the job again, and a program that reads its last commits resumes.
+# If a machine or its node dies, the job runs again, and a program that reads its last commits resumes.
 #SBATCH --job-name=saltpan-job
 #SBATCH --nodes=8
 #SBATCH --ntasks-per-node=2
 #SBATCH --time=02:00:00
 #SBATCH --requeue
 #SBATCH --open-mode=append
-set -eu
+set -u
+most_restarts=5
 
-# A query that needs a quorum, so that a broken machine fails now and not in the first sweep.
-srun --ntasks-per-node=1 --ntasks="$SLURM_JOB_NUM_NODES" saltpan quota >/dev/null
-# `saltpan exec` preloads the library by which views work in files and MPI, and large arrays spill.
-exec srun --kill-on-bad-exit saltpan exec -- "$@"
+# Fails unless every machine's node answers, and prints something else if one has been restarted.
+nodes() {
+    answers=$(srun --ntasks-per-node=1 --ntasks="$SLURM_JOB_NUM_NODES" saltpan ping) &&
+        echo "$answers" | sort
+}
+
+status=1
+if before=$(nodes); then
+    # `saltpan exec` preloads the library by which views work in files and MPI, and large arrays spill.
+    srun --kill-on-bad-exit saltpan exec -- "$@"
+    status=$?
+    saltpan job "$SLURM_JOB_ID" >&2
+    if [ $status = 0 ] || [ "$(nodes)" = "$before" ]; then
+        exit $status
+    fi
+fi
+# Slurm requeues a job whose machine dies, but to it a dead node is only a program that failed.
+if [ "${SLURM_RESTART_COUNT:-0}" -lt $most_restarts ]; then
+    echo "a saltpan node of this job is down or was restarted; requeueing the job" >&2
+    scontrol requeue "$SLURM_JOB_ID"
+fi
+exit $status
