@@ -75,6 +75,8 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [fill-value](fill-value.md) | How does the map tell unwritten bytes from written zeros? |
 | [xarray-writes](xarray-writes.md) | How do we stop finding wrong values in the conversions for xarray? |
 | [stand-ins-and-status](stand-ins-and-status.md) | How do `up` and `status` avoid hopeful answers? |
+| [slurm](slurm.md) | What did the Slurm files do under a real Slurm? |
+| [job-reports](job-reports.md) | How does a user learn what a job cost, and an operator whose lock it is? |
 | [key-rotation](key-rotation.md) | How does the key change while the pool runs? |
 
 ## Checking

@@ -260,9 +260,10 @@ def test_top_shows_who_holds_and_who_waits(stand_ins, pool, public_dir):
         tmux("new-session", "-d", "-x", "80", "-y", "24", f"{COMMAND} top")
         try:
             wait_until(lambda: "waits" in tmux("capture-pane", "-p").stdout, "the waiter to show")
-            rows = [line.split()[2:] for line in tmux("capture-pane", "-p").stdout.splitlines()]
-            assert [str(os.getpid()), "holds", "contended", "0..100"] in rows
-            assert [str(waiter.pid), "waits", "contended", "50..60"] in rows
+            rows = [line.split() for line in tmux("capture-pane", "-p").stdout.splitlines()]
+            rows = [row[2:4] + row[5:7] for row in rows]
+            assert [f"0:{os.getpid()}", "holds", "contended", "0..100"] in rows
+            assert [f"1:{waiter.pid}", "waits", "contended", "50..60"] in rows
             tmux("send-keys", "q")
             wait_until(lambda: tmux("has-session").returncode != 0, "top to quit")
         finally:
@@ -291,8 +292,9 @@ def test_top_shows_how_much_more_a_program_fetches_than_it_declared(stand_ins, p
     try:
         wait_until(lambda: str(program.pid) in tmux("capture-pane", "-p").stdout, "its row")
         rows = [line.split() for line in tmux("capture-pane", "-p").stdout.splitlines()]
-        [row] = [row for row in rows if row[2:3] == [str(program.pid)]]
-        assert 2.9 < float(row[-1]) < 3.3
+        [row] = [row for row in rows if row[2:3] == [f"1:{program.pid}"]]
+        assert 2.9 < float(row[6]) < 3.3
+        assert row[7].startswith("python")
     finally:
         tmux("kill-server")
 

@@ -184,7 +184,9 @@ def test_an_operator_lists_locks_and_breaks_one(stand_ins, pool, second_user):
         waiter = threads.submit(array.__setitem__, np.s_[:], 2)
         wait_until(lambda: "waits" in stand_ins.command("locks").stdout, "the waiter")
         rows = [line.split() for line in stand_ins.command("locks", "ocean").stdout.splitlines()]
-        assert rows[1] == [id, "holds", "ocean/temp", "10..20", "1", "nobody", pid]
+        assert rows[1][:8] == [id, "holds", "ocean/temp", "10..20", "1", "nobody", pid, f"1:{pid}"]
+        assert rows[1][8].removesuffix("s").isdigit()
+        assert rows[1][9].startswith("python")
         assert stand_ins.command("locks", "other").stdout == ""
         stand_ins.command("unlock", id)
         waiter.result()

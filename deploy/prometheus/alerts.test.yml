@@ -54,3 +54,16 @@ tests:
         eval_time: 15m
         exp_samples:
           - {labels: '{alertname="SaltpanNoQuorum"}', value: 1}
+
+  - name: a drive that is written twice over in a day is named, and one written half over is not
+    interval: 1m
+    input_series:
+      - {series: 'saltpan_wear_written_bytes_total{instance="a"}', values: 0+2x1500}
+      - {series: 'saltpan_wear_written_bytes_total{instance="b"}', values: 0+0.5x1500}
+      - {series: 'saltpan_wear_drive_bytes{instance="a"}', values: 1440x1500}
+      - {series: 'saltpan_wear_drive_bytes{instance="b"}', values: 1440x1500}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="SaltpanFlashWear"})
+        eval_time: 24h
+        exp_samples:
+          - {labels: '{instance="a"}', value: 1}

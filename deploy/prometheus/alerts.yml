@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found shards that are damaged, unreadable or deleted. Its flash may be dying."
 
+      # Set the limit to the drives' rating. Those sold as read-intensive are rated for 1.
+      - alert: SaltpanFlashWear
+        expr: increase(saltpan_wear_written_bytes_total[1d]) / saltpan_wear_drive_bytes > 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} took {{ $value | humanize }} drive writes in the last day. See `saltpan wear`."
+
       - alert: SaltpanSlowDisk
         expr: saltpan_flash_slow == 1
         for: 5m

@@ -8,6 +8,7 @@ use saltpan_proto::{NodeId, TxnId};
 
 use crate::catalog::CatalogCommand;
 use crate::founding::RebuildArgs;
+use crate::job::JobArgs;
 use crate::key::KeyArgs;
 use crate::locate::LocateArgs;
 use crate::standin::UpArgs;
@@ -61,6 +62,12 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Check that this machine's node answers and reaches the directory, and name its process
+    Ping,
+    /// Report what a job read and wrote, where it waited and what would help; or list your jobs
+    Job(JobArgs),
+    /// Show what has been written to each drive over its life, and for whom
+    Wear,
     /// Watch nodes, tiers, traffic, repair and locks, live
     Top,
     /// List who holds or waits for which range
@@ -96,6 +103,9 @@ pub enum Command {
         /// The node
         #[arg(value_name = "K", value_parser = node_id)]
         node: NodeId,
+        /// Start the drain if need be, say in one line how far it is, and return
+        #[arg(long, conflicts_with = "cancel")]
+        no_wait: bool,
         /// Put the node back in service instead
         #[arg(long)]
         cancel: bool,

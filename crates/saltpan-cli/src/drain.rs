@@ -19,6 +19,7 @@ const LINE_EVERY: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// One for each full copy.
 const MIN_DOMAINS: usize = TOLERATED_LOSSES as usize + 1;
+const DRAINED: &str = "is drained, and can be switched off";
 
 enum Progress {
     Done,
@@ -59,7 +60,17 @@ pub fn drain(target: &Target, node: NodeId) -> Result<()> {
         std::thread::sleep(POLL_EVERY);
     }
     bar.finish_and_clear();
-    println!("node {node} is drained, and can be switched off");
+    println!("node {node} {DRAINED}");
+    Ok(())
+}
+
+pub fn start(target: &Target, node: NodeId) -> Result<()> {
+    target.connect()?.drain(node)?;
+    match progress(&status::gather(target.stand_ins()?.as_ref())?, node, 0)? {
+        Progress::Done => println!("node {node} {DRAINED}"),
+        Progress::Waiting { what, .. } => println!("node {node} is draining: {what}"),
+        Progress::Stuck(why) => bail!("node {node} is not drained: {why}"),
+    }
     Ok(())
 }
 

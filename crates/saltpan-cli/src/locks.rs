@@ -3,22 +3,24 @@
 use std::io::{self, Write};
 
 use anyhow::{Result, anyhow, ensure};
-use saltpan_client::Pool;
-use saltpan_proto::status::LockStatus;
 use saltpan_proto::{Outcome, TxnId};
 
 use crate::accounts::user_name;
+use crate::status::Report;
 use crate::table;
 use crate::target::Target;
 
 pub fn list(target: &Target, prefix: &str) -> Result<()> {
     let folder = format!("{}/", prefix.trim_end_matches('/'));
-    let mut locks = fetch(&target.connect()?)?;
+    let status = target.connect()?.status()?;
+    let mut locks = status.directory.as_ref().map_err(|why| anyhow!("{why}"))?.locks.clone();
+    let report = Report::new(status, []);
     locks.retain(|lock| prefix.is_empty() || format!("{}/", lock.array).starts_with(&folder));
     if locks.is_empty() {
         return Ok(());
     }
     let rows = locks.into_iter().map(|lock| {
+        let [job, command] = report.job_of(lock.txn.node, lock.pid);
         vec![
             lock.txn.to_string(),
             if lock.held { "holds" } else { "waits" }.into(),
@@ -27,10 +29,15 @@ pub fn list(target: &Target, prefix: &str) -> Result<()> {
             lock.txn.node.to_string(),
             user_name(lock.uid),
             lock.pid.to_string(),
+            job,
+            report.age_of(lock.txn),
+            command,
         ]
     });
     let mut out = io::BufWriter::new(io::stdout());
-    table::write(&mut out, &["ID", "STATE", "ARRAY", "BYTES", ">NODE", "USER", ">PID"], rows)?;
+    let headings =
+        ["ID", "STATE", "ARRAY", "BYTES", ">NODE", "USER", ">PID", "JOB", ">AGE", "COMMAND"];
+    table::write(&mut out, &headings, rows)?;
     Ok(out.flush()?)
 }
 
@@ -38,7 +45,13 @@ pub fn list(target: &Target, prefix: &str) -> Result<()> {
 pub fn unlock(target: &Target, id: TxnId) -> Result<()> {
     let pool = target.connect()?;
     // A mistyped id must not refuse some other transaction, or one that has yet to begin.
-    let is_listed = fetch(&pool)?.iter().any(|lock| lock.txn == id);
+    let is_listed = pool
+        .status()?
+        .directory
+        .map_err(|why| anyhow!(why))?
+        .locks
+        .iter()
+        .any(|lock| lock.txn == id);
     ensure!(is_listed, "transaction {id} holds no lock, and waits for none; see `saltpan locks`");
     match pool.outcome(id)? {
         Outcome::Refused => println!("transaction {id} is refused, and its locks are free"),
@@ -47,8 +60,4 @@ pub fn unlock(target: &Target, id: TxnId) -> Result<()> {
         }
     }
     Ok(())
-}
-
-fn fetch(pool: &Pool) -> Result<Vec<LockStatus>> {
-    Ok(pool.status()?.directory.map_err(|why| anyhow!(why))?.locks)
 }

@@ -8,6 +8,7 @@ mod drain;
 mod exit;
 mod founding;
 mod hand_over;
+mod job;
 mod key;
 mod locate;
 mod locks;
@@ -18,6 +19,7 @@ mod status;
 mod table;
 mod target;
 mod top;
+mod wear;
 mod words;
 
 use std::process::ExitCode;
@@ -49,12 +51,16 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Key(args) => key::run(&target, &args),
         Command::RebuildDirectory(args) => founding::rebuild(&target, &args),
         Command::Status { json } => status::print(&target, json),
+        Command::Ping => status::ping(&target),
+        Command::Job(args) => job::run(&target, &args),
+        Command::Wear => wear::print(&target),
         Command::Top => top::run(&target),
         Command::Locks { prefix } => locks::list(&target, &prefix.unwrap_or_default()),
         Command::Unlock { id } => locks::unlock(&target, id),
         Command::Doctor { config } => doctor::run(&target, config.as_deref()),
-        Command::Drain { node, cancel: false } => drain::drain(&target, node),
-        Command::Drain { node, cancel: true } => drain::cancel(&target, node),
+        Command::Drain { node, cancel: true, .. } => drain::cancel(&target, node),
+        Command::Drain { node, no_wait: true, .. } => drain::start(&target, node),
+        Command::Drain { node, .. } => drain::drain(&target, node),
         Command::Catalog(command) => catalog::run(&target, command),
         Command::Locate(args) => locate::run(&target, &args),
         Command::Demo(rest) => hand_over::to_bench(&["demo"], &rest.args),

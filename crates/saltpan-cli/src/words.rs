@@ -25,3 +25,23 @@ pub fn list(noun: &str, items: &[impl ToString]) -> String {
     let more = if items.len() > MAX_LISTED { ", ..." } else { "" };
     format!("{} ({}{more})", count(items.len(), noun), listed.join(", "))
 }
+
+/// `42s`, `7m03s`, `2h10m`, `3d04h`.
+pub fn duration(seconds: u64) -> String {
+    let (minutes, hours) = (seconds / 60, seconds / 3600);
+    match seconds {
+        0..60 => format!("{seconds}s"),
+        60..3600 => format!("{minutes}m{:02}s", seconds % 60),
+        3600..86_400 => format!("{hours}h{:02}m", minutes % 60),
+        _ => format!("{}d{:02}h", hours / 24, hours % 24),
+    }
+}
+
+pub fn percent(share: f64) -> String {
+    format!("{:.0}%", share * 100.0)
+}
+
+/// Seconds since 1970.
+pub fn now_s() -> u64 {
+    std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::mpsc;
+use std::time::Instant;
 
 use saltpan_proto::local::{BlockGrid, Call};
 
@@ -116,7 +117,9 @@ fn pipeline(
             return Ok(());
         }
         patience.next_nap()?;
+        let asked = Instant::now();
         let (reply, part, mut slot) = link.wait(&answers, patience)?;
+        link.count_stall(asked.elapsed());
         in_flight -= 1;
         reply?;
         finish(part, &mut slot);

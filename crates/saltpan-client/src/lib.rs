@@ -23,6 +23,7 @@ mod changes;
 mod copy;
 mod descriptor;
 mod fork;
+mod identity;
 mod interposer;
 mod interrupt;
 mod link;

@@ -39,6 +39,8 @@ pub(crate) struct Link {
     inbox: Mutex<Inbox>,
     outbox: Mutex<Outbox>,
     next_id: AtomicU64,
+    /// How long copy calls have waited, since the node was last told.
+    stalled_us: AtomicU64,
     /// Set with the outbox locked, so that no call is left unanswered.
     broken: OnceLock<Error>,
 }
@@ -83,6 +85,7 @@ impl Link {
             inbox: Mutex::new(inbox),
             outbox: Mutex::new(outbox),
             next_id: AtomicU64::new(1),
+            stalled_us: AtomicU64::new(0),
             broken: OnceLock::new(),
         });
         let served = Arc::clone(&link);
@@ -103,6 +106,15 @@ impl Link {
     /// Why the connection is no use any more, if so.
     pub(crate) fn check(&self) -> Result<()> {
         self.broken.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Adds a copy call's wait to the job's account, in few messages.
+    pub(crate) fn count_stall(&self, stalled: Duration) {
+        const REPORT_FROM_US: u64 = 20_000;
+        let us = stalled.as_micros() as u64;
+        if self.stalled_us.fetch_add(us, Ordering::Relaxed) + us >= REPORT_FROM_US {
+            self.tell(&ToNode::Stalled { us: self.stalled_us.swap(0, Ordering::Relaxed) });
+        }
     }
 
     /// Sends a message that has no answer.

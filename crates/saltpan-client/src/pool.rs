@@ -178,6 +178,12 @@ impl Pool {
         ask!(self, Call::Status, Reply::Status(status) => status)
     }
 
+    /// What this user's job of that name has cost, or else the totals of the latest ones. An operator
+    /// gets every user's.
+    pub fn jobs(&self, name: Option<&str>) -> Result<Vec<saltpan_proto::job::JobRecord>> {
+        ask!(self, Call::Jobs { name: name.map(Into::into) }, Reply::Jobs(jobs) => jobs)
+    }
+
     /// Starts draining a node. [`Self::status`] shows the progress.
     pub fn drain(&self, node: NodeId) -> Result<()> {
         ask!(self, Call::Drain { node }, Reply::Done => ())

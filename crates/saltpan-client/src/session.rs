@@ -43,6 +43,7 @@ impl Session {
         };
         let memory = Memory::new([adopt(cache)?, adopt(workspace)?], memory_bytes, allowance)?;
         let link = Link::start(greeted.socket, greeted.inbox, node, memory)?;
+        link.tell(&crate::identity::message());
         Ok(Arc::new(Self {
             socket,
             pool,

@@ -6,8 +6,10 @@ use std::time::Duration;
 use saltpan_consensus::Control;
 use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{Answer, Applied, Command, LockOwner, NodeState, Query};
+use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::share::Limit;
-use saltpan_proto::status::{PoolStatus, ProgramStatus};
+use saltpan_proto::share::Payer;
+use saltpan_proto::status::PoolStatus;
 use saltpan_proto::{
     ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Error, Index, Intent, NodeId,
     Outcome, Page, Result, SnapshotSummary, TxnId, User, Version, check_name, check_name_length,
@@ -20,6 +22,7 @@ use crate::calls::{Backoff, unexpected};
 use crate::membership::{Issued, Job, keep_lease};
 use crate::node::{Node, PATIENCE};
 use crate::shards::{PeerHandler, peer};
+use crate::status::Programs;
 use crate::upkeep::flatten;
 use crate::{BeginRequest, Config, Transaction, status, transaction, upkeep};
 
@@ -138,11 +141,15 @@ impl Engine {
     }
 
     /// Sets where this node's status gets its programs from.
-    pub fn list_programs_with(
-        &self,
-        list: impl Fn() -> Vec<ProgramStatus> + Send + Sync + 'static,
-    ) {
-        self.0.programs.get_or_init(|| Box::new(list));
+    pub fn report_programs_of(&self, programs: impl Programs + 'static) {
+        self.0.programs.get_or_init(|| Box::new(programs));
+    }
+
+    /// Adds what its flash took before this start, and says what it has taken for each payer in all.
+    pub fn written_by(&self, earlier: &[(Payer, u64)]) -> Vec<(Payer, u64)> {
+        let mut written = self.0.written_by.lock();
+        earlier.iter().for_each(|&(payer, bytes)| *written.entry(payer).or_default() += bytes);
+        Vec::from_iter(written.clone())
     }
 
     /// Changes the catalog.
@@ -297,6 +304,12 @@ impl Engine {
     /// The pool's health, with a fresh report from every node that answers.
     pub async fn status(&self) -> PoolStatus {
         status::gather(&self.0).await
+    }
+
+    /// The records that the nodes have of `user`'s jobs, or for an operator of anyone's.
+    pub async fn jobs(&self, user: &User, name: Option<String>) -> Vec<JobRecord> {
+        status::gather_jobs(&self.0, JobQuery { uid: (!user.operator).then_some(user.uid), name })
+            .await
     }
 
     /// Starts draining a node.

@@ -25,4 +25,5 @@ pub use config::{Config, LayoutPolicy};
 pub use engine::{Engine, Ticket};
 pub use saltpan_consensus::on_behalf_of;
 pub use shards::{Encoded, Urgency};
+pub use status::Programs;
 pub use transaction::{BeginRequest, Fetched, Outline, Plan, Transaction, WrittenBlock};

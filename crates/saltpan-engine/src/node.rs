@@ -3,6 +3,7 @@
 //! Each part is a type that knows nothing of [`Node`], and is imported from its own file. The code that
 //! works on several parts takes a `Node`, and so stands above this file: imports run one way.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,7 +12,6 @@ use saltpan_consensus::{Control, Freshness};
 use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{Answer, Applied, Command, Query};
 use saltpan_proto::share::Payer;
-use saltpan_proto::status::ProgramStatus;
 use saltpan_proto::{Error, Result, SeriesId, ShardKey};
 use saltpan_runtime::{Counter, Host, Network, Shares};
 use tokio::sync::Notify;
@@ -31,6 +31,7 @@ use crate::shards::inbox::Inbox;
 use crate::shards::index_cache::IndexCache;
 use crate::shards::referrals::Referrals;
 use crate::shards::series_cache::SeriesCache;
+use crate::status::Programs;
 use crate::transaction::begin_queue::BeginQueue;
 use crate::transaction::deferred_lock::RecentArrays;
 use crate::transaction::map::MapCache;
@@ -68,7 +69,9 @@ pub(crate) struct Node {
     pub flash_shares: FlashShares,
     pub refusals: Refusals,
     /// Lists its programs, for status.
-    pub programs: OnceLock<Box<dyn Fn() -> Vec<ProgramStatus> + Send + Sync>>,
+    pub programs: OnceLock<Box<dyn Programs>>,
+    /// The shard bytes that its flash has taken for each payer.
+    pub written_by: Mutex<BTreeMap<Payer, u64>>,
     /// Wakes the scrub.
     pub damage_found: Notify,
     /// Extents being filled or sent.
@@ -113,6 +116,7 @@ impl Node {
             unjudged: Unjudged::default(),
             flash_shares: FlashShares::default(),
             programs: OnceLock::new(),
+            written_by: Mutex::default(),
             refusals: Refusals::default(),
             damage_found: Notify::new(),
             outbox: Outbox::new(config.outbox_bytes()),

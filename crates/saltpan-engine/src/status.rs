@@ -1,11 +1,14 @@
 //! The pool's health: the directory's account, and each node's own.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use futures::future::join_all;
 use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{Answer, NodeState, Query};
-use saltpan_proto::status::{NodeReport, NodeStatus, PoolStatus};
+use saltpan_proto::job::{JobProcesses, JobQuery, JobRecord};
+use saltpan_proto::status::{NodeReport, NodeStatus, PoolStatus, ProgramStatus};
 use tokio::time::{Instant, timeout};
 
 use crate::calls::unexpected;
@@ -15,6 +18,18 @@ use crate::shards::peer;
 /// Status is asked for when things are broken, so it never waits long.
 const DIRECTORY_WITHIN: Duration = Duration::from_millis(1500);
 const REPORT_WITHIN: Duration = Duration::from_secs(1);
+const MAX_AGES: usize = 256;
+const MAX_LISTED_JOBS: usize = 200;
+
+/// What the part of a node that serves programs knows of them.
+pub trait Programs: Send + Sync {
+    /// Those that use it most.
+    fn busiest(&self) -> Vec<ProgramStatus>;
+    /// Which job each belongs to.
+    fn processes(&self) -> Vec<JobProcesses>;
+    /// This node's part of some jobs.
+    fn jobs(&self, query: &JobQuery) -> Vec<JobRecord>;
+}
 
 pub(crate) async fn gather(node: &Node) -> PoolStatus {
     let deadline = Instant::now() + DIRECTORY_WITHIN;
@@ -42,6 +57,22 @@ pub(crate) async fn gather(node: &Node) -> PoolStatus {
     }
 }
 
+/// The latest come last. A node that does not answer is left out.
+pub(crate) async fn gather_jobs(node: &Node, query: JobQuery) -> Vec<JobRecord> {
+    let membership = node.roster.membership();
+    let ask = |&id| timeout(REPORT_WITHIN, peer::jobs(node, id, query.clone()));
+    let mut jobs = BTreeMap::new();
+    for part in join_all(membership.members.keys().map(ask)).await.into_iter().flatten().flatten() {
+        match jobs.entry((part.uid, part.name.clone())) {
+            Entry::Vacant(first) => drop(first.insert(part)),
+            Entry::Occupied(mut job) => job.get_mut().merge(part),
+        }
+    }
+    let mut jobs = Vec::from_iter(jobs.into_values());
+    jobs.sort_by_key(|job| job.seen_s.1);
+    jobs.split_off(jobs.len().saturating_sub(MAX_LISTED_JOBS))
+}
+
 pub(crate) fn own_report(node: &Node) -> NodeReport {
     let role = node.control.role();
     let mut counters = node.host.metrics().read();
@@ -56,7 +87,10 @@ pub(crate) fn own_report(node: &Node) -> NodeReport {
         voter: role.voter,
         leader: role.leader,
         counters,
-        programs: node.programs.get().map_or(Vec::new(), |list| list()),
+        programs: node.programs.get().map_or(Vec::new(), |programs| programs.busiest()),
+        processes: node.programs.get().map_or(Vec::new(), |programs| programs.processes()),
+        ages_ms: node.ids.ages_ms(MAX_AGES),
+        written_by: Vec::from_iter(node.written_by.lock().clone()),
         at_limit: node.refusals.at_limit(node.host.now()),
     }
 }

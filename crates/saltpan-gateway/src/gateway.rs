@@ -10,6 +10,7 @@ use crate::account::Account;
 use crate::admission::Admission;
 use crate::block_cache::BlockCache;
 use crate::config::GatewayConfig;
+use crate::jobs::Jobs;
 use crate::keeper::Keeper;
 use crate::programs::Programs;
 use crate::session::inheritance::Inheritable;
@@ -21,6 +22,7 @@ pub(crate) struct Gateway {
     pub blocks: Arc<BlockCache>,
     pub tiers: Tiers,
     pub programs: Arc<Programs>,
+    pub jobs: Arc<Jobs>,
     pub admission: Admission,
     pub inheritable: Inheritable,
     pub account: Arc<Account>,
@@ -40,8 +42,7 @@ impl Gateway {
         let tiers = Tiers::start(&engine, &blocks, cache_disk, &config).await?;
         let account = Arc::new(Account::of_node(host.metrics()));
         let admission = Admission::new(engine.clone(), config.memory_bytes);
-        let listed = Arc::downgrade(&programs);
-        engine.list_programs_with(move || listed.upgrade().map_or(Vec::new(), |all| all.busiest()));
+        let jobs = Jobs::start(&engine, &programs, config.memory_bytes);
         let inheritable = Inheritable::default();
         Ok(Self {
             config,
@@ -49,6 +50,7 @@ impl Gateway {
             blocks,
             tiers,
             programs,
+            jobs,
             admission,
             inheritable,
             account,

@@ -10,6 +10,7 @@ mod admission;
 mod block_cache;
 mod config;
 mod gateway;
+mod jobs;
 mod keeper;
 mod programs;
 mod rate_limit;

@@ -1,7 +1,7 @@
 //! Starts a node's parts, each on the threads that suit it, and runs until told to stop.
 
 use std::os::unix::net::UnixListener;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -20,6 +20,7 @@ use tokio::task::JoinHandle;
 use crate::config::{Config, LogFormat};
 use crate::flash_dir::{self, FlashDir};
 use crate::prometheus::{self, Sources};
+use crate::wear::Wear;
 use crate::{key_file, process, socket, usage};
 
 /// From this much memory on, Raft has a thread apart from the pings.
@@ -39,7 +40,7 @@ impl std::error::Error for PortInUse {}
 
 /// Runs a node until SIGTERM or SIGINT, after which the process must exit.
 ///
-/// There is nothing to flush: whatever was acknowledged is on flash, so stopping is the same as
+/// There is no data to flush: whatever was acknowledged is on flash, so stopping is the same as
 /// crashing, and every start exercises recovery.
 pub fn run(config: &Config) -> Result<()> {
     let key = config.load_key()?;
@@ -67,7 +68,9 @@ pub fn run(config: &Config) -> Result<()> {
     let (programs, _socket) = socket::bind(&config.socket)?;
     let dir = FlashDir::claim(&config.dir, key.pool_id(), config.id)?;
     let dir_lost = dir.watch()?;
+    let wear = Arc::<OnceLock<_>>::default();
     let parts = Parts {
+        wear: wear.clone(),
         config: config.clone(),
         key,
         dir,
@@ -80,7 +83,9 @@ pub fn run(config: &Config) -> Result<()> {
             ended = until_signalled(tokio::spawn(parts.serve(programs, scrapes))) => ended,
             error = dir_lost => Err(error),
         }
-    })
+    })?;
+    wear.get().inspect(|wear| wear.save());
+    Ok(())
 }
 
 async fn until_signalled(serving: JoinHandle<Result<()>>) -> Result<()> {
@@ -109,6 +114,8 @@ fn start_threads(name: &str, count: usize) -> io::Result<Handle> {
 }
 
 struct Parts {
+    /// Set once the engine runs.
+    wear: Arc<OnceLock<Arc<Wear>>>,
     config: Config,
     key: PoolKey,
     dir: FlashDir,
@@ -119,7 +126,7 @@ struct Parts {
 
 impl Parts {
     async fn serve(self, programs: UnixListener, scrapes: Option<TcpListener>) -> Result<()> {
-        let Self { config, key, dir, network, raft, data } = self;
+        let Self { wear, config, key, dir, network, raft, data } = self;
         let (pool, metrics) = (key.pool_id(), data.metrics().clone());
         let (capacity_bytes, flash_cache_bytes) = share_flash(&config, dir.file_system_bytes()?);
         let replica = dir.disk(flash_dir::REPLICA, &metrics)?;
@@ -147,6 +154,8 @@ impl Parts {
         let settings = engine_config(&config, &dir);
         let engine = Engine::start(data.clone(), network, control.clone(), store, settings);
         tracing::info!(node = %config.id, %pool, config.address, capacity_bytes, "started");
+        metrics.counter("wear_drive_bytes").set(dir.file_system_bytes()?);
+        let _ = wear.set(Wear::start(dir.path(), engine.clone(), metrics.clone())?);
         data.spawn(announce_ready(engine.clone(), metrics.clone()));
         let gateway = GatewayConfig {
             pool,

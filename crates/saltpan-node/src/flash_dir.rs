@@ -16,6 +16,8 @@ use saltpan_proto::{NodeId, PoolId};
 use saltpan_runtime::{Disk, Metrics};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::wear;
+
 const FORMAT: &str = "saltpan format 3";
 /// Each with what wrote it.
 const OLD_FORMATS: [(&str, &str); 2] =
@@ -165,8 +167,8 @@ impl FlashDir {
         }
         for entry in fs::read_dir(&self.path)? {
             let name = entry?.file_name();
-            let ours =
-                [IDENTITY, REPLICA, SHARDS, CACHE, "lost+found"].iter().any(|known| name == *known);
+            let known = [IDENTITY, REPLICA, SHARDS, CACHE, wear::FILE, wear::DRAFT, "lost+found"];
+            let ours = known.iter().any(|known| name == *known);
             ensure!(ours, "it holds {name:?}, which is not a node's; choose an empty `dir`");
         }
         Ok(false)

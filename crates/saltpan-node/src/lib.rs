@@ -9,6 +9,7 @@ mod process;
 mod prometheus;
 mod socket;
 mod usage;
+mod wear;
 
 pub use config::{Config, LogFormat};
 pub use daemon::{PortInUse, run};

@@ -69,6 +69,7 @@ impl Sources {
         let ask = |query| self.control.ask(query, Freshness::Newest, DIRECTORY_WITHIN);
         let (role, membership) = (self.control.role(), ask(Query::Membership).await);
         let mut figures = self.metrics.read();
+        figures.remove("wear_since_s");
         figures.insert("flash_used_bytes".into(), self.store.used_bytes());
         figures.insert("flash_capacity_bytes".into(), self.store.capacity_bytes());
         // Prometheus sees no increase in a series that first appears with its first event.
@@ -161,6 +162,7 @@ fn is_level(name: &str) -> bool {
         || ["used_bytes", "capacity_bytes", "_depth"].iter().any(|end| name.ends_with(end))
         || [
             "cache_bytes",
+            "wear_drive_bytes",
             "flash_cache_bytes",
             "directory_bytes",
             "connections",

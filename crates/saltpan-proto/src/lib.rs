@@ -7,6 +7,7 @@ mod error;
 mod extent;
 mod ids;
 mod index;
+pub mod job;
 mod listing;
 pub mod local;
 pub mod planted;

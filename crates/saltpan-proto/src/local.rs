@@ -18,6 +18,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::job::JobRecord;
 use crate::status::{Counters, PoolStatus};
 use crate::{
     ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared, Index,
@@ -121,8 +122,10 @@ pub enum ToNode {
     /// How much of its allowance the program now holds as copies in its own memory, which the node
     /// could not otherwise tell from the rest of that memory.
     Private { slots: u32 },
-    /// For how much longer some thread of the program has waited for a view.
+    /// For how much longer some thread of the program has waited for bytes.
     Stalled { us: u64 },
+    /// The scheduler's id for the program's job, if it has one, and its command. Said once.
+    Identify { job: Option<String>, command: String },
     /// Lowers what [`Call::ClaimHeap`] has claimed.
     LowerHeapClaim { private_bytes: u64 },
 }
@@ -188,6 +191,8 @@ pub enum Call {
     Account,
     /// Answers `Status`.
     Status,
+    /// The user's own job of this name, or its latest ones; for an operator, anyone's. Answers `Jobs`.
+    Jobs { name: Option<String> },
     /// Starts draining a node. Answers `Done`; watch the status for progress.
     Drain { node: NodeId },
     /// Puts a draining or drained node back in service. Answers `Done`.
@@ -264,6 +269,7 @@ pub enum Reply {
     Version(Version),
     Account(Counters),
     Status(PoolStatus),
+    Jobs(Vec<JobRecord>),
     Ticket(TxnId),
     /// How many bytes each node holds, up to the packed offset `until`. Ask again from there.
     Located {

@@ -6,7 +6,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::NodeState;
-use crate::share::Limit;
+use crate::job::JobProcesses;
+use crate::share::{Limit, Payer};
 use crate::{NodeId, TxnId, Version};
 
 /// Named figures of one node, from its start: `flash_read_bytes`, `data_sent_bytes` and so on.
@@ -53,6 +54,12 @@ pub struct NodeReport {
     pub at_limit: Vec<(u32, Limit)>,
     /// The programs that have used it most lately.
     pub programs: Vec<ProgramStatus>,
+    /// The job and the command of each process that has begun a transaction there.
+    pub processes: Vec<JobProcesses>,
+    /// The age of its oldest open write transactions, in milliseconds.
+    pub ages_ms: Vec<(TxnId, u64)>,
+    /// The shard bytes that it has written to flash for each payer, also before its last start.
+    pub written_by: Vec<(Payer, u64)>,
 }
 
 /// What a program has done on one connection, from its start.

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use saltpan_proto::Error;
 use saltpan_proto::status::PoolStatus;
 
 pub use self::report::{Health, Node, Report};
@@ -36,6 +37,19 @@ pub fn print(target: &Target, json: bool) -> Result<()> {
         text::write(&mut out, &report)?;
     }
     Ok(out.flush()?)
+}
+
+/// The line stays the same for as long as the node's process does. Unlike `status` it asks no other
+/// node but a voter, so every machine of a job may run it at once.
+pub fn ping(target: &Target) -> Result<()> {
+    let pool = target.connect()?;
+    match pool.open("ping") {
+        Ok(_) | Err(Error::NotFound(_) | Error::PermissionDenied(_)) => {}
+        Err(error) => return Err(error.into()),
+    }
+    let pid = saltpan_node::presence(pool.socket()).pid.unwrap_or(0);
+    println!("node {} answers, as process {pid}", pool.node());
+    Ok(())
 }
 
 /// Asks the pool about itself. Of stand-ins there is something to say even if none answers.

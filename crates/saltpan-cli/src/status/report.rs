@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 
 use saltpan_node::{Config, Presence};
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::share::Limit;
+use saltpan_proto::job::JobProcesses;
+use saltpan_proto::share::{Limit, Payer};
 use saltpan_proto::status::{
     Counters, DirectoryStatus, NodeReport, NodeStatus, PoolStatus, ProgramStatus,
 };
-use saltpan_proto::{NodeId, VOTERS};
+use saltpan_proto::{NodeId, TxnId, VOTERS};
 use serde::{Serialize, Serializer};
+
+use crate::words::duration;
 
 /// Every node has these, as zeros if it does not answer.
 const PROMISED_COUNTERS: [&str; 6] = [
@@ -82,6 +85,12 @@ pub struct Node {
     pub at_limit: Vec<(u32, Limit)>,
     /// Its busiest programs.
     pub programs: Vec<ProgramStatus>,
+    /// The jobs and commands of its programs.
+    pub processes: Vec<JobProcesses>,
+    #[serde(skip)]
+    pub ages_ms: Vec<(TxnId, u64)>,
+    /// What its flash has taken for each payer, over all its starts.
+    pub written_by: Vec<(Payer, u64)>,
     #[serde(flatten)]
     pub counters: Counters,
 }
@@ -100,8 +109,18 @@ fn totals_or_nulls<S: Serializer>(
 impl Node {
     fn new(NodeStatus { id, state, address, domain, report }: NodeStatus) -> Self {
         let answering = report.is_some();
-        let NodeReport { pid, dir, voter, leader, mut counters, at_limit, programs } =
-            report.unwrap_or_default();
+        let NodeReport {
+            pid,
+            dir,
+            voter,
+            leader,
+            mut counters,
+            at_limit,
+            programs,
+            processes,
+            ages_ms,
+            written_by,
+        } = report.unwrap_or_default();
         for name in PROMISED_COUNTERS {
             counters.entry(name.into()).or_default();
         }
@@ -118,6 +137,9 @@ impl Node {
             domain,
             at_limit,
             programs,
+            processes,
+            ages_ms,
+            written_by,
             counters,
         }
     }
@@ -199,6 +221,22 @@ impl Report {
 
     pub fn node(&self, id: NodeId) -> Option<&Node> {
         self.nodes.iter().find(|node| node.id == id)
+    }
+
+    /// A process's job and command.
+    pub fn job_of(&self, node: NodeId, pid: u32) -> [String; 2] {
+        let found = self
+            .node(node)
+            .and_then(|node| node.processes.iter().find(|it| it.pids.contains(&pid)));
+        found.map_or([format!("{node}:{pid}"), "-".into()], |it| {
+            [it.job.clone(), it.command.clone()]
+        })
+    }
+
+    /// How long ago a write transaction's begin was called, if its node says.
+    pub fn age_of(&self, txn: TxnId) -> String {
+        let found = self.node(txn.node).and_then(|node| node.ages_ms.iter().find(|it| it.0 == txn));
+        found.map_or("-".into(), |(_, ms)| duration(ms / 1000))
     }
 
     pub fn voters(&self) -> usize {

@@ -8,6 +8,7 @@ use ratatui::style::{Color, Stylize};
 use ratatui::text::Line;
 use ratatui::widgets::{Block, Borders, Paragraph, Row, Table};
 use saltpan_proto::directory::NodeState;
+use saltpan_proto::job::Activity;
 use saltpan_proto::status::{LockStatus, ProgramStatus};
 use saltpan_proto::{NodeId, Size};
 
@@ -21,13 +22,7 @@ const FLOWS: [(&str, &str); 4] = [
     ("OUT/s", "data_sent_bytes"),
     ("IN/s", "data_received_bytes"),
 ];
-const TIERS: [(&str, &str); 5] = [
-    ("memory", "hit_memory_bytes"),
-    ("peer memory", "hit_peer_memory_bytes"),
-    ("flash cache", "hit_flash_cache_bytes"),
-    ("flash", "hit_local_flash_bytes"),
-    ("peer flash", "hit_peer_flash_bytes"),
-];
+const TIERS: [(&str, &str); 5] = Activity::TIERS;
 
 pub struct Sample {
     pub report: Report,
@@ -78,8 +73,8 @@ impl Screen {
                 .areas(frame.area());
         frame.render_widget(Paragraph::new(overview), top);
         frame.render_widget(self.nodes().block(section("nodes")), nodes);
-        frame.render_widget(program_table(&programs).block(section("programs")), running);
-        frame.render_widget(lock_table(locks).block(section("ranges")), ranges);
+        frame.render_widget(program_table(report, &programs).block(section("programs")), running);
+        frame.render_widget(lock_table(report, locks).block(section("ranges")), ranges);
         frame.render_widget("q quits   ↑ ↓ scroll the nodes".dim(), keys);
     }
 
@@ -217,37 +212,50 @@ struct Running<'a> {
     stalled_percent: u64,
 }
 
-fn program_table(programs: &[Running<'_>]) -> Table<'static> {
+fn program_table(report: &Report, programs: &[Running<'_>]) -> Table<'static> {
+    let row = |[node, user, job, command]: [String; 4], figures: [String; 4]| {
+        let figures = figures.map(|text| Line::from(text).right_aligned());
+        Row::new(
+            [node, user, job].map(Line::from).into_iter().chain(figures).chain([command.into()]),
+        )
+    };
     let rows = programs.iter().map(|&Running { node, status, flows, stalled_percent }| {
         let fetched_share = status.fetched_bytes as f64 / status.declared_bytes.max(1) as f64;
-        let figures = flows
-            .map(short)
-            .into_iter()
-            .chain([format!("{stalled_percent}%"), format!("{fetched_share:.2}")]);
-        node_row([node.to_string(), user_name(status.uid), status.pid.to_string()], figures)
+        let ([job, command], [read, written]) = (report.job_of(node, status.pid), flows.map(short));
+        let figures = [read, written, format!("{stalled_percent}%"), format!("{fetched_share:.2}")];
+        row([node.to_string(), user_name(status.uid), job, command], figures)
     });
-    let figures = ["READ/s", "WRITE/s", "STALLED", "FETCHED/DECLARED"].map(String::from);
-    let header = node_row(["NODE", "USER", "PID"].map(String::from), figures.into_iter());
-    Table::new(rows, [4, 8, 7, 7, 7, 7, 16]).header(header.bold())
+    let figures = ["READ/s", "WRITE/s", "STALLED", "GOT/ASKED"].map(String::from);
+    let header = row(["NODE", "USER", "JOB", "COMMAND"].map(String::from), figures);
+    Table::new(rows, widths([4, 8, 11, 7, 7, 7, 9], 1)).header(header.bold())
 }
 
-fn lock_table(locks: &[LockStatus]) -> Table<'static> {
+fn lock_table(report: &Report, locks: &[LockStatus]) -> Table<'static> {
     let rows = locks.iter().map(|lock| {
         let (state, color) =
             if lock.held { ("holds", Color::Reset) } else { ("waits", Color::Yellow) };
-        let who = [lock.txn.node.to_string(), user_name(lock.uid), lock.pid.to_string()];
-        Row::new(who.into_iter().chain([
+        let ([job, command], age) =
+            (report.job_of(lock.txn.node, lock.pid), report.age_of(lock.txn));
+        let (node, bytes) = (lock.txn.node.to_string(), format!("{:?}", lock.bytes));
+        Row::new([
+            node,
+            user_name(lock.uid),
+            job,
             state.into(),
+            age,
             lock.array.clone(),
-            format!("{:?}", lock.bytes),
-        ]))
+            bytes,
+            command,
+        ])
         .fg(color)
     });
-    let widths = [4, 8, 7, 5]
-        .map(Constraint::Length)
-        .into_iter()
-        .chain([Constraint::Max(24), Constraint::Fill(1)]);
-    Table::new(rows, widths).header(Row::new(["NODE", "USER", "PID", "", "ARRAY", "BYTES"]).bold())
+    let header = Row::new(["NODE", "USER", "JOB", "", "AGE", "ARRAY", "BYTES", "COMMAND"]);
+    Table::new(rows, widths([4, 8, 11, 5, 6], 3)).header(header.bold())
+}
+
+/// Some columns of fixed widths, and then others that share the rest.
+fn widths<const N: usize>(fixed: [u16; N], others: usize) -> impl Iterator<Item = Constraint> {
+    fixed.map(Constraint::Length).into_iter().chain(vec![Constraint::Fill(1); others])
 }
 
 fn section(title: &str) -> Block<'static> {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use saltpan_proto::{Incarnation, NodeId, TxnId};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 /// What a node knows of an id of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,8 +26,8 @@ pub(crate) struct Ids(Mutex<State>);
 struct State {
     /// The incarnation and the sequence of the last id that can commit.
     last: (Incarnation, u64),
-    /// The jobs that have not ended, each with its user.
-    running: BTreeMap<TxnId, Option<u32>>,
+    /// The jobs that have not ended, each with its user and its start.
+    running: BTreeMap<TxnId, (Option<u32>, Instant)>,
     read_only_count: u64,
 }
 
@@ -41,7 +42,7 @@ impl Ids {
             (last_incarnation, last_sequence + 1)
         };
         let id = TxnId { node, incarnation: state.last.0, sequence: state.last.1 };
-        state.running.insert(id, uid);
+        state.running.insert(id, (uid, Instant::now()));
         id
     }
 
@@ -57,12 +58,18 @@ impl Ids {
         self.0.lock().running.remove(&id);
     }
 
+    /// For how many milliseconds the `most` oldest jobs have run.
+    pub fn ages_ms(&self, most: usize) -> Vec<(TxnId, u64)> {
+        let age = |(&id, (_, since)): (_, &(_, Instant))| (id, since.elapsed().as_millis() as u64);
+        self.0.lock().running.iter().take(most).map(age).collect()
+    }
+
     /// What is known of `id`, now that this is `node` in `incarnation`.
     pub fn issued(&self, id: TxnId, node: NodeId, incarnation: Option<Incarnation>) -> Issued {
         let state = self.0.lock();
         match state.running.get(&id) {
             _ if (node, incarnation) != (id.node, Some(id.incarnation)) => Issued::InAnotherLife,
-            Some(&uid) => Issued::To(uid),
+            Some(&(uid, _)) => Issued::To(uid),
             None if (id.incarnation, id.sequence) > state.last => Issued::NotYet,
             None => Issued::Ended,
         }

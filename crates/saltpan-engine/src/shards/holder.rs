@@ -49,6 +49,9 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
             return Ok(Message::default());
         }
         Request::Report => Reply::Report(status::own_report(node)),
+        Request::Jobs(query) => {
+            Reply::Jobs(node.programs.get().map_or(Vec::new(), |programs| programs.jobs(&query)))
+        }
         Request::Whose { txn } => {
             Reply::Issued(node.ids.issued(txn, node.config.node, node.lease.incarnation()))
         }

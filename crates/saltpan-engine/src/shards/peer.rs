@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use saltpan_flash::StoreError;
+use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::NodeReport;
 use saltpan_proto::{Incarnation, NodeId, ShardKey, ShardName, TxnId};
@@ -54,6 +55,8 @@ pub(super) enum Request {
     Discard { key: ShardKey },
     /// Answered by `Report`.
     Report,
+    /// Answered by `Jobs`.
+    Jobs(JobQuery),
     /// Answered by `Issued`.
     Whose { txn: TxnId },
 }
@@ -73,6 +76,7 @@ pub(super) enum Reply {
     /// Enough readers have been served that block here. Get it from this one.
     Referred(NodeId),
     Report(NodeReport),
+    Jobs(Vec<JobRecord>),
     Failed(Failure),
     Issued(Issued),
 }
@@ -232,6 +236,13 @@ pub(crate) async fn report(node: &Node, peer: NodeId) -> Option<NodeReport> {
     match call(node, peer, Lane::Urgent, Message::new(&Request::Report)).await {
         Ok((Reply::Report(report), _)) => Some(report),
         _ => None,
+    }
+}
+
+pub(crate) async fn jobs(node: &Node, peer: NodeId, query: JobQuery) -> Vec<JobRecord> {
+    match call(node, peer, Lane::Read, Message::new(&Request::Jobs(query))).await {
+        Ok((Reply::Jobs(jobs), _)) => jobs,
+        _ => Vec::new(),
     }
 }
 

@@ -52,6 +52,7 @@ pub(crate) fn admit(
 ) -> Result<Admitted<'_>, Failure> {
     let mut state = node.flash_shares.0.lock();
     check(node, &mut state, (payer, shard_use), bytes)?;
+    *node.written_by.lock().entry(payer).or_default() += bytes;
     let mut admitted = Admitted { shares: &node.flash_shares, key: None };
     if let Payer::User(uid) = payer
         && !state.shards.contains_key(&key)

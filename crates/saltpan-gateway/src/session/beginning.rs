@@ -93,7 +93,14 @@ fn open(
         .collect();
     for (opened, usage) in txn.ranges().iter().zip(uses) {
         let sweeps = u64::from(usage.hints.sweeps.max(1));
-        session.account.declared_bytes.add(opened.selection.len().saturating_mul(sweeps));
+        let (bytes, name) = (opened.selection.len(), &opened.array.spec.name);
+        session.account.declared_bytes.add(bytes.saturating_mul(sweeps));
+        let name = if name.is_empty() { "(temporaries)" } else { name };
+        session
+            .account
+            .arrays
+            .lock()
+            .add(name, if usage.writable { [0, bytes] } else { [bytes, 0] });
     }
     let txn = reservation.fill(txn, ranges, session.gateway.blocks.clone())?;
     session.gateway.inheritable.add(session.user.uid, &txn);

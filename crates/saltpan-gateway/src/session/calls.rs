@@ -22,12 +22,24 @@ pub(super) fn waits(call: &Call) -> bool {
 
 /// Whether a call changes nothing, and has an answer that may be large.
 pub(super) fn is_lookup(call: &Call) -> bool {
-    matches!(call, Call::Array { .. } | Call::Arrays(_) | Call::Snapshots { .. } | Call::Status)
+    matches!(
+        call,
+        Call::Array { .. }
+            | Call::Arrays(_)
+            | Call::Snapshots { .. }
+            | Call::Status
+            | Call::Jobs { .. }
+    )
 }
 
 /// Does at once the part of a call that depends on the order of messages.
 pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<CancellationToken>) -> Work {
     let shared = session.clone();
+    let timer = match call {
+        Call::Begin { .. } | Call::BeginBatch { .. } => Some(&session.account.begins),
+        Call::Commit { .. } => Some(&session.account.ends),
+        _ => None,
+    };
     let started = match call {
         Call::Begin { txn, ranges, at, timeout_ms, thread, batch, may_defer_lock } => {
             beginning::begin(shared, txn, ranges, (at, batch, may_defer_lock), thread, timeout_ms)
@@ -54,7 +66,10 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
         Call::ClaimHeap(claim) => Ok(claim_heap(session, claim)),
         call => Ok(ask_engine(shared, call).boxed()),
     };
-    let work = started.unwrap_or_else(|error| future::ready(Err(error)).boxed());
+    let mut work = started.unwrap_or_else(|error| future::ready(Err(error)).boxed());
+    if let Some(timer) = timer {
+        work = timer.time(work).boxed();
+    }
     match cancel {
         Some(cancel) => until_cancelled(work, cancel, "the call was cancelled"),
         None => work,
@@ -116,6 +131,10 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::Outcome { id } => engine.outcome(user, id).await.map(Reply::Outcome),
         Call::Account => Ok(Reply::Account(session.account.read())),
         Call::Status => Ok(Reply::Status(engine.status().await)),
+        Call::Jobs { name } => {
+            name.iter().try_for_each(|name| saltpan_proto::check_name_length(name))?;
+            Ok(Reply::Jobs(engine.jobs(user, name).await))
+        }
         Call::Drain { node } => engine.drain(user, node).await.map(|()| Reply::Done),
         Call::Undrain { node } => engine.undrain(user, node).await.map(|()| Reply::Done),
         _ => Err(Error::BadValue("Hello may be said only once".into())),

@@ -97,6 +97,7 @@ impl Dispatcher<'_> {
                 ToNode::GiveBackUnused { slots } => self.session.mapped.release(&slots, false),
                 ToNode::Want { least, flowing, most } => self.want(Want { least, flowing, most }),
                 ToNode::Stalled { us } => self.session.account.stalled_us.add(us),
+                ToNode::Identify { job, command } => self.session.identify((job, command)),
                 ToNode::Private { slots } => self.session.note_private(slots),
                 ToNode::LowerHeapClaim { private_bytes } => {
                     let claim = &self.session.program.heap_claim;

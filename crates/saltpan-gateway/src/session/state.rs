@@ -1,8 +1,8 @@
 //! What the calls of one connection share.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -16,6 +16,7 @@ use super::transaction::Transactions;
 use crate::account::Account;
 use crate::admission::{Charge, Share, Term};
 use crate::gateway::Gateway;
+use crate::jobs::Enrolment;
 use crate::keeper;
 use crate::programs::{Attachment, Program};
 use crate::shared_memory::{Arena, Slot, Workspace};
@@ -39,6 +40,7 @@ pub(super) struct Session {
     pub program: Program,
     pub attachment: Attachment,
     pub account: Arc<Account>,
+    enrolment: OnceLock<Enrolment>,
     pub mapped: MappedSlots,
     pub tickets: Tickets,
     pub transactions: Transactions,
@@ -67,6 +69,7 @@ impl Session {
         Ok(Self {
             attachment: gateway.programs.attach(program.clone()),
             account,
+            enrolment: OnceLock::new(),
             mapped: MappedSlots::new(slots.clone()),
             tickets: Tickets::default(),
             transactions: Transactions::new(share.clone()),
@@ -86,6 +89,13 @@ impl Session {
     /// Takes the program's word for how much of its allowance it holds in its own memory.
     pub fn note_private(&self, slots: u32) {
         self.program.private_slots.store(slots, Ordering::Relaxed);
+    }
+
+    /// Takes the program's word for its job and its command, once.
+    pub fn identify(&self, labels: (Option<String>, String)) {
+        let connection = (self.attachment.number, self.account.clone());
+        let process = (self.user.uid, self.pid);
+        self.enrolment.get_or_init(|| self.gateway.jobs.enrol(connection, process, labels));
     }
 
     pub fn allowance(&self) -> u32 {

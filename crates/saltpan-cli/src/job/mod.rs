@@ -1,0 +1,155 @@
+//! `saltpan job`: what a job read and wrote, where it waited, and what would help.
+
+mod advice;
+mod page;
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use saltpan_proto::Size;
+use saltpan_proto::job::{Activity, JobRecord};
+
+use crate::accounts::{user_id, user_name};
+use crate::table;
+use crate::target::Target;
+use crate::words::{count, duration, now_s, percent};
+
+/// In the order of [`Activity::waited_us`].
+const WAITS: [&str; 3] = ["waiting for bytes", "in begin calls", "in end calls"];
+
+#[derive(clap::Args)]
+pub struct JobArgs {
+    /// Its Slurm id, or its name in the list that this prints without one
+    job: Option<String>,
+    /// For operators: whose job
+    #[arg(long, value_name = "NAME")]
+    user: Option<String>,
+    /// Also write the report as a page with plots
+    #[arg(long, value_name = "FILE", requires = "job")]
+    html: Option<PathBuf>,
+    /// Print every figure, as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(target: &Target, args: &JobArgs) -> Result<()> {
+    let uid = args.user.as_deref().map(user_id).transpose()?;
+    let mut jobs = target.connect()?.jobs(args.job.as_deref())?;
+    jobs.retain(|job| uid.is_none_or(|uid| uid == job.uid));
+    let job = match (&args.job, &jobs[..]) {
+        (None, _) => None,
+        (_, [job]) => Some(job),
+        (Some(name), []) => bail!("no node remembers a job {name:?} of yours; see `saltpan job`"),
+        (Some(name), _) => bail!("several users have a job {name:?}; add --user"),
+    };
+    if let Some((job, path)) = job.zip(args.html.as_ref()) {
+        std::fs::write(path, page::render(job)?)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let mut out = io::BufWriter::new(io::stdout());
+    match (job, args.json) {
+        (None, true) => writeln!(out, "{}", serde_json::to_string_pretty(&jobs)?)?,
+        (Some(job), true) => writeln!(out, "{}", serde_json::to_string_pretty(job)?)?,
+        (None, false) => write_list(&mut out, &jobs)?,
+        (Some(job), false) => write_report(&mut out, job)?,
+    }
+    Ok(out.flush()?)
+}
+
+fn write_list(out: &mut impl Write, jobs: &[JobRecord]) -> io::Result<()> {
+    let row = |job: &JobRecord| {
+        let all = Activity::of(&job.totals);
+        let ended = format!("{} ago", duration(now_s().saturating_sub(job.seen_s.1)));
+        vec![
+            job.name.clone(),
+            user_name(job.uid),
+            if job.is_running { "running".into() } else { ended },
+            duration(job.seen_s.1 - job.seen_s.0),
+            Size(read_bytes(&all)).to_string(),
+            Size(all.written_bytes).to_string(),
+            percent(all.waiting_shares().iter().sum()),
+            commands(job),
+        ]
+    };
+    let headings = ["JOB", "USER", ">ENDED", ">TOOK", ">READ", ">WRITTEN", ">WAITED", "COMMAND"];
+    table::write(out, &headings, jobs.iter().map(row))
+}
+
+fn write_report(out: &mut impl Write, job: &JobRecord) -> io::Result<()> {
+    writeln!(out, "{}\n{}", title(job), summary(job))?;
+    for Section { headings, rows } in sections(job) {
+        writeln!(out)?;
+        table::write(out, headings, rows)?;
+    }
+    writeln!(out, "\nWhat would help:")?;
+    advice::of(job).iter().try_for_each(|advice| writeln!(out, "  - {advice}"))
+}
+
+fn title(job: &JobRecord) -> String {
+    format!("Job {} of {}: {}", job.name, user_name(job.uid), commands(job))
+}
+
+fn summary(job: &JobRecord) -> String {
+    let (all, total) = (Activity::of(&job.totals), |name| total(job, name) as usize);
+    format!(
+        "It {} for {} on {}, with {}. It read {} and wrote {}, in {} and {}.",
+        if job.is_running { "has run" } else { "ran" },
+        duration(job.seen_s.1 - job.seen_s.0),
+        count(job.nodes.len(), "node"),
+        count(total("connections"), "connection"),
+        Size(read_bytes(&all)),
+        Size(all.written_bytes),
+        count(total("transactions"), "transaction"),
+        count(total("commits"), "commit"),
+    )
+}
+
+/// A table, for the text and for the page.
+struct Section {
+    headings: &'static [&'static str],
+    rows: Vec<Vec<String>>,
+}
+
+fn sections(job: &JobRecord) -> [Section; 3] {
+    let (all, size) = (Activity::of(&job.totals), |bytes| Size(bytes).to_string());
+    let tier = |((name, _), bytes): ((&str, _), u64)| {
+        vec![name.into(), size(bytes), percent(bytes as f64 / read_bytes(&all).max(1) as f64)]
+    };
+    let time = |(name, share): (&str, f64)| {
+        let each_s =
+            share * all.connected_us as f64 / 1e6 / total(job, "connections").max(1) as f64;
+        vec![name.into(), format!("{each_s:.1} s"), percent(share)]
+    };
+    let shares = all.waiting_shares();
+    let working = ("its own work", (1.0 - shares.iter().sum::<f64>()).max(0.0));
+    let array = |(name, &[read, written]): (&String, &[u64; 2])| {
+        vec![name.clone(), size(read), size(written)]
+    };
+    [
+        Section {
+            headings: &["ARRAY", ">OPENED TO READ", ">OPENED TO WRITE"],
+            rows: job.arrays.0.iter().map(array).collect(),
+        },
+        Section {
+            headings: &["READ FROM", ">BYTES", ">SHARE"],
+            rows: Activity::TIERS.into_iter().zip(all.read_bytes).map(tier).collect(),
+        },
+        Section {
+            headings: &["TIME", ">PER CONNECTION", ">SHARE"],
+            rows: WAITS.into_iter().zip(shares).chain([working]).map(time).collect(),
+        },
+    ]
+}
+
+fn total(job: &JobRecord, name: &str) -> u64 {
+    job.totals.get(name).copied().unwrap_or(0)
+}
+
+fn read_bytes(activity: &Activity) -> u64 {
+    activity.read_bytes.iter().sum()
+}
+
+fn commands(job: &JobRecord) -> String {
+    Vec::from_iter(job.commands.iter().cloned()).join(", ")
+}

@@ -1,0 +1,39 @@
+//! How a program names itself to its node, for `top`, `locks` and its job's report.
+
+use std::path::Path;
+
+use saltpan_proto::local::ToNode;
+
+pub(crate) fn message() -> ToNode {
+    let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
+    let job = variable("SALTPAN_JOB").or_else(|| variable("SLURM_JOB_ID"));
+    let line = std::fs::read("/proc/self/cmdline").unwrap_or_default();
+    ToNode::Identify { job, command: command(&String::from_utf8_lossy(&line)) }
+}
+
+/// The program, and an interpreter's script or module. Other arguments may be secrets, and every
+/// user of the pool sees this.
+fn command(line: &str) -> String {
+    let name = |word| Path::new(word).file_name().unwrap_or_default().to_string_lossy();
+    let mut words = line.split('\0');
+    let program = name(words.next().unwrap_or_default());
+    let is_interpreter = ["python", "julia", "Rscript"].iter().any(|it| program.starts_with(it));
+    let mut words =
+        words.take_while(|&word| is_interpreter && !["-c", "-e", "-", ""].contains(&word));
+    match words.find(|word| !word.starts_with('-')) {
+        Some(script) => format!("{program} {}", name(script)),
+        None => program.into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_command_has_its_script_and_no_other_argument() {
+        let command = |line: &str| super::command(&line.replace(' ', "\0"));
+        assert_eq!(command("/usr/bin/python3 -u jobs/heat.py --token x "), "python3 heat.py");
+        assert_eq!(command("python -m dask worker "), "python dask");
+        assert_eq!(command("python -c login('secret') "), "python");
+        assert_eq!(command("./model secret "), "model");
+    }
+}
