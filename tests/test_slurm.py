@@ -1,4 +1,4 @@
-"""Runs tests/slurm in namespaces of its own, so that Slurm's daemons are neither reached nor left."""
+"""Runs tests/slurm in namespaces of its own, so that no daemon is reached from outside or left."""
 
 import os
 import subprocess
