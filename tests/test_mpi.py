@@ -10,7 +10,6 @@ import subprocess
 import sys
 import tarfile
 import tempfile
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -34,7 +33,7 @@ def flags(*options):
     return subprocess.check_output([COMMAND, "flags", *options], text=True).split()
 
 
-@libraries(MPICH, OPEN_MPI)
+@libraries(MPICH, OPEN_MPI, *[DEBIAN_MPICH] * IS_THOROUGH)
 @pytest.mark.parametrize(
     ("memory", "order", "preload", "settings"),
     [
@@ -111,10 +110,6 @@ def run_mpi4py_suite(library, stand_ins, dir, tests, memory, *modules, ranks=3, 
     spied = ["sh", "-c", f'LD_PRELOAD=$LD_PRELOAD:{spy.build(library, dir / "spy.so")} exec "$@"']
     program = [*spied, "-", sys.executable, HERE / "mpi4py_suite.py", memory, tests, *modules]
     settings = (settings or {}) | (SPILL_ALL if memory == "spill" else {})
-    if library is DEBIAN_MPICH:  # Debian gives it another name than mpi4py looks for.
-        [installed] = Path("/usr/lib").glob(f"*/{library.shared_object}")
-        (dir / "libmpi.so.12").symlink_to(installed)
-        settings["LD_LIBRARY_PATH"] = str(dir)
     return library.run(stand_ins, dir, *program, ranks=ranks, settings=settings)
 
 
@@ -174,7 +169,7 @@ WINDOW = """
 """
 
 
-@libraries(MPICH, OPEN_MPI)
+@libraries(MPICH, DEBIAN_MPICH, OPEN_MPI)
 def test_a_window_may_be_larger_than_memory(library, stand_ins, pool, public_dir):
     job = library.run(stand_ins, public_dir, sys.executable, "-c", ON_A_VIEW + WINDOW, ranks=2)
     if os.path.exists("/dev/infiniband"):

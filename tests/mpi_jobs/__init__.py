@@ -1,5 +1,6 @@
 """Starts MPI jobs under each MPI library, as a user without privilege."""
 
+import contextlib
 import dataclasses
 import os
 import shutil
@@ -17,7 +18,6 @@ PREFIX = Path(sys.prefix)
 SINGLE_COPY = {
     "MPIR_CVAR_CH4_CMA_ENABLE": "1",
     "OMPI_MCA_btl_vader_single_copy_mechanism": "cma",
-    "UCX_TLS": "all",
 }
 
 
@@ -46,6 +46,11 @@ class Library:
         command += [*[COMMAND, "exec", "--"] * preload, *program]
         env = stand_ins.env | self.settings | (settings or {})
         env |= {"HOME": str(dir), "MPI4PY_LIBMPI": self.shared_object, "OPENBLAS_NUM_THREADS": "1"}
+        if self is DEBIAN_MPICH:  # Debian gives it another name than mpi4py looks for.
+            [installed] = Path("/usr/lib").glob(f"*/{self.shared_object}")
+            with contextlib.suppress(FileExistsError):
+                Path(dir, "libmpi.so.12").symlink_to(installed)
+            env["LD_LIBRARY_PATH"] = str(dir)
         output = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
         with subprocess.Popen(map(str, command), cwd=dir, env=env, **output) as job:
             try:

@@ -12,15 +12,15 @@ pub const LARGE_BYTES: usize = crate::BLOCK_BYTES as usize;
 
 /// Settings that keep MPI ranks from reaching into each other's memory, where a view may have no
 /// page. They matter for buffers that the library cannot mirror. A user's own value is kept.
-pub const MPI_SETTINGS: [(&str, &str); 7] = [
+///
+/// UCX is left alone. It fails loudly, and without its single copy it uses TCP within a machine.
+pub const MPI_SETTINGS: [(&str, &str); 6] = [
     ("MPIR_CVAR_CH4_CMA_ENABLE", "0"),
     ("MPIR_CVAR_CH4_XPMEM_ENABLE", "0"),
     ("MPICH_SMP_SINGLE_COPY_MODE", "NONE"),
     ("OMPI_MCA_btl_vader_single_copy_mechanism", "emulated"),
     ("OMPI_MCA_smsc", "^cma,knem,xpmem"),
     ("FI_SHM_DISABLE_CMA", "1"),
-    // It warns of any that it does not have, so the rarer ones are left.
-    ("UCX_TLS", "^cma"),
 ];
 
 /// What the client library offers.
