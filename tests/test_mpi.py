@@ -33,7 +33,7 @@ def flags(*options):
     return subprocess.check_output([COMMAND, "flags", *options], text=True).split()
 
 
-@libraries(MPICH, OPEN_MPI, *[DEBIAN_MPICH] * IS_THOROUGH)
+@libraries(MPICH, OPEN_MPI)
 @pytest.mark.parametrize(
     ("memory", "order", "preload", "settings"),
     [

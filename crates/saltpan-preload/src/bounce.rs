@@ -4,18 +4,14 @@
 //! may be far larger than memory. All of this may run in a signal handler.
 
 use std::ffi::c_void;
-use std::sync::atomic::{AtomicPtr, Ordering::AcqRel};
 
 use libc::iovec;
 
 use crate::spans;
-use crate::staging::{self, Staging};
+use crate::staging::Staging;
 
 /// More than any datagram, and a multiple of what direct I/O needs.
 pub const PIECE_BYTES: usize = 1 << 20;
-
-/// Buffers that have their pages already.
-static SPARE: [AtomicPtr<u8>; 4] = [const { AtomicPtr::new(std::ptr::null_mut()) }; 4];
 
 /// Whether the kernel would be unable to reach some of these parts.
 pub fn is_needed(parts: &[iovec]) -> bool {
@@ -87,9 +83,10 @@ fn in_pieces(
     mut transfer: impl FnMut(*mut u8, usize, usize) -> isize,
 ) -> isize {
     let total = total_bytes(parts);
-    let Some(piece) = take_buffer() else { return -1 };
+    let Some(mut buffer) = Staging::new(PIECE_BYTES, PIECE_BYTES) else { return -1 };
+    let piece = buffer.bytes().as_mut_ptr();
     let mut done = 0;
-    let result = loop {
+    loop {
         let len = PIECE_BYTES.min(total - done);
         match usize::try_from(transfer(piece, len, done)) {
             Ok(moved) if moved == len && done + len < total && may_repeat => done += moved,
@@ -97,25 +94,7 @@ fn in_pieces(
             // As in the kernel, an error after some progress is left for the next call to find.
             Err(_) => break if done == 0 { -1 } else { done as isize },
         }
-    };
-    give_back(piece);
-    result
-}
-
-fn take_buffer() -> Option<*mut u8> {
-    let spare = SPARE.iter().map(|spare| spare.swap(std::ptr::null_mut(), AcqRel));
-    spare.into_iter().find(|buffer| !buffer.is_null()).or_else(|| staging::map(PIECE_BYTES, -1))
-}
-
-fn give_back(mut buffer: *mut u8) {
-    for spare in &SPARE {
-        buffer = spare.swap(buffer, AcqRel);
-        if buffer.is_null() {
-            return;
-        }
     }
-    // SAFETY: it is a mapping of this length that nobody else has.
-    unsafe { libc::munmap(buffer.cast(), PIECE_BYTES) };
 }
 
 /// A place in a list of parts.

@@ -1,18 +1,30 @@
 //! Ordinary memory, for a copy of bytes that are in a view. Signal handlers may use large ones.
 
 use std::ffi::c_int;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::client;
 
 /// Smaller ones come from `malloc`, which reuses its pages and never spills so little.
 const LEAST_MAPPED_BYTES: usize = 512 << 10;
+/// Making a file for less would cost more than it saves.
+const MOST_NEVER_IN_FILE: usize = 1 << 20;
 
-/// What the large ones hold of the memory that the kernel cannot write out.
+/// What the large ones hold of the memory that the kernel cannot write out, spares included.
 static ANONYMOUS_BYTES: AtomicUsize = AtomicUsize::new(0);
+/// Mappings that have their pages already, which makes a message ten times quicker. Nobody waits for
+/// this lock, since its holder may be the interrupted thread, or gone in a fork.
+static SPARES: Mutex<[Option<Mapping>; 16]> = Mutex::new([const { None }; _]);
 
 pub struct Staging {
     start: *mut u8,
+    len: usize,
+    mapping: Option<Mapping>,
+}
+
+struct Mapping {
+    address: usize,
     len: usize,
     anonymous_bytes: usize,
 }
@@ -27,16 +39,10 @@ impl Staging {
         if len < LEAST_MAPPED_BYTES {
             // SAFETY: any size may be asked for.
             let start = unsafe { libc::malloc(len.max(1)) }.cast::<u8>();
-            return (!start.is_null()).then_some(Self { start, len, anonymous_bytes: 0 });
+            return (!start.is_null()).then_some(Self { start, len, mapping: None });
         }
-        let bytes = touched_bytes.min(len);
-        let fits = ANONYMOUS_BYTES.load(Relaxed).saturating_add(bytes) <= client::staging_bytes();
-        if !fits && let Some(start) = map_file(len, bytes == len) {
-            return Some(Self { start, len, anonymous_bytes: 0 });
-        }
-        let start = map(len, -1)?;
-        ANONYMOUS_BYTES.fetch_add(bytes, Relaxed);
-        Some(Self { start, len, anonymous_bytes: bytes })
+        let mapping = Mapping::spare(len).or_else(|| Mapping::new(len, touched_bytes.min(len)))?;
+        Some(Self { start: mapping.address as *mut u8, len, mapping: Some(mapping) })
     }
 
     pub fn address(&self) -> usize {
@@ -51,14 +57,52 @@ impl Staging {
 
 impl Drop for Staging {
     fn drop(&mut self) {
-        ANONYMOUS_BYTES.fetch_sub(self.anonymous_bytes, Relaxed);
-        // SAFETY: `new` made it in this way, and its user has finished with it.
-        unsafe {
-            match self.len < LEAST_MAPPED_BYTES {
-                true => libc::free(self.start.cast()),
-                false => _ = libc::munmap(self.start.cast(), self.len),
-            }
+        match self.mapping.take() {
+            Some(mapping) => mapping.keep_as_spare(),
+            // SAFETY: it came from `malloc`, and its user has finished with it.
+            None => unsafe { libc::free(self.start.cast()) },
         }
+    }
+}
+
+impl Mapping {
+    fn new(len: usize, touched_bytes: usize) -> Option<Self> {
+        let fits = || ANONYMOUS_BYTES.load(Relaxed) + touched_bytes <= client::staging_bytes();
+        if !fits()
+            && let Ok(mut spares) = SPARES.try_lock()
+        {
+            spares.fill_with(|| None);
+        }
+        let in_file = (!fits() && len > MOST_NEVER_IN_FILE)
+            .then(|| map_file(len, touched_bytes == len))
+            .flatten();
+        let anonymous_bytes = if in_file.is_some() { 0 } else { touched_bytes };
+        let address = in_file.or_else(|| map(len, -1))?.expose_provenance();
+        ANONYMOUS_BYTES.fetch_add(anonymous_bytes, Relaxed);
+        Some(Self { address, len, anonymous_bytes })
+    }
+
+    fn spare(len: usize) -> Option<Self> {
+        let suits = |spare: &mut Self| (len..2 * len).contains(&spare.len);
+        SPARES.try_lock().ok()?.iter_mut().find_map(|spare| spare.take_if(suits))
+    }
+
+    fn keep_as_spare(self) {
+        if self.anonymous_bytes == self.len
+            && ANONYMOUS_BYTES.load(Relaxed) <= client::staging_bytes()
+            && let Ok(mut spares) = SPARES.try_lock()
+            && let Some(place) = spares.iter_mut().find(|place| place.is_none())
+        {
+            *place = Some(self);
+        }
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        ANONYMOUS_BYTES.fetch_sub(self.anonymous_bytes, Relaxed);
+        // SAFETY: it is a mapping of this length, which nobody uses any more.
+        unsafe { libc::munmap(self.address as *mut _, self.len) };
     }
 }
 
@@ -82,7 +126,7 @@ fn map_file(len: usize, is_dense: bool) -> Option<*mut u8> {
 }
 
 /// New memory: that of a file, or with a descriptor of -1, of none.
-pub fn map(len: usize, file: c_int) -> Option<*mut u8> {
+fn map(len: usize, file: c_int) -> Option<*mut u8> {
     let anonymous = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
     let flags = if file < 0 { anonymous } else { libc::MAP_SHARED };
     let rights = libc::PROT_READ | libc::PROT_WRITE;
