@@ -63,6 +63,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [eviction](eviction.md) | What is evicted, when LRU hits nothing? |
 | [pooled-memory](pooled-memory.md) | How does a job use the memory of idle nodes? |
 | [numpy-temporaries](numpy-temporaries.md) | Where does `x.std()` put its temporary? |
+| [heap-claims](heap-claims.md) | How is nothing spilled of a program that fits, and nothing killed that does not? |
 
 ## Tools
 

@@ -23,3 +23,4 @@ Older entries keep the words of their day.
 | spoil (a transaction); figure | poison; metric |
 | intake; pace; turns (in the gateway) | receiver; rate limiter; write order |
 | life | incarnation |
+| heap share; ledger, tidy (in the client) | heap claim; slot account, release unused |

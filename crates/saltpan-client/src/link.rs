@@ -24,7 +24,7 @@ use crate::wire::{self, Inbox};
 use crate::{Error, NodeId, Result, background, lock, system_error};
 
 /// How often unused memory is handed back.
-const TIDY_EVERY: Duration = Duration::from_millis(200);
+const TICK: Duration = Duration::from_millis(200);
 
 type Callback = Box<dyn FnOnce(Result<Reply>) + Send>;
 
@@ -32,6 +32,8 @@ type Callback = Box<dyn FnOnce(Result<Reply>) + Send>;
 pub(crate) struct Link {
     pub(crate) node: NodeId,
     pub(crate) memory: Arc<Memory>,
+    /// Called whenever unused memory is handed back.
+    pub(crate) on_tick: OnceLock<fn(&Link)>,
     socket: PrivateFd,
     /// What the background thread waits on.
     epoll: PrivateFd,
@@ -80,6 +82,7 @@ impl Link {
         let link = Arc::new(Self {
             node,
             memory,
+            on_tick: OnceLock::new(),
             socket,
             epoll,
             inbox: Mutex::new(inbox),
@@ -255,9 +258,9 @@ impl Link {
     }
 
     fn serve(&self) {
-        let nap = Timespec::try_from(TIDY_EVERY).unwrap_or_default();
+        let nap = Timespec::try_from(TICK).unwrap_or_default();
         let mut events = Vec::with_capacity(1);
-        let mut tidied = Instant::now();
+        let mut ticked = Instant::now();
         while self.check().is_ok() {
             self.flush();
             if let Ok(mut inbox) = self.inbox.try_lock() {
@@ -265,10 +268,10 @@ impl Link {
             } else {
                 std::thread::yield_now();
             }
-            if tidied.elapsed() >= TIDY_EVERY {
-                tidied = Instant::now();
-                self.memory.tidy(&|want| self.ask_for_room(want));
-                crate::spill::tidy(self);
+            if ticked.elapsed() >= TICK {
+                ticked = Instant::now();
+                self.memory.release_unused(&|want| self.ask_for_room(want));
+                self.on_tick.get().inspect(|release_more| release_more(self));
             }
             events.clear();
             let room = rustix::buffer::spare_capacity(&mut events);

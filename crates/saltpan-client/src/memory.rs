@@ -16,7 +16,7 @@ const SPARE_SLOTS: u32 = 1024;
 const MAX_NODE_SLOTS: u32 = 1 << 19;
 
 /// How long evictions wait to hear whether the node grants more room.
-const ANSWER_PATIENCE: Duration = Duration::from_millis(250);
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// How many slots something needs: to make progress, to stream at full speed, and to stay mapped.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,7 +36,7 @@ impl Want {
     }
 }
 
-/// Tells the node what is wanted. It runs with the ledger locked, and must not block.
+/// Tells the node what is wanted. It runs with the account locked, and must not block.
 pub(crate) type Ask<'a> = &'a dyn Fn(Want);
 
 /// The cache and the workspace.
@@ -46,19 +46,19 @@ pub(crate) struct Memory {
     pub(crate) cache: PrivateFd,
     pub(crate) workspace: PrivateFd,
     mapped_workspace: Mapping,
-    ledger: Mutex<Ledger>,
+    account: Mutex<SlotAccount>,
     room_changed: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 /// What the node allows, what is held, and what is wanted. All are counted in slots.
 #[derive(Default)]
-struct Ledger {
+struct SlotAccount {
     allowance: u32,
     /// How many of the node's programs are streaming.
     streaming: u32,
     /// Free workspace slots that still have their pages. Reusing one saves 256 page faults.
     warm: Vec<u32>,
-    /// The fewest that there have been since the last tidying: these were not needed.
+    /// The fewest that there have been since `release_unused` last ran: these were not needed.
     idle_warm: usize,
     /// Free workspace slots that have no pages.
     cold: Vec<u32>,
@@ -70,16 +70,16 @@ struct Ledger {
     borrowed: u32,
     views: Want,
     copies: Want,
-    /// What the node was told. It is raised at once and lowered at leisure, so that a run of short
+    /// What was last reported to the node. It is raised at once and lowered at leisure, so that a run of short
     /// transactions keeps its warm slots and sends no messages about them.
-    told: Want,
+    reported: Want,
     recent_peak: Want,
-    /// When it was told, until it answers. One question at a time, so that answers can be matched.
+    /// When that was, until the node answers. One question at a time, so that answers can be matched.
     asked_at: Option<Instant>,
     is_node_gone: bool,
 }
 
-impl Ledger {
+impl SlotAccount {
     fn want(&self) -> Want {
         // Even an idle connection keeps one slot for small transactions.
         let sum = |views: u32, copies: u32| views.saturating_add(copies).max(1);
@@ -91,19 +91,19 @@ impl Ledger {
     }
 
     fn awaits_answer(&self) -> bool {
-        self.asked_at.is_some_and(|at| at.elapsed() < ANSWER_PATIENCE)
+        self.asked_at.is_some_and(|at| at.elapsed() < ANSWER_TIMEOUT)
     }
 
-    fn tell(&mut self, ask: Ask<'_>, want: Want) {
-        if want != self.told && !self.awaits_answer() {
-            (self.told, self.asked_at) = (want, Some(Instant::now()));
+    fn report(&mut self, ask: Ask<'_>, want: Want) {
+        if want != self.reported && !self.awaits_answer() {
+            (self.reported, self.asked_at) = (want, Some(Instant::now()));
             ask(want);
         }
     }
 
     fn raise_want(&mut self, ask: Ask<'_>) {
         self.recent_peak = self.recent_peak.max(self.want());
-        self.tell(ask, self.told.max(self.want()));
+        self.report(ask, self.reported.max(self.want()));
     }
 
     /// Copies get what views can spare of the allowance, up to half.
@@ -132,7 +132,7 @@ impl Memory {
             cache,
             workspace,
             mapped_workspace,
-            ledger: Mutex::new(Ledger { allowance, ..Ledger::default() }),
+            account: Mutex::new(SlotAccount { allowance, ..SlotAccount::default() }),
             room_changed: OnceLock::new(),
         }))
     }
@@ -144,18 +144,18 @@ impl Memory {
 
     /// A workspace slot with any contents. The caller keeps within its part of the allowance.
     pub(crate) fn take_slot(self: &Arc<Self>) -> Result<Slot> {
-        let mut ledger = lock(&self.ledger);
-        let warm = ledger.warm.pop();
-        ledger.idle_warm = ledger.idle_warm.min(ledger.warm.len());
-        let number = match warm.or_else(|| ledger.cold.pop()) {
+        let mut account = lock(&self.account);
+        let warm = account.warm.pop();
+        account.idle_warm = account.idle_warm.min(account.warm.len());
+        let number = match warm.or_else(|| account.cold.pop()) {
             Some(number) => number,
-            None if ledger.never_used < self.node_slots + SPARE_SLOTS => {
-                ledger.never_used += 1;
-                ledger.never_used - 1
+            None if account.never_used < self.node_slots + SPARE_SLOTS => {
+                account.never_used += 1;
+                account.never_used - 1
             }
             None => return Err(Error::Unavailable("too many copy calls are under way".into())),
         };
-        ledger.taken += 1;
+        account.taken += 1;
         Ok(Slot { memory: Arc::clone(self), number, fresh: warm.is_none() })
     }
 
@@ -166,41 +166,41 @@ impl Memory {
 
     /// How many slots views may hold.
     pub(crate) fn room_for_views(&self) -> u32 {
-        let ledger = lock(&self.ledger);
-        ledger.allowance.saturating_sub(ledger.copy_slots())
+        let account = lock(&self.account);
+        account.allowance.saturating_sub(account.copy_slots())
     }
 
     /// How many programs share the node's read-ahead.
     pub(crate) fn streaming_programs(&self) -> u32 {
-        lock(&self.ledger).streaming.max(1)
+        lock(&self.account).streaming.max(1)
     }
 
     /// Whether the node has yet to say if it grants what is wanted, or has said so since `room` was
     /// read.
     pub(crate) fn is_room_in_doubt(&self, room: u32) -> bool {
         let in_doubt = {
-            let ledger = lock(&self.ledger);
-            ledger.awaits_answer() && ledger.want().most > ledger.allowance
+            let account = lock(&self.account);
+            account.awaits_answer() && account.want().most > account.allowance
         };
         in_doubt || self.room_for_views() > room
     }
 
     /// Records what views want, and how many slots they hold outside the workspace.
     pub(crate) fn report_views(&self, ask: Ask<'_>, want: Want, borrowed: u32) {
-        let mut ledger = lock(&self.ledger);
-        (ledger.views, ledger.borrowed) = (want, borrowed);
-        ledger.raise_want(ask);
-        self.keep_within_allowance(&mut ledger);
+        let mut account = lock(&self.account);
+        (account.views, account.borrowed) = (want, borrowed);
+        account.raise_want(ask);
+        self.keep_within_allowance(&mut account);
     }
 
     /// Announces a copy call that could keep `most` slots busy.
     pub(crate) fn start_copy(&self, ask: Ask<'_>, most: u32) -> CopyShare<'_> {
-        let mut ledger = lock(&self.ledger);
-        ledger.copies.least += 1;
-        ledger.copies.flowing += most;
-        ledger.copies.most += most;
-        ledger.raise_want(ask);
-        drop(ledger);
+        let mut account = lock(&self.account);
+        account.copies.least += 1;
+        account.copies.flowing += most;
+        account.copies.most += most;
+        account.raise_want(ask);
+        drop(account);
         if most > 1 {
             self.announce_room();
         }
@@ -209,32 +209,32 @@ impl Memory {
 
     /// Takes in how many slots the node allows from now on.
     pub(crate) fn handle_allowance(&self, ask: Ask<'_>, slots: u32, streaming: u32) {
-        let mut ledger = lock(&self.ledger);
-        (ledger.allowance, ledger.streaming, ledger.asked_at) = (slots, streaming, None);
-        ledger.raise_want(ask);
-        self.keep_within_allowance(&mut ledger);
-        drop(ledger);
+        let mut account = lock(&self.account);
+        (account.allowance, account.streaming, account.asked_at) = (slots, streaming, None);
+        account.raise_want(ask);
+        self.keep_within_allowance(&mut account);
+        drop(account);
         self.announce_room();
     }
 
     /// Hands back what has not been needed since the last call.
-    pub(crate) fn tidy(&self, ask: Ask<'_>) {
-        let mut ledger = lock(&self.ledger);
-        let keep = (ledger.warm.len() - ledger.idle_warm).max(1);
-        self.cool(&mut ledger, keep);
-        ledger.idle_warm = ledger.warm.len();
-        let now = ledger.want();
-        let peak = std::mem::replace(&mut ledger.recent_peak, now);
-        ledger.tell(ask, peak.max(now));
+    pub(crate) fn release_unused(&self, ask: Ask<'_>) {
+        let mut account = lock(&self.account);
+        let keep = (account.warm.len() - account.idle_warm).max(1);
+        self.punch_warm_slots(&mut account, keep);
+        account.idle_warm = account.warm.len();
+        let now = account.want();
+        let peak = std::mem::replace(&mut account.recent_peak, now);
+        account.report(ask, peak.max(now));
     }
 
     /// Frees what nobody needs once the node is gone. One descriptor or mapping of its cache would
     /// keep all of that in memory, where the next node cannot free it. A pager first unmaps its views.
     pub(crate) fn handle_disconnect(&self) {
-        let mut ledger = lock(&self.ledger);
-        ledger.is_node_gone = true;
-        self.keep_within_allowance(&mut ledger);
-        drop(ledger);
+        let mut account = lock(&self.account);
+        account.is_node_gone = true;
+        self.keep_within_allowance(&mut account);
+        drop(account);
         match self.room_changed.get() {
             Some(wake_pager) => wake_pager(),
             None => self.cache.close(),
@@ -247,25 +247,25 @@ impl Memory {
         }
     }
 
-    fn keep_within_allowance(&self, ledger: &mut Ledger) {
-        let keep = ledger.allowance.saturating_sub(ledger.taken + ledger.borrowed);
-        self.cool(ledger, if ledger.is_node_gone { 0 } else { keep as usize });
+    fn keep_within_allowance(&self, account: &mut SlotAccount) {
+        let keep = account.allowance.saturating_sub(account.taken + account.borrowed);
+        self.punch_warm_slots(account, if account.is_node_gone { 0 } else { keep as usize });
     }
 
     /// Frees the pages of all but `keep` warm slots.
-    fn cool(&self, ledger: &mut Ledger, keep: usize) {
+    fn punch_warm_slots(&self, account: &mut SlotAccount, keep: usize) {
         let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        while ledger.warm.len() > keep {
-            let number = ledger.warm[ledger.warm.len() - 1];
+        while account.warm.len() > keep {
+            let number = account.warm[account.warm.len() - 1];
             let offset = u64::from(number) * BLOCK_BYTES;
             let free = |file| rustix::fs::fallocate(file, punch, offset, BLOCK_BYTES);
             if self.workspace.get().and_then(free).is_err() {
                 break;
             }
-            ledger.warm.pop();
-            ledger.cold.push(number);
+            account.warm.pop();
+            account.cold.push(number);
         }
-        ledger.idle_warm = ledger.idle_warm.min(ledger.warm.len());
+        account.idle_warm = account.idle_warm.min(account.warm.len());
     }
 }
 
@@ -278,18 +278,18 @@ pub(crate) struct CopyShare<'a> {
 impl CopyShare<'_> {
     /// How many slots it may have in flight now: at least one.
     pub(crate) fn slots(&self) -> u32 {
-        let ledger = lock(&self.memory.ledger);
-        (ledger.copy_slots() / ledger.copies.least).clamp(1, self.most)
+        let account = lock(&self.memory.account);
+        (account.copy_slots() / account.copies.least).clamp(1, self.most)
     }
 }
 
 impl Drop for CopyShare<'_> {
     fn drop(&mut self) {
-        let mut ledger = lock(&self.memory.ledger);
-        ledger.copies.least -= 1;
-        ledger.copies.flowing -= self.most;
-        ledger.copies.most -= self.most;
-        drop(ledger);
+        let mut account = lock(&self.memory.account);
+        account.copies.least -= 1;
+        account.copies.flowing -= self.most;
+        account.copies.most -= self.most;
+        drop(account);
         if self.most > 1 {
             self.memory.announce_room();
         }
@@ -321,14 +321,14 @@ impl Slot {
         unsafe { std::slice::from_raw_parts_mut(start.cast(), BLOCK_BYTES as usize) }
     }
 
-    /// Lends its bytes on behalf of a view. The view maps them too, and the kernel counts both
+    /// Gives access to its bytes on behalf of a view. The view maps them too, and the kernel counts both
     /// mappings in the resident size, by which schedulers kill. So if many slots are held, this one
     /// is taken down afterwards. A stream's few slots keep theirs, which is quicker.
     ///
     /// # Safety
     /// As for [`Self::bytes`].
     pub(crate) unsafe fn visit<T>(&mut self, visitor: impl FnOnce(&mut [u8]) -> T) -> T {
-        let many_held = lock(&self.memory.ledger).taken > self.memory.node_slots / 6;
+        let many_held = lock(&self.memory.account).taken > self.memory.node_slots / 6;
         // SAFETY: the caller's promise.
         let bytes = unsafe { self.bytes() };
         if !many_held {
@@ -345,9 +345,9 @@ impl Slot {
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        let mut ledger = lock(&self.memory.ledger);
-        ledger.taken -= 1;
-        ledger.warm.push(self.number);
-        self.memory.keep_within_allowance(&mut ledger);
+        let mut account = lock(&self.memory.account);
+        account.taken -= 1;
+        account.warm.push(self.number);
+        self.memory.keep_within_allowance(&mut account);
     }
 }

@@ -1,13 +1,10 @@
-//! The client's side of the preloaded library, `saltpan-preload`. Without that, none of this does
-//! anything.
+//! Keeps the library's own allocations from being spilled by the preloaded `malloc`.
 
 use std::alloc::{GlobalAlloc, Layout, System};
-use std::ffi::c_void;
 
-use saltpan_proto::preload::{LARGE_BYTES, Request, Spiller};
+use saltpan_proto::preload::LARGE_BYTES;
 
 use crate::interposer::preloaded as interface;
-use crate::spill;
 
 pub use crate::interposer::is_preloaded as is_loaded;
 
@@ -20,7 +17,7 @@ pub fn on_heap<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
-/// The system's allocator, kept from spilling. Whatever calls [`spill::start`] must have
+/// The system's allocator, kept from spilling. Whatever calls [`crate::spill::start`] must have
 /// this as its `#[global_allocator]`, or the client could wait for itself to page its own buffers.
 pub struct HeapOnly;
 
@@ -48,40 +45,5 @@ unsafe impl GlobalAlloc for HeapOnly {
 
     unsafe fn dealloc(&self, address: *mut u8, layout: Layout) {
         unsafe { System.dealloc(address, layout) }
-    }
-}
-
-/// Has `malloc` and its relatives go through [`spill`].
-pub(crate) fn start_spilling() {
-    static SPILLER: Spiller = Spiller { allocate, size_of, free, forget };
-    interface().inspect(|it| (it.start_spilling)(&SPILLER));
-}
-
-unsafe extern "C" fn allocate(request: &Request) -> *mut c_void {
-    let &Request { bytes, old, may_spill, on_heap, context } = request;
-    // SAFETY: the function gets its own context.
-    let allocate = || spill::allocate(bytes, old, || may_spill(), || unsafe { on_heap(context) });
-    keeping_errno(allocate, |address| address.is_null())
-}
-
-extern "C" fn size_of(address: *mut c_void) -> usize {
-    spill::find(address).map_or(0, |(bytes, _)| bytes)
-}
-
-extern "C" fn free(address: *mut c_void) {
-    keeping_errno(|| spill::free(address), |_| false);
-}
-
-unsafe extern "C" fn forget(address: *mut c_void, is_freed: bool) {
-    // SAFETY: the caller's promise.
-    keeping_errno(|| unsafe { spill::forget(address, is_freed) }, |()| false);
-}
-
-fn keeping_errno<T>(work: impl FnOnce() -> T, has_failed: impl FnOnce(&T) -> bool) -> T {
-    // SAFETY: it is this thread's own.
-    unsafe {
-        let (errno, result) = (*libc::__errno_location(), work());
-        *libc::__errno_location() = if has_failed(&result) { libc::ENOMEM } else { errno };
-        result
     }
 }

@@ -66,6 +66,7 @@ impl Admission {
                 threads: self.threads.share_of(user.uid),
                 rate_limit: RateLimiter::new(room_bytes / 4),
                 lookups: permits(128 * MIB, 2, 32),
+                heap_claims: permits(128 * MIB, 4, 32),
                 loads: permits(8 * MIB, 32, 1024),
             })
         };
@@ -88,6 +89,8 @@ pub(crate) struct Share {
     pub rate_limit: RateLimiter,
     /// For calls whose answers may be large, and cannot be charged until they have come.
     pub lookups: Semaphore,
+    /// Claims are decided one at a time, so one user may queue only a few.
+    pub heap_claims: Semaphore,
     /// For reads, which would otherwise fill the node's memory, and the queues of disks and peers.
     pub loads: Semaphore,
 }

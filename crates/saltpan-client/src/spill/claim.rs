@@ -21,7 +21,7 @@ use crate::{Error, Pool, Result, lock, view};
 /// A fixed limit on the process's private memory, in place of the node's word: a size, or `all`.
 const LIMIT_VARIABLE: &str = "SALTPAN_HEAP";
 /// After this long the node is taken to be frozen, and its last word stands.
-const ANSWER_LIMIT: Duration = Duration::from_secs(2);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the newest connection found. Forked children inherit it.
 struct Settings {
@@ -49,7 +49,7 @@ struct Claim {
     spare_bytes: usize,
     /// The most that the node would have granted, when it last answered.
     limit_bytes: usize,
-    /// The most that it has needed since the last tidying.
+    /// The most that it has needed since [`release_unused`] last ran.
     peak_bytes: usize,
     /// What may be allocated before it measures again. Freeing adds nothing, since the allocator
     /// may keep that memory.
@@ -126,7 +126,7 @@ pub(super) fn is_short_of(bytes: usize) -> bool {
 }
 
 /// Gives up what has not been needed since the last call, if `link` has the claim.
-pub(crate) fn tidy(link: &Link) {
+fn release_unused(link: &Link) {
     if let Ok(mut claim) = claim().try_lock()
         && std::ptr::eq(claim.link.as_ptr(), link)
     {
@@ -149,7 +149,7 @@ impl Claim {
         }
         let needed = heap::committed_bytes().saturating_add(bytes);
         let most = settings.fixed_limit_bytes.unwrap_or(self.claimed_bytes + self.spare_bytes);
-        self.note(needed, most, settings.fixed_limit_bytes.unwrap_or(self.limit_bytes))
+        self.set_credit(needed, most, settings.fixed_limit_bytes.unwrap_or(self.limit_bytes))
     }
 
     /// Asks the node for `bytes` more than the process holds.
@@ -163,17 +163,18 @@ impl Claim {
             allocations: heap::count() as u64,
             is_on_stand_in: settings.is_on_stand_in,
         });
-        let answer = session.link.call(call, Patience::until(running_time() + ANSWER_LIMIT));
+        let answer = session.link.call(call, Patience::until(running_time() + ANSWER_TIMEOUT));
         self.spare_bytes = 0;
         if let Ok(Reply::HeapLimit { limit_bytes, spare_bytes }) = answer {
             (self.limit_bytes, self.spare_bytes) = (limit_bytes as usize, spare_bytes as usize);
         }
         self.link = Arc::downgrade(&session.link);
+        session.link.on_tick.get_or_init(|| release_unused);
         // A claim that was not answered may yet be granted, and must then be lowered.
         if needed <= self.limit_bytes || answer.is_err() {
             self.claimed_bytes = needed;
         }
-        self.note(
+        self.set_credit(
             needed,
             self.limit_bytes.min(needed.saturating_add(self.spare_bytes)),
             self.limit_bytes,
@@ -181,7 +182,7 @@ impl Claim {
     }
 
     /// Says whether `needed` is within `most`, and makes the rest of that the credit.
-    fn note(&mut self, needed: usize, most: usize, limit_bytes: usize) -> bool {
+    fn set_credit(&mut self, needed: usize, most: usize, limit_bytes: usize) -> bool {
         ROOM_BYTES.store(limit_bytes.saturating_sub(needed), Relaxed);
         self.credit_bytes = most.saturating_sub(needed);
         if needed <= most {

@@ -6,6 +6,7 @@
 
 mod claim;
 mod heap;
+mod malloc;
 mod spills;
 
 use std::ffi::c_void;
@@ -13,7 +14,6 @@ use std::ffi::c_void;
 use saltpan_proto::PAGE_BYTES;
 pub use saltpan_proto::preload::LARGE_BYTES;
 
-pub(crate) use self::claim::tidy;
 use crate::{Pool, Result, View, interposer, mapping, preload};
 
 type Address = *mut c_void;
@@ -23,7 +23,7 @@ type Address = *mut c_void;
 pub fn start(pool: &Pool) -> Result<()> {
     interposer::connect(pool);
     claim::start(pool)?;
-    preload::start_spilling();
+    malloc::install();
     Ok(())
 }
 

@@ -16,6 +16,9 @@ use crate::programs::{Program, Programs};
 
 /// How long a program waits for the cache and the views' windows to make way. Then it spills.
 const MAKE_WAY_LIMIT: Duration = Duration::from_millis(500);
+/// If they did not, as when a frozen program holds its slots, then for this long they get less time.
+const STUCK_FOR: Duration = Duration::from_secs(5);
+const STUCK_LIMIT: Duration = Duration::from_millis(10);
 /// A program may take this fraction of its share of the room without asking again, up to a bound.
 const SPARE_SHARE: u64 = 8;
 const MAX_SPARE_BYTES: u64 = 256 << 20;
@@ -32,6 +35,7 @@ pub(super) struct Claims {
     is_enforced: bool,
     /// Those that were granted, and for which the memory is not free yet.
     waiting: Vec<Grant>,
+    stuck_until: Duration,
 }
 
 struct Grant {
@@ -43,7 +47,7 @@ struct Grant {
 
 impl Claims {
     pub fn new(memory_bytes: u64, is_enforced: bool) -> Self {
-        Self { memory_bytes, is_enforced, waiting: Vec::new() }
+        Self { memory_bytes, is_enforced, waiting: Vec::new(), stuck_until: Duration::ZERO }
     }
 
     /// What has been granted and not yet written, of the memory that the node measures.
@@ -107,7 +111,7 @@ impl Claims {
                 request,
                 reply,
                 old_claim_bytes,
-                until: now + MAKE_WAY_LIMIT,
+                until: now + if now < self.stuck_until { STUCK_LIMIT } else { MAKE_WAY_LIMIT },
             });
         } else {
             let _ = request.answer.send(reply);
@@ -118,6 +122,9 @@ impl Claims {
     pub fn poll(&mut self, now: Duration, is_free: bool) -> bool {
         for mut grant in self.waiting.extract_if(.., |grant| is_free || now >= grant.until) {
             if !is_free {
+                if now >= self.stuck_until {
+                    self.stuck_until = now + STUCK_FOR;
+                }
                 grant.request.program.heap_claim.set(grant.old_claim_bytes);
                 grant.reply = Reply::HeapLimit { limit_bytes: 0, spare_bytes: 0 };
             }

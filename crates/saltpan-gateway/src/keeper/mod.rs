@@ -37,7 +37,7 @@ const CLAIM_PAUSE: Duration = Duration::from_millis(1);
 
 /// Stops the thread when dropped.
 pub(crate) struct Keeper {
-    /// Each is a call in flight, which bounds them.
+    /// Each user may have only a few in it.
     pub claims: mpsc::Sender<ClaimRequest>,
 }
 

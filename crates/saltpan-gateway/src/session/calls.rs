@@ -63,7 +63,7 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
         Call::WaitForChange { array, index, since, timeout_ms } => {
             Ok(wait_for_change(shared, array, index, since, timeout_ms))
         }
-        Call::ClaimHeap(claim) => Ok(claim_heap(session, claim)),
+        Call::ClaimHeap(claim) => Ok(claim_heap(shared, claim).boxed()),
         call => Ok(ask_engine(shared, call).boxed()),
     };
     let mut work = started.unwrap_or_else(|error| future::ready(Err(error)).boxed());
@@ -85,11 +85,12 @@ pub(super) fn reject(session: &Session, call: &Call, error: &Error) {
     }
 }
 
-fn claim_heap(session: &Session, claim: HeapClaim) -> Work {
+async fn claim_heap(session: Arc<Session>, claim: HeapClaim) -> Result<Reply> {
+    let _turn = session.share.heap_claims.acquire().await;
     let (answer, reply) = tokio::sync::oneshot::channel();
     let request = ClaimRequest { program: session.program.clone(), claim, answer };
     let _ = session.gateway.keeper.claims.send(request);
-    reply.map_err(|_| Error::Unavailable("the node cannot measure its memory".into())).boxed()
+    reply.await.map_err(|_| Error::Unavailable("the node cannot measure its memory".into()))
 }
 
 /// Looks once more when the time is up, so that even a timeout of 0 finds what has already changed.

@@ -1,0 +1,50 @@
+# Spilling only what would break the cap
+
+**Problem.** Spilling had two mechanisms, NumPy's and `malloc`'s, with three fixed shares between them, each counted by the process. A share
+is too small for one program and too large for four. With 64 MiB of idle buffers, the table of a `dict` went to a view, on a node with
+100 MiB free. Four workers, each within its share, were killed together. Nothing knew how much memory there really was, except the node.
+
+## Options
+
+| | Why not, or why |
+|---|---|
+| Larger shares | They move the cliff, and kill more workers. Not built. |
+| Each process reads its cgroup | The kernel counts a page when it is written. Ranks that allocate at one moment all see the same room. Writing the pages at once would cure that, but would spoil sparse arrays and first-touch placement. Not built. |
+| A counter in shared memory | Any user could corrupt it, and the cache would still have to notice by polling. Not built. |
+| Spill later, when memory runs out, as swap does | The only design that needs no guess. But by then the array may be in a `read` on another thread, or registered with a network card, and taking its pages away would give wrong answers in silence. Not built. |
+| **Ask the node** | Built. |
+
+## Claims
+
+Before a process grows, it *claims* its whole private memory: what is resident, plus the pages of its large allocations that `mincore` says are
+missing, plus the new one. The node counts each claim, less that process's resident size, as memory in use. So an allocation is counted once,
+however much of it has been written. The thread that sizes the cache decides claims one at a time, and answers once the cache and the
+windows have made way. The limit is the tightest that the process is under: the node's budget, a job's own cgroup, or the machine.
+
+A grant comes with some spare. Allocating uses that up and freeing gives none back, since glibc may keep the memory; then the process
+measures itself again, and asks only if it has grown. Every 200 ms it gives back what it did not need. A steady loop sends no messages.
+
+Since the cache now shrinks first, a connected program on a stand-in gets its huge pages back, which `saltpan exec` had turned off.
+
+## The guess that remains
+
+An array on the heap stays there. A program that fills the heap and then spills still needs windows, the node's buffers, and room for its
+small objects. So a sixteenth of the cap is kept back, up to a quarter while views are open, beside the slack of an eighth.
+
+That was not enough for 1,600 arrays of 1 MiB under `Pool(8)`. The heap was full to within 48 MiB, and each worker needs 10: it was killed,
+with a quarter kept back too. Now each live allocation keeps back one more MiB, up to three eighths in all. A program of a few large arrays can
+use 208 MiB of 256; one of very many, 128. Between its limit and the cap a program that would have fitted spills a part. A program that fills
+the heap and then imports a large library can be killed, where the old shares would have saved it. So would it be without saltpan.
+
+## What else it took
+
+- **Forks.** Each view costs a fork two calls, and 1,100 spills took 16 s. Beyond 32 spills, those of up to 16 MiB now share views, first fit.
+  They do not from the start, because freeing a view of its own drops its bytes before they are written.
+- **A job's cgroup.** The first test of it was killed with a small heap: the node had allowed a window by its own budget, and the kernel charges
+  that to the job. A claim now bounds the allowance too.
+- **Other allocators.** mimalloc frees through functions of its own, and would be handed a spill, so `malloc` spills only in front of glibc's.
+  The sanitizers call `malloc` while they start, when neither `malloc_usable_size` nor a thread-local variable works. The compiler had moved our
+  read of one above the test that guarded it. LeakSanitizer also needs a tail call, or it blames us for the loader's allocations.
+- **`fork` in `atexit`** found a thread-local variable already destroyed. It now has no destructor.
+- **A dead node's cache** is one file, and one descriptor keeps all of it. A program now closes that when its node goes. It copies the blocks of small
+  views and pins. It drops those of large views, since a copy could not fit beside the original.
