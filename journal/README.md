@@ -61,6 +61,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |
 | [read-path](read-path.md) | How does a block get from flash to a program with the least work? Why was one sweep slow? |
 | [eviction](eviction.md) | What is evicted, when LRU hits nothing? |
+| [random-reads](random-reads.md) | What should the cache keep when reads come in no order? |
 | [pooled-memory](pooled-memory.md) | How does a job use the memory of idle nodes? |
 | [numpy-temporaries](numpy-temporaries.md) | Where does `x.std()` put its temporary? |
 | [heap-claims](heap-claims.md) | How is nothing spilled of a program that fits, and nothing killed that does not? |

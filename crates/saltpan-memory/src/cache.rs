@@ -9,11 +9,9 @@ use saltpan_proto::BLOCK_BYTES;
 
 use crate::block::{Access, BlockAddress, EntryId, Key, Priority};
 use crate::predictor::{Direction, ReusePredictor, ScanId};
-use crate::queues::{EvictionQueues, Queue};
-use crate::scan::EvictionCost;
+use crate::queues::{EvictionQueues, Queue, RANDOM_SHARE};
+use crate::scan::{EvictionCost, Scan};
 
-/// Small and random reads may keep this fraction of the cache from sweeps.
-const RANDOM_SHARE: u64 = 32;
 /// The fraction of the cache that compressed copies must leave: see [`Cache::has_room_for_copy`].
 /// Larger nodes have larger windows.
 const RESERVE_SHARE: u64 = 64;
@@ -114,16 +112,22 @@ impl<T> Cache<T> {
 
     /// Notes that a program reached a block of a range, cached or not.
     pub fn visit(&mut self, now: Duration, scan: ScanId, block: u64, content: u128) -> Access {
-        match self.queues.scan_mut(scan) {
-            Some(found) => Access::Pass { scan, tick: found.predictor.visit(now, block, content) },
-            None => Access::Random,
+        let Some(Scan { predictor, .. }) = self.queues.scan_mut(scan) else {
+            return Access::Random;
+        };
+        let tick = predictor.visit(now, block, content);
+        if predictor.is_irregular() {
+            return Access::Random;
         }
+        self.queues.frequent.advance(BLOCK_BYTES, self.capacity_bytes);
+        Access::Pass { scan, tick }
     }
 
     /// Holds a block until [`release`](Self::release), if it is cached.
     pub fn hold(&mut self, now: Duration, key: &Key, access: Access) -> Option<(EntryId, &T)> {
         let id = *self.by_key.get(key)?;
-        let queue = self.next_queue(now, self.entries.get(&id)?.queue, access);
+        let &Entry { queue, bytes, .. } = self.entries.get(&id)?;
+        let queue = self.next_queue(now, (key.content, bytes), queue, access);
         let entry = self.entries.get_mut(&id)?;
         if entry.holders == 0 {
             self.queues.take(id, entry.queue, entry.bytes);
@@ -186,7 +190,7 @@ impl<T> Cache<T> {
         while self.bytes + bytes > self.capacity_bytes {
             let victim = match access {
                 Access::Remote(_) => {
-                    let id = self.queues.victim_for_remote(now, self.random_share_bytes());
+                    let id = self.queues.victim_for_remote(now, self.capacity_bytes);
                     id.map(|id| (EvictionCost::Dead, id))
                 }
                 _ => self.victim(now).filter(|&(cost, _)| self.may_evict(access, priority, cost)),
@@ -212,7 +216,10 @@ impl<T> Cache<T> {
             self.supersede(&address, None);
             self.by_address.insert(address, id);
         }
-        let queue = self.next_queue(now, Queue::Dead, access);
+        if access == Access::Random {
+            self.queues.frequent.advance(bytes, self.capacity_bytes);
+        }
+        let queue = self.next_queue(now, (key.content, bytes), Queue::Dead, access);
         self.entries.insert(id, Entry { key, address, bytes, holders: 1, queue, value });
         self.by_key.insert(key, id);
         self.bytes += bytes;
@@ -258,6 +265,15 @@ impl<T> Cache<T> {
         });
     }
 
+    /// Whether a block is one of those that are read at random, while such blocks are being read
+    /// again and do not all fit.
+    pub fn is_random_and_crowded(&self, id: EntryId) -> bool {
+        let queue = self.entries.get(&id).map(|entry| entry.queue);
+        matches!(queue, Some(Queue::Random { .. } | Queue::Frequent(_)))
+            && self.queues.frequent.has_seen_reuse()
+            && self.bytes + BLOCK_BYTES * RESERVE_BLOCKS.start() > self.capacity_bytes
+    }
+
     /// Whether what is expected to be used again comes near to filling the cache, or beyond.
     pub fn is_oversubscribed(&self, now: Duration) -> bool {
         self.queues.working_set_bytes(now) > self.capacity_bytes - self.capacity_bytes / 8
@@ -267,15 +283,11 @@ impl<T> Cache<T> {
     pub fn spare_bytes(&mut self, now: Duration) -> u64 {
         let wanted =
             self.queues.working_set_bytes(now).saturating_add(self.queues.remote_bytes(now));
-        (self.capacity_bytes - self.random_share_bytes()).saturating_sub(wanted)
-    }
-
-    fn random_share_bytes(&self) -> u64 {
-        self.capacity_bytes / RANDOM_SHARE
+        (self.capacity_bytes - self.capacity_bytes / RANDOM_SHARE).saturating_sub(wanted)
     }
 
     fn victim(&self, now: Duration) -> Option<(EvictionCost, EntryId)> {
-        self.queues.victim(now, self.random_share_bytes())
+        self.queues.victim(now, self.capacity_bytes)
     }
 
     fn may_evict(&self, access: Access, priority: Priority, cost: EvictionCost) -> bool {
@@ -283,6 +295,7 @@ impl<T> Cache<T> {
             (Priority::Required | Priority::Demand, _) => true,
             (_, EvictionCost::Dead | EvictionCost::Remote(_) | EvictionCost::Cold(_)) => true,
             (Priority::Copy, EvictionCost::Copied(_)) => true,
+            (Priority::Prefetch(_), EvictionCost::Frequent) => true,
             (
                 Priority::Prefetch(ticks),
                 EvictionCost::Copied(Reverse(wait)) | EvictionCost::Expected(Reverse(wait)),
@@ -290,7 +303,8 @@ impl<T> Cache<T> {
                 Access::Pass { scan, .. } => self
                     .predictor(scan)
                     .is_none_or(|predictor| predictor.duration_of(ticks) <= wait),
-                _ => false,
+                // The rest of a short range is wanted at once.
+                _ => true,
             },
             _ => false,
         }
@@ -304,7 +318,13 @@ impl<T> Cache<T> {
 
     /// The queue for a block after an access. A block that a repeating scan expects to use again stays
     /// in that scan's queue when someone else reads it once.
-    fn next_queue(&self, now: Duration, old: Queue, access: Access) -> Queue {
+    fn next_queue(
+        &mut self,
+        now: Duration,
+        block: (u128, u64),
+        old: Queue,
+        access: Access,
+    ) -> Queue {
         let (copied, swept) = match old {
             Queue::Scan { scan, tick, copied } => {
                 let expected = |predictor: &ReusePredictor| predictor.expected(now).contains(&tick);
@@ -315,9 +335,15 @@ impl<T> Cache<T> {
         match access {
             Access::Remote(ttl) => Queue::Remote { until: now.saturating_add(ttl) },
             Access::Random if swept => old,
-            Access::Random => Queue::Random { used_at: now },
+            Access::Random => {
+                let is_member = matches!(old, Queue::Frequent(_));
+                let frequent = &mut self.queues.frequent;
+                let rank = frequent.handle_read(now, block, is_member, self.capacity_bytes);
+                rank.map_or(Queue::Random { used_at: now }, Queue::Frequent)
+            }
             Access::Pass { scan, tick } => {
                 let own = matches!(old, Queue::Scan { scan: owner, .. } if owner == scan);
+                let swept = swept || matches!(old, Queue::Frequent(_));
                 let takes_over =
                     own || !swept || self.predictor(scan).is_some_and(ReusePredictor::repeats);
                 if takes_over { Queue::Scan { scan, tick, copied } } else { old }
@@ -343,6 +369,8 @@ impl<T> Cache<T> {
             && let Some(scan) = self.queues.scan_mut(scan)
         {
             scan.handle_overflow();
+        } else if let Queue::Frequent(_) = entry.queue {
+            self.queues.frequent.handle_eviction();
         }
         entry.value
     }

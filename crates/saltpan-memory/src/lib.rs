@@ -3,12 +3,14 @@
 //! - [`Budget`] turns measurements of the node and its programs into a size for the cache.
 //! - [`allowances`] shares the slots that programs may hold among them.
 //! - [`Cache`] indexes blocks, and evicts the one whose next use is furthest away. It predicts
-//!   that with a [`ReusePredictor`] for each range, from its hints and the accesses so far.
+//!   that with a [`ReusePredictor`] for each range, from its hints and the accesses so far. Blocks
+//!   that are read in no repeating order are ranked by how often they are read instead.
 
 mod allowance;
 mod block;
 mod budget;
 mod cache;
+mod frequency;
 mod predictor;
 mod queues;
 mod scan;

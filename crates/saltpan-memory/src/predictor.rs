@@ -12,9 +12,12 @@ use std::time::Duration;
 const MAX_LAG_TICKS: u64 = 128;
 /// The contents of this many blocks are compared from pass to pass. One would not do: a stencil's
 /// boundary stays the same while all the rest changes.
-const SAMPLES: usize = 16;
+const SAMPLES: usize = 32;
 /// How many samples it takes to change the verdict.
 const MAX_STABILITY: i8 = 3;
+const MAX_REGULARITY: i8 = 8;
+/// Read-ahead reorders visits by about this much.
+const JITTER_TICKS: u64 = 16;
 /// A closed range is expected back within twice its usual cycle, and this much more.
 const GRACE: Duration = Duration::from_secs(1);
 
@@ -29,6 +32,14 @@ pub enum Direction {
     Reading,
     /// The program wrote them, and is expected to read them once, in the same order.
     Writing,
+}
+
+/// What a sampled block held at its last visit, and when that was.
+#[derive(Clone, Copy, Debug)]
+struct Sample {
+    block: u64,
+    content: u128,
+    tick: u64,
 }
 
 /// Each return to this block counts as one pass.
@@ -53,9 +64,11 @@ pub struct ReusePredictor {
     passes: u32,
     /// It has made more passes than it declared, so further ones are expected.
     repeats_undeclared: bool,
-    samples: [Option<(u64, u128)>; SAMPLES],
+    samples: [Option<Sample>; SAMPLES],
     /// Negative if most sampled blocks had new contents at their next visit.
     stability: i8,
+    /// Negative if most sampled blocks were not visited again after about one period.
+    regularity: i8,
     /// Blocks visited before this tick have been overwritten since.
     current_from: u64,
     opened: (Duration, u64),
@@ -80,6 +93,7 @@ impl ReusePredictor {
             repeats_undeclared: false,
             samples: [None; SAMPLES],
             stability: 0,
+            regularity: MAX_REGULARITY,
             current_from: 0,
             opened: (Duration::ZERO, 0),
             visited_at: Duration::ZERO,
@@ -119,7 +133,7 @@ impl ReusePredictor {
             self.recent.pop_front();
         }
         self.count_passes(ReferenceBlock { block, tick });
-        self.sample(block, content);
+        self.sample(Sample { block, content, tick });
         tick
     }
 
@@ -137,18 +151,30 @@ impl ReusePredictor {
         self.reference = Some(here);
     }
 
-    fn sample(&mut self, block: u64, content: u128) {
+    fn sample(&mut self, here: Sample) {
         let stride = self.blocks.div_ceil(SAMPLES as u64).max(1);
-        let sample = &mut self.samples[(block / stride) as usize % SAMPLES];
-        let (sampled, last) = sample.get_or_insert((block, content));
-        if *sampled != block || (self.passes <= 1 && !self.repeats_undeclared) {
+        let last = self.samples[(here.block / stride) as usize % SAMPLES].get_or_insert(here);
+        if last.block != here.block || last.tick == here.tick {
             return;
         }
-        let change = if std::mem::replace(last, content) == content { 1 } else { -1 };
+        let last = std::mem::replace(last, here);
+        // A random order is often on time by chance, so a miss counts for more.
+        let error_ticks = (here.tick - last.tick).abs_diff(self.period_ticks);
+        let change = if error_ticks <= self.period_ticks / 8 + JITTER_TICKS { 1 } else { -2 };
+        self.regularity = (self.regularity + change).clamp(-MAX_REGULARITY, MAX_REGULARITY);
+        if self.passes <= 1 && !self.repeats_undeclared {
+            return;
+        }
+        let change = if last.content == here.content { 1 } else { -1 };
         self.stability = (self.stability + change).clamp(-MAX_STABILITY, MAX_STABILITY);
         if let Some(pass_start) = self.reference.filter(|_| self.stability < 0) {
             self.current_from = pass_start.tick;
         }
+    }
+
+    /// Whether its order cannot be predicted, and it has not declared that it will repeat.
+    pub(crate) fn is_irregular(&self) -> bool {
+        self.regularity < 0 && self.direction == Direction::Reading && self.sweeps_left() == 0
     }
 
     /// Whether a transaction has the range open.
@@ -188,7 +214,8 @@ impl ReusePredictor {
 
     /// The ticks whose blocks will be wanted in a later pass.
     pub(crate) fn expected(&self, now: Duration) -> Range<u64> {
-        if self.closed_at.is_some_and(|closed| now > closed + 2 * self.cycle + GRACE) {
+        let is_abandoned = |closed| now > closed + 2 * self.cycle + GRACE;
+        if self.is_irregular() || self.closed_at.is_some_and(is_abandoned) {
             return 0..0;
         }
         // A block that has not been visited for one and a half periods is no longer expected.
@@ -204,7 +231,8 @@ impl ReusePredictor {
 
     /// The first tick whose block a trailing stream has yet to pass.
     pub(crate) fn trailing_from(&self) -> u64 {
-        if self.is_open() { self.clock.saturating_sub(self.lag_ticks) } else { self.clock }
+        let has_streams = self.is_open() && !self.is_irregular();
+        self.clock.saturating_sub(if has_streams { self.lag_ticks } else { 0 })
     }
 
     /// How long until the block of an expected tick is wanted.

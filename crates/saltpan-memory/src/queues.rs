@@ -6,13 +6,22 @@ use std::time::Duration;
 use saltpan_proto::BLOCK_BYTES;
 
 use crate::block::EntryId;
+use crate::frequency::{FrequentQueue, Rank};
 use crate::predictor::{Direction, ReusePredictor, ScanId};
 use crate::scan::{EvictionCost, Scan};
 
+/// Scans cannot take this fraction of the cache from blocks that were read once, at random.
+pub(crate) const RANDOM_SHARE: u64 = 32;
+/// Frequent blocks cannot take this fraction from those.
+const RANDOM_SHARE_BESIDE_FREQUENT: u64 = 8;
+/// Scans cannot take this fraction from frequent blocks, while those are being hit.
+const FREQUENT_SHARE: u64 = 2;
 /// How many closed ranges are remembered, so that a repeated transaction is recognised.
 const MAX_CLOSED_SCANS: usize = 128;
 /// Choosing a victim looks at every scan.
 const MAX_SCANS: usize = 1024;
+/// How many blocks are sampled from each end of a queue.
+const FEW: usize = 6;
 
 /// The queue that an unpinned block is in, and its position there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +34,7 @@ pub(crate) enum Queue {
     Random {
         used_at: Duration,
     },
+    Frequent(Rank),
     Scan {
         scan: ScanId,
         tick: u64,
@@ -42,6 +52,7 @@ pub(crate) struct EvictionQueues {
     remote_counted_at: Duration,
     random: BTreeSet<(Duration, EntryId)>,
     random_bytes: u64,
+    pub frequent: FrequentQueue,
     scans: BTreeMap<ScanId, Scan>,
     next_scan: u64,
 }
@@ -58,6 +69,7 @@ impl EvictionQueues {
                 self.random_bytes += bytes;
                 self.random.insert((used_at, id))
             }
+            Queue::Frequent(rank) => self.frequent.put(id, rank, bytes),
             Queue::Scan { scan, tick, copied } => match self.scans.get_mut(&scan) {
                 Some(scan) => scan.idle_set(copied).insert((tick, id)),
                 None => self.dead.insert(id),
@@ -77,6 +89,7 @@ impl EvictionQueues {
                 self.random_bytes -= bytes;
                 self.random.remove(&(used_at, id))
             }
+            Queue::Frequent(rank) => self.frequent.take(id, rank, bytes),
             Queue::Scan { scan, tick, copied } => match self.scans.get_mut(&scan) {
                 Some(scan) => scan.idle_set(copied).remove(&(tick, id)),
                 None => self.dead.remove(&id),
@@ -84,16 +97,12 @@ impl EvictionQueues {
         };
     }
 
-    /// The least valuable block. Random blocks are safe from sweeps up to `random_share_bytes`.
-    pub fn victim(
-        &self,
-        now: Duration,
-        random_share_bytes: u64,
-    ) -> Option<(EvictionCost, EntryId)> {
+    /// The least valuable block.
+    pub fn victim(&self, now: Duration, capacity_bytes: u64) -> Option<(EvictionCost, EntryId)> {
         let dead = self.dead.first().map(|&id| (EvictionCost::Dead, id));
         let remote =
             || self.remote.keys().next().map(|&(until, id)| (EvictionCost::Remote(until), id));
-        dead.or_else(remote).or_else(|| self.own_victim(now, random_share_bytes))
+        dead.or_else(remote).or_else(|| self.own_victim(now, capacity_bytes))
     }
 
     /// The idle blocks that nobody expects to use, or that have a copy.
@@ -106,31 +115,36 @@ impl EvictionQueues {
     /// A few of the idle blocks that nobody expects to use, from each queue.
     pub fn cold_samples(&self, now: Duration) -> impl Iterator<Item = EntryId> {
         let on_scans = self.scans.values().flat_map(move |scan| scan.cold(now));
-        both_ends(self.dead.iter().copied()).chain(on_scans.flat_map(both_ends))
+        // Only the older half, since the rest may well be read again.
+        let random = self.random.iter().take(FEW.min(self.random.len() / 2)).map(|&(_, id)| id);
+        both_ends(self.dead.iter().copied()).chain(random).chain(on_scans.flat_map(both_ends))
     }
 
     /// The block that a new block of another node would evict: never one that somebody expects to use.
-    pub fn victim_for_remote(&self, now: Duration, random_share_bytes: u64) -> Option<EntryId> {
-        match self.victim(now, random_share_bytes)? {
+    pub fn victim_for_remote(&self, now: Duration, capacity_bytes: u64) -> Option<EntryId> {
+        match self.victim(now, capacity_bytes)? {
             (EvictionCost::Dead, id) => Some(id),
             (EvictionCost::Remote(until), id) if until <= now => Some(id),
-            _ => match self.own_victim(now, random_share_bytes)? {
+            _ => match self.own_victim(now, capacity_bytes)? {
                 (EvictionCost::Cold(_), id) => Some(id),
                 _ => None,
             },
         }
     }
 
-    fn own_victim(
-        &self,
-        now: Duration,
-        random_share_bytes: u64,
-    ) -> Option<(EvictionCost, EntryId)> {
-        let random = self.random.first().map(|&(used_at, id)| {
-            let over_share = self.random_bytes > random_share_bytes;
-            (if over_share { EvictionCost::Cold(used_at) } else { EvictionCost::Imminent }, id)
+    fn own_victim(&self, now: Duration, capacity_bytes: u64) -> Option<(EvictionCost, EntryId)> {
+        let is_over_share = self.frequent.bytes() > capacity_bytes / FREQUENT_SHARE;
+        let frequent = self.frequent.victim().map(|id| match self.frequent.idle_since() {
+            Some(used_at) => (EvictionCost::Cold(used_at), id),
+            None if is_over_share => (EvictionCost::Frequent, id),
+            None => (EvictionCost::Imminent, id),
         });
-        self.scans.values().filter_map(|scan| scan.victim(now)).chain(random).min()
+        let share = if is_over_share { RANDOM_SHARE_BESIDE_FREQUENT } else { RANDOM_SHARE };
+        let random = self.random.first().map(|&(used_at, id)| {
+            let is_over_share = self.random_bytes > capacity_bytes / share;
+            (if is_over_share { EvictionCost::Cold(used_at) } else { EvictionCost::Imminent }, id)
+        });
+        self.scans.values().filter_map(|scan| scan.victim(now)).chain(random).chain(frequent).min()
     }
 
     /// The memory of other nodes' blocks whose time to live has not passed.
@@ -196,6 +210,5 @@ impl EvictionQueues {
 fn both_ends(
     ids: impl DoubleEndedIterator<Item = EntryId> + Clone,
 ) -> impl Iterator<Item = EntryId> {
-    const FEW: usize = 6;
     ids.clone().take(FEW).chain(ids.rev().take(FEW))
 }

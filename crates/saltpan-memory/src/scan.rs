@@ -19,6 +19,8 @@ pub(crate) enum EvictionCost {
     Remote(Duration),
     /// No further use is expected. It was last used at this time.
     Cold(Duration),
+    /// Read often, but beyond the share that is kept for such blocks.
+    Frequent,
     /// Wanted after this long, but a nearer tier than its holder's flash has a copy.
     Copied(Reverse<Duration>),
     /// Wanted after this long.

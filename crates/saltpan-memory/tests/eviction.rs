@@ -53,6 +53,20 @@ fn hazard_11_planes_further_apart_than_the_window_are_fetched_once_and_some_not_
 }
 
 #[test]
+fn rows_in_no_repeating_order_miss_less_than_under_lru() {
+    for blocks in [512, 1536] {
+        for (name, workload, most_percent) in [
+            ("Zipf rows", workloads::zipf_rows as workloads::Workload, 85),
+            ("shuffled rows", workloads::shuffled_rows, 95),
+            ("Zipf rows, then a moving window", workloads::zipf_then_sliding, 100),
+        ] {
+            let misses = replay_and_print(name, blocks, &workload(blocks));
+            assert!(misses.ours * 100 <= misses.lru * most_percent, "{name}, {blocks}: {misses:?}");
+        }
+    }
+}
+
+#[test]
 fn lru_hits_nothing_on_a_cyclic_sweep() {
     let misses = replay(&workloads::declared(512), CACHE_BLOCKS);
     assert_eq!(misses.lru, misses.reads);

@@ -12,8 +12,8 @@ use saltpan_proto::{BLOCK_BYTES, Error, Opened, Result};
 use super::write_order::WriteOrder;
 use crate::block_cache::BlockCache;
 
-/// A range of fewer blocks is a small read, not a sweep.
-const MIN_SWEPT_BLOCKS: u64 = 3;
+/// A range of fewer blocks is a row or a field of a larger array, and its accesses count as random.
+const MIN_SWEPT_BLOCKS: u64 = 8;
 
 /// What the program declared that it would do with a range.
 #[derive(Clone, Copy)]

@@ -143,8 +143,10 @@ async fn keep_written(
     if bytes < packed.end - packed.start {
         return;
     }
-    let Some(scan) = open.scan(blocks, Direction::Writing) else { return };
-    if blocks.policy(|cache, _| cache.is_full_for(scan)) {
+    let scan = open.scan(blocks, Direction::Writing);
+    if scan.is_none() && bytes < BLOCK_BYTES {
+        return;
+    } else if scan.is_some_and(|scan| blocks.policy(|cache, _| cache.is_full_for(scan))) {
         // It would be the next to go. The scan still counts it, to know its own pace.
         open.visit(blocks, Direction::Writing, block, 0);
         return;

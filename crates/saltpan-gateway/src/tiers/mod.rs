@@ -123,6 +123,9 @@ impl Tiers {
         found: Option<Found>,
         compress: &(dyn Fn(&[u8]) -> Option<Encoded> + Sync),
     ) {
+        if access == Access::Random {
+            return self.compress_if_crowded(block, found, compress);
+        }
         let Some(reuse) = self.reuse(access).filter(|_| self.is_crowded()) else {
             // This also queues it apart from the copies, so that the next block can find its slot.
             if found.is_some_and(|found| found.metric == Metric::MemoryHitBytes) {
@@ -145,6 +148,29 @@ impl Tiers {
         // Kept uncompressed, a block that shrinks would in time push out several compressed copies.
         if copied || block.shrinks.get() == Some(&true) {
             self.blocks.policy(|cache, _| cache.mark_copied(block.id));
+        }
+    }
+
+    /// Replaces a block that is read at random by its compressed copy, if such blocks do not all fit.
+    fn compress_if_crowded(
+        &self,
+        block: &PinnedBlock,
+        found: Option<Found>,
+        compress: &dyn Fn(&[u8]) -> Option<Encoded>,
+    ) {
+        if !self.compress || !self.blocks.policy(|cache, _| cache.is_random_and_crowded(block.id)) {
+            return;
+        }
+        let content = block.key.content;
+        let copy = || {
+            let may_shrink = block.shrinks.get() != Some(&false);
+            let compressed = || may_shrink.then(|| compress(block.as_ref())).flatten();
+            let frames = found.map(|found| found.encoded).or_else(compressed).filter(is_compact);
+            block.shrinks.get_or_init(|| frames.is_some());
+            self.memory.keep(content, &frames?, (Access::Random, Priority::Demand))
+        };
+        if self.memory.find(content, Access::Random).is_some() || copy().is_some() {
+            self.blocks.policy(|cache, _| cache.mark_dead(block.id));
         }
     }
 

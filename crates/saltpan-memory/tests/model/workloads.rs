@@ -1,5 +1,7 @@
 //! The ways in which the main job and its kin walk their ranges.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
+
 use saltpan_memory::Direction::{self, Reading, Writing};
 
 use super::Step;
@@ -101,6 +103,43 @@ pub fn stencil(blocks: u64, plane: u64) -> Vec<Step> {
         (1, steps)
     };
     (0..SWEEPS.into()).flat_map(|n| together(vec![sweep(n, 0), sweep(n, 1)])).collect()
+}
+
+/// Reads rows of three blocks through one view, in the order given.
+fn rows_of_a_view(blocks: u64, rows: impl Iterator<Item = u64>) -> Vec<Step> {
+    let blocks_read = rows.flat_map(|row| 3 * row..3 * row + 3);
+    let touches = blocks_read.map(|block| Step::Touch { view: 0, block });
+    [open(0, 0, 0, blocks, 1, Reading)].into_iter().chain(touches).collect()
+}
+
+fn scramble(number: u64) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    number.hash(&mut hasher);
+    hasher.finish()
+}
+
+/// Rows whose popularity follows Zipf's law, with exponent 1.
+pub fn zipf_rows(blocks: u64) -> Vec<Step> {
+    let rows = blocks / 3;
+    let rank = |draw| ((rows + 1) as f64).powf(scramble(draw) as f64 / u64::MAX as f64) as u64 - 1;
+    rows_of_a_view(blocks, (0..u64::from(SWEEPS) * rows).map(|draw| rank(draw) * 7919 % rows))
+}
+
+/// Every row once in each epoch, in a new order each time.
+pub fn shuffled_rows(blocks: u64) -> Vec<Step> {
+    let epoch = |epoch: u64| {
+        let mut rows = Vec::from_iter(0..blocks / 3);
+        rows.sort_by_key(|row| scramble(epoch << 32 | row));
+        rows
+    };
+    rows_of_a_view(blocks, (0..SWEEPS.into()).flat_map(epoch))
+}
+
+/// Popular rows, and then a job that takes a moving average of other rows, which suits LRU.
+pub fn zipf_then_sliding(blocks: u64) -> Vec<Step> {
+    let windows = (0..10 * blocks).flat_map(|first| first..first + 40);
+    let touches = windows.map(|block| Step::Touch { view: 0, block: blocks + block });
+    zipf_rows(blocks).into_iter().chain(touches).collect()
 }
 
 /// Makes a workload of about this many blocks.

@@ -1,0 +1,44 @@
+# What should the cache keep when reads come in no order?
+
+**Problem.** Release 0.2's first version was reported 1.35 times slower than 0.1 when several jobs shared nodes and read rows of a
+few MB out of order. `bench/mixed.py` was written to find out why. Each row reader's account gave three causes:
+
+| Reader, 600 rows of 3 MB, cache of about 120 MiB | 0.1 | Before this change | Why |
+|---|--:|--:|---|
+| Shuffled rows through one large view: bytes fetched ÷ bytes used | 1.35 | 2.3 | Read-ahead past the end of each row. This was the loss; it is the pager's. |
+| Shuffled epochs over 384 MB: hits | 7% | 7% | Each row was a scan of its own, with a predictor that had nothing to learn. Only 128 were remembered. |
+| Zipf rows: hits | 47% | 45% | The same; and nothing was kept compressed, since no scan repeated. |
+
+So the node had no policy for such reads. They got LRU at best, and in a large view worse: chance returns to a block looked like
+trailing streams, so the newest 128 blocks were never evicted, and everything else was.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| LRU for everything that does not repeat | Shuffled epochs are nearly its worst case: a cache of a share *c* hits about *c*²/2, where any fixed subset hits *c*. |
+| Predict each block's next use from its last gaps | In shuffled epochs the last gap says nothing about the next. Turned down on paper. |
+| Admit by frequency alone (TinyLFU) | A block that is read in this epoch always leads those that are not yet, and evicts them just before their turn. |
+| **Frequency with a margin, behind an LRU queue** | Chosen: `saltpan-memory/src/frequency.rs`. |
+
+A range of under eight blocks is no longer a scan, nor is a large one whose sampled blocks do not come back after one period. Their
+blocks are counted by content, cached or not. While such blocks are read again and do not all fit, they are kept compressed.
+
+Misses for each read in the model, with a cache of 160 blocks (`cargo test -p saltpan-memory --test eviction -- --nocapture`):
+
+| Workload, 512 and 1,536 blocks | LRU | First attempt | Now | Optimum |
+|---|--:|--:|--:|--:|
+| Zipf rows | 0.328, 0.501 | 0.341, 0.427 | 0.272, 0.389 | 0.165, 0.291 |
+| Shuffled epochs | 0.945, 0.994 | 0.855, 0.984 | 0.763, 0.936 | 0.697, 0.899 |
+| Zipf rows, then a moving window | 0.046, 0.058 | 0.047, 0.060 | 0.045, 0.051 | 0.035, 0.044 |
+
+The sweeps of [eviction.md](eviction.md) are unchanged, but for the three-stream stencil that nearly fits: 0.203 for 0.192. On real nodes, with data
+that compresses 2.3 times, the shuffled reader now hits 45% and the Zipf reader 57%. With noise they hit 12% and 47%.
+
+## Wrong guesses
+
+- **"One late visit against one on time tells a random order from a sweep."** A shuffled block is within a quarter of its period 44% of the
+  time, so the verdict flipped back and forth. That is the first attempt above. The tolerance is now an eighth, and a miss counts twice.
+- **"Reads that come close together need not move the clock."** A moving window then thrashed in the LRU queue, beside a frequent queue
+  that never aged: 0.149 where LRU has 0.046. Every miss moves the clock now.
+- **"Compress only the frequent blocks."** In a job of a few seconds, the queue filled too late to matter: hits rose from 7% only to 17%.
