@@ -24,3 +24,5 @@ Older entries keep the words of their day.
 | intake; pace; turns (in the gateway) | receiver; rate limiter; write order |
 | life | incarnation |
 | heap share; ledger, tidy (in the client) | heap claim; slot account, release unused |
+| keeper; `Budget` (in saltpan-memory) | memory governor; `CacheSizer` |
+| frame (of the cache) | cache slot |

@@ -39,7 +39,7 @@ pub(crate) struct Admission {
     /// Locked for every change of it or of a user's part.
     held_bytes: Arc<Mutex<u64>>,
     /// One small entry for each user who has ever connected.
-    shares: Mutex<HashMap<u32, Arc<Share>>>,
+    shares: Mutex<HashMap<u32, Arc<UserShare>>>,
 }
 
 impl Admission {
@@ -49,13 +49,13 @@ impl Admission {
         Self { engine, memory_bytes, threads, held_bytes: Arc::default(), shares: Mutex::default() }
     }
 
-    pub fn share_of(&self, user: &User) -> Arc<Share> {
+    pub fn share_of(&self, user: &User) -> Arc<UserShare> {
         let room_bytes = (self.memory_bytes / 8).clamp(16 * MIB, 1024 * MIB);
         let permits = |each_bytes: u64, least, most| {
             Semaphore::new((self.memory_bytes / each_bytes).clamp(least, most) as usize)
         };
         let new = || {
-            Arc::new(Share {
+            Arc::new(UserShare {
                 uid: user.uid,
                 engine: self.engine.clone(),
                 room_bytes: room_bytes + if user.operator { room_bytes / 8 } else { 0 },
@@ -75,7 +75,7 @@ impl Admission {
 }
 
 /// What all the connections of one user share.
-pub(crate) struct Share {
+pub(crate) struct UserShare {
     uid: u32,
     engine: Engine,
     /// For all users together. An operator has a little more, which is its reserve.
@@ -95,7 +95,7 @@ pub(crate) struct Share {
     pub loads: Semaphore,
 }
 
-impl Share {
+impl UserShare {
     /// A charge of nothing, to be grown.
     pub fn open(self: &Arc<Self>) -> Charge {
         Charge { share: self.clone(), bytes: 0 }
@@ -138,7 +138,7 @@ impl Share {
 
 /// Some of a user's share, until it is dropped.
 pub(crate) struct Charge {
-    share: Arc<Share>,
+    share: Arc<UserShare>,
     bytes: u64,
 }
 
@@ -177,7 +177,7 @@ impl Charge {
 
     /// Resizes if the share allows, without counting a failure as a refusal.
     pub fn try_resize(&mut self, bytes: u64, term: Option<Term>) -> bool {
-        let Share { all_held_bytes, held_bytes, room_bytes, .. } = &*self.share;
+        let UserShare { all_held_bytes, held_bytes, room_bytes, .. } = &*self.share;
         let mut all_held_bytes = all_held_bytes.lock();
         let resized = |sum: u64| (sum - self.bytes).saturating_add(bytes);
         let (held, total) = (resized(held_bytes.get()), resized(*all_held_bytes));

@@ -24,7 +24,7 @@ pub(crate) struct Block {
     pub shrinks: OnceLock<bool>,
     /// For a whole block of an array: how to tell that a smaller read is part of it.
     outline: Option<Outline>,
-    /// The frame until it is filled. Whoever holds this lock is the one fetch that all share.
+    /// The slot until it is filled. Whoever holds this lock is the one fetch that all share.
     empty: tokio::sync::Mutex<Option<CacheSlot>>,
     full: OnceCell<CacheSlot>,
     /// Who prefetched it, until a program uses it.
@@ -32,8 +32,8 @@ pub(crate) struct Block {
 }
 
 impl Block {
-    /// Its frame, once that holds the bytes.
-    pub fn frame(&self) -> Option<&CacheSlot> {
+    /// Its slot, once that holds the bytes.
+    pub fn slot(&self) -> Option<&CacheSlot> {
         self.full.get()
     }
 
@@ -77,13 +77,13 @@ pub(crate) struct Filling<'a> {
 }
 
 impl Filling<'_> {
-    pub fn frame(&mut self) -> &mut CacheSlot {
-        self.empty.as_mut().expect("a filling is made only while the frame is there")
+    pub fn slot(&mut self) -> &mut CacheSlot {
+        self.empty.as_mut().expect("a filling is made only while the slot is there")
     }
 
     pub fn finish(mut self) {
-        if let Some(frame) = self.empty.take() {
-            drop(self.block.full.set(frame));
+        if let Some(slot) = self.empty.take() {
+            drop(self.block.full.set(slot));
         }
     }
 }
@@ -99,7 +99,7 @@ pub(crate) struct PinnedBlock {
 impl PinnedBlock {
     /// Whether its bytes can be handed to the network or a disk as they lie.
     pub fn is_shareable(&self) -> bool {
-        self.frame().is_some_and(|frame| frame.shape() != Shape::Sparse)
+        self.slot().is_some_and(|slot| slot.shape() != Shape::Sparse)
     }
 
     /// The bytes of a shareable block, with no copy.
@@ -125,7 +125,7 @@ impl Deref for PinnedBlock {
 
 impl AsRef<[u8]> for PinnedBlock {
     fn as_ref(&self) -> &[u8] {
-        self.frame().map_or(&[], |frame| frame.bytes(self.bytes.clone()))
+        self.slot().map_or(&[], |slot| slot.bytes(self.bytes.clone()))
     }
 }
 
@@ -134,7 +134,7 @@ impl Drop for PinnedBlock {
         // Declared before the guard, so that memory is freed after the lock is released.
         let _removed;
         let mut cache = self.blocks.cache.lock();
-        let filled = self.block.take().is_some_and(|block| block.frame().is_some());
+        let filled = self.block.take().is_some_and(|block| block.slot().is_some());
         _removed = cache.release(self.id, filled);
     }
 }
@@ -216,7 +216,7 @@ impl BlockCache {
     ) -> Option<PinnedBlock> {
         self.policy(|cache, now| {
             let (&key, block) = cache.at_address(place)?;
-            let whole = block.frame().and(block.outline.as_ref())?;
+            let whole = block.slot().and(block.outline.as_ref())?;
             whole.has(lead, plan).then(|| self.hold(cache, now, key, access))?
         })
     }
@@ -230,22 +230,22 @@ impl BlockCache {
         if let Some(pinned) = self.hold(&mut cache, now, key, access) {
             return Some(pinned);
         }
-        // Freeing pages and clearing new ones costs more than filling them, so a frame is reused.
+        // Freeing pages and clearing new ones costs more than filling them, so a slot is reused.
         let misfit = |old: &CacheSlot| old.misfit_bytes(arena, shape, bytes.end);
-        let similar = cache.evict_similar(now, charge_bytes, |old| misfit(old.frame()?));
+        let similar = cache.evict_similar(now, charge_bytes, |old| misfit(old.slot()?));
         let mut evicted = Vec::from_iter(similar);
         let admitted = cache.make_room(now, charge_bytes, (access, priority), &mut evicted);
-        let mut frames: Vec<_> = evicted.into_iter().filter_map(Block::evicted).collect();
-        let warm = (0..frames.len()).filter_map(|at| Some((misfit(&frames[at])?, at))).min();
-        let frame = admitted.then(|| match warm {
-            Some((_, at)) => Some(frames.swap_remove(at)),
-            None => arena.frame(shape),
+        let mut slots: Vec<_> = evicted.into_iter().filter_map(Block::evicted).collect();
+        let warm = (0..slots.len()).filter_map(|at| Some((misfit(&slots[at])?, at))).min();
+        let slot = admitted.then(|| match warm {
+            Some((_, at)) => Some(slots.swap_remove(at)),
+            None => arena.allocate(shape),
         });
-        let block = frame.flatten().map(|frame| Block {
+        let block = slot.flatten().map(|slot| Block {
             bytes,
             shrinks: OnceLock::new(),
             outline: place.and_then(|(_, plan)| plan.outline()),
-            empty: Some(frame).into(),
+            empty: Some(slot).into(),
             full: OnceCell::new(),
             unused_by: Mutex::default(),
         });
@@ -254,7 +254,7 @@ impl BlockCache {
             let id = cache.insert(now, names, charge_bytes, access, block.clone());
             PinnedBlock { blocks: self.clone(), id, key, block: Some(block) }
         });
-        // The other frames are freed after this, outside the lock.
+        // The other slots are freed after this, outside the lock.
         drop(cache);
         pinned
     }

@@ -10,8 +10,8 @@ use crate::account::Account;
 use crate::admission::Admission;
 use crate::block_cache::BlockCache;
 use crate::config::GatewayConfig;
+use crate::governor::Governor;
 use crate::jobs::Jobs;
-use crate::keeper::Keeper;
 use crate::programs::Programs;
 use crate::session::inheritance::Inheritable;
 use crate::tiers::Tiers;
@@ -26,7 +26,7 @@ pub(crate) struct Gateway {
     pub admission: Admission,
     pub inheritable: Inheritable,
     pub account: Arc<Account>,
-    pub keeper: Keeper,
+    pub governor: Governor,
 }
 
 impl Gateway {
@@ -38,7 +38,7 @@ impl Gateway {
         let host = engine.host().clone();
         let blocks = Arc::new(BlockCache::new(host.clone(), config.memory_bytes));
         let programs = Arc::new(Programs::new(config.memory_bytes));
-        let keeper = Keeper::start(&config, host.clone(), blocks.clone(), programs.clone())?;
+        let governor = Governor::start(&config, host.clone(), blocks.clone(), programs.clone())?;
         let tiers = Tiers::start(&engine, &blocks, cache_disk, &config).await?;
         let account = Arc::new(Account::of_node(host.metrics()));
         let admission = Admission::new(engine.clone(), config.memory_bytes);
@@ -54,7 +54,7 @@ impl Gateway {
             admission,
             inheritable,
             account,
-            keeper,
+            governor,
         })
     }
 }

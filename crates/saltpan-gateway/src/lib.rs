@@ -1,7 +1,7 @@
 //! The server for a node's local programs: the node's side of [`saltpan_proto::local`].
 //!
 //! Each connection is a `session`. Its reads go through the `block_cache`, which lies in `shared_memory`,
-//! and on a miss through the further `tiers` to the engine. The `keeper` measures the node and its
+//! and on a miss through the further `tiers` to the engine. The `governor` measures the node and its
 //! programs, and sizes the cache and the programs' allowances to fit the one budget. What to keep
 //! is decided in `saltpan-memory`. What one user may hold is bounded by `admission` and `slots`.
 
@@ -10,8 +10,8 @@ mod admission;
 mod block_cache;
 mod config;
 mod gateway;
+mod governor;
 mod jobs;
-mod keeper;
 mod programs;
 mod rate_limit;
 mod session;

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 use crate::account::{Account, Metric};
 use crate::shared_memory::Workspace;
-use crate::slots::Slots;
+use crate::slots::MappingLimit;
 
 /// How many programs a node lists in its status.
 const LISTED_PROGRAMS: usize = 16;
@@ -42,7 +42,7 @@ pub(crate) struct Allowance {
     pub streaming: u32,
 }
 
-struct Share {
+struct Registered {
     program: Program,
     want: Want,
     /// What a memory limit of the program's own leaves for its slots.
@@ -52,12 +52,12 @@ struct Share {
 
 pub(crate) struct Programs {
     register: Mutex<Register>,
-    pub slots: Arc<Slots>,
+    pub slots: Arc<MappingLimit>,
 }
 
 #[derive(Default)]
 struct Register {
-    shares: BTreeMap<u64, Share>,
+    programs_by_number: BTreeMap<u64, Registered>,
     next_number: u64,
     room_slots: u32,
     /// The room while anyone but an operator is connected.
@@ -66,7 +66,7 @@ struct Register {
 
 impl Programs {
     pub fn new(memory_bytes: u64) -> Self {
-        let slots = Slots::new(memory_bytes);
+        let slots = MappingLimit::new(memory_bytes);
         let untrusted_room_slots = (slots.untrusted_room_bytes() / BLOCK_BYTES) as u32;
         Self {
             register: Mutex::new(Register { untrusted_room_slots, ..Register::default() }),
@@ -79,9 +79,9 @@ impl Programs {
         let number = register.next_number;
         register.next_number += 1;
         let (sender, mut allowance) = watch::channel(Allowance::default());
-        register.shares.insert(
+        register.programs_by_number.insert(
             number,
-            Share { program, want: Want::default(), most_slots: u32::MAX, allowance: sender },
+            Registered { program, want: Want::default(), most_slots: u32::MAX, allowance: sender },
         );
         register.share_out();
         allowance.mark_unchanged();
@@ -91,17 +91,20 @@ impl Programs {
     /// What programs hold of their allowances in their own memory, where that is measured. None is
     /// believed beyond its allowance.
     pub fn private_bytes(&self, is_measured: impl Fn(&Program) -> bool) -> u64 {
-        let slots = |Share { program, allowance, .. }: &Share| {
+        let slots = |Registered { program, allowance, .. }: &Registered| {
             program.private_slots.load(Ordering::Relaxed).min(allowance.borrow().slots)
         };
         let register = self.register.lock();
-        let measured = register.shares.values().filter(|share| is_measured(&share.program));
-        measured.map(|share| u64::from(slots(share)) * BLOCK_BYTES).sum()
+        let measured = register
+            .programs_by_number
+            .values()
+            .filter(|registered| is_measured(&registered.program));
+        measured.map(|registered| u64::from(slots(registered)) * BLOCK_BYTES).sum()
     }
 
     /// The programs that have moved bytes: first those that have views open, then by how many.
     pub fn busiest(&self) -> Vec<ProgramStatus> {
-        let status = |(&connection, Share { program, want, .. }): (&u64, &Share)| {
+        let status = |(&connection, Registered { program, want, .. }): (&u64, &Registered)| {
             let Program { uid, pid, ref account, .. } = *program;
             let status = ProgramStatus {
                 connection,
@@ -115,7 +118,7 @@ impl Programs {
             };
             ((status.has_views, status.fetched_bytes + status.written_bytes), status)
         };
-        let mut all: Vec<_> = self.register.lock().shares.iter().map(status).collect();
+        let mut all: Vec<_> = self.register.lock().programs_by_number.iter().map(status).collect();
         all.retain(|&((_, bytes), _)| bytes > 0);
         all.sort_unstable_by_key(|&(rank, _)| std::cmp::Reverse(rank));
         all.into_iter().take(LISTED_PROGRAMS).map(|(_, status)| status).collect()
@@ -124,7 +127,7 @@ impl Programs {
     /// What all programs want in order to stream their views at full speed.
     pub fn flowing_bytes(&self) -> u64 {
         let register = self.register.lock();
-        let wants = register.shares.values().map(|share| share.want);
+        let wants = register.programs_by_number.values().map(|registered| registered.want);
         wants
             .filter(|want| want.flowing > 1)
             .map(|want| u64::from(want.flowing) * BLOCK_BYTES)
@@ -134,16 +137,21 @@ impl Programs {
     /// Keeps each of some programs to this much, or to the least that it needs.
     pub fn limit_allowances(&self, programs: &[&Program], bytes: u64) {
         let mut register = self.register.lock();
-        for share in register.shares.values_mut() {
-            if programs.iter().any(|program| program.pid == share.program.pid) {
-                share.most_slots = u32::try_from(bytes / BLOCK_BYTES).unwrap_or(u32::MAX);
+        for registered in register.programs_by_number.values_mut() {
+            if programs.iter().any(|program| program.pid == registered.program.pid) {
+                registered.most_slots = u32::try_from(bytes / BLOCK_BYTES).unwrap_or(u32::MAX);
             }
         }
         register.share_out();
     }
 
     pub fn list(&self) -> Vec<Program> {
-        self.register.lock().shares.values().map(|share| share.program.clone()).collect()
+        self.register
+            .lock()
+            .programs_by_number
+            .values()
+            .map(|registered| registered.program.clone())
+            .collect()
     }
 
     /// Sets how much all programs together may hold.
@@ -162,21 +170,28 @@ impl Programs {
 impl Register {
     fn share_out(&mut self) {
         let asked: Vec<_> = self
-            .shares
+            .programs_by_number
             .values()
-            .map(|share| (share.program.uid, share.want, share.allowance.borrow().slots))
+            .map(|registered| {
+                (registered.program.uid, registered.want, registered.allowance.borrow().slots)
+            })
             .collect();
         let streaming =
             asked.iter().filter(|(_, want, _)| want.flowing > want.least).count() as u32;
-        let is_trusted = self.shares.values().all(|share| share.program.is_operator);
+        let is_trusted =
+            self.programs_by_number.values().all(|registered| registered.program.is_operator);
         let room =
             self.room_slots.min(if is_trusted { u32::MAX } else { self.untrusted_room_slots });
-        for (share, slots) in self.shares.values().zip(allowances_by_user(room, &asked)) {
-            let slots = slots.min(share.most_slots.max(share.want.least).max(4));
+        for (registered, slots) in
+            self.programs_by_number.values().zip(allowances_by_user(room, &asked))
+        {
+            let slots = slots.min(registered.most_slots.max(registered.want.least).max(4));
             // Only programs that hold something care how many stream.
-            let new =
-                Allowance { slots, streaming: if share.want.least > 0 { streaming } else { 0 } };
-            share.allowance.send_if_modified(|old| std::mem::replace(old, new) != new);
+            let new = Allowance {
+                slots,
+                streaming: if registered.want.least > 0 { streaming } else { 0 },
+            };
+            registered.allowance.send_if_modified(|old| std::mem::replace(old, new) != new);
         }
     }
 }
@@ -193,12 +208,12 @@ impl Attachment {
     /// Revises what the program wants. It is told its allowance even if that stays the same.
     pub fn want(&self, want: Want) {
         let mut register = self.programs.register.lock();
-        if let Some(share) = register.shares.get_mut(&self.number) {
-            share.want = want;
+        if let Some(registered) = register.programs_by_number.get_mut(&self.number) {
+            registered.want = want;
         }
         register.share_out();
-        if let Some(share) = register.shares.get(&self.number) {
-            share.allowance.send_modify(|_| {});
+        if let Some(registered) = register.programs_by_number.get(&self.number) {
+            registered.allowance.send_modify(|_| {});
         }
     }
 }
@@ -206,7 +221,7 @@ impl Attachment {
 impl Drop for Attachment {
     fn drop(&mut self) {
         let mut register = self.programs.register.lock();
-        let _gone = register.shares.remove(&self.number);
+        let _gone = register.programs_by_number.remove(&self.number);
         register.share_out();
         drop(register);
     }

@@ -11,16 +11,16 @@ use parking_lot::Mutex;
 use saltpan_proto::{BLOCK_BYTES, User};
 use saltpan_runtime::Counter;
 
-pub(crate) struct Slots {
+pub(crate) struct MappingLimit {
     memory_bytes: u64,
     /// What all users together may hold.
     room_bytes: AtomicU64,
     held_bytes: AtomicU64,
     /// One small entry for each user who has ever connected.
-    users: Mutex<HashMap<u32, Arc<UserSlots>>>,
+    users: Mutex<HashMap<u32, Arc<UserMappings>>>,
 }
 
-impl Slots {
+impl MappingLimit {
     pub fn new(memory_bytes: u64) -> Arc<Self> {
         let (room_bytes, held_bytes, users) = Default::default();
         Arc::new(Self { memory_bytes, room_bytes, held_bytes, users })
@@ -39,10 +39,10 @@ impl Slots {
         self.memory_bytes - (self.memory_bytes / 8 * 5).min(16 << 30)
     }
 
-    pub fn of(self: &Arc<Self>, user: &User) -> Arc<UserSlots> {
+    pub fn of(self: &Arc<Self>, user: &User) -> Arc<UserMappings> {
         let (held_bytes, mapped) = Default::default();
         let new = || {
-            Arc::new(UserSlots {
+            Arc::new(UserMappings {
                 all: Arc::downgrade(self),
                 is_operator: user.operator,
                 held_bytes,
@@ -57,15 +57,15 @@ impl Slots {
 const LEAST_ROOM_BYTES: u64 = 56 * BLOCK_BYTES;
 
 /// What one user's programs hold: cache slots, pages of workspaces, and reservations of either.
-pub(crate) struct UserSlots {
-    all: std::sync::Weak<Slots>,
+pub(crate) struct UserMappings {
+    all: std::sync::Weak<MappingLimit>,
     is_operator: bool,
     pub held_bytes: Counter,
     /// How many connections hold each slot of the user's cache. Locked for every change.
     mapped: Mutex<HashMap<u32, u32>>,
 }
 
-impl UserSlots {
+impl UserMappings {
     /// Reserves one more slot. A user who holds little gets it even if others hold all the room,
     /// since a mapped slot cannot be taken away.
     pub fn reserve_slot(self: &Arc<Self>) -> Option<SlotReservation> {
@@ -115,7 +115,7 @@ impl UserSlots {
 }
 
 /// Room for a slot that is being filled. Drop it once the slot itself is counted.
-pub(crate) struct SlotReservation(Arc<UserSlots>);
+pub(crate) struct SlotReservation(Arc<UserMappings>);
 
 impl Drop for SlotReservation {
     fn drop(&mut self) {

@@ -26,7 +26,7 @@ pub struct Usage {
 
 /// Follows measurements, and says how large the cache may be.
 #[derive(Clone, Debug)]
-pub struct Budget {
+pub struct CacheSizer {
     memory_bytes: u64,
     usage: Usage,
     measured_at: Duration,
@@ -38,7 +38,7 @@ pub struct Budget {
     trend_bytes: u64,
 }
 
-impl Budget {
+impl CacheSizer {
     /// A budget of `memory_bytes`, first measured at `now`.
     pub fn new(memory_bytes: u64, now: Duration, usage: Usage) -> Self {
         let mut budget = Self {

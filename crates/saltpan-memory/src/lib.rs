@@ -1,6 +1,6 @@
 //! How a node spends its memory. Pure policy: no I/O, and the time is always an argument.
 //!
-//! - [`Budget`] turns measurements of the node and its programs into a size for the cache.
+//! - [`CacheSizer`] turns measurements of the node and its programs into a size for the cache.
 //! - [`allowances`] shares the slots that programs may hold among them.
 //! - [`Cache`] indexes blocks, and evicts the one whose next use is furthest away. It predicts
 //!   that with a [`ReusePredictor`] for each range, from its hints and the accesses so far. Blocks
@@ -17,6 +17,6 @@ mod scan;
 
 pub use allowance::{Want, allowances, allowances_by_user};
 pub use block::{Access, BlockAddress, EntryId, Key, Owner, Priority};
-pub use budget::{Budget, Usage, heap_room_bytes};
+pub use budget::{CacheSizer, Usage, heap_room_bytes};
 pub use cache::Cache;
 pub use predictor::{Direction, ReusePredictor, ScanId};

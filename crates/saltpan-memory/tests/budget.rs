@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proptest::prelude::*;
-use saltpan_memory::{Budget, Usage, Want, allowances};
+use saltpan_memory::{CacheSizer, Usage, Want, allowances};
 
 const MIB: u64 = 1 << 20;
 const MEMORY_BYTES: u64 = 256 * MIB;
@@ -15,7 +15,7 @@ fn usage(programs_bytes: u64, cache_bytes: u64) -> Usage {
 #[test]
 fn hazard_9_the_cache_stays_out_of_the_way_of_a_program_that_allocates_at_8_gb_a_second() {
     let (mut now, mut programs_bytes) = (Duration::ZERO, 20 * MIB);
-    let mut budget = Budget::new(MEMORY_BYTES, now, usage(programs_bytes, 0));
+    let mut budget = CacheSizer::new(MEMORY_BYTES, now, usage(programs_bytes, 0));
     let mut cache_bytes = budget.cache_bytes();
     assert!(cache_bytes >= 200 * MIB);
     budget.handle_usage(now, usage(programs_bytes, cache_bytes));
@@ -31,7 +31,7 @@ fn hazard_9_the_cache_stays_out_of_the_way_of_a_program_that_allocates_at_8_gb_a
 
 #[test]
 fn the_cache_sits_out_a_dip_and_returns_once_the_memory_stays_free() {
-    let mut budget = Budget::new(MEMORY_BYTES, Duration::ZERO, usage(120 * MIB, 0));
+    let mut budget = CacheSizer::new(MEMORY_BYTES, Duration::ZERO, usage(120 * MIB, 0));
     let squeezed = budget.cache_bytes();
     budget.handle_usage(Duration::from_millis(20), usage(20 * MIB, 0));
     assert!(budget.cache_bytes() < squeezed + 5 * MIB);

@@ -83,8 +83,8 @@ impl BlockRead {
         let Some(pinned) = pinned else { return self.read_uncached(session, out).await };
         self.fill(session, &pinned, Urgency::Demand).await?;
         pinned.mark_used();
-        let frame = pinned.frame().expect("it was just filled");
-        frame.read(self.in_slot.start, out).map_err(memory_failure)
+        let cache_slot = pinned.slot().expect("it was just filled");
+        cache_slot.read(self.in_slot.start, out).map_err(memory_failure)
     }
 
     async fn read_uncached(&self, session: &Session, out: &mut [u8]) -> Result<()> {
@@ -150,7 +150,7 @@ impl BlockRead {
         pinned: &PinnedBlock,
         urgency: Urgency,
     ) -> Result<Option<Found>> {
-        if pinned.frame().is_some() {
+        if pinned.slot().is_some() {
             return Ok(None);
         }
         let (tiers, txn) = (&session.gateway.tiers, &self.txn.engine);
@@ -160,7 +160,7 @@ impl BlockRead {
         let cached_as = self.is_large().then_some(pinned.key);
         let found = tiers.read((txn, &self.plan), (self.access, urgency), cached_as).await?;
         let decode = |out: &mut [u8]| found.encoded.decode_part(0, out);
-        filling.frame().fill(pinned.bytes.clone(), decode).map_err(memory_failure)??;
+        filling.slot().fill(pinned.bytes.clone(), decode).map_err(memory_failure)??;
         filling.finish();
         Ok(Some(found))
     }

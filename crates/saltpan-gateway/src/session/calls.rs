@@ -13,7 +13,7 @@ use super::tickets::TICKET_BYTES;
 use super::work::{MIN_TIMEOUT_MS, Work, until_cancelled, with_timeout};
 use super::{beginning, reading, writing};
 use crate::admission::Term;
-use crate::keeper::ClaimRequest;
+use crate::governor::ClaimRequest;
 
 /// Whether a call may wait for long, and so can be cancelled.
 pub(super) fn waits(call: &Call) -> bool {
@@ -89,7 +89,7 @@ async fn claim_heap(session: Arc<Session>, claim: HeapClaim) -> Result<Reply> {
     let _turn = session.share.heap_claims.acquire().await;
     let (answer, reply) = tokio::sync::oneshot::channel();
     let request = ClaimRequest { program: session.program.clone(), claim, answer };
-    let _ = session.gateway.keeper.claims.send(request);
+    let _ = session.gateway.governor.claims.send(request);
     reply.await.map_err(|_| Error::Unavailable("the node cannot measure its memory".into()))
 }
 

@@ -7,10 +7,10 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use parking_lot::Mutex;
 
 use crate::block_cache::PinnedBlock;
-use crate::slots::{SlotReservation, UserSlots};
+use crate::slots::{SlotReservation, UserMappings};
 
 pub(super) struct MappedSlots {
-    user: Arc<UserSlots>,
+    user: Arc<UserMappings>,
     /// By slot: the block, and how many times the program has mapped it.
     slots_in_use: Mutex<HashMap<u32, (PinnedBlock, u64)>>,
     fetching: AtomicU32,
@@ -23,7 +23,7 @@ pub(super) struct PendingSlot<'a> {
 }
 
 impl MappedSlots {
-    pub fn new(user: Arc<UserSlots>) -> Self {
+    pub fn new(user: Arc<UserMappings>) -> Self {
         Self { user, slots_in_use: Mutex::default(), fetching: AtomicU32::new(0) }
     }
 
@@ -73,7 +73,7 @@ impl MappedSlots {
 impl PendingSlot<'_> {
     /// Records that the program maps a filled block, and returns its slot.
     pub fn map(self, pinned: PinnedBlock) -> u32 {
-        let slot = pinned.frame().expect("only filled blocks are mapped").slot();
+        let slot = pinned.slot().expect("only filled blocks are mapped").number();
         let mut slots_in_use = self.mapped.slots_in_use.lock();
         let first = || {
             self.mapped.user.map(slot);

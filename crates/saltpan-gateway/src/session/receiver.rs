@@ -7,7 +7,7 @@ use saltpan_proto::local::{Call, MAX_FRAME_BYTES, ToNode};
 use saltpan_proto::{Error, codec};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use crate::admission::{Charge, Share, Term};
+use crate::admission::{Charge, Term, UserShare};
 
 /// A frame up to this long is covered by its connection's charge.
 const SMALL_FRAME_BYTES: usize = 512;
@@ -31,12 +31,12 @@ pub(super) enum Incoming {
 
 pub(super) struct Receiver<R> {
     socket: R,
-    share: Arc<Share>,
+    share: Arc<UserShare>,
     work: u64,
 }
 
 impl<R: AsyncRead + Unpin> Receiver<R> {
-    pub fn new(socket: R, share: Arc<Share>) -> Self {
+    pub fn new(socket: R, share: Arc<UserShare>) -> Self {
         Self { socket, share, work: 0 }
     }
 

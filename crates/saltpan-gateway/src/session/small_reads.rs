@@ -93,7 +93,7 @@ async fn find_block(
     let plan = txn.engine.plan(range, packed).await?;
     let key = Key { owner: Owner::User(session.user.uid), content: plan.key(), lead };
     let whole =
-        session.gateway.blocks.find(key, Access::Random).filter(|pinned| pinned.frame().is_some());
+        session.gateway.blocks.find(key, Access::Random).filter(|pinned| pinned.slot().is_some());
     let compressed = || session.gateway.tiers.find_in_memory(&plan).map(Cached::Compressed);
     Ok(whole.map(Cached::Whole).or_else(compressed))
 }
@@ -140,7 +140,7 @@ async fn plan_run<'a>(
 }
 
 fn copy_from(block: &PinnedBlock, offset: u64, out: &mut [u8]) -> Result<()> {
-    block.frame().expect("only filled blocks are found").read(offset, out).map_err(memory_failure)
+    block.slot().expect("only filled blocks are found").read(offset, out).map_err(memory_failure)
 }
 
 impl Unit<'_> {

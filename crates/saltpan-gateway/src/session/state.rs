@@ -14,13 +14,13 @@ use super::mapped::MappedSlots;
 use super::tickets::Tickets;
 use super::transaction::Transactions;
 use crate::account::Account;
-use crate::admission::{Charge, Share, Term};
+use crate::admission::{Charge, Term, UserShare};
 use crate::gateway::Gateway;
+use crate::governor;
 use crate::jobs::Enrolment;
-use crate::keeper;
 use crate::programs::{Attachment, Program};
 use crate::shared_memory::{Arena, Slot, Workspace};
-use crate::slots::{SlotReservation, UserSlots};
+use crate::slots::{SlotReservation, UserMappings};
 
 /// How long a call waits for its user's programs to give slots back.
 const WAIT_FOR_SLOT: Duration = Duration::from_secs(10);
@@ -29,10 +29,10 @@ pub(super) struct Session {
     pub gateway: Arc<Gateway>,
     pub user: User,
     pub pid: u32,
-    pub share: Arc<Share>,
+    pub share: Arc<UserShare>,
     /// For the connection itself, and the node's page tables of its workspace.
     charge: Mutex<Charge>,
-    slots: Arc<UserSlots>,
+    slots: Arc<UserMappings>,
     /// Its calls wait for a slot one at a time.
     waiting: tokio::sync::Mutex<()>,
     pub arena: Arc<Arena>,
@@ -54,7 +54,7 @@ impl Session {
         let arena = gateway.blocks.arena(Some(user.uid)).map_err(unavailable)?;
         let workspace = Arc::new(Workspace::new(slots.clone()).map_err(unavailable)?);
         let cgroup = gateway.config.cgroup.as_deref();
-        let in_cgroup = cgroup.is_some_and(|dir| keeper::contains_process(dir, pid));
+        let in_cgroup = cgroup.is_some_and(|dir| governor::contains_process(dir, pid));
         let account = Arc::new(Account::of_connection(gateway.account.clone()));
         let program = Program {
             account: account.clone(),

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::range::OpenRange;
 use super::work::{Work, until_cancelled};
-use crate::admission::{Charge, Share, Term};
+use crate::admission::{Charge, Term, UserShare};
 use crate::block_cache::BlockCache;
 
 /// About what the node keeps for a transaction, and for each of its ranges besides their text.
@@ -107,11 +107,11 @@ struct Entry {
 /// Open ones, and ended ones whose views are still about.
 pub(super) struct Transactions {
     entries: Arc<Mutex<HashMap<Handle, Entry>>>,
-    share: Arc<Share>,
+    share: Arc<UserShare>,
 }
 
 impl Transactions {
-    pub fn new(share: Arc<Share>) -> Self {
+    pub fn new(share: Arc<UserShare>) -> Self {
         Self { entries: Arc::default(), share }
     }
 

@@ -66,11 +66,11 @@ pub(crate) struct Arena {
     file: File,
     mapping: Mapping,
     /// By [`Shape`]. A slot lies at its number times its size.
-    slots: Mutex<[Slots; 4]>,
+    slots: Mutex<[FreeSlots; 4]>,
 }
 
 /// Hands out the lowest free numbers, so that page tables stay few.
-struct Slots {
+struct FreeSlots {
     fresh: Range<u32>,
     freed: BinaryHeap<Reverse<u32>>,
 }
@@ -94,7 +94,7 @@ impl Arena {
     fn new(len: u64, mapped_bytes: u64, slots: [Range<u32>; 4]) -> io::Result<Self> {
         let file = super::create_sealed("saltpan-cache", len)?;
         let mapping = Mapping::new(&file, 0..mapped_bytes)?;
-        let slots = Mutex::new(slots.map(|fresh| Slots { fresh, freed: BinaryHeap::new() }));
+        let slots = Mutex::new(slots.map(|fresh| FreeSlots { fresh, freed: BinaryHeap::new() }));
         Ok(Self { file, mapping, slots })
     }
 
@@ -122,7 +122,7 @@ impl Arena {
     }
 
     /// A slot with no memory behind it yet.
-    pub fn frame(self: &Arc<Self>, shape: Shape) -> Option<CacheSlot> {
+    pub fn allocate(self: &Arc<Self>, shape: Shape) -> Option<CacheSlot> {
         let slots = &mut self.slots.lock()[shape as usize];
         let slot = slots.freed.pop().map(|Reverse(slot)| slot).or_else(|| slots.fresh.next())?;
         Some(CacheSlot { arena: self.clone(), slot, shape, mapped_bytes: 0 })
@@ -139,7 +139,7 @@ pub(crate) struct CacheSlot {
 }
 
 impl CacheSlot {
-    pub fn slot(&self) -> u32 {
+    pub fn number(&self) -> u32 {
         self.slot
     }
 
@@ -154,14 +154,14 @@ impl CacheSlot {
         fits.then(|| self.mapped_bytes.abs_diff(shape.mapped_bytes(end)))
     }
 
-    /// Part of a frame that is not sparse.
+    /// Part of a slot that is not sparse.
     pub fn bytes(&self, bytes: Range<u64>) -> &[u8] {
-        // SAFETY: programs cannot write the arena, and only this frame writes its slot, which takes
+        // SAFETY: programs cannot write the arena, and only this value writes its slot, which takes
         // `&mut self`. The file is sealed against shrinking.
         unsafe { &*self.arena.mapping.bytes(self.in_arena(bytes)) }
     }
 
-    /// The place for the new contents of a frame that is not sparse.
+    /// The place for the new contents of a slot that is not sparse.
     pub fn bytes_mut(&mut self, bytes: Range<u64>) -> &mut [u8] {
         let wanted = self.shape.mapped_bytes(bytes.end);
         match std::mem::replace(&mut self.mapped_bytes, wanted) {
@@ -169,7 +169,7 @@ impl CacheSlot {
             had if had > wanted => self.free(wanted..had),
             _ => {}
         }
-        // SAFETY: as in `bytes`; and a slot has one frame, so this is its only reference in the node.
+        // SAFETY: as in `bytes`; and a slot has one owner, so this is its only reference in the node.
         unsafe { &mut *self.arena.mapping.bytes(self.in_arena(bytes)) }
     }
 

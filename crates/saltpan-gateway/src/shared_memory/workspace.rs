@@ -12,7 +12,7 @@ use saltpan_proto::local::ARENA_BYTES;
 use saltpan_proto::{BLOCK_BYTES, Error, PAGE_BYTES, Result};
 
 use super::mapping::Mapping;
-use crate::slots::UserSlots;
+use crate::slots::UserMappings;
 
 /// The node maps a workspace piecemeal: a hundred whole ones would fill its address space.
 const CHUNK_BYTES: u64 = 256 * BLOCK_BYTES;
@@ -25,13 +25,13 @@ pub(crate) struct Workspace {
     file: File,
     /// By number, the most recently used last.
     chunks: Mutex<VecDeque<(u64, Arc<Mapping>)>>,
-    user: Arc<UserSlots>,
+    user: Arc<UserMappings>,
     /// Its size when it was last measured, which `user` counts.
     counted_bytes: Mutex<u64>,
 }
 
 impl Workspace {
-    pub fn new(user: Arc<UserSlots>) -> io::Result<Self> {
+    pub fn new(user: Arc<UserMappings>) -> io::Result<Self> {
         let file = super::create_sealed("saltpan-workspace", ARENA_BYTES)?;
         Ok(Self { file, chunks: Mutex::default(), user, counted_bytes: Mutex::default() })
     }

@@ -17,7 +17,7 @@ use saltpan_proto::BLOCK_BYTES;
 use saltpan_runtime::{Counter, Disk, File, Host};
 use tokio::sync::Semaphore;
 
-use super::tier::{Fingerprint, Offer, Tier, copies_in_flight};
+use super::tier::{Fingerprint, Offer, Tier};
 use crate::account::Metric;
 use crate::config::GatewayConfig;
 
@@ -69,6 +69,7 @@ impl FlashCopies {
         host: Host,
         disk: Arc<dyn Disk>,
         config: &GatewayConfig,
+        writes: Arc<Semaphore>,
     ) -> io::Result<Option<Arc<Self>>> {
         let capacity_bytes = config.flash_cache_bytes;
         if disk.list().await?.iter().any(|name| name == FILE_NAME) {
@@ -80,7 +81,7 @@ impl FlashCopies {
         let copies = Arc::new(Self {
             file: disk.open(FILE_NAME).await?,
             capacity_slots: capacity_bytes / BLOCK_BYTES,
-            writes: Arc::new(Semaphore::new(copies_in_flight(config.memory_bytes))),
+            writes,
             state: Mutex::default(),
             used: host.metrics().counter("flash_cache_bytes"),
             host,

@@ -51,7 +51,7 @@ impl MemoryCopies {
         // Another's copy of the same bytes may have come first, and be of another length.
         let copy = self.blocks.reserve(&wanted, priority).filter(|copy| copy.bytes.end == len)?;
         if let Some(mut filling) = copy.try_claim_fill() {
-            let out = filling.frame().bytes_mut(0..len);
+            let out = filling.slot().bytes_mut(0..len);
             if is_compact {
                 bytes.write_flat(out)
             } else {

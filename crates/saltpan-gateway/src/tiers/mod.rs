@@ -22,6 +22,7 @@ use saltpan_engine::{Encoded, Engine, Fetched, Plan, Transaction, Urgency};
 use saltpan_memory::{Access, Key, Priority};
 use saltpan_proto::{Error, Result};
 use saltpan_runtime::{Counter, Disk, Service};
+use tokio::sync::Semaphore;
 
 use self::flash::FlashCopies;
 use self::memory::MemoryCopies;
@@ -70,9 +71,13 @@ impl Tiers {
         let host = engine.host();
         engine.network().serve(Service::Cache, Arc::new(RemoteCacheServer::new(blocks)?));
         let memory = Arc::new(MemoryCopies::new(blocks)?);
-        let peers = Arc::new(PeerCopies::new(engine.clone(), config.memory_bytes));
+        // Each copy that is on its way to a peer or to flash holds up to a block of memory.
+        let in_flight =
+            Arc::new(Semaphore::new((config.memory_bytes >> 28).clamp(8, 256) as usize));
+        let peers =
+            Arc::new(PeerCopies::new(engine.clone(), config.memory_bytes, in_flight.clone()));
         let mut tiers: Vec<Arc<dyn Tier>> = vec![memory.clone(), peers];
-        match FlashCopies::open(host.clone(), cache_disk, config).await {
+        match FlashCopies::open(host.clone(), cache_disk, config, in_flight).await {
             Ok(flash) => tiers.extend(flash.map(|flash| flash as Arc<dyn Tier>)),
             Err(error) => tracing::warn!(%error, "cannot keep disposable copies on flash"),
         }

@@ -20,7 +20,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::messages::{Operation, Request, Response};
-use super::tier::{Fingerprint, Offer, Tier, copies_in_flight};
+use super::tier::{Fingerprint, Offer, Tier};
 use crate::account::Metric;
 
 /// How long a sweep waits for its copies to keep up, before it leaves a block out.
@@ -55,12 +55,12 @@ struct PeerCopy {
 }
 
 impl PeerCopies {
-    pub fn new(engine: Engine, memory_bytes: u64) -> Self {
+    pub fn new(engine: Engine, memory_bytes: u64, puts: Arc<Semaphore>) -> Self {
         Self {
             engine,
             max_copies: (memory_bytes / BLOCK_BYTES * MAX_REMOTE_MEMORIES) as usize,
             state: Mutex::default(),
-            puts: Arc::new(Semaphore::new(copies_in_flight(memory_bytes))),
+            puts,
             polled_at: tokio::sync::Mutex::default(),
         }
     }

@@ -75,7 +75,7 @@ impl RemoteCacheServer {
             .reserve(&wanted, Priority::Opportunistic)
             .filter(|copy| copy.bytes.end == len)?;
         if let Some(mut filling) = copy.try_claim_fill() {
-            filling.frame().bytes_mut(0..len).copy_from_slice(body);
+            filling.slot().bytes_mut(0..len).copy_from_slice(body);
             filling.finish();
         }
         Some(())

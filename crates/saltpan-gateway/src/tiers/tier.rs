@@ -112,8 +112,3 @@ impl Fingerprint {
         Self { len: bytes.len(), checksum: xxhash_rust::xxh3::xxh3_64(bytes) }
     }
 }
-
-/// How many copies a tier may have on their way out. Each holds up to a block of memory.
-pub(super) fn copies_in_flight(memory_bytes: u64) -> usize {
-    (memory_bytes >> 28).clamp(8, 256) as usize
-}

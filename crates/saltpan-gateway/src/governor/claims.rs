@@ -19,6 +19,7 @@ const MAKE_WAY_LIMIT: Duration = Duration::from_millis(500);
 /// If they did not, as when a frozen program holds its slots, then for this long they get less time.
 const STUCK_FOR: Duration = Duration::from_secs(5);
 const STUCK_LIMIT: Duration = Duration::from_millis(10);
+const MEASURE_EVERY: Duration = Duration::from_millis(25);
 /// A program may take this fraction of its share of the room without asking again, up to a bound.
 const SPARE_SHARE: u64 = 8;
 const MAX_SPARE_BYTES: u64 = 256 << 20;
@@ -36,6 +37,8 @@ pub(super) struct Claims {
     /// Those that were granted, and for which the memory is not free yet.
     waiting: Vec<Grant>,
     stuck_until: Duration,
+    /// When the unwritten bytes were last measured, and the result.
+    measured: Option<(Duration, u64)>,
 }
 
 struct Grant {
@@ -47,11 +50,26 @@ struct Grant {
 
 impl Claims {
     pub fn new(memory_bytes: u64, is_enforced: bool) -> Self {
-        Self { memory_bytes, is_enforced, waiting: Vec::new(), stuck_until: Duration::ZERO }
+        Self {
+            memory_bytes,
+            is_enforced,
+            waiting: Vec::new(),
+            measured: None,
+            stuck_until: Duration::ZERO,
+        }
+    }
+
+    /// Measuring reads a file for each program, so a small result is reused for a while.
+    pub fn recent_unwritten_bytes(&mut self, now: Duration, programs: &Programs) -> u64 {
+        let is_usable =
+            |&(at, bytes): &(_, _)| now < at + MEASURE_EVERY && bytes < self.memory_bytes / 32;
+        let measure = || (now, self.unwritten_bytes(&programs.list()));
+        let measured = self.measured.filter(is_usable).unwrap_or_else(measure);
+        self.measured.insert(measured).1
     }
 
     /// What has been granted and not yet written, of the memory that the node measures.
-    pub fn unwritten_bytes(&self, programs: &[Program]) -> u64 {
+    fn unwritten_bytes(&self, programs: &[Program]) -> u64 {
         programs.iter().filter(|it| it.in_cgroup || !self.is_enforced).map(unwritten_bytes).sum()
     }
 
@@ -66,6 +84,7 @@ impl Claims {
         let Request { program, claim, .. } = &request;
         let old_claim_bytes = program.heap_claim.get();
         program.heap_claim.set(0);
+        self.measured = None;
         let programs = all.list();
         let window_bytes = all.flowing_bytes().max(claim.view_bytes);
         let room_in =

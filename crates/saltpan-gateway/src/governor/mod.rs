@@ -1,4 +1,5 @@
-//! Keeps the node and its programs within the one budget, by giving the cache only what is left.
+//! The memory governor keeps the node and its programs within the one budget,
+//! by giving the cache only what is left.
 //!
 //! It has a thread of its own: a program that allocates must not have to wait for a turn on a busy
 //! runtime before the cache gets out of its way.
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use saltpan_memory::{Budget, Usage};
+use saltpan_memory::{CacheSizer, Usage};
 use saltpan_proto::BLOCK_BYTES;
 use saltpan_runtime::{Buffer, Counter, Host};
 
@@ -36,12 +37,12 @@ const MAX_KEEP_BUFFERS: Duration = Duration::from_secs(30);
 const CLAIM_PAUSE: Duration = Duration::from_millis(1);
 
 /// Stops the thread when dropped.
-pub(crate) struct Keeper {
+pub(crate) struct Governor {
     /// Each user may have only a few in it.
     pub claims: mpsc::Sender<ClaimRequest>,
 }
 
-impl Keeper {
+impl Governor {
     /// Sizes the cache and the allowances, and goes on doing so.
     pub fn start(
         config: &GatewayConfig,
@@ -51,8 +52,8 @@ impl Keeper {
     ) -> io::Result<Self> {
         let mut gauge = Gauge::open(config)?;
         let usage = gauge.measure(host.now(), &blocks, &programs)?;
-        let mut watch = Watch {
-            budget: Budget::new(config.memory_bytes, host.now(), usage),
+        let mut control = ControlLoop {
+            sizer: CacheSizer::new(config.memory_bytes, host.now(), usage),
             // Where nothing enforces the budget, a program that is over it on its own gains
             // nothing from being starved of a cache as well.
             floor_bytes: if config.cgroup.is_some() { 0 } else { config.memory_bytes / 8 },
@@ -70,15 +71,15 @@ impl Keeper {
             blocks,
             programs,
         };
-        let mut pause = watch.step(None)?;
+        let mut pause = control.step(None)?;
         let (claims, requests) = mpsc::channel();
-        std::thread::Builder::new().name("memory-keeper".into()).spawn(move || {
+        std::thread::Builder::new().name("memory-governor".into()).spawn(move || {
             // Only a privileged node may; others rely on the slack.
             let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -20);
             while let request @ (Ok(_) | Err(RecvTimeoutError::Timeout)) =
                 requests.recv_timeout(pause)
             {
-                pause = watch.step(request.ok()).unwrap_or_else(|error| {
+                pause = control.step(request.ok()).unwrap_or_else(|error| {
                     tracing::warn!(%error, "cannot measure memory; the cache keeps its size");
                     Duration::from_secs(1)
                 });
@@ -88,10 +89,10 @@ impl Keeper {
     }
 }
 
-struct Watch {
+struct ControlLoop {
     host: Host,
     gauge: Gauge,
-    budget: Budget,
+    sizer: CacheSizer,
     claims: Claims,
     floor_bytes: u64,
     /// The floor gives way so that the node itself, with its cache, stays under this.
@@ -105,7 +106,7 @@ struct Watch {
     cached: Counter,
 }
 
-impl Watch {
+impl ControlLoop {
     /// Measures and adjusts once. Returns how long to wait before the next time.
     fn step(&mut self, request: Option<ClaimRequest>) -> io::Result<Duration> {
         let now = self.host.now();
@@ -113,15 +114,15 @@ impl Watch {
         if let Some(request) = request {
             self.claims.handle_request(now, request, usage, &self.programs);
         }
-        let used_bytes = usage.used_bytes + self.claims.unwritten_bytes(&self.programs.list());
-        self.budget.handle_usage(now, Usage { used_bytes, ..usage });
-        let claims_wait = self.claims.poll(now, !self.budget.is_tight());
-        self.programs.set_room(self.budget.slot_bytes().max(self.floor_bytes));
+        let used_bytes = usage.used_bytes + self.claims.recent_unwritten_bytes(now, &self.programs);
+        self.sizer.handle_usage(now, Usage { used_bytes, ..usage });
+        let claims_wait = self.claims.poll(now, !self.sizer.is_tight());
+        self.programs.set_room(self.sizer.slot_bytes().max(self.floor_bytes));
         let left_bytes = self.most_node_bytes.saturating_sub(self.gauge.node_bytes);
-        let capacity_bytes = self.budget.cache_bytes().max(self.floor_bytes.min(left_bytes));
+        let capacity_bytes = self.sizer.cache_bytes().max(self.floor_bytes.min(left_bytes));
         let step = SHRINK_STEP_BLOCKS.max(usage.cache_bytes / SHRINK_STEP_SHARE / BLOCK_BYTES);
         let more_to_free = self.blocks.resize(capacity_bytes, step as usize);
-        if self.budget.is_tight() && (self.gauge.is_enforced() || left_bytes == 0) {
+        if self.sizer.is_tight() && (self.gauge.is_enforced() || left_bytes == 0) {
             Buffer::release_idle();
         } else if now >= self.buffers_trimmed_at + self.keep_buffers_for {
             Buffer::release_unused();
@@ -136,7 +137,7 @@ impl Watch {
         } else if claims_wait {
             CLAIM_PAUSE
         } else {
-            self.budget.next_measurement().max(self.gauge.least_pause())
+            self.sizer.next_measurement().max(self.gauge.least_pause())
         })
     }
 }
