@@ -67,3 +67,14 @@ tests:
         eval_time: 24h
         exp_samples:
           - {labels: '{instance="a"}', value: 1}
+
+  - name: a drain that stands still is noticed while repair has nothing to do
+    interval: 1m
+    input_series:
+      - {series: 'saltpan_progress_repair_idle_seconds{instance="a"}', values: 0x20}
+      - {series: 'saltpan_progress_drain_idle_seconds{instance="a"}', values: 0+60x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertname="SaltpanNoProgress"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="SaltpanNoProgress"}', value: 1}

@@ -24,6 +24,12 @@ groups:
         annotations:
           summary: "{{ $value | humanize1024 }}B would not survive two losses, and repair is not done."
 
+      - alert: SaltpanNoProgress
+        expr: max(saltpan_progress_repair_idle_seconds) > 300 or max(saltpan_progress_drain_idle_seconds) > 300
+        labels: {severity: ticket}
+        annotations:
+          summary: Repair or a drain has moved nothing for {{ $value | humanizeDuration }}.
+
       - alert: SaltpanTooFewVoters
         expr: sum(saltpan_voter) < clamp_max(max(saltpan_pool_nodes{state="up"}), 5)
         for: 10m

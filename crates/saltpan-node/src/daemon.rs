@@ -21,7 +21,7 @@ use crate::config::{Config, LogFormat};
 use crate::flash_dir::{self, FlashDir};
 use crate::prometheus::{self, Sources};
 use crate::wear::Wear;
-use crate::{key_file, process, socket, usage};
+use crate::{key_file, process, progress, socket, usage};
 
 /// From this much memory on, Raft has a thread apart from the pings.
 const LARGE_NODE: Size = Size(1 << 30);
@@ -156,6 +156,7 @@ impl Parts {
         tracing::info!(node = %config.id, %pool, config.address, capacity_bytes, "started");
         metrics.counter("wear_drive_bytes").set(dir.file_system_bytes()?);
         let _ = wear.set(Wear::start(dir.path(), engine.clone(), metrics.clone())?);
+        data.spawn(progress::watch(control.clone(), metrics.clone()));
         data.spawn(announce_ready(engine.clone(), metrics.clone()));
         let gateway = GatewayConfig {
             pool,

@@ -6,6 +6,7 @@ mod flash_dir;
 mod key_file;
 mod offline;
 mod process;
+mod progress;
 mod prometheus;
 mod socket;
 mod usage;

@@ -158,7 +158,7 @@ impl Page {
 
 /// Whether a figure can go down. The others are running totals.
 fn is_level(name: &str) -> bool {
-    ["memory_", "key_"].iter().any(|start| name.starts_with(start))
+    ["memory_", "key_", "progress_"].iter().any(|start| name.starts_with(start))
         || ["used_bytes", "capacity_bytes", "_depth"].iter().any(|end| name.ends_with(end))
         || [
             "cache_bytes",

@@ -67,11 +67,18 @@ impl Report {
                 Size(directory.lost_bytes)
             ));
         }
-        if directory.under_protected_bytes > 0 {
+        if let Some(repair) = self.repair {
+            let advice = if repair.is_stalled { ", and give it more nodes or free flash" } else { "" };
             self.problems.push(format!(
-                "{} would not survive two more losses: stop no node until repair has finished",
+                "{} would not survive two more losses; repair {repair}: stop no node{advice}",
                 Size(directory.under_protected_bytes)
             ));
+        }
+        match self.drain {
+            Some(drain) if drain.is_stalled => self.problems.push(format!(
+                "the drain {drain}: `saltpan drain --no-wait` on that node's number says what it waits for"
+            )),
+            drain => self.notes.extend(drain.map(|drain| format!("the drain {drain}"))),
         }
         if self.voters() < self.voters_wanted() {
             self.problems.push(format!(

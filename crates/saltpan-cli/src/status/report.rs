@@ -12,6 +12,7 @@ use saltpan_proto::status::{
 use saltpan_proto::{NodeId, TxnId, VOTERS};
 use serde::{Serialize, Serializer};
 
+use super::progress::Progress;
 use crate::words::duration;
 
 /// Every node has these, as zeros if it does not answer.
@@ -34,6 +35,10 @@ pub struct Report {
     pub notes: Vec<String>,
     #[serde(flatten, serialize_with = "totals_or_nulls")]
     pub directory: Option<DirectoryStatus>,
+    /// While any data is under-protected.
+    pub repair: Option<Progress>,
+    /// While any node is draining.
+    pub drain: Option<Progress>,
     pub nodes: Vec<Node>,
     /// A node is gone that the directory still counts on.
     #[serde(skip)]
@@ -214,9 +219,14 @@ impl Report {
             let doubtful_bytes = gone.iter().filter_map(|id| directory.held_bytes.get(id)).sum();
             directory.under_protected_bytes = directory.under_protected_bytes.max(doubtful_bytes);
         }
-        let nodes = nodes.into_values().collect();
+        let nodes = Vec::from_iter(nodes.into_values());
+        let exposed = directory.as_ref().map(|it| it.under_protected_bytes).filter(|&it| it > 0);
+        let repair = exposed.map(|left_bytes| Progress::of(&nodes, "repair", left_bytes));
+        let draining = nodes.iter().filter(|node| node.state == NodeState::Draining);
+        let held = draining.filter_map(|node| directory.as_ref()?.held_bytes.get(&node.id).copied());
+        let drain = held.reduce(|a, b| a + b).map(|left_bytes| Progress::of(&nodes, "drain", left_bytes));
         let (health, notes) = (Health::Unavailable, Vec::new());
-        Self { health, problems, notes, directory, nodes, is_ahead_of_the_pool }.diagnosed()
+        Self { health, problems, notes, directory, repair, drain, nodes, is_ahead_of_the_pool }.diagnosed()
     }
 
     pub fn node(&self, id: NodeId) -> Option<&Node> {

@@ -1,0 +1,47 @@
+//! How far repair or the drains are, from the leader's metrics. Pure.
+
+use std::fmt;
+
+use saltpan_proto::Size;
+use serde::Serialize;
+
+use super::report::Node;
+use crate::words::{duration, percent};
+
+/// Repair starts 10 s after a loss, and one step of it may take as long again.
+const STALLED_AFTER_S: u64 = 30;
+
+#[derive(Clone, Copy, Serialize)]
+pub struct Progress {
+    done_bytes: u64,
+    left_bytes: u64,
+    bytes_per_s: u64,
+    /// How long ago it last advanced.
+    idle_s: u64,
+    /// When it should end, in seconds from now.
+    ends_in_s: Option<u64>,
+    pub is_stalled: bool,
+}
+
+impl Progress {
+    /// `work` is `repair` or `drain`. The leader's figures may be a second older than `left_bytes`.
+    pub(super) fn of(nodes: &[Node], work: &str, left_bytes: u64) -> Self {
+        let leader = nodes.iter().find(|node| node.leader);
+        let [done_bytes, bytes_per_s, idle_s] = ["done_bytes", "bytes_per_second", "idle_seconds"]
+            .map(|name| leader.map_or(0, |it| it.counter(&format!("progress_{work}_{name}"))));
+        let is_stalled = idle_s >= STALLED_AFTER_S;
+        let ends_in_s = (bytes_per_s > 0 && !is_stalled).then(|| left_bytes.div_ceil(bytes_per_s));
+        Self { done_bytes, left_bytes, bytes_per_s, idle_s, ends_in_s, is_stalled }
+    }
+}
+
+impl fmt::Display for Progress {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let done = percent(self.done_bytes as f64 / (self.done_bytes + self.left_bytes).max(1) as f64);
+        match self.ends_in_s {
+            _ if self.is_stalled => write!(f, "is {done} done, and has made no progress for {}", duration(self.idle_s)),
+            Some(s) => write!(f, "is {done} done, at {}/s, and should end in {}", Size(self.bytes_per_s), duration(s)),
+            None => write!(f, "is about to start"),
+        }
+    }
+}
