@@ -1,5 +1,7 @@
 //! The directory's account of the pool, from totals that are kept as it changes.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use saltpan_proto::directory::Pin;
@@ -12,6 +14,8 @@ use crate::spans::length;
 
 /// Where the lists are cut short.
 pub(crate) const MAX_LISTED: usize = 1000;
+/// How many under-protected series are looked at for the names of their arrays.
+const MAX_SERIES_NAMED: usize = 32 << 10;
 
 impl Directory {
     pub(crate) fn status(&self) -> DirectoryStatus {
@@ -25,6 +29,7 @@ impl Directory {
             extents: self.series.extent_count(),
             stored_bytes: users.values().map(|user| user.stored_bytes).sum(),
             under_protected_bytes: self.series.health().under_protected_bytes,
+            under_protected: self.under_protected(),
             lost_bytes,
             lost,
             held_bytes: members.map(|&node| (node, self.series.held_bytes(node))).collect(),
@@ -32,6 +37,22 @@ impl Directory {
             old_versions: self.kept_by_snapshots().take(MAX_LISTED).collect(),
             users,
         }
+    }
+
+    fn under_protected(&self) -> Vec<(String, u64)> {
+        let mut by_array = BTreeMap::<_, u64>::new();
+        for (&id, bytes) in self.series.health().under_protected.iter().take(MAX_SERIES_NAMED) {
+            let uses = self.series.get(id).into_iter().flat_map(|record| &record.uses);
+            uses.for_each(|&(array, _)| *by_array.entry(array).or_default() += bytes);
+        }
+        let mut arrays = Vec::from_iter(by_array);
+        arrays.retain(|&(id, _)| self.arrays.get(id).is_some());
+        arrays.sort_by_key(|&(_, bytes)| Reverse(bytes));
+        arrays
+            .into_iter()
+            .take(MAX_LISTED)
+            .map(|(id, bytes)| (self.arrays.name(id), bytes))
+            .collect()
     }
 
     fn lost(&self) -> (u64, Vec<(String, Range<u64>)>) {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use saltpan_consensus::{Control, Freshness};
+use saltpan_proto::Version;
 use saltpan_proto::directory::{Answer, NodeState, Query};
 use saltpan_runtime::Metrics;
 
@@ -13,8 +14,18 @@ const WINDOW: usize = 30;
 /// For repair, and for drains: what is done, what is left, what is done each second, and how long
 /// ago the last of it was.
 const NAMES: [[&str; 4]; 2] = [
-    ["progress_repair_done_bytes", "progress_repair_left_bytes", "progress_repair_bytes_per_second", "progress_repair_idle_seconds"],
-    ["progress_drain_done_bytes", "progress_drain_left_bytes", "progress_drain_bytes_per_second", "progress_drain_idle_seconds"],
+    [
+        "progress_repair_done_bytes",
+        "progress_repair_left_bytes",
+        "progress_repair_bytes_per_second",
+        "progress_repair_idle_seconds",
+    ],
+    [
+        "progress_drain_done_bytes",
+        "progress_drain_left_bytes",
+        "progress_drain_bytes_per_second",
+        "progress_drain_idle_seconds",
+    ],
 ];
 
 pub async fn watch(control: Control, metrics: Metrics) {
@@ -22,7 +33,8 @@ pub async fn watch(control: Control, metrics: Metrics) {
     let started = Instant::now();
     loop {
         let left = if control.role().leader { bytes_left(&control).await } else { Some([0; 2]) };
-        for ((progress, counters), left_bytes) in watched.iter_mut().zip(left.into_iter().flatten()) {
+        for ((progress, counters), left_bytes) in watched.iter_mut().zip(left.into_iter().flatten())
+        {
             let figures = progress.handle_look(started.elapsed(), left_bytes);
             counters.iter().zip(figures).for_each(|(counter, value)| counter.set(value));
         }
@@ -31,7 +43,7 @@ pub async fn watch(control: Control, metrics: Metrics) {
 }
 
 async fn bytes_left(control: &Control) -> Option<[u64; 2]> {
-    let ask = |query| control.ask(query, Freshness::Newest, LOOK_EVERY);
+    let ask = |query| control.ask(query, Freshness::AtLeast(Version(0)), LOOK_EVERY);
     let (Ok(Answer::Membership(pool)), Ok(Answer::Status(status))) =
         (ask(Query::Membership).await, ask(Query::Status).await)
     else {
@@ -68,7 +80,8 @@ impl Progress {
         }
         self.looks.push_back((now, self.done_bytes));
         let (since, done_then) = self.looks[0];
-        let rate = (self.done_bytes - done_then) as f64 / (now - since).max(LOOK_EVERY).as_secs_f64();
+        let rate =
+            (self.done_bytes - done_then) as f64 / (now - since).max(LOOK_EVERY).as_secs_f64();
         [self.done_bytes, left_bytes, rate as u64, (now - self.advanced_at).as_secs()]
     }
 }

@@ -98,6 +98,8 @@ pub struct DirectoryStatus {
     pub stored_bytes: u64,
     /// Bytes of extents that can be read, but would not survive the promised losses.
     pub under_protected_bytes: u64,
+    /// How many of those each array has, in any version that is kept, the most first.
+    pub under_protected: Vec<(String, u64)>,
     /// Bytes of the newest versions that cannot be read.
     pub lost_bytes: u64,
     /// Which they are, by array name.

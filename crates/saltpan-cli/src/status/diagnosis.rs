@@ -68,7 +68,8 @@ impl Report {
             ));
         }
         if let Some(repair) = self.repair {
-            let advice = if repair.is_stalled { ", and give it more nodes or free flash" } else { "" };
+            let advice =
+                if repair.is_stalled { ", and give it more nodes or free flash" } else { "" };
             self.problems.push(format!(
                 "{} would not survive two more losses; repair {repair}: stop no node{advice}",
                 Size(directory.under_protected_bytes)

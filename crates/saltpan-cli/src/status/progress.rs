@@ -37,10 +37,18 @@ impl Progress {
 
 impl fmt::Display for Progress {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let done = percent(self.done_bytes as f64 / (self.done_bytes + self.left_bytes).max(1) as f64);
+        let done =
+            percent(self.done_bytes as f64 / (self.done_bytes + self.left_bytes).max(1) as f64);
         match self.ends_in_s {
-            _ if self.is_stalled => write!(f, "is {done} done, and has made no progress for {}", duration(self.idle_s)),
-            Some(s) => write!(f, "is {done} done, at {}/s, and should end in {}", Size(self.bytes_per_s), duration(s)),
+            _ if self.is_stalled => {
+                write!(f, "is {done} done, and has made no progress for {}", duration(self.idle_s))
+            }
+            Some(s) => write!(
+                f,
+                "is {done} done, at {}/s, and should end in {}",
+                Size(self.bytes_per_s),
+                duration(s)
+            ),
             None => write!(f, "is about to start"),
         }
     }

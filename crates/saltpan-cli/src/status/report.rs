@@ -223,10 +223,13 @@ impl Report {
         let exposed = directory.as_ref().map(|it| it.under_protected_bytes).filter(|&it| it > 0);
         let repair = exposed.map(|left_bytes| Progress::of(&nodes, "repair", left_bytes));
         let draining = nodes.iter().filter(|node| node.state == NodeState::Draining);
-        let held = draining.filter_map(|node| directory.as_ref()?.held_bytes.get(&node.id).copied());
-        let drain = held.reduce(|a, b| a + b).map(|left_bytes| Progress::of(&nodes, "drain", left_bytes));
+        let held =
+            draining.filter_map(|node| directory.as_ref()?.held_bytes.get(&node.id).copied());
+        let drain =
+            held.reduce(|a, b| a + b).map(|left_bytes| Progress::of(&nodes, "drain", left_bytes));
         let (health, notes) = (Health::Unavailable, Vec::new());
-        Self { health, problems, notes, directory, repair, drain, nodes, is_ahead_of_the_pool }.diagnosed()
+        Self { health, problems, notes, directory, repair, drain, nodes, is_ahead_of_the_pool }
+            .diagnosed()
     }
 
     pub fn node(&self, id: NodeId) -> Option<&Node> {

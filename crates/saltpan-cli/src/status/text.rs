@@ -63,6 +63,15 @@ fn write_ranges(out: &mut impl Write, directory: &DirectoryStatus) -> io::Result
         });
         table::write(out, &["LOST FROM", "BYTES", ">SIZE"], rows)?;
     }
+    if !directory.under_protected.is_empty() {
+        writeln!(out)?;
+        let row = |(array, bytes): &(String, u64)| vec![array.clone(), Size(*bytes).to_string()];
+        table::write(
+            out,
+            &["UNDER-PROTECTED", ">SIZE"],
+            directory.under_protected.iter().map(row),
+        )?;
+    }
     if !directory.old_versions.is_empty() {
         writeln!(out)?;
         let rows = directory.old_versions.iter().map(|old| {

@@ -57,6 +57,8 @@ pub(crate) struct Health {
     /// how many more losses it can take.
     pub needing_repair: BTreeSet<(i16, ExtentId)>,
     pub under_protected_bytes: u64,
+    /// Each series's part of those.
+    pub under_protected: BTreeMap<SeriesId, u64>,
     /// The series that have an extent with too few shards to read every byte,
     pub damaged: BTreeSet<SeriesId>,
     /// by where arrays use them,
@@ -96,10 +98,13 @@ impl Health {
             set_member(&mut self.partly_readable, series.id, add && salvageable_bytes > 0);
             self.count_uses(series.id, &record.uses, add);
         }
+        let bytes = exposed_bytes + salvageable_bytes;
         if add {
-            self.under_protected_bytes += exposed_bytes + salvageable_bytes;
+            self.under_protected_bytes += bytes;
+            self.under_protected.extend((bytes > 0).then_some((series.id, bytes)));
         } else {
-            self.under_protected_bytes -= exposed_bytes + salvageable_bytes;
+            self.under_protected_bytes -= bytes;
+            self.under_protected.remove(&series.id);
         }
     }
 
