@@ -15,33 +15,32 @@ ROOT = Path(__file__).parent.parent
 GIB = 1 << 30
 
 
-def test_a_limit_is_the_least_traffic_of_the_layout_at_the_disk_s_best_rates():
+def test_a_limit_is_the_least_traffic_of_the_layout_at_the_disk_s_rate_for_that_mix():
     settings = {"nodes": 8, "sweeps": 30, "scratch": False, "set": []}
     counters = {"stencil": {}, "analyses": {}}
     pool = {"field_bytes": 4 * GIB, "settings": settings, "counters": counters}
     plain = {
         f"{job}_sweeps": [{"seconds": s} for s in (9, 1, 1)] for job in ("stencil", "clustering")
     }
-    disk = {"read_bytes_per_s": 4 * GIB, "write_bytes_per_s": 2 * GIB}
+    disk = {"read_bytes_per_s": 4 * GIB}
 
-    def phases(read_and_write_rates):
-        trials = {"trials": {"both": [read_and_write_rates]}}
-        return limits.phase_limits({"pool": pool}, disk | trials, plain, GIB // 4)
+    def phases(mixed_rate):
+        mix = {"bytes_per_s": {"compressed": mixed_rate}}
+        return limits.phase_limits({"pool": pool}, disk, mix, plain, GIB // 4)
 
     assert limits.layout({"pool": pool}) == "Reed-Solomon 6+2"
-    in_turn = phases((GIB, GIB / 2))
-    assert in_turn["stencil"] == pytest.approx({"arithmetic_s": 30, "flash_s": 15 + 80})
-    assert in_turn["analyses"] == pytest.approx({"arithmetic_s": 30, "flash_s": 15})
-    assert phases((4 * GIB, 2 * GIB))["stencil"]["flash_s"] == pytest.approx(80)
+    assert phases(GIB)["stencil"] == pytest.approx({"arithmetic_s": 30, "flash_s": 60 + 160})
+    assert phases(GIB)["analyses"] == pytest.approx({"arithmetic_s": 30, "flash_s": 15})
+    assert phases(4 * GIB)["stencil"]["flash_s"] == pytest.approx(55)
 
     settings["set"] = ["data_shards=1"]
     counters["stencil"] = {"extents_plain_bytes": 6, "extents_stored_bytes": 3}
     counters["analyses"] = {"hit_peer_flash_bytes": 9, "flash_read_bytes": 3}
-    compressed_copies = phases((GIB, GIB / 2))
+    compressed_copies = phases(2 * GIB)
     assert compressed_copies["stencil"]["flash_s"] == pytest.approx(180 / 2)
     assert compressed_copies["analyses"]["flash_s"] == 0
     counters["stencil"]["extents_stored_bytes"], counters["analyses"]["flash_read_bytes"] = 5, 6
-    assert phases((GIB, GIB / 2))["analyses"]["flash_s"] == pytest.approx(30 * (4 / 1.5 - 2) / 4)
+    assert phases(2 * GIB)["analyses"]["flash_s"] == pytest.approx(30 * (4 / 1.5 - 2) / 4)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the peers run in cgroups, which takes root here")

@@ -1,6 +1,7 @@
 """Measure the pool, the hardware's limits and the peers side by side, and check every answer."""
 
 import argparse
+import inspect
 import json
 import os
 import platform
@@ -78,7 +79,8 @@ def measure(setup: Setup, names: list[str], runs: int, file: Path) -> None:
             os.sync()  # So that none pays for what the last one left unwritten.
             run["load_before"][name] = os.getloadavg()[0]
             try:
-                run[name] = MEASUREMENTS[name](setup)
+                earlier = list(inspect.signature(MEASUREMENTS[name]).parameters)[1:]
+                run[name] = MEASUREMENTS[name](setup, *(run[it] for it in earlier if it in run))
             except Exception as error:
                 traceback.print_exc()
                 run["failed"][name] = repr(error)

@@ -6,10 +6,10 @@ import os
 import random
 import tempfile
 import time
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from . import limits
 from .setup import MIB, Setup
 
 PAGE = 4096
@@ -31,9 +31,9 @@ def _open(path: Path) -> int:
     return os.open(path, os.O_RDWR | os.O_CREAT | os.O_DIRECT, 0o600)
 
 
-def _write(fd: int, buffer: mmap.mmap, offset: int) -> None:
+def _write(fd: int, buffer: mmap.mmap, offset: int, written_before: int) -> None:
     os.pwrite(fd, buffer, offset)
-    if (offset + len(buffer)) % SYNC_EVERY_BYTES == 0:
+    if (written_before + len(buffer)) % SYNC_EVERY_BYTES == 0:
         os.fdatasync(fd)
 
 
@@ -41,31 +41,33 @@ def _read(fd: int, buffer: mmap.mmap, offset: int) -> None:
     assert os.preadv(fd, [buffer], offset) == len(buffer)
 
 
-Transfer = Callable[[int, mmap.mmap, int], None]
+def _rate(
+    dir: Path, read_share: float, shape: tuple[int, int], file_bytes: int, seconds: float
+) -> float:
+    """Bytes a second, of which `read_share` are read and the rest written and synced.
 
-
-def _rates(
-    dir: Path, kinds: list[Transfer], shape: tuple[int, int], file_bytes: int, seconds: float
-) -> list[float]:
-    """Bytes a second of each kind of transfer, all at once. Each thread circles its own file."""
-    threads, size = shape[0] // len(kinds), shape[1]
-    jobs = [(kind, _noise(size)) for kind in kinds for _ in range(threads)]
+    Each thread does both, so the mix is exact. Readers and writers would each keep their own pace.
+    """
+    threads, size = shape
+    buffers = [_noise(size) for _ in range(threads)]
 
     def stream(number: int) -> int:
-        (transfer, buffer), fd, moved = jobs[number], _open(dir / str(number)), 0
+        fd, read, written = _open(dir / str(number)), 0, 0
         while time.monotonic() < started + seconds:
-            transfer(fd, buffer, moved % file_bytes)
-            moved += size
-        if transfer is _write:
-            os.fdatasync(fd)
+            if read < read_share * (read + written + size):
+                # Far from what was just written, which the drive may have in a cache.
+                _read(fd, buffers[number], (read + file_bytes // size // 2 * size) % file_bytes)
+                read += size
+            else:
+                _write(fd, buffers[number], written % file_bytes, written)
+                written += size
+        os.fdatasync(fd)
         os.close(fd)
-        return moved
+        return read + written
 
-    with ThreadPoolExecutor(len(jobs)) as pool:
+    with ThreadPoolExecutor(threads) as pool:
         started = time.monotonic()
-        moved = list(pool.map(stream, range(len(jobs))))
-        elapsed = time.monotonic() - started
-    return [sum(moved[at : at + threads]) / elapsed for at in range(0, len(jobs), threads)]
+        return sum(pool.map(stream, range(threads))) / (time.monotonic() - started)
 
 
 def _fill(path: Path, file_bytes: int) -> None:
@@ -101,24 +103,37 @@ class SmallTransfers:
         os.close(self.fd)
 
 
-def measure(setup: Setup) -> dict:
+def _trials(setup: Setup, read_shares: dict[str, float], seconds: float) -> dict[str, list[float]]:
+    """The rate of each mix in each shape, on files as large as the field."""
     files = max(threads for threads, _ in SHAPES)
     file_bytes = max(setup.field_bytes() // files // (4 * MIB), 1) * 4 * MIB
-    seconds = max(3 * setup.scale, 0.1)
+    seconds = max(seconds * setup.scale, 0.1)
     with tempfile.TemporaryDirectory(dir=setup.work) as name:
         dir = Path(name)
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(lambda n: _fill(dir / str(n), file_bytes), range(files)))
-        trials = {
-            mode: [_rates(dir, kinds, shape, file_bytes, seconds) for shape in SHAPES]
-            for mode, kinds in {"read": [_read], "write": [_write], "both": [_read, _write]}.items()
+        return {
+            mix: [_rate(dir, share, shape, file_bytes, seconds) for shape in SHAPES]
+            for mix, share in read_shares.items()
         }
-    return {
-        "read_bytes_per_s": max(trials["read"])[0],
-        "write_bytes_per_s": max(trials["write"])[0],
-        "shapes": SHAPES,
-        "trials": trials,
-    }
+
+
+def measure(setup: Setup) -> dict:
+    """The peak rates, each with the disk to itself."""
+    trials = _trials(setup, {"read": 1, "write": 0}, seconds=3)
+    peaks = {f"{mix}_bytes_per_s": max(rates) for mix, rates in trials.items()}
+    return peaks | {"shapes": SHAPES, "trials": trials}
+
+
+def measure_mix(setup: Setup, campaign: dict) -> dict:
+    """The sustained rate for the stencil's own mix, with and without its compression."""
+    shares = {}
+    for name, compressed in ("compressed", True), ("uncompressed", False):
+        read, written = limits.least_traffic(campaign, setup.memory_bytes, compressed)["stencil"]
+        shares[name] = read / (read + written)
+    trials = _trials(setup, shares, seconds=8)
+    rates = {name: max(rates) for name, rates in trials.items()}
+    return {"bytes_per_s": rates, "read_shares": shares, "trials": trials}
 
 
 def fresh_write_rate(dir: Path, total_bytes: int = 4096 * MIB) -> float:
@@ -129,7 +144,7 @@ def fresh_write_rate(dir: Path, total_bytes: int = 4096 * MIB) -> float:
             fd = _open(dir / f"{threads}-{size}-{number}")
             os.posix_fallocate(fd, 0, total_bytes // threads)
             for offset in range(0, total_bytes // threads, size):
-                _write(fd, buffers[number], offset)
+                _write(fd, buffers[number], offset, offset)
             os.close(fd)
 
         buffers = [_noise(size) for _ in range(threads)]

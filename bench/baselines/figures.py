@@ -51,11 +51,11 @@ def table(results: dict) -> str:
 
 def _times(results: dict) -> Figure | None:
     bars = {}
-    runs = [run for run in results["runs"] if {"campaign", "disk", "plain"} <= run.keys()]
+    runs = [run for run in results["runs"] if {"campaign", "disk", "mix", "plain"} <= run.keys()]
     if runs:
         setup = results["setup"]
         bars["the hardware's limit"] = [
-            limit_s(setup, r["campaign"], r["disk"], r["plain"]) for r in runs
+            limit_s(setup, r["campaign"], r["disk"], r["mix"], r["plain"]) for r in runs
         ]
     for name, title in SYSTEMS.items():
         if taken := _taken(results, name):

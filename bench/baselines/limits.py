@@ -34,39 +34,39 @@ def compression(campaign: dict, phase: str) -> float:
     return max(written, delivered / analyses.get("flash_read_bytes", 1))
 
 
-def traffic_s(disk: dict, read_bytes: float, written_bytes: float) -> float:
-    """The least time for this traffic, overlapping reads with writes if the disk gains by it."""
+def least_traffic(campaign: dict, memory_bytes: int, compressed: bool) -> dict:
+    """The bytes that each phase of a campaign with no losses must read from flash, and write.
 
-    def with_overlap(read_rate: float, write_rate: float) -> float:
-        both_s = min(read_bytes / read_rate, written_bytes / write_rate)
-        return both_s + in_turn(
-            read_bytes - both_s * read_rate, written_bytes - both_s * write_rate
-        )
-
-    def in_turn(read: float, written: float) -> float:
-        return read / disk["read_bytes_per_s"] + written / disk["write_bytes_per_s"]
-
-    overlapped = [with_overlap(*rates) for rates in disk["trials"]["both"]]
-    return min(in_turn(read_bytes, written_bytes), *overlapped)
-
-
-def phase_limits(
-    campaign: dict, disk: dict, plain: dict, memory_bytes: int, compressed: bool = True
-) -> dict:
-    """The seconds of arithmetic and of flash traffic in each phase of a campaign with no losses.
-
-    Without `compressed`, these are the limits of a pool that stores and caches every byte as it is.
+    Without `compressed`, these are of a pool that stores and caches every byte as it is.
     """
     settings, field = campaign["pool"]["settings"], campaign["pool"]["field_bytes"]
     sweeps = settings["sweeps"]
     saves = -(-sweeps // 10) if settings["scratch"] else sweeps
     expansion = 1 + PARITY_SHARDS / data_shards(campaign)
 
-    def flash_s(phase: str) -> float:
+    def traffic(phase: str) -> tuple[float, float]:
         stored = field / (compression(campaign, phase) if compressed else 1)
         uncached = max(stored - settings["nodes"] * memory_bytes, 0)
         written = saves * stored * expansion + (sweeps - saves) * uncached
-        return traffic_s(disk, sweeps * uncached, written if phase == "stencil" else 0)
+        return sweeps * uncached, written if phase == "stencil" else 0
+
+    return {phase: traffic(phase) for phase in ("stencil", "analyses")}
+
+
+def phase_limits(
+    campaign: dict, disk: dict, mix: dict, plain: dict, memory_bytes: int, compressed: bool = True
+) -> dict:
+    """The seconds of arithmetic and of flash traffic in each phase."""
+    sweeps = campaign["pool"]["settings"]["sweeps"]
+    traffic = least_traffic(campaign, memory_bytes, compressed)
+    # A disk that reads and writes at once gives less than its two peak rates would suggest.
+    rates = {
+        "stencil": mix["bytes_per_s"]["compressed" if compressed else "uncompressed"],
+        "analyses": disk["read_bytes_per_s"],
+    }
+
+    def flash_s(phase: str) -> float:
+        return sum(traffic[phase]) / rates[phase]
 
     def arithmetic_s(job: str) -> float:
         # The median leaves out the first touch of fresh pages.

@@ -13,10 +13,12 @@ def _baseline(setup: Setup) -> dict:
     return dataclasses.replace(setup, command=setup.baseline, node_settings=()).campaign()
 
 
-MEASUREMENTS: dict[str, Callable[[Setup], object]] = {
+# A parameter after `setup` names an earlier measurement of the same run.
+MEASUREMENTS: dict[str, Callable[..., object]] = {
     "disk": disk.measure,
     "plain": mpi.on_plain_memory,
     "campaign": lambda setup: setup.campaign(),
+    "mix": disk.measure_mix,
     "baseline": _baseline,
     "losses": lambda setup: setup.campaign("--kill-two"),
     "mmap": mpi.over_mmap,

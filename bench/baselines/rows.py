@@ -59,9 +59,9 @@ def both_phases(busy: dict, name: str) -> list[float]:
 
 
 def limit_s(
-    setup: dict, campaign: dict, disk: dict, plain: dict, compressed: bool = True
+    setup: dict, campaign: dict, disk: dict, mix: dict, plain: dict, compressed: bool = True
 ) -> dict[str, float]:
-    phases = limits.phase_limits(campaign, disk, plain, setup["memory_bytes"], compressed)
+    phases = limits.phase_limits(campaign, disk, mix, plain, setup["memory_bytes"], compressed)
     return {phase: max(parts.values()) for phase, parts in phases.items()}
 
 
@@ -85,19 +85,31 @@ def _(plain):
     return plain["wall_s"]
 
 
+@row("limit", "The disk's rate for the stencil's mix of reads and synced writes, GB/s")
+def _(campaign, mix):
+    return mix["bytes_per_s"]["compressed"] / 1e9
+
+
+@row("limit", "What the stencil got from the disk, GB/s")
+def _(campaign):
+    counters = campaign["pool"]["counters"]["stencil"]
+    moved = counters["flash_read_bytes"] + counters["flash_written_bytes"]
+    return moved / campaign["phases_s"]["stencil"] / 1e9
+
+
 @row("limit", "The campaign's limit, s")
-def _(setup, campaign, disk, plain):
-    return sum(limit_s(setup, campaign, disk, plain).values())
+def _(setup, campaign, disk, mix, plain):
+    return sum(limit_s(setup, campaign, disk, mix, plain).values())
 
 
 @row("limit", "The campaign ÷ its limit", at_most=1.25)
-def _(setup, campaign, disk, plain):
-    return campaign["wall_s"] / sum(limit_s(setup, campaign, disk, plain).values())
+def _(setup, campaign, disk, mix, plain):
+    return campaign["wall_s"] / sum(limit_s(setup, campaign, disk, mix, plain).values())
 
 
 @row("limit", "The campaign ÷ the limit of a pool that does not compress")
-def _(setup, campaign, disk, plain):
-    limit = limit_s(setup, campaign, disk, plain, compressed=False)
+def _(setup, campaign, disk, mix, plain):
+    limit = limit_s(setup, campaign, disk, mix, plain, compressed=False)
     return campaign["wall_s"] / sum(limit.values())
 
 
@@ -107,13 +119,13 @@ def _(campaign):
 
 
 @row("limit", "The stencil ÷ its limit")
-def _(setup, campaign, disk, plain):
-    return campaign["phases_s"]["stencil"] / limit_s(setup, campaign, disk, plain)["stencil"]
+def _(setup, campaign, disk, mix, plain):
+    return campaign["phases_s"]["stencil"] / limit_s(setup, campaign, disk, mix, plain)["stencil"]
 
 
 @row("limit", "The analyses ÷ their limit")
-def _(setup, campaign, disk, plain):
-    return campaign["phases_s"]["analyses"] / limit_s(setup, campaign, disk, plain)["analyses"]
+def _(setup, campaign, disk, mix, plain):
+    return campaign["phases_s"]["analyses"] / limit_s(setup, campaign, disk, mix, plain)["analyses"]
 
 
 @row("baseline", "The baseline commit's time ÷ ours")
