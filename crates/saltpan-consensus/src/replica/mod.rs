@@ -215,7 +215,12 @@ impl Replica {
         }
         self.writer.tick();
         self.status.tick(&self.cx, &self.raft);
+        let successor = self.raft.successor(&self.state.voter_set);
         self.election.tick(&self.cx, &mut self.raft, &self.state, self.writer.is_idle())?;
+        // It has not heard from a quorum. They may still hear it, and need not wait for a timeout.
+        if let Some(successor) = successor.filter(|_| !self.raft.leads()) {
+            self.transport.urge_to_stand(&self.cx, &self.raft, successor);
+        }
         self.review_leadership();
         let Self { cx, raft, state, transport, .. } = self;
         if let Some(leader) = &mut self.leadership {

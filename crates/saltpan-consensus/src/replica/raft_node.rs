@@ -106,6 +106,12 @@ impl RaftNode {
         self.progress(node).map_or(0, |progress| progress.matched)
     }
 
+    /// If this node leads, the other voter with the longest log.
+    pub fn successor(&self, voter_set: &VoterSet) -> Option<NodeId> {
+        let is_other = |node: &NodeId| self.leads() && raft_id(*node) != self.raw.raft.id;
+        voter_set.voters.iter().copied().filter(is_other).max_by_key(|&node| self.match_index(node))
+    }
+
     pub fn has_caught_up(&self) -> bool {
         self.last() >= self.min_last
     }

@@ -84,9 +84,7 @@ impl SlowLeaderDetector {
             return;
         }
         let complaint = self.complaint(now, raft.committed(), raft.persisted());
-        let others = voter_set.voters.iter().filter(|&&node| node != cx.node());
-        let successor = others.max_by_key(|&&node| raft.match_index(node));
-        if let (Some(why), Some(&successor)) = (complaint, successor)
+        if let (Some(why), Some(successor)) = (complaint, raft.successor(voter_set))
             && (self.has_been_quick || gave_way_at.is_none_or(|then| now - then > RESPITE_TICKS))
         {
             tracing::warn!(node = %cx.node(), "the leader gives way, because {why}");
