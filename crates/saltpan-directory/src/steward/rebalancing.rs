@@ -20,6 +20,8 @@ const FAIR_SHARE: f64 = 0.85;
 const MIN_SHORTFALL_BYTES: f64 = (1 << 20) as f64;
 const SOURCES_TRIED: usize = 4;
 const MAX_LOOKED_AT: usize = 64;
+/// After a search that found nothing. Any heartbeat may start one, on the leader's one thread.
+const REST_PER_MEMBER: Duration = Duration::from_millis(2);
 
 #[derive(Debug, Default)]
 pub(super) struct Rebalancing {
@@ -28,6 +30,7 @@ pub(super) struct Rebalancing {
     /// The fullest of them.
     sources: Vec<NodeId>,
     cursors: BTreeMap<NodeId, ExtentId>,
+    resting_until: BTreeMap<NodeId, Duration>,
     /// Handed out and not done yet. If these did not count, all would be taken from one node.
     moves: BTreeMap<ExtentId, Move>,
 }
@@ -65,6 +68,9 @@ fn movable(
             && set.nodes().all(|holder| holder != to)
     };
     let suitable: Vec<_> = series.sets().iter().map(suits).collect();
+    if !suitable.contains(&true) {
+        return Vec::new();
+    }
     let is_worth_it = |number| {
         is_free(series.id.extent(number))
             && record.kept.of(series, number) * 2 > length(&series.bytes_of(number))
@@ -94,7 +100,9 @@ impl Rebalancing {
         node: NodeId,
         settled: Version,
     ) -> Option<(Job, Chore)> {
-        if fill(directory, node, MIN_SHORTFALL_BYTES) > self.pool_fill * FAIR_SHARE {
+        if fill(directory, node, MIN_SHORTFALL_BYTES) > self.pool_fill * FAIR_SHARE
+            || self.resting_until.get(&node).is_some_and(|&until| now < until)
+        {
             return None;
         }
         let arrived = directory.nodes.tenures.get(&node)?.empty_at;
@@ -112,7 +120,11 @@ impl Rebalancing {
                     && record.born < arrived
                     && record.born <= settled
                     && record.live_bytes * 2 > record.kept.total();
-                let is_free = |id| Some(id) > after && is_old && self.is_free(now, jobs, id);
+                if !is_old {
+                    self.cursors.insert(source, last_of(record));
+                    continue;
+                }
+                let is_free = |id| Some(id) > after && self.is_free(now, jobs, id);
                 let mut extents = movable(directory, record, (source, node), is_free);
                 // The source keeps its own share, and ends up no emptier than the node.
                 let mut bytes = 0.0;
@@ -134,6 +146,8 @@ impl Rebalancing {
                 }
             }
         }
+        let members = directory.membership().members.len() as u32;
+        self.resting_until.insert(node, now + REST_PER_MEMBER * members);
         None
     }
 
