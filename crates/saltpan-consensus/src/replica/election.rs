@@ -134,7 +134,7 @@ impl Election {
         if raft.leader() == Some(leader) && raft.raw.raft.election_elapsed >= PROBE_AFTER_TICKS {
             // Pre-vote makes this harmless if the others still hear it.
             raft.raw.raft.leader_id = INVALID_ID;
-            self.stand_soon(cx, raft, voter_set, 2);
+            self.stand_soon(cx, raft, voter_set.all_voters().filter(|&voter| voter != leader), 1);
         }
     }
 
@@ -143,10 +143,10 @@ impl Election {
         &mut self,
         cx: &Context,
         raft: &mut RaftNode,
-        voter_set: &VoterSet,
+        voters: impl Iterator<Item = NodeId>,
         first_ticks: usize,
     ) {
-        let turn = voter_set.all_voters().take_while(|&voter| voter < cx.node()).count();
+        let turn = voters.take_while(|&voter| voter < cx.node()).count();
         self.timeout_ticks = MIN_ELECTION_TICKS;
         let wait_ticks = first_ticks + 2 * turn;
         raft.raw.raft.election_elapsed = MIN_ELECTION_TICKS.saturating_sub(wait_ticks).max(1);

@@ -111,7 +111,7 @@ impl Replica {
         // Time for the other voters to end their recovery polls, or for a live leader to be heard.
         let voter_set = &self.state.voter_set;
         let wait_ticks = if voter_set.addresses.len() == 1 { 1 } else { 6 };
-        self.election.stand_soon(&self.cx, &mut self.raft, voter_set, wait_ticks);
+        self.election.stand_soon(&self.cx, &mut self.raft, voter_set.all_voters(), wait_ticks);
         let mut ticker = interval(TICK);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
