@@ -132,14 +132,17 @@ impl Bench {
                 true => (SeriesId([id[0], id[1], number]), 0),
                 false => (SeriesId(id), number),
             };
-            let nodes = (0..8).map(|at| NodeId((txn.node.0 + at * (1 + number % 4 * 16)) % NODES));
-            incarnations.extend(nodes.clone().map(|node| (node, self.incarnation(node))));
             let len = EXTENT_BYTES.min(bytes.end - start);
+            let layout = if len < BLOCK_BYTES { Layout::copies(3) } else { LAYOUT };
+            let step = 1 + number % 4 * 16;
+            let nodes =
+                (0..layout.width() as u32).map(|at| NodeId((txn.node.0 + at * step) % NODES));
+            incarnations.extend(nodes.clone().map(|node| (node, self.incarnation(node))));
             extents.push(Extent {
                 id: series.extent(number_in_it),
                 len,
                 compressed_len: NonZeroU32::new((len / 2 + self.random() % (len / 4)) as u32),
-                layout: LAYOUT,
+                layout,
                 holders: nodes.map(|node| Some(Holder { node, placed_by: txn })).collect(),
                 generation: 0,
             });

@@ -1,19 +1,28 @@
 //! Which series each node holds shards of, and how much flash they take.
+//!
+//! Placement uses few sets of holders, so a series is filed under its sets, rather than under each of
+//! their nodes. That was a third of what a small commit cost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use itertools::Itertools;
 use saltpan_proto::{NodeId, Series, SeriesId};
 
 use crate::sets::set_member;
 
+/// Ascending.
+type Copyset = Arc<[NodeId]>;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Held {
-    series: BTreeSet<SeriesId>,
+    copysets: BTreeSet<Copyset>,
     bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Holdings {
+    series: BTreeMap<Copyset, BTreeSet<SeriesId>>,
     nodes: BTreeMap<NodeId, Held>,
     all_bytes: u64,
 }
@@ -24,13 +33,22 @@ impl Holdings {
         let mut bytes_by_set = vec![0; series.sets().len()];
         series.extents().for_each(|it| bytes_by_set[it.set_number] += it.shard_bytes() as i64);
         for (set, bytes) in series.sets().iter().zip(bytes_by_set) {
-            for node in set.nodes() {
-                let (held, bytes) =
-                    (self.nodes.entry(node).or_default(), if add { bytes } else { -bytes });
+            let (copyset, bytes) =
+                (set.nodes().sorted().collect::<Copyset>(), if add { bytes } else { -bytes });
+            let ids = self.series.entry(copyset.clone()).or_default();
+            set_member(ids, series.id, add);
+            let comes_or_goes = ids.len() == usize::from(add);
+            if ids.is_empty() {
+                self.series.remove(&copyset);
+            }
+            for &node in &*copyset {
+                let held = self.nodes.entry(node).or_default();
                 held.bytes = held.bytes.wrapping_add_signed(bytes);
                 self.all_bytes = self.all_bytes.wrapping_add_signed(bytes);
-                set_member(&mut held.series, series.id, add);
-                if *held == Held::default() {
+                if comes_or_goes {
+                    set_member(&mut held.copysets, copyset.clone(), add);
+                }
+                if held.bytes == 0 && held.copysets.is_empty() {
                     self.nodes.remove(&node);
                 }
             }
@@ -51,6 +69,8 @@ impl Holdings {
 
     /// The series of which `node` holds a shard, in order, from `first` on.
     pub fn of(&self, node: NodeId, first: SeriesId) -> impl Iterator<Item = SeriesId> {
-        self.nodes.get(&node).into_iter().flat_map(move |held| held.series.range(first..)).copied()
+        let copysets = self.nodes.get(&node).into_iter().flat_map(|held| &held.copysets);
+        let lists = copysets.filter_map(|copyset| self.series.get(copyset));
+        lists.map(|ids| ids.range(first..).copied()).kmerge().dedup()
     }
 }
