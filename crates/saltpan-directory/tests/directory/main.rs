@@ -10,6 +10,7 @@ mod leader;
 mod leases;
 mod locks;
 mod model;
+mod model_check;
 mod pool;
 mod series;
 mod shares;

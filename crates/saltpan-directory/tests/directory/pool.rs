@@ -57,7 +57,7 @@ pub fn stage_command(batch: TxnId, commit: Commit) -> Command {
     Command::Stage(Stage { commit, batch, number: 0, continues_append: false })
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Pool {
     pub directory: Directory,
     /// Every shard that the directory has freed.
