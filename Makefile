@@ -20,7 +20,7 @@ APART := MAKEFLAGS= MFLAGS=
 .PHONY: test test-rust test-python test-hostile test-mpi test-planted lint lint-rust lint-python lint-deploy format demo install wheel packages
 
 test: packages
-	$(MAKE) -j2 --keep-going --output-sync=target test-rust test-python
+	$(MAKE) -j2 --keep-going --output-sync=target test-rust test-python test-planted
 	$(MAKE) test-hostile
 
 test-rust:
@@ -39,7 +39,7 @@ test-mpi: packages install
 
 # Shows that the history checker catches bugs that are planted in real nodes.
 test-planted: install
-	cargo build --locked --release -p saltpan-cli --features saltpan-proto/planted --target-dir target/planted
+	$(APART) cargo build --locked --release -p saltpan-cli --features saltpan-proto/planted --target-dir target/planted
 	SALTPAN_PLANTED_COMMAND=$(abspath target/planted/release/saltpan) $(BIN)/pytest -n 2 -k planted tests/test_history.py
 
 lint: lint-rust lint-python lint-deploy
