@@ -26,3 +26,4 @@ Older entries keep the words of their day.
 | heap share; ledger, tidy (in the client) | heap claim; slot account, release unused |
 | keeper; `Budget` (in saltpan-memory) | memory governor; `CacheSizer` |
 | frame (of the cache) | cache slot |
+| a benchmark's meeting, head, announce, snapshot; twin (of a pool) | barrier, root, broadcast, sample of metrics; copy |

@@ -42,7 +42,7 @@ tests:
           - {labels: '{alertname="SaltpanFlashNearlyFull"}', value: 1}
           - {labels: '{alertname="SaltpanDamagedShards"}', value: 1}
           - {labels: '{alertname="SaltpanSlowDisk"}', value: 1}
-          - {labels: '{alertname="SaltpanStrangers"}', value: 1}
+          - {labels: '{alertname="SaltpanUnauthenticatedPeers"}', value: 1}
 
   - name: a pool with no quorum pages once, not once for each node
     interval: 1m

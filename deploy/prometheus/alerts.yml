@@ -78,7 +78,7 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is far slower than the others'. The pool is avoiding it."
 
-      - alert: SaltpanStrangers
+      - alert: SaltpanUnauthenticatedPeers
         expr: increase(saltpan_rejected_connections_total[10m]) > 100
         labels: {severity: ticket}
         annotations:

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::arrays::{Found, commit_pattern, inspect};
 use crate::log::Log;
+use crate::metrics::Sample;
 use crate::report::Report;
-use crate::snapshot::Snapshot;
 use crate::team::Team;
 
 const PAGE_BYTES: u64 = 4096;
@@ -31,20 +31,20 @@ impl Control {
     pub fn work(&self, team: &mut Team) -> Result<Log> {
         let array = team.array("pages", &[team.workers * self.rounds * PAGE_BYTES])?;
         let mut log = Log::default();
-        team.snapshot("before", &mut log)?;
+        team.sample_metrics("before", &mut log)?;
         for page in team.worker * self.rounds..(team.worker + 1) * self.rounds {
             let bytes = page * PAGE_BYTES..(page + 1) * PAGE_BYTES;
             log.time("write", || commit_pattern(&team.pool, array, &bytes))?;
             let found = log.time("read", || inspect(&team.pool, array, &bytes))?;
             log.check(found == Found::Pattern, || format!("page {page} read wrong"));
         }
-        team.snapshot("after", &mut log)?;
+        team.sample_metrics("after", &mut log)?;
         team.finish()?;
         // The other workers leave, since one that waits keeps asking.
-        if team.is_head() {
+        if team.is_root() {
             for (name, seconds) in [("settled", self.settle_s), ("idle", self.idle_s)] {
                 std::thread::sleep(Duration::from_secs(seconds));
-                log.snapshots.insert(name.into(), Snapshot::take(&team.pool)?);
+                log.samples.insert(name.into(), Sample::take(&team.pool)?);
             }
         }
         Ok(log)
@@ -54,9 +54,9 @@ impl Control {
         let intervals = log.interval("before", "after").zip(log.interval("settled", "idle"));
         let Some((busy, idle)) = intervals else { return };
         let transactions = (2 * self.rounds * report.workers()) as f64;
-        // Heartbeats and the meetings around the work are counted too.
+        // Heartbeats and the barriers around the work are counted too.
         report.figure("messages_per_transaction", busy.gains(MESSAGES).sum() as f64 / transactions);
-        // The head's node asks every other for its counters.
+        // The root's node asks every other for its counters.
         let special = [&idle.after.voters[..], &[0]].concat();
         let (sent, connections) = (idle.gains(MESSAGES), idle.after.levels("connections"));
         report.figure(

@@ -24,15 +24,15 @@ impl Hot {
             "--range must be whole words of 8 bytes"
         );
         let (array, mut log) = (team.array("hot", &[bytes.end])?, Log::default());
-        if team.is_head() {
+        if team.is_root() {
             commit_pattern(&team.pool, array, &bytes)?;
         }
-        team.snapshot("before", &mut log)?;
+        team.sample_metrics("before", &mut log)?;
         log.mark("start");
         let found = log.time("whole_read", || inspect(&team.pool, array, &bytes))?;
         log.mark("read");
         log.check(found == Found::Pattern, || format!("worker {} read wrong bytes", team.worker));
-        team.snapshot("after", &mut log)?;
+        team.sample_metrics("after", &mut log)?;
         team.finish()?;
         Ok(log)
     }

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::wall_clock;
 use crate::histogram::{Histogram, Latency};
-use crate::snapshot::{Interval, Snapshot};
+use crate::metrics::{Interval, Sample};
 
-const MAX_COMPLAINTS: usize = 8;
+const MAX_EXAMPLES: usize = 8;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Log {
@@ -19,7 +19,7 @@ pub struct Log {
     sets: BTreeMap<String, BTreeSet<u64>>,
     /// The first and last time that each event was marked, in seconds of the wall clock.
     marks: BTreeMap<String, (f64, f64)>,
-    pub snapshots: BTreeMap<String, Snapshot>,
+    pub samples: BTreeMap<String, Sample>,
     /// By tick of the wall clock: the newest commit that returned in it,
     pub newest_committed: BTreeMap<u64, u64>,
     /// and the oldest version given to a begin that was called in it.
@@ -34,9 +34,9 @@ fn entry<'a, T: Default>(map: &'a mut BTreeMap<String, T>, name: &str) -> &'a mu
     map.entry(name.into()).or_default()
 }
 
-fn complain(complaints: &mut BTreeSet<String>, text: String) {
-    if complaints.len() < MAX_COMPLAINTS {
-        complaints.insert(text);
+fn keep_example(examples: &mut BTreeSet<String>, text: String) {
+    if examples.len() < MAX_EXAMPLES {
+        examples.insert(text);
     }
 }
 
@@ -82,14 +82,14 @@ impl Log {
         self.marks.get(from).zip(self.marks.get(to)).map_or(f64::NAN, |(from, to)| to.1 - from.0)
     }
 
-    /// The time between two snapshots, if both were taken.
+    /// The time between two samples, if both were taken.
     pub fn interval(&self, before: &str, after: &str) -> Option<Interval<'_>> {
-        Some(Interval { before: self.snapshots.get(before)?, after: self.snapshots.get(after)? })
+        Some(Interval { before: self.samples.get(before)?, after: self.samples.get(after)? })
     }
 
     pub fn check(&mut self, is_right: bool, wrong: impl FnOnce() -> String) {
         if !is_right {
-            complain(&mut self.wrong, wrong());
+            keep_example(&mut self.wrong, wrong());
         }
     }
 
@@ -97,7 +97,7 @@ impl Log {
     pub fn tolerate<T>(&mut self, name: &str, result: saltpan_client::Result<T>) -> Option<T> {
         let note = |error| {
             self.add(name, 1);
-            complain(&mut self.errors, format!("{name}: {error}"));
+            keep_example(&mut self.errors, format!("{name}: {error}"));
         };
         result.map_err(note).ok()
     }
@@ -124,11 +124,11 @@ impl Log {
         other.counts.into_iter().for_each(|(name, count)| self.add(&name, count));
         other.sets.into_iter().for_each(|(name, set)| entry(&mut self.sets, &name).extend(set));
         other.marks.into_iter().for_each(|(event, span)| self.widen(event, span));
-        self.snapshots.extend(other.snapshots);
+        self.samples.extend(other.samples);
         other.newest_committed.into_iter().for_each(|(tick, at)| self.note_committed(tick, at));
         other.oldest_begun.into_iter().for_each(|(tick, at)| self.note_begun(tick, at));
-        other.wrong.into_iter().for_each(|text| complain(&mut self.wrong, text));
-        other.errors.into_iter().for_each(|text| complain(&mut self.errors, text));
+        other.wrong.into_iter().for_each(|text| keep_example(&mut self.wrong, text));
+        other.errors.into_iter().for_each(|text| keep_example(&mut self.errors, text));
     }
 
     /// Does each job on a thread of its own, with a log of its own, and merges those.

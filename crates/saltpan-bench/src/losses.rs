@@ -33,7 +33,7 @@ impl Victims {
         }
         ensure!(team.workers >= LEAST_WORKERS, "--kill-two needs at least {LEAST_WORKERS} nodes");
         ensure!(u64::from(team.pool.node().0) == team.worker, "run worker K on node K");
-        team.announce("victims", |pool| {
+        team.broadcast("victims", |pool| {
             let nodes = pool.status()?.nodes.into_iter();
             let mut nodes: Vec<_> =
                 nodes.filter_map(|node| Some((node.id.0, node.report?))).collect();
@@ -52,7 +52,7 @@ impl Victims {
     }
 
     /// Kills this worker's node after `delay`, if it is a victim.
-    pub fn strike(&self, worker: u64, delay: Duration, log: &mut Log) -> Result<()> {
+    pub fn kill(&self, worker: u64, delay: Duration, log: &mut Log) -> Result<()> {
         let Some(pid) = self.pid_beside(worker) else { return Ok(()) };
         std::thread::sleep(delay);
         kill_process(Pid::from_raw(pid as i32).context("the node has no process")?, Signal::KILL)?;
@@ -61,7 +61,7 @@ impl Victims {
     }
 
     /// Goes on without their workers.
-    pub fn dismiss(&self, team: &mut Team) {
+    pub fn exclude(&self, team: &mut Team) {
         team.present.retain(|&worker| !self.includes(worker));
     }
 

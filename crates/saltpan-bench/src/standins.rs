@@ -12,10 +12,10 @@ use saltpan_proto::Size;
 use serde::Deserialize;
 
 /// Waits for its input to close, which happens however this process ends, and then cleans up.
-const JANITOR: &str =
+const CLEANUP_SCRIPT: &str =
     r#"trap '' HUP INT TERM; read -r _; "$0" down --pool "$1" >/dev/null 2>&1; rm -rf -- "$1""#;
 
-/// Figures by name.
+/// PerNode by name.
 pub type Counters = BTreeMap<String, u64>;
 
 /// The part of `saltpan status --json` that a benchmark needs.
@@ -56,7 +56,7 @@ impl NodeStatus {
 pub struct Standins {
     saltpan: PathBuf,
     dir: PathBuf,
-    janitor: Child,
+    cleanup: Child,
     /// The last that each node said, so that a dead node's work still counts.
     counters: BTreeMap<u32, Counters>,
 }
@@ -71,10 +71,10 @@ impl Standins {
         let dir = tempfile::Builder::new().prefix("saltpan-campaign-").tempdir_in(parent);
         let dir =
             dir.with_context(|| format!("cannot use {}; give another --dir", parent.display()))?;
-        let mut janitor = Command::new("/bin/sh");
-        janitor.args(["-c", JANITOR]).arg(&saltpan).arg(dir.path());
-        let janitor = janitor.stdin(Stdio::piped()).process_group(0).spawn()?;
-        let pool = Self { saltpan, dir: dir.keep(), janitor, counters: BTreeMap::new() };
+        let mut cleanup = Command::new("/bin/sh");
+        cleanup.args(["-c", CLEANUP_SCRIPT]).arg(&saltpan).arg(dir.path());
+        let cleanup = cleanup.stdin(Stdio::piped()).process_group(0).spawn()?;
+        let pool = Self { saltpan, dir: dir.keep(), cleanup, counters: BTreeMap::new() };
         // Such as that the memory cap cannot be enforced here.
         let said = String::from_utf8(pool.run("up", &arguments)?)?;
         said.lines().filter(|line| line.starts_with("note: ")).for_each(|note| eprintln!("{note}"));
@@ -135,7 +135,7 @@ impl Standins {
 impl Drop for Standins {
     fn drop(&mut self) {
         // Waiting closes its input first.
-        if !self.janitor.wait().is_ok_and(|status| status.success()) {
+        if !self.cleanup.wait().is_ok_and(|status| status.success()) {
             eprintln!("could not clean up; delete {} by hand", self.dir.display());
         }
     }

@@ -79,7 +79,7 @@ impl Storm {
         commit_pattern(&team.pool, aside, &(own..own + BYSTANDER_BYTES))?;
         let victims = Victims::choose(team, self.kill_two.is_some())?;
         let mut log = Log::default();
-        team.snapshot("before", &mut log)?;
+        team.sample_metrics("before", &mut log)?;
 
         let (is_over, workers) = (AtomicBool::new(victims.includes(team.worker)), team.workers);
         let bystander = team.connect()?;
@@ -96,11 +96,11 @@ impl Storm {
         if victims.includes(team.worker) {
             return Ok(log);
         }
-        victims.dismiss(team);
-        if team.is_head() {
+        victims.exclude(team);
+        if team.is_root() {
             victims.watch_recovery(&team.pool, &mut log)?;
         }
-        team.snapshot("after", &mut log)?;
+        team.sample_metrics("after", &mut log)?;
         log.merge(self.read_back(team, field)?);
         team.finish()?;
         Ok(log)
@@ -114,11 +114,11 @@ impl Storm {
         log: &mut Log,
     ) -> Result<()> {
         let mut batch = None;
-        let id = team.announce("batch", |pool| Ok(batch.insert(pool.batch()?).id()))?;
+        let id = team.broadcast("batch", |pool| Ok(batch.insert(pool.batch()?).id()))?;
         self.storm(team, field, Some(id), victims, log)?;
         let unseen = inspect(&team.pool, field, &self.range_of(team.worker % self.writers))?;
         log.check(unseen == Found::Zeros, || "a part was seen before its batch ended".into());
-        team.meet()?;
+        team.barrier()?;
         batch.map(|batch| log.time("publish", || batch.commit())).transpose()?;
         Ok(())
     }
@@ -142,15 +142,15 @@ impl Storm {
                 })
             });
             // The gate is passed whatever happens, or the writers would wait for ever.
-            let started = team.meet();
+            let started = team.barrier();
             log.mark("start");
             stage.gate.wait();
             stage.gate.wait();
-            let met = started.and_then(|()| team.meet());
+            let met = started.and_then(|()| team.barrier());
             log.mark("barrier");
             stage.gate.wait();
             let delay = Duration::from_millis(self.kill_two.unwrap_or(0));
-            let struck = met.and_then(|()| victims.strike(team.worker, delay, log));
+            let struck = met.and_then(|()| victims.kill(team.worker, delay, log));
             log.merge(written.join().map_err(|_| anyhow::anyhow!("a writer panicked"))??);
             struck
         })

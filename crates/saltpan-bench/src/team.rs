@@ -1,7 +1,7 @@
-//! The workers of one run, and how they meet through the pool.
+//! The workers of one run, and their barrier, which is built on the pool.
 //!
-//! Each arrival at a meeting is an append. The commit tells the last one that it is the last, and it
-//! alone writes what the others wait for, so a meeting costs the pool the same for each worker
+//! Each arrival at a barrier is an append. The commit tells the last one that it is the last, and it
+//! alone writes what the others wait for, so a barrier costs the pool the same for each worker
 //! however many there are.
 
 use std::time::{Duration, Instant};
@@ -13,11 +13,11 @@ use serde::de::DeserializeOwned;
 
 use crate::arrays::{begin, byte_array};
 use crate::log::Log;
-use crate::snapshot::Snapshot;
+use crate::metrics::Sample;
 
-const MEET_WITHIN: Duration = Duration::from_secs(600);
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long calls are repeated while the pool gets over a loss.
-const PERSIST_FOR: Duration = Duration::from_secs(30);
+const RETRY_FOR: Duration = Duration::from_secs(30);
 /// Nodes publish some counters only a few times a second.
 const COUNTERS_LAG: Duration = Duration::from_millis(250);
 
@@ -25,22 +25,22 @@ pub struct Team {
     pub pool: Pool,
     pub worker: u64,
     pub workers: u64,
-    /// The workers that still come to meetings. The first is the *head*.
+    /// The workers that still come to barriers. The first is the *root*.
     pub present: Vec<u64>,
     prefix: String,
     arrivals: ArrayId,
-    /// The number of arrivals at the last meeting that is over.
+    /// The number of arrivals at the last barrier that is over.
     release: ArrayId,
     arrivals_due: u64,
     made: Vec<String>,
 }
 
 /// Repeats a call for as long as it changes nothing.
-fn persist<T>(call: impl Fn() -> saltpan_client::Result<T>) -> Result<T> {
+fn retry<T>(call: impl Fn() -> saltpan_client::Result<T>) -> Result<T> {
     let started = Instant::now();
     loop {
         match call() {
-            Err(Error::Unavailable(_) | Error::Refused(_)) if started.elapsed() < PERSIST_FOR => {
+            Err(Error::Unavailable(_) | Error::Refused(_)) if started.elapsed() < RETRY_FOR => {
                 std::thread::sleep(Duration::from_millis(100));
             }
             result => return Ok(result?),
@@ -49,7 +49,7 @@ fn persist<T>(call: impl Fn() -> saltpan_client::Result<T>) -> Result<T> {
 }
 
 fn open_or_create(pool: &Pool, name: &str, shape: &[u64], attrs: &str) -> Result<ArrayId> {
-    let array = persist(|| match pool.create(byte_array(name, shape, attrs), 0o600) {
+    let array = retry(|| match pool.create(byte_array(name, shape, attrs), 0o600) {
         Err(Error::AlreadyExists(_)) => pool.open(name),
         created => created,
     });
@@ -71,11 +71,11 @@ impl Team {
             arrivals_due: 0,
             made: Vec::new(),
         };
-        team.meet()?;
+        team.barrier()?;
         Ok(team)
     }
 
-    pub fn is_head(&self) -> bool {
+    pub fn is_root(&self) -> bool {
         self.present.first() == Some(&self.worker)
     }
 
@@ -98,10 +98,10 @@ impl Team {
     }
 
     /// Returns when all who are present have called it.
-    pub fn meet(&mut self) -> Result<()> {
+    pub fn barrier(&mut self) -> Result<()> {
         self.arrivals_due += self.present.len() as u64;
         let (pool, due) = (&self.pool, self.arrivals_due);
-        let arrived = persist(|| {
+        let arrived = retry(|| {
             let txn = begin(pool, self.arrivals, Intent::Append(1))?;
             match txn.commit() {
                 Ok(committed) => Ok(committed.appended_at[0] + 1),
@@ -117,7 +117,7 @@ impl Team {
             "this pool has had a run of that name; give a new --prefix"
         );
         if arrived == due {
-            return persist(|| {
+            return retry(|| {
                 let txn = begin(pool, self.release, Intent::Write(Index::default()))?;
                 txn.write_from(0, 0, &due.to_le_bytes())?;
                 txn.commit().map(drop)
@@ -129,7 +129,7 @@ impl Team {
     fn wait_for_release(&self) -> Result<()> {
         let (pool, started) = (&self.pool, Instant::now());
         loop {
-            let (released, seen) = persist(|| {
+            let (released, seen) = retry(|| {
                 let txn = begin(pool, self.release, Intent::Read(Index::default()))?;
                 let mut word = [0; 8];
                 txn.read_into(0, 0, &mut word)?;
@@ -138,41 +138,41 @@ impl Team {
             if released >= self.arrivals_due {
                 return Ok(());
             }
-            let left = MEET_WITHIN.checked_sub(started.elapsed());
+            let left = BARRIER_TIMEOUT.checked_sub(started.elapsed());
             let left = left.context("some workers never came; see their output")?;
             // Whatever ends the wait, the next read tells what has happened.
             let _ = pool.wait_for_change(self.release, Index::default(), seen, Some(left));
         }
     }
 
-    /// Gives every worker what the head has worked out. It must serialize as a JSON object.
-    pub fn announce<T: Serialize + DeserializeOwned>(
+    /// Gives every worker what the root has worked out. It must serialize as a JSON object.
+    pub fn broadcast<T: Serialize + DeserializeOwned>(
         &mut self,
         name: &str,
         decide: impl FnOnce(&Pool) -> Result<T>,
     ) -> Result<T> {
         let name = self.name(name);
-        if self.is_head() {
+        if self.is_root() {
             open_or_create(&self.pool, &name, &[0], &serde_json::to_string(&decide(&self.pool)?)?)?;
         }
-        self.meet()?;
-        Ok(serde_json::from_str(&persist(|| self.pool.open(&name))?.spec.attrs)?)
+        self.barrier()?;
+        Ok(serde_json::from_str(&retry(|| self.pool.open(&name))?.spec.attrs)?)
     }
 
-    /// Meets, and has the head note every node's counters while the others wait.
-    pub fn snapshot(&mut self, name: &str, log: &mut Log) -> Result<()> {
-        self.meet()?;
-        if self.is_head() {
+    /// A barrier at which the root notes every node's counters while the others wait.
+    pub fn sample_metrics(&mut self, name: &str, log: &mut Log) -> Result<()> {
+        self.barrier()?;
+        if self.is_root() {
             std::thread::sleep(COUNTERS_LAG);
-            log.snapshots.insert(name.into(), Snapshot::take(&self.pool)?);
+            log.samples.insert(name.into(), Sample::take(&self.pool)?);
         }
-        self.meet()
+        self.barrier()
     }
 
-    /// Meets for the last time, and deletes the experiment's arrays.
+    /// Passes the last barrier, and deletes the experiment's arrays.
     pub fn finish(&mut self) -> Result<()> {
-        self.meet()?;
-        for name in self.made.iter().filter(|_| self.is_head()) {
+        self.barrier()?;
+        for name in self.made.iter().filter(|_| self.is_root()) {
             self.pool.change(CatalogChange::Delete { name: name.clone() })?;
         }
         Ok(())

@@ -33,7 +33,7 @@ enum End {
 
 impl Wire {
     pub fn work(&self, team: &mut Team) -> Result<Log> {
-        let hosts: BTreeMap<u64, String> = team.announce("hosts", |pool| {
+        let hosts: BTreeMap<u64, String> = team.broadcast("hosts", |pool| {
             let host = |address: &str| address.rsplit_once(':').unwrap_or_default().0.to_owned();
             let nodes = pool.status()?.nodes;
             Ok(nodes.iter().map(|node| (node.id.0.into(), host(&node.address))).collect())
@@ -43,13 +43,13 @@ impl Wire {
             anyhow::Ok(format!("{host}:{}", u64::from(self.port) + worker))
         };
         let listener = TcpListener::bind(address(team.worker)?).context("give another --port")?;
-        team.meet()?;
+        team.barrier()?;
         let mut ends = Vec::new();
         for step in 1..=PEERS.min(team.workers - 1) {
             let stream = TcpStream::connect(address((team.worker + step) % team.workers)?)?;
             ends.extend([End::Sending(stream), End::Receiving]);
         }
-        team.meet()?;
+        team.barrier()?;
         Log::of_threads(ends, |end, log| match end {
             End::Sending(stream) => self.send(stream, log),
             End::Receiving => receive(listener.accept()?.0, log),

@@ -58,7 +58,7 @@ pub enum Command {
     },
     /// Show the pool's health
     Status {
-        /// Print every figure, as JSON
+        /// Print every metric, as JSON
         #[arg(long)]
         json: bool,
     },
@@ -80,7 +80,7 @@ pub enum Command {
         /// Its id, from `saltpan locks`
         id: TxnId,
     },
-    /// Check this machine and its peers, and say how to mend what is wrong
+    /// Check this machine and its peers, and say how to fix what is wrong
     Doctor {
         /// A real node's configuration [default: /etc/saltpan/node.toml, if it exists]
         #[arg(long, value_name = "FILE")]
@@ -91,13 +91,13 @@ pub enum Command {
     /// Show which nodes hold an array, so that a job can run beside its data
     Locate(LocateArgs),
     /// Load netCDF files or Zarr stores: import FILE... NAME [--along DIM]
-    Import(HandedOver),
+    Import(Delegated),
     /// Write a netCDF file or Zarr store: export NAME FILE
-    Export(HandedOver),
+    Export(Delegated),
     /// Run a small job on a temporary pool through two node losses, and check its answers
-    Demo(HandedOver),
+    Demo(Delegated),
     /// Measure the pool: on its main job, the campaign, and at scale
-    Bench(HandedOver),
+    Bench(Delegated),
     /// Return once a node can be switched off with no loss of protection
     Drain {
         /// The node
@@ -131,7 +131,7 @@ pub enum Command {
 /// Arguments that another program reads.
 #[derive(clap::Args)]
 #[command(disable_help_flag = true)]
-pub struct HandedOver {
+pub struct Delegated {
     #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
     pub args: Vec<OsString>,
 }

@@ -70,7 +70,7 @@ pub enum CatalogCommand {
         /// A size, or "none"
         limit: Option<String>,
     },
-    /// Keep, list and let go of named versions of arrays
+    /// Create, list and delete named versions of arrays
     #[command(subcommand)]
     Snapshot(SnapshotCommand),
 }
@@ -86,7 +86,7 @@ pub enum SnapshotCommand {
     },
     /// List snapshots
     Ls,
-    /// Let a snapshot go
+    /// Delete a snapshot
     Rm {
         /// The snapshot
         name: String,

@@ -16,7 +16,7 @@ const POLL_EVERY: Duration = Duration::from_millis(200);
 /// Where there is no terminal for a bar, as in a scheduler's log, a line is written this often.
 const LINE_EVERY: Duration = Duration::from_secs(5);
 /// How long the directory may be unavailable, or copies unable to move, before waiting seems pointless.
-const PATIENCE: Duration = Duration::from_secs(60);
+const NO_PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// One for each full copy.
 const MIN_DOMAINS: usize = TOLERATED_LOSSES as usize + 1;
 const DRAINED: &str = "is drained, and can be switched off";
@@ -41,8 +41,8 @@ pub fn drain(target: &Target, node: NodeId) -> Result<()> {
         };
         match progress {
             Progress::Done => break,
-            Progress::Stuck(why) if last_sign.elapsed() > PATIENCE => {
-                bail!("node {node} is not drained: {why}; mend that, then run this again")
+            Progress::Stuck(why) if last_sign.elapsed() > NO_PROGRESS_TIMEOUT => {
+                bail!("node {node} is not drained: {why}; fix that, then run this again")
             }
             Progress::Stuck(why) => bar.set_message(why),
             Progress::Waiting { held_bytes, what } => {

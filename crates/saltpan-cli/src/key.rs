@@ -34,7 +34,7 @@ enum Step {
 
 pub fn run(target: &Target, args: &KeyArgs) -> Result<()> {
     let mut stand_ins = target.stand_ins()?;
-    let _turn = stand_ins.as_mut().map(|pool| pool.lock()).transpose()?;
+    let _lock = stand_ins.as_mut().map(|pool| pool.lock()).transpose()?;
     let config = match &stand_ins {
         Some(pool) => pool.nodes[0].clone(),
         None => Config::load(&args.config)?,

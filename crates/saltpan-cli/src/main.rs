@@ -3,11 +3,11 @@
 mod accounts;
 mod args;
 mod catalog;
+mod delegate;
 mod doctor;
 mod drain;
 mod exit;
 mod founding;
-mod hand_over;
 mod job;
 mod key;
 mod locate;
@@ -63,9 +63,9 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Drain { node, .. } => drain::drain(&target, node),
         Command::Catalog(command) => catalog::run(&target, command),
         Command::Locate(args) => locate::run(&target, &args),
-        Command::Demo(rest) => hand_over::to_bench(&["demo"], &rest.args),
-        Command::Bench(rest) => hand_over::to_bench(&[], &rest.args),
-        Command::Import(rest) => hand_over::to_python(&target, "import", &rest.args),
-        Command::Export(rest) => hand_over::to_python(&target, "export", &rest.args),
+        Command::Demo(rest) => delegate::to_bench(&["demo"], &rest.args),
+        Command::Bench(rest) => delegate::to_bench(&[], &rest.args),
+        Command::Import(rest) => delegate::to_python(&target, "import", &rest.args),
+        Command::Export(rest) => delegate::to_python(&target, "export", &rest.args),
     }
 }

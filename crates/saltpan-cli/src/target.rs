@@ -75,8 +75,8 @@ pub fn ask_any<T: Send + 'static>(
                 let _ = answer.send(pool.and_then(question));
             });
         }
-        let patience = HEDGE_AFTER.min(deadline.saturating_duration_since(Instant::now()));
-        match answers.recv_timeout(patience) {
+        let timeout = HEDGE_AFTER.min(deadline.saturating_duration_since(Instant::now()));
+        match answers.recv_timeout(timeout) {
             Ok(Ok(answer)) if good(&answer) => return Ok(answer),
             Ok(Ok(answer)) => best = Ok(answer),
             Ok(Err(error)) => best = best.map_err(|_| error.into()),

@@ -42,15 +42,15 @@ fn node_row(node: &Node) -> Vec<String> {
     let [written, drive] = ["wear_written_bytes", "wear_drive_bytes"].map(|it| node.counter(it));
     let age_s = now_s().saturating_sub(node.counter("wear_since_s"));
     let drive_writes = written as f64 / drive as f64;
-    let figures = [
+    let metrics = [
         Size(written).to_string(),
         duration(age_s),
         Size(drive).to_string(),
         format!("{drive_writes:.2}"),
         format!("{:.2}", drive_writes * DAY_S as f64 / age_s.max(DAY_S) as f64),
     ];
-    let figures = figures.map(|figure| if drive > 0 { figure } else { "-".into() });
-    [node.id.to_string()].into_iter().chain(figures).collect()
+    let metrics = metrics.map(|metric| if drive > 0 { metric } else { "-".into() });
+    [node.id.to_string()].into_iter().chain(metrics).collect()
 }
 
 fn name(payer: Payer) -> String {

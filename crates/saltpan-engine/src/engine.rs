@@ -21,8 +21,8 @@ use tokio::time::{Instant, timeout};
 use crate::calls::{Backoff, unexpected};
 use crate::membership::{Issued, Job, keep_lease};
 use crate::node::{Node, PATIENCE};
+use crate::programs::Programs;
 use crate::shards::{PeerHandler, peer};
-use crate::status::Programs;
 use crate::upkeep::flatten;
 use crate::{BeginRequest, Config, Transaction, status, transaction, upkeep};
 

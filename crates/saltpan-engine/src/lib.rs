@@ -14,6 +14,7 @@ mod engine;
 mod membership;
 mod node;
 mod outbox;
+mod programs;
 mod refusals;
 mod shards;
 mod status;
@@ -23,7 +24,7 @@ mod waiting;
 
 pub use config::{Config, LayoutPolicy};
 pub use engine::{Engine, Ticket};
+pub use programs::Programs;
 pub use saltpan_consensus::on_behalf_of;
 pub use shards::{Encoded, Urgency};
-pub use status::Programs;
 pub use transaction::{BeginRequest, Fetched, Outline, Plan, Transaction, WrittenBlock};

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{Answer, NodeState, Query};
-use saltpan_proto::job::{JobProcesses, JobQuery, JobRecord};
-use saltpan_proto::status::{NodeReport, NodeStatus, PoolStatus, ProgramStatus};
+use saltpan_proto::job::{JobQuery, JobRecord};
+use saltpan_proto::status::{NodeReport, NodeStatus, PoolStatus};
 use tokio::time::{Instant, timeout};
 
 use crate::calls::unexpected;
@@ -20,16 +20,6 @@ const DIRECTORY_WITHIN: Duration = Duration::from_millis(1500);
 const REPORT_WITHIN: Duration = Duration::from_secs(1);
 const MAX_AGES: usize = 256;
 const MAX_LISTED_JOBS: usize = 200;
-
-/// What the part of a node that serves programs knows of them.
-pub trait Programs: Send + Sync {
-    /// Those that use it most.
-    fn busiest(&self) -> Vec<ProgramStatus>;
-    /// Which job each belongs to.
-    fn processes(&self) -> Vec<JobProcesses>;
-    /// This node's part of some jobs.
-    fn jobs(&self, query: &JobQuery) -> Vec<JobRecord>;
-}
 
 pub(crate) async fn gather(node: &Node) -> PoolStatus {
     let deadline = Instant::now() + DIRECTORY_WITHIN;

@@ -26,7 +26,7 @@ use crate::{key_file, process, progress, socket, usage};
 /// From this much memory on, Raft has a thread apart from the pings.
 const LARGE_NODE: Size = Size(1 << 30);
 
-/// The one failure to start that another port would mend.
+/// The one failure to start that another port would fix.
 #[derive(Debug)]
 pub struct PortInUse(String);
 
@@ -204,7 +204,7 @@ fn engine_config(config: &Config, dir: &FlashDir) -> saltpan_engine::Config {
     engine
 }
 
-/// The directory calls a node that was restarted quickly `up` throughout. This figure tells `up`
+/// The directory calls a node that was restarted quickly `up` throughout. This metric tells `up`
 /// that the new process has joined.
 async fn announce_ready(engine: Engine, metrics: Metrics) {
     let ready = metrics.counter("ready");

@@ -35,8 +35,8 @@ pub async fn watch(control: Control, metrics: Metrics) {
         let left = if control.role().leader { bytes_left(&control).await } else { Some([0; 2]) };
         for ((progress, counters), left_bytes) in watched.iter_mut().zip(left.into_iter().flatten())
         {
-            let figures = progress.handle_look(started.elapsed(), left_bytes);
-            counters.iter().zip(figures).for_each(|(counter, value)| counter.set(value));
+            let metrics = progress.handle_look(started.elapsed(), left_bytes);
+            counters.iter().zip(metrics).for_each(|(counter, value)| counter.set(value));
         }
         tokio::time::sleep(LOOK_EVERY).await;
     }
@@ -66,7 +66,7 @@ struct Progress {
 }
 
 impl Progress {
-    /// Returns the figures, in the order of [`NAMES`].
+    /// Returns the metrics, in the order of [`NAMES`].
     fn handle_look(&mut self, now: Duration, left_bytes: u64) -> [u64; 4] {
         if self.left_bytes == 0 || left_bytes == 0 {
             *self = Self { left_bytes, advanced_at: now, ..Self::default() };

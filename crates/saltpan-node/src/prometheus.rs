@@ -1,4 +1,4 @@
-//! The node's figures in Prometheus's text format, at `/metrics`.
+//! The node's metrics in Prometheus's text format, at `/metrics`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +25,7 @@ const SCRAPE_WITHIN: Duration = Duration::from_secs(5);
 const DIRECTORY_WITHIN: Duration = Duration::from_millis(1500);
 const ACCEPT_RETRY: Duration = Duration::from_millis(1500);
 
-/// Where a page's figures come from.
+/// Where a page's metrics come from.
 pub struct Sources {
     pub metrics: Metrics,
     pub control: Control,
@@ -68,17 +68,17 @@ impl Sources {
     async fn page(&self) -> Result<String> {
         let ask = |query| self.control.ask(query, Freshness::Newest, DIRECTORY_WITHIN);
         let (role, membership) = (self.control.role(), ask(Query::Membership).await);
-        let mut figures = self.metrics.read();
-        figures.remove("wear_since_s");
-        figures.insert("flash_used_bytes".into(), self.store.used_bytes());
-        figures.insert("flash_capacity_bytes".into(), self.store.capacity_bytes());
+        let mut metrics = self.metrics.read();
+        metrics.remove("wear_since_s");
+        metrics.insert("flash_used_bytes".into(), self.store.used_bytes());
+        metrics.insert("flash_capacity_bytes".into(), self.store.capacity_bytes());
         // Prometheus sees no increase in a series that first appears with its first event.
         for name in ["damaged_shards", "flash_files_lost", "flash_read_errors"] {
-            figures.entry(name.into()).or_default();
+            metrics.entry(name.into()).or_default();
         }
         let page = Page(Registry::new_custom(Some("saltpan".into()), None)?);
-        for (name, value) in figures {
-            page.node_figure(&name, value as f64)?;
+        for (name, value) in metrics {
+            page.node_metric(&name, value as f64)?;
         }
         page.gauge("voter", "Whether this node votes in the directory", role.voter)?;
         page.gauge("leader", "Whether this node leads the directory", role.leader)?;
@@ -87,12 +87,12 @@ impl Sources {
             "Whether a quorum answered this node",
             membership.is_ok(),
         )?;
-        // The pool's own figures come from the leader alone, so that there is one series of each.
+        // The pool's own metrics come from the leader alone, so that there is one series of each.
         if role.leader
             && let Ok(Answer::Membership(membership)) = membership
             && let Ok(Answer::Status(status)) = ask(Query::Status).await
         {
-            page.pool_figures(&membership, &status)?;
+            page.pool_metrics(&membership, &status)?;
         }
         TextEncoder::new().encode_to_string(&page.0.gather())
     }
@@ -102,7 +102,7 @@ struct Page(Registry);
 
 impl Page {
     /// Prometheus counts time in seconds.
-    fn node_figure(&self, name: &str, value: f64) -> Result<()> {
+    fn node_metric(&self, name: &str, value: f64) -> Result<()> {
         let words = name.replace('_', " ");
         if let Some(stem) = name.strip_suffix("_us") {
             let help = format!("This node's {} time, since it started", stem.replace('_', " "));
@@ -117,7 +117,7 @@ impl Page {
         }
     }
 
-    fn pool_figures(&self, membership: &Membership, status: &DirectoryStatus) -> Result<()> {
+    fn pool_metrics(&self, membership: &Membership, status: &DirectoryStatus) -> Result<()> {
         let waiting = status.locks.iter().filter(|lock| !lock.held).count() as u64;
         for (name, help, value) in [
             (
@@ -156,7 +156,7 @@ impl Page {
     }
 }
 
-/// Whether a figure can go down. The others are running totals.
+/// Whether a metric can go down. The others are running totals.
 fn is_level(name: &str) -> bool {
     ["memory_", "key_", "progress_"].iter().any(|start| name.starts_with(start))
         || ["used_bytes", "capacity_bytes", "_depth"].iter().any(|end| name.ends_with(end))

@@ -16,7 +16,7 @@ use rustix::process::{Flock, FlockType, fcntl_getlk};
 pub struct Presence {
     /// The process that does, or that last did.
     pub pid: Option<u32>,
-    /// The kernel's word that it still exists, which a reused process id cannot fool.
+    /// Whether it still holds its lock. A reused process id cannot make this true.
     pub running: bool,
 }
 

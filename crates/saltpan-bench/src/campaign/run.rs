@@ -133,7 +133,7 @@ impl Campaign<'_> {
     }
 
     /// Runs the stencil until halfway through the sweep after `whole_sweeps`, and kills two nodes
-    /// that the directory will miss. Like any scheduler, it then ends the rest of the job.
+    /// that vote. Like any scheduler, it then ends the rest of the job.
     fn run_until_losses(&mut self, whole_sweeps: usize) -> Result<Vec<u32>> {
         let mut running = Running::start(self.launches(&[Job::Stencil], 1))?;
         let sweep_s = loop {
@@ -194,7 +194,7 @@ impl Campaign<'_> {
         self.events.push(event);
     }
 
-    /// Puts what the counters have gained since the last phase down to this one.
+    /// Attributes the counters' growth since the last phase to this one.
     fn count(&mut self, phase: &'static str) -> Result<()> {
         self.pool.status()?;
         let before = std::mem::replace(&mut self.counted, self.pool.totals());

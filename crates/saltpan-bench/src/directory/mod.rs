@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 use self::clients::{Cells, Committer, Pace, ROW_BYTES};
 use crate::log::Log;
 use crate::losses::{self, STALL_LIMIT_MS, Victims};
+use crate::metrics::Interval;
 use crate::report::Report;
-use crate::snapshot::Interval;
 use crate::team::Team;
 
 const FLAT_OUT: Pace = Pace::Pausing(Duration::ZERO);
@@ -111,15 +111,15 @@ impl Directory {
             team.share(all_clients).map(|number| Ok(Committer::new(team.connect()?, number)));
         let mut committers: Vec<_> = committers.collect::<Result<_>>()?;
         let mut log = Log::default();
-        team.snapshot("empty", &mut log)?;
+        team.sample_metrics("empty", &mut log)?;
         log.merge(Log::of_threads(&mut committers, |client, log| client.load(&cells, log))?);
-        team.snapshot("load", &mut log)?;
+        team.sample_metrics("load", &mut log)?;
         let mut pinned = Some(cells.open(&team.pool, None)?);
         for phase in PHASES {
             pinned.take_if(|_| phase == Phase::Versions);
             let at = pinned.as_ref().map(Transaction::version);
             log.merge(self.run(phase, at, &cells, &mut committers)?);
-            team.snapshot(&phase.name(), &mut log)?;
+            team.sample_metrics(&phase.name(), &mut log)?;
         }
         if self.kill_two {
             self.fail_over(team, &cells, &mut committers, &mut log)?;
@@ -181,19 +181,19 @@ impl Directory {
         log: &mut Log,
     ) -> Result<()> {
         let victims = Victims::choose(team, true)?;
-        victims.dismiss(team);
+        victims.exclude(team);
         if victims.includes(team.worker) {
-            return victims.strike(team.worker, Duration::from_secs(self.seconds) / 5, log);
+            return victims.kill(team.worker, Duration::from_secs(self.seconds) / 5, log);
         }
         std::thread::scope(|scope| {
             let commits = scope.spawn(|| self.run(Phase::Failover, None, cells, committers));
-            if team.is_head() {
+            if team.is_root() {
                 victims.watch_recovery(&team.pool, log)?;
             }
             log.merge(commits.join().map_err(|_| anyhow::anyhow!("a client panicked"))??);
             anyhow::Ok(())
         })?;
-        team.meet()
+        team.barrier()
     }
 
     pub fn report(&self, log: &Log, report: &mut Report) {

@@ -56,7 +56,7 @@ impl Sweep {
 }
 
 /// One sweep, as one worker's ranks see it.
-struct Turn<'a> {
+struct SweepRun<'a> {
     field: &'a Field,
     sweep: Sweep,
     /// From 1. It is also the generation of the bytes that the sweep writes.
@@ -66,7 +66,7 @@ struct Turn<'a> {
     gate: Barrier,
 }
 
-impl Turn<'_> {
+impl SweepRun<'_> {
     /// Reads the last sweep's bytes, which another rank's node wrote, and writes this one's.
     fn compute(&self, rank: u64, pool: &Pool, log: &mut Log) -> Result<Transaction> {
         let part = |rank| match self.sweep {
@@ -111,7 +111,7 @@ impl Scale {
         let mut other = OtherUser::connect(team)?;
         let mut log = Log::default();
         log.add("other_users_with_their_own_uid", other.has_own_uid().into());
-        team.snapshot("0", &mut log)?;
+        team.sample_metrics("0", &mut log)?;
         for (number, &sweep) in (1..).zip(&self.sweeps) {
             let is_over = AtomicBool::new(false);
             let name = format!("other_user_{}", sweep.name());
@@ -122,8 +122,8 @@ impl Scale {
                 log.merge(commits.join().map_err(|_| anyhow!("the other user panicked"))?);
                 swept
             })?;
-            team.snapshot(&number.to_string(), &mut log)?;
-            if team.is_head() {
+            team.sample_metrics(&number.to_string(), &mut log)?;
+            if team.is_root() {
                 let seconds = log.seconds(&format!("start {number}"), &format!("end {number}"));
                 eprintln!("sweep {number}, {}: {seconds:.1} s", sweep.name());
             }
@@ -131,7 +131,7 @@ impl Scale {
         log.merge(Log::of_threads(&ranks, |(rank, pool), log| {
             self.check_last(&field, field.slab((rank + 2) % field.ranks()), pool, log)
         })?);
-        team.snapshot("checked", &mut log)?;
+        team.sample_metrics("checked", &mut log)?;
         other.finish()?;
         team.finish()?;
         Ok(log)
@@ -149,28 +149,27 @@ impl Scale {
         let mut opened = None;
         let open = |pool: &Pool| Ok(opened.insert(pool.batch()?).id());
         let batch =
-            (sweep == Sweep::Batch).then(|| team.announce(&format!("batch-{number}"), open));
+            (sweep == Sweep::Batch).then(|| team.broadcast(&format!("batch-{number}"), open));
         let (batch, gate) = (batch.transpose()?, Barrier::new(ranks.len() + 1));
-        let turn = Turn { field, sweep, number, batch, gate };
+        let run = SweepRun { field, sweep, number, batch, gate };
         log.mark(&format!("start {number}"));
         std::thread::scope(|scope| {
-            let be_rank =
-                |(rank, pool): &(u64, Pool), log: &mut Log| turn.be_rank(*rank, pool, log);
+            let be_rank = |(rank, pool): &(u64, Pool), log: &mut Log| run.be_rank(*rank, pool, log);
             let ended = scope.spawn(move || Log::of_threads(ranks, be_rank));
-            turn.gate.wait();
-            let met = team.meet();
+            run.gate.wait();
+            let met = team.barrier();
             log.mark(&format!("barrier {number}"));
-            turn.gate.wait();
+            run.gate.wait();
             log.merge(ended.join().map_err(|_| anyhow!("a rank panicked"))??);
             log.mark(&format!("end {number}"));
             met
         })?;
-        team.meet()?;
+        team.barrier()?;
         if let Some(batch) = opened {
             log.time("end_call_batch", || batch.commit())?;
             log.mark(&format!("end {number}"));
         }
-        team.meet()
+        team.barrier()
     }
 
     fn check_last(&self, field: &Field, part: Part, pool: &Pool, log: &mut Log) -> Result<()> {

@@ -1,4 +1,4 @@
-//! `saltpan doctor`: checks, each of which says how to mend what it finds.
+//! `saltpan doctor`: checks, each of which says how to fix what it finds.
 
 mod machine;
 mod node;
@@ -54,7 +54,7 @@ pub fn run(target: &Target, config: Option<&Path>) -> Result<()> {
     print(&findings)?;
     let broken =
         findings.iter().filter(|(_, finding)| matches!(finding, Finding::Broken(_))).count();
-    ensure!(broken == 0, "{} failed; mend what is marked FAIL above", count(broken, "check"));
+    ensure!(broken == 0, "{} failed; fix what is marked FAIL above", count(broken, "check"));
     Ok(())
 }
 

@@ -28,7 +28,7 @@ pub struct JobArgs {
     /// Also write the report as a page with plots
     #[arg(long, value_name = "FILE", requires = "job")]
     html: Option<PathBuf>,
-    /// Print every figure, as JSON
+    /// Print every metric, as JSON
     #[arg(long)]
     json: bool,
 }

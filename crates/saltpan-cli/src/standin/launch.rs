@@ -108,7 +108,7 @@ pub fn stop(nodes: &[Config]) -> Result<usize> {
     };
     let mut left: Vec<_> = nodes.iter().filter_map(|node| Some((node, running(node)?))).collect();
     let count = left.len();
-    for (signal, patience_s) in [(Signal::TERM, 3), (Signal::KILL, 60)] {
+    for (signal, timeout_s) in [(Signal::TERM, 3), (Signal::KILL, 60)] {
         for &(node, pid) in &left {
             match kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT)) {
                 Ok(()) | Err(rustix::io::Errno::SRCH) => {}
@@ -117,7 +117,7 @@ pub fn stop(nodes: &[Config]) -> Result<usize> {
                 }
             }
         }
-        let deadline = Instant::now() + Duration::from_secs(patience_s);
+        let deadline = Instant::now() + Duration::from_secs(timeout_s);
         while !left.is_empty() && Instant::now() < deadline {
             std::thread::sleep(POLL_EVERY);
             // A node gives up its socket before its directory, which the next `up` needs.

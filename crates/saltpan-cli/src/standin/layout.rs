@@ -57,7 +57,7 @@ impl StandIns {
     ///
     /// Founding twice would give empty voters a directory that calls all data garbage. So nothing
     /// that is here is ever replaced, unless it is marked as an attempt that did not finish.
-    pub fn found(dir: &Path, nodes: Vec<Config>, turns: &mut Vec<File>) -> Result<Self> {
+    pub fn found(dir: &Path, nodes: Vec<Config>, locks: &mut Vec<File>) -> Result<Self> {
         let marker = dir.join(FOUNDING);
         for path in
             [KEY, "conf", "node-0"].map(|name| dir.join(name)).iter().filter(|path| path.exists())
@@ -73,7 +73,7 @@ impl StandIns {
         let pool = Self { dir: dir.to_owned(), nodes };
         pool.make_subdirectories()?;
         PoolKey::generate().save(&dir.join(KEY))?;
-        turns.push(take_turn(&dir.join(KEY))?);
+        locks.push(lock_file(&dir.join(KEY))?);
         pool.nodes.iter().try_for_each(|node| pool.save(node))?;
         saltpan_node::found(&pool.nodes[0])?;
         fs::remove_file(marker)?;
@@ -95,9 +95,9 @@ impl StandIns {
 
     /// Waits until no other command is changing the pool, and reads it again.
     pub fn lock(&mut self) -> Result<Vec<File>> {
-        let turn = lock(&self.dir)?;
+        let lock = lock(&self.dir)?;
         *self = Self::open(&self.dir)?;
-        Ok(turn)
+        Ok(lock)
     }
 
     /// Writes a node's configuration if it has changed, with paths that let the pool be moved.
@@ -143,7 +143,7 @@ impl StandIns {
 }
 
 /// Gives a node its own places in the pool's directory.
-pub fn settle(dir: &Path, id: NodeId, like: &Config) -> Config {
+pub fn node_config(dir: &Path, id: NodeId, like: &Config) -> Config {
     Config {
         id,
         dir: dir.join(format!("node-{id}")),
@@ -171,23 +171,23 @@ pub fn make_dir(dir: &Path) -> Result<PathBuf> {
     })
 }
 
-/// Commands take turns on the key, since any user could hold a lock on the directory. That is
+/// Commands lock the key, since any user could hold a lock on the directory. That is
 /// locked only while there may be no key yet.
 pub fn lock(dir: &Path) -> Result<Vec<File>> {
-    let mut turns = Vec::new();
+    let mut locks = Vec::new();
     if !StandIns::exists(dir) {
-        turns.push(take_turn(dir)?);
+        locks.push(lock_file(dir)?);
     }
     // Not an `else`: another command may have made the pool while this one waited.
     if StandIns::exists(dir) {
-        turns.push(take_turn(&dir.join(KEY))?);
+        locks.push(lock_file(&dir.join(KEY))?);
     }
-    Ok(turns)
+    Ok(locks)
 }
 
-fn take_turn(path: &Path) -> Result<File> {
-    let turn = File::open(path).and_then(|turn| turn.lock().map(|()| turn));
-    turn.with_context(|| {
+fn lock_file(path: &Path) -> Result<File> {
+    let lock = File::open(path).and_then(|file| file.lock().map(|()| file));
+    lock.with_context(|| {
         format!("cannot lock {} (run this as the user who made the pool)", path.display())
     })
 }

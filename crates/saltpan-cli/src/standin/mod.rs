@@ -1,12 +1,12 @@
 //! Pools of stand-in nodes on this machine: `up`, `down` and `exec`.
 
 mod cgroup;
+mod copies;
 mod launch;
 mod layout;
 mod ports;
 mod process;
 mod ready;
-mod twin;
 mod up;
 
 use std::ffi::OsString;
@@ -23,7 +23,7 @@ use crate::words::count;
 
 pub fn down(dir: &Path) -> Result<()> {
     let mut pool = StandIns::open(dir)?;
-    let _turn = pool.lock()?;
+    let _lock = pool.lock()?;
     let stopped = launch::stop(&pool.nodes)?;
     for node in &pool.nodes {
         if let Some(Err(error)) = node.cgroup.as_deref().map(cgroup::remove) {

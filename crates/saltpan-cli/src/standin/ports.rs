@@ -23,7 +23,7 @@ pub fn free_address(nodes: &[Config]) -> Result<String> {
     bail!("cannot find a free port on 127.0.0.1; check that the loopback interface is up")
 }
 
-/// Whether the node's port is ours to choose. It is not if something stands in front of it.
+/// Whether the node's port is ours to choose. It is not if a proxy forwards to it.
 pub fn is_movable(node: &Config) -> bool {
     node.listen.is_none() && node.address.starts_with("127.0.0.1:")
 }

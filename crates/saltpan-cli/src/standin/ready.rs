@@ -13,9 +13,9 @@ use crate::target;
 
 const POLL_EVERY: Duration = Duration::from_millis(20);
 /// Waiting ends once nothing has changed for this long.
-const PATIENCE: Duration = Duration::from_secs(30);
+const NO_PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 /// Likewise for `up --node`, when it may take other nodes to make a quorum.
-const PATIENCE_ALONE: Duration = Duration::from_secs(10);
+const LONE_NODE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns once the nodes have joined and know of each other, and the voters are complete. `only`
 /// is put back in service.
@@ -53,16 +53,16 @@ pub fn wait(pool: &StandIns, started: &mut [Started], only: Option<NodeId>) -> R
         let others_away =
             report.nodes.iter().any(|node| !node.answering && !awaited.contains(&node.id));
         match only {
-            Some(id) if others_away && changed.elapsed() > PATIENCE_ALONE => {
+            Some(id) if others_away && changed.elapsed() > LONE_NODE_TIMEOUT => {
                 println!(
                     "node {id} is running, but {last_lack}; a bare `saltpan up` starts the others"
                 );
                 return Ok(());
             }
-            _ if changed.elapsed() > PATIENCE && report.directory.is_none() => {
+            _ if changed.elapsed() > NO_PROGRESS_TIMEOUT && report.directory.is_none() => {
                 bail!("the nodes are running, but {}", report.problems[0])
             }
-            _ if changed.elapsed() > PATIENCE => {
+            _ if changed.elapsed() > NO_PROGRESS_TIMEOUT => {
                 bail!(
                     "the nodes are running, but {last_lack}; see `saltpan status` and {}",
                     pool.dir.join("log").display()

@@ -7,7 +7,7 @@ use saltpan_node::{Config, FlashDir};
 use saltpan_proto::{NodeId, PoolId, Size};
 
 use super::layout::{self, StandIns};
-use super::{cgroup, launch, ports, process, ready, twin};
+use super::{cgroup, copies, launch, ports, process, ready};
 use crate::words::node_id;
 
 const MAX_NODES: i64 = 1024;
@@ -51,18 +51,18 @@ pub fn up(dir: &Path, args: &UpArgs) -> Result<()> {
         Some(_) => layout::make_dir(dir)?,
         None => StandIns::open(dir)?.dir,
     };
-    let mut turns = layout::lock(&dir)?;
+    let mut locks = layout::lock(&dir)?;
     let mut pool = match args.nodes {
         Some(count) if !StandIns::exists(&dir) => {
-            StandIns::found(&dir, grown(&dir, Vec::new(), count, &template)?, &mut turns)
+            StandIns::found(&dir, grown(&dir, Vec::new(), count, &template)?, &mut locks)
                 .with_context(|| format!("cannot make a pool in {}", dir.display()))?
         }
         _ => StandIns::open(&dir)?,
     };
-    let no_copy = twin::exclude(&pool)?;
+    let no_copy = copies::exclude(&pool)?;
     let stopped = prepare(&mut pool, args)?;
     let mut started = launch::start(&mut pool, &stopped)?;
-    drop((turns, no_copy));
+    drop((locks, no_copy));
     ready::wait(&pool, &mut started, args.node)
 }
 
@@ -115,7 +115,7 @@ fn grown(dir: &Path, mut nodes: Vec<Config>, count: u32, like: &Config) -> Resul
     for id in present as u32..count {
         nodes.push(Config {
             address: ports::free_address(&nodes)?,
-            ..layout::settle(dir, NodeId(id), like)
+            ..layout::node_config(dir, NodeId(id), like)
         });
     }
     if nodes.len() > present {

@@ -1,4 +1,4 @@
-//! What a report's figures mean: the pool's health, its problems, and what to do about each. Pure.
+//! What a report's metrics mean: the pool's health, its problems, and what to do about each. Pure.
 
 use std::collections::BTreeMap;
 

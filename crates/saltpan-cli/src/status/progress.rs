@@ -3,9 +3,9 @@
 use std::fmt;
 
 use saltpan_proto::Size;
+use saltpan_proto::status::Counters;
 use serde::Serialize;
 
-use super::report::Node;
 use crate::words::{duration, percent};
 
 /// Repair starts 10 s after a loss, and one step of it may take as long again.
@@ -24,11 +24,12 @@ pub struct Progress {
 }
 
 impl Progress {
-    /// `work` is `repair` or `drain`. The leader's figures may be a second older than `left_bytes`.
-    pub(super) fn of(nodes: &[Node], work: &str, left_bytes: u64) -> Self {
-        let leader = nodes.iter().find(|node| node.leader);
+    /// `work` is `repair` or `drain`. The leader's metrics may be a second older than `left_bytes`.
+    pub(super) fn of(leader: Option<&Counters>, work: &str, left_bytes: u64) -> Self {
         let [done_bytes, bytes_per_s, idle_s] = ["done_bytes", "bytes_per_second", "idle_seconds"]
-            .map(|name| leader.map_or(0, |it| it.counter(&format!("progress_{work}_{name}"))));
+            .map(|name| {
+                leader.and_then(|it| it.get(&format!("progress_{work}_{name}"))).map_or(0, |&it| it)
+            });
         let is_stalled = idle_s >= STALLED_AFTER_S;
         let ends_in_s = (bytes_per_s > 0 && !is_stalled).then(|| left_bytes.div_ceil(bytes_per_s));
         Self { done_bytes, left_bytes, bytes_per_s, idle_s, ends_in_s, is_stalled }

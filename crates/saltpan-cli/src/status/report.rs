@@ -82,7 +82,7 @@ pub struct Node {
     pub dir: Option<String>,
     pub voter: bool,
     pub leader: bool,
-    /// Whether the figures below are its own word.
+    /// Whether the metrics below come from the node itself.
     pub answering: bool,
     pub address: String,
     pub domain: String,
@@ -220,13 +220,14 @@ impl Report {
             directory.under_protected_bytes = directory.under_protected_bytes.max(doubtful_bytes);
         }
         let nodes = Vec::from_iter(nodes.into_values());
+        let leader = nodes.iter().find(|node| node.leader).map(|node| &node.counters);
         let exposed = directory.as_ref().map(|it| it.under_protected_bytes).filter(|&it| it > 0);
-        let repair = exposed.map(|left_bytes| Progress::of(&nodes, "repair", left_bytes));
+        let repair = exposed.map(|left_bytes| Progress::of(leader, "repair", left_bytes));
         let draining = nodes.iter().filter(|node| node.state == NodeState::Draining);
         let held =
             draining.filter_map(|node| directory.as_ref()?.held_bytes.get(&node.id).copied());
         let drain =
-            held.reduce(|a, b| a + b).map(|left_bytes| Progress::of(&nodes, "drain", left_bytes));
+            held.reduce(|a, b| a + b).map(|left_bytes| Progress::of(leader, "drain", left_bytes));
         let (health, notes) = (Health::Unavailable, Vec::new());
         Self { health, problems, notes, directory, repair, drain, nodes, is_ahead_of_the_pool }
             .diagnosed()

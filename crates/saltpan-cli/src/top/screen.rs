@@ -43,7 +43,7 @@ impl Screen {
     }
 
     pub fn update(&mut self, sample: anyhow::Result<Sample>) {
-        self.failure = sample.as_ref().err().map(|why| format!("these figures are old: {why}"));
+        self.failure = sample.as_ref().err().map(|why| format!("these metrics are old: {why}"));
         if let Ok(sample) = sample {
             self.before = Some(std::mem::replace(&mut self.newest, sample));
         }
@@ -136,10 +136,10 @@ impl Screen {
             node_row([node.id.to_string(), node.state_name(), node.role_name().into()], sizes)
                 .fg(color)
         });
-        let figures =
+        let metrics =
             ["MEMORY", "CACHE", "FLASH"].into_iter().chain(FLOWS.map(|(heading, _)| heading));
         let header =
-            node_row(["NODE", "STATE", "ROLE"].map(String::from), figures.map(String::from));
+            node_row(["NODE", "STATE", "ROLE"].map(String::from), metrics.map(String::from));
         Table::new(rows, [4, 8, 6, 7, 7, 7, 7, 7, 7, 7]).header(header.bold())
     }
 
@@ -194,12 +194,12 @@ impl Screen {
     }
 }
 
-fn node_row(words: [String; 3], figures: impl Iterator<Item = String>) -> Row<'static> {
+fn node_row(words: [String; 3], metrics: impl Iterator<Item = String>) -> Row<'static> {
     Row::new(
         words
             .map(Line::from)
             .into_iter()
-            .chain(figures.map(|text| Line::from(text).right_aligned())),
+            .chain(metrics.map(|text| Line::from(text).right_aligned())),
     )
 }
 
@@ -213,20 +213,20 @@ struct Running<'a> {
 }
 
 fn program_table(report: &Report, programs: &[Running<'_>]) -> Table<'static> {
-    let row = |[node, user, job, command]: [String; 4], figures: [String; 4]| {
-        let figures = figures.map(|text| Line::from(text).right_aligned());
+    let row = |[node, user, job, command]: [String; 4], metrics: [String; 4]| {
+        let metrics = metrics.map(|text| Line::from(text).right_aligned());
         Row::new(
-            [node, user, job].map(Line::from).into_iter().chain(figures).chain([command.into()]),
+            [node, user, job].map(Line::from).into_iter().chain(metrics).chain([command.into()]),
         )
     };
     let rows = programs.iter().map(|&Running { node, status, flows, stalled_percent }| {
         let fetched_share = status.fetched_bytes as f64 / status.declared_bytes.max(1) as f64;
         let ([job, command], [read, written]) = (report.job_of(node, status.pid), flows.map(short));
-        let figures = [read, written, format!("{stalled_percent}%"), format!("{fetched_share:.2}")];
-        row([node.to_string(), user_name(status.uid), job, command], figures)
+        let metrics = [read, written, format!("{stalled_percent}%"), format!("{fetched_share:.2}")];
+        row([node.to_string(), user_name(status.uid), job, command], metrics)
     });
-    let figures = ["READ/s", "WRITE/s", "STALLED", "GOT/ASKED"].map(String::from);
-    let header = row(["NODE", "USER", "JOB", "COMMAND"].map(String::from), figures);
+    let metrics = ["READ/s", "WRITE/s", "STALLED", "GOT/ASKED"].map(String::from);
+    let header = row(["NODE", "USER", "JOB", "COMMAND"].map(String::from), metrics);
     Table::new(rows, widths([4, 8, 11, 7, 7, 7, 9], 1)).header(header.bold())
 }
 

@@ -12,7 +12,7 @@ use crate::clock::wall_clock;
 const ATTEMPTS: usize = 5;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Snapshot {
+pub struct Sample {
     pub at_s: f64,
     pub leader: Option<u32>,
     pub voters: Vec<u32>,
@@ -22,49 +22,46 @@ pub struct Snapshot {
     pub nodes: BTreeMap<u32, Counters>,
 }
 
-impl Snapshot {
+impl Sample {
     pub fn take(pool: &Pool) -> Result<Self> {
-        let mut snapshot = Self::default();
+        let mut sample = Self::default();
         let mut trouble = None;
         for _ in 0..ATTEMPTS {
             let status = pool.status()?;
             let mut is_whole = true;
             for node in status.nodes {
                 match node.report {
-                    Some(report) if !snapshot.nodes.contains_key(&node.id.0) => {
-                        snapshot.voters.extend(report.voter.then_some(node.id.0));
-                        snapshot.leader = report.leader.then_some(node.id.0).or(snapshot.leader);
-                        snapshot.nodes.insert(node.id.0, report.counters);
+                    Some(report) if !sample.nodes.contains_key(&node.id.0) => {
+                        sample.voters.extend(report.voter.then_some(node.id.0));
+                        sample.leader = report.leader.then_some(node.id.0).or(sample.leader);
+                        sample.nodes.insert(node.id.0, report.counters);
                     }
-                    _ => {
-                        is_whole &= !node.state.serves() || snapshot.nodes.contains_key(&node.id.0)
-                    }
+                    _ => is_whole &= !node.state.serves() || sample.nodes.contains_key(&node.id.0),
                 }
             }
             trouble = status.directory.as_ref().err().cloned();
             if let Ok(directory) = status.directory {
-                (snapshot.map_entries, snapshot.extents) =
-                    (directory.map_entries, directory.extents);
+                (sample.map_entries, sample.extents) = (directory.map_entries, directory.extents);
             }
-            snapshot.at_s = wall_clock().as_secs_f64();
+            sample.at_s = wall_clock().as_secs_f64();
             if is_whole && trouble.is_none() {
                 break;
             }
         }
-        trouble.map_or(Ok(snapshot), |why| Err(anyhow!(why)))
+        trouble.map_or(Ok(sample), |why| Err(anyhow!(why)))
     }
 
     /// One figure of every node.
-    pub fn levels(&self, name: &str) -> Figures {
+    pub fn levels(&self, name: &str) -> PerNode {
         let level = |counters: &Counters| counters.get(name).copied().unwrap_or(0);
-        Figures(self.nodes.iter().map(|(&node, counters)| (node, level(counters))).collect())
+        PerNode(self.nodes.iter().map(|(&node, counters)| (node, level(counters))).collect())
     }
 }
 
 /// One figure for each node.
-pub struct Figures(BTreeMap<u32, u64>);
+pub struct PerNode(BTreeMap<u32, u64>);
 
-impl Figures {
+impl PerNode {
     pub fn sum(&self) -> u64 {
         self.0.values().sum()
     }
@@ -87,10 +84,10 @@ impl Figures {
     }
 }
 
-/// The time between two snapshots.
+/// The time between two samples.
 pub struct Interval<'a> {
-    pub before: &'a Snapshot,
-    pub after: &'a Snapshot,
+    pub before: &'a Sample,
+    pub after: &'a Sample,
 }
 
 impl Interval<'_> {
@@ -99,11 +96,11 @@ impl Interval<'_> {
     }
 
     /// By how much a counter grew, on each node that answered both times.
-    pub fn gains(&self, name: &str) -> Figures {
+    pub fn gains(&self, name: &str) -> PerNode {
         let (before, after) = (self.before.levels(name).0, self.after.levels(name).0);
         let gain =
             |(node, after): (u32, u64)| Some((node, after.saturating_sub(*before.get(&node)?)));
-        Figures(after.into_iter().filter_map(gain).collect())
+        PerNode(after.into_iter().filter_map(gain).collect())
     }
 
     /// The cores that the leader spent on what a counter of microseconds counts.

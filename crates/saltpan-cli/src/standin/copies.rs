@@ -22,13 +22,13 @@ pub fn exclude(pool: &StandIns) -> Result<Option<OwnedFd>> {
     let pool_id = pool.nodes[0].load_key()?.pool_id();
     // Any other user could pose as a copy, and keep the pool from starting.
     let trusted = [0, fs::metadata(&pool.nodes[0].key)?.uid()];
-    let turn = take_turn(pool_id, trusted)?;
+    let turn = lock_file(pool_id, trusted)?;
     check_none_runs(pool, pool_id, trusted)?;
     Ok(turn)
 }
 
 /// Copies share no file to lock, so they take turns on an abstract socket named after the pool.
-fn take_turn(pool_id: PoolId, trusted: [u32; 2]) -> Result<Option<OwnedFd>> {
+fn lock_file(pool_id: PoolId, trusted: [u32; 2]) -> Result<Option<OwnedFd>> {
     let name = SocketAddrUnix::new_abstract_name(format!("saltpan-up-{pool_id}").as_bytes())?;
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
     // A holder that has only just bound the name, or has just gone, refuses connections too.
@@ -55,17 +55,17 @@ fn check_none_runs(pool: &StandIns, pool_id: PoolId, trusted: [u32; 2]) -> Resul
             && pool.nodes.iter().all(|node| node.dir != other.dir)
             && other.load_key().is_ok_and(|key| key.pool_id() == pool_id)
     };
-    let twin = fs::read_dir("/proc")
+    let copies = fs::read_dir("/proc")
         .into_iter()
         .flatten()
         .flatten()
         .filter(|process| process.metadata().is_ok_and(|found| trusted.contains(&found.uid())))
         .filter_map(|process| config_of(&process.path()))
         .find(is_twin);
-    match twin {
-        Some(twin) => bail!(
+    match copies {
+        Some(copies) => bail!(
             "a copy of this pool is running in {}, and the two would destroy each other's data; stop it with `saltpan down` first",
-            twin.dir.with_file_name("").display()
+            copies.dir.with_file_name("").display()
         ),
         None => Ok(()),
     }
