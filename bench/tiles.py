@@ -169,7 +169,7 @@ def main() -> None:
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
         library = f"{scratch}/kernels.so"
-        sources = [TREE / "bench/tiles.c", TREE / "crates/saltpan-bench/c/kernels.c"]
+        sources = [TREE / "bench/tiles.c", TREE / "bench/saltpan-bench/c/kernels.c"]
         flags = ["-O3", "-march=native", "-ffp-contract=off", "-shared", "-fPIC"]
         subprocess.run(["cc", *flags, *sources, "-o", library], check=True)
         right = right_digest(Kernels(library, args.rows, args.depth), args.sweeps + 1)

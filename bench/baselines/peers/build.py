@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 HERE = Path(__file__).parent
-CAMPAIGN = HERE.parents[2] / "crates/saltpan-bench/c"
+CAMPAIGN = HERE.parents[2] / "bench/saltpan-bench/c"
 SHARED = ["kernels.c", "analysis.c", "dbscan.c", "team.c", "team_mpi.c", "report.c", "fatal.c"]
 
 
