@@ -123,9 +123,17 @@ impl Scale {
                 swept
             })?;
             team.sample_metrics(&number.to_string(), &mut log)?;
-            if team.is_root() {
-                let seconds = log.seconds(&format!("start {number}"), &format!("end {number}"));
-                eprintln!("sweep {number}, {}: {seconds:.1} s", sweep.name());
+            if let Some(sample) = log.samples.get(&number.to_string()) {
+                let took =
+                    |from| log.seconds(&format!("{from} {number}"), &format!("end {number}"));
+                eprintln!(
+                    "sweep {number}, {}: {:.1} s, {:.2} s of it after the barrier; {} map entries in {}",
+                    sweep.name(),
+                    took("start"),
+                    took("barrier"),
+                    sample.map_entries,
+                    Size(sample.levels("directory_bytes").max()),
+                );
             }
         }
         log.merge(Log::of_threads(&ranks, |(rank, pool), log| {
