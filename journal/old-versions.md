@@ -24,4 +24,17 @@ of each array. The only read that can be refused is of a further version of that
 shards had to stay within seven times the free flash, and 55 MiB of them left 7.6 of a node's 128. A rewrite needs room for two versions
 only until it commits, so that factor is now 31. It still leaves a greedy writer's neighbours 3% of each node.
 
-Not done: a pin holds a version of the whole array, so each rank's view also keeps the other ranks' old slabs.
+## Scattered updates
+
+"7 of 63 commits in a scattered walk were refused" had been noted without its program. One that shows the same rate sets 50,000 random
+elements of 2 GiB in each update, on stand-ins. Every commit adds 100,000 entries to the map, and compaction merges them a little later.
+About one commit in eight waited for room for its whole 10 s, and raised `NoSpace`. Compaction had done its work meanwhile, but the
+entries that it replaced were pinned by the very transaction that was waiting.
+
+An open update cannot give up its pin, since its view stays readable. So the wait has moved to the begin, where nothing is pinned yet: while
+the owner holds over half of their share, and the array has dozens of windows to compact, a request for locks is told to come back, for 20 s at most.
+The first guess, that the limit on old versions was the cause, only changed the error's text.
+
+## Left as it is
+
+A pin holds a version of the whole array, so each rank's view also keeps the other ranks' old slabs.

@@ -22,7 +22,14 @@ fn lock(pool: &mut Pool, array: ArrayId, indexes: impl Iterator<Item = Vec<Axis>
     let ranges = indexes.map(|axes| Declared { array, intent: Intent::Write(Index(axes)) });
     let txn = pool.txn(0);
     let owner = LockOwner { pid: 1, thread: txn.sequence };
-    Command::Lock(LockRequest { txn, user: user(1), owner, ranges: ranges.collect(), batch: None })
+    Command::Lock(LockRequest {
+        txn,
+        user: user(1),
+        owner,
+        ranges: ranges.collect(),
+        batch: None,
+        may_wait: false,
+    })
 }
 
 /// A commit of single bytes, two apart.

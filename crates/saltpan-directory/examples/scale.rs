@@ -112,6 +112,7 @@ impl Bench {
         let ranges = vec![Declared { array, intent: Intent::Write(Index(axes)) }];
         let owner = LockOwner { pid: 1, thread: txn.sequence };
         self.apply(Command::Lock(LockRequest {
+            may_wait: false,
             txn,
             user: operator(),
             owner,

@@ -16,6 +16,9 @@ const LOCK_BYTES_PER_USER: (u64, u64) = (20 << 20, 128 << 20);
 /// A user who has no more than this is never turned down because of what others hold.
 const RESERVED_LOCK_BYTES: u64 = 256 << 10;
 
+/// Fewer fragmented windows than this are not worth a writer's wait.
+const COMPACTION_BACKLOG_WINDOWS: usize = 32;
+
 /// A request, and the one that it must wait for.
 type Placement = (Request, Option<Ticket>);
 
@@ -25,6 +28,9 @@ impl Directory {
         let txn = asked.txn;
         if self.outcomes.fate(txn) != Fate::Undecided || self.batches.is_publishing(txn) {
             return Err(self.why_no_locks(txn));
+        }
+        if asked.may_wait && self.locks.get(txn).is_none() && self.needs_compaction_first(&asked) {
+            return Ok(Applied::Crowded);
         }
         let is_blind = asked.ranges.len() <= MAX_BEGUN_RANGES
             && asked.ranges.iter().all(|range| !range.intent.reads());
@@ -41,6 +47,20 @@ impl Directory {
         let question = next_question.filter(|_| granted == self.version);
         let begun = question.and_then(|query| self.begin_all(&[query]).pop()?.ok());
         Ok(begun.map_or(Applied::Granted(granted), Applied::Begun))
+    }
+
+    /// An update pins the entries that compaction would free, so at its end it is too late to wait for
+    /// room. A writer that fragments an array faster than it is compacted waits at its begin instead.
+    fn needs_compaction_first(&self, asked: &LockRequest) -> bool {
+        let updates = asked
+            .ranges
+            .iter()
+            .take(MAX_BEGUN_RANGES)
+            .filter(|it| it.intent.reads() && it.intent.writes());
+        updates.filter_map(|range| self.arrays.get(range.array)).any(|array| {
+            array.map.live.fragmented_from(0).nth(COMPACTION_BACKLOG_WINDOWS).is_some()
+                && !self.could_double(array.access.owner, asked.user.operator)
+        })
     }
 
     pub(crate) fn lock_and_commit(

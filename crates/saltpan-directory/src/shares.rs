@@ -75,6 +75,12 @@ impl Directory {
         fits(Level::Ordinary) || (fits(Level::Reserve) && replaced() >= pieces().count() + tiles)
     }
 
+    /// Whether an owner's share of the directory has room for as much again as they hold.
+    pub(crate) fn could_double(&self, owner: u32, is_operator: bool) -> bool {
+        let held_bytes = self.arrays.usage.total_of(owner).memory_bytes;
+        self.has_memory(owner, is_operator, held_bytes, Level::Ordinary)
+    }
+
     /// How many entries a split may add to an owner's map. A few are always allowed, if any commit is.
     pub(crate) fn room_to_split(&self, owner: u32, is_operator: bool) -> usize {
         let fits = |entries: usize, level| {

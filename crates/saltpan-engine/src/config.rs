@@ -58,6 +58,9 @@ pub struct Config {
     pub least_coded_bytes: u64,
     /// A transaction with more pieces than this is staged in several records.
     pub record_pieces: usize,
+    /// A small box with fewer runs than this is committed as runs: a tile takes about as long to apply,
+    /// and is harder to compact.
+    pub least_tile_runs: u64,
     /// How fast the background scrub reads.
     pub scrub_bytes_per_s: u64,
     /// How long it rests before each pass.
@@ -84,6 +87,7 @@ impl Config {
             least_coded_bytes: 512 << 10,
             // Every other commit waits while a record is logged and applied.
             record_pieces: MAX_COMMIT_PIECES / 8,
+            least_tile_runs: 32,
             scrub_bytes_per_s: 16 << 20,
             scrub_rest: Duration::from_secs(300),
         }

@@ -202,6 +202,7 @@ impl Cluster {
         let usual = saltpan_engine::Config::new(NodeId(number as u32), address(number), 2 << 20);
         saltpan_engine::Config {
             record_pieces: if self.scenario.has_batches { 64 } else { usual.record_pieces },
+            least_tile_runs: 0,
             domain: format!("rack-{}", number % self.scenario.domains),
             layout: self.scenario.layout,
             data_shards: self.scenario.data_shards,

@@ -239,7 +239,14 @@ fn a_watch_returns_as_soon_as_its_answer_changes() {
                 let ranges =
                     vec![Declared { array: array.id, intent: Intent::Write(Index::default()) }];
                 let owner = LockOwner { pid: 1, thread };
-                let request = LockRequest { txn, user: operator(), owner, ranges, batch: None };
+                let request = LockRequest {
+                    txn,
+                    user: operator(),
+                    owner,
+                    ranges,
+                    batch: None,
+                    may_wait: false,
+                };
                 control.submit(Command::Lock(request), seconds(1)).await.unwrap().unwrap()
             };
             let (holder, waiter) = (agent.next_txn().unwrap(), agent.next_txn().unwrap());

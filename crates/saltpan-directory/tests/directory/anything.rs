@@ -68,6 +68,7 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
         Command::Drain { node, user: user(0) },
         Command::Undrain { node, user: user(0) },
         Command::Lock(LockRequest {
+            may_wait: false,
             txn: waiter,
             user: user(1),
             owner,

@@ -103,7 +103,14 @@ fn one_users_locks_take_a_bounded_memory_and_leave_room_for_others() {
         let (txn, owner) = (pool.txn(0), LockOwner { pid: 1, thread: next });
         let ranges = (next..next + count).map(|n| column(array, n)).collect();
         next += count;
-        pool.apply(Command::Lock(LockRequest { txn, user: user(uid), owner, ranges, batch: None }))
+        pool.apply(Command::Lock(LockRequest {
+            txn,
+            user: user(uid),
+            owner,
+            ranges,
+            batch: None,
+            may_wait: false,
+        }))
     };
     let taken = [1, 2, 3].map(|uid| (0..).take_while(|_| lock(uid, 4096).is_ok()).count());
     assert!((8..20).contains(&taken[0]) && taken[1] < taken[0] && taken[2] == 0, "{taken:?}");
@@ -203,7 +210,7 @@ proptest! {
                     let (txn, owner) = (pool.txn(0), LockOwner { pid: 1, thread });
                     asked.push((txn, index.clone()));
                     let ranges = vec![Declared { array, intent: Intent::Write(index) }];
-                    Command::Lock(LockRequest { txn, user: user(1), owner, ranges, batch: None })
+                    Command::Lock(LockRequest { txn, user: user(1), owner, ranges, batch: None, may_wait: false })
                 }
             };
             let mut restarted: Directory = codec::decode(&codec::encode(&pool.directory)).unwrap();

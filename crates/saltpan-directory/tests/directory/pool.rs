@@ -186,6 +186,7 @@ impl Pool {
     pub fn lock_as(&mut self, txn: TxnId, thread: u64, ranges: &[Declared]) -> Result<Applied> {
         let owner = LockOwner { pid: 7, thread };
         self.apply(Command::Lock(LockRequest {
+            may_wait: false,
             txn,
             user: user(1),
             owner,
@@ -211,7 +212,14 @@ impl Pool {
     pub fn lock_part(&mut self, batch: TxnId, node: u32, ranges: &[Declared]) -> TxnId {
         let (txn, ranges, batch) = (self.txn(node), ranges.into(), Some(batch));
         let owner = LockOwner { pid: 9, thread: txn.sequence };
-        self.must(Command::Lock(LockRequest { txn, user: user(1), owner, ranges, batch }));
+        self.must(Command::Lock(LockRequest {
+            txn,
+            user: user(1),
+            owner,
+            ranges,
+            batch,
+            may_wait: false,
+        }));
         txn
     }
 

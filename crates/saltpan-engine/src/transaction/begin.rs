@@ -10,15 +10,19 @@ use saltpan_proto::{
     Access, ArrayId, ArrayInfo, ArraySpec, Declared, Error, Index, Intent, Opened, Result,
     Selection, TxnId, User, Version, check_ranges,
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::begin_query::{ask_at, ask_in_batch};
+use super::commit::CROWDED_PAUSE;
 use super::deferred_lock::DeferredLock;
 use super::outgoing::Outgoing;
 use super::{ArrayMap, Draft, OpenRange, Role, Transaction};
 use crate::calls::{Backoff, unexpected};
 use crate::membership::{Floor, Job, refresh_membership};
 use crate::node::{Node, PATIENCE};
+
+/// The longest that a begin lets compaction go first, while the directory is short of memory.
+const WAIT_FOR_COMPACTION: std::time::Duration = std::time::Duration::from_secs(20);
 
 /// What a program asks for at begin.
 #[derive(Clone, Debug)]
@@ -41,7 +45,7 @@ pub struct BeginRequest {
 impl BeginRequest {
     fn lock_request(&self, txn: TxnId) -> LockRequest {
         let Self { user, owner, ranges, batch, .. } = self.clone();
-        LockRequest { txn, user, owner, ranges, batch }
+        LockRequest { txn, user, owner, ranges, batch, may_wait: false }
     }
 
     fn any(&self, test: fn(&Intent) -> bool) -> bool {
@@ -340,11 +344,22 @@ async fn lock(
     let granted = |version, floor, begun| {
         Ok(Some(Footing { job: Some(job), at: Some(version), floor, begun }))
     };
-    match node.submit(Command::Lock(request.lock_request(txn))).await? {
-        Applied::Granted(version) => return granted(version, floor, None),
-        Applied::Begun(begun) => return granted(begun.version, floor, Some(begun)),
-        Applied::Queued => {}
-        other => return Err(unexpected(other)),
+    let most_wait = Instant::now() + WAIT_FOR_COMPACTION;
+    let insist_at = leave_queue_at.map_or(most_wait, |deadline| deadline.min(most_wait));
+    loop {
+        let may_wait = Instant::now() + CROWDED_PAUSE < insist_at;
+        match node
+            .submit(Command::Lock(LockRequest { may_wait, ..request.lock_request(txn) }))
+            .await?
+        {
+            Applied::Granted(version) => return granted(version, floor, None),
+            Applied::Begun(begun) => return granted(begun.version, floor, Some(begun)),
+            Applied::Queued => break,
+            Applied::Crowded => node.count("begins_held_back", 1),
+            other => return Err(unexpected(other)),
+        }
+        sleep(CROWDED_PAUSE).await;
+        floor = node.pins.floor();
     }
     // The floor moves up with each answer, so that a long wait does not hold up collection.
     loop {

@@ -25,7 +25,7 @@ const LAST_WORD: Duration = Duration::from_millis(700);
 /// An abort waits this long for its locks to be freed; after that they are freed in the background.
 const ABORT_WITHIN: Duration = Duration::from_secs(5);
 /// The pause before a record for which the directory had no room is sent again.
-const CROWDED_PAUSE: Duration = Duration::from_millis(400);
+pub(super) const CROWDED_PAUSE: Duration = Duration::from_millis(400);
 /// Longer than an end call, whose own deadline cuts the wait for a record's answer short.
 const UNTIL_STOPPED: Duration = Duration::from_secs(60);
 
@@ -283,7 +283,12 @@ fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
     };
     let writes: Vec<_> = (txn.ranges.iter().filter(|range| range.intent.writes()))
         .map(|range| {
-            let (pieces, tiles) = range.draft.pieces(&range.opened, start_of, pieces_left)?;
+            let (pieces, tiles) = range.draft.pieces(
+                &range.opened,
+                start_of,
+                txn.node.config.least_tile_runs,
+                pieces_left,
+            )?;
             pieces_left = pieces_left.saturating_sub(pieces.len() + tiles.len());
             Ok(ArrayWrite {
                 array: range.opened.array.id,

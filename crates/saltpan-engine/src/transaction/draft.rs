@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use rangemap::RangeMap;
 use saltpan_codec::Grain;
 use saltpan_proto::{
-    BLOCK_BYTES, Error, ExtentId, Grid, Opened, PAGE_BYTES, Piece, Result, Source, TOO_MANY_PIECES,
-    Tile,
+    BLOCK_BYTES, Error, ExtentId, FRAME_BYTES, Grid, Opened, PAGE_BYTES, Piece, Result, Source,
+    TOO_MANY_PIECES, Tile,
 };
 
 use super::edge_copier::EdgeCopier;
@@ -284,11 +284,15 @@ impl Draft {
         &self,
         opened: &Opened,
         start_of: impl Fn(ExtentId) -> Source,
+        least_tile_runs: u64,
         most: usize,
     ) -> Result<(Vec<Piece>, Vec<Tile>)> {
         let Opened { array, selection, .. } = opened;
         let (grid, mut zeros_left) = (Grid::of(&array.spec), MAX_MAPPED_ZEROS_BYTES);
-        let whole = grid.tile_of(selection, Source::Hole).filter(|_| !selection.is_contiguous());
+        let is_small = selection.run_count() < least_tile_runs && selection.len() < FRAME_BYTES;
+        let whole = grid
+            .tile_of(selection, Source::Hole)
+            .filter(|_| !selection.is_contiguous() && !is_small);
         let (mut pieces, mut tiles) = (Vec::new(), Vec::new());
         let mut push = |packed: Range<u64>, source: Source| {
             let tile =

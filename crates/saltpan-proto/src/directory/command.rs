@@ -116,6 +116,8 @@ pub struct LockRequest {
     pub ranges: Vec<Declared>,
     /// The batch of which it is a part.
     pub batch: Option<TxnId>,
+    /// Whether it may be answered [`Applied::Crowded`], to let compaction go first.
+    pub may_wait: bool,
 }
 
 /// The record of one transaction.
