@@ -17,7 +17,7 @@ NEED_ROOT := $(if $(filter 0,$(shell id -u)),,-- --skip users::)
 # Cargo would otherwise take make's two jobs for its own limit.
 APART := MAKEFLAGS= MFLAGS=
 
-.PHONY: test test-rust test-python test-hostile test-mpi test-planted lint lint-rust lint-python lint-deploy format demo install wheel packages
+.PHONY: test test-rust test-python test-hostile test-mpi test-planted lint lint-rust lint-python lint-deploy format demo docs install wheel packages
 
 test: packages
 	$(MAKE) -j2 --keep-going --output-sync=target test-rust test-python test-planted
@@ -69,6 +69,15 @@ demo: install
 install: $(VENV)/locked
 	@echo "Building saltpan. The first time takes a few minutes."
 	$(APART) $(BIN)/pip install --quiet --no-build-isolation --no-deps --force-reinstall .
+
+# The documentation site, into out/site. A broken link fails it.
+docs: $(VENV)/site/locked
+	PATH="$(abspath $(VENV))/site/bin:$$PATH" NO_MKDOCS_2_WARNING=1 mkdocs build
+
+$(VENV)/site/locked: docs/site/requirements.txt
+	$(PYTHON) -m venv $(VENV)/site
+	$(VENV)/site/bin/pip install --quiet --requirement $<
+	touch $@
 
 # dist/saltpan-*-manylinux_2_28_*.whl, which runs on RHEL 8 and anything newer.
 wheel:

@@ -1,7 +1,7 @@
 /* Heat spreading over a plate that need not fit in memory. Each step is one transaction, so if the
  * program is killed, running it again carries on from the last step that it committed.
  *
- *     cc -O2 heat.c $(pkg-config --cflags --libs saltpan) -o heat
+ *     cc -O2 heat.c $(saltpan flags) -o heat
  *     saltpan exec --node 0 -- ./heat 8192 10
  */
 #include <saltpan.h>

@@ -1,7 +1,7 @@
 /* heat.c on many ranks. Each step is one batch, so a reader, or a restart after a crash, sees every
  * rank's rows at the same step. The ranks exchange no halos: they read them from the pool.
  *
- *     mpicc -O2 heat_mpi.c $(pkg-config --cflags --libs saltpan) -o heat_mpi
+ *     mpicc -O2 heat_mpi.c $(saltpan flags) -o heat_mpi
  *     mpiexec -n 2 saltpan exec --node 0 -- ./heat_mpi 8192 10 : \
  *             -n 2 saltpan exec --node 1 -- ./heat_mpi 8192 10
  */

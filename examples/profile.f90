@@ -1,7 +1,7 @@
 ! Fills an ocean field that need not fit in memory, takes its mean profile with whole-array
 ! expressions, and appends that to a shared log. Any number of these can append at once.
 !
-!     gfortran -O2 profile.f90 $(pkg-config --cflags --libs saltpan-fortran) -o profile
+!     gfortran -O2 $(saltpan flags --fortran) profile.f90 -o profile
 !     saltpan exec --node 0 -- ./profile
 program profile
   use, intrinsic :: iso_fortran_env, only: int64, real32, real64

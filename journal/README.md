@@ -55,6 +55,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [views-and-the-process](views-and-the-process.md) | How does a view stay right beside RDMA, `closerange` and `fork`? |
 | [fork-copy-on-write](fork-copy-on-write.md) | How does a forked child keep bytes that its parent overwrites and never commits? |
 | [system-calls-on-views](system-calls-on-views.md) | How can a view be handed to anything, and any allocation spill? |
+| [mpi-on-views](mpi-on-views.md) | How is every MPI call made right on a view? |
 | [any-order](any-order.md) | How does a view serve a walk along time, or random points, without a cliff? |
 | [many-threads](many-threads.md) | How does one pager keep up with many threads, on a large node and on a small one? |
 | [view-window](view-window.md) | Which blocks does a view keep mapped? |

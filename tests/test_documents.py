@@ -18,7 +18,12 @@ FENCE = re.compile(r"^( *)```(\w+)\n(.*?)^\1```", re.MULTILINE | re.DOTALL)
 RUNNABLE = re.compile(r"^saltpan (?:import|export|ls)\b.*", re.MULTILINE)
 README = ROOT / "README.md"
 MANUALS = [README, *sorted(ROOT.glob("docs/*.md"))]
-PAGES = [*MANUALS, ROOT / "CHANGELOG.md", *sorted(ROOT.glob("journal/*.md"))]
+PAGES = [
+    *MANUALS,
+    ROOT / "CHANGELOG.md",
+    ROOT / "CONTRIBUTING.md",
+    *sorted(ROOT.glob("journal/*.md")),
+]
 DOCUMENTS = [page for page in MANUALS if "```python" in page.read_text()]
 
 
@@ -49,26 +54,39 @@ def test_the_example_runs(stand_ins, example):
     print(stand_ins.command("exec", "--node", 1, "--", sys.executable, example).stdout)
 
 
-def test_the_readmes_commands_run(public_dir):
-    blocks = [body for _, language, body in FENCE.findall(README.read_text()) if language == "sh"]
+def shell_blocks(document):
+    return [body for _, language, body in FENCE.findall(document.read_text()) if language == "sh"]
+
+
+def test_the_readme_and_then_the_guide_run_on_one_pool(public_dir):
     # The tests are already inside `make test` and after `pip install`, and test_campaign.py runs
     # the demo. So make only says what it would do.
-    script = re.sub("(?m)^pip .*", "", "".join(blocks)).replace("make ", "make --dry-run ")
+    readme = re.sub("(?m)^(pip|python3 -m venv) .*", "", "".join(shell_blocks(README)))
+    readme = readme.replace("make ", f"make --dry-run -C {ROOT} ")
     stand_ins = StandIns(public_dir / "readme-pool")
     env = stand_ins.env | {"USER": f"{public_dir.name}/readme"}
+
+    def follow(script, document):
+        options = {"cwd": public_dir, "env": env, "capture_output": True, "text": True}
+        done = subprocess.run(["sh", "-ec", script], input=program_of(document), **options)
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+    guide = ROOT / "docs/guide.md"
     try:
-        done = subprocess.run(
-            ["sh", "-ec", script],
-            input=program_of(README),
-            cwd=ROOT,
-            env=env,
-            capture_output=True,
-            text=True,
-        )
+        assert "\n14.039" in follow(readme, README)
+        follow(shell_blocks(guide)[0], guide)
+        for page in ("many-files", "mpi", "slow-jobs"):
+            follow("saltpan exec --node 0 -- python", ROOT / f"docs/{page}.md")
     finally:
         stand_ins.command("down", check=False)
-    assert done.returncode == 0, done.stderr
-    assert "\n14.039" in done.stdout
+
+
+def test_the_mpi_pages_job_runs_on_several_ranks(stand_ins, public_dir):
+    page = ROOT / "docs/mpi.md"
+    (public_dir / "job.py").write_text(program_of(page))
+    [command] = re.findall("(?m)^mpiexec .*", shell_blocks(page)[0])
+    subprocess.run(command, shell=True, cwd=public_dir, env=stand_ins.env, check=True)
 
 
 @pytest.mark.parametrize("page", MANUALS, ids=lambda page: page.name)
@@ -85,8 +103,7 @@ def test_every_command_and_option_exists(page):
 
 def code_of(page):
     text = page.read_text()
-    blocks = [body for _, language, body in FENCE.findall(text) if language == "sh"]
-    return "\n".join(blocks + re.findall("`([^`\n]*)`", FENCE.sub("", text)))
+    return "\n".join(shell_blocks(page) + re.findall("`([^`\n]*)`", FENCE.sub("", text)))
 
 
 def anchors_of(page):

@@ -32,12 +32,12 @@ def explain(error: BaseException) -> None:
 
 @contextlib.contextmanager
 def pinned(part: _ArrayT) -> Iterator[_ArrayT]:
-    """Keep part of a view in memory, for a call that holds on to its pages.
+    """Keep part of a view in memory, for the kernel or a device.
 
         with temp.read() as x, saltpan.pinned(x[k]) as plane:
-            window = MPI.Win.Create(plane)
+            file.write(plane)
 
-    Under `saltpan exec`, files, sockets and MPI's common calls need no pin.
+    MPI needs no pin, and under `saltpan exec` neither do files and sockets.
     All from its first byte to its last is pinned, so that must fit in the node's memory. A spilled
     temporary can be pinned too. An ordinary array is passed through.
     """
