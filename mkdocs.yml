@@ -33,6 +33,7 @@ plugins:
           paths: [python]
           options:
             docstring_style: google
+            docstring_section_style: list
             heading_level: 3
             members_order: source
             filters: ["!^_"]
@@ -45,7 +46,7 @@ plugins:
             line_length: 88
 
 nav:
-  - README.md
+  - Overview: README.md
   - For scientists:
       - Tutorial: docs/tutorial.md
       - Python guide: docs/guide.md

@@ -64,4 +64,3 @@ It remains as a second defence, for a static MPI library, and lets a window be l
 We first turned it off in UCX too, with `UCX_TLS=^cma`. One run of the suite then hung in `MPI_Finalize`. A plain C program without saltpan showed why:
 UCX falls back on TCP within the machine, and MPICH 4.0 then hung in 10 runs of 25 and took 52 to 95 ms for what took 12 to 24. That setting is gone.
 
-FIGURES

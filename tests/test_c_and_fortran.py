@@ -93,6 +93,13 @@ def test_the_mpi_example_publishes_whole_steps(build, stand_ins, pool):
     assert pool.open("heat/step")[0] == 6
 
 
+def test_an_mpi_program_that_cannot_find_the_wrappers_is_told(build, stand_ins):
+    command = [BIN / "mpiexec", "-n", "1", build("examples/heat_mpi.c", static=True), "9", "1"]
+    done = subprocess.run(command, env=stand_ins.env, capture_output=True, text=True)
+    assert done.returncode != 0
+    assert "saltpan exec -- PROGRAM" in done.stderr
+
+
 @pytest.mark.parametrize(("umask", "mode"), [("077", 0o600), ("002", 0o664)])
 def test_an_array_made_from_c_follows_the_umask(build, stand_ins, pool, umask, mode):
     script = f'umask {umask} && exec "$0" 3 0'

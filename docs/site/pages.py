@@ -62,7 +62,9 @@ def _page(name):
         return _page(f"{name}/README.md")
     if path.is_dir():
         names = sorted(each.name for each in path.iterdir() if each.name[0] not in "._")
-        return f"{UNSEARCHED}# {name}\n\n" + "".join(f"- [{each}]({each})\n" for each in names)
+        # Links to its folders would bring in the whole repository.
+        items = [f"{each}/" if (path / each).is_dir() else f"[{each}]({each})" for each in names]
+        return f"{UNSEARCHED}# {name}\n\n" + "".join(f"- {item}\n" for item in items)
     if path.suffix == ".md":
         return SEARCHED_LAST * name.startswith("journal/") + path.read_text()
     return f"{UNSEARCHED}# {name}\n\n``````{path.suffix[1:]}\n{path.read_text()}\n``````\n"

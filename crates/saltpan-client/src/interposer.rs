@@ -3,7 +3,7 @@
 //! A program that was not started by `saltpan exec` has it loaded when it connects. That is too late
 //! for system calls and `malloc`, but not for MPI, which would otherwise lose bytes silently.
 
-use std::ffi::{CStr, CString, OsStr, c_void};
+use std::ffi::{CStr, CString, OsStr, OsString, c_void};
 use std::ops::Range;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
@@ -12,7 +12,7 @@ use std::sync::OnceLock;
 use saltpan_proto::preload::{Client, Interface, SYMBOL};
 
 use crate::view::view_before;
-use crate::{PinnedSpan, Pool};
+use crate::{Error, PinnedSpan, Pool, Result};
 
 /// The library's path, in place of the one that was installed with this one; or `none`.
 const PATH_VARIABLE: &str = "SALTPAN_PRELOAD";
@@ -21,9 +21,14 @@ const NAMES: [&str; 3] = ["_preload.abi3.so", "../_preload.abi3.so", "libsaltpan
 
 static LOADED_LATE: OnceLock<Option<&'static Interface>> = OnceLock::new();
 
+fn symbol(name: &CStr) -> *mut c_void {
+    // SAFETY: looking a name up has no other effect.
+    unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) }
+}
+
 fn find() -> Option<&'static Interface> {
     // SAFETY: a symbol of this name is an interface, in a library that is never unloaded.
-    unsafe { libc::dlsym(libc::RTLD_DEFAULT, SYMBOL.as_ptr()).cast::<Interface>().as_ref() }
+    unsafe { symbol(SYMBOL).cast::<Interface>().as_ref() }
 }
 
 /// The library, if the process started with it.
@@ -41,21 +46,28 @@ fn interface() -> Option<&'static Interface> {
     preloaded().or_else(|| *LOADED_LATE.get()?)
 }
 
-pub(crate) fn connect(pool: &Pool) {
-    let Some(interface) = preloaded().or_else(|| *LOADED_LATE.get_or_init(load)) else { return };
-    let node_memory_bytes = pool.memory_bytes() as usize;
-    (interface.connect)(Client { pin, unpin, node_memory_bytes, is_preloaded: is_preloaded() });
+/// Fails if the program has MPI, and the library is neither to be found nor turned off.
+pub(crate) fn connect(pool: &Pool) -> Result<()> {
+    let chosen = std::env::var_os(PATH_VARIABLE).filter(|path| !path.is_empty());
+    let is_off = chosen.as_ref().is_some_and(|path| path == "none");
+    let late = || *LOADED_LATE.get_or_init(|| (!is_off).then(|| load(chosen))?);
+    if let Some(interface) = preloaded().or_else(late) {
+        let node_memory_bytes = pool.memory_bytes() as usize;
+        (interface.connect)(Client { pin, unpin, node_memory_bytes, is_preloaded: is_preloaded() });
+    } else if !is_off && !symbol(c"PMPI_Comm_rank").is_null() {
+        let remedy = "this program has MPI, which needs libsaltpan_preload.so to use views; start \
+            it with `saltpan exec -- PROGRAM`";
+        return Err(Error::BadValue(remedy.into()));
+    }
+    Ok(())
 }
 
-fn load() -> Option<&'static Interface> {
-    let path = match std::env::var_os(PATH_VARIABLE).filter(|path| !path.is_empty()) {
-        Some(path) if path == "none" => return None,
-        Some(path) => PathBuf::from(path),
-        None => {
-            let dir = own_dir()?;
-            NAMES.iter().map(|name| dir.join(name)).find(|path| path.is_file())?
-        }
+fn load(chosen: Option<OsString>) -> Option<&'static Interface> {
+    let installed = || {
+        let dir = own_dir()?;
+        NAMES.iter().map(|name| dir.join(name)).find(|path| path.is_file())
     };
+    let path = chosen.map(PathBuf::from).or_else(installed)?;
     let path = CString::new(path.into_os_string().into_vec()).ok()?;
     // SAFETY: loading it runs nothing that changes the process.
     unsafe {

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use libc::FILE;
 
-use crate::syscalls::{in_view, is_seekable, write_at_once};
+use crate::syscalls::{appends, in_view, is_seekable, write_whole_if};
 use crate::{bounce, loaded, next};
 
 type Transfer = unsafe extern "C-unwind" fn(*mut FILE, *mut c_void, isize) -> isize;
@@ -43,6 +43,7 @@ unsafe extern "C-unwind" fn write(file: *mut FILE, from: *mut c_void, len: isize
         let next = std::mem::transmute::<usize, Transfer>(WRITE.load(SeqCst));
         let Some(parts) = in_view(from, len as usize) else { return next(file, from, len) };
         let write = |from, len, _| next(file, from, len as isize);
-        write_at_once(libc::fileno(file), &parts, write).max(0)
+        // Every byte must pass through `next`, which keeps the stream's own note of its position.
+        write_whole_if(|| appends(libc::fileno(file)), &parts, write).max(0)
     }
 }

@@ -42,7 +42,7 @@ pub fn is_seekable(file: c_int) -> bool {
 ///
 /// # Safety
 /// The parts must be readable.
-pub unsafe fn write_at_once(
+unsafe fn write_at_once(
     file: c_int,
     parts: &[iovec],
     mut write: impl FnMut(Buffer, usize, usize) -> isize,
@@ -77,24 +77,24 @@ pub unsafe fn write_at_once(
 }
 
 /// Linux then appends whatever place a call names.
-fn appends(file: c_int) -> bool {
+pub fn appends(file: c_int) -> bool {
     // SAFETY: this only asks.
     let flags = unsafe { libc::fcntl(file, libc::F_GETFL) };
     flags >= 0 && flags & libc::O_APPEND != 0
 }
 
-/// For a call that names a place in the file.
+/// Writes in one call if that `is_needed`, and otherwise in pieces.
 ///
 /// # Safety
 /// The parts must be readable.
-unsafe fn write_at(
-    is_whole: impl FnOnce() -> bool,
+pub unsafe fn write_whole_if(
+    is_needed: impl FnOnce() -> bool,
     parts: &[iovec],
     write: impl FnMut(Buffer, usize, usize) -> isize,
 ) -> isize {
     // SAFETY: the caller's promise.
     unsafe {
-        match bounce::total_bytes(parts) > bounce::PIECE_BYTES && is_whole() {
+        match bounce::total_bytes(parts) > bounce::PIECE_BYTES && is_needed() {
             true => bounce::write_whole(parts, write).unwrap_or(-1),
             false => bounce::write(parts, write),
         }
@@ -129,7 +129,7 @@ interpose! {
     }
     ["pwrite", "pwrite64"] next(file: c_int, from: Buffer, len: usize, at: off_t) -> isize {
         let Some(parts) = in_view(from, len) else { return next(file, from, len, at) };
-        write_at(|| appends(file), &parts, |from, len, done| next(file, from, len, after(at, done)))
+        write_whole_if(|| appends(file), &parts, |from, len, done| next(file, from, len, after(at, done)))
     }
     ["readv"] next(file: c_int, list: *const iovec, count: c_int) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count) };
@@ -146,7 +146,7 @@ interpose! {
     ["pwritev", "pwritev64"] next(file: c_int, list: *const iovec, count: c_int, at: off_t) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count, at) };
         let write = |from, len, done| next(file, &one(from, len), 1, after(at, done));
-        write_at(|| appends(file), parts, write)
+        write_whole_if(|| appends(file), parts, write)
     }
     ["preadv2", "preadv64v2"]
     next(file: c_int, list: *const iovec, count: c_int, at: off_t, flags: c_int) -> isize {
@@ -158,7 +158,7 @@ interpose! {
     next(file: c_int, list: *const iovec, count: c_int, at: off_t, flags: c_int) -> isize {
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count, at, flags) };
         let write = |from, len, done| next(file, &one(from, len), 1, after(at, done), flags);
-        write_at(|| at < 0 || flags & libc::RWF_APPEND != 0 || appends(file), parts, write)
+        write_whole_if(|| at < 0 || flags & libc::RWF_APPEND != 0 || appends(file), parts, write)
     }
     ["getrandom"] next(to: Buffer, len: usize, flags: c_int) -> isize {
         let Some(parts) = in_view(to, len) else { return next(to, len, flags) };

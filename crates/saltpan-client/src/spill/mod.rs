@@ -21,7 +21,7 @@ type Address = *mut c_void;
 /// From now on, has the node of `pool` account for this process's large allocations. The caller must
 /// have [`preload::HeapOnly`] as its global allocator.
 pub fn start(pool: &Pool) -> Result<()> {
-    interposer::connect(pool);
+    interposer::connect(pool)?;
     claim::start(pool)?;
     malloc::install();
     Ok(())
