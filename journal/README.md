@@ -74,6 +74,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [datasets](datasets.md) | How do netCDF, Zarr and xarray map onto arrays? |
 | [joining-files](joining-files.md) | How are thousands of files loaded as one dataset, by many processes? |
 | [read-back-rule](read-back-rule.md) | What makes a join or an append right, whatever the files' encodings? |
+| [housekeeping](housekeeping.md) | How do dates, shortening, restoring and backups work, and who frees a dead import? |
 | [ordinary-programs](ordinary-programs.md) | Do programs that we did not write run unchanged, and how fast? |
 | [fill-value](fill-value.md) | How does the map tell unwritten bytes from written zeros? |
 | [xarray-writes](xarray-writes.md) | How do we stop finding wrong values in the conversions for xarray? |

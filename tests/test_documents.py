@@ -1,7 +1,7 @@
 """The documents' snippets and the Python examples run, and all that the documents point at exists.
 
 A document's Python snippets are one program, attached to a node of a fresh pool. Lines of its
-shell snippets that import, export or list are run in their turn.
+shell snippets that work on arrays are run in their turn.
 """
 
 import re
@@ -15,7 +15,9 @@ from standins import COMMAND, StandIns
 
 ROOT = Path(__file__).parent.parent
 FENCE = re.compile(r"^( *)```(\w+)\n(.*?)^\1```", re.MULTILINE | re.DOTALL)
-RUNNABLE = re.compile(r"^saltpan (?:import|export|ls)\b.*", re.MULTILINE)
+RUNNABLE = re.compile(
+    r"^saltpan (?:import|export|ls|mv|truncate|restore --snapshot)\b.*", re.MULTILINE
+)
 README = ROOT / "README.md"
 MANUALS = [README, *sorted(ROOT.glob("docs/*.md"))]
 PAGES = [

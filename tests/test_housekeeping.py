@@ -1,15 +1,22 @@
 """Listing, moving, shortening, restoring and backing up, and what a dead import leaves."""
 
+import os
+import re
+import subprocess
+import textwrap
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 
+import numpy as np
 import pytest
 import xarray as xr
+from numpy.testing import assert_array_equal
 
 import saltpan
-from saltpan import _staging
+from saltpan import _staging, housekeeping
 from saltpan.pool import STAGING_PREFIX
 from saltpan.xarray import write_dataset
-from standins import MIB, wait_until
+from standins import MIB, NOBODY, noise, wait_until
 
 
 def now():
@@ -109,3 +116,170 @@ def test_notebooks_show_arrays_and_pools_and_run_nobodys_script(pool):
         assert "<script>" not in html
     pool.delete(array.name)
     assert array._repr_html_() is None
+
+
+def test_a_dataset_is_shortened_at_once_and_can_grow_again(stand_ins, pool):
+    dataset = xr.Dataset({"v": (("t", "x"), np.arange(12.0).reshape(4, 3))}, {"t": [1, 2, 3, 4]})
+    write_dataset(dataset, "d", pool=pool)
+    v, before = pool.open("d/v"), pool.snapshot("d")
+    with v.update(np.s_[3:, :1]), pytest.raises(saltpan.Unavailable, match="being written"):
+        housekeeping.truncate(pool, "d", 2, along="t")
+    assert len(pool.open("d/t")) == 4
+    with v.update(np.s_[:2]):
+        stand_ins.command("truncate", "d", 2, "--along", "t")
+        assert v.wait_for_change(0, since=before.version, timeout=0)
+    xr.testing.assert_identical(
+        xr.load_dataset("d", engine="saltpan", pool=pool), dataset.head(t=2)
+    )
+    assert_array_equal(before["d/v"][:], dataset.v)
+    with v.append(1).copying():
+        pass
+    assert np.isnan(stand_ins.connect(1).open("d/v")[2]).all(), "rows that were cut must not return"
+    for args in (["d", 1], ["d", 1, "--along=x"], ["d/v", 4], ["d/v", -1]):
+        assert stand_ins.command("truncate", *args, check=False).stderr.count("\n") == 1
+    assert v.shape == (3, 3)
+
+
+def test_only_those_who_may_shorten_or_restore_an_array_can(stand_ins, pool, second_user):
+    pool.create("d/v", 2, mode=0o644)[:] = 1
+    pool.create_snapshot("s", "d")
+    code = """
+        def tried(call, *args, **options):
+            try:
+                return call(*args, **options)
+            except saltpan.PermissionDenied:
+                return "denied"
+        print(tried(pool.open("d/v").truncate, 1), tried(restore_snapshot, pool, "s"))
+        print(tried(restore_snapshot, pool, "s", "d", to=sys.argv[1]))
+    """
+    code = "from saltpan.housekeeping import *\n" + textwrap.dedent(code)
+    become = f"os.setgid({second_user}); os.setuid({second_user}); pool = saltpan.connect()\n"
+    code = code.replace("def tried", become + "def tried")
+    assert stand_ins.run(0, code, "mine").split() == ["denied", "denied", "['mine/v']"]
+    assert pool.open("mine/v").owner == second_user
+    pool.chmod("d/v", 0o600)
+    assert stand_ins.run(0, code, "stolen").split() == ["denied"] * 3
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("SALTPAN_EXAMPLES", "3"))))
+def test_random_writes_cuts_and_restores_match_numpy(stand_ins, pool, seed):
+    rng, other = np.random.default_rng(seed), stand_ins.connect(1)
+    model, kept = np.full((8, 96, 1024), 7 * (seed % 2), "i4"), {}
+    array = pool.create("d/v", model.shape, "i4", fill_value=model.flat[0])
+    for step in range(40):
+        match rng.integers(8):
+            case 0:
+                model = model[: rng.integers(len(model) + 1)].copy()
+                array.truncate(len(model))
+            case 1:
+                more = np.full((rng.integers(1, 6), *model.shape[1:]), array.fill_value)
+                with array.append(len(more)).copying() as transaction:
+                    more[0] = step
+                    transaction.write_from(more[0])
+                model = np.concatenate([model, more])
+            case 2:
+                pool.create_snapshot(f"s{step}", "d")
+                kept[f"s{step}"] = model.copy()
+            case 3 if kept:
+                housekeeping.restore_snapshot(pool, name := str(rng.choice(list(kept))))
+                array, model = pool.open("d/v"), kept[name].copy()
+                if rng.integers(2):
+                    pool.delete_snapshot(name)
+                    del kept[name]
+            case _:
+                box = tuple(slice(*np.sort(rng.integers(n + 1, size=2))) for n in model.shape)
+                box = box[: rng.integers(1, 4)]
+                array[box] = model[box] = rng.integers(2**31, size=model[box].shape) * (
+                    step % 5 > 0
+                )
+        assert_array_equal(other.open("d/v")[:], model)
+    for name, then in kept.items():
+        assert_array_equal(other.open_snapshot(name)["d/v"][:], then)
+
+
+def test_a_restore_shares_flash_which_outlasts_the_snapshot_and_two_nodes(start_pool):
+    stand_ins = start_pool(8)
+    pool, data = stand_ins.connect(), noise(0, 32 * MIB)
+    pool.create("d/v", data.size, "u1", attrs={"then": 1}, mode=0o640)[:] = data
+    pool.create_snapshot("s", "d")
+    pool.delete("d/v")
+    pool.create("d/later", 1)
+    written = stand_ins.total("flash_written_bytes")
+    for _ in range(20):  # More arrays than may share a series at once.
+        housekeeping.restore_snapshot(pool, "s")
+    assert stand_ins.total("flash_written_bytes") - written < data.size / 4
+    restored = pool.open("d/v")
+    assert (pool.list(), restored.mode, restored.attrs) == (["d/later", "d/v"], 0o640, {"then": 1})
+    pool.delete_snapshot("s")
+    stand_ins.kill(6, 7, wipe=True)
+    wait_until(lambda: stand_ins.status()["under_protected_bytes"], "the loss to be noticed")
+    stand_ins.up()
+    stand_ins.wait_for_health()
+    stand_ins.kill(0, 1, wipe=True)
+    survivor = stand_ins.connect(5)
+    assert_array_equal(survivor.open("d/v")[:], data)
+    survivor.delete("d/v")
+    wait_until(lambda: stand_ins.total("flash_used_bytes") < MIB, "the flash to be freed")
+
+
+def test_bytes_that_too_many_arrays_share_are_copied(pool):
+    pool.create("d/v", (3, 5))[:] = values = np.arange(15.0).reshape(3, 5)
+    pool.create_snapshot("s", "d")
+    for number in range(17):
+        housekeeping.restore_snapshot(pool, "s", "d", to=f"copy{number}")
+    assert_array_equal(pool.open("copy16/v")[:], values)
+
+
+def described(pool):
+    return [
+        (
+            a.name,
+            a.shape,
+            a.dtype,
+            repr(a.attrs),
+            repr(a.fill_value),
+            a.owner,
+            a.mode,
+            a[...].tobytes(),
+        )
+        for a in map(pool.open, pool.list())
+    ]
+
+
+def test_the_runbooks_backup_comes_back_exactly_in_another_pool(
+    stand_ins, pool, start_pool, tmp_path
+):
+    runbook = (Path(__file__).parent.parent / "docs/runbook.md").read_text()
+    section = runbook.partition("## Backup and restore")[2].partition("\n## ")[0]
+    back_up, restore = re.findall(r"```sh\n(.*?)```", section, re.DOTALL)
+
+    def run(script, on):
+        env = on.env | {"BACKUPS": str(tmp_path)}
+        return subprocess.run(["sh", "-ec", script], env=env, capture_output=True, text=True)
+
+    attrs = {"scale_factor": np.float32(0.1), "raw": b"\0"}
+    field = pool.create(
+        "a/field", (5, 1024, 1024), ">f4", fill_value=np.nan, attrs=attrs, mode=0o600
+    )
+    field[1], field[3] = noise(0, MIB).reshape(1024, 1024), 0
+    pool.create("b/records", 3, [("n", "i2"), ("é", "U3")])[1] = (5, "abc")
+    pool.create("b/empty", (0, 3))
+    pool.create("step", (), "M8[s]")[()] = np.datetime64("2031-01-01")
+    if os.geteuid() == 0:
+        field.chown(NOBODY)
+    expected = described(pool)
+    pool.create("scratch", 1, scratch=True)
+    assert run(back_up, stand_ins).stderr == ""
+    (folder,) = tmp_path.iterdir()
+    assert_array_equal(np.load(folder / "0.npy"), field[:])
+
+    fresh = start_pool(3)
+    whole = (folder / "0.npy").read_bytes()
+    for damaged in (whole[:-1], whole[:-1] + b"\1"):
+        (folder / "0.npy").write_bytes(damaged)
+        assert "0.npy, the backup of 'a/field', is damaged" in run(restore, fresh).stderr
+        assert fresh.connect().list() == []
+    (folder / "0.npy").write_bytes(whole)
+    assert run(restore, fresh).stderr == ""
+    assert described(fresh.connect()) == expected
+    assert "exists" in run(restore, fresh).stderr

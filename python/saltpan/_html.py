@@ -21,13 +21,12 @@ _STYLE = """<style>
 .saltpan header { padding: 2px 0 4px; margin-bottom: 4px; border-bottom: 1px solid #8886 }
 .saltpan summary { cursor: pointer; padding: 2px 0 }
 .saltpan .dim { opacity: .7; margin-left: .6em }
-div.saltpan table { margin: 2px 0 6px; border: 0; border-collapse: collapse; table-layout: auto;
-  color: inherit; font-size: inherit }
-div.saltpan details table { margin-left: 1.1em }
-div.saltpan table tbody tr:is(*, :hover):nth-child(n) { background: none }
-div.saltpan table tr :is(td, th) { padding: 1px 1.4em 1px 0; border: 0; text-align: left;
-  vertical-align: top; max-width: none; overflow-wrap: anywhere }
-div.saltpan table tr th { font-weight: normal; opacity: .7; white-space: nowrap }
+.saltpan table { margin: 2px 0 6px !important; table-layout: auto !important; color: inherit }
+.saltpan details table { margin-left: 1.1em !important }
+.saltpan tr { background: none !important }
+.saltpan :is(td, th) { padding: 1px 1.4em 1px 0 !important; text-align: left !important;
+  vertical-align: top !important; border: 0; overflow-wrap: anywhere }
+.saltpan th { font-weight: normal !important; opacity: .7; white-space: nowrap !important }
 </style>"""
 
 

@@ -11,7 +11,7 @@ import hashlib
 import operator
 import os
 import secrets
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 from numpy.typing import NDArray
@@ -79,11 +79,13 @@ class Stage:
         names = {each.name: self._name + each.name.removeprefix(self.root) for each in arrays}
         present = {info.name: info for info in self.pool._arrays(self._name, with_attrs=False)}
         for hidden, name in names.items() if present else ():
-            _copy_access(
-                self.pool, hidden, [present[name]] if name in present else present.values()
-            )
+            copy_access(self.pool, hidden, [present[name]] if name in present else present.values())
+        self.rename(names, replacing)
+
+    def rename(self, names: Mapping[str, str], replacing: Iterable[str]) -> None:
+        """The arrays in `replacing` move under the claim, to be deleted with it."""
         away = {name: f"{self.claim}/old/{number}" for number, name in enumerate(replacing)}
-        self.pool.rename(away | names, self._copied_at)
+        self.pool.rename({**away, **names}, self._copied_at)
 
     @contextlib.contextmanager
     def copying_in(
@@ -223,7 +225,7 @@ def _claimed(pool: Pool, name: str, mode: int, timeout: float | None) -> Iterato
             return
 
 
-def _copy_access(pool: Pool, name: str, models: Iterable[Any]) -> None:
+def copy_access(pool: Pool, name: str, models: Iterable[Any]) -> None:
     """Open an array to nobody to whom any of the models is closed."""
     owners, groups, modes = zip(*((it.owner, it.group, it.mode) for it in models), strict=True)
     mode = functools.reduce(operator.and_, modes) | 0o600 * (len(modes) > 1)

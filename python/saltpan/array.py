@@ -96,7 +96,7 @@ class Array:
 
     @property
     def written_bytes(self) -> int:
-        """How many of its bytes have been written. Quotas count these, before compression."""
+        """The bytes that quotas count: those written, before compression, less runs of zeros."""
         return self._describe().written_bytes
 
     @property
@@ -220,10 +220,17 @@ class Array:
         declared = Range(self, "append", rows=operator.index(rows))
         return Transaction(self._client, [declared], timeout, single=True)
 
+    def truncate(self, rows: int) -> None:
+        """Keep only the first `rows` of axis 0. Open views and snapshots keep the others.
+
+        Raises `Unavailable` while a transaction holds a lock on any of the others.
+        """
+        self._client._truncate({self._live_name(): rows})
+
     def wait_for_change(
         self, index: Any = ..., *, since: int | None = None, timeout: float | None = None
     ) -> int:
-        """Wait, without polling, until a commit writes to the range or appends to the array.
+        """Wait, without polling, until a commit writes to the range or changes the length.
 
         Args:
             index: The range.

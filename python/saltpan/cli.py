@@ -1,4 +1,4 @@
-"""`saltpan import` and `saltpan export`, which the native command hands to Python."""
+"""The subcommands that the native command hands to Python."""
 
 import argparse
 import contextlib
@@ -16,6 +16,7 @@ from concurrent.futures import Executor, ProcessPoolExecutor
 from typing import Any, NoReturn
 
 import saltpan
+from saltpan import housekeeping
 from saltpan._memory import process_limit_bytes
 from saltpan.account import format_bytes
 
@@ -76,11 +77,26 @@ def _parser() -> argparse.ArgumentParser:
         "--split", metavar="DIM=STEPS", type=_split, help="a numbered file for each so many steps"
     )
     save.add_argument("--overwrite", action="store_true", help="replace FILE if it exists")
-    for command in (load, save):
+    cut = commands.add_parser("truncate", description="Keep only the first rows, or steps.")
+    cut.add_argument("name", metavar="NAME", help="an array, or with --along a dataset")
+    cut.add_argument("length", metavar="LENGTH", type=int, help="how many to keep")
+    cut.add_argument("--along", metavar="DIM", help="cut every array that has this dimension")
+    backup = commands.add_parser("backup", description="Copy arrays exactly, at one version.")
+    backup.add_argument("name", metavar="NAME", help="the arrays under this name; / for all")
+    backup.add_argument("dir", metavar="DIR", help="a new folder")
+    backup.add_argument("--snapshot", help="copy this named snapshot, not the newest version")
+    restore = commands.add_parser("restore", description="Bring arrays back, all at once.")
+    restore.add_argument("name", metavar="NAME", nargs="?", default="", help="only those under it")
+    source = restore.add_mutually_exclusive_group(required=True)
+    source.add_argument("--snapshot", help="from this snapshot, in place of the present arrays")
+    source.add_argument("--backup", metavar="DIR", help="from what `saltpan backup` wrote")
+    restore.add_argument("--to", metavar="NEW", default="", help="under this name, not NAME")
+    restore.add_argument("--overwrite", action="store_true", help="let a backup replace arrays")
+    for command in commands.choices.values():
         command.add_argument("--pool", metavar="DIR", help="the default is $SALTPAN_POOL")
-        command.add_argument(
-            "--jobs", type=int, default=4, help="how many tiles or files to copy at once"
-        )
+    for command in (load, save, backup, restore):
+        command.add_argument("--jobs", type=int, default=4, help="how many parts to copy at once")
+    for command in (load, save):
         command.add_argument(
             "--progress",
             action=argparse.BooleanOptionalAction,
@@ -144,40 +160,65 @@ def _follow_parent() -> None:
         threading.Thread(target=watch, daemon=True).start()
 
 
-def _run(args: argparse.Namespace) -> str:
+def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     from saltpan import transfer
 
+    files = [each for pattern in args.files for each in _matching(pattern)]
+    options = {flag: getattr(args, flag) for flag in ("drop", "jobs", "progress")}
+    options["attrs"] = {variable: {} for variable, _, _ in args.attr}
+    for variable, name, value in args.attr:
+        options["attrs"][variable][name] = value
+    if args.along:
+        flags = ("along", "append", "recode", "lossy", "allow_repeats", "helper")
+        options |= {flag: getattr(args, flag) for flag in flags}
+        with _processes(args.jobs, len(files), args.helper) as executor:
+            names = transfer.import_files(pool, files, args.name, executor=executor, **options)
+        if args.helper:
+            return "helped"
+    elif len(files) > 1 or args.append:
+        raise ValueError("say which dimension to join along, such as `--along time`")
+    else:
+        names = transfer.import_dataset(pool, files[0], args.name, **options)
+    size = format_bytes(sum(pool.open(name).nbytes for name in names))
+    return f"imported {_count(names)} ({size}) under {args.name.rstrip('/')}/"
+
+
+def _export(pool: saltpan.Pool, args: argparse.Namespace) -> str:
+    from saltpan import transfer
+
+    flags = ("snapshot", "split", "overwrite", "jobs", "progress")
+    options = {flag: getattr(args, flag) for flag in flags}
+    names = transfer.export_dataset(pool, args.name, args.file, **options)
+    return f"exported {_count(names)} to {'files numbered after ' * bool(args.split)}{args.file}"
+
+
+def _truncate(pool: saltpan.Pool, args: argparse.Namespace) -> str:
+    names = housekeeping.truncate(pool, args.name, args.length, along=args.along)
+    return f"cut {_count(names)} to length {args.length}"
+
+
+def _backup(pool: saltpan.Pool, args: argparse.Namespace) -> str:
+    names = housekeeping.back_up(pool, args.name, args.dir, snapshot=args.snapshot, jobs=args.jobs)
+    return f"backed up {_count(names)} to {args.dir}"
+
+
+def _restore(pool: saltpan.Pool, args: argparse.Namespace) -> str:
+    if args.snapshot:
+        names = housekeeping.restore_snapshot(pool, args.snapshot, args.name, to=args.to)
+    else:
+        options = {"to": args.to, "overwrite": args.overwrite, "jobs": args.jobs}
+        names = housekeeping.restore_backup(pool, args.backup, args.name, **options)
+    return f"restored {_count(names)}"
+
+
+def _run(args: argparse.Namespace) -> str:
     attached = os.environ.get("SALTPAN_POOL")
     elsewhere = args.pool and not (attached and os.path.abspath(args.pool) == attached)
-    pool = saltpan.connect(args.pool if elsewhere else None)
-    options = {"jobs": args.jobs, "progress": args.progress}
-    started = time.monotonic()
-    if args.command == "import":
-        files = [each for pattern in args.files for each in _matching(pattern)]
-        options |= {"drop": args.drop, "attrs": {variable: {} for variable, _, _ in args.attr}}
-        for variable, name, value in args.attr:
-            options["attrs"][variable][name] = value
-        if args.along:
-            flags = ("append", "recode", "lossy", "allow_repeats", "helper")
-            options |= {flag: getattr(args, flag) for flag in flags}
-            with _processes(args.jobs, len(files), args.helper) as executor:
-                options |= {"along": args.along, "executor": executor}
-                names = transfer.import_files(pool, files, args.name, **options)
-            if args.helper:
-                return f"helped for {time.monotonic() - started:.1f} s"
-        elif len(files) > 1 or args.append:
-            raise ValueError("say which dimension to join along, such as `--along time`")
-        else:
-            names = transfer.import_dataset(pool, files[0], args.name, **options)
-        size = format_bytes(sum(pool.open(name).nbytes for name in names))
-        done = f"imported {_count(names)} ({size}) under {args.name.rstrip('/')}/"
-    else:
-        options |= {"snapshot": args.snapshot, "split": args.split, "overwrite": args.overwrite}
-        names = transfer.export_dataset(pool, args.name, args.file, **options)
-        done = (
-            f"exported {_count(names)} to {'files numbered after ' * bool(args.split)}{args.file}"
-        )
-    return f"{done} in {time.monotonic() - started:.1f} s"
+    pool, started = saltpan.connect(args.pool if elsewhere else None), time.monotonic()
+    commands = {
+        each.__name__[1:]: each for each in (_import, _export, _truncate, _backup, _restore)
+    }
+    return f"{commands[args.command](pool, args)} in {time.monotonic() - started:.1f} s"
 
 
 def main(argv: Sequence[str] | None = None) -> int:

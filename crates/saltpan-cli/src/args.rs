@@ -94,6 +94,12 @@ pub enum Command {
     Import(Delegated),
     /// Write a netCDF file or Zarr store: export NAME FILE
     Export(Delegated),
+    /// Shorten an array or a dataset: truncate NAME LENGTH [--along DIM]
+    Truncate(Delegated),
+    /// Copy arrays, exactly and at one version, into a new folder: backup NAME DIR
+    Backup(Delegated),
+    /// Bring arrays back from a backup or a snapshot: restore (--backup DIR | --snapshot NAME)
+    Restore(Delegated),
     /// Run a small job on a temporary pool through two node losses, and check its answers
     Demo(Delegated),
     /// Measure the pool: on its main job, the campaign, and at scale

@@ -67,5 +67,8 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Bench(rest) => delegate::to_bench(&[], &rest.args),
         Command::Import(rest) => delegate::to_python(&target, "import", &rest.args),
         Command::Export(rest) => delegate::to_python(&target, "export", &rest.args),
+        Command::Truncate(rest) => delegate::to_python(&target, "truncate", &rest.args),
+        Command::Backup(rest) => delegate::to_python(&target, "backup", &rest.args),
+        Command::Restore(rest) => delegate::to_python(&target, "restore", &rest.args),
     }
 }

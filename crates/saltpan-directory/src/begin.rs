@@ -137,7 +137,7 @@ impl Directory {
     }
 
     /// An array and its epoch at `version`, if every byte of that version is still mapped.
-    fn at(&self, id: ArrayId, version: Version) -> Result<(&Array, Epoch)> {
+    pub(crate) fn at(&self, id: ArrayId, version: Version) -> Result<(&Array, Epoch)> {
         if version > self.version {
             return Err(Error::Unavailable(format!("version {version} does not exist yet")));
         }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Directory;
 use crate::arrays::Array;
+use crate::budget::Budget;
 use crate::footprint::{
     weight_of_array, weight_of_snapshot, weight_of_snapshot_of, weight_of_text,
 };
@@ -57,8 +58,13 @@ impl Directory {
         user: &User,
         change: CatalogChange,
         fresh_id: ArrayId,
+        budget: &Budget,
     ) -> Result<()> {
         match change {
+            CatalogChange::Truncate { lengths } => self.truncate(user, &lengths, budget),
+            CatalogChange::Reflink { source, version, name, bytes } => {
+                self.reflink(user, (source, version), &name, &bytes, budget)
+            }
             CatalogChange::Create { spec, mode } => self.create(user, spec, mode, fresh_id),
             CatalogChange::Delete { name } => self.delete(user, &name),
             CatalogChange::Rename { names, unwritten_since } => {
@@ -94,7 +100,7 @@ impl Directory {
         }
     }
 
-    fn owned(&self, user: &User, name: &str) -> Result<&Array> {
+    pub(crate) fn owned(&self, user: &User, name: &str) -> Result<&Array> {
         let array = self.named(name)?;
         if !array.access.may_manage(user) {
             return Err(Error::PermissionDenied(format!(

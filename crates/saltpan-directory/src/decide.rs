@@ -54,16 +54,24 @@ impl Directory {
         user: &User,
         change: CatalogChange,
         fresh_id: ArrayId,
+        budget: &Budget,
     ) -> Result<Applied> {
-        if let CatalogChange::Delete { name } = &change
-            && self.named(name).is_ok_and(|array| array.is_being_published())
-        {
+        let is_busy = |name: &str| self.named(name).is_ok_and(|array| array.is_being_published());
+        if match &change {
+            CatalogChange::Delete { name } | CatalogChange::Reflink { name, .. } => is_busy(name),
+            CatalogChange::Truncate { lengths } => lengths.iter().any(|(name, _)| is_busy(name)),
+            _ => false,
+        } {
             return Ok(Applied::Busy);
         }
-        let applied = self.decide(txn, |directory| {
-            directory.change_catalog(user, change, fresh_id)?;
-            Ok(Attempt::Published(Vec::new()))
-        });
+        let applied =
+            self.decide(txn, |it| match it.change_catalog(user, change, fresh_id, budget) {
+                Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
+                changed => changed.map(|()| Attempt::Published(Vec::new())),
+            });
+        if applied == Ok(Applied::OverBudget) {
+            return applied;
+        }
         self.outcomes.close(txn);
         applied.map(|_| Applied::Done)
     }

@@ -106,6 +106,7 @@ impl Directory {
                 | Command::Stage(_)
                 | Command::Publish { .. }
                 | Command::Remap(_)
+                | Command::Catalog { .. }
         );
         let budget = Budget::new(allowance, if publishes { PUBLISHING } else { LOCKING });
         let applied = self.dispatch(command, &budget);
@@ -144,7 +145,7 @@ impl Directory {
             Command::Drain { node, user } => self.drain(node, &user).map(done),
             Command::Undrain { node, user } => self.undrain(node, &user).map(done),
             Command::Catalog { txn, user, change, fresh_id } => {
-                self.decide_catalog_change(txn, &user, change, fresh_id)
+                self.decide_catalog_change(txn, &user, change, fresh_id, budget)
             }
             Command::Lock(request) => self.lock(request, budget),
             Command::Commit(commit) => self.decide_commit(commit, budget),

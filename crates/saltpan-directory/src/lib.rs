@@ -28,6 +28,7 @@ mod listing;
 mod locking;
 mod locks;
 mod lost;
+mod map_changes;
 mod new_series;
 mod nodes;
 mod outcomes;

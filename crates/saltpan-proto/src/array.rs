@@ -235,6 +235,11 @@ pub enum CatalogChange {
     /// With `unwritten_since`, it is `Refused` if an array whose name goes to another has been
     /// written after that version, since that write would be lost.
     Rename { names: Vec<(String, String)>, unwritten_since: Option<Version> },
+    /// Shortens axis 0 of arrays together, each `(name, rows)`. Readers keep their version.
+    Truncate { lengths: Vec<(String, u64)> },
+    /// Makes the array `name` share what is written of these `bytes` of another, as it was at
+    /// `version`. `BadValue` if that is more than one change can map.
+    Reflink { source: ArrayId, version: Version, name: String, bytes: std::ops::Range<u64> },
     /// Replaces an array's attributes. `Refused` if they are no longer those in `replacing`.
     SetAttrs { name: String, attrs: String, replacing: Option<String> },
     /// Changes who may use an array. Only an operator may give it away.
@@ -275,7 +280,9 @@ impl CatalogChange {
             Self::CreateSnapshot { name, prefix } => {
                 check_name(name).and(check_name_length(prefix))
             }
+            Self::Truncate { lengths } => lengths.iter().try_for_each(|(name, _)| check_name(name)),
             Self::Delete { name }
+            | Self::Reflink { name, .. }
             | Self::SetAttrs { name, .. }
             | Self::SetAccess { name, .. }
             | Self::Purge { name }

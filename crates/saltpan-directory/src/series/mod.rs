@@ -27,6 +27,9 @@ use crate::leaves::{Keyed, Leaves};
 use crate::sets::set_member;
 use crate::spans::hull;
 
+/// The most arrays that share one series.
+const MAX_USES: usize = 16;
+
 /// The id is repeated beside the pointer, so that a search reads no record but the one it wants.
 type Filed = (SeriesId, Arc<Record>);
 
@@ -220,6 +223,16 @@ impl SeriesTable {
         record.review_waste(&reference.offsets, now);
         set_member(&mut self.indexes.wasteful, id, !record.wasteful.is_empty());
         charge
+    }
+
+    /// Whether one more array may refer to a series. Forgets those that no longer `exist`, if need be.
+    pub fn make_shareable(&mut self, id: SeriesId, exists: impl Fn(ArrayId) -> bool) -> bool {
+        let has_room = |table: &Self| table.get(id).is_none_or(|it| it.uses.len() < MAX_USES);
+        if !has_room(self) && self.get(id).is_some_and(|it| !it.uses.iter().all(|it| exists(it.0)))
+        {
+            self.change(id, |record| record.uses.retain(|&(array, _)| exists(array)));
+        }
+        has_room(self)
     }
 
     /// Notes that only older versions map some bytes. If they were the last of their series, gives

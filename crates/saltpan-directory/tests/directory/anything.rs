@@ -92,7 +92,7 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
         Command::Upkeep(Upkeep::Tick { elapsed_s: 100 }),
         Command::Upkeep(Upkeep::DeleteAbandoned { claim: ".staging/a".into() }),
     ];
-    for change in catalog_changes() {
+    for change in catalog_changes(array, pool.version()) {
         commands.push(Command::Catalog {
             txn: pool.txn(3),
             user: user(0),
@@ -129,12 +129,14 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
     (pool, commands, [queries, about_holdings(node, key).into()].concat())
 }
 
-fn catalog_changes() -> Vec<CatalogChange> {
+fn catalog_changes(source: ArrayId, version: Version) -> Vec<CatalogChange> {
     let swapped = vec![("a".into(), "b".into()), ("b".into(), "a".into())];
     vec![
         CatalogChange::Create { spec: spec("c", &[3, 0, 2]), mode: 0o600 },
         CatalogChange::Delete { name: "a".into() },
         CatalogChange::Rename { names: swapped, unwritten_since: Some(Version(99)) },
+        CatalogChange::Truncate { lengths: vec![("a".into(), 30), ("b".into(), 7)] },
+        CatalogChange::Reflink { source, version, name: "a".into(), bytes: 3..70 },
         CatalogChange::CreateSnapshot { name: "s".into(), prefix: String::new() },
         CatalogChange::SetQuota { uid: 1, bytes: Some(100) },
     ]

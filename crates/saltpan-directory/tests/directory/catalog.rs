@@ -163,3 +163,26 @@ fn a_resumable_import_is_deleted_a_day_after_its_last_write_unless_it_is_locked(
     pool.must(Command::Close { txn: builder });
     assert!(delete_at(&mut pool, 99));
 }
+
+#[test]
+fn shared_bytes_last_until_their_last_array_goes_and_their_loss_is_loud_in_each() {
+    let mut pool = Pool::new(5);
+    let (source, copy) = (pool.create(spec("a", &[100])), pool.create(spec("b", &[100])));
+    let shard = pool.write_on(source, 0..90, 1, &[2, 3, 4]).shards().next().unwrap();
+    let version = pool.version();
+    let reflink = || CatalogChange::Reflink { source, version, name: "b".into(), bytes: 10..100 };
+    assert!(matches!(pool.catalog(2, reflink()), Err(Error::PermissionDenied(_))));
+    pool.catalog(1, reflink()).unwrap();
+    pool.catalog(1, CatalogChange::Delete { name: "a".into() }).unwrap();
+    pool.collect(&[]);
+    assert_eq!(pool.status().users[&1].stored_bytes, 80);
+    let kept = pool.verdict(shard);
+
+    (2..5).for_each(|node| pool.expire(node));
+    let lost = pool.begin(copy, index(0..100), None);
+    assert!(matches!(lost, Err(Error::RangeLost { bytes, .. }) if bytes == (10..90)));
+    pool.catalog(1, CatalogChange::Truncate { lengths: vec![("b".into(), 10)] }).unwrap();
+    pool.collect(&[]);
+    assert_eq!(pool.begin(copy, index(0..100), None).unwrap().ranges[0].shape, [10]);
+    assert_ne!(pool.verdict(shard), kept);
+}

@@ -1,0 +1,142 @@
+//! The catalog changes that edit maps and move no data: shortening arrays, and sharing their bytes.
+//!
+//! They take no locks, and are turned down if anyone holds one on the bytes that they would change.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use saltpan_proto::directory::ArrayWrite;
+use saltpan_proto::share::Limit;
+use saltpan_proto::{ArrayId, Error, Piece, Result, Source, User, Version};
+
+use crate::Directory;
+use crate::arrays::Array;
+use crate::budget::{Budget, SERIES_STEPS, TILE_STEPS};
+use crate::footprint::weight_of;
+use crate::series::Reference;
+
+impl Directory {
+    pub(crate) fn truncate(
+        &mut self,
+        user: &User,
+        lengths: &[(String, u64)],
+        budget: &Budget,
+    ) -> Result<()> {
+        let (mut writes, mut kept_rows, mut seen) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for &(ref name, rows) in lengths {
+            let array = self.named(name)?;
+            budget.spend(array.steps_to_open(user) + SERIES_STEPS)?;
+            array.check_may_write(user)?;
+            if array.spec.shape.first().is_none_or(|&length| length < rows) {
+                let problem = format!("array {name:?} has shape {:?}", array.spec.shape);
+                return Err(Error::BadValue(format!(
+                    "{problem}, so it cannot be cut to {rows} rows"
+                )));
+            } else if !seen.insert(array.id) {
+                return Err(Error::BadValue(format!("array {name:?} is named twice")));
+            } else if rows < array.spec.rows() {
+                self.check_unlocked(array, rows)?;
+                let bytes = rows * array.spec.row_bytes()..array.spec.bytes();
+                let tail =
+                    Some(Piece { bytes, source: Source::Hole }).filter(|it| !it.bytes.is_empty());
+                let write = in_place(array.id, tail.into_iter().collect());
+                array.map.charge_for(&write.pieces, true, budget)?;
+                writes.push(write);
+                kept_rows.push(rows);
+            }
+        }
+        self.write_all(user, &writes, budget)?;
+        let version = self.version;
+        for (write, rows) in writes.iter().zip(kept_rows) {
+            self.arrays.update(write.array, |array| {
+                array.spec.shape[0] = rows;
+                (array.last_append, array.last_write) = (version, version);
+                array.open_epoch(version);
+            });
+            self.locks.mark_stale(write.array);
+        }
+        Ok(())
+    }
+
+    /// Series never change and their bytes are reference counted, so two maps can name the same ones.
+    pub(crate) fn reflink(
+        &mut self,
+        user: &User,
+        (source, version): (ArrayId, Version),
+        name: &str,
+        bytes: &Range<u64>,
+        budget: &Budget,
+    ) -> Result<()> {
+        let ((source, epoch), target) = (self.at(source, version)?, self.owned(user, name)?);
+        source.check_may_read(user)?;
+        source.check_may_read_past(user, version, epoch)?;
+        let kind = |Array { spec, .. }: &Array| {
+            (
+                spec.shape.get(1..).map(<[_]>::to_vec),
+                spec.item_bytes,
+                spec.scratch,
+                spec.fill.clone(),
+            )
+        };
+        if kind(source) != kind(target) || bytes.end > target.spec.bytes() {
+            let problem = format!("array {name:?} is not laid out like {:?}", source.spec.name);
+            return Err(Error::BadValue(problem));
+        }
+        self.check_unlocked(target, 0)?;
+
+        let grid = source.map.live.grid();
+        let pieces = source.map.pieces(epoch.from, bytes.clone(), budget);
+        let mut write =
+            in_place(target.id, pieces.filter(|it| it.source != Source::Hole).collect());
+        for tile in source.map.all_tiles(epoch.from, bytes.clone(), budget) {
+            budget.spend(TILE_STEPS)?;
+            grid.clip(tile, bytes).into_iter().for_each(|part| write.push_tile(grid, part));
+        }
+        budget.check()?;
+        write.pieces.sort_unstable_by_key(|piece| piece.bytes.start);
+        let runs = write.pieces.iter().map(|piece| grid.tile_of_run(piece));
+        let mut added_bytes = 0;
+        for tile in runs.chain(write.tiles.iter().cloned()) {
+            let reference = Reference::tile(grid, &tile);
+            budget.spend(SERIES_STEPS + 2 * self.series.steps_to_count(&reference))?;
+            added_bytes += reference.len;
+        }
+        target.map.charge_for(&write.pieces, true, budget)?;
+        let owner = target.access.owner;
+        let memory_bytes = weight_of(write.pieces.iter(), write.tiles.len(), &[]);
+        self.check_flash(user, owner, added_bytes)?;
+        self.check_catalog_room(user, owner, 0, memory_bytes)?;
+        let exists = |array| self.arrays.get(array).is_some();
+        if !write
+            .sources()
+            .filter_map(Source::series)
+            .all(|id| self.series.make_shareable(id, exists))
+        {
+            return Err(Error::BadValue("too many arrays share these bytes; copy them".into()));
+        }
+        self.write_all(user, &[write], budget)
+    }
+
+    fn check_unlocked(&self, array: &Array, from_row: u64) -> Result<()> {
+        if self.is_locked_from(array, from_row) {
+            return Err(Error::Unavailable(format!(
+                "array {:?} is being written there; see `saltpan locks`, and try again",
+                array.spec.name
+            )));
+        }
+        Ok(())
+    }
+
+    fn write_all(&mut self, user: &User, writes: &[ArrayWrite], budget: &Budget) -> Result<()> {
+        let cuts = self.prepare_cuts(writes.iter(), user, budget)?;
+        self.unmap(
+            &cuts.ok_or_else(|| Error::NoSpace(Limit::DirectoryMemory.reached_by(user.uid)))?,
+        );
+        writes.iter().for_each(|write| _ = self.write(write));
+        Ok(())
+    }
+}
+
+fn in_place(array: ArrayId, pieces: Vec<Piece>) -> ArrayWrite {
+    ArrayWrite { array, appended_rows: None, pieces, tiles: Vec::new() }
+}

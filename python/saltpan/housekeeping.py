@@ -1,0 +1,245 @@
+"""Shortening a dataset, going back to a snapshot, and backing up to files."""
+
+import contextlib
+import hashlib
+import json
+import math
+import os
+import shutil
+import zlib
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from itertools import islice, pairwise
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+import numpy as np
+from numpy.lib import format as npy
+
+from saltpan import _staging
+from saltpan._indexing import slabs
+from saltpan.array import Array
+from saltpan.errors import AlreadyExists, NotFound
+from saltpan.pool import Pool
+
+__all__ = ["back_up", "restore_backup", "restore_snapshot", "truncate"]
+
+_SLAB_BYTES = 4 << 20
+"""A backup's checksums depend on this."""
+_MANIFEST = "manifest.json"
+_DESCRIPTION = ("name", "shape", "dtype", "item_bytes", "attrs", "owner", "group", "mode")
+
+Slab = tuple[slice, ...]
+
+
+def truncate(pool: Pool, name: str, length: int, *, along: str | None = None) -> list[str]:
+    """Keep only the first `length` rows of an array, or steps of a dataset, in one atomic change.
+
+    For a dataset, `along` names the dimension, which must be the first of each array that has it.
+    Returns the names of those arrays.
+    """
+    if along is None:
+        if name not in pool and pool.list(name):
+            raise ValueError(f"{name!r} is a dataset; name its dimension, as in `--along time`")
+        pool.open(name).truncate(length)
+        return [name]
+    with _staging.append_lock(pool, name.rstrip("/")):
+        dims = {each: pool.open(each).dims or () for each in pool.list(name)}
+        names = [each for each in dims if along in dims[each]]
+        if not names:
+            raise NotFound(f"no array under {name!r} has the dimension {along!r}")
+        for each in (each for each in names if along in dims[each][1:]):
+            raise ValueError(f"{along!r} is not the first axis of {each!r}; write a selection anew")
+        pool._truncate(dict.fromkeys(names, length))
+    return names
+
+
+def restore_snapshot(pool: Pool, snapshot: str, prefix: str = "", *, to: str = "") -> list[str]:
+    """Put a snapshot's arrays back, all at once, in place of those that have their names now.
+
+    They share the snapshot's flash, so no data is copied. Arrays that it lacks stay, and so do the
+    present permissions of those that are replaced. Programs must open the arrays again.
+
+    Args:
+        pool: The pool.
+        snapshot: The snapshot's name.
+        prefix: Only the arrays under this name.
+        to: Restore `prefix` under this new name, and replace nothing.
+
+    Returns:
+        The names of the restored arrays.
+    """
+    olds = pool.open_snapshot(snapshot).under(prefix.rstrip("/"))
+    infos = [old._describe() for old in olds]
+    names = _new_names(pool, infos, prefix, to, overwrite=not to)
+    with _restoring(pool, infos, names) as arrays:
+        for old, new in zip(olds, arrays, strict=True):
+            _reflink(old, new, range(old.size))
+    return names
+
+
+def back_up(
+    pool: Pool,
+    name: str,
+    path: str | os.PathLike[str],
+    *,
+    snapshot: str | None = None,
+    jobs: int = 4,
+) -> list[str]:
+    """Copy the arrays under `name`, or with "" all, at one version into a new folder.
+
+    Each becomes a `.npy` file. A manifest has their names, attributes, fill values, permissions and
+    checksums. Scratch arrays are left out. The folder appears once it is synced, and only its owner
+    can read it. Returns the arrays' names.
+    """
+    path, name = Path(path), name.rstrip("/")
+    if path.exists():
+        raise FileExistsError(f"{str(path)!r} exists; a backup goes into a new folder")
+    with pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot) as fixed:
+        arrays = [each for each in fixed.under(name) if not each.scratch]
+        (hidden := path.with_name(f".{path.name}.{os.getpid()}.partial")).mkdir(0o700)
+        try:
+            entries = [_save(each, hidden / f"{n}.npy", jobs) for n, each in enumerate(arrays)]
+            (hidden / _MANIFEST).write_text(json.dumps({"format": 1, "arrays": entries}, indent=1))
+            for each in (*hidden.iterdir(), hidden):
+                _sync(each)
+            _sync(hidden.rename(path).parent)
+        finally:
+            shutil.rmtree(hidden, ignore_errors=True)
+    return [each.name for each in arrays]
+
+
+def restore_backup(
+    pool: Pool,
+    path: str | os.PathLike[str],
+    prefix: str = "",
+    *,
+    to: str = "",
+    overwrite: bool = False,
+    jobs: int = 4,
+) -> list[str]:
+    """Load a backup, into any pool. Its arrays appear together, once their checksums are right.
+
+    They get their old owners if the caller is an operator. With `overwrite` they replace arrays.
+    The other arguments are those of `restore_snapshot`.
+    """
+    manifest = json.loads(Path(path, _MANIFEST).read_text())
+    start = f"{prefix.rstrip('/')}/".lstrip("/")
+    entries = [each for each in manifest["arrays"] if f"{each['name']}/".startswith(start)]
+    if manifest["format"] != 1 or not entries:
+        raise NotFound(f"{os.fspath(path)} is no backup of this release that has {prefix!r}")
+    infos: Any = [SimpleNamespace(**each, scratch=False) for each in entries]
+    names = _new_names(pool, infos, prefix, to, overwrite=overwrite)
+    with _restoring(pool, infos, names) as arrays:
+        for info, array in zip(infos, arrays, strict=True):
+            with open(Path(path, info.file), "rb") as file:
+                load = partial(_load_slab, array, file, info.offset)
+                if _checksum_slabs(array, load, jobs) != info.checksum:
+                    raise OSError(f"{file.name}, the backup of {info.name!r}, is damaged")
+    return names
+
+
+def _new_names(
+    pool: Pool, infos: Sequence[Any], prefix: str, to: str, *, overwrite: bool
+) -> list[str]:
+    prefix, to = prefix.rstrip("/"), to.rstrip("/")
+    names = [each.name for each in infos]
+    if to:
+        names = [to + name[len(prefix) :] if prefix else f"{to}/{name}" for name in names]
+    for name in () if overwrite else filter(pool.__contains__, names):
+        raise AlreadyExists(f"{name!r} exists; delete it, or restore under a new name with `--to`")
+    return names
+
+
+@contextlib.contextmanager
+def _restoring(pool: Pool, infos: Sequence[Any], names: Sequence[str]) -> Iterator[list[Array]]:
+    """Give an empty array like each of `infos`. If the block succeeds, they take these names."""
+    present = {name: pool.open(name) for name in names if name in pool}
+    with _staging.stage(pool, "restore") as stage:
+        arrays = []
+        for number, info in enumerate(infos):
+            spec = {key: getattr(info, key) for key in ("shape", "dtype", "item_bytes", "attrs")}
+            spec |= {
+                "name": f"{stage.root}/{number}",
+                "scratch": info.scratch,
+                "fill": [*info.fill],
+            }
+            arrays.append(Array(pool, pool._connection().create(json.dumps(spec), 0o600)))
+        yield arrays
+        for array, name, info in zip(arrays, names, infos, strict=True):
+            _staging.copy_access(pool, array.name, [present.get(name, info)])
+        stage.rename({array.name: name for array, name in zip(arrays, names, strict=True)}, present)
+
+
+def _reflink(old: Array, new: Array, elements: range, depth: int = 0) -> None:
+    """One change maps only so many pieces. What is still too many in parts is copied instead."""
+    start, end = (each * old.dtype.itemsize for each in (elements.start, elements.stop))
+    try:
+        source = {"source": old._id, "version": old.version, "bytes": {"start": start, "end": end}}
+        new._client._change("Reflink", name=new.name, **source)
+    except ValueError:
+        if depth < 2:
+            cuts = {elements.start + len(elements) * part // 16 for part in range(17)}
+            for first, last in pairwise(sorted(cuts)):
+                _reflink(old, new, range(first, last), depth + 1)
+            return
+        step = max(_SLAB_BYTES // old.dtype.itemsize, 1)
+        with old.read().copying() as reader, new.write().copying() as writer:
+            for at in elements[::step]:
+                reader.read_into(
+                    piece := np.empty(min(step, elements.stop - at), old.dtype), start=at
+                )
+                writer.write_from(piece, start=at)
+
+
+def _save(array: Array, path: Path, jobs: int) -> dict[str, Any]:
+    """Returns its entry in the manifest. Zeros stay holes in the file."""
+    offset, info = npy.open_memmap(path, "w+", array.dtype, array.shape).offset, array._describe()
+
+    def save(slab: Slab, start: int) -> int:
+        data = array[(*slab, ...)].reshape(-1).view("u1")
+        done = 0 if data.any() else len(data)
+        while done < len(data):
+            done += os.pwrite(file.fileno(), data[done:].data, offset + start + done)
+        return zlib.crc32(data.data)
+
+    with open(path, "r+b") as file:
+        checksum = _checksum_slabs(array, save, jobs)
+    entry = {key: getattr(info, key) for key in _DESCRIPTION}
+    return entry | {"fill": [*info.fill], "file": path.name, "offset": offset, "checksum": checksum}
+
+
+def _load_slab(array: Array, file: Any, offset: int, slab: Slab, start: int) -> int:
+    shape = [part.stop - part.start for part in slab] + list(array.shape[len(slab) :])
+    size = math.prod(shape) * array.dtype.itemsize
+    data = os.pread(file.fileno(), size, offset + start)
+    if len(data) == size and data != array._fill.ljust(array.dtype.itemsize, b"\0") * math.prod(
+        shape
+    ):
+        array[(*slab, ...)] = np.frombuffer(data, array.dtype).reshape(shape)
+    return zlib.crc32(data)
+
+
+def _checksum_slabs(array: Array, copy: Callable[[Slab, int], int], jobs: int) -> str:
+    """Call `copy` with each slab and its offset, in threads, and digest the CRCs it returns."""
+    shape, digest = array.shape, hashlib.sha256()
+    strides = [math.prod(shape[axis + 1 :]) * array.dtype.itemsize for axis in range(len(shape))]
+
+    def run(slab: Slab) -> int:
+        return copy(slab, sum(part.start * n for part, n in zip(slab, strides, strict=False)))
+
+    rest = slabs(shape, array.dtype.itemsize, _SLAB_BYTES)
+    with ThreadPoolExecutor(jobs) as threads:
+        while crcs := list(threads.map(run, islice(rest, 64 * jobs))):
+            digest.update(np.array(crcs, "<u4").tobytes())
+    return digest.hexdigest()
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
