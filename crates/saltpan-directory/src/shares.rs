@@ -317,7 +317,7 @@ impl Directory {
         // Twice, because a job's ranks still hold views of one sweep while they commit the next.
         let quota_bytes = self.quota(uid).map_or(u64::MAX, |quota| quota.saturating_mul(2));
         pinned.memory_bytes <= free_memory.max(LEAST_PINNED_MEMORY_BYTES)
-            && pinned.flash_bytes <= (free_flash * FLASH_FACTOR).max(LEAST_PINNED_BYTES)
+            && pinned.flash_bytes <= free_flash.saturating_mul(FLASH_FACTOR).max(LEAST_PINNED_BYTES)
             && pinned.flash_bytes.min(pinned.data_bytes) <= quota_bytes.max(LEAST_PINNED_BYTES)
     }
 
