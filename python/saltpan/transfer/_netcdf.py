@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import mmap
 import re
 import threading
 import warnings
@@ -19,6 +20,7 @@ from saltpan.transfer._copying import fixed_width
 _LIBRARY = threading.Lock()
 """libnetcdf is not thread-safe. The pool's side of a copy still runs in parallel."""
 
+_MOST_MAPPED_BYTES = 32 << 20
 _TIME_UNITS = {
     "D": "days",
     "h": "hours",
@@ -66,15 +68,9 @@ class _Raw:
 @contextlib.contextmanager
 def reading(path: Path, drop: Collection[str]) -> Iterator[Dataset]:
     """The dataset in a file."""
-    try:
+    with contextlib.ExitStack() as stack:
         with warnings.catch_warnings(record=True, action="always") as skipped:
-            file = netCDF4.Dataset(path)
-    except OSError as error:
-        raise OSError(
-            f"cannot open {str(path)!r} as netCDF ({error.strerror}); check that it is a whole "
-            "netCDF file, or give a Zarr store's directory"
-        ) from None
-    with file:
+            file = _open(path, stack)
         if file.data_model.startswith("NETCDF3") and path.stat().st_size < _least_bytes(file):
             raise OSError(f"{str(path)!r} is truncated: its header describes more; copy it again")
         groups = {group.path.strip("/"): group for group in _walk(file)}
@@ -93,6 +89,21 @@ def reading(path: Path, drop: Collection[str]) -> Iterator[Dataset]:
             [_variable(name, each) for name, each in found.items() if name not in drop],
             {at: _group(group) for at, group in groups.items()},
         )
+
+
+def _open(path: Path, stack: contextlib.ExitStack) -> Any:
+    """The library reads 4 MiB of a path to learn its format: most of a small file's cost."""
+    try:
+        with contextlib.suppress(OSError, ValueError), open(path, "rb") as raw:
+            if raw.read(4) == b"\x89HDF" and path.stat().st_size <= _MOST_MAPPED_BYTES:
+                mapped = mmap.mmap(raw.fileno(), 0, prot=mmap.PROT_READ)
+                return stack.enter_context(netCDF4.Dataset(path.name, memory=mapped))
+        return stack.enter_context(netCDF4.Dataset(path))
+    except OSError as error:
+        raise OSError(
+            f"cannot open {str(path)!r} as netCDF ({error.strerror}); check that it is a whole "
+            "netCDF file, or give a Zarr store's directory"
+        ) from None
 
 
 def _problem(variable: Any) -> str | None:
