@@ -63,7 +63,6 @@ def test_ranks_that_rewrite_their_slabs_keep_them_and_survive_two_losses(start_p
 @pytest.mark.parametrize(
     ("layout", "sent", "flash"),
     [
-        ("auto", 7 / 6, 13 / 6),
         ("local", 7 / 6, 13 / 6),
         ("striped", 7 / 6, 8 / 6),
         ("copies", 2, 3),
@@ -80,9 +79,20 @@ def test_what_each_layout_costs_a_lone_rank(start_pool, layout, sent, flash):
     check(field, 1, sweeps=2)
 
 
+def test_a_slab_that_stays_in_memory_is_not_cached_on_flash(start_pool):
+    stand_ins = start_pool(8)
+    load_noise(stand_ins, 1)
+    rank = [stand_ins.start(1, REWRITE.replace("pool.node", "0"), SLAB // 4)]
+    sweep(rank)
+    (flash,) = per_stored_byte(
+        stand_ins, lambda: [sweep(rank) for _ in range(8)], "flash_written_bytes"
+    )
+    assert flash < 1.4
+
+
 def test_data_that_is_only_loaded_is_striped(start_pool):
     stand_ins = start_pool(8)
-    (flash,) = per_stored_byte(stand_ins, lambda: load_noise(stand_ins, 1), "shards_received_bytes")
+    (flash,) = per_stored_byte(stand_ins, lambda: load_noise(stand_ins, 1), "flash_written_bytes")
     assert flash == pytest.approx(8 / 6, rel=0.03)
 
 

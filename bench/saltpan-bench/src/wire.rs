@@ -6,6 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use saltpan_proto::Size;
 use serde::{Deserialize, Serialize};
 
 use crate::log::Log;
@@ -21,6 +22,9 @@ pub struct Wire {
     /// For how long each worker sends.
     #[arg(long, default_value_t = 5)]
     seconds: u64,
+    /// Send this much to each peer instead. Stripes load all links alike, so this is their limit.
+    #[arg(long)]
+    each: Option<Size>,
     /// Worker K listens on this port plus K.
     #[arg(long, default_value_t = 9000)]
     port: u16,
@@ -59,7 +63,11 @@ impl Wire {
     fn send(&self, mut stream: TcpStream, log: &mut Log) -> Result<()> {
         let (chunk, started) = (vec![1; CHUNK_BYTES], Instant::now());
         log.mark("start");
-        while started.elapsed() < Duration::from_secs(self.seconds) {
+        let goes_on = |sent_bytes: &u64| match self.each {
+            Some(each) => *sent_bytes < each.0,
+            None => started.elapsed() < Duration::from_secs(self.seconds),
+        };
+        for _ in (0..).step_by(CHUNK_BYTES).take_while(goes_on) {
             stream.write_all(&chunk)?;
             log.add("sent_bytes", CHUNK_BYTES as u64);
         }

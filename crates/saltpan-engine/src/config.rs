@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum LayoutPolicy {
-    /// Stripes. A transaction that also reads, as a job's sweeps do, caches their data shards.
+    /// Stripes. The writer caches their data shards as far as it measures that to pay.
     #[default]
     Auto,
     /// Stripes, with every data shard cached on the writer's flash.
@@ -19,13 +19,6 @@ pub enum LayoutPolicy {
     Striped,
     /// Three copies.
     Copies,
-}
-
-impl LayoutPolicy {
-    /// Whether a writer should cache the data shards that it sends to other nodes.
-    pub(crate) fn caches_shards(self, writer_reads: bool) -> bool {
-        self == Self::Local || (self == Self::Auto && writer_reads)
-    }
 }
 
 /// One node's settings. [`Config::new`] gives the defaults.
@@ -80,9 +73,9 @@ impl Config {
             dir: String::new(),
             layout: LayoutPolicy::Auto,
             data_shards: 6,
-            // Extents are built in memory. Large nodes can afford the 60 MiB ones that keep the map
-            // of 60 TB under a million entries.
-            shard_bytes: (memory_bytes / 256 / BLOCK_BYTES).clamp(1, 10) * BLOCK_BYTES,
+            // Extents are built in memory, and it takes about a dozen in the outbox to keep every link
+            // busy. Large nodes can afford 60 MiB ones.
+            shard_bytes: (memory_bytes / 1024 / BLOCK_BYTES).clamp(1, 10) * BLOCK_BYTES,
             compress: true,
             least_coded_bytes: 512 << 10,
             // Every other commit waits while a record is logged and applied.

@@ -27,6 +27,7 @@ use crate::outbox::Outbox;
 use crate::programs::Programs;
 use crate::refusals::Refusals;
 use crate::shards::cache::ShardCache;
+use crate::shards::cache_policy::CachePolicy;
 use crate::shards::flash_shares::FlashShares;
 use crate::shards::inbox::Inbox;
 use crate::shards::index_cache::IndexCache;
@@ -63,6 +64,7 @@ pub(crate) struct Node {
     /// Shards that others are sending here.
     pub inbox: Inbox,
     pub cache: ShardCache,
+    pub cache_policy: Mutex<CachePolicy>,
     /// Series that have arrived, and that the directory has not yet listed or called garbage.
     pub unjudged: Unjudged,
     /// What each user has on this flash that is not committed.
@@ -112,6 +114,7 @@ impl Node {
             referrals: Mutex::new(Referrals::new(config.memory_bytes)),
             frame_indexes: IndexCache::new(config.memory_bytes),
             inbox: Inbox::new(config.transfer_bytes()),
+            cache_policy: Mutex::new(CachePolicy::new(config.memory_bytes)),
             cache: ShardCache::new(store.clone(), &config, host.metrics()),
             unjudged: Unjudged::default(),
             flash_shares: FlashShares::default(),

@@ -1,8 +1,8 @@
 //! Calls between nodes over TCP, for holders of the pool's key only.
 //!
-//! A node dials one connection (a `link`) for each `peer` and lane that it uses, or on a large node
-//! a few for a busy bulk lane, and answers on the
-//! connections that others dial (`inbound`). Each starts with a Noise `handshake`, and then carries
+//! A node dials one connection (a `link`) for each `peer` and lane that it uses, or a few for a busy
+//! bulk lane, and answers on the connections that others dial (`inbound`).
+//! Each starts with a Noise `handshake`, and then carries
 //! `frame`s cut into `sealed` records. `liveness` decides when a peer has fallen silent.
 
 mod frame;

@@ -1,6 +1,7 @@
 //! What every connection of a node uses.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
@@ -20,8 +21,9 @@ pub const CALLS_PER_CALLER: usize = 1024;
 pub const MAX_CALLS: usize = 8 * CALLS_PER_CALLER;
 /// The most frames that wait for one connection. Beyond it, notices and pings are dropped.
 pub const MAX_QUEUED_FRAMES: usize = 2 * CALLS_PER_CALLER;
-/// A bulk lane may have one connection to a peer for every so many data threads.
-const THREADS_PER_LINK: usize = 4;
+/// A bulk lane may have a connection to a peer for each data thread, within these bounds. Only a
+/// backlog opens more, so a lossy path gets several congestion windows and a good one few.
+const BULK_LINKS: RangeInclusive<usize> = 4..=16;
 
 pub struct Shared {
     pub key: watch::Sender<PoolKey>,
@@ -74,7 +76,7 @@ impl Shared {
         match lane {
             Lane::Control | Lane::Urgent => 1,
             Lane::Read | Lane::Write => {
-                (self.data.metrics().num_workers() / THREADS_PER_LINK).max(1)
+                self.data.metrics().num_workers().clamp(*BULK_LINKS.start(), *BULK_LINKS.end())
             }
         }
     }

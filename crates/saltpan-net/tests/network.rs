@@ -136,7 +136,7 @@ async fn a_large_node_spreads_a_busy_bulk_lane_over_several_connections() {
         let replies = join_all((0..100).map(|_| a.call(&b.address, lane, 200))).await;
         assert!(replies.iter().all(Result::is_ok));
     }
-    assert_eq!(a.count("connections"), 4);
+    assert_eq!(a.count("connections"), 1 + 12);
 }
 
 #[tokio::test]

@@ -146,7 +146,28 @@ impl Roster {
         self.peers.lock().get(&node).map(|peer| peer.load).unwrap_or_default()
     }
 
-    pub fn note_load(&self, node: NodeId, load: Load) {
-        self.peers.lock().entry(node).or_default().load = load;
+    pub fn note_fullness(&self, node: NodeId, full_percent: u8) {
+        self.peers.lock().entry(node).or_default().load.full_percent = full_percent;
+    }
+
+    /// Counts `bytes` as being on their way to `node`, for as long as the result lives.
+    pub fn note_sending(&self, node: NodeId, bytes: u64) -> Sending<'_> {
+        self.peers.lock().entry(node).or_default().load.backlog_bytes += bytes;
+        Sending { roster: self, node, bytes }
+    }
+}
+
+pub(crate) struct Sending<'a> {
+    roster: &'a Roster,
+    node: NodeId,
+    bytes: u64,
+}
+
+impl Drop for Sending<'_> {
+    fn drop(&mut self) {
+        // The count starts again if the node does.
+        if let Some(Peer { load, .. }) = self.roster.peers.lock().get_mut(&self.node) {
+            load.backlog_bytes = load.backlog_bytes.saturating_sub(self.bytes);
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! Answering other engines: keeping their shards, and serving them back.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use futures::future::BoxFuture;
@@ -13,7 +14,7 @@ use saltpan_runtime::{Buffer, Handler, Message};
 use super::inbox::Offered;
 use super::peer::{self, Failure, Reply, Request, SMALL_BYTES, ShardPart};
 use super::referrals::Sharing;
-use super::{Load, ShardUse, admit, check_room};
+use super::{ShardUse, admit, check_room};
 use crate::budget::Reservation;
 use crate::node::Node;
 use crate::status;
@@ -37,9 +38,9 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
         Request::Offer { bytes, payer } => offer(node, bytes, payer).await?,
         Request::Put { key, synced, credit, payer } => {
             let _room = credit.and_then(|credit| node.inbox.redeem(credit));
-            node.timed("shard_store_us", put(node, key, body, synced, payer)).await?
+            put(node, key, body, synced, payer).await?
         }
-        Request::Confirm { key } => acknowledge(node, key)?,
+        Request::Confirm { key } => acknowledge(node, key, Duration::ZERO)?,
         Request::Read { parts, sharing } => match refer(node, &parts, sharing) {
             Some(source) => Reply::Referred(source),
             None => return read(node, parts).await,
@@ -82,6 +83,7 @@ async fn put(
     let admitted = admit(node, (payer, ShardUse::Commit), key, bytes)?;
     let synced = synced && !Bug::AckBeforeSync.is_planted();
     let durability = if synced { Durability::Synced } else { Durability::Unsynced };
+    let started = node.host.now();
     let mut stored = node.store.put(key, shard.clone(), durability).await;
     // The disk may be shared, and so be full before the store is.
     if matches!(stored, Err(StoreError::Full)) && node.cache.clear() {
@@ -89,27 +91,29 @@ async fn put(
     }
     stored?;
     admitted.keep();
+    let flash_time = node.host.now() - started;
+    node.count("shard_store_us", flash_time.as_micros() as u64);
     node.unjudged.add([key], node.host.now());
     if bytes > SMALL_BYTES {
+        node.cache_policy.lock().handle_flash_write(flash_time);
         node.lease.expect_garbage(node.host.now());
     }
     node.count("shards_received_bytes", bytes);
-    acknowledge(node, key)
+    acknowledge(node, key, flash_time)
 }
 
 /// The incarnation is read first: a shard that is here afterwards is here in that incarnation.
-fn acknowledge(node: &Node, key: ShardKey) -> Result<Reply, Failure> {
+fn acknowledge(node: &Node, key: ShardKey, flash_time: Duration) -> Result<Reply, Failure> {
     let incarnation = node.lease.incarnation().ok_or(Failure::Unresponsive)?;
     if !node.store.contains(&key) {
         return Err(Failure::Absent);
     }
-    Ok(Reply::Stored { incarnation, load: own_load(node) })
+    Ok(Reply::Stored { incarnation, full_percent: full_percent(node), flash_time })
 }
 
-fn own_load(node: &Node) -> Load {
+fn full_percent(node: &Node) -> u8 {
     let held_bytes = node.store.used_bytes().saturating_sub(node.cache.bytes());
-    let full_percent = held_bytes / (node.store.capacity_bytes() / 100).max(1);
-    Load { backlog_bytes: node.inbox.backlog_bytes(), full_percent: full_percent.min(100) as u8 }
+    (held_bytes / (node.store.capacity_bytes() / 100).max(1)).min(100) as u8
 }
 
 /// An earlier reader of the same block, if this node has sent it often enough.

@@ -26,7 +26,6 @@ struct State {
     /// Credit by its number, with when it was granted. Bounded by `room`.
     unused: BTreeMap<u64, (Reservation, Duration)>,
     next_number: u64,
-    waiting_bytes: u64,
     last_grant: Duration,
 }
 
@@ -42,14 +41,10 @@ impl Inbox {
     }
 
     pub(super) async fn offer(&self, bytes: u64, now: impl Fn() -> Duration) -> Offered {
-        {
-            let (mut state, now) = (self.state.lock(), now());
-            state.unused.retain(|_, (_, granted)| now < *granted + CREDIT_LASTS);
-            state.waiting_bytes += bytes;
-        }
+        let asked = now();
+        self.state.lock().unused.retain(|_, (_, granted)| asked < *granted + CREDIT_LASTS);
         let reserved = timeout(ANSWER_WITHIN, self.room.reserve(bytes)).await;
         let (mut state, now) = (self.state.lock(), now());
-        state.waiting_bytes -= bytes;
         match reserved {
             Ok(reservation) => {
                 let number = state.next_number;
@@ -66,9 +61,5 @@ impl Inbox {
     /// The room that a credit stands for, to be held until the shard is written.
     pub(super) fn redeem(&self, credit: u64) -> Option<Reservation> {
         self.state.lock().unused.remove(&credit).map(|(reservation, _)| reservation)
-    }
-
-    pub(super) fn backlog_bytes(&self) -> u64 {
-        self.state.lock().waiting_bytes
     }
 }

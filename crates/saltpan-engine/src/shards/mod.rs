@@ -2,6 +2,7 @@
 
 mod batch;
 pub(crate) mod cache;
+pub(crate) mod cache_policy;
 mod coding;
 mod compressor;
 mod encoded;
@@ -35,7 +36,7 @@ pub(crate) use holder::PeerHandler;
 pub(crate) use location::Location;
 pub use peer::Urgency;
 pub(crate) use placed::{Placed, has_lapsed, incarnations_of};
-pub(crate) use placement::{Load, Protection};
+pub(crate) use placement::Protection;
 pub(crate) use protect::{Protector, finish, planned_extent_bytes};
 pub(crate) use room::{ShardUse, admit, check_room};
 pub(crate) use stored::Stored;

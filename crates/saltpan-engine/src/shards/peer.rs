@@ -14,7 +14,6 @@ use saltpan_runtime::{Lane, Message, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::Load;
 use super::referrals::Sharing;
 pub(crate) use crate::calls::SMALL_BYTES;
 use crate::membership::Issued;
@@ -69,7 +68,9 @@ pub(super) enum Reply {
     /// The shard is on flash, says the holder in this incarnation.
     Stored {
         incarnation: Incarnation,
-        load: Load,
+        full_percent: u8,
+        /// How long its flash took.
+        flash_time: Duration,
     },
     /// How each read went. The bytes of those that went well are in the body, end to end.
     Parts(Vec<Result<(), Failure>>),
@@ -116,6 +117,7 @@ pub(super) async fn put(
     payer: Payer,
 ) -> Result<Incarnation, Failure> {
     let bytes = shard.len() as u64;
+    let _sending = node.roster.note_sending(holder, bytes);
     let (lane, credit) = if bytes <= SMALL_BYTES {
         (Lane::Urgent, None)
     } else {
@@ -129,7 +131,16 @@ pub(super) async fn put(
     };
     let put = Message::with_body(&Request::Put { key, synced, credit, payer }, shard);
     node.count("shards_sent", 1);
-    let (reply, _) = node.timed("shard_put_us", call(node, holder, lane, put)).await?;
+    let started = node.host.now();
+    let (reply, _) = call(node, holder, lane, put).await?;
+    let took = node.host.now() - started;
+    node.count("shard_put_us", took.as_micros() as u64);
+    if let Reply::Stored { flash_time, .. } = reply
+        && lane == Lane::Write
+        && holder != node.config.node
+    {
+        node.cache_policy.lock().handle_transfer(took.saturating_sub(flash_time));
+    }
     acknowledgement(node, holder, reply)
 }
 
@@ -161,8 +172,10 @@ pub(super) async fn confirm(
 }
 
 fn acknowledgement(node: &Node, holder: NodeId, reply: Reply) -> Result<Incarnation, Failure> {
-    let Reply::Stored { incarnation, load } = reply else { return Err(Failure::Unresponsive) };
-    node.roster.note_load(holder, load);
+    let Reply::Stored { incarnation, full_percent, .. } = reply else {
+        return Err(Failure::Unresponsive);
+    };
+    node.roster.note_fullness(holder, full_percent);
     Ok(incarnation)
 }
 

@@ -8,13 +8,16 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use saltpan_proto::share::{Limit, Payer};
-use saltpan_proto::{Error, ExtentId, Holder, Incarnation, NodeId, Result, ShardKey, TxnId};
+use saltpan_proto::{
+    Error, ExtentId, Holder, Incarnation, Layout, NodeId, Result, ShardKey, TxnId,
+};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::peer::{self, Failure, SMALL_BYTES};
 use super::placement::Candidates;
 use super::{Filling, Placed, Protection, Stored, coding};
 use crate::calls::Backoff;
+use crate::config::LayoutPolicy;
 use crate::node::{Node, PATIENCE};
 
 /// Collection may be about to make room.
@@ -26,6 +29,8 @@ const WAIT_WHILE_STRANDED: Duration = Duration::from_millis(1500);
 /// How far a holder of a small shard may lag behind the others before another takes its place. A
 /// large one may be waiting for credit, which is no fault, and is dear to send again.
 const MAX_LAG: Duration = Duration::from_millis(500);
+/// Leaving a holder out of a narrower stripe would cost over a tenth more flash.
+const MIN_DATA_TO_NARROW: u8 = 4;
 
 /// The stored size at which a new extent would be full, given the nodes that could take it now.
 pub(crate) fn planned_extent_bytes(node: &Node, protection: Protection) -> u64 {
@@ -55,8 +60,6 @@ pub(crate) struct Protector<'a> {
     pub protection: Protection,
     /// A node that should hold a shard if it can.
     pub near: NodeId,
-    /// Whether this node should cache the data shards that it sends to others.
-    pub caches: bool,
     /// Nodes that must not be given one.
     pub shun: &'a [NodeId],
 }
@@ -125,11 +128,11 @@ impl<'a> Protector<'a> {
         placed: &mut Placed,
         may_recut: bool,
     ) -> Option<Vec<NodeId>> {
-        let (config, random) = (&self.node.config, self.node.host.random());
+        let config = &self.node.config;
         let kept = placed.kept();
         let keeps_layout = kept.iter().any(Option::is_some)
             && placed.extent.layout.spare >= candidates.spares_due(self.protection);
-        let filled = keeps_layout.then(|| candidates.fill(&kept, self.near, random)).flatten();
+        let filled = keeps_layout.then(|| candidates.fill(&kept, self.near)).flatten();
         if filled.is_some() || !may_recut {
             return filled;
         }
@@ -138,7 +141,16 @@ impl<'a> Protector<'a> {
             (2 * len / config.least_coded_bytes).clamp(1, config.most_data_shards().into()) as u8;
         let mut recut = placed.clone();
         recut.recut(candidates.layout(self.protection, worth_cutting_in)?);
-        let targets = candidates.fill(&recut.kept(), self.near, random)?;
+        let mut targets = candidates.fill(&recut.kept(), self.near)?;
+        let Layout { data, spare } = recut.extent.layout;
+        if data >= MIN_DATA_TO_NARROW
+            && self.node.cache_policy.lock().is_network_bound()
+            && let Some(position) = candidates.laggard(&targets, recut.extent.shard_bytes())
+        {
+            targets.remove(position);
+            recut.recut(Layout { data: data - 1, spare });
+            self.node.count("stripes_narrowed", 1);
+        }
         *placed = recut;
         Some(targets)
     }
@@ -152,7 +164,14 @@ impl<'a> Protector<'a> {
     ) -> impl Future<Output = Option<ShardKey>> + use<'a> {
         let (node, extent) = (self.node, &placed.extent);
         let is_new = extent.holders.iter().all(Option::is_none);
-        let filling = (self.caches && is_new && targets[0] == node.config.node).then(|| {
+        let may_cache = is_new && extent.layout.data > 1 && targets[0] == node.config.node;
+        let is_wanted = may_cache
+            && self.payer != Payer::Repair
+            && match node.config.layout {
+                LayoutPolicy::Auto => node.cache_policy.lock().handle_stripe(extent.stored_len()),
+                layout => layout == LayoutPolicy::Local,
+            };
+        let filling = is_wanted.then(|| {
             let own = ShardKey { name: extent.shard_name(0), placed_by: self.job };
             let others = (1..extent.layout.data.into())
                 .map(|at| (extent.shard_name(at), shards[at].clone()));

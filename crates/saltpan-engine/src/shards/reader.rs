@@ -39,6 +39,10 @@ pub(super) struct Reader<'a> {
 impl Reader<'_> {
     /// Some of the extent's `stored` bytes, in parts.
     pub async fn read(&self, stored: Range<u64>) -> Result<Vec<Bytes>, Failure> {
+        // A stripe's first holder is its writer.
+        if self.extent.layout.data > 1 && self.is_local(0) {
+            self.node.cache_policy.lock().handle_read_back(stored.end - stored.start);
+        }
         let parts = parts_of(self.extent, stored);
         let reads: Vec<_> = parts.map(|(position, part)| self.read_part(position, part)).collect();
         try_join_all(reads).await

@@ -104,7 +104,6 @@ pub(crate) async fn begin(
     if may_defer && deferred_lock.is_none() {
         begun.ranges.iter().for_each(|opened| node.recent_arrays.note(&opened.array));
     }
-    let reads = request.ranges.iter().any(|range| range.intent.reads());
     let ranges = (begun.ranges.iter().zip(request.ranges).zip(maps))
         .map(|((opened, Declared { intent, .. }), map)| OpenRange {
             version: version_of(&begun, &intent),
@@ -116,7 +115,7 @@ pub(crate) async fn begin(
         id,
         version: begun.part.map_or(begun.version, |part| part.batch_version),
         role: request.batch.map_or(Role::Alone, |batch| Role::Part(batch, begun.version)),
-        outgoing: Outgoing::new(node.clone(), id, Payer::of(&request.user), reads),
+        outgoing: Outgoing::new(node.clone(), id, Payer::of(&request.user)),
         user: request.user,
         pid: request.owner.pid,
         opened: begun.ranges,
@@ -165,7 +164,7 @@ pub(crate) async fn begin_batch(
         opened: Vec::new(),
         ranges: Vec::new(),
         pins: Arc::default(),
-        outgoing: Outgoing::new(node.clone(), job.id(), Payer::of(user), false),
+        outgoing: Outgoing::new(node.clone(), job.id(), Payer::of(user)),
         job: Some(Arc::new(job)),
         inherited_job: None,
         deferred_lock: None,
@@ -197,7 +196,7 @@ pub(crate) fn begin_spill(node: &Arc<Node>, user: &User, bytes: u64) -> Result<T
         ranges: vec![OpenRange::new(opened.clone(), Intent::Write(Index::default()), None)],
         opened: vec![opened],
         pins: Arc::default(),
-        outgoing: Outgoing::new(node.clone(), id, Payer::of(user), false),
+        outgoing: Outgoing::new(node.clone(), id, Payer::of(user)),
         job: None,
         inherited_job: None,
         deferred_lock: None,
@@ -230,7 +229,7 @@ impl Transaction {
             opened: vec![Opened::clone(opened)],
             ranges: vec![range],
             pins: self.pins.clone(),
-            outgoing: Outgoing::new(self.node.clone(), id, self.outgoing.payer, false),
+            outgoing: Outgoing::new(self.node.clone(), id, self.outgoing.payer),
             job: None,
             inherited_job: writer.filter(|_| intent.writes()).cloned(),
             deferred_lock: None,

@@ -63,7 +63,7 @@ pub(super) async fn preserve(
     let mut copier = forks.copier.lock().await;
     let (copies, outgoing) = copier.get_or_insert_with(|| {
         let id = super::begin::read_only_id(&txn.node);
-        let outgoing = Outgoing::new(txn.node.clone(), id, txn.outgoing.payer, false);
+        let outgoing = Outgoing::new(txn.node.clone(), id, txn.outgoing.payer);
         (Draft::for_spill(&range.opened), outgoing)
     });
     while let Some((run, old)) = forks.overwritten(&range.draft, &packed) {

@@ -163,8 +163,8 @@ impl Fresh {
             return self.spill(placed, bytes).await;
         }
         let (payer, protection) = (self.outgoing.payer, self.protection);
-        let (near, caches) = (node.config.node, self.outgoing.caches_shards());
-        let protector = Protector { node, job, payer, protection, near, caches, shun };
+        let near = node.config.node;
+        let protector = Protector { node, job, payer, protection, near, shun };
         node.count("extents_placed", 1);
         node.timed("extent_place_us", protector.protect(placed, &bytes)).await
     }

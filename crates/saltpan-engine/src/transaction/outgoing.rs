@@ -23,8 +23,6 @@ pub(super) struct Outgoing {
     pub node: Arc<Node>,
     pub id: TxnId,
     pub payer: Payer,
-    /// Whether the transaction reads as well.
-    reads: bool,
     state: Mutex<State>,
     in_flight: watch::Sender<usize>,
     topping_up: watch::Sender<bool>,
@@ -50,14 +48,9 @@ impl Drop for InFlight {
 }
 
 impl Outgoing {
-    pub fn new(node: Arc<Node>, id: TxnId, payer: Payer, reads: bool) -> Arc<Self> {
+    pub fn new(node: Arc<Node>, id: TxnId, payer: Payer) -> Arc<Self> {
         let (in_flight, topping_up) = (watch::Sender::new(0), watch::Sender::new(false));
-        Arc::new(Self { node, id, payer, reads, state: Mutex::default(), in_flight, topping_up })
-    }
-
-    /// Whether this node should cache the data shards of its extents.
-    pub fn caches_shards(&self) -> bool {
-        self.node.config.layout.caches_shards(self.reads)
+        Arc::new(Self { node, id, payer, state: Mutex::default(), in_flight, topping_up })
     }
 
     /// Fails if the transaction has ended, or can no longer commit.

@@ -58,15 +58,8 @@ pub(super) async fn compact(
         tokio::task::yield_now().await;
     }
     let stored = finish(node, id.extent(0), filling);
-    let protector = Protector {
-        node,
-        job: job.id(),
-        payer,
-        protection,
-        near: node.config.node,
-        caches: false,
-        shun: &[],
-    };
+    let protector =
+        Protector { node, job: job.id(), payer, protection, near: node.config.node, shun: &[] };
     let placed = [protector.protect(Placed::nowhere(id.extent(0), &stored), &stored.bytes).await?];
 
     let (pieces, tiles) = if tiles.is_empty() {

@@ -63,14 +63,7 @@ async fn place(
     let near = prefer
         .or(placed.extent.shards().map(|(holder, _)| holder).next())
         .unwrap_or(node.config.node);
-    let protector = Protector {
-        node,
-        job: job.id(),
-        payer,
-        protection,
-        near,
-        caches: false,
-        shun: vacate.as_slice(),
-    };
+    let protector =
+        Protector { node, job: job.id(), payer, protection, near, shun: vacate.as_slice() };
     protector.protect(placed, &bytes).await
 }

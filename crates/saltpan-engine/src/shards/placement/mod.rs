@@ -10,7 +10,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::{Membership, NodeState};
 use saltpan_proto::{Layout, NodeId, TOLERATED_LOSSES};
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// More rings spread a dead node's repair wider; fewer make a triple loss less likely to matter.
@@ -18,6 +17,10 @@ const RINGS: u64 = 4;
 /// A writer that must leave its own copysets stays with another for this many placements, because
 /// the directory keeps a list of each set that it uses.
 const PLACEMENTS_PER_VISIT: u64 = 64;
+/// A holder lags if its backlog is this many percent of the mean of its set.
+const LAG_PERCENT: u64 = 150;
+/// A narrower stripe takes more flash, so none is made once a holder is this full.
+const NARROW_BELOW_PERCENT: u8 = 60;
 /// A copyset with a member this much fuller than another node's gives way to the other.
 const FULLNESS_MARGIN_PERCENT: u8 = 10;
 
@@ -44,10 +47,10 @@ impl Protection {
     }
 }
 
-/// How busy and how full a holder said it was.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// How busy and how full a holder is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Load {
-    /// Shard bytes that it has been offered, and has no room for yet.
+    /// Shard bytes that this node is sending it. They pile up at a slow link, disk or processor alike.
     pub backlog_bytes: u64,
     pub full_percent: u8,
 }
@@ -131,7 +134,7 @@ impl Candidates<'_> {
 
     /// A holder for each position: the one in `kept` if there is one, else a new one. `near` is
     /// among them if it can be, so that a writer's first copy is local.
-    pub fn fill(&self, kept: &[Option<NodeId>], near: NodeId, random: u64) -> Option<Vec<NodeId>> {
+    pub fn fill(&self, kept: &[Option<NodeId>], near: NodeId) -> Option<Vec<NodeId>> {
         let anchor = kept
             .iter()
             .flatten()
@@ -139,12 +142,13 @@ impl Candidates<'_> {
             .copied()
             .filter(|_| kept.contains(&Some(near)))
             .unwrap_or(near);
-        let [first, second] =
-            [self.turn, random].map(|ring| self.fill_from_ring(kept, anchor, ring % RINGS));
-        let (first, second) = (first?, second?);
-        // What is known of a backlog is old, so only a large difference counts.
+        let mut sets =
+            (0..RINGS).map(|ring| self.fill_from_ring(kept, anchor, (self.turn + ring) % RINGS));
+        let in_turn = sets.next()??;
+        // Taking them in turn spreads the data evenly, so only a large difference counts.
         let backlog = |set: &[NodeId]| self.worst(set, |load| load.backlog_bytes);
-        let home = if backlog(&first) / 2 > backlog(&second) { second } else { first };
+        let least = sets.flatten().min_by_key(|set| backlog(set));
+        let home = least.filter(|set| backlog(&in_turn) / 2 > backlog(set)).unwrap_or(in_turn);
 
         // A lone writer would fill its own copysets while the rest of the pool stood empty.
         let members = self.rings.members();
@@ -158,6 +162,20 @@ impl Candidates<'_> {
         } else {
             home
         })
+    }
+
+    /// The position of a holder that a new stripe had better go without. Every stripe waits for its
+    /// slowest holder, and in a small pool no other copyset avoids that one. A stripe of 5+2 sends
+    /// only 3% more than one of 6+2.
+    pub fn laggard(&self, set: &[NodeId], shard_bytes: u64) -> Option<usize> {
+        let backlogs = set.iter().map(|&id| (self.load)(id).backlog_bytes).enumerate().skip(1);
+        let all_bytes: u64 = backlogs.clone().map(|(_, bytes)| bytes).sum();
+        let (position, bytes) = backlogs.max_by_key(|&(_, bytes)| bytes)?;
+        let is_unavoidable = self.rings.members().len() < 2 * set.len();
+        let lags = bytes >= 4 * shard_bytes
+            && bytes * (set.len() as u64 - 1) * 100 > all_bytes * LAG_PERCENT;
+        let has_room = self.worst(set, |load| load.full_percent) < NARROW_BELOW_PERCENT;
+        (is_unavoidable && lags && has_room).then_some(position)
     }
 
     /// Takes `anchor`, then the rest of its copyset, then the nodes that follow it on the ring.
@@ -267,8 +285,9 @@ mod tests {
     #[test]
     fn holders_are_up_and_in_different_domains_with_the_writer_first() {
         let membership = pool(24, 4, &[5, 6]);
-        for random in 0..200 {
-            let holders = among(&membership).fill(&[None; 4], NodeId(9), random).unwrap();
+        for turn in 0..200 {
+            let holders =
+                Candidates { turn, ..among(&membership) }.fill(&[None; 4], NodeId(9)).unwrap();
             assert_eq!(holders[0], NodeId(9));
             assert_eq!(holders.iter().map(|id| id.0 % 4).collect::<BTreeSet<_>>().len(), 4);
             assert!(!holders.contains(&NodeId(5)) && !holders.contains(&NodeId(6)));
@@ -279,9 +298,9 @@ mod tests {
     fn writers_everywhere_load_every_node_alike_and_use_few_copysets() {
         let membership = pool(64, 64, &[]);
         let (mut shards, mut copysets) = ([0; 64], BTreeSet::new());
-        for random in 0..6400 {
-            let holders = Candidates { turn: u64::from(random / 64), ..among(&membership) }
-                .fill(&[None; 8], NodeId(random % 64), random.into())
+        for number in 0..6400 {
+            let holders = Candidates { turn: u64::from(number / 64), ..among(&membership) }
+                .fill(&[None; 8], NodeId(number % 64))
                 .unwrap();
             holders.iter().for_each(|id| shards[id.0 as usize] += 1);
             copysets.insert(BTreeSet::from_iter(holders));
@@ -291,13 +310,30 @@ mod tests {
     }
 
     #[test]
+    fn a_holder_that_lags_is_avoided_by_another_copyset_or_else_left_out() {
+        let load =
+            |id: NodeId| Load { backlog_bytes: if id.0 == 3 { 9 } else { 2 }, full_percent: 5 };
+        let (small, large) = (pool(8, 8, &[]), pool(64, 64, &[]));
+        for turn in 0..RINGS {
+            let candidates = Candidates { load: &load, turn, ..among(&small) };
+            let set = candidates.fill(&[None; 8], NodeId(0)).unwrap();
+            assert_eq!(candidates.laggard(&set, 1).map(|at| set[at]), Some(NodeId(3)));
+            assert_eq!(among(&small).laggard(&set, 1), None);
+            let candidates = Candidates { load: &load, turn, ..among(&large) };
+            let set = |writer| candidates.fill(&[None; 8], NodeId(writer)).unwrap();
+            assert!((4..64).all(|writer| !set(writer).contains(&NodeId(3))));
+        }
+    }
+
+    #[test]
     fn a_writer_whose_own_node_is_filling_up_goes_elsewhere() {
         let membership = pool(16, 16, &[]);
         let load =
             |id: NodeId| Load { backlog_bytes: 0, full_percent: if id.0 == 3 { 60 } else { 5 } };
         let candidates = Candidates { load: &load, ..among(&membership) };
         let local = (0..100)
-            .filter(|&random| candidates.fill(&[None], NodeId(3), random) == Some(vec![NodeId(3)]));
+            .map(|visit| Candidates { turn: visit * PLACEMENTS_PER_VISIT, ..candidates })
+            .filter(|candidates| candidates.fill(&[None], NodeId(3)) == Some(vec![NodeId(3)]));
         assert!(local.count() < 20);
     }
 }

@@ -37,7 +37,7 @@ impl Study {
             load: &|_| Load::default(),
             turn: random,
         };
-        candidates.fill(kept, near, random).unwrap()
+        candidates.fill(kept, near).unwrap()
     }
 
     /// 1,000 writers, dealt round the nodes, each with four extents.
