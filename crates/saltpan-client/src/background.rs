@@ -8,7 +8,6 @@ use std::os::fd::RawFd;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::mpsc::{self, Sender};
 
-use crate::descriptor::PrivateFd;
 use crate::fork::PerProcess;
 use crate::{Result, system_error};
 
@@ -22,13 +21,9 @@ thread_local! {
 /// Starts a library thread that has only these descriptors, under the same numbers.
 pub(crate) fn spawn(
     name: &str,
-    descriptors: &[&PrivateFd],
+    kept: Vec<RawFd>,
     body: impl FnOnce() + Send + 'static,
 ) -> Result<()> {
-    for descriptor in descriptors {
-        descriptor.get().map_err(|error| system_error("use the library's descriptors", error))?;
-    }
-    let kept = descriptors.iter().map(|descriptor| descriptor.number()).collect();
     let (proxy, (isolated, wait)) = (proxy()?, mpsc::sync_channel(1));
     start_thread(name, move || {
         keep_only(kept);

@@ -13,14 +13,13 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicPtr, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, Once, OnceLock};
 
-use crate::descriptor::Registry;
+use crate::fd_table::{Entry, FdTable};
 use crate::mapping::{self, Rights};
-use crate::view::Inheritance;
 use crate::{Error, Result, lock};
 
 /// What a child must not have.
 pub(crate) struct Withheld {
-    pub(crate) descriptors: Registry,
+    pub(crate) descriptors: FdTable,
     /// By the start of a view's addresses: their end, and whether the child may go on reading them.
     spans: BTreeMap<usize, (usize, InChild)>,
 }
@@ -34,10 +33,23 @@ pub(crate) enum InChild {
 }
 
 static WITHHELD: Mutex<Withheld> =
-    Mutex::new(Withheld { descriptors: Registry::new(), spans: BTreeMap::new() });
+    Mutex::new(Withheld { descriptors: FdTable::new(), spans: BTreeMap::new() });
 static GENERATION: AtomicU64 = AtomicU64::new(0);
 
-type Forking = (MutexGuard<'static, Withheld>, Vec<Inheritance>);
+/// Something that a parent prepares just before a fork, and that its child takes over.
+pub(crate) trait Inheritance {
+    /// The one descriptor that the child keeps for it.
+    fn descriptor(&self) -> Entry;
+
+    /// Runs in the child, before the program does, once the views' addresses are fenced off.
+    fn take_over(self: Box<Self>);
+}
+
+/// Runs in the parent, before each fork. It is set with the first view that a child could inherit.
+pub(crate) static PREPARE: OnceLock<fn() -> Inheritances> = OnceLock::new();
+
+pub(crate) type Inheritances = Vec<Box<dyn Inheritance>>;
+type Forking = (MutexGuard<'static, Withheld>, Inheritances);
 
 thread_local! {
     /// It has no destructor, which would run before the handlers of `atexit`, and those may fork.
@@ -60,7 +72,7 @@ pub(crate) fn withheld() -> MutexGuard<'static, Withheld> {
 }
 
 extern "C" fn before() {
-    let inheritances = Inheritance::prepare_all();
+    let inheritances = PREPARE.get().map_or(Vec::new(), |prepare| prepare());
     FORKING.set(Some(ManuallyDrop::new((lock(&WITHHELD), inheritances))));
 }
 
@@ -72,7 +84,7 @@ extern "C" fn in_child() {
     GENERATION.fetch_add(1, Ordering::Relaxed);
     let Some(forking) = FORKING.take() else { return };
     let (mut withheld, inheritances) = ManuallyDrop::into_inner(forking);
-    let kept: Vec<_> = inheritances.iter().map(Inheritance::socket).collect();
+    let kept: Vec<_> = inheritances.iter().map(|it| it.descriptor()).collect();
     withheld.descriptors.close_all(&kept);
     for (start, (end, in_child)) in std::mem::take(&mut withheld.spans) {
         // SAFETY: these addresses are a view's. If forbidding fails they stay unmapped, which faults

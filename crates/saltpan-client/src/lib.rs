@@ -22,6 +22,7 @@ mod batch;
 mod changes;
 mod copy;
 mod descriptor;
+mod fd_table;
 mod fork;
 mod identity;
 mod interposer;

@@ -21,7 +21,7 @@ use crate::descriptor::PrivateFd;
 use crate::interrupt::Patience;
 use crate::memory::{CopyShare, Memory, Want};
 use crate::wire::{self, Inbox};
-use crate::{Error, NodeId, Result, background, lock, system_error};
+use crate::{Error, NodeId, Result, lock, system_error};
 
 /// How often unused memory is handed back.
 const TICK: Duration = Duration::from_millis(200);
@@ -92,7 +92,7 @@ impl Link {
             broken: OnceLock::new(),
         });
         let served = Arc::clone(&link);
-        background::spawn("saltpan-link", &link.descriptors(), move || served.serve())?;
+        crate::descriptor::spawn_with("saltpan-link", &link.descriptors(), move || served.serve())?;
         Ok(link)
     }
 

@@ -3,9 +3,6 @@
 use crate::remote::RemoteRange;
 use crate::{Hints, Opened};
 
-/// Views of up to this many blocks are resident from the start, and stay so while there is room.
-pub(crate) const RESIDENT_BLOCKS: u64 = 9;
-
 /// What a view holds where the program has not stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Backdrop {

@@ -1,21 +1,25 @@
-//! What a view's blocks and pieces share: its addresses, and what the node has of its bytes.
+//! What a view's batches share: its addresses, and what the node has of its bytes.
 //!
 //! An *offset* counts from the start of the view's first block, so blocks and pages lie at
 //! multiples of their size.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
 use rangemap::RangeSet;
+use saltpan_paging::{Diagnosis, Runs, ViewId, ViewInfo, ViewKind};
 use saltpan_proto::local::{BlockGrid, Call, Reply};
-use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
+use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES, Size};
 
 use super::event::Event;
 use crate::link::Link;
+use crate::memory::Slot;
 use crate::remote::RemoteRange;
 use crate::trap::Span;
-use crate::view_spec::Backdrop;
-use crate::{Error, Result, background};
+use crate::view_spec::{Backdrop, ViewSpec};
+use crate::{Error, Hints, Opened, Result, background};
 
 /// The offsets that a view's span covers: whole pages.
 pub(super) fn pages_of(grid: BlockGrid) -> Range<u64> {
@@ -25,25 +29,62 @@ pub(super) fn pages_of(grid: BlockGrid) -> Range<u64> {
 pub(super) struct Backing {
     pub(super) span: Span,
     pub(super) range: RemoteRange,
-    view: u64,
+    pub(super) view: ViewId,
+    opened: Option<Opened>,
+    hints: Hints,
+    /// The least that it can be given. Without write-protection, a piece could lose a store.
+    grain_bytes: u64,
     events: Sender<Event>,
     /// The offsets that may differ from zeros at the node.
     at_node: RangeSet<u64>,
+    /// The offsets of the stores under way, in order, by their numbers.
+    storing: BTreeMap<u64, Runs>,
     /// The offsets whose writes had to be thrown away, for `store_failure`.
     discarded: RangeSet<u64>,
     store_failure: Option<Error>,
 }
 
 impl Backing {
-    pub(super) fn new(
-        (view, events): (u64, Sender<Event>),
-        span: Span,
-        range: RemoteRange,
-        backdrop: Backdrop,
-    ) -> Self {
-        let at_node = (backdrop == Backdrop::Node).then(|| pages_of(range.grid));
-        let (at_node, discarded) = (at_node.into_iter().collect(), RangeSet::new());
-        Self { span, range, view, events, at_node, discarded, store_failure: None }
+    pub(super) fn new((view, events): (ViewId, Sender<Event>), span: Span, spec: ViewSpec) -> Self {
+        let ViewSpec { range, opened, backdrop, hints, .. } = spec;
+        let at_node =
+            (backdrop == Backdrop::Node).then(|| pages_of(range.grid)).into_iter().collect();
+        let grain_bytes = if span.takes_copies() { PAGE_BYTES } else { BLOCK_BYTES };
+        let (storing, discarded, store_failure) = Default::default();
+        Self {
+            span,
+            range,
+            view,
+            opened,
+            hints,
+            grain_bytes,
+            events,
+            at_node,
+            storing,
+            discarded,
+            store_failure,
+        }
+    }
+
+    pub(super) fn info(&self) -> ViewInfo {
+        let inner = |bytes: &mut u64, &len: &u64| {
+            *bytes /= len.max(1);
+            Some(*bytes)
+        };
+        let shape = self.opened.iter().flat_map(|opened| &opened.shape);
+        let kind = match (self.is_writable(), &self.opened) {
+            (false, _) => ViewKind::ReadOnly,
+            (true, Some(_)) => ViewKind::Committed,
+            (true, None) => ViewKind::Temporary,
+        };
+        let strides = shape.scan(self.range.grid.len, inner).collect();
+        ViewInfo {
+            offsets: self.pages(),
+            strides,
+            hints: self.hints,
+            kind,
+            grain_bytes: self.grain_bytes,
+        }
     }
 
     pub(super) fn link(&self) -> &Link {
@@ -84,14 +125,58 @@ impl Backing {
         self.at_node.overlaps(offsets)
     }
 
-    pub(super) fn note_stored(&mut self, offsets: Range<u64>) {
-        self.at_node.insert(offsets);
+    /// Where in a block's slot the range's own bytes are.
+    pub(super) fn in_slot(&self, block: &Range<u64>) -> Range<usize> {
+        let packed = self.packed(block);
+        let start = self.range.grid.locate(packed.start).1 as usize;
+        start..start + (packed.end - packed.start) as usize
     }
 
-    /// Likewise for runs as the node counts them.
-    pub(super) fn note_stored_packed(&mut self, runs: &[Range<u64>]) {
-        let lead = self.range.grid.lead;
-        runs.iter().for_each(|run| self.note_stored(lead + run.start..lead + run.end));
+    /// The least that is fetched for some offsets.
+    pub(super) fn grains_of(&self, offsets: &Range<u64>) -> Range<u64> {
+        offsets.start - offsets.start % self.grain_bytes
+            ..offsets.end.next_multiple_of(self.grain_bytes)
+    }
+
+    /// Sends the node some runs of a slot, as it counts them, unless there are none.
+    pub(super) fn store(&mut self, packed: Runs, slot: Arc<Slot>, call: impl FnOnce(Runs) -> Call) {
+        if packed.is_empty() {
+            return;
+        }
+        let (number, lead) = (self.link().fresh_id(), self.range.grid.lead);
+        let runs: Runs = packed.iter().map(|run| lead + run.start..lead + run.end).collect();
+        self.at_node.extend(runs.iter().cloned());
+        self.storing.insert(number, runs);
+        self.call(call(packed), move |view, reply| {
+            drop(slot);
+            Event::Stored { view, number, reply }
+        });
+        self.link().flush();
+    }
+
+    pub(super) fn handle_stored(&mut self, number: u64, reply: Result<Reply>) {
+        let runs = self.storing.remove(&number).unwrap_or_default();
+        if let Err(error) = reply {
+            self.fail(error);
+            self.discarded.extend(runs);
+        }
+    }
+
+    /// How many stores are under way.
+    pub(super) fn stores(&self) -> usize {
+        self.storing.len()
+    }
+
+    pub(super) fn storing_bytes(&self) -> u64 {
+        self.storing.values().flatten().map(|run| run.end - run.start).sum()
+    }
+
+    pub(super) fn is_storing(&self, runs: &Runs) -> bool {
+        let overlaps = |stored: &Runs, run: &Range<u64>| {
+            let next = stored.partition_point(|stored| stored.end <= run.start);
+            stored.get(next).is_some_and(|stored| stored.start < run.end)
+        };
+        self.storing.values().any(|stored| runs.iter().any(|run| overlaps(stored, run)))
     }
 
     /// Dooms the transaction, because the node would not take some of its bytes.
@@ -102,11 +187,6 @@ impl Backing {
 
     pub(super) fn store_failure(&self) -> Option<&Error> {
         self.store_failure.as_ref()
-    }
-
-    /// Notes that the node has old bytes at some offsets, after a store has failed.
-    pub(super) fn discard(&mut self, offsets: Range<u64>) {
-        self.discarded.insert(offsets);
     }
 
     /// Fails if fetching some offsets would bring back bytes that the program has overwritten.
@@ -128,6 +208,44 @@ impl Backing {
     ) {
         let (events, view) = (self.events.clone(), self.view);
         self.link().queue(call, move |reply| drop(events.send(event(view, reply))));
+    }
+
+    /// Makes the page at an address raise SIGBUS.
+    pub(super) fn poison(&self, address: usize) {
+        let page = address - address % PAGE_BYTES as usize;
+        must(self.span.poison(page..page + PAGE_BYTES as usize));
+    }
+
+    /// The array, or the temporary, in words.
+    fn name(&self) -> String {
+        let array = |opened: &Opened| format!("array {:?}", opened.array.spec.name);
+        self.opened.as_ref().map_or("a temporary".into(), array)
+    }
+
+    /// Says which bytes the block at an offset has, for an error.
+    pub(super) fn describe(&self, offset: u64) -> String {
+        let packed = self.range.grid.packed(offset / BLOCK_BYTES);
+        let in_array = self.opened.as_ref().map(|opened| opened.selection.span_of(packed.clone()));
+        let Range { start, end } = in_array.unwrap_or(packed);
+        format!("bytes {start}..{end} of {}", self.name())
+    }
+
+    /// Says why the program is slow, and what to do about it.
+    pub(super) fn explain(&self, diagnosis: Diagnosis) -> String {
+        let name = self.name();
+        match diagnosis {
+            Diagnosis::TooManyRows { rows, stride_bytes } => format!(
+                "this program is slow because it walks across {rows} rows of {name}, {} apart, and the \
+                 {} that it needs of them at once do not fit in the node's memory; put the last axis \
+                 in the innermost loop, take fewer rows at a time, or use a larger node",
+                Size(stride_bytes),
+                Size(rows * PAGE_BYTES),
+            ),
+            Diagnosis::Random { pages } => format!(
+                "this program is slow because it has waited for {pages} pages of {name} one at a time, \
+                 in no order that can be foreseen; sort the indices, or use a node that can hold the array"
+            ),
+        }
     }
 }
 

@@ -3,20 +3,13 @@
 use std::ops::Range;
 use std::sync::mpsc::SyncSender;
 
+use saltpan_paging::BatchId;
 use saltpan_proto::local::Reply;
 
-use super::pieces::Batch;
 use crate::Result;
 use crate::memory::Slot;
 use crate::trap::{Fault, Span};
 use crate::view_spec::ViewSpec;
-
-/// One block of one view.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct BlockRef {
-    pub(super) view: u64,
-    pub(super) block: u64,
-}
 
 /// What the pager hears. Its queue is bounded by what can be outstanding: a fault for each thread,
 /// an answer for each slot, and a few events for each view, pin and copy call. The pager never waits
@@ -31,17 +24,13 @@ pub(super) enum Event {
         view: u64,
         fault: Fault,
     },
-    Answer {
-        block: BlockRef,
+    Loaded {
+        view: u64,
+        batch: BatchId,
         reply: Result<Reply>,
         slot: Option<Slot>,
     },
-    Gathered {
-        view: u64,
-        batch: Batch,
-        reply: Result<Reply>,
-    },
-    Scattered {
+    Stored {
         view: u64,
         number: u64,
         reply: Result<Reply>,
@@ -63,11 +52,6 @@ pub(super) enum Event {
     Checkpoint {
         view: u64,
         saved: SyncSender<Result<()>>,
-    },
-    /// The answer to a store of a block's copy.
-    CopyStored {
-        block: BlockRef,
-        reply: Result<Reply>,
     },
     Close {
         view: u64,

@@ -1,24 +1,20 @@
-//! The pager: one thread for each connection, which moves the windows of its views.
+//! The pager: one thread for each connection, which fetches and evicts the pages of its views.
+//! What to fetch and evict is decided in `saltpan-paging`.
 //!
 //! It is reached only by messages. So it never needs a lock that a faulting thread may hold, and
 //! a view can be dropped from anywhere without waiting.
 
+mod allowance;
 mod backing;
-mod budget;
+mod batch;
 mod event;
-mod frames;
+mod load_control;
+mod paged_view;
 mod parallel;
-mod piece_window;
-mod pieces;
-mod predictor;
-mod serve;
+mod server;
 mod stalls;
-mod streams;
 mod threads;
-mod trail;
-mod turns;
-mod walk;
-mod window;
+mod waiter;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -31,7 +27,7 @@ use crate::link::Link;
 use crate::mapping::Rights;
 use crate::trap::{Span, Trap};
 use crate::view_spec::ViewSpec;
-use crate::{Result, TxnId, background};
+use crate::{Result, TxnId};
 
 /// A connection's pager. Dropping this hangs up, once the last view is unmapped.
 pub(crate) struct Pager {
@@ -43,10 +39,10 @@ pub(crate) struct Pager {
 impl Pager {
     pub(crate) fn start(link: &Arc<Link>, stalls: &Arc<Stalls>) -> Result<Self> {
         let (events, inbox) = mpsc::channel();
-        let server = serve::Server::new(Arc::clone(link), Arc::clone(stalls), events.clone());
+        let server = server::Server::new(Arc::clone(link), Arc::clone(stalls), events.clone());
         let trap = Trap::get()?;
         let descriptors: Vec<_> = link.descriptors().into_iter().chain(trap.descriptor()).collect();
-        background::spawn("saltpan-pager", &descriptors, move || server.run(&inbox))?;
+        crate::descriptor::spawn_with("saltpan-pager", &descriptors, move || server.run(&inbox))?;
         let wake = events.clone();
         link.memory.watch_room(move || drop(wake.send(Event::RoomChanged)));
         Ok(Self { link: Arc::clone(link), trap, events })

@@ -1,16 +1,17 @@
-//! Keeps blocks for the threads that faulted on them, so that no access order can livelock.
+//! Keeps pages for the threads that faulted on them, so that no access order can livelock.
 //!
-//! A block is kept until its thread has run. One instruction may need several blocks at once, so a
+//! A page is kept until its thread has run. One instruction may need several pages at once, so a
 //! thread that faults again on one of its last few keeps them all. Not every such thread can, when
 //! memory is short: the one with the lowest id does, finishes, and makes way for the next.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use super::event::BlockRef;
+use saltpan_paging::{BatchId, ViewId};
+use saltpan_proto::PAGE_BYTES;
 
-/// A string move has two operands, and each may straddle two blocks.
-pub(super) const BLOCKS_PER_INSTRUCTION: usize = 4;
+/// A string move has two operands, and each may straddle two pages.
+pub(super) const PAGES_PER_INSTRUCTION: usize = 4;
 /// With this much processor time a thread is surely past the kernel's return from its fault.
 const SURELY_RAN: Duration = Duration::from_micros(100);
 /// A thread that used less than that, and then nothing for this long, has gone to sleep.
@@ -18,24 +19,14 @@ const SETTLED: Duration = Duration::from_millis(2);
 /// A thread that has not run in this time is stopped, and can fault again when it goes on.
 const FORGOTTEN: Duration = Duration::from_secs(1);
 
-/// How many of the program's threads use views.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Threading {
-    Few,
-    /// More than the pager's one thread could keep up with.
-    Many,
-}
-
-/// What a thread faulted on: a block, or one page of it if it is served in pieces.
-pub(super) type Place = (BlockRef, Option<u64>);
+/// An offset in a view.
+type Place = (ViewId, u64);
 
 /// A fault on an address that was mapped already.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Futile {
     pub(super) address: usize,
-    pub(super) view: u64,
-    /// Which of the view's mappings showed it.
-    pub(super) mapping: u64,
+    pub(super) batch: BatchId,
 }
 
 #[derive(Default)]
@@ -51,7 +42,7 @@ enum State {
 struct Thread {
     /// The newest is last.
     recent: VecDeque<Place>,
-    struggling: bool,
+    is_stuck: bool,
     state: State,
     last_futile: Option<Futile>,
 }
@@ -65,22 +56,17 @@ impl Threads {
         self.0.len()
     }
 
-    pub(super) fn threading(&self) -> Threading {
-        if self.len() > 2 { Threading::Many } else { Threading::Few }
-    }
-
-    /// Takes in a fault, and says whether it was on one of the thread's last few blocks.
-    pub(super) fn handle_fault(&mut self, id: u32, block: Place) -> bool {
+    pub(super) fn handle_fault(&mut self, id: u32, (view, offset): Place) {
+        let page = (view, offset - offset % PAGE_BYTES);
         let thread = self.0.entry(id).or_default();
-        let again = thread.recent.iter().position(|&recent| recent == block);
+        let again = thread.recent.iter().position(|&recent| recent == page);
         if let Some(at) = again {
             thread.recent.remove(at);
-        } else if thread.recent.len() == BLOCKS_PER_INSTRUCTION {
+        } else if thread.recent.len() == PAGES_PER_INSTRUCTION {
             thread.recent.pop_front();
         }
-        thread.recent.push_back(block);
-        (thread.struggling, thread.state) = (again.is_some(), State::Waiting);
-        thread.struggling
+        thread.recent.push_back(page);
+        (thread.is_stuck, thread.state) = (again.is_some(), State::Waiting);
     }
 
     /// Takes in a futile fault, and says whether the thread's last one was the same.
@@ -95,7 +81,7 @@ impl Threads {
         }
     }
 
-    /// The blocks and pages that must not be evicted now.
+    /// The pages that must not be evicted now.
     pub(super) fn guarded(&mut self) -> BTreeSet<Place> {
         self.0.retain(|&id, thread| {
             if let State::Woken(at, before) = thread.state
@@ -106,7 +92,7 @@ impl Threads {
             !matches!(thread.state, State::Running(at) if at.elapsed() > FORGOTTEN)
         });
         let stopped = || self.0.iter().filter(|(_, t)| !matches!(t.state, State::Running(_)));
-        let favoured = stopped().filter(|(_, thread)| thread.struggling).min_by_key(|(id, _)| **id);
+        let favoured = stopped().filter(|(_, thread)| thread.is_stuck).min_by_key(|(id, _)| **id);
         let newest = stopped().filter_map(|(_, thread)| thread.recent.back());
         newest.chain(favoured.iter().flat_map(|(_, thread)| &thread.recent)).copied().collect()
     }

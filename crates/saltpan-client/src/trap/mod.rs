@@ -14,7 +14,7 @@ use std::sync::Mutex;
 use std::time::Instant;
 
 use self::signal::Signals;
-pub(crate) use self::span::Span;
+pub(crate) use self::span::{Shown, Span};
 use self::userfault::Userfault;
 use crate::descriptor::PrivateFd;
 use crate::fork::PerProcess;
@@ -113,7 +113,9 @@ impl Trap {
         };
         let mechanism = mechanism.map_err(|error| system_error("catch page faults", error))?;
         let trap: &Self = Box::leak(Box::new(Self { mechanism, routes: Mutex::default() }));
-        background::spawn("saltpan-faults", trap.descriptor().as_slice(), || trap.listen())?;
+        crate::descriptor::spawn_with("saltpan-faults", trap.descriptor().as_slice(), || {
+            trap.listen()
+        })?;
         Ok(trap)
     }
 

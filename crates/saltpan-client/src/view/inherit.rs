@@ -12,8 +12,8 @@ use std::time::Duration;
 use saltpan_proto::local::{Call, Handle};
 
 use super::{Backing, Shared};
-use crate::descriptor::PrivateFd;
-use crate::fork::PerProcess;
+use crate::fd_table::Entry;
+use crate::fork::{self, Inheritance, Inheritances, PerProcess};
 use crate::interrupt::{Patience, running_time};
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
@@ -31,6 +31,7 @@ fn views() -> &'static Mutex<BTreeMap<usize, Weak<Shared>>> {
 }
 
 pub(super) fn add(view: &Arc<Shared>) {
+    fork::PREPARE.get_or_init(|| Snapshots::prepare_all);
     lock(views()).insert(view.address, Arc::downgrade(view));
 }
 
@@ -52,7 +53,7 @@ pub(crate) fn paged_bytes() -> u64 {
 }
 
 /// Some views of one connection, and the new connection that has their snapshots.
-pub(crate) struct Inheritance {
+struct Snapshots {
     parent: Arc<Session>,
     connection: Greeted,
     /// Each with its snapshot's id.
@@ -64,9 +65,9 @@ fn handle_of(nth: usize) -> Handle {
     Handle::MAX - nth as Handle
 }
 
-impl Inheritance {
+impl Snapshots {
     /// Runs in the parent, before the fork.
-    pub(crate) fn prepare_all() -> Vec<Self> {
+    fn prepare_all() -> Inheritances {
         let alive: Vec<_> = lock(views()).values().filter_map(Weak::upgrade).collect();
         let mut by_session = BTreeMap::new();
         for view in alive {
@@ -80,7 +81,7 @@ impl Inheritance {
             let prepared = Self::prepare(session, views, patience);
             prepared.inspect_err(|error| warn_of(&error.to_string())).ok()
         };
-        by_session.into_values().filter_map(prepare).collect()
+        by_session.into_values().filter_map(prepare).map(|it| Box::new(it) as _).collect()
     }
 
     fn prepare(
@@ -101,14 +102,14 @@ impl Inheritance {
         }
         Ok(Self { parent, connection, views })
     }
+}
 
-    /// The one descriptor that the child keeps for it.
-    pub(crate) fn socket(&self) -> &PrivateFd {
-        &self.connection.socket
+impl Inheritance for Snapshots {
+    fn descriptor(&self) -> Entry {
+        self.connection.socket.0
     }
 
-    /// Runs in the child, before the program does, once the views' addresses are fenced off.
-    pub(crate) fn take_over(self) {
+    fn take_over(self: Box<Self>) {
         let socket = Arc::clone(&self.parent.socket);
         // Its locks may be held by threads that the child does not have.
         std::mem::forget(self.parent);

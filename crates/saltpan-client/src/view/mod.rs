@@ -9,16 +9,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
+use saltpan_paging::RESIDENT_BLOCKS;
 use saltpan_proto::local::BlockGrid;
 
-pub(crate) use self::inherit::{Inheritance, paged_bytes, view_before};
+pub(crate) use self::inherit::{paged_bytes, view_before};
 use self::tiny::Tiny;
 use crate::fork::{self, Parental};
 use crate::interrupt::Patience;
 use crate::pager::Paged;
 use crate::remote::RemoteRange;
 use crate::session::Session;
-use crate::view_spec::{Backdrop, RESIDENT_BLOCKS, ViewSpec};
+use crate::view_spec::{Backdrop, ViewSpec};
 use crate::{Error, Hints, Opened, Result, copy, mapping};
 
 /// Views up to this size are private copies.

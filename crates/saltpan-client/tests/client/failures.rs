@@ -101,7 +101,7 @@ fn writes_that_could_not_be_kept_are_not_read_back_as_zeros() {
         let (node, pool) = Node::start(8);
         node.state().full = true;
         let view = pool.spill(60 * MIB).unwrap();
-        (0..60).for_each(|block| store(&view, block * WORDS_PER_MIB, 1));
+        (0..60 * WORDS_PER_MIB).step_by(512).for_each(|word| store(&view, word, 1));
         eprintln!("here");
         (0..60).for_each(|block| assert_eq!(load(&view, block * WORDS_PER_MIB), 1));
     });

@@ -210,7 +210,11 @@ fn hazard_1_no_store_is_lost_and_no_load_is_wrong_while_other_threads_evict() {
             };
             let hammers = [0, 1, 7 * WORDS_PER_MIB].map(hammer);
             for number in random_numbers(2).take(600) {
-                load([counters, constants][number as usize & 1], number % (32 * WORDS_PER_MIB));
+                let (view, first) =
+                    ([counters, constants][number as usize & 1], number % (30 * WORDS_PER_MIB));
+                (first..first + 2 * WORDS_PER_MIB)
+                    .step_by(512)
+                    .for_each(|word| _ = load(view, word));
             }
             done.store(true, Ordering::Relaxed);
             hammers.map(|hammer| hammer.join().unwrap())

@@ -1,33 +1,33 @@
-//! Load control: when threads push out each other's blocks, they take turns. Pure.
+//! Load control: when threads push out each other's pages, they take turns. Pure.
 //!
-//! Otherwise each would fetch a whole block for the few bytes that it reads before losing it again.
+//! Otherwise each would fetch a page for every element, where a few at a time need each page once.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// A thread that has not needed a block for this long is done, or waits for another thread.
+/// A thread that has not needed a page for this long is done, or waits for another thread.
 const QUIET: Duration = Duration::from_millis(50);
-/// Long enough to repay the fetching of a thread's blocks anew.
+/// Long enough to repay the fetching of a thread's pages anew.
 const TURN: Duration = Duration::from_secs(1);
 
-struct Seat {
+struct Turn {
     thread: u32,
     since: Instant,
     stalled_at: Instant,
 }
 
-/// Only threads that have lost a block too soon take part. The others are never held back.
+/// Only threads that have lost a page too soon take part. The others are never held back.
 #[derive(Default)]
-pub(super) struct Turns {
-    seats: Vec<Seat>,
+pub(super) struct LoadControl {
+    running: Vec<Turn>,
     queue: VecDeque<u32>,
 }
 
-impl Turns {
-    /// Takes in a fault, and whether it was on a block that the same thread had only just had.
+impl LoadControl {
+    /// Takes in a fault, and whether it was on a page that the same thread had only just had.
     pub(super) fn handle_fault(&mut self, thread: u32, refault: bool, now: Instant) {
-        if let Some(seat) = self.seats.iter_mut().find(|seat| seat.thread == thread) {
-            seat.stalled_at = now;
+        if let Some(turn) = self.running.iter_mut().find(|turn| turn.thread == thread) {
+            turn.stalled_at = now;
         } else if refault && !self.holds_back(thread) {
             self.queue.push_back(thread);
         }
@@ -36,27 +36,27 @@ impl Turns {
     /// Ends turns and starts new ones, for this many threads at once. Says whether any thread must wait.
     pub(super) fn poll(
         &mut self,
-        seats: usize,
+        most_threads: usize,
         is_stalled: impl Fn(u32) -> bool,
         now: Instant,
     ) -> bool {
         self.queue.retain(|&thread| is_stalled(thread));
         let contended = !self.queue.is_empty();
-        self.seats.retain_mut(|seat| {
-            if is_stalled(seat.thread) {
-                seat.stalled_at = now;
+        self.running.retain_mut(|turn| {
+            if is_stalled(turn.thread) {
+                turn.stalled_at = now;
             }
-            now - seat.stalled_at < QUIET && !(contended && now - seat.since > TURN)
+            now - turn.stalled_at < QUIET && !(contended && now - turn.since > TURN)
         });
-        while self.seats.len() < seats
+        while self.running.len() < most_threads
             && let Some(thread) = self.queue.pop_front()
         {
-            self.seats.push(Seat { thread, since: now, stalled_at: now });
+            self.running.push(Turn { thread, since: now, stalled_at: now });
         }
         !self.queue.is_empty()
     }
 
-    /// Whether the block that this thread waits for is not to be fetched yet.
+    /// Whether the page that this thread waits for is not to be fetched yet.
     pub(super) fn holds_back(&self, thread: u32) -> bool {
         self.queue.contains(&thread)
     }
@@ -68,8 +68,8 @@ mod tests {
 
     #[test]
     fn thrashing_threads_take_turns_and_none_starves() {
-        let (mut turns, start) = (Turns::default(), Instant::now());
-        let held_back = |turns: &Turns| [1, 2, 3, 4].map(|thread| turns.holds_back(thread));
+        let (mut turns, start) = (LoadControl::default(), Instant::now());
+        let held_back = |turns: &LoadControl| [1, 2, 3, 4].map(|thread| turns.holds_back(thread));
         for (thread, refault) in [(1, true), (2, true), (3, true), (4, false)] {
             turns.handle_fault(thread, refault, start);
         }

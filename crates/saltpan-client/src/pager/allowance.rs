@@ -1,0 +1,139 @@
+//! The pager's part of the connection's allowance: what it asks of the node, and what it may hold.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rangemap::RangeSet;
+use saltpan_paging::{Budget, Policy, Room, ViewId};
+use saltpan_proto::local::ToNode;
+
+use super::paged_view::PagedView;
+use super::threads::PAGES_PER_INSTRUCTION;
+use crate::link::Link;
+use crate::memory::Want;
+use crate::{BLOCK_BYTES, Error, Result};
+
+/// With less, some instruction could never have all its blocks. The node never allows less.
+const LEAST_BYTES: u64 = PAGES_PER_INSTRUCTION as u64 * BLOCK_BYTES;
+const DEFAULT_MAX_MAP_COUNT: u64 = 65_530;
+
+type Views = BTreeMap<ViewId, PagedView>;
+
+pub(super) struct Allowance {
+    link: Arc<Link>,
+    pub(super) budget: Budget,
+    /// What the policy may fill. The rest of the slots that are granted carry calls.
+    pub(super) room: Room,
+    granted_slots: u32,
+    limit_bytes: u64,
+    /// Each block may cost two entries in the kernel's list of mappings, and the program needs some.
+    most_mapped: u64,
+    /// The node's outbox is the buffer that keeps flash busy. A longer queue of stores here, for each
+    /// view, would only shrink the cache.
+    pub(super) most_stores: usize,
+    pub(super) most_calls: usize,
+    pub(super) most_gathered_bytes: u64,
+    /// How many slots of pieces the node was last told of.
+    private_slots: u32,
+}
+
+impl Allowance {
+    pub(super) fn new(link: Arc<Link>) -> Self {
+        let max_map_count = std::fs::read_to_string("/proc/sys/vm/max_map_count")
+            .map_or(None, |text| text.trim().parse().ok());
+        let most_mapped = max_map_count.unwrap_or(DEFAULT_MAX_MAP_COUNT) / 3;
+        let budget =
+            Budget::new(u64::from(link.memory.node_slots) * BLOCK_BYTES, most_mapped * BLOCK_BYTES);
+        let ahead_slots = (budget.ahead_bytes / BLOCK_BYTES) as usize;
+        Self {
+            link,
+            budget,
+            room: Room { bytes: LEAST_BYTES, runs: u64::MAX, programs: 1 },
+            granted_slots: 0,
+            limit_bytes: LEAST_BYTES,
+            most_mapped,
+            most_stores: (ahead_slots / 16).clamp(4, 64),
+            most_calls: (ahead_slots / 2).max(96),
+            most_gathered_bytes: (budget.ahead_bytes / 2).min(32 * BLOCK_BYTES),
+            private_slots: 0,
+        }
+    }
+
+    /// Whether the node is far larger than a stand-in.
+    pub(super) fn is_large(&self) -> bool {
+        self.budget.ahead_bytes > 18 * BLOCK_BYTES
+    }
+
+    /// Tells the policy what it may hold, and the node what is held and wanted.
+    pub(super) fn update(&mut self, policy: &mut Policy, views: &Views) {
+        let sum = |of: fn(&PagedView) -> u64| views.values().map(of).sum::<u64>();
+        let (pinned, pieces) = (pinned_bytes(views), sum(|view| view.usage.pieces));
+        let least = if views.is_empty() { 0 } else { LEAST_BYTES + pinned };
+        let writers = sum(|view| view.backing.is_writable().into()).min(2);
+        let for_calls = writers * self.most_stores as u64 * BLOCK_BYTES
+            + (pieces / 4).min(self.most_gathered_bytes);
+
+        self.granted_slots = self.link.memory.room_for_views();
+        self.limit_bytes = (u64::from(self.granted_slots).min(self.most_mapped) * BLOCK_BYTES)
+            .max(LEAST_BYTES + pinned);
+        let takes_mappings =
+            views.values().next().is_some_and(|view| view.backing.span.copies_take_mappings());
+        self.room = Room {
+            bytes: (self.limit_bytes - for_calls.min(self.limit_bytes / 4)).max(least),
+            runs: if takes_mappings { self.most_mapped } else { u64::MAX },
+            programs: self.link.memory.streaming_programs().into(),
+        };
+        let want = policy.handle_room(self.room);
+        let slots =
+            |bytes: u64| bytes.max(least).div_ceil(BLOCK_BYTES).min(self.most_mapped) as u32;
+        let [flowing, most] =
+            [want.flowing, want.most].map(|bytes| slots(bytes + pinned + for_calls));
+
+        // A slot more or less comes and goes with every batch.
+        let private_slots = (pieces / BLOCK_BYTES) as u32;
+        if private_slots.abs_diff(self.private_slots) > 1
+            || (private_slots == 0 && self.private_slots > 0)
+        {
+            self.private_slots = private_slots;
+            self.link.tell(&ToNode::Private { slots: private_slots });
+        }
+        let borrowed_slots = (sum(|view| view.usage.borrowed) / BLOCK_BYTES) as u32;
+        self.link.report_views(
+            Want { least: slots(least), flowing, most },
+            borrowed_slots + private_slots,
+        );
+    }
+
+    /// What is left beside the batches that have memory, and the stores under way.
+    pub(super) fn free_bytes(&self, views: &Views) -> u64 {
+        let taken =
+            |view: &PagedView| view.usage.blocks + view.usage.pieces + view.backing.storing_bytes();
+        self.limit_bytes.saturating_sub(views.values().map(taken).sum())
+    }
+
+    /// Whether the node has yet to say if it grants what is wanted.
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.link.memory.is_room_in_doubt(self.granted_slots)
+    }
+
+    pub(super) fn check_pins(&self, views: &Views) -> Result<()> {
+        let most_mib =
+            u64::from(self.link.memory.node_slots).min(self.most_mapped) / 2 * (BLOCK_BYTES >> 20);
+        let problem =
+            || format!("at most {most_mib} MiB can be pinned at once; pin less at a time");
+        if pinned_bytes(views) >> 20 <= most_mib { Ok(()) } else { Err(Error::BadValue(problem())) }
+    }
+}
+
+/// The memory that pins take, counting those that overlap once.
+fn pinned_bytes(views: &Views) -> u64 {
+    let in_view = |view: &PagedView| {
+        let blocks: RangeSet<u64> = view
+            .pins
+            .values()
+            .map(|pin| pin.start / BLOCK_BYTES..pin.end.div_ceil(BLOCK_BYTES))
+            .collect();
+        blocks.iter().map(|run| run.end - run.start).sum::<u64>()
+    };
+    views.values().filter(|view| !view.pins.is_empty()).map(in_view).sum::<u64>() * BLOCK_BYTES
+}

@@ -1,0 +1,297 @@
+//! The memory behind a batch: fetching it, showing it to the program, and saving what was written.
+//!
+//! A whole block is a slot of shared memory, mapped into the view. Pieces are copied into the
+//! program's own memory. They take no slot and no entry in the kernel's list of mappings, so there
+//! can be very many.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use saltpan_paging::{BatchId, Runs};
+use saltpan_proto::local::{Call, Reply};
+
+use super::backing::{Backing, must};
+use super::event::Event;
+use crate::changes::Baseline;
+use crate::link::unexpected;
+use crate::memory::Slot;
+use crate::trap::Shown;
+use crate::{BLOCK_BYTES, Result, mapping};
+
+pub(super) enum Contents {
+    /// It has no memory yet.
+    Queued,
+    Loading,
+    Zeros,
+    /// A block in a slot of the node's cache.
+    Lent(u32),
+    /// A block in a workspace slot, which its stores share. Once the program can write it, also what
+    /// the node has for it.
+    Own(Arc<Slot>, Option<Baseline>),
+    /// Those pieces that are not zeros, end to end: in their call's slot, or kept for later.
+    Gathered(Slot),
+    Staged(Vec<u8>),
+    /// Pieces in the view, with what the node has for each if they can be written.
+    Copied(Vec<Baseline>),
+}
+
+pub(super) struct Batch {
+    pub(super) runs: Runs,
+    pub(super) is_block: bool,
+    pub(super) contents: Contents,
+    /// The program is to have it as soon as it has come.
+    pub(super) is_wanted: bool,
+    pub(super) is_shown: bool,
+}
+
+fn len(run: &Range<u64>) -> usize {
+    (run.end - run.start) as usize
+}
+
+impl Batch {
+    pub(super) fn new(backing: &Backing, runs: Runs) -> Self {
+        let is_block = runs[0] == backing.block(runs[0].start / BLOCK_BYTES);
+        Self { runs, is_block, contents: Contents::Queued, is_wanted: false, is_shown: false }
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        if self.is_block { BLOCK_BYTES } else { self.runs.iter().map(len).sum::<usize>() as u64 }
+    }
+
+    pub(super) fn has_arrived(&self) -> bool {
+        !matches!(self.contents, Contents::Queued | Contents::Loading)
+    }
+
+    pub(super) fn lent_slot(&self) -> Option<u32> {
+        if let Contents::Lent(slot) = self.contents { Some(slot) } else { None }
+    }
+
+    /// The runs that the node has, as it counts them.
+    fn remote_runs(&self, backing: &Backing) -> Runs {
+        self.runs
+            .iter()
+            .filter(|run| backing.is_at_node(run))
+            .map(|run| backing.packed(run))
+            .collect()
+    }
+
+    /// Asks the node for it, unless it is all zeros. It is `ahead` if nobody waits for it yet.
+    pub(super) fn load(&mut self, backing: &Backing, batch: BatchId, ahead: bool) -> Result<()> {
+        self.runs.iter().try_for_each(|run| backing.check_kept(run))?;
+        let (range, mut packed) = (backing.range.name(), self.remote_runs(backing));
+        let (call, slot) = if packed.is_empty() {
+            self.contents = Contents::Zeros;
+            return Ok(());
+        } else if self.is_block && !backing.is_writable() {
+            let block = self.runs[0].start / BLOCK_BYTES;
+            (Call::Borrow { range, block, ahead }, None)
+        } else {
+            let slot = backing.link().memory.take_slot()?;
+            let call = match self.is_block {
+                true => Call::Load { range, packed: packed.remove(0), slot: slot.number },
+                false => Call::Gather { range, packed, slot: slot.number },
+            };
+            (call, Some(slot))
+        };
+        backing.call(call, move |view, reply| Event::Loaded { view, batch, reply, slot });
+        self.contents = Contents::Loading;
+        Ok(())
+    }
+
+    /// Takes in the node's answer. `Ok(false)` if the node had no memory for a guess.
+    pub(super) fn handle_loaded(
+        &mut self,
+        backing: &Backing,
+        reply: Reply,
+        slot: Option<Slot>,
+    ) -> Result<bool> {
+        self.contents = match (reply, slot) {
+            (Reply::Declined, _) => return Ok(false),
+            (Reply::Zeros, None) => Contents::Zeros,
+            (Reply::Lent { slot }, None) => Contents::Lent(slot),
+            (Reply::Done, Some(slot)) if self.is_block => Contents::Own(slot.into(), None),
+            (Reply::Done, Some(slot)) if self.is_wanted => Contents::Gathered(slot),
+            (Reply::Done, Some(mut slot)) => {
+                let bytes = self.remote_runs(backing).iter().map(len).sum();
+                // SAFETY: the node has answered, so it has done with the slot, and no view maps it.
+                Contents::Staged(unsafe { slot.bytes()[..bytes].to_vec() })
+            }
+            (other, _) => return Err(unexpected(&other)),
+        };
+        Ok(true)
+    }
+
+    /// Copies its pieces into the view.
+    pub(super) fn show_pieces(&mut self, backing: &Backing) {
+        let mut contents = std::mem::replace(&mut self.contents, Contents::Zeros);
+        let mut rest: &[u8] = match &mut contents {
+            // SAFETY: the node has answered, so it has done with the slot, and no view maps it.
+            Contents::Gathered(slot) => unsafe { slot.bytes() },
+            Contents::Staged(bytes) => bytes,
+            _ => &[],
+        };
+        let install = |run: &Range<u64>| {
+            if !backing.is_at_node(run) {
+                must(backing.span.install(backing.addresses(run), None));
+                return backing.is_writable().then_some(Baseline::Zeros);
+            }
+            let mut pages = rest.split_off(..len(&backing.packed(run))).expect("they were fetched");
+            // The view's first and last pages may have bytes that are not the range's.
+            let mut padded = Vec::new();
+            if pages.len() < len(run) {
+                padded.resize(backing.range.grid.lead.saturating_sub(run.start) as usize, 0);
+                padded.extend_from_slice(pages);
+                padded.resize(len(run), 0);
+                pages = &padded;
+            }
+            must(backing.span.install(backing.addresses(run), Some(pages)));
+            backing.is_writable().then(|| Baseline::of(pages))
+        };
+        self.contents = Contents::Copied(self.runs.iter().filter_map(install).collect());
+    }
+
+    /// Makes a block fit to be mapped. For one that will be written, that takes a pass over it.
+    pub(super) fn prepare_block(&mut self, backing: &Backing) {
+        let in_slot = backing.in_slot(&self.runs[0]);
+        // SAFETY: no call names the slot, and the program cannot reach it yet.
+        unsafe {
+            match &mut self.contents {
+                _ if !backing.is_writable() => {}
+                Contents::Zeros => {
+                    let mut slot = must_have(backing.link().memory.take_slot());
+                    if !slot.fresh {
+                        slot.visit(|bytes| bytes[in_slot].fill(0));
+                    }
+                    self.contents = Contents::Own(slot.into(), Some(Baseline::Zeros));
+                }
+                Contents::Own(slot, baseline) => {
+                    let slot = Arc::get_mut(slot).expect("it has never been stored");
+                    *baseline = Some(slot.visit(|bytes| Baseline::of(&bytes[in_slot])));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Where a prepared block goes, and what is mapped there.
+    pub(super) fn source<'a>(&'a self, backing: &'a Backing) -> Shown<'a> {
+        let slot = match &self.contents {
+            Contents::Lent(slot) => Some(backing.link().memory.cache_slot(*slot)),
+            Contents::Own(slot, _) => Some(slot.source()),
+            _ => None,
+        };
+        let in_slot = self.runs[0].start % BLOCK_BYTES;
+        (backing.addresses(&self.runs[0]), slot.map(|(file, start)| (file, start + in_slot)))
+    }
+
+    /// Puts a copy in the place of a lent block, and says whether that worked.
+    pub(super) fn copy_lent(&mut self, backing: &Backing, lent: u32) -> bool {
+        let memory = &backing.link().memory;
+        let (cache, start) = memory.cache_slot(lent);
+        let (Ok(cache), Ok(mut slot)) = (cache.get(), memory.take_slot()) else { return false };
+        // SAFETY: no call or view has the slot yet.
+        if rustix::io::pread(cache, unsafe { slot.bytes() }, start) != Ok(BLOCK_BYTES as usize) {
+            return false;
+        }
+        self.contents = Contents::Own(slot.into(), None);
+        if self.is_shown {
+            must(backing.span.show(vec![self.source(backing)]));
+        }
+        true
+    }
+
+    /// Whether the program may have changed it since the node last heard.
+    pub(super) fn may_differ(&self) -> bool {
+        match &self.contents {
+            Contents::Own(_, baseline) => baseline.is_some(),
+            Contents::Copied(baselines) => !baselines.is_empty(),
+            _ => false,
+        }
+    }
+
+    /// What has changed in a block, as the node counts it, and a slot that has those bytes. If the
+    /// program `is_writing`, it is a copy that is compared, sent, and taken for the new baseline.
+    pub(super) fn block_changes(
+        &mut self,
+        backing: &Backing,
+        is_writing: bool,
+    ) -> Result<Option<(Runs, Arc<Slot>)>> {
+        let (in_slot, start) =
+            (backing.in_slot(&self.runs[0]), backing.packed(&self.runs[0]).start);
+        let Contents::Own(shared, known) = &mut self.contents else { return Ok(None) };
+        let (Some(slot), Some(baseline)) = (Arc::get_mut(shared), known.as_mut()) else {
+            return Ok(None);
+        };
+        // SAFETY: the block's bytes are only read, and a fork that races with a store may see either
+        // value. No call names the copy yet.
+        unsafe {
+            if !is_writing {
+                let changes = slot.visit(|bytes| baseline.changes(&bytes[in_slot], start));
+                *known = None;
+                return Ok(Some((changes, Arc::clone(shared))));
+            }
+            let mut copy = backing.link().memory.take_slot()?;
+            let bytes = &mut copy.bytes()[in_slot.clone()];
+            slot.visit(|own| bytes.copy_from_slice(&own[in_slot]));
+            let changes = baseline.changes(bytes, start);
+            if !changes.is_empty() {
+                *baseline = Baseline::of(bytes);
+            }
+            Ok(Some((changes, copy.into())))
+        }
+    }
+}
+
+/// Sends the node what has changed in some batches of pieces, in as few calls as it can. The program
+/// may be writing them, so it is a copy that is compared, sent, and taken for the new baseline.
+pub(super) fn store_pieces<'a>(
+    backing: &mut Backing,
+    batches: impl Iterator<Item = &'a mut Batch>,
+    leisure: bool,
+) {
+    let pieces = batches.filter_map(|batch| match &mut batch.contents {
+        Contents::Copied(baselines) => Some(batch.runs.iter().zip(baselines)),
+        _ => None,
+    });
+    let mut pieces: Vec<_> = pieces.flatten().collect();
+    pieces.sort_unstable_by_key(|(piece, _)| piece.start);
+    let mut pieces = pieces.into_iter().peekable();
+    while pieces.peek().is_some() {
+        let (mut slot, mut runs, mut filled) =
+            (must_have(backing.link().memory.take_slot()), Runs::new(), 0);
+        while let Some((piece, baseline)) =
+            pieces.next_if(|(it, _)| filled + len(it) <= BLOCK_BYTES as usize)
+        {
+            // SAFETY: no call names the slot yet, and the piece's pages are present.
+            let staged = unsafe {
+                let staged = &mut slot.bytes()[filled..][..len(piece)];
+                let from = mapping::pointer(backing.addresses(piece).start);
+                std::ptr::copy_nonoverlapping(from.cast(), staged.as_mut_ptr(), len(piece));
+                staged
+            };
+            let (changes, mut kept) = (baseline.changes(staged, piece.start), 0);
+            if !changes.is_empty() {
+                *baseline = Baseline::of(staged);
+            }
+            for packed in changes.iter().map(|run| backing.packed(run)) {
+                let start = (packed.start + backing.range.grid.lead - piece.start) as usize;
+                staged.copy_within(start..start + len(&packed), kept);
+                kept += len(&packed);
+                runs.push(packed);
+            }
+            filled += kept;
+        }
+        let (range, number) = (backing.range.name(), slot.number);
+        backing.store(runs, slot.into(), |packed| Call::Scatter {
+            range,
+            packed,
+            slot: number,
+            leisure,
+        });
+    }
+}
+
+/// The workspace has far more slots than views are ever allowed.
+fn must_have(slot: Result<Slot>) -> Slot {
+    slot.unwrap_or_else(|error| crate::background::die(&error.to_string()))
+}

@@ -1,0 +1,359 @@
+//! The batches that one view holds. Mechanism only: what to hold is for the [`Policy`] to say.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::mpsc::SyncSender;
+
+use saltpan_paging::{BatchId, Policy, Runs};
+use saltpan_proto::local::{Call, Reply, ToNode};
+
+use super::backing::{Backing, must};
+use super::batch::{self, Batch, Contents};
+use super::parallel;
+use crate::memory::Slot;
+use crate::{BLOCK_BYTES, Result, mapping};
+
+/// What one page of page tables covers, two levels up. Replacing that much at once frees both.
+const TABLE_SPAN_BYTES: usize = 1 << 30;
+/// Likewise three levels up. Replacing takes as many spare addresses, so only vast views do this.
+const VAST_TABLE_SPAN_BYTES: usize = 1 << 39;
+/// How many blocks may be left with empty page tables by pieces that are gone. In a vast view, each
+/// may have three tables to itself.
+const VACATED_BLOCKS: usize = 2048;
+const VAST_VACATED_BLOCKS: usize = 8;
+/// How many blocks are worth a thread: to hash or clear, and to take out of the page tables.
+const SCANS_OF_THREAD: usize = 4;
+const UNMAPS_OF_THREAD: usize = 32;
+
+/// The memory that a view has taken, in bytes.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Usage {
+    pub(super) blocks: u64,
+    pub(super) pieces: u64,
+    /// The blocks that are in the node's cache, or will be.
+    pub(super) borrowed: u64,
+}
+
+pub(super) struct PagedView {
+    // First, so that nothing is mapped any more when the slots are dropped.
+    pub(super) backing: Backing,
+    pub(super) batches: BTreeMap<BatchId, Batch>,
+    pub(super) usage: Usage,
+    /// The batches that are wanted and have come, but are not shown yet.
+    pub(super) ready: BTreeSet<BatchId>,
+    /// Blocks that were mapped and have no page-table entries yet.
+    bare: Vec<BatchId>,
+    /// Blocks that have lost pieces, and whose page tables may be empty.
+    vacated: BTreeSet<u64>,
+    /// The offsets that stay mapped, by the number of their pin.
+    pub(super) pins: BTreeMap<u64, Range<u64>>,
+    /// The batches that a checkpoint or an end call has yet to look at, and who waits for that.
+    unsaved: BTreeSet<BatchId>,
+    savers: Vec<SyncSender<Result<()>>>,
+    /// Its transaction has ended.
+    pub(super) has_ended: bool,
+}
+
+impl PagedView {
+    pub(super) fn new(backing: Backing) -> Self {
+        let (batches, usage, ready, bare, vacated, pins, unsaved, savers) = Default::default();
+        Self {
+            backing,
+            batches,
+            usage,
+            ready,
+            bare,
+            vacated,
+            pins,
+            unsaved,
+            savers,
+            has_ended: false,
+        }
+    }
+
+    pub(super) fn is_pinned(&self, batch: &Batch) -> bool {
+        let overlaps = |pin: &Range<u64>| {
+            batch.runs.iter().any(|run| run.start < pin.end && pin.start < run.end)
+        };
+        self.pins.values().any(overlaps)
+    }
+
+    pub(super) fn add(&mut self, id: BatchId, runs: Runs) {
+        self.batches.insert(id, Batch::new(&self.backing, runs));
+    }
+
+    /// Lets the program have a batch, once it has come.
+    pub(super) fn want(&mut self, id: BatchId) {
+        if let Some(batch) = self.batches.get_mut(&id) {
+            batch.is_wanted = true;
+            self.ready.extend(batch.has_arrived().then_some(id));
+        }
+    }
+
+    /// Starts to get a queued batch. One that fails is forgotten.
+    pub(super) fn load(&mut self, id: BatchId, ahead: bool) -> Result<(), (Runs, crate::Error)> {
+        let batch = self.batches.get_mut(&id).expect("it is queued");
+        if let Err(error) = batch.load(&self.backing, id, ahead) {
+            return Err((self.remove(id).runs, error));
+        }
+        *if batch.is_block { &mut self.usage.blocks } else { &mut self.usage.pieces } +=
+            batch.bytes();
+        self.ready.extend((batch.is_wanted && batch.has_arrived()).then_some(id));
+        Ok(())
+    }
+
+    /// Takes in the answer to a load. A batch that has not come is forgotten.
+    pub(super) fn handle_loaded(
+        &mut self,
+        id: BatchId,
+        reply: Result<Reply>,
+        slot: Option<Slot>,
+    ) -> Result<(), (Runs, Option<crate::Error>)> {
+        let batch = self.batches.get_mut(&id).expect("a batch stays until it is answered");
+        match reply.and_then(|reply| batch.handle_loaded(&self.backing, reply, slot)) {
+            Ok(true) => {
+                self.usage.borrowed += batch.lent_slot().map_or(0, |_| BLOCK_BYTES);
+                self.ready.extend(batch.is_wanted.then_some(id));
+                Ok(())
+            }
+            failed => Err((self.remove(id).runs, failed.err())),
+        }
+    }
+
+    fn remove(&mut self, id: BatchId) -> Batch {
+        let batch = self.batches.remove(&id).expect("it is held");
+        if !matches!(batch.contents, Contents::Queued) {
+            *if batch.is_block { &mut self.usage.blocks } else { &mut self.usage.pieces } -=
+                batch.bytes();
+        }
+        self.usage.borrowed -= batch.lent_slot().map_or(0, |_| BLOCK_BYTES);
+        self.ready.remove(&id);
+        self.unsaved.remove(&id);
+        batch
+    }
+
+    /// Runs some work on some batches at once, while the backing is at hand.
+    fn with_batches(
+        &mut self,
+        ids: impl IntoIterator<Item = BatchId>,
+        work: impl FnOnce(&mut Backing, &mut [Batch]),
+    ) {
+        let taken = ids.into_iter().filter_map(|id| self.batches.remove_entry(&id));
+        let (ids, mut batches): (Vec<_>, Vec<_>) = taken.unzip();
+        work(&mut self.backing, &mut batches);
+        self.batches.extend(ids.into_iter().zip(batches));
+    }
+
+    /// Shows the program those of some batches that are ready.
+    pub(super) fn show(&mut self, mut ids: Vec<BatchId>) {
+        ids.retain(|id| self.ready.remove(id));
+        self.bare.extend(ids.iter().filter(|id| self.batches[id].is_block));
+        self.with_batches(ids, |backing, batches| {
+            batches.iter_mut().for_each(|batch| batch.is_shown = true);
+            let (mut blocks, mut pieces): (Vec<_>, Vec<_>) =
+                batches.iter_mut().partition(|it| it.is_block);
+            parallel::for_each(&mut pieces, usize::MAX / 2, |batch| batch.show_pieces(backing));
+            let scans = if backing.is_writable() { SCANS_OF_THREAD } else { usize::MAX / 2 };
+            parallel::for_each(&mut blocks, scans, |block| block.prepare_block(backing));
+            blocks.sort_unstable_by_key(|block| block.runs[0].start);
+            must(backing.span.show(blocks.iter().map(|block| block.source(backing)).collect()));
+        });
+    }
+
+    /// Fills in the page tables of the blocks that were just mapped, or leaves that to the program. It
+    /// is most of the cost of mapping, so a thread that waits for one of them is woken first.
+    pub(super) fn populate(&mut self, is_worthwhile: bool) {
+        let bare =
+            self.bare.drain(..).filter_map(|id| self.batches.get(&id)).filter(|_| is_worthwhile);
+        bare.for_each(|block| mapping::populate(self.backing.addresses(&block.runs[0])));
+    }
+
+    /// Lets batches go that the policy has forgotten, and sends the node what has changed in them.
+    pub(super) fn evict(&mut self, ids: &[BatchId], policy: &Policy) {
+        let mut victims: Vec<_> = ids.iter().map(|&id| self.remove(id)).collect();
+        let shown = |is_block: bool| {
+            let shown = victims.iter().filter(|it| it.is_shown && it.is_block == is_block);
+            let mut runs: Runs = shown.flat_map(|batch| batch.runs.iter().cloned()).collect();
+            runs.sort_unstable_by_key(|run| run.start);
+            runs
+        };
+        let (blocks, pieces) = (shown(true), shown(false));
+        let adjacent = pieces.chunk_by(|a, b| a.end == b.start);
+        let joined: Vec<_> = adjacent
+            .map(|it| self.backing.addresses(&(it[0].start..it[it.len() - 1].end)))
+            .collect();
+        let is_writable = self.backing.is_writable();
+        for addresses in joined.iter().filter(|_| is_writable) {
+            must(self.backing.span.stop_stores(addresses.clone()));
+        }
+        batch::store_pieces(&mut self.backing, victims.iter_mut(), is_writable);
+        must(self.backing.span.uninstall(&joined));
+        self.depopulate(&blocks);
+        self.hide_around(blocks, policy);
+        store_blocks(&mut self.backing, &mut victims, false);
+        give_back(self.backing.link(), victims.iter());
+
+        // Dropping a piece's pages leaves their page tables behind, which in a large view would add up.
+        self.vacated.extend(pieces.iter().map(|piece| piece.start / BLOCK_BYTES));
+        if self.vacated.len() > if self.is_vast() { VAST_VACATED_BLOCKS } else { VACATED_BLOCKS } {
+            let vacated =
+                std::mem::take(&mut self.vacated).into_iter().map(|it| self.backing.block(it));
+            let is_empty = |block: &Range<u64>| {
+                policy.batches_in(self.backing.view, block.clone()).next().is_none()
+            };
+            self.hide_around(vacated.filter(is_empty).collect(), policy);
+        }
+    }
+
+    /// Empties the page tables of mapped blocks, which are in order. That is most of the work of
+    /// unmapping them, and many threads can do it at once. Each call interrupts every processor that
+    /// runs the program.
+    fn depopulate(&self, blocks: &[Range<u64>]) {
+        if blocks.len() < 2 * UNMAPS_OF_THREAD {
+            return;
+        }
+        let adjacent = blocks.chunk_by(|a, b| a.end == b.start);
+        let mut runs: Vec<_> = adjacent.flat_map(|run| run.chunks(UNMAPS_OF_THREAD)).collect();
+        let runs_of_thread = (runs.len() * UNMAPS_OF_THREAD / blocks.len()).max(1);
+        parallel::for_each(&mut runs, runs_of_thread, |run| {
+            let addresses = self.backing.addresses(&(run[0].start..run[run.len() - 1].end));
+            // SAFETY: a mapped block shows a shared file or read-only zeros, so it keeps its bytes.
+            let _ = unsafe { mapping::drop_pages(addresses) };
+        });
+    }
+
+    fn is_vast(&self) -> bool {
+        self.backing.span.addresses().len() > 2 * VAST_TABLE_SPAN_BYTES
+    }
+
+    /// Hides the whole gap around each of some blocks, which are in order and not held. That takes
+    /// neighbours in one call, leaves one entry in the kernel's list of mappings, and frees the page
+    /// tables, which a single block is too small to do.
+    fn hide_around(&self, blocks: Runs, policy: &Policy) {
+        let table_span = if self.is_vast() { VAST_TABLE_SPAN_BYTES } else { TABLE_SPAN_BYTES };
+        let mut hidden_to = 0;
+        for block in blocks {
+            let own = self.backing.addresses(&block);
+            if own.end > hidden_to {
+                let gap = self.backing.addresses(&policy.gap_around(self.backing.view, &block));
+                hidden_to = gap.end.min(own.end.next_multiple_of(table_span));
+                must(
+                    self.backing
+                        .span
+                        .hide(gap.start.max(own.start - own.start % table_span)..hidden_to),
+                );
+            }
+        }
+    }
+
+    /// The end call: takes away the right to write. From here on nothing can change.
+    pub(super) fn freeze(&mut self) {
+        self.has_ended = true;
+        if self.backing.is_writable() {
+            let shown =
+                self.batches.values().filter(|batch| batch.is_shown).flat_map(|it| &it.runs);
+            let shown: Vec<_> = shown.map(|run| self.backing.addresses(run)).collect();
+            must(self.backing.span.revoke_writes(shown.into_iter()));
+        }
+    }
+
+    /// Starts to send the node all that has changed so far.
+    pub(super) fn save(&mut self, saved: SyncSender<Result<()>>) {
+        self.savers.push(saved);
+        let changed = self.batches.iter().filter(|(_, batch)| batch.may_differ());
+        self.unsaved.extend(changed.map(|(&id, _)| id));
+    }
+
+    /// Goes on with that, with at most `most_stores` under way, and answers those who wait once it is
+    /// over. Stores of blocks that cannot change take no more memory, and may be `most_of_frozen`.
+    pub(super) fn continue_saving(&mut self, most_stores: usize, most_of_frozen: usize) {
+        let is_writing = self.backing.is_writable();
+        let most_stores = if is_writing || self.usage.pieces > 16 * BLOCK_BYTES {
+            most_stores
+        } else {
+            most_of_frozen
+        };
+        while !self.unsaved.is_empty() && self.backing.stores() < most_stores {
+            let (mut next, mut bytes) =
+                (Vec::new(), (most_stores - self.backing.stores()) as u64 * BLOCK_BYTES);
+            while bytes > 0
+                && let Some(id) = self.unsaved.pop_first()
+            {
+                bytes = bytes.saturating_sub(self.batches[&id].bytes());
+                next.push(id);
+            }
+            self.with_batches(next, |backing, batches| {
+                batch::store_pieces(backing, batches.iter_mut(), false);
+                store_blocks(backing, batches, is_writing);
+            });
+        }
+        if self.unsaved.is_empty() && self.backing.stores() == 0 {
+            let outcome = self.backing.store_failure().cloned().map_or(Ok(()), Err);
+            self.savers.drain(..).for_each(|saved| drop(saved.try_send(outcome.clone())));
+        }
+    }
+
+    /// For a node that is gone: copies the lent blocks that must stay, and returns the others.
+    pub(super) fn copy_lent(&mut self, is_resident: bool) -> Vec<BatchId> {
+        let lent = self
+            .batches
+            .iter()
+            .filter_map(|(&id, it)| Some((id, it.lent_slot()?, self.is_pinned(it))));
+        let mut lost = Vec::new();
+        for (id, slot, is_pinned) in lent.collect::<Vec<_>>() {
+            let batch = self.batches.get_mut(&id).expect("it is held");
+            match (is_resident || is_pinned) && batch.copy_lent(&self.backing, slot) {
+                true => self.usage.borrowed -= BLOCK_BYTES,
+                false => lost.push(id),
+            }
+        }
+        lost
+    }
+
+    /// Unmaps the view, and only then gives its cache slots back.
+    pub(super) fn close(self) {
+        let mapped = self.batches.values().filter(|batch| batch.is_shown && batch.is_block);
+        let mut mapped: Runs = mapped.map(|block| block.runs[0].clone()).collect();
+        mapped.sort_unstable_by_key(|block| block.start);
+        self.depopulate(&mapped);
+        let Backing { span, range, .. } = self.backing;
+        drop(span);
+        give_back(&range.txn.link, self.batches.values());
+    }
+}
+
+fn store_blocks(backing: &mut Backing, batches: &mut [Batch], is_writing: bool) {
+    let changed = batches.iter_mut().filter(|batch| batch.is_block && batch.may_differ());
+    let mut blocks: Vec<_> = changed.map(|block| (block, Ok(None))).collect();
+    blocks.sort_unstable_by_key(|(block, _)| block.runs[0].start);
+    parallel::for_each(&mut blocks, SCANS_OF_THREAD, |(block, changes)| {
+        *changes = block.block_changes(backing, is_writing);
+    });
+    for (_, changes) in blocks {
+        match changes {
+            Ok(Some((runs, slot))) => {
+                let (range, number) = (backing.range.name(), slot.number);
+                backing.store(runs, slot, |packed| Call::Store { range, packed, slot: number });
+            }
+            Ok(None) => {}
+            Err(error) => backing.fail(error),
+        }
+    }
+}
+
+fn give_back<'a>(link: &crate::link::Link, batches: impl Iterator<Item = &'a Batch> + Clone) {
+    let lent = |is_shown| {
+        batches
+            .clone()
+            .filter(|it| it.is_shown == is_shown)
+            .filter_map(Batch::lent_slot)
+            .collect::<Vec<_>>()
+    };
+    let (used, unused) = (lent(true), lent(false));
+    if !used.is_empty() {
+        link.tell(&ToNode::GiveBack { slots: used });
+    }
+    if !unused.is_empty() {
+        link.tell(&ToNode::GiveBackUnused { slots: unused });
+    }
+}

@@ -1,0 +1,487 @@
+//! The pager's loop: takes in events, asks the [`Policy`], and does what that says.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, SyncSender};
+use std::time::{Duration, Instant};
+
+use saltpan_paging::{Access, Action, BatchId, Policy, Runs, ViewId};
+use saltpan_proto::local::{Reply, ToNode};
+
+use super::allowance::Allowance;
+use super::backing::Backing;
+use super::batch::Contents;
+use super::event::Event;
+use super::load_control::LoadControl;
+use super::paged_view::PagedView;
+use super::stalls::Stalls;
+use super::threads::{Futile, Threads};
+use super::waiter::{Waiter, Who};
+use crate::link::Link;
+use crate::memory::Slot;
+use crate::trap::Fault;
+use crate::{BLOCK_BYTES, Error, Result, background};
+
+/// How soon to look again when only time can make room.
+const RECHECK: Duration = Duration::from_micros(500);
+/// How many batches of pieces are shown between two looks at the events.
+const SHOWN_AT_ONCE: usize = 4;
+/// More threads than this are quicker to fill their own page tables than the pager is.
+const FEW_THREADS: usize = 2;
+
+pub(super) struct Server {
+    link: Arc<Link>,
+    stalls: Arc<Stalls>,
+    events: Sender<Event>,
+    policy: Policy,
+    allowance: Allowance,
+    views: BTreeMap<ViewId, PagedView>,
+    /// The batches that wait for memory or for their turn.
+    queue: VecDeque<(ViewId, BatchId)>,
+    /// The loads under way, with the bytes that each takes beside its batch. A closed view's take all.
+    loads: BTreeMap<BatchId, u64>,
+    /// The views that have more to store than they may at once.
+    backed_up: BTreeSet<ViewId>,
+    /// In order of arrival.
+    waiters: Vec<Waiter>,
+    threads: Threads,
+    load_control: LoadControl,
+    /// A slow program is told why, once.
+    has_warned: bool,
+}
+
+impl Server {
+    pub(super) fn new(link: Arc<Link>, stalls: Arc<Stalls>, events: Sender<Event>) -> Self {
+        let allowance = Allowance::new(Arc::clone(&link));
+        let (views, queue, loads, backed_up, waiters, threads, load_control) = Default::default();
+        let policy = Policy::new(allowance.budget, allowance.room);
+        Self {
+            link,
+            stalls,
+            events,
+            policy,
+            allowance,
+            views,
+            queue,
+            loads,
+            backed_up,
+            waiters,
+            threads,
+            load_control,
+            has_warned: false,
+        }
+    }
+
+    pub(super) fn run(mut self, inbox: &Receiver<Event>) {
+        let mut pause = None;
+        loop {
+            let first = pause.map_or_else(|| inbox.recv().ok(), |it| inbox.recv_timeout(it).ok());
+            for event in first.into_iter().chain(inbox.try_iter()) {
+                if matches!(event, Event::Stop) {
+                    return self.link.close();
+                }
+                self.handle(event);
+            }
+            pause = self.step();
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Open { view, span, spec } => {
+                let backing = Backing::new((view, self.events.clone()), span, spec);
+                self.policy.handle_open(view, backing.info());
+                self.views.insert(view, PagedView::new(backing));
+                self.take_actions();
+            }
+            Event::Fault { view, fault } => self.handle_fault(view, fault),
+            Event::Loaded { view, batch, reply, slot } => {
+                self.handle_loaded(view, batch, reply, slot)
+            }
+            Event::Stored { view, number, reply } => {
+                if let Some(view) = self.views.get_mut(&view) {
+                    view.backing.handle_stored(number, reply);
+                }
+            }
+            Event::Pin { view, pin, blocks, done } => self.handle_pin(view, pin, blocks, done),
+            Event::Unpin { view, pin } => {
+                self.view(view).pins.remove(&pin);
+                self.waiters.retain(|it| {
+                    it.view != view || !matches!(it.who, Who::Pin(own, _) if own == pin)
+                });
+            }
+            Event::Freeze { view, flushed } => {
+                self.policy.handle_end(view);
+                self.view(view).freeze();
+                self.view(view).save(flushed);
+            }
+            Event::Checkpoint { view, saved } => self.view(view).save(saved),
+            Event::Close { view } => self.handle_close(view),
+            Event::CatchUp(caught_up) => drop(caught_up.try_send(())),
+            Event::RoomChanged | Event::Stop => {}
+        }
+    }
+
+    fn view(&mut self, view: ViewId) -> &mut PagedView {
+        self.views.get_mut(&view).expect("a view's events come before its closing")
+    }
+
+    fn handle_close(&mut self, id: ViewId) {
+        self.policy.handle_close(id);
+        if let Some(view) = self.views.remove(&id) {
+            for (batch, bytes) in &mut self.loads {
+                *bytes += view.batches.get(batch).map_or(0, |batch| batch.bytes());
+            }
+            view.close();
+        }
+        for waiter in self.waiters.extract_if(.., |waiter| waiter.view == id) {
+            if let Who::Thread(fault) = waiter.who {
+                self.threads.handle_waking(fault.thread);
+                fault.disown();
+            }
+        }
+    }
+
+    fn handle_fault(&mut self, id: ViewId, fault: Fault) {
+        let Some(view) = self.views.get(&id) else { return fault.disown() };
+        let offset = view.backing.offset_of(fault.address);
+        let held = self.policy.batches_in(id, offset..offset + 1).next();
+        // Once is a race with the mapping. Twice is an access that the mapping forbids.
+        if let Some((_, batch)) =
+            held.filter(|(_, batch)| fault.may_be_forbidden() && view.batches[batch].is_shown)
+            && self.threads.handle_futile(fault.thread, Futile { address: fault.address, batch })
+        {
+            background::complain(&format!(
+                "the view of {} is read-only",
+                view.backing.describe(offset)
+            ));
+            return fault.disown();
+        }
+        // Unmapping takes a lock that mapping needs too, and many threads would wait for it. A large
+        // node loses little by lending a view that fits until the program has done with it.
+        if self.threads.len() > FEW_THREADS
+            && self.allowance.is_large()
+            && !view.has_ended
+            && !view.backing.is_writable()
+        {
+            self.policy.handle_reuse(id);
+        }
+        let is_refault = self.policy.is_refault(id, offset);
+        self.stalls.count_fault(is_refault);
+        self.threads.handle_fault(fault.thread, (id, offset));
+        self.load_control.handle_fault(fault.thread, is_refault, Instant::now());
+        self.waiters.push(Waiter::new(id, offset..offset + 1, Who::Thread(fault)));
+    }
+
+    fn handle_pin(
+        &mut self,
+        id: ViewId,
+        pin: u64,
+        blocks: Range<u64>,
+        done: SyncSender<Result<()>>,
+    ) {
+        let view = self.view(id);
+        let bytes = view.backing.block(blocks.start).start..view.backing.block(blocks.end - 1).end;
+        view.pins.insert(pin, bytes.clone());
+        match self.allowance.check_pins(&self.views) {
+            Ok(()) => self.waiters.push(Waiter::new(id, bytes, Who::Pin(pin, done))),
+            Err(error) => {
+                self.view(id).pins.remove(&pin);
+                let _ = done.try_send(Err(error));
+            }
+        }
+    }
+
+    fn handle_loaded(
+        &mut self,
+        id: ViewId,
+        batch: BatchId,
+        reply: Result<Reply>,
+        slot: Option<Slot>,
+    ) {
+        self.loads.remove(&batch);
+        match (self.views.get_mut(&id), reply) {
+            (Some(view), reply) => {
+                if let Err((runs, error)) = view.handle_loaded(batch, reply, slot) {
+                    self.handle_failure((id, batch), &runs, error);
+                }
+            }
+            (None, Ok(Reply::Lent { slot })) => {
+                self.link.tell(&ToNode::GiveBackUnused { slots: vec![slot] })
+            }
+            (None, _) => {}
+        }
+    }
+
+    /// Forgets a batch that did not come. A waiter for which it was more than it needs asks again for
+    /// just its own bytes, so that a guess harms nobody. The others try for a while, and then fail: a
+    /// pin with the error, and a thread with SIGBUS.
+    fn handle_failure(
+        &mut self,
+        (id, batch): (ViewId, BatchId),
+        runs: &Runs,
+        error: Option<Error>,
+    ) {
+        self.policy.handle_failure(id, batch);
+        let (Some(error), Some(view)) = (error, self.views.get_mut(&id)) else { return };
+        let may_pass = matches!(error, Error::Unavailable(_)) && self.link.check().is_ok();
+        let is_hopeless = |waiter: &mut Waiter| {
+            let pages = view.backing.grains_of(&waiter.bytes);
+            let is_its_own = waiter.view == id
+                && runs.iter().all(|run| pages.start <= run.start && run.end <= pages.end);
+            is_its_own && !(may_pass && waiter.retry_later(Instant::now()))
+        };
+        for (nth, waiter) in
+            self.waiters.extract_if(.., is_hopeless).collect::<Vec<_>>().into_iter().enumerate()
+        {
+            match waiter.who {
+                Who::Pin(pin, done) => {
+                    view.pins.remove(&pin);
+                    let _ = done.try_send(Err(error.clone()));
+                }
+                Who::Thread(fault) => {
+                    if nth == 0 {
+                        background::complain(&format!(
+                            "cannot reach {}: {error}",
+                            view.backing.describe(waiter.bytes.start)
+                        ));
+                    }
+                    view.backing.poison(fault.address);
+                    self.threads.handle_waking(fault.thread);
+                    fault.resume();
+                }
+            }
+        }
+    }
+
+    /// Does what can be done now, the most urgent first. Says how soon there may be more that no event
+    /// will announce.
+    fn step(&mut self) -> Option<Duration> {
+        if self.link.check().is_err() {
+            self.release_cache();
+        }
+        self.wake();
+        self.allowance.update(&mut self.policy, &self.views);
+        let is_held_back = self.ask();
+        self.allowance.update(&mut self.policy, &self.views);
+        self.load();
+        self.wake();
+        let has_more_to_show = self.show();
+        let (most_stores, most_calls) = (self.allowance.most_stores, self.allowance.most_calls);
+        self.views.values_mut().for_each(|view| view.continue_saving(most_stores, most_calls));
+        // What is evicted now may be granted room a moment later.
+        let is_in_doubt = self.allowance.is_in_doubt();
+        if !is_in_doubt && (!self.backed_up.is_empty() | self.evict()) {
+            self.load();
+            self.wake();
+            self.allowance.update(&mut self.policy, &self.views);
+        }
+        if has_more_to_show || self.views.values().any(|view| !view.ready.is_empty()) {
+            return Some(Duration::ZERO);
+        }
+        (is_held_back
+            || is_in_doubt
+            || !self.waiters.is_empty() && self.loads.is_empty()
+            || self.policy.is_over_room())
+        .then_some(RECHECK)
+    }
+
+    /// Tells the policy what is waited for. Says whether some waiters must wait to be heard.
+    fn ask(&mut self) -> bool {
+        let now = Instant::now();
+        let is_waiting = |thread| self.waiters.iter().any(|waiter| waiter.thread() == Some(thread));
+        self.load_control.poll(self.policy.threads_that_fit(), is_waiting, now);
+        let mut is_held_back = false;
+        for waiter in &mut self.waiters {
+            let backing = &self.views[&waiter.view].backing;
+            if waiter.is_backing_off(now)
+                || waiter.thread().is_some_and(|it| self.load_control.holds_back(it))
+            {
+                is_held_back = true;
+            } else if !std::mem::replace(&mut waiter.has_asked, true)
+                && waiter.bytes.end - waiter.bytes.start <= BLOCK_BYTES
+            {
+                // Copy calls on a view pin block after block, and deserve read-ahead too.
+                let (thread, is_remote) =
+                    (waiter.thread().unwrap_or(0), backing.is_at_node(&waiter.bytes));
+                self.policy.handle_access(
+                    waiter.view,
+                    &Access { thread, bytes: waiter.bytes.clone(), is_remote },
+                );
+                if let Some(why) = self.policy.diagnosis(waiter.view).filter(|_| !self.has_warned) {
+                    self.has_warned = true;
+                    background::complain(&backing.explain(why));
+                }
+            }
+            if waiter.has_asked && !waiter.is_backing_off(now) {
+                self.policy.handle_demand(waiter.view, &waiter.bytes);
+            }
+        }
+        self.take_actions();
+        is_held_back
+    }
+
+    fn take_actions(&mut self) {
+        while let Some(action) = self.policy.poll_action() {
+            match action {
+                Action::Show(view, batch) => self.view(view).want(batch),
+                Action::Fetch(view, batch, runs) => {
+                    self.view(view).add(batch, runs);
+                    self.queue.push_back((view, batch));
+                }
+            }
+        }
+    }
+
+    /// The batches that a waiter needs, and whether they are all that it needs.
+    fn needs_of(&self, waiter: &Waiter) -> (Vec<BatchId>, bool) {
+        let Range { start, end } = waiter.bytes;
+        let held: Vec<_> = self.policy.batches_in(waiter.view, start..end).collect();
+        let held_bytes: u64 =
+            held.iter().map(|(run, _)| run.end.min(end) - run.start.max(start)).sum();
+        (held.into_iter().map(|(_, batch)| batch).collect(), held_bytes == end - start)
+    }
+
+    /// Lets the threads and pins go on whose bytes have come.
+    fn wake(&mut self) {
+        for waiter in std::mem::take(&mut self.waiters) {
+            let (needed, is_all) = self.needs_of(&waiter);
+            let view = self.view(waiter.view);
+            view.show(needed.clone());
+            if !(is_all && needed.iter().all(|batch| view.batches[batch].is_shown)) {
+                self.waiters.push(waiter);
+                continue;
+            }
+            match waiter.who {
+                Who::Pin(_, done) => drop(done.try_send(Ok(()))),
+                Who::Thread(fault) => {
+                    if let Some(stalled) = self.stalls.count_wait(fault.since..Instant::now()) {
+                        self.link.tell(&ToNode::Stalled { us: stalled.as_micros() as u64 });
+                    }
+                    self.threads.handle_waking(fault.thread);
+                    fault.resume();
+                }
+            }
+        }
+    }
+
+    /// Shows what threads are about to need. Says whether there is more.
+    fn show(&mut self) -> bool {
+        let mut has_more = false;
+        for view in self.views.values_mut() {
+            let (mut next, pieces): (Vec<_>, Vec<_>) =
+                view.ready.iter().partition(|it| view.batches[it].is_block);
+            next.extend(pieces.iter().take(SHOWN_AT_ONCE));
+            has_more |= pieces.len() > SHOWN_AT_ONCE;
+            view.show(next);
+            view.populate(self.threads.len() <= FEW_THREADS);
+        }
+        has_more
+    }
+
+    /// Starts the loads that there is room for: those that are waited for, and then the others in turn.
+    fn load(&mut self) {
+        let needs = |waiter| self.needs_of(waiter).0.into_iter().map(|batch| (waiter.view, batch));
+        let urgent: Vec<_> = self.waiters.iter().flat_map(needs).collect();
+        let mut free_bytes =
+            self.allowance.free_bytes(&self.views).saturating_sub(self.loads.values().sum());
+        let mut deferred = Vec::new();
+        for nth in 0.. {
+            let is_urgent = nth < urgent.len();
+            let Some((id, batch)) = urgent.get(nth).copied().or_else(|| self.queue.pop_front())
+            else {
+                break;
+            };
+            let Some(view) = self.views.get_mut(&id) else { continue };
+            let Some(it) =
+                view.batches.get(&batch).filter(|it| matches!(it.contents, Contents::Queued))
+            else {
+                continue;
+            };
+            // Pieces come through a slot, which takes as much again.
+            let slot_bytes = if it.is_block { 0 } else { it.bytes() };
+            let is_busy = self.loads.len() >= self.allowance.most_calls
+                || self.loads.values().sum::<u64>() >= self.allowance.most_gathered_bytes;
+            let has_room = it.bytes() + if is_urgent { 0 } else { slot_bytes } <= free_bytes
+                && (is_urgent || !is_busy);
+            // A writer waits for its stores. And the node would answer with old bytes if one of these failed.
+            let must_wait = self.backed_up.contains(&id) || view.backing.is_storing(&it.runs);
+            if !has_room || must_wait {
+                deferred.extend((!is_urgent).then_some((id, batch)));
+                if has_room || is_urgent { continue } else { break }
+            }
+            free_bytes = free_bytes.saturating_sub(it.bytes() + slot_bytes);
+            match view.load(batch, !is_urgent) {
+                Ok(()) if view.batches[&batch].has_arrived() => {}
+                Ok(()) => drop(self.loads.insert(batch, slot_bytes)),
+                Err((runs, error)) => self.handle_failure((id, batch), &runs, Some(error)),
+            }
+        }
+        deferred.into_iter().rev().for_each(|it| self.queue.push_front(it));
+        self.link.flush();
+    }
+
+    /// Evicts what the policy has no use or no room for. Says whether there was any.
+    fn evict(&mut self) -> bool {
+        let pages =
+            self.threads.guarded().into_iter().filter(|(view, _)| self.views.contains_key(view));
+        let guarded: BTreeSet<_> = pages
+            .filter_map(|(view, at)| Some(self.policy.batches_in(view, at..at + 1).next()?.1))
+            .collect();
+        let mut victims = BTreeMap::<ViewId, (Vec<BatchId>, u64)>::new();
+        let backed_up = RefCell::new(BTreeSet::new());
+        loop {
+            let may_go = |id, batch, is_needed: bool| {
+                let (view, stored_bytes) =
+                    (&self.views[&id], victims.get(&id).map_or(0, |it| it.1));
+                let (it, stores) = (
+                    &view.batches[&batch],
+                    view.backing.stores() + (stored_bytes / BLOCK_BYTES) as usize,
+                );
+                // When the node is gone or takes no more stores, what is here is all that there is.
+                let is_kept = (!is_needed && view.backing.is_stranded())
+                    || guarded.contains(&batch)
+                    || view.is_pinned(it);
+                if is_kept || matches!(it.contents, Contents::Loading) {
+                    return false;
+                }
+                // Newer batches do not go in the place of one that only waits for its turn to be stored.
+                let mut backed_up = backed_up.borrow_mut();
+                backed_up.extend(
+                    (it.may_differ() && stores >= self.allowance.most_stores).then_some(id),
+                );
+                !backed_up.contains(&id) && (backed_up.is_empty() || !is_needed)
+            };
+            if let Some((id, batch)) = self.policy.poll_eviction(may_go) {
+                let (own, it) = (victims.entry(id).or_default(), &self.views[&id].batches[&batch]);
+                own.0.push(batch);
+                own.1 += if it.may_differ() { it.bytes() } else { 0 };
+            } else if !(self.policy.is_over_room()
+                && backed_up.borrow().is_empty()
+                && self.loads.is_empty()
+                && self.policy.handle_no_victim())
+            {
+                break;
+            }
+        }
+        self.backed_up = backed_up.into_inner();
+        for (id, (batches, _)) in &victims {
+            self.views.get_mut(id).expect("it is open").evict(batches, &self.policy);
+        }
+        !victims.is_empty()
+    }
+
+    /// Lets go of a dead node's cache. Small views and pins keep copies; the rest is lost with it.
+    fn release_cache(&mut self) {
+        for (&id, view) in self.views.iter_mut().filter(|(_, view)| view.usage.borrowed > 0) {
+            let lost = view.copy_lent(self.policy.is_resident(id));
+            lost.iter().for_each(|&batch| self.policy.handle_failure(id, batch));
+            view.evict(&lost, &self.policy);
+        }
+        if self.loads.is_empty() && self.link.memory.cache.get().is_ok() {
+            self.link.memory.cache.close();
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! How much one view keeps of what the program has passed.
+//!
+//! Every block that a view keeps is one that the node's cache cannot use for the next sweep. So a
+//! view starts with a short *trail*, and keeps more only as its refaults show a use for it.
+
+use std::ops::Range;
+
+use saltpan_proto::local::Hints;
+use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
+
+use crate::budget::{Budget, MOST_DIRTY_BYTES};
+use crate::nest::Nest;
+use crate::predictor::Strides;
+use crate::residency::{Batch, Residency};
+use crate::stream::{FEW_ROWS, Stream};
+
+/// Views of up to this many blocks are resident from the start, and stay so while there is room.
+pub const RESIDENT_BLOCKS: u64 = 9;
+/// Loops reach a little way back without anyone meaning them to.
+const SHORTEST_TRAIL_BYTES: u64 = 2 * BLOCK_BYTES;
+/// So many of either have cost the program seconds.
+const SLOW_LAPS: u64 = 3;
+const SLOW_STRAYS: u64 = 30_000;
+
+/// Numbers a connection's views. Later ones are higher.
+pub type ViewId = u64;
+
+/// What becomes of a view's stores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ViewKind {
+    /// It has none.
+    ReadOnly,
+    /// An end call waits for them.
+    Committed,
+    /// They are the program's own, which will read them again.
+    Temporary,
+}
+
+/// What is known of a view before its first fault.
+#[derive(Clone, Debug)]
+pub struct ViewInfo {
+    /// Its whole pages. Blocks lie at multiples of their size.
+    pub offsets: Range<u64>,
+    /// The bytes from one position of each axis to the next.
+    pub strides: Vec<u64>,
+    /// What its user has declared.
+    pub hints: Hints,
+    /// What becomes of its stores.
+    pub kind: ViewKind,
+    /// The least that it can be given: a page, or else a block.
+    pub grain_bytes: u64,
+}
+
+/// Why a program is slow, where no pager could help it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the variants explain their fields")]
+pub enum Diagnosis {
+    /// It goes round and round more rows than the memory has pages.
+    TooManyRows { rows: u64, stride_bytes: u64 },
+    /// It has waited for so many pages in no order.
+    Random { pages: u64 },
+}
+
+/// A fault on a page that more memory could have kept.
+#[derive(Clone, Copy)]
+pub(crate) struct Refault {
+    needed_bytes: u64,
+    /// Most of what was evicted since was pieces, not the blocks of a sweep.
+    is_of_pieces: bool,
+    /// How many times as many pieces the view would have had to keep.
+    pub shortfall: f64,
+}
+
+pub(crate) struct View {
+    pub info: ViewInfo,
+    pub held: Residency,
+    pub strides: Strides,
+    /// What it keeps in any case, and what it keeps if there is room for all of that.
+    pub trail_bytes: u64,
+    pub reuse_bytes: u64,
+    pub has_room_for_reuse: bool,
+    pub has_ended: bool,
+    /// By how many its faults that continued no stream outnumber the others.
+    strays: u64,
+    /// How often a thread has gone round too many rows.
+    laps: Option<(u64, Diagnosis)>,
+    budget: Budget,
+}
+
+impl View {
+    pub fn new(info: ViewInfo, mut budget: Budget) -> Self {
+        if info.kind == ViewKind::Committed {
+            budget.keep_bytes = budget.keep_bytes.min(MOST_DIRTY_BYTES);
+        }
+        let mut view = Self {
+            strides: Strides::new(&info.strides),
+            info,
+            held: Residency::default(),
+            trail_bytes: SHORTEST_TRAIL_BYTES,
+            reuse_bytes: 0,
+            has_room_for_reuse: false,
+            has_ended: false,
+            strays: 0,
+            laps: None,
+            budget,
+        };
+        if view.is_small() {
+            view.trail_bytes = view.bytes();
+        } else if view.info.kind == ViewKind::Temporary || view.info.hints.sweeps > 1 {
+            view.expect_reuse();
+        }
+        view
+    }
+
+    /// The memory that all of it would take.
+    pub fn bytes(&self) -> u64 {
+        let Range { start, end } = self.info.offsets;
+        end.next_multiple_of(BLOCK_BYTES) - start / BLOCK_BYTES * BLOCK_BYTES
+    }
+
+    pub fn is_small(&self) -> bool {
+        self.bytes() <= RESIDENT_BLOCKS * BLOCK_BYTES
+    }
+
+    /// In a vast view, a page here and there has three pages of page tables to itself. Few such are
+    /// kept, unless the program comes back to them.
+    pub fn least_batch_bytes(&self) -> u64 {
+        if self.bytes() > 1 << 40 { BLOCK_BYTES / 8 } else { 0 }
+    }
+
+    /// Whether all of it is kept, so that no block is fetched in vain twice.
+    pub fn is_kept_whole(&self) -> bool {
+        self.keep_bytes() >= self.bytes()
+    }
+
+    pub fn keep_bytes(&self) -> u64 {
+        self.trail_bytes.max(if self.has_room_for_reuse { self.reuse_bytes } else { 0 })
+    }
+
+    /// Some bytes, rounded out to whole `unit`s as far as the view has them.
+    pub fn around(&self, bytes: &Range<u64>, unit: u64) -> Range<u64> {
+        let (all, unit) = (&self.info.offsets, unit.max(self.info.grain_bytes));
+        (bytes.start / unit * unit).max(all.start)..bytes.end.next_multiple_of(unit).min(all.end)
+    }
+
+    /// Keeps all of it, if that can be done.
+    pub fn expect_reuse(&mut self) {
+        if self.bytes() <= self.budget.keep_bytes {
+            self.reuse_bytes = self.bytes();
+        }
+    }
+
+    pub fn refault_at(&self, offset: u64) -> Option<Refault> {
+        let distance = self.held.refault_distance(offset)?;
+        let (is_of_pieces, bytes) =
+            (2 * distance.piece_bytes >= distance.bytes, distance.bytes as u64);
+        let shortfall =
+            if is_of_pieces { bytes as f64 / self.held.passed_bytes as f64 } else { f64::MAX };
+        let refault =
+            Refault { needed_bytes: bytes + bytes / 8 + BLOCK_BYTES, is_of_pieces, shortfall };
+        // Guesses may have taken most of the room of pieces, and even a part of it helps them.
+        (bytes <= self.budget.keep_bytes * if is_of_pieces { 4 } else { 1 }).then_some(refault)
+    }
+
+    /// Learns from a fault on a page that the program has not been given.
+    pub fn handle_miss(&mut self, offset: u64) -> Option<Refault> {
+        self.lengthen_trail(SHORTEST_TRAIL_BYTES);
+        let refault @ Refault { needed_bytes, is_of_pieces, .. } = self.refault_at(offset)?;
+        if 2 * needed_bytes > self.bytes() {
+            self.expect_reuse();
+        }
+        self.reuse_bytes =
+            self.reuse_bytes.max(needed_bytes.min(self.budget.keep_bytes).min(self.bytes()));
+        if is_of_pieces || needed_bytes <= self.budget.trail_bytes {
+            self.lengthen_trail(needed_bytes);
+        }
+        Some(refault)
+    }
+
+    /// Takes in an access that continues no stream, and says what it gets: its page, as a rule.
+    pub fn handle_stray(&mut self, bytes: &Range<u64>, is_remote: bool) -> Range<u64> {
+        // A block costs about as much as a fault or two. Once strays have cost as much as the whole
+        // view would, it is read by blocks, if it fits.
+        self.strays += 1;
+        let is_scattered = self.strays > (self.bytes() / BLOCK_BYTES).max(64);
+        if is_scattered && !self.has_ended {
+            self.expect_reuse();
+        }
+        self.keep_pieces(if self.least_batch_bytes() == 0 { PAGE_BYTES } else { 0 });
+        // After a long sweep another is likely, and the node's cache learns its order from whole blocks.
+        // Each block that is guessed so uses up some of that belief.
+        let belief =
+            self.strides.last_extent(1).min(256 * BLOCK_BYTES as i64) - 8 * BLOCK_BYTES as i64;
+        if belief >= 0 {
+            self.strides.remember_extent(1, belief);
+        }
+        let is_sweep =
+            belief >= 0 || (!is_remote && bytes.start < self.info.offsets.start + PAGE_BYTES);
+        let takes_block = is_sweep || self.is_small() || (is_scattered && self.is_kept_whole());
+        self.around(bytes, if takes_block { BLOCK_BYTES } else { PAGE_BYTES })
+    }
+
+    /// Takes in that a stream has grown at a level, and been given its current batches.
+    pub fn handle_advance(&mut self, stream: &Stream, level: usize) {
+        self.strays = self.strays.saturating_sub(1);
+        if let Some(extent) = stream.extent_to_remember(level) {
+            self.strides.remember_extent(stream.nest.stride(level), extent);
+        }
+        if stream.nest.rows() > FEW_ROWS {
+            let given = stream.current.iter().filter_map(|&batch| self.held.get(batch));
+            self.keep_pieces(given.map(Batch::piece_bytes).sum());
+        }
+    }
+
+    /// Notes if a thread has come back to the page that it had of one row, of too many rows to keep.
+    pub fn note_lap(&mut self, nest: &Nest, offset: u64, room_bytes: u64) {
+        let columns = nest.columns() + nest.beyond(0, nest.locate(offset)[0]).unsigned_abs();
+        let (rows, stride_bytes) = (nest.rows(), nest.largest_stride());
+        if columns < PAGE_BYTES / 2 && rows * PAGE_BYTES > room_bytes.max(self.budget.piece_bytes) {
+            let laps = self.laps.map_or(0, |(laps, _)| laps);
+            self.laps = Some((laps + 1, Diagnosis::TooManyRows { rows, stride_bytes }));
+        }
+    }
+
+    pub fn diagnosis(&self) -> Option<Diagnosis> {
+        let too_many_rows = self.laps.filter(|&(laps, _)| laps >= SLOW_LAPS).map(|(_, it)| it);
+        too_many_rows
+            .or((self.strays > SLOW_STRAYS).then_some(Diagnosis::Random { pages: self.strays }))
+    }
+
+    /// Makes room behind the program for pieces that it was just given.
+    fn keep_pieces(&mut self, bytes: u64) {
+        self.lengthen_trail((self.trail_bytes + bytes).min(self.budget.piece_bytes));
+    }
+
+    fn lengthen_trail(&mut self, bytes: u64) {
+        self.trail_bytes =
+            self.trail_bytes.max(bytes.min(self.budget.keep_bytes).min(self.bytes()));
+    }
+}

@@ -1,0 +1,191 @@
+//! The policy on the page traces of generated loop nests, beside plain LRU with the same memory.
+//!
+//! `NESTS=FIRST..END` picks other seeds, and `--nocapture` shows the distribution and the worst nests.
+
+#[allow(dead_code, reason = "the client's example uses the rest")]
+mod generator;
+mod lru;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use saltpan_paging::*;
+use saltpan_proto::PAGE_BYTES;
+
+use self::generator::{Body, ITEM_BYTES, LoopNest, Scale, log_uniform, page_accesses, strides_of};
+use self::lru::Lru;
+
+const SCALE: Scale =
+    Scale { array_bytes: 16 << 20..2 << 30, most_accesses: 1_000_000, grain_bytes: PAGE_BYTES };
+/// How many accesses a thread makes in its turn, unless it faults first.
+const QUANTUM: usize = 64;
+
+/// A pager whose node answers at once. Every fault counts as a wait, though many of a real one's
+/// find their pages read ahead.
+struct Pager {
+    policy: Policy,
+    room: Room,
+    batches: BTreeMap<BatchId, Runs>,
+    /// For each array and page.
+    is_mapped: Vec<Vec<bool>>,
+    held_bytes: u64,
+    faults: u64,
+    fetched_bytes: u64,
+}
+
+fn bytes_of(runs: &Runs) -> u64 {
+    runs.iter().map(|run| run.end - run.start).sum()
+}
+
+impl Pager {
+    fn new(nest: &LoopNest, pages: u64, memory_bytes: u64) -> Self {
+        let room = Room { bytes: memory_bytes, runs: u64::MAX, programs: 1 };
+        let mut policy = Policy::new(Budget::new(memory_bytes * 3 / 2, u64::MAX), room);
+        for (id, shape) in (0..).zip(nest.shapes()) {
+            let strides = strides_of(&shape).into_iter().map(|it| it * ITEM_BYTES);
+            let is_written = id == 1 || nest.body == Body::Update;
+            let info = ViewInfo {
+                offsets: 0..pages * PAGE_BYTES,
+                strides: strides.filter(|_| !nest.flat).collect(),
+                hints: Default::default(),
+                kind: if is_written { ViewKind::Committed } else { ViewKind::ReadOnly },
+                grain_bytes: PAGE_BYTES,
+            };
+            policy.handle_open(id, info);
+        }
+        let (batches, is_mapped) = (BTreeMap::new(), vec![vec![false; pages as usize]; 2]);
+        Self { policy, room, batches, is_mapped, held_bytes: 0, faults: 0, fetched_bytes: 0 }
+    }
+
+    fn set_mapped(&mut self, view: ViewId, batch: BatchId, is_mapped: bool) {
+        for run in &self.batches[&batch] {
+            let pages = (run.start / PAGE_BYTES) as usize..(run.end / PAGE_BYTES) as usize;
+            self.is_mapped[view as usize][pages].fill(is_mapped);
+        }
+    }
+
+    /// Says whether the access faulted.
+    fn access(&mut self, thread: u32, array: usize, offset: u64) -> bool {
+        let (page, id) = ((offset / PAGE_BYTES) as usize, array as ViewId);
+        if self.is_mapped[array][page] {
+            return false;
+        }
+        self.faults += 1;
+        self.policy
+            .handle_access(id, &Access { thread, bytes: offset..offset + 1, is_remote: true });
+        self.policy.handle_room(self.room);
+        while let Some(action) = self.policy.poll_action() {
+            match action {
+                Action::Show(view, batch) => self.set_mapped(view, batch, true),
+                Action::Fetch(_, batch, runs) => {
+                    self.held_bytes += bytes_of(&runs);
+                    self.fetched_bytes += bytes_of(&runs);
+                    self.batches.insert(batch, runs);
+                }
+            }
+        }
+        let needed = self.policy.batches_in(id, offset..offset + 1).next().map(|(_, batch)| batch);
+        loop {
+            if let Some((view, batch)) = self.policy.poll_eviction(|_, it, _| Some(it) != needed) {
+                self.set_mapped(view, batch, false);
+                self.held_bytes -= self.batches.remove(&batch).map_or(0, |runs| bytes_of(&runs));
+            } else if !(self.policy.is_over_room() && self.policy.handle_no_victim()) {
+                break;
+            }
+        }
+        assert!(self.is_mapped[array][page] && self.held_bytes <= self.room.bytes);
+        true
+    }
+}
+
+/// A nest's faults and fetched bytes, each divided by LRU's.
+struct Outcome {
+    seed: u64,
+    faults: f64,
+    bytes: f64,
+    misses: u64,
+    slowness: f64,
+}
+
+fn memory_bytes(seed: u64) -> u64 {
+    log_uniform(&mut StdRng::seed_from_u64(!seed), 16..160) << 20
+}
+
+fn compare(seed: u64) -> Outcome {
+    let nest = LoopNest::draw(seed, &SCALE);
+    let pages = (nest.shape.iter().product::<u64>() * ITEM_BYTES).div_ceil(PAGE_BYTES);
+    let mut pager = Pager::new(&nest, pages, memory_bytes(seed));
+    let (mut lru, references) =
+        (Lru::new(2 * pages, memory_bytes(seed) / PAGE_BYTES), nest.references());
+    for _ in 0..nest.passes {
+        let trace = |thread| (thread as u32, page_accesses(&references, nest.lines(thread)));
+        let mut threads: Vec<_> = (0..nest.threads).map(trace).collect();
+        while !threads.is_empty() {
+            threads.retain_mut(|(thread, trace)| {
+                for _ in 0..QUANTUM {
+                    let Some((array, offset)) = trace.next() else { return false };
+                    lru.access((array as u64 * pages + offset / PAGE_BYTES) as u32);
+                    if pager.access(*thread, array, offset) {
+                        break;
+                    }
+                }
+                true
+            });
+        }
+    }
+    let misses = lru.misses as f64;
+    let bytes = (pager.fetched_bytes / PAGE_BYTES) as f64 / misses;
+    let slowness = (pager.faults as f64 * 3e-4 + pager.fetched_bytes as f64 / 500e6)
+        / (2.0 + misses * 4096.0 / 200e6);
+    Outcome { seed, faults: pager.faults as f64 / misses, bytes, misses: lru.misses, slowness }
+}
+
+/// Prints a ratio's distribution and its worst nests, and returns its median and its 99th percentile.
+fn report(
+    name: &str,
+    outcomes: &mut [Outcome],
+    ratio: fn(&Outcome) -> f64,
+    limit: f64,
+) -> (f64, f64) {
+    outcomes.sort_by(|a, b| ratio(a).total_cmp(&ratio(b)));
+    let at = |share: f64| ratio(&outcomes[((outcomes.len() - 1) as f64 * share) as usize]);
+    let over = outcomes.iter().filter(|it| ratio(it) > limit).count();
+    println!(
+        "{name} / LRU's: median, 90%, 99%, 99.9%, worst {:.3?}; {over} over {limit}",
+        [0.5, 0.9, 0.99, 0.999, 1.0].map(at)
+    );
+    for it in outcomes.iter().rev().take(5) {
+        let (seed, mib) = (it.seed, memory_bytes(it.seed) >> 20);
+        println!(
+            "  {:.2} (faults {:.2} bytes {:.2}) for seed {seed}, {mib} MiB, {} misses: {}",
+            ratio(it),
+            it.faults,
+            it.bytes,
+            it.misses,
+            LoopNest::draw(seed, &SCALE)
+        );
+    }
+    (at(0.5), at(0.99))
+}
+
+#[test]
+fn no_nest_costs_much_more_than_under_plain_lru() {
+    let seeds = std::env::var("NESTS").unwrap_or("0..1000".into());
+    let seeds: Vec<u64> = seeds.split("..").map(|it| it.parse().unwrap()).collect();
+    let next = AtomicU64::new(seeds[0]);
+    let work = || {
+        let own = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        own.take_while(|&seed| seed < seeds[1]).map(compare).collect::<Vec<_>>()
+    };
+    let mut outcomes: Vec<_> = std::thread::scope(|scope| {
+        let workers: Vec<_> = (0..6).map(|_| scope.spawn(work)).collect();
+        workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()
+    });
+    report("slowness", &mut outcomes, |it| it.slowness, 1.0);
+    let (_, faults) = report("faults", &mut outcomes, |it| it.faults, 2.0);
+    let (median_bytes, bytes) = report("bytes", &mut outcomes, |it| it.bytes, 4.0);
+    // A few loops need all but a sliver of the memory, and fit only under true LRU. See the journal.
+    assert!(faults <= 2.0 && median_bytes <= 1.25 && bytes <= 4.0);
+}
