@@ -128,7 +128,7 @@ contains
     fill = 0
     checked = dtype
     if (present(fill_value)) then
-      ! The library turns this down as a dtype, and so reports it like any other mistake.
+      ! The library rejects this dtype, and so reports it like any other error.
       if (dtype_of(fill_value, fill) /= dtype) checked = dtype//" with a fill_value of another type"
     end if
     call check(c_create(pool%handle, to_c(name), to_c(checked), size(extents), c_order, fill, &

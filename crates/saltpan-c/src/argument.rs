@@ -18,7 +18,7 @@ pub fn give<T>(out: Out<T>, value: T) {
     }
 }
 
-/// Turns down a null pointer.
+/// Rejects a null pointer.
 pub fn required<T>(pointer: Option<T>, what: &str) -> Result<T> {
     pointer.ok_or_else(|| Error::BadValue(format!("{what} is NULL")))
 }
@@ -27,13 +27,13 @@ fn check_not_null<T>(pointer: *const T, what: &str) -> Result<()> {
     required((!pointer.is_null()).then_some(()), what)
 }
 
-/// Turns down a negative number.
+/// Rejects a negative number.
 pub fn unsigned<T: TryFrom<i64>>(number: impl Into<i64>, what: &str) -> Result<T> {
     let number = number.into();
     T::try_from(number).map_err(|_| Error::BadValue(format!("{what} cannot be {number}")))
 }
 
-/// A time limit in seconds. A negative or endless one is none.
+/// A time limit in seconds. A negative or infinite one means no limit.
 pub fn timeout(seconds: f64) -> Option<Duration> {
     Duration::try_from_secs_f64(seconds).ok()
 }

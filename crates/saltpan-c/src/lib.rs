@@ -1,8 +1,8 @@
-//! libsaltpan: a thin C front door to `saltpan-client`.
+//! libsaltpan: the C bindings of `saltpan-client`.
 //!
 //! `include/saltpan.h` is the documentation of every function here, and its safety contract: a
 //! handle is null or live, a string is null or ends in a zero, and a buffer is as long as stated.
-//! Null pointers are turned down with an error.
+//! Null pointers are rejected with an error.
 #![allow(clippy::missing_safety_doc, reason = "one contract, stated above, covers them all")]
 
 mod advice;

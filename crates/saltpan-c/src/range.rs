@@ -35,7 +35,7 @@ pub struct Range<'a> {
 impl<'a> Range<'a> {
     fn of_rows(array: Option<&'a Array>, intent: i32, start: i64, stop: i64) -> Self {
         let mut range = Self { array, intent, ..Self::default() };
-        // Leaving "all rows" unsaid also suits an array that has no axes.
+        // An empty index means all rows, and is also valid for an array that has no axes.
         if (start, stop) != (0, i64::MAX) {
             range.index[0] = Slice { start, stop, step: 1 };
         }

@@ -28,7 +28,7 @@ pub fn status(body: impl FnOnce() -> Result<()>) -> c_int {
     }
 }
 
-/// Text as C wants it.
+/// Converts text to a C string.
 pub fn c_string(text: &str) -> CString {
     CString::new(text.replace('\0', " ")).unwrap_or_default()
 }

@@ -3,7 +3,7 @@
 use std::ffi::{CStr, c_int, c_void};
 
 /// A forbidding caller would be further up only under a callback that is itself this deep.
-const MOST_FRAMES: usize = 128;
+const MAX_FRAMES: usize = 128;
 
 /// The loader holds a lock without which no new thread gets far. MPI hands its own buffers to other
 /// processes and to devices, also from threads of its transports.
@@ -33,10 +33,10 @@ struct Search<'a> {
 
 /// The client calls this, from within `malloc`.
 pub extern "C" fn may_spill() -> bool {
-    let mut callers = [std::ptr::null_mut(); MOST_FRAMES];
+    let mut callers = [std::ptr::null_mut(); MAX_FRAMES];
     // SAFETY: the first call fills at most this many places, and `look` takes this search.
     unsafe {
-        let count = libc::backtrace(callers.as_mut_ptr(), MOST_FRAMES as c_int) as usize;
+        let count = libc::backtrace(callers.as_mut_ptr(), MAX_FRAMES as c_int) as usize;
         let mut search =
             Search { callers: &callers[..count], own_frames: 0, first_in_c_library: None };
         libc::dl_iterate_phdr(Some(look), (&raw mut search).cast()) == 0

@@ -6,15 +6,11 @@ use std::sync::OnceLock;
 
 use saltpan_proto::preload::Client;
 
-use crate::{mpi, stdio};
-
 static CLIENT: OnceLock<Client> = OnceLock::new();
 
-pub extern "C" fn connect(client: Client) {
-    if CLIENT.set(client).is_ok() {
-        stdio::install();
-    }
-    mpi::rebind();
+/// Returns whether it is the first.
+pub fn remember(client: Client) -> bool {
+    CLIENT.set(client).is_ok()
 }
 
 /// False if the client has loaded this library itself, too late to come before the C library.

@@ -181,7 +181,7 @@ pub fn own(name: &CStr) -> Option<usize> {
 /// Points each reference that another object makes at `target(name, is_weak)`, if that is something.
 pub fn rebind(target: impl Fn(&CStr, bool) -> Option<usize>) {
     static PATCHING: std::sync::Mutex<()> = std::sync::Mutex::new(());
-    let _one_at_a_time = crate::lock(&PATCHING);
+    let _one_at_a_time = crate::support::lock(&PATCHING);
     objects().iter().filter(|it| !it.is_own()).for_each(|it| _ = it.rebind(&target));
 }
 

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
 /// Each is a mapping, and the kernel allows about this many. Only those in use take memory.
-const MOST: usize = 1 << 16;
+const MAX_SPANS: usize = 1 << 16;
 
 /// Free while `start` is zero, and empty while `end` is.
 pub struct Span {
@@ -16,8 +16,8 @@ pub struct Span {
     end: AtomicUsize,
 }
 
-static SPANS: [Span; MOST] =
-    [const { Span { start: AtomicUsize::new(0), end: AtomicUsize::new(0) } }; MOST];
+static SPANS: [Span; MAX_SPANS] =
+    [const { Span { start: AtomicUsize::new(0), end: AtomicUsize::new(0) } }; MAX_SPANS];
 /// No later entry has ever been used.
 static USED: AtomicUsize = AtomicUsize::new(0);
 

@@ -7,9 +7,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use crate::client;
 
 /// Smaller ones come from `malloc`, which reuses its pages and never spills so little.
-const LEAST_MAPPED_BYTES: usize = 512 << 10;
+const MIN_MAPPED_BYTES: usize = 512 << 10;
 /// Making a file for less would cost more than it saves.
-const MOST_NEVER_IN_FILE: usize = 1 << 20;
+const MIN_FILE_BYTES: usize = 2 << 20;
 
 /// What the large ones hold of the memory that the kernel cannot write out, spares included.
 static ANONYMOUS_BYTES: AtomicUsize = AtomicUsize::new(0);
@@ -36,7 +36,7 @@ impl Staging {
     /// `len` bytes, of which `touched_bytes` at most will be used. Once the process has its share of
     /// these, they are nameless files, whose pages the kernel can write out if memory is short.
     pub fn new(len: usize, touched_bytes: usize) -> Option<Self> {
-        if len < LEAST_MAPPED_BYTES {
+        if len < MIN_MAPPED_BYTES {
             // SAFETY: any size may be asked for.
             let start = unsafe { libc::malloc(len.max(1)) }.cast::<u8>();
             return (!start.is_null()).then_some(Self { start, len, mapping: None });
@@ -73,7 +73,7 @@ impl Mapping {
         {
             spares.fill_with(|| None);
         }
-        let in_file = (!fits() && len > MOST_NEVER_IN_FILE)
+        let in_file = (!fits() && len >= MIN_FILE_BYTES)
             .then(|| map_file(len, touched_bytes == len))
             .flatten();
         let anonymous_bytes = if in_file.is_some() { 0 } else { touched_bytes };

@@ -3,7 +3,7 @@
 use std::ffi::{CStr, c_int};
 use std::sync::OnceLock;
 
-use super::library::mpi;
+use crate::support::die;
 use crate::{loaded, next};
 
 pub struct Abi {
@@ -55,7 +55,7 @@ pub fn abi() -> &'static Abi {
     static ABI: OnceLock<Abi> = OnceLock::new();
     ABI.get_or_init(|| {
         standard().or_else(open_mpi).or_else(mpich).unwrap_or_else(|| {
-            crate::die(
+            die(
                 "this MPI library has neither MPICH's ABI, Open MPI's nor the standard's; pin each \
                  buffer that is in a view, and run with SALTPAN_PRELOAD=none",
             )
@@ -64,9 +64,11 @@ pub fn abi() -> &'static Abi {
 }
 
 fn standard() -> Option<Abi> {
-    loaded::find(c"PMPI_Abi_get_version")?;
-    let (mut major, mut minor): (c_int, c_int) = (0, 0);
-    mpi!(Abi_get_version(&raw mut major, &raw mut minor));
+    type GetVersion = unsafe extern "C" fn(*mut c_int, *mut c_int) -> c_int;
+    let get_version = loaded::find(c"PMPI_Abi_get_version")?;
+    let (mut major, mut minor) = (0, 0);
+    // SAFETY: the standard gives it this type.
+    unsafe { std::mem::transmute::<usize, GetVersion>(get_version)(&mut major, &mut minor) };
     (major > 0).then_some(STANDARD)
 }
 

@@ -3,6 +3,7 @@
 //!
 //! `tests/test_mpi.py` checks this list against the headers of each MPI library that it runs.
 
+use super::intercept::Call;
 use super::signature::Action::*;
 use super::signature::{Report, Requests};
 
@@ -26,7 +27,7 @@ macro_rules! export {
                 l: usize,
                 m: usize,
             ) -> std::ffi::c_int {
-                static CALL: super::Call = super::Call::new(concat!($name, "\0"), $action);
+                static CALL: Call = Call::new(concat!($name, "\0"), $action);
                 // SAFETY: the program's call, whose arguments the MPI standard lays down.
                 unsafe { CALL.intercept([a, b, c, d, e, f, g, h, i, j, k, l, m]) }
             }

@@ -9,6 +9,7 @@ use std::ops::Range;
 use super::abi::abi;
 use super::signature::Peers;
 use crate::next::Next;
+use crate::support::die;
 
 /// As many as the longest call has. A shorter call ignores the rest.
 pub type Words = [usize; 13];
@@ -20,7 +21,7 @@ pub unsafe fn call(function: &Next, words: Words) -> c_int {
     type Function = unsafe extern "C-unwind" fn(W, W, W, W, W, W, W, W, W, W, W, W, W) -> c_int;
     let Some(address) = function.address_anywhere() else {
         let name = function.name();
-        crate::die(&format!("the program called {name}, but has no MPI library with that call"));
+        die(&format!("the program called {name}, but has no MPI library with that call"));
     };
     let [a, b, c, d, e, f, g, h, i, j, k, l, m] = words;
     // SAFETY: the caller's promise. On Linux, a C function ignores arguments after its last.
@@ -163,10 +164,13 @@ impl Datatype {
     ) {
         const STEP_BYTES: usize = 1 << 30;
         if self.is_huge() && crate::loaded::find(c"PMPI_Pack_c").is_none() {
-            crate::die(
-                "MPI was given a view with a datatype that has gaps and 2 GiB or more of data, \
-                 which this library cannot pack; use several items of a smaller type",
-            );
+            die("MPI was given a view with a datatype that has gaps and 2 GiB or more of data, \
+                 which this library cannot pack; use several items of a smaller type");
+        }
+        let mut is_initialized: c_int = 0;
+        if mpi!(Initialized(&raw mut is_initialized)) && is_initialized == 0 {
+            die("a datatype with gaps on a view needs MPI_COMM_SELF, which a session lacks; call \
+                 MPI_Init too");
         }
         let items = (STEP_BYTES / self.size).max(1);
         for (nth, bytes) in packed.chunks_mut(items * self.size).enumerate() {
@@ -178,7 +182,7 @@ impl Datatype {
             let items =
                 shifted.as_ref().map_or([address, len / self.size, self.handle], |it| [8, 1, it.0]);
             if !step(items, bytes.as_mut_ptr(), len, &raw mut done) {
-                crate::die("MPI could not pack a buffer in a view; commit its datatype first");
+                die("MPI could not pack a buffer in a view; commit its datatype first");
             }
         }
     }
@@ -201,7 +205,7 @@ impl OwnType {
     fn commit(make: impl FnOnce(*mut usize) -> bool) -> Self {
         let mut handle = 0;
         if !(make(&raw mut handle) && mpi!(Type_commit(&raw mut handle))) {
-            crate::die("MPI could not make a datatype for a buffer in a view; free some datatypes");
+            die("MPI could not make a datatype for a buffer in a view; free some datatypes");
         }
         Self(handle)
     }

@@ -12,6 +12,7 @@ use super::library::OwnType;
 use super::signature::{Buffer, Shape, Signature};
 use crate::spans;
 use crate::staging::Staging;
+use crate::support::die;
 
 pub struct Mirror {
     entries: Vec<Entry>,
@@ -119,7 +120,7 @@ impl Mirror {
             }
             let is_long = has_long_displs(call, peers);
             if !is_long && starts.iter().any(|&start| start > c_int::MAX as usize) {
-                crate::die("MPI_Alltoallw was given over 2 GiB of a view; exchange it in parts");
+                die("MPI_Alltoallw was given 2 GiB or more of a view; exchange it in parts");
             }
             arguments.0[displs] = self.keep_list(&starts, is_long);
             arguments.0[buffer.datatype] = self.keep_list(&types, !abi().has_int_handles);
@@ -212,7 +213,7 @@ pub fn hull(ranges: impl Iterator<Item = Range<usize>>) -> Range<usize> {
 
 pub fn stage(len: usize, touched_bytes: usize) -> Staging {
     Staging::new(len, touched_bytes).unwrap_or_else(|| {
-        crate::die(&format!(
+        die(&format!(
             "there is no room for a copy of {len} bytes of a view that MPI was given; pass it in \
              smaller parts, or set TMPDIR to a disk with room"
         ))

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use super::library::{is_complete, mpi};
 use super::mirror::Mirror;
-use crate::lock;
+use crate::support::lock;
 
 /// What the program will name when it completes an operation.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

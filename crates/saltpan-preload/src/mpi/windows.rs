@@ -8,8 +8,9 @@ use saltpan_proto::preload::MPI_SETTINGS;
 
 use super::mirror::stage;
 use crate::client::{self, Pin};
+use crate::spans;
 use crate::staging::Staging;
-use crate::{lock, spans};
+use crate::support::{die, lock};
 
 /// Each of these can reach a process's memory from outside it.
 const DEVICES: [&str; 5] =
@@ -31,7 +32,7 @@ impl Exposed {
         let addresses = Some(address..address.saturating_add(len)).filter(spans::overlap)?;
         let pin = client::pin(addresses.clone());
         if pin.is_none() && !only_this_process_touches_buffers() {
-            crate::die(&format!(
+            die(&format!(
                 "an MPI window over {len} bytes of a view or a spilled array must stay in memory, \
                  and this node has no room for it; make the window over the halos only"
             ));

@@ -1,0 +1,287 @@
+//! What happens before and after each call that the program makes.
+
+use std::ffi::{CStr, c_int};
+use std::sync::OnceLock;
+
+use saltpan_proto::preload::MPI_SETTINGS;
+
+use super::abi::abi;
+use super::arguments::{Arguments, Part};
+use super::library::{self, Words, is_complete};
+use super::mirror::{Mirror, hull};
+use super::pending::{self, Key, Operation};
+use super::signature::{Action, Report, Requests, Shape, Signature};
+use super::windows::{self, Exposed};
+use crate::next::Next;
+use crate::support::die;
+use crate::{client, loaded, spans};
+
+/// Stands for a buffer in a view that has nothing to move, so that any use of it would be loud.
+const UNMAPPED: usize = 4096;
+
+/// Points the references to MPI calls in all loaded libraries where they should be.
+pub fn rebind() {
+    if loaded::find(c"PMPI_Comm_rank").is_none() {
+        return;
+    }
+    loaded::rebind(|name: &CStr, is_weak| {
+        let is_mpi = |name: &[u8]| name.starts_with(b"MPI") || name.starts_with(b"PMPI");
+        let wrapper = is_mpi(name.to_bytes()).then(|| loaded::own(name))??;
+        if is_weak && loaded::find(name).is_none() {
+            // This is how mpi4py asks whether the library has a call.
+            return Some(0);
+        }
+        // With no `LD_PRELOAD`, libraries that came before this one were bound to MPI itself.
+        (!client::is_preloaded()).then_some(wrapper)
+    });
+}
+
+/// A call that this library stands in front of.
+pub struct Call {
+    next: Next,
+    action: Action,
+    signature: OnceLock<Signature>,
+}
+
+impl Call {
+    pub const fn new(name: &'static str, action: Action) -> Self {
+        Self { next: Next::new(name), action, signature: OnceLock::new() }
+    }
+
+    /// # Safety
+    /// `words` must be right for the call.
+    #[inline(never)]
+    pub unsafe fn intercept(&self, words: Words) -> c_int {
+        let arguments = Arguments(words);
+        match self.action {
+            Action::Initialize => self.initialize(&arguments),
+            _ if !spans::were_ever_added() => self.forward(&arguments),
+            Action::Transfer(parameters) => {
+                let derive = || Signature::derive(self.next.name(), parameters);
+                self.transfer(arguments, self.signature.get_or_init(derive))
+            }
+            _ => self.manage(arguments),
+        }
+    }
+
+    fn forward(&self, arguments: &Arguments) -> c_int {
+        // SAFETY: they are the program's, or have mirrors in place of its buffers.
+        unsafe { library::call(&self.next, arguments.0) }
+    }
+
+    fn initialize(&self, arguments: &Arguments) -> c_int {
+        for (name, value) in MPI_SETTINGS {
+            if std::env::var_os(name).is_none() {
+                // SAFETY: no less safe than MPI's own changes to the environment in this call.
+                unsafe { std::env::set_var(name, value) };
+            }
+        }
+        rebind();
+        self.forward(arguments)
+    }
+
+    fn transfer(&self, mut arguments: Arguments, signature: &Signature) -> c_int {
+        if signature.unknown.iter().any(|&at| spans::end_of(arguments.0[at]).is_some()) {
+            let name = self.next.name();
+            die(&format!(
+                "{name} cannot be given a view or a spilled array; give it memory from MPI_Alloc_mem"
+            ));
+        }
+        let mut in_views = Vec::new();
+        for buffer in &signature.buffers {
+            let parts = arguments.parts(signature, buffer).unwrap_or_default();
+            if parts.iter().any(|part| spans::overlap(&part.bounds())) {
+                // A peer may read a window as soon as a fence returns, before a mirror is stored.
+                let bounds = hull(parts.iter().map(Part::bounds));
+                if !(signature.window.is_some() && windows::contain(&bounds)) {
+                    in_views.push((buffer, parts));
+                }
+            } else if parts.is_empty() && spans::end_of(arguments.0[buffer.address]).is_some() {
+                arguments.0[buffer.address] = UNMAPPED + buffer.address * size_of::<u128>();
+            }
+        }
+        if in_views.is_empty() {
+            return self.forward(&arguments);
+        }
+        pending::free_complete_orphans();
+        let outlives_call =
+            signature.request.or(signature.split_file).is_some() || signature.window.is_some();
+        let replace = |(buffer, parts)| {
+            Mirror::replace(&mut arguments, signature, buffer, parts, outlives_call)
+        };
+        let mirrors = in_views.into_iter().map(replace).collect();
+        let is_partitioned = matches!(signature.buffers[0].shape, Shape::Partitioned { .. });
+        let operation = Operation::new(mirrors, signature.is_persistent, is_partitioned);
+        operation.each(|mirror| mirror.load(|_| true));
+        let result = self.forward(&arguments);
+        // MPICH 4 does a persistent collective's local copies already when it is set up.
+        if result != 0 || !outlives_call || signature.is_persistent {
+            operation.finish();
+        }
+        if result != 0 {
+            return result;
+        }
+        let keys = [
+            signature.request.map(|at| Key::Request(arguments.listed_handle(at, 0))),
+            signature.split_file.map(|at| Key::SplitFile(arguments.0[at])),
+            (signature.window).map(|[window, target]| Key::Window {
+                window: arguments.handle(window),
+                target: arguments.int(target),
+            }),
+        ];
+        keys.into_iter().flatten().for_each(|key| pending::insert(key, operation.clone()));
+        result
+    }
+
+    /// The calls that move no bytes themselves.
+    fn manage(&self, mut arguments: Arguments) -> c_int {
+        let whole = |window| {
+            Key::Window { window, target: c_int::MIN }..=Key::Window { window, target: c_int::MAX }
+        };
+        let only = |key| key..=key;
+        let (first, second) = (arguments.int(0) as usize, arguments.int(1) as usize);
+        match self.action {
+            Action::CreateWindow => self.expose(&arguments, 0, || arguments.listed_handle(5, 0)),
+            Action::AttachToWindow => self.expose(&arguments, 1, || arguments.handle(0)),
+            Action::DetachFromWindow => self.then(&arguments, || {
+                windows::release(arguments.handle(0), Some(arguments.0[1]));
+            }),
+            Action::FreeWindow => {
+                let window = arguments.listed_handle(0, 0);
+                self.then(&arguments, || windows::release(window, None))
+            }
+            Action::AttachBuffer { at } => {
+                let len = arguments.number(at + 1, self.next.name().ends_with("_c")).max(0);
+                arguments.0[at] = windows::lend_send_buffer(arguments.0[at], len as usize);
+                self.forward(&arguments)
+            }
+            Action::DetachBuffer { at } => self.then(&arguments, || {
+                let own = windows::return_send_buffer(arguments.entry(at, 0, true) as usize);
+                own.inspect(|&own| arguments.store(at, own, true));
+            }),
+            Action::Finalize => {
+                pending::free_all_orphans();
+                self.forward(&arguments)
+            }
+            _ if pending::is_empty() => self.forward(&arguments),
+            Action::FlushWindow { at } => self.flush(&arguments, whole(arguments.handle(at))),
+            Action::FlushTarget => {
+                let key = Key::Window { window: arguments.handle(1), target: arguments.int(0) };
+                self.flush(&arguments, only(key))
+            }
+            Action::EndSplit => self.flush(&arguments, only(Key::SplitFile(arguments.0[0]))),
+            Action::Start(given) => self.start(&arguments, given),
+            Action::Complete(given, report) => self.complete(&arguments, given, report),
+            Action::FreeRequest => self.free_request(&arguments),
+            Action::Ready => self.ready(&arguments, 1, |index| index == first),
+            Action::ReadyRange => {
+                self.ready(&arguments, 2, |index| (first..=second).contains(&index))
+            }
+            Action::ReadyList => self.ready(&arguments, 2, |index| {
+                arguments.lists(1, arguments.number(0, false), index)
+            }),
+            Action::Arrived => self.then(&arguments, || {
+                if arguments.entry(2, 0, false) != 0 {
+                    each_mirror(arguments.handle(0), |mirror| {
+                        mirror.store(|index| index == second)
+                    });
+                }
+            }),
+            Action::Transfer(_) | Action::Initialize => self.forward(&arguments),
+        }
+    }
+
+    /// Makes the call, and if it succeeds, does `more`.
+    fn then(&self, arguments: &Arguments, more: impl FnOnce()) -> c_int {
+        let result = self.forward(arguments);
+        if result == 0 {
+            more();
+        }
+        result
+    }
+
+    /// For a call that puts the memory whose address and size are `at` in a window.
+    fn expose(&self, arguments: &Arguments, at: usize, window: impl FnOnce() -> usize) -> c_int {
+        let exposed = Exposed::new(arguments.0[at], arguments.number(at + 1, true).max(0) as usize);
+        self.then(arguments, || _ = exposed.map(|exposed| exposed.keep_with(window())))
+    }
+
+    /// For a call that completes all operations with these keys.
+    fn flush(&self, arguments: &Arguments, keys: std::ops::RangeInclusive<Key>) -> c_int {
+        let operations = pending::take(keys);
+        let result = self.forward(arguments);
+        operations.iter().for_each(|operation| operation.finish());
+        result
+    }
+
+    fn start(&self, arguments: &Arguments, given: Requests) -> c_int {
+        let before = arguments.requests(given);
+        for operation in before.iter().flat_map(|&request| pending::get(Key::Request(request))) {
+            // The partitions of a send are loaded as each is declared ready.
+            operation.each(|mirror| {
+                let is_due = mirror.is_received || !operation.is_partitioned;
+                mirror.load(|_| is_due);
+            });
+        }
+        let result = self.forward(arguments);
+        // Open MPI replaces the request of a buffered send that is still under way.
+        for (old, new) in before.into_iter().zip(arguments.requests(given)) {
+            if old != new {
+                let moved = pending::take(Key::Request(old)..=Key::Request(old));
+                moved.into_iter().for_each(|it| pending::insert(Key::Request(new), it));
+            }
+        }
+        result
+    }
+
+    fn ready(
+        &self,
+        arguments: &Arguments,
+        request: usize,
+        chosen: impl Fn(usize) -> bool,
+    ) -> c_int {
+        each_mirror(arguments.handle(request), |mirror| mirror.load(&chosen));
+        self.forward(arguments)
+    }
+
+    /// MPI is asked which are complete only after an error: MPICH would then take a persistent one for inactive.
+    fn complete(&self, arguments: &Arguments, given: Requests, report: Report) -> c_int {
+        let with_operations = |request| (request, pending::get(Key::Request(request)));
+        let before: Vec<_> = arguments.requests(given).into_iter().map(with_operations).collect();
+        let result = self.forward(arguments);
+        let after = arguments.requests(given);
+        for (nth, (request, operations)) in before.into_iter().enumerate() {
+            for operation in operations {
+                if after[nth] != request {
+                    operation.finish();
+                    pending::remove(Key::Request(request), &operation);
+                } else if arguments.reports(given, report, nth)
+                    && (result == 0 || is_complete(request))
+                {
+                    operation.finish();
+                }
+            }
+        }
+        result
+    }
+
+    fn free_request(&self, arguments: &Arguments) -> c_int {
+        let request = arguments.listed_handle(0, 0);
+        let operations = pending::take(Key::Request(request)..=Key::Request(request));
+        if !operations.iter().any(|it| it.any(Mirror::is_active)) || is_complete(request) {
+            operations.iter().for_each(|operation| operation.finish());
+            return self.forward(arguments);
+        }
+        if operations.iter().any(|it| it.any(|mirror| mirror.is_received)) {
+            die("a request was freed while it was receiving into a view or a spilled array; call \
+                 MPI_Wait on it instead");
+        }
+        pending::adopt(request, operations);
+        arguments.store(0, abi().request_null, !abi().has_int_handles);
+        0
+    }
+}
+
+fn each_mirror(request: usize, mut work: impl FnMut(&mut Mirror)) {
+    pending::get(Key::Request(request)).iter().for_each(|operation| operation.each(&mut work));
+}
