@@ -3,11 +3,12 @@
 import json
 import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 
-from standins import COMMAND
+from standins import COMMAND, MIB, noise
 
 
 def bench(dir, *arguments):
@@ -30,6 +31,35 @@ def test_a_small_scale_model_is_right_on_slabs_as_a_batch_and_on_tiles(public_di
     figures = bench(public_dir, "scale", "--side=4", "--stripes=1024")
     assert len(figures["stripes_written"]) == 5
     assert min(figures["stripes_written"]) >= 1024
+
+
+def test_the_map_has_an_entry_for_each_writer_however_much_it_writes(start_pool):
+    stand_ins = start_pool(8)
+    mibs = int(os.environ.get("SALTPAN_SLAB_MIB", "64"))
+    stand_ins.connect().create("a", (8, mibs, MIB), "u1")
+    code = """
+        rank = int(sys.argv[1])
+        with saltpan.connect().open("a").write(rank) as y:
+            for row in range(len(y)):
+                y[row] = np.frombuffer(np.random.default_rng([rank, row]).bytes(1 << 20), "u1")
+    """
+    for program in [stand_ins.start(rank, code, rank) for rank in range(8)]:
+        program.finish()
+    entries = stand_ins.status()["map_entries"]
+    print(f"{entries} map entries for 8 writers of {mibs} MiB")
+    assert entries <= 16
+    np.testing.assert_array_equal(stand_ins.connect().open("a")[5, 33], noise([5, 33], MIB))
+
+
+def test_the_threads_of_a_writer_on_a_large_node_do_not_fragment_the_map(start_pool):
+    stand_ins, block = start_pool(3, memory="16GiB"), noise(1, MIB) & 3
+    array = stand_ins.connect().create("a", (8, 192, MIB), "u1")
+    with array.write() as y, ThreadPoolExecutor(8) as threads:
+        for row in range(192):  # In step, which is the worst that threads can do.
+            list(threads.map(np.add, [block] * 8, range(row, row + 8), y[:, row]))
+    assert stand_ins.status()["map_entries"] <= 8 * 10
+    expected = (block[5] + np.add.outer(range(8), range(192))).astype("u1")
+    np.testing.assert_array_equal(array[:, :, 5], expected)
 
 
 def test_lookups_run_over_a_map_of_tiny_stripes(tmp_path):

@@ -6,6 +6,11 @@ use saltpan_flash::MAX_SHARD_BYTES;
 use saltpan_proto::{BLOCK_BYTES, MAX_COMMIT_PIECES, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::shards::placement::Protection;
+
+/// The stored size of the extents that one thread of a program has to itself.
+pub(crate) const THREAD_EXTENT_BYTES: u64 = 6 * BLOCK_BYTES;
+
 /// How a node's writers protect their large extents.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -115,6 +120,13 @@ impl Config {
         // An end call waits for its outbox to empty, so that must not take long.
         let extent_bytes = self.extent_bytes(self.data_shards);
         (self.memory_bytes / 10).min(1 << 30).clamp(3 * extent_bytes, 512 * extent_bytes)
+    }
+
+    /// How many threads of all its programs can have an extent open for themselves. They leave the
+    /// outbox room for three full extents, which is all that a stand-in has.
+    pub(crate) fn thread_streams(&self) -> u64 {
+        let spare_bytes = self.outbox_bytes() - 3 * self.extent_bytes(self.data_shards);
+        spare_bytes / 4 * 3 / Protection::Saved.bytes_in_flight(THREAD_EXTENT_BYTES)
     }
 
     /// Room for each of: shards arriving, shards being served, and fetches under way.

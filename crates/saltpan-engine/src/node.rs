@@ -87,6 +87,8 @@ pub(crate) struct Node {
     pub staging: Budget,
     /// Bytes read from this flash for others.
     pub serving: Budget,
+    /// Counts the threads that have an extent open for themselves.
+    pub thread_streams: Budget,
     /// Range lookups, which are too frequent to count by name.
     pub lookups: Counter,
 }
@@ -126,6 +128,7 @@ impl Node {
             staging: Budget::new(3 * config.transfer_bytes()),
             fetching: Budget::new(3 * config.transfer_bytes()),
             assembling: Shares::new(2 * config.transfer_bytes()),
+            thread_streams: Budget::new(config.thread_streams()),
             serving: Budget::new(config.transfer_bytes()),
             lookups: host.metrics().counter("lookups"),
             config,

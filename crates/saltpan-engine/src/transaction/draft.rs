@@ -13,16 +13,13 @@ use saltpan_proto::{
 };
 
 use super::edge_copier::EdgeCopier;
-use super::fresh::{ExtentIds, Fresh};
+use super::fresh::Fresh;
 use super::outgoing::Outgoing;
+use super::streams::{Stream, Streams};
 use crate::shards::{Compressor, Encoded, Protection};
 
 /// Zeros over another fill value cost an entry of the map for each 2 GiB, so they have a bound.
 const MAX_MAPPED_ZEROS_BYTES: u64 = 1 << 47;
-
-/// A write of at least this many runs, each this short on average, is a strip of many rows.
-const STRIP_RUNS: usize = 16;
-const STRIP_RUN_BYTES: usize = 16 << 10;
 
 /// Where written bytes are.
 #[derive(Clone, PartialEq, Eq)]
@@ -43,13 +40,8 @@ pub(super) struct Draft {
     /// All that was written, counting overwrites.
     taken_bytes: AtomicU64,
     written: Mutex<RangeMap<u64, Written>>,
-    /// The extent that takes the next bytes. Locked for a whole write, so writes keep their order.
-    filling: tokio::sync::Mutex<Option<Arc<Fresh>>>,
-    /// Likewise for thin strips, and locked after `filling`. They are read back a few pages at a time,
-    /// so they are not compressed, and are often merged, which frees whole extents of them.
-    strips: tokio::sync::Mutex<Option<Arc<Fresh>>>,
-    /// Those for `filling`, and those for `strips`.
-    ids: [ExtentIds; 2],
+    /// Locked for a whole write, so writes keep their order.
+    streams: tokio::sync::Mutex<Streams>,
     edges: Option<Box<EdgeCopier>>,
 }
 
@@ -62,9 +54,7 @@ impl Draft {
             compressor: Compressor::new(Grain::of(opened)),
             taken_bytes: AtomicU64::new(0),
             written: Mutex::default(),
-            filling: tokio::sync::Mutex::default(),
-            strips: tokio::sync::Mutex::default(),
-            ids: Default::default(),
+            streams: tokio::sync::Mutex::default(),
             edges: EdgeCopier::new(opened),
         }
     }
@@ -103,7 +93,7 @@ impl Draft {
         let node = &outgoing.node;
         let in_turn = async {
             turn.await;
-            self.filling.lock().await
+            self.streams.lock().await
         };
         let is_block = |bytes: &[u8]| bytes.len() as u64 == BLOCK_BYTES && !is_worth_a_hole(bytes);
         let block = match runs {
@@ -113,18 +103,16 @@ impl Draft {
         // Blocks queue in their order, and are compressed side by side meanwhile if there is room.
         let room = block.and_then(|_| node.staging.try_reserve(BLOCK_BYTES));
         let early = async { room.as_ref().and(block).map(|(_, it)| self.compressor.compress(it)) };
-        let (mut filling, early) = futures::join!(in_turn, early);
+        let (mut streams, early) = futures::join!(in_turn, early);
+        let is_written = |offset| self.written.lock().contains_key(&offset);
+        let stream = streams.choose(runs, is_written, &node.thread_streams);
         self.edges.iter().for_each(|edges| edges.before_write(runs));
         let kept = match block {
-            Some(block) => self.write_block(&mut filling, outgoing, block, early).await?,
-            None => {
-                let mut strips = self.strips.lock().await;
-                let filling = if is_strip(runs) { &mut strips } else { &mut filling };
-                self.write_runs(filling, outgoing, runs).await.map(|()| None)?
-            }
+            Some(block) => self.write_block(stream, outgoing, block, early).await?,
+            None => self.write_runs(stream, outgoing, runs).await.map(|()| None)?,
         };
         if let Some(edges) = self.edges.as_ref().filter(|edges| edges.after_write(outgoing, runs)) {
-            filling.take().inspect(|extent| extent.seal());
+            stream.seal();
             edges.send(outgoing).await;
         }
         Ok(kept)
@@ -133,35 +121,35 @@ impl Draft {
     /// `early` is the result of compressing the block, if that has been tried.
     async fn write_block(
         &self,
-        filling: &mut Option<Arc<Fresh>>,
+        stream: &mut Stream,
         outgoing: &Arc<Outgoing>,
         (offset, bytes): (u64, &[u8]),
         early: Option<Option<Encoded>>,
     ) -> Result<Option<(Written, Encoded)>> {
         outgoing.check_open()?;
-        if !filling.as_ref().is_some_and(|extent| extent.is_filling()) {
-            self.open_next(filling, outgoing, bytes, false).await?;
+        if !stream.open.as_ref().is_some_and(|extent| extent.is_filling()) {
+            self.open_next(stream, outgoing, bytes).await?;
         }
         if let Some(block) = early.unwrap_or_else(|| self.compressor.compress(bytes)) {
             let append = |extent: &Arc<Fresh>| Some((extent.clone(), extent.append_block(&block)?));
-            let mut taken = filling.as_ref().and_then(append);
+            let mut taken = stream.open.as_ref().and_then(append);
             if taken.is_none()
-                && let Some(full) = filling.take_if(|extent| !extent.is_empty())
+                && let Some(full) = stream.open.take_if(|extent| !extent.is_empty())
             {
                 full.seal();
-                self.open_next(filling, outgoing, bytes, false).await?;
-                taken = filling.as_ref().and_then(append);
+                self.open_next(stream, outgoing, bytes).await?;
+                taken = stream.open.as_ref().and_then(append);
             }
             if let Some((extent, taken)) = taken {
                 return Ok(Some((self.note_taken(offset, extent, taken), block)));
             }
         }
-        self.write_runs(filling, outgoing, &[(offset, bytes)]).await.map(|()| None)
+        self.write_runs(stream, outgoing, &[(offset, bytes)]).await.map(|()| None)
     }
 
     async fn write_runs(
         &self,
-        filling: &mut Option<Arc<Fresh>>,
+        stream: &mut Stream,
         outgoing: &Arc<Outgoing>,
         runs: &[(u64, &[u8])],
     ) -> Result<()> {
@@ -172,11 +160,12 @@ impl Draft {
                 continue;
             }
             while !bytes.is_empty() {
-                let Some((extent, taken)) = filling
+                let Some((extent, taken)) = stream
+                    .open
                     .as_ref()
                     .and_then(|extent| Some((extent.clone(), extent.append(bytes)?)))
                 else {
-                    self.open_next(filling, outgoing, bytes, is_strip(runs)).await?;
+                    self.open_next(stream, outgoing, bytes).await?;
                     continue;
                 };
                 let len = taken.end - taken.start;
@@ -189,18 +178,19 @@ impl Draft {
 
     async fn open_next(
         &self,
-        filling: &mut Option<Arc<Fresh>>,
+        stream: &mut Stream,
         outgoing: &Arc<Outgoing>,
         next: &[u8],
-        for_strips: bool,
     ) -> Result<()> {
-        *filling = None;
+        let for_strips = stream.is_for_strips;
+        stream.open = None;
         if let Some(edges) = self.edges.as_ref().filter(|edges| !for_strips && edges.has_enough()) {
             edges.send(outgoing).await;
         }
         let compressor = if for_strips { self.compressor.off() } else { self.compressor.clone() };
-        let (ids, rest) = (&self.ids[usize::from(for_strips)], self.likely_rest(next));
-        *filling = Some(Fresh::open(outgoing, ids, self.protection, compressor, rest).await);
+        let most = (self.likely_rest(next), stream.most_stored_bytes());
+        stream.open =
+            Some(Fresh::open(outgoing, &stream.ids, self.protection, compressor, most).await);
         outgoing.check_open()
     }
 
@@ -234,11 +224,7 @@ impl Draft {
 
     /// Waits for the writes under way, and sends the last extent off.
     pub async fn finish(&self) {
-        for filling in [&self.filling, &self.strips] {
-            if let Some(extent) = filling.lock().await.take() {
-                extent.seal();
-            }
-        }
+        self.streams.lock().await.seal();
     }
 
     pub fn stored_runs(&self, packed: Range<u64>) -> Vec<Range<u64>> {
@@ -348,11 +334,6 @@ fn too_many_zeros(array: &str) -> Error {
     Error::Refused(format!(
         "it writes over 128 TiB of zeros to {array:?}, which has another fill value; declare less"
     ))
-}
-
-fn is_strip(runs: &[(u64, &[u8])]) -> bool {
-    let bytes: usize = runs.iter().map(|(_, bytes)| bytes.len()).sum();
-    runs.len() >= STRIP_RUNS && bytes <= runs.len() * STRIP_RUN_BYTES
 }
 
 /// Shorter runs of zeros cost less on flash than as entries of the map.

@@ -79,7 +79,8 @@ impl EdgeCopier {
             while !rest.is_empty() {
                 let len = rest.len() as u64;
                 let extent =
-                    Fresh::open(outgoing, ids, self.protection, compressor.clone(), len).await;
+                    Fresh::open(outgoing, ids, self.protection, compressor.clone(), (len, len))
+                        .await;
                 let taken = extent.append(rest);
                 extent.seal();
                 let Some(taken) = taken else { return };

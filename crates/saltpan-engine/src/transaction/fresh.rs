@@ -58,17 +58,18 @@ impl ExtentIds {
 }
 
 impl Fresh {
-    /// A new extent of at most `most_bytes`, once the node's outbox has room for it.
+    /// A new extent of at most `most_bytes`, and `most_stored_bytes` once compressed, once the node's outbox has room for it.
     pub async fn open(
         outgoing: &Arc<Outgoing>,
         ids: &ExtentIds,
         protection: Protection,
         compressor: Compressor,
-        most_bytes: u64,
+        (most_bytes, most_stored_bytes): (u64, u64),
     ) -> Arc<Self> {
         outgoing.give_way().await;
         let node = &outgoing.node;
-        let capacity = planned_extent_bytes(node, protection).min(most_bytes);
+        let capacity =
+            planned_extent_bytes(node, protection).min(most_bytes).min(most_stored_bytes);
         let bytes = protection.bytes_in_flight(capacity);
         let room = node.timed("outbox_wait_us", node.outbox.reserve(outgoing.payer, bytes)).await;
         let compress_from_bytes = node.config.compress_from_bytes();

@@ -18,6 +18,7 @@ mod plan;
 mod read;
 mod staged;
 mod stall;
+mod streams;
 mod tile_parts;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,99 @@
+//! Which open extent takes a write, so that what is written in order lies in order.
+//!
+//! Bytes are one entry of the map only while they follow each other in a series. The threads of a
+//! program each sweep a part of its range, and their blocks arrive interleaved. In one series that
+//! would be an entry for each block, so each thread gets a series of its own, as far as memory allows.
+
+use std::sync::Arc;
+
+use saltpan_proto::BLOCK_BYTES;
+
+use super::fresh::{ExtentIds, Fresh};
+use crate::budget::{Budget, Reservation};
+use crate::config::THREAD_EXTENT_BYTES;
+
+/// A write of at least this many runs, each this short on average, is a strip of many rows.
+const STRIP_RUNS: usize = 16;
+const STRIP_RUN_BYTES: usize = 16 << 10;
+/// A thread's stream goes to another once every stream could have had this many writes since its last.
+const IDLE_ROUNDS: u64 = 16;
+
+/// The extents that take some writes, one after another.
+#[derive(Default)]
+pub(super) struct Stream {
+    pub ids: ExtentIds,
+    pub open: Option<Arc<Fresh>>,
+    /// Strips are read back a few pages at a time, so they are not compressed. They are often merged,
+    /// which frees whole extents of them.
+    pub is_for_strips: bool,
+    /// Where its last write ended, and the number of that write.
+    end: u64,
+    last_write: u64,
+    /// For a thread's stream, its place among the few that the node allows.
+    permit: Option<Reservation>,
+}
+
+impl Stream {
+    /// The most stored bytes in each of its extents, if that is less than usual.
+    pub fn most_stored_bytes(&self) -> u64 {
+        if self.permit.is_some() { THREAD_EXTENT_BYTES } else { u64::MAX }
+    }
+
+    /// Sends its open extent off.
+    pub fn seal(&mut self) {
+        self.open.take().inspect(|extent| extent.seal());
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Streams {
+    main: Stream,
+    strips: Stream,
+    threads: Vec<Stream>,
+    writes: u64,
+}
+
+impl Streams {
+    /// The stream for some runs. `is_written` says whether the byte at an offset has been.
+    pub fn choose(
+        &mut self,
+        runs: &[(u64, &[u8])],
+        is_written: impl FnOnce(u64) -> bool,
+        permits: &Budget,
+    ) -> &mut Stream {
+        let bytes: usize = runs.iter().map(|(_, bytes)| bytes.len()).sum();
+        let start = runs.first().map_or(0, |&(offset, _)| offset);
+        self.writes += 1;
+        let own = self.threads.iter().position(|it| it.end == start).or_else(|| {
+            let sweeps = bytes as u64 >= BLOCK_BYTES && start > 0 && start != self.main.end;
+            (sweeps && is_written(start - 1)).then(|| self.spare(permits))?
+        });
+        let stream = match own {
+            _ if runs.len() >= STRIP_RUNS && bytes <= runs.len() * STRIP_RUN_BYTES => {
+                self.strips.is_for_strips = true;
+                &mut self.strips
+            }
+            Some(place) => &mut self.threads[place],
+            None => &mut self.main,
+        };
+        stream.end = runs.last().map_or(0, |(offset, bytes)| offset + bytes.len() as u64);
+        stream.last_write = self.writes;
+        stream
+    }
+
+    /// The place of a thread's stream that is idle or new.
+    fn spare(&mut self, permits: &Budget) -> Option<usize> {
+        let idle_after = IDLE_ROUNDS * (self.threads.len() as u64 + 1);
+        self.threads.iter().position(|it| it.last_write + idle_after < self.writes).or_else(|| {
+            self.threads
+                .push(Stream { permit: Some(permits.try_reserve(1)?), ..Stream::default() });
+            Some(self.threads.len() - 1)
+        })
+    }
+
+    /// Sends every open extent off.
+    pub fn seal(&mut self) {
+        self.threads.drain(..).for_each(|mut stream| stream.seal());
+        [&mut self.main, &mut self.strips].into_iter().for_each(Stream::seal);
+    }
+}
