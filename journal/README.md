@@ -11,12 +11,14 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [commit-protocol](commit-protocol.md) | How is a commit saved, atomic, fenced and over in 10 s? |
 | [small-commits](small-commits.md) | Where does the time of a 4 KiB commit go? |
 | [versioned-map](versioned-map.md) | How is a map of a million entries kept at many versions? |
+| [series](series.md) | How does the map of 60 TB become a thousand entries? |
 | [range-locks](range-locks.md) | How are locks exact to the byte, fair, and cheap? |
 | [bounded-work](bounded-work.md) | How is the work of any log entry bounded, and shared among users? |
 | [fairness](fairness.md) | Which few mechanisms keep one user from crowding out another? |
 | [one-entry-writes](one-entry-writes.md) | How does `a[i] = x` take one log entry, and what limits small commits? |
 | [failover](failover.md) | Why did a failover grow with the pool? |
 | [tiles](tiles.md) | How is a tile of a million rows one entry of the map, and its halo cheap to read? |
+| [cuts](cuts.md) | How do tiles land on other writes without ever being refused? |
 | [collection](collection.md) | When may an old version go, if reads are not logged? |
 | [consensus-library](consensus-library.md) | Which Raft library, and what is built around it? |
 | [staying-on-raft](staying-on-raft.md) | Is `raft` 0.7 still the right library, given its advisories? |
@@ -89,6 +91,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 |---|---|
 | [simulation](simulation.md) | How does a whole pool run in one thread, from a seed? |
 | [simulation-bugs](simulation-bugs.md) | What did that find? |
+| [model-checking](model-checking.md) | Does every order of a commit, a repair and two losses keep the promises? |
 | [history-checker](history-checker.md) | How are real processes held to the promises, with a small record? |
 | [hostile-user-fuzzer](hostile-user-fuzzer.md) | How do we look for valid calls by which one user harms another? |
 | [audit](audit.md) | What did a stranger find by reading it all, and by using it? |
