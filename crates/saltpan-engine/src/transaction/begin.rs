@@ -85,9 +85,20 @@ pub(crate) async fn begin(
     };
     // A floor does not hold a version that is older than itself.
     let _early = at.map(|at| pin(&mut request.ranges.iter().map(|range| (range.array, at))));
-    let (begun, maps) = match begun {
-        Some(begun) => (begun, vec![None; request.ranges.len()]),
-        None => retry(|| resolve(node, &request, at)).await?,
+    let resolve = || async {
+        match resolve(node, &request, at).await {
+            Err(Error::Unavailable(_)) if job.as_ref().is_some_and(Job::has_lapsed) => Ok(None),
+            resolved => resolved.map(Some),
+        }
+    };
+    let resolved = match begun {
+        Some(begun) => Some((begun, vec![None; request.ranges.len()])),
+        None => retry(resolve).await?,
+    };
+    let Some((begun, maps)) = resolved else {
+        // The node lost its lease meanwhile, and with it the locks and perhaps their version.
+        drop((job, _floor, _early));
+        return Box::pin(begin(node, request, leave_queue_at)).await;
     };
     // A writer that held the old version could be waiting for the room that it takes.
     let reading = request.ranges.iter().enumerate().filter(|(_, range)| range.intent.reads());
