@@ -1,19 +1,22 @@
 """How well ocean fields compress, real ones and the campaign's, by each codec that was considered.
 
-Usage: python -m bench.compression. Needs Debian's ferret-datasets, cargo and a C compiler.
+Usage: python -m bench.compression. Needs Debian's ferret-datasets, pcodec, cargo and cc.
 
 Each codec compresses the first 96 frames of 64 KiB one by one, as in an extent. The last
-column is the pool's own codec, with its rates of encoding and decoding on one core.
+columns are pco at two levels and the pool's own codec, with rates of
+encoding and decoding on one core.
 """
 
 import subprocess
 import tempfile
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import netCDF4
 import numcodecs
 import numpy as np
+from pcodec import ChunkConfig, standalone
 
 from .baselines.peers.build import compiled
 from .baselines.peers.kernels import Kernels
@@ -78,22 +81,36 @@ CODECS = {
 }
 
 
-def own_codec(field: np.ndarray, work: Path) -> str:
-    field.tofile(work / "field")
+def pco(frames: np.ndarray, level: int) -> str:
+    config, encode_s, decode_s = ChunkConfig(compression_level=level), [], []
+    for _ in range(8):
+        started = time.process_time()
+        encoded = [standalone.simple_compress(frame, config) for frame in frames]
+        encode_s.append(time.process_time() - started)
+        decoded = [standalone.simple_decompress(frame) for frame in encoded]
+        decode_s.append(time.process_time() - started - encode_s[-1])
+    assert np.array(decoded).tobytes() == frames.tobytes()
+    ratio, gb = frames.nbytes / sum(map(len, encoded)), frames.nbytes / 1e9
+    return f"{ratio:.2f}x, {gb / min(encode_s):.2f} and {gb / min(decode_s):.1f} GB/s"
+
+
+def own_codec(frames: np.ndarray, row: int, work: Path) -> str:
+    frames.tofile(work / "field")
     example = ["cargo", "run", "-q", "--release", "-p", "saltpan-codec", "--example", "codec_speed"]
-    command = [*example, work / "field", str(4 * field.shape[-1])]
+    command = [*example, work / "field", str(4 * row)]
     return subprocess.check_output(command, text=True).strip()
 
 
 def main() -> None:
-    print(f"{'':32}", *(f"{name:>12}" for name in CODECS), " saltpan")
+    print(f"{'':32}", *(f"{name:>12}" for name in CODECS), " pco 1; pco 8; saltpan")
     with tempfile.TemporaryDirectory() as work:
         for name, field in [*real_fields(), *campaign_fields(Path(work))]:
             count = min(field.size // FRAME_WORDS, FRAMES_PER_EXTENT)
             frames = field.ravel()[: count * FRAME_WORDS].reshape(count, FRAME_WORDS)
             sizes = [sum(codec(f, field.shape[-1]) for f in frames) for codec in CODECS.values()]
             ratios = (f"{max(frames.nbytes / size, 1):12.2f}" for size in sizes)
-            print(f"{name:32}", *ratios, "", own_codec(field, Path(work)))
+            timed = [pco(frames, 1), pco(frames, 8), own_codec(frames, field.shape[-1], Path(work))]
+            print(f"{name:32}", *ratios, "", "; ".join(timed))
 
 
 if __name__ == "__main__":

@@ -43,6 +43,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [shards-lost-before-the-commit](shards-lost-before-the-commit.md) | What if a holder loses a shard while its transaction is open? |
 | [format-2](format-2.md) | What becomes of a pool that 0.1 wrote? |
 | [compression](compression.md) | How are numeric fields made smaller, cheaply and without loss? |
+| [pco](pco.md) | Should a library replace our codec? |
 | [frame-index](frame-index.md) | How is a frame found, without padding and without the directory? |
 | [placement](placement.md) | Where do shards go, so that storms spread and few triple losses matter? |
 | [storm](storm.md) | What happens when 1,000 writers end at once? |
