@@ -35,6 +35,17 @@ An open update cannot give up its pin, since its view stays readable. So the wai
 the owner holds over half of their share, and the array has dozens of windows to compact, a request for locks is told to come back, for 20 s at most.
 The first guess, that the limit on old versions was the cause, only changed the error's text.
 
+## A pool that is 80% full
+
+`tests/test_ordinary_requests.py` draws mixes of slabs, tiles, steps, appends and batches, and fails at any refusal. Two of its first twenty
+seeds failed, both on the fullest pools:
+
+- **An append was refused at once** because its user was over 77% of the flash, the most that one user could have. Part of that was garbage
+  that went a second later. The share is now 82% (a factor of 15, not 7), and such a commit waits for collection.
+- **A store gave up after 3 s without space.** Partly overwritten extents held three times the array. Compaction waits for 2 s of quiet, and
+  collection needs a further round of heartbeats. Above 77% it now waits for 0.5 s, and a store waits for 6. That was not enough: an end call
+  took its low watermark before its last extents were placed, and so held up the collection that it was waiting for.
+
 ## Left as it is
 
 A pin holds a version of the whole array, so each rank's view also keeps the other ranks' old slabs.

@@ -25,7 +25,10 @@ impl Directory {
         budget.spend(steps_to_list(&commit.series))?;
         let mut new = self.check_new_series(commit.txn, &commit.series)?;
         self.check_record(&commit, &mut new, budget)?;
-        self.check_flash_room(&commit)?;
+        match self.check_flash_room(&commit) {
+            Err(_) if self.should_await_collection(&commit) => return Ok(Attempt::Crowded),
+            checked => checked?,
+        }
         if let Some(unprotected) =
             self.unprotected(commit.txn, &commit.series, &new, &commit.incarnations)
         {

@@ -19,6 +19,8 @@ use crate::usage::{Account, Cost};
 
 /// A user may have this many times the directory's memory that is still free.
 const MEMORY_FACTOR: u64 = 3;
+/// A user's readers may keep this many times the flash that is still free.
+const PINNED_FACTOR: u64 = 7;
 /// However full the pool is, a user's readers may keep this much of old versions.
 const LEAST_PINNED_BYTES: u64 = 64 << 20;
 const LEAST_PINNED_MEMORY_BYTES: u64 = 1 << 20;
@@ -108,6 +110,18 @@ impl Directory {
         total_bytes <= self.nodes.room_bytes / 4 * 3
             || (total_bytes <= self.nodes.room_bytes
                 && (added <= FEW_PIECES || replaced() >= 8 * added))
+    }
+
+    /// Whether a commit's owner is over their share of flash while it has garbage that is about to go.
+    pub(crate) fn should_await_collection(&self, commit: &Commit) -> bool {
+        let mut arrays = commit.writes.iter().filter_map(|write| self.arrays.get(write.array));
+        arrays
+            .any(|it| it.map.retired.next_death().is_some() && !self.has_flash(it.access.owner, 0))
+    }
+
+    /// Whether writers may soon have to wait for the flash that dead bytes take.
+    pub(crate) fn is_flash_tight(&self) -> bool {
+        self.series.all_held_bytes() > self.flash_bytes() / 8 * 7
     }
 
     /// A commit that does not add to an owner's stored bytes passes even when they are over a limit.
@@ -317,7 +331,8 @@ impl Directory {
         // Twice, because a job's ranks still hold views of one sweep while they commit the next.
         let quota_bytes = self.quota(uid).map_or(u64::MAX, |quota| quota.saturating_mul(2));
         pinned.memory_bytes <= free_memory.max(LEAST_PINNED_MEMORY_BYTES)
-            && pinned.flash_bytes <= free_flash.saturating_mul(FLASH_FACTOR).max(LEAST_PINNED_BYTES)
+            && pinned.flash_bytes
+                <= free_flash.saturating_mul(PINNED_FACTOR).max(LEAST_PINNED_BYTES)
             && pinned.flash_bytes.min(pinned.data_bytes) <= quota_bytes.max(LEAST_PINNED_BYTES)
     }
 

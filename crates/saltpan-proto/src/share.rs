@@ -14,7 +14,7 @@ pub const USERS_FLASH_PERCENT: u64 = 88;
 /// The part that the operator's may. The rest is kept for repair and drains.
 pub const OPERATOR_FLASH_PERCENT: u64 = 90;
 /// A user's data may take this many times the flash that is still free.
-pub const FLASH_FACTOR: u64 = 7;
+pub const FLASH_FACTOR: u64 = 15;
 
 /// Whether a user who would hold `held` is within `factor` times what would be left of `room`, when
 /// everybody together would hold `total`.

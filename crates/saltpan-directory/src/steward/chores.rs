@@ -13,7 +13,7 @@ use super::repair::Repair;
 use crate::Directory;
 use crate::budget::{ANSWERING, Budget};
 
-/// Data is compacted once it has been left alone for this long,
+/// Data is compacted once it has been left alone for this long, or sooner if flash is nearly full,
 const QUIET: Duration = Duration::from_secs(2);
 /// and moved for the sake of balance after this long.
 const SETTLED: Duration = Duration::from_secs(10);
@@ -76,7 +76,8 @@ impl Chores {
     }
 
     fn is_due(&self, now: Duration, directory: &Directory, job: Job) -> bool {
-        let quiet = self.version_aged(now, QUIET);
+        let quiet =
+            self.version_aged(now, if directory.is_flash_tight() { QUIET / 4 } else { QUIET });
         match job {
             Job::Move(id) => self.repair.due(now, directory, id).is_some(),
             Job::Defragment(id, number) => compaction::is_window_due(directory, id, number, quiet),

@@ -20,8 +20,8 @@ use crate::calls::Backoff;
 use crate::config::LayoutPolicy;
 use crate::node::{Node, PATIENCE};
 
-/// Collection may be about to make room.
-const WAIT_FOR_SPACE: Duration = Duration::from_secs(3);
+/// Long enough for compaction to rewrite mostly dead extents, and for collection to free them.
+const WAIT_FOR_SPACE: Duration = Duration::from_secs(6);
 /// A node that reaches the directory but hardly any holder keeps its lease, and so its locks. Its
 /// writes fail after this long, or each would keep healthy nodes waiting for all of `PATIENCE`. Not
 /// sooner, since the network takes up to a second to find that a link is back.

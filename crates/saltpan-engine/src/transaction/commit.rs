@@ -37,8 +37,7 @@ pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Commit
     let Some(job) = &txn.job else {
         return Ok(Committed { version: txn.version, appended_at: Vec::new() });
     };
-    // A view that outlives the transaction goes on reading its extents, at the commit's version.
-    let mut held = Held { floor: txn.node.pins.floor(), staged: None, is_costly: false };
+    let mut held = Held { floor: None, staged: None, is_costly: false };
     let stop_at = deadline - LAST_WORD.min(within / 2);
     let published = timeout_at(stop_at, protect_and_publish(txn, job, &mut held, stop_at)).await;
     let too_slow = || {
@@ -66,7 +65,9 @@ pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Commit
 
 /// What keeps a transaction's extents from being collected while it ends.
 struct Held {
-    floor: Floor,
+    /// A view that outlives the transaction goes on reading its extents, at the commit's version. This
+    /// is taken only once they are protected, which may have to wait for a collection.
+    floor: Option<Floor>,
     /// The records of a large transaction that have been staged so far.
     staged: Option<Pinned>,
     /// The directory has found its one record too costly, so it is staged in small ones.
@@ -125,7 +126,8 @@ async fn protect_and_publish(
             }
             _ => Vec::new(),
         };
-        let next_floor = txn.node.pins.floor();
+        held.floor.get_or_insert_with(|| txn.node.pins.floor());
+        let next_floor = Some(txn.node.pins.floor());
         txn.outgoing.mark_proposed();
         let command = match (command, txn.deferred_lock.clone()) {
             (Command::Commit(commit), Some(DeferredLock { request, rows })) => {
