@@ -45,6 +45,10 @@ seeds failed, both on the fullest pools:
 - **A store gave up after 3 s without space.** Partly overwritten extents held three times the array. Compaction waits for 2 s of quiet, and
   collection needs a further round of heartbeats. Above 77% it now waits for 0.5 s, and a store waits for 6. That was not enough: an end call
   took its low watermark before its last extents were placed, and so held up the collection that it was waiting for.
+- **Compaction took the last of the flash from an open batch**, which kept everything that the rewrite replaced. On a tight pool it now leaves
+  the arrays of a user with an open batch alone.
+- **The test was wrong too.** It allowed 4/3 of the array for each version, but small tiles and appended days are three copies, and a batch
+  keeps the dead bytes of the version that it began at. Its pools were really over 88% full. It now allows three copies, and another test fills a pool to 80%.
 
 ## Left as it is
 

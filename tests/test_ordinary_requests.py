@@ -114,6 +114,17 @@ def test_scattered_updates_that_outrun_compaction(start_pool):
         assert x[sorted(expected)].tolist() == [expected[point] for point in sorted(expected)]
 
 
+def test_one_user_appends_and_overwrites_until_the_pool_is_80_percent_full(start_pool):
+    stand_ins, row_bytes = start_pool(8, "--flash", "64MiB"), 6 * MIB
+    array = connect_all(stand_ins)[0].create("a", (0, row_bytes), "u1")
+    rows = math.ceil(0.8 * 8 * 64 * MIB * 6 / 8 / row_bytes)
+    for row in range(rows):
+        with array.append(1) as y:
+            y[0] = noise(row, row_bytes)
+        array[row // 2] = noise(row // 2, row_bytes)
+    assert all((array[row] == noise(row, row_bytes)).all() for row in range(rows))
+
+
 class Mix:
     """Draws the requests of a few jobs that take turns on one array, and does them in NumPy too."""
 
@@ -181,11 +192,11 @@ class Mix:
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("SALTPAN_MIXES", "4"))))
 def test_any_mix_of_slabs_tiles_steps_appends_and_batches(start_pool, seed):
-    """At its fullest, with two versions of the array, the pool is 80% full."""
-    dice, nodes, flash_bytes, array_bytes = np.random.default_rng(seed), 8, 128 * MIB, 48 * MIB
+    """Two versions of the array, in small extents of three copies, would fill the pool to 80%."""
+    dice, nodes, flash_bytes, array_bytes = np.random.default_rng(seed), 8, 192 * MIB, 48 * MIB
     stand_ins = start_pool(nodes, "--flash", flash_bytes)
     pools = connect_all(stand_ins)
-    most_filler_bytes = int(0.8 * nodes * flash_bytes * 6 / 8) - 2 * array_bytes
+    most_filler_bytes = int(0.8 * nodes * flash_bytes - 2 * 3 * array_bytes) * 6 // 8
     rows = most_filler_bytes * (3 - seed % 4) // 3 // (6 * MIB)
     filler = pools[0].create("filler", (rows, 6 * MIB), "u1")
     for row in range(rows):

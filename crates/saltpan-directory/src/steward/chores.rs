@@ -76,18 +76,29 @@ impl Chores {
     }
 
     fn is_due(&self, now: Duration, directory: &Directory, job: Job) -> bool {
-        let quiet =
-            self.version_aged(now, if directory.is_flash_tight() { QUIET / 4 } else { QUIET });
+        let is_tight = directory.is_flash_tight();
+        let quiet = self.version_aged(now, if is_tight { QUIET / 4 } else { QUIET });
+        // An open batch keeps what a rewrite replaces, and its parts need the flash.
+        let is_held = |id| {
+            let arrays = &directory.arrays;
+            is_tight
+                && arrays.get(id).is_some_and(|it| arrays.holds.open_count_of(it.access.owner) > 0)
+        };
         match job {
             Job::Move(id) => self.repair.due(now, directory, id).is_some(),
-            Job::Defragment(id, number) => compaction::is_window_due(directory, id, number, quiet),
+            Job::Defragment(id, number) => {
+                !is_held(id) && compaction::is_window_due(directory, id, number, quiet)
+            }
             Job::Evacuate(id) => directory.series.get(id.series()).is_some_and(|record| {
                 let number = id.number();
                 match record.series.get(number) {
                     Some(extent) if directory.series.standing().spares_left(extent.set) < 0 => {
                         record.live_bytes > 0 && self.repair.is_given_up(now, extent.set)
                     }
-                    _ => record.is_worth_rewriting(number, quiet),
+                    _ => {
+                        record.is_worth_rewriting(number, quiet)
+                            && !record.uses.iter().any(|it| is_held(it.0))
+                    }
                 }
             }),
         }
