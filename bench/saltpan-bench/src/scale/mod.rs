@@ -1,8 +1,8 @@
 //! A scale model of the site's job: its thousand ranks and million stripes, with each stripe tiny.
 //!
 //! The directory, the holders and the ranks' nodes keep account of as many things as they would for
-//! 60 TB, while the bytes fit on one machine. In each sweep a rank reads and checks its part of the
-//! field and writes the next, and all the ranks end their transactions at one barrier.
+//! 60 TB, while the bytes fit on one machine. In each sweep a rank reads and checks a part of the
+//! field and writes its own, and all the ranks end their transactions at one barrier.
 
 mod field;
 mod other_user;
@@ -16,7 +16,7 @@ use saltpan_client::{BeginOptions, Declared, Hints, Intent, Pool, Transaction, T
 use saltpan_proto::Size;
 use serde::{Deserialize, Serialize};
 
-use self::field::{Field, Part};
+use self::field::{Coverage, Field, Part};
 use self::other_user::OtherUser;
 use crate::log::Log;
 use crate::report::Report;
@@ -79,7 +79,7 @@ impl SweepRun<'_> {
         let options = BeginOptions { batch: self.batch, ..BeginOptions::default() };
         let txn = log.time("begin", || pool.begin(&ranges, options))?;
         if self.number > 1 {
-            next.check(&txn, 1, self.number - 1, log)?;
+            next.check((&txn, 1), self.number - 1, Coverage::PageOfEachStripe, log)?;
         }
         own.write(&txn, 0, self.number)?;
         Ok(txn)
@@ -182,7 +182,7 @@ impl Scale {
 
     fn check_last(&self, field: &Field, part: Part, pool: &Pool, log: &mut Log) -> Result<()> {
         let txn = crate::arrays::begin(pool, field.array, Intent::Read(part.index()))?;
-        part.check(&txn, 0, self.sweeps.len() as u64, log)
+        part.check((&txn, 0), self.sweeps.len() as u64, Coverage::EveryByte, log)
     }
 
     pub fn report(&self, log: &Log, report: &mut Report) {
