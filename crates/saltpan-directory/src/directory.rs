@@ -8,10 +8,15 @@ use crate::arrays::Arrays;
 use crate::batches::Batches;
 use crate::budget::{Budget, LOCKING, PUBLISHING};
 use crate::catalog::Catalog;
-use crate::decide::Attempt;
 use crate::locks::Locks;
 use crate::nodes::Nodes;
+use crate::outcomes::Attempt;
 use crate::outcomes::Outcomes;
+use crate::rules::losses::Losses;
+use crate::rules::names::Names;
+use crate::rules::protection::Protection;
+use crate::rules::shares::Shares;
+use crate::rules::verdicts::Verdicts;
 use crate::series::SeriesTable;
 
 /// Everything that the pool agrees on. Its serde form is the snapshot.
@@ -59,6 +64,36 @@ impl Directory {
     /// Who is in the pool.
     pub fn membership(&self) -> &Membership {
         &self.nodes.membership
+    }
+
+    /// About the most memory that it takes on a voter, with a snapshot.
+    pub fn footprint_bytes(&self) -> u64 {
+        self.shares().footprint_bytes()
+    }
+
+    pub(crate) fn shares(&self) -> Shares<'_> {
+        Shares {
+            nodes: &self.nodes,
+            catalog: &self.catalog,
+            arrays: &self.arrays,
+            series: &self.series,
+        }
+    }
+
+    pub(crate) fn losses(&self) -> Losses<'_> {
+        Losses { nodes: &self.nodes, series: &self.series }
+    }
+
+    pub(crate) fn verdicts(&self) -> Verdicts<'_> {
+        Verdicts { nodes: &self.nodes, series: &self.series, outcomes: &self.outcomes }
+    }
+
+    pub(crate) fn protection(&self) -> Protection<'_> {
+        Protection { nodes: &self.nodes, series: &self.series }
+    }
+
+    pub(crate) fn names(&self) -> Names<'_> {
+        Names { catalog: &self.catalog, arrays: &self.arrays }
     }
 
     /// A copy to encode while this one goes on changing. The maps and series are shared, not copied.

@@ -4,12 +4,11 @@
 
 use saltpan_proto::{ArraySpec, Piece, Series, SnapshotInfo, Source};
 
-use crate::Directory;
-use crate::arrays::ENTRIES_PER_TILE;
-
 /// Each includes its part of an image. An entry is priced as if it were retired, which is dearer,
 /// since deleting an array must never be refused.
 pub(crate) const ENTRY_BYTES: u64 = 160;
+/// A tile takes about as much memory as this many runs, with its entries in the index.
+pub(crate) const ENTRIES_PER_TILE: usize = 3;
 const SERIES_BYTES: u64 = 448;
 /// A row of a series' table, its part of a snapshot, and the count that it gets once parts of the series are overwritten.
 const EXTENT_BYTES: u64 = 30;
@@ -68,16 +67,4 @@ pub(crate) fn weight_of_snapshot_of<'a>(
 ) -> u64 {
     let arrays = arrays.map(|(spec, attrs)| ARRAY_IN_SNAPSHOT_BYTES + weight_of_texts(spec, attrs));
     ARRAY_IN_SNAPSHOT_BYTES + weight_of_text(name) + arrays.sum::<u64>()
-}
-
-impl Directory {
-    /// About the most memory that the maps, series and catalog take on a voter, with an image.
-    pub fn footprint_bytes(&self) -> u64 {
-        self.arrays.map_entries() * ENTRY_BYTES + self.series.memory_bytes() + self.catalog_bytes()
-    }
-
-    /// The part that is not maps or series.
-    pub(crate) fn catalog_bytes(&self) -> u64 {
-        self.arrays.description_bytes() + self.catalog.snapshot_bytes
-    }
 }

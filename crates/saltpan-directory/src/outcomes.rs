@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rangemap::RangeInclusiveSet;
 use roaring::RoaringTreemap;
-use saltpan_proto::{Committed, Incarnation, NodeId, Result, TxnId};
+use saltpan_proto::{Committed, Incarnation, NodeId, Result, ShardKey, TxnId};
 use serde::{Deserialize, Serialize};
 
 /// An outcome is remembered for at least this long, and at most twice as long.
@@ -14,6 +14,26 @@ const MAX_ANSWERS: usize = 2048;
 const MAX_ANSWER_BYTES: usize = 256 << 10;
 /// and only this long after its end.
 const ANSWERS_AFTER_END_S: u64 = 600;
+
+/// How an attempt to publish ended, short of a refusal.
+pub(crate) enum Attempt {
+    /// It happened. Holds the first row of each append.
+    Published(Vec<u64>),
+    /// Nothing changed, and it may be tried again with other holders.
+    Stale(Vec<NodeId>),
+    /// Nothing changed, and it may be tried again with these shards on other nodes.
+    Missing(Vec<(NodeId, ShardKey)>),
+    /// Nothing changed, and it may be tried again when the directory has shrunk.
+    Crowded,
+    /// Nothing changed, and it may be tried again with a larger allowance.
+    OverBudget,
+    /// Nothing changed, and no allowance would be enough.
+    TooCostly,
+    /// It may be tried again when a batch has been published.
+    Busy,
+    /// One of its records is staged, and it is still undecided.
+    Staged,
+}
 
 /// Where a transaction stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,7 +6,7 @@ use std::ops::Range;
 use saltpan_proto::Version;
 use serde::{Deserialize, Serialize};
 
-use crate::spans::hull;
+use crate::index::spans::hull;
 
 const MAX_SPANS: usize = 1024;
 /// A version that changes more places has its last ones merged.

@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use saltpan_proto::{Grid, Piece, SeriesId, Source, Tile, Version};
+use saltpan_proto::{Grid, Piece, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
-use super::tiles::{self, ENTRIES_PER_TILE, LiveTiles, TileSegment};
+use super::segment::{Segment, is_fragment, within};
+use super::tiles::{self, LiveTiles, TileSegment};
 use crate::budget::{Budget, RETIRE_STEPS, TILE_STEPS};
-use crate::leaves::{Keyed, Leaves};
-use crate::series::Reference;
-use crate::spans::{hull, intersection, length};
+use crate::footprint::ENTRIES_PER_TILE;
+use crate::index::leaves::{Keyed, Leaves};
+use crate::index::spans::{hull, intersection, length};
 
 /// Compaction works on one aligned window at a time.
 pub(crate) const WINDOW_BYTES: u64 = 4 << 20;
@@ -18,74 +19,8 @@ pub(crate) const WINDOW_BYTES: u64 = 4 << 20;
 pub(crate) const MAX_COMPACTED_SEGMENTS: usize = 32 << 10;
 /// Runs of tiles that are merged into one are no entries of its record, so there may be more.
 const MAX_MERGED_RUNS: u64 = 128 << 10;
-/// A written run shorter than this is a fragment.
-const FRAGMENT_BYTES: u64 = 64 << 10;
 /// A window with this many fragments is worth compacting.
 const FRAGMENTED: u32 = 32;
-
-/// A run of an array's bytes that lies in one series.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Segment {
-    pub start: u64,
-    pub series: SeriesId,
-    pub offset: u64,
-    pub len: u64,
-    /// The first version that maps these bytes here.
-    pub born: Version,
-    /// When a program last wrote them: before `born` if compaction has moved them since.
-    pub written: Version,
-}
-
-/// By end, so that one descent finds the first segment of a range.
-impl Keyed for Segment {
-    type Key = u64;
-
-    fn key(&self) -> u64 {
-        self.bytes().end
-    }
-}
-
-impl Segment {
-    pub fn bytes(&self) -> Range<u64> {
-        self.start..self.start + self.len
-    }
-
-    pub fn clip(&self, bytes: &Range<u64>) -> Option<Self> {
-        let part = intersection(&self.bytes(), bytes);
-        (!part.is_empty()).then(|| Self {
-            start: part.start,
-            offset: self.offset + (part.start - self.start),
-            len: length(&part),
-            ..*self
-        })
-    }
-
-    pub fn piece(&self) -> Piece {
-        let source = Source::Series { id: self.series, offset: self.offset };
-        Piece { bytes: self.bytes(), source }
-    }
-
-    pub fn reference(&self) -> Reference<'static> {
-        Reference::run(self.series, self.offset, self.len)
-    }
-
-    fn is_fragment(&self) -> bool {
-        is_fragment(self.len, self.born, self.written)
-    }
-}
-
-/// What compaction made is never a fragment, so compaction comes to an end.
-fn is_fragment(len: u64, born: Version, written: Version) -> bool {
-    born == written && len < FRAGMENT_BYTES
-}
-
-/// Those of some disjoint segments that lie within `bytes`, ascending and clipped.
-pub(super) fn within(
-    segments: &Leaves<Segment>,
-    bytes: Range<u64>,
-) -> impl Iterator<Item = Segment> + '_ {
-    segments.from(bytes.start.saturating_add(1)).map_while(move |segment| segment.clip(&bytes))
-}
 
 /// A window in which fragments start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

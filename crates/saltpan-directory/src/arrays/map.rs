@@ -8,13 +8,14 @@ use saltpan_proto::{ArrayId, Grid, Piece, Result, Selection, SeriesId, Source, T
 use serde::{Deserialize, Serialize};
 
 use super::changes::ChangeLog;
-use super::live::{LiveMap, Segment};
+use super::live::LiveMap;
 use super::retired::Retired;
+use super::segment::Segment;
 use super::tiles::{self, TileSegment};
 use crate::budget::{Budget, PIECE_STEPS, RETIRE_STEPS};
 use crate::footprint::{ENTRY_BYTES, HOLE_BYTES};
+use crate::index::spans::length;
 use crate::series::{Reference, SeriesTable};
-use crate::spans::length;
 
 /// The most pieces in a page.
 pub(crate) const PAGE_PIECES: usize = 1024;

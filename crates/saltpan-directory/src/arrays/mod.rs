@@ -7,6 +7,7 @@ mod live;
 mod map;
 mod map_at;
 mod retired;
+mod segment;
 mod tiles;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,13 +19,14 @@ use serde::{Deserialize, Serialize};
 use self::array::Keepers;
 pub(crate) use self::array::{Array, Epoch};
 use self::holds::Holds;
-pub(crate) use self::live::{LiveMap, MAX_COMPACTED_SEGMENTS, Segment, Split, WINDOW_BYTES};
+pub(crate) use self::live::{LiveMap, MAX_COMPACTED_SEGMENTS, Split, WINDOW_BYTES};
 pub(crate) use self::map::{Edit, PAGE_PIECES};
 pub(crate) use self::map_at::MapAt;
-pub(crate) use self::tiles::{ENTRIES_PER_TILE, TileSegment};
+pub(crate) use self::segment::Segment;
+pub(crate) use self::tiles::TileSegment;
 use crate::budget::{Budget, COLLECTION_STEPS, PUBLISHING};
+use crate::index::sets::set_member;
 use crate::series::SeriesTable;
-use crate::sets::set_member;
 use crate::usage::{Account, Cost, Payer, Usage};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

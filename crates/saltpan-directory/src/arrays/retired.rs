@@ -6,16 +6,16 @@ use std::ops::Range;
 use saltpan_proto::{Grid, SeriesId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::live::{Segment, within};
-use super::tiles::{ENTRIES_PER_TILE, TileSegment};
+use super::segment::{Segment, within};
+use super::tiles::TileSegment;
 use crate::budget::{Budget, RETIRE_STEPS};
-use crate::footprint::{ENTRY_BYTES, charge_for_series};
-use crate::leaves::{Keyed, Leaves};
+use crate::footprint::{ENTRIES_PER_TILE, ENTRY_BYTES, charge_for_series};
+use crate::index::leaves::{Keyed, Leaves};
+use crate::index::spans::{earliest_start, size_class};
 use crate::series::{Record, Reference, SeriesTable};
-use crate::spans::{earliest_start, size_class};
 use crate::usage::Cost;
 
-/// Size class (see [`crate::spans`]), start and birth. Segments with one start never live at the
+/// Size class (see [`crate::index::spans`]), start and birth. Segments with one start never live at the
 /// same time, so one descent finds the only one that a version can see.
 type Key = (u8, u64, Version);
 

@@ -6,18 +6,15 @@ use std::ops::Range;
 use saltpan_proto::{Grid, SeriesId, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
-use super::live::Segment;
+use super::segment::Segment;
 use crate::budget::Budget;
-use crate::leaves::{Keyed, Leaves};
-use crate::regions::{MAX_INDEXED_AXES, RegionIndex};
-use crate::spans::{earliest_start, length, size_class};
-
-/// A tile takes about as much memory as this many runs, with its entries in the index.
-pub(crate) const ENTRIES_PER_TILE: usize = 3;
+use crate::index::leaves::{Keyed, Leaves};
+use crate::index::regions::{MAX_INDEXED_AXES, RegionIndex};
+use crate::index::spans::{earliest_start, length, size_class};
 
 const FIRST_SEARCH_STEPS: u64 = 128;
 
-/// Size class (see [`crate::spans`]), start and birth.
+/// Size class (see [`crate::index::spans`]), start and birth.
 pub(super) type Key = (u8, u64, Version);
 
 /// A tile that lies in one series. The fields are as in a [`Segment`].

@@ -8,7 +8,7 @@ use saltpan_proto::{
 use serde::{Deserialize, Serialize};
 
 use crate::budget::Budget;
-use crate::regions;
+use crate::index::regions;
 
 /// Euclid's algorithm takes up to 87 divisions.
 const STRIDED_AXIS_STEPS: u64 = 16;

@@ -7,7 +7,7 @@ use saltpan_proto::ArrayId;
 
 use super::{Claim, Ticket};
 use crate::budget::Budget;
-use crate::regions::RegionIndex;
+use crate::index::regions::RegionIndex;
 
 /// Each claim is named by its request and its place there.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

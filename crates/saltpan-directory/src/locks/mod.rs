@@ -19,7 +19,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub(crate) use self::claim::Claim;
 use self::index::ClaimIndex;
 pub(crate) use self::index::first_overlap;
-use crate::sets::set_member;
+use crate::index::sets::set_member;
 
 /// A request's place in the queue: the version that logged it.
 pub(crate) type Ticket = Version;

@@ -7,8 +7,8 @@ use saltpan_proto::{ArrayId, Extent, ExtentId, HolderSet, NodeId, SeriesId};
 use serde::{Deserialize, Serialize};
 
 use super::record::Record;
-use crate::sets::set_member;
-use crate::spans::{SpanIndex, length};
+use crate::index::sets::set_member;
+use crate::index::spans::{SpanIndex, length};
 
 /// As much of the membership as the health of an extent depends on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use saltpan_proto::{NodeId, Series, SeriesId};
 
-use crate::sets::set_member;
+use crate::index::sets::set_member;
 
 /// Ascending.
 type Copyset = Arc<[NodeId]>;

@@ -23,9 +23,9 @@ pub(crate) use self::record::{Record, check_shape, malformed};
 pub(crate) use self::refcounts::Reference;
 use crate::budget::{SERIES_STEPS, steps_to_scan};
 use crate::footprint::{charge_for_series, weight_of_series};
-use crate::leaves::{Keyed, Leaves};
-use crate::sets::set_member;
-use crate::spans::hull;
+use crate::index::leaves::{Keyed, Leaves};
+use crate::index::sets::set_member;
+use crate::index::spans::hull;
 
 /// The most arrays that share one series.
 const MAX_USES: usize = 16;

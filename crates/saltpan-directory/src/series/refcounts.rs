@@ -7,7 +7,7 @@ use std::ops::Range;
 use saltpan_proto::{Grid, Series, SeriesId, Source, Tile};
 use serde::{Deserialize, Serialize};
 
-use crate::spans::{intersection, length};
+use crate::index::spans::{intersection, length};
 
 /// The bytes of a series that one entry of a map refers to.
 pub(crate) struct Reference<'a> {

@@ -76,7 +76,7 @@ impl Chores {
     }
 
     fn is_due(&self, now: Duration, directory: &Directory, job: Job) -> bool {
-        let is_tight = directory.is_flash_tight();
+        let is_tight = directory.shares().is_flash_tight();
         let quiet = self.version_aged(now, if is_tight { QUIET / 4 } else { QUIET });
         // An open batch keeps what a rewrite replaces, and its parts need the flash.
         let is_held = |id| {

@@ -12,8 +12,8 @@ use super::jobs::Job;
 use crate::Directory;
 use crate::arrays::{Array, MAX_COMPACTED_SEGMENTS, Segment, WINDOW_BYTES};
 use crate::budget::{Budget, TILE_STEPS};
+use crate::index::spans::length;
 use crate::series::Record;
-use crate::spans::length;
 
 /// A window that this many commits have fragmented is compacted without waiting for quiet.
 const BUSY_COMMITS: u32 = 512;
@@ -151,8 +151,10 @@ fn first_tiled_span(
         let tile =
             grid.clip_in_source(tile, part_of(extent, tile.source, grid.source_len(tile)))?;
         let len = grid.source_len(&tile);
-        let readable =
-            first_gap(0..len, directory.unreadable_from(tile.source, len, serves).as_slice());
+        let readable = first_gap(
+            0..len,
+            directory.losses().unreadable_from(tile.source, len, serves).as_slice(),
+        );
         let run_bytes = length(&grid.bounds(&tile)[0]);
         let most_bytes = WINDOW_BYTES.min(run_bytes.saturating_mul(MAX_COMPACTED_SEGMENTS as u64));
         let end = readable.end.min(readable.start + most_bytes);
@@ -178,7 +180,7 @@ fn first_run(
     let mut run: Option<Range<u64>> = None;
     for (piece, is_ours) in parts.skip_while(|(_, is_ours)| !is_ours).take(MAX_COMPACTED_SEGMENTS) {
         let bytes = piece.bytes.clone();
-        let readable = first_gap(bytes.clone(), &directory.unreadable_in(&piece, serves));
+        let readable = first_gap(bytes.clone(), &directory.losses().unreadable_in(&piece, serves));
         let start = match &run {
             Some(_) if readable.start != bytes.start => break,
             Some(_) if !is_ours && length(&bytes) >= WINDOW_BYTES / 4 => break,

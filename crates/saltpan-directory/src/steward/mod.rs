@@ -20,7 +20,7 @@ use self::chores::Chores;
 use self::leases::Leases;
 use self::overtaking::Overtaking;
 use self::slow_disks::SlowDisks;
-use crate::status::MAX_LISTED;
+use crate::queries::status::MAX_LISTED;
 use crate::{Directory, Effects};
 
 /// The most that the steward's clock moves between two calls. After a longer gap it is the leader

@@ -11,8 +11,8 @@ use saltpan_proto::{Extent, ExtentId, HolderSet, NodeId, Version};
 
 use super::jobs::{Job, Jobs};
 use crate::Directory;
+use crate::index::spans::length;
 use crate::series::Record;
-use crate::spans::length;
 
 /// A node has its share once it is this full, relative to the pool.
 const FAIR_SHARE: f64 = 0.85;

@@ -10,11 +10,14 @@ use saltpan_proto::share::{FLASH_FACTOR, Limit, USERS_FLASH_PERCENT, is_within_s
 use saltpan_proto::status::UserStatus;
 use saltpan_proto::{Error, Piece, Result, Series, Size, Source, User};
 
-use crate::Directory;
+use crate::arrays::Arrays;
 use crate::arrays::{Array, Epoch};
 use crate::budget::Budget;
+use crate::catalog::Catalog;
 use crate::footprint::{ENTRY_BYTES, weight_of};
-use crate::spans::length;
+use crate::index::spans::length;
+use crate::nodes::Nodes;
+use crate::series::SeriesTable;
 use crate::usage::{Account, Cost};
 
 /// A user may have this many times the directory's memory that is still free.
@@ -41,12 +44,31 @@ enum Level {
     Reserve = 15,
 }
 
-impl Directory {
+/// The parts of the directory that say what each user holds.
+#[derive(Clone, Copy)]
+pub(crate) struct Shares<'a> {
+    pub nodes: &'a Nodes,
+    pub catalog: &'a Catalog,
+    pub arrays: &'a Arrays,
+    pub series: &'a SeriesTable,
+}
+
+impl Shares<'_> {
+    /// About the most memory that the maps, series and catalog take on a voter, with an image.
+    pub fn footprint_bytes(self) -> u64 {
+        self.arrays.map_entries() * ENTRY_BYTES + self.series.memory_bytes() + self.catalog_bytes()
+    }
+
+    /// The part that is not maps or series.
+    fn catalog_bytes(self) -> u64 {
+        self.arrays.description_bytes() + self.catalog.snapshot_bytes
+    }
+
     /// The last check of a change to the catalog that `uid` pays for. One that adds nothing always
     /// passes. So does any while the catalog is small: the map may be full only for the moment, as
     /// just after a delete, and a catalog change does not wait as a commit does.
-    pub(crate) fn check_catalog_room(
-        &self,
+    pub fn check_catalog_room(
+        self,
         user: &User,
         uid: u32,
         old_bytes: u64,
@@ -64,7 +86,7 @@ impl Directory {
     }
 
     /// A commit that replaces at least as many entries as it adds may use the reserve.
-    pub(crate) fn has_room_to_commit(&self, commit: &Commit) -> bool {
+    pub fn has_room_to_commit(self, commit: &Commit) -> bool {
         let Commit { user, writes, series, .. } = commit;
         let pieces = || writes.iter().flat_map(|write| &write.pieces);
         let tiles = writes.iter().map(|write| write.tiles.len()).sum::<usize>();
@@ -78,13 +100,13 @@ impl Directory {
     }
 
     /// Whether an owner's share of the directory has room for as much again as they hold.
-    pub(crate) fn could_double(&self, owner: u32, is_operator: bool) -> bool {
+    pub fn could_double(self, owner: u32, is_operator: bool) -> bool {
         let held_bytes = self.arrays.usage.total_of(owner).memory_bytes;
         self.has_memory(owner, is_operator, held_bytes, Level::Ordinary)
     }
 
     /// How many entries a split may add to an owner's map. A few are always allowed, if any commit is.
-    pub(crate) fn room_to_split(&self, owner: u32, is_operator: bool) -> usize {
+    pub fn room_to_split(self, owner: u32, is_operator: bool) -> usize {
         let fits = |entries: usize, level| {
             self.has_memory(owner, is_operator, entries as u64 * ENTRY_BYTES, level)
         };
@@ -97,8 +119,8 @@ impl Directory {
 
     /// The entries that compaction replaces stay until they are collected, or for as long as a reader
     /// likes. So in the last quarter of the room it may only turn many entries into few.
-    pub(crate) fn has_room_to_remap(
-        &self,
+    pub fn has_room_to_remap(
+        self,
         array: &Array,
         pieces: &[Piece],
         series: &[Series],
@@ -113,19 +135,19 @@ impl Directory {
     }
 
     /// Whether a commit's owner is over their share of flash while it has garbage that is about to go.
-    pub(crate) fn should_await_collection(&self, commit: &Commit) -> bool {
+    pub fn should_await_collection(self, commit: &Commit) -> bool {
         let mut arrays = commit.writes.iter().filter_map(|write| self.arrays.get(write.array));
         arrays
             .any(|it| it.map.retired.next_death().is_some() && !self.has_flash(it.access.owner, 0))
     }
 
     /// Whether writers may soon have to wait for the flash that dead bytes take.
-    pub(crate) fn is_flash_tight(&self) -> bool {
+    pub fn is_flash_tight(self) -> bool {
         self.series.all_held_bytes() > self.flash_bytes() / 8 * 7
     }
 
     /// A commit that does not add to an owner's stored bytes passes even when they are over a limit.
-    pub(crate) fn check_flash_room(&self, commit: &Commit) -> Result<()> {
+    pub fn check_flash_room(self, commit: &Commit) -> Result<()> {
         let is_limited =
             |uid| self.quota(uid).is_some() || (!commit.user.operator && !self.has_flash(uid, 0));
         let mut growth: BTreeMap<u32, i128> = BTreeMap::new();
@@ -141,7 +163,7 @@ impl Directory {
 
     /// Whether `uid` may store `added_bytes` more. A snapshot adds none at first. What it comes to
     /// keep later is never refused, since that would stop the writer, who may be someone else.
-    pub(crate) fn check_flash(&self, user: &User, uid: u32, added_bytes: u64) -> Result<()> {
+    pub fn check_flash(self, user: &User, uid: u32, added_bytes: u64) -> Result<()> {
         let used_bytes = self.quota_used_bytes(uid);
         match self.quota(uid) {
             Some(quota) if used_bytes.saturating_add(added_bytes) > quota => {
@@ -160,8 +182,8 @@ impl Directory {
 
     /// A batch's user pays for what it stages. Their quota allows for the `replaced_bytes` of their own
     /// arrays that publishing it will free.
-    pub(crate) fn check_flash_to_stage(
-        &self,
+    pub fn check_flash_to_stage(
+        self,
         user: &User,
         added_bytes: u64,
         replaced_bytes: u64,
@@ -176,13 +198,13 @@ impl Directory {
         }
     }
 
-    pub(crate) fn has_room_to_stage(&self, user: &User, added_bytes: u64) -> bool {
+    pub fn has_room_to_stage(self, user: &User, added_bytes: u64) -> bool {
         self.has_memory(user.uid, user.operator, added_bytes, Level::Ordinary)
     }
 
     /// Whether the `owner` of arrays can take over what another user's batch has staged for them.
-    pub(crate) fn check_room_to_publish(
-        &self,
+    pub fn check_room_to_publish(
+        self,
         user: &User,
         owner: u32,
         data_bytes: i128,
@@ -203,7 +225,7 @@ impl Directory {
     }
 
     /// A batch keeps old versions as a reader does, but of arrays that it may never read.
-    pub(crate) fn check_may_hold_versions(&self, user: &User) -> Result<()> {
+    pub fn check_may_hold_versions(self, user: &User) -> Result<()> {
         let (uid, usage) = (user.uid, &self.arrays.usage);
         if user.operator
             || self.may_keep(uid, usage.of(uid, Account::Pins) + usage.of(uid, Account::Batches))
@@ -216,7 +238,7 @@ impl Directory {
 
     /// Old versions arise when an array is overwritten. So an owner whose own readers keep too much
     /// is stopped from writing, and never from reading.
-    pub(crate) fn check_may_overwrite(&self, user: &User, array: &Array) -> Result<()> {
+    pub fn check_may_overwrite(self, user: &User, array: &Array) -> Result<()> {
         let owner = array.access.owner;
         // Their memory is part of the owner's share, for which a commit waits instead of failing.
         let pinned = Cost { memory_bytes: 0, ..self.arrays.usage.of(owner, Account::Pins) };
@@ -229,7 +251,7 @@ impl Directory {
 
     /// An owner cannot be stopped for what other users keep. So those, once they keep too much, may
     /// not pile up further versions of that same array.
-    pub(crate) fn check_may_pin(&self, user: &User, array: &Array, epoch: Epoch) -> Result<()> {
+    pub fn check_may_pin(self, user: &User, array: &Array, epoch: Epoch) -> Result<()> {
         let mut kept = array.epochs_pinned_by(user.uid);
         if user.operator
             || user.uid == array.access.owner
@@ -242,10 +264,10 @@ impl Directory {
         Err(Error::NoSpace(Limit::OldVersions.reached_by(user.uid)))
     }
 
-    pub(crate) fn user_statuses(&self) -> BTreeMap<u32, UserStatus> {
+    pub fn user_statuses(self) -> BTreeMap<u32, UserStatus> {
         let usage = &self.arrays.usage;
         let uids: BTreeSet<_> =
-            usage.users().chain(self.membership().quotas.keys().copied()).collect();
+            usage.users().chain(self.nodes.membership.quotas.keys().copied()).collect();
         let status = |uid| {
             let (total, stored_bytes) =
                 (usage.total_of(uid), usage.of(uid, Account::Arrays).data_bytes);
@@ -263,7 +285,7 @@ impl Directory {
 
     /// The limits that leave a user little or nothing. The last call that is turned down asks for
     /// more than is left, so a user hardly ever reaches one exactly.
-    fn limits_reached(&self, uid: u32) -> Vec<Limit> {
+    fn limits_reached(self, uid: u32) -> Vec<Limit> {
         let (total, used_bytes) = (self.arrays.usage.total_of(uid), self.quota_used_bytes(uid));
         let is_operator = self.catalog.operators.contains(&uid);
         let has_memory = self.has_memory(uid, is_operator, total.memory_bytes / 8, Level::Ordinary);
@@ -276,7 +298,7 @@ impl Directory {
         reached.into_iter().filter_map(|(limit, is_reached)| is_reached.then_some(limit)).collect()
     }
 
-    fn has_memory(&self, uid: u32, is_operator: bool, added_bytes: u64, level: Level) -> bool {
+    fn has_memory(self, uid: u32, is_operator: bool, added_bytes: u64, level: Level) -> bool {
         let held_bytes = if is_operator {
             0
         } else {
@@ -289,7 +311,7 @@ impl Directory {
 
     /// Old versions can overfill the directory, because keeping one is never refused. Users who hold
     /// little must not stop for that, so together they always have a part of the room.
-    fn has_assured_memory(&self, uid: u32, added_bytes: u64) -> bool {
+    fn has_assured_memory(self, uid: u32, added_bytes: u64) -> bool {
         let (usage, most_bytes) = (&self.arrays.usage, self.nodes.room_bytes / 16);
         let held_bytes = |uid| usage.total_of(uid).memory_bytes;
         let all_who_hold_little = || {
@@ -301,13 +323,13 @@ impl Directory {
             && self.footprint_bytes() <= self.nodes.room_bytes / 2 * 3
     }
 
-    fn room_bytes(&self, level: Level) -> u64 {
+    fn room_bytes(self, level: Level) -> u64 {
         self.nodes.room_bytes / 16 * level as u64
     }
 
     /// Whether a user is within their share of flash, and would be with `per_mille` more. Coding
     /// and compression are taken to be the same for all users.
-    fn has_flash(&self, uid: u32, per_mille: u64) -> bool {
+    fn has_flash(self, uid: u32, per_mille: u64) -> bool {
         let (usage, total_bytes) = (&self.arrays.usage, self.series.all_held_bytes());
         let held = u128::from(total_bytes) * u128::from(usage.total_of(uid).data_bytes)
             / u128::from(usage.data_bytes().max(1));
@@ -317,15 +339,15 @@ impl Directory {
             || is_within_share(held_bytes, total_bytes, self.flash_bytes(), FLASH_FACTOR)
     }
 
-    fn flash_bytes(&self) -> u64 {
+    fn flash_bytes(self) -> u64 {
         self.nodes.flash_bytes / 100 * USERS_FLASH_PERCENT
     }
 
-    fn may_pin_more(&self, uid: u32) -> bool {
+    fn may_pin_more(self, uid: u32) -> bool {
         self.may_keep(uid, self.arrays.usage.of(uid, Account::Pins))
     }
 
-    fn may_keep(&self, uid: u32, pinned: Cost) -> bool {
+    fn may_keep(self, uid: u32, pinned: Cost) -> bool {
         let free_memory = self.room_bytes(Level::Ordinary).saturating_sub(self.footprint_bytes());
         let free_flash = self.flash_bytes().saturating_sub(self.series.all_held_bytes());
         // Twice, because a job's ranks still hold views of one sweep while they commit the next.
@@ -336,18 +358,18 @@ impl Directory {
             && pinned.flash_bytes.min(pinned.data_bytes) <= quota_bytes.max(LEAST_PINNED_BYTES)
     }
 
-    fn quota(&self, uid: u32) -> Option<u64> {
-        self.membership().quotas.get(&uid).copied()
+    fn quota(self, uid: u32) -> Option<u64> {
+        self.nodes.membership.quotas.get(&uid).copied()
     }
 
     /// Pins come and go as programs run, so they have a limit of their own.
-    fn quota_used_bytes(&self, uid: u32) -> u64 {
+    fn quota_used_bytes(self, uid: u32) -> u64 {
         let usage = &self.arrays.usage;
         usage.of(uid, Account::Arrays).data_bytes + usage.of(uid, Account::Snapshots).data_bytes
     }
 
     /// How many entries lie wholly under the pieces of a write and under its tiles.
-    fn entries_replaced(&self, write: &ArrayWrite) -> usize {
+    fn entries_replaced(self, write: &ArrayWrite) -> usize {
         let array = self.arrays.get(write.array).filter(|_| write.appended_rows.is_none());
         let covered = |piece: &Piece| array.map_or(0, |array| array.map.live.covered(&piece.bytes));
         let under = |tile| {

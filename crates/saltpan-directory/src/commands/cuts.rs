@@ -108,7 +108,7 @@ impl Directory {
     ) -> (usize, Split) {
         let Some(array) = self.arrays.get(id) else { return (0, Split::OutOfRoom) };
         let most_entries =
-            array.map.live.entries() + self.room_to_split(array.access.owner, is_operator);
+            array.map.live.entries() + self.shares().room_to_split(array.access.owner, is_operator);
         let (mut done, mut steps, mut stop) = (0, 0, None);
         self.arrays.update(id, |array| {
             while let (Some(cutter), None) = (cutters.get(done), &stop) {

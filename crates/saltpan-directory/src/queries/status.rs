@@ -9,8 +9,8 @@ use saltpan_proto::status::{DirectoryStatus, LockStatus, OldVersion};
 
 use crate::Directory;
 use crate::budget::{ANSWERING, Budget};
-use crate::lost::with_runs_of;
-use crate::spans::length;
+use crate::index::spans::length;
+use crate::rules::losses::with_runs_of;
 
 /// Where the lists are cut short.
 pub(crate) const MAX_LISTED: usize = 1000;
@@ -19,7 +19,7 @@ const MAX_SERIES_NAMED: usize = 32 << 10;
 
 impl Directory {
     pub(crate) fn status(&self) -> DirectoryStatus {
-        let users = self.user_statuses();
+        let users = self.shares().user_statuses();
         let (lost_bytes, lost) = self.lost();
         let members = self.membership().members.keys();
         DirectoryStatus {
@@ -62,7 +62,8 @@ impl Directory {
         let damaged = self.series.health().unreadable.keys();
         for array in damaged.filter_map(|&id| self.arrays.existing(id).ok()) {
             let serves = |node| self.series.standing().serves(node);
-            let (runs, tiles) = self.unreadable(array, self.version, 0..u64::MAX, serves, &budget);
+            let (runs, tiles) =
+                self.losses().unreadable(array, self.version, 0..u64::MAX, serves, &budget);
             let (runs, grid) = (Vec::from_iter(runs), array.map.live.grid());
             lost_bytes +=
                 runs.iter().map(length).chain(tiles.iter().map(|it| grid.len(it))).sum::<u64>();

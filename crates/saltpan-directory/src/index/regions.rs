@@ -10,7 +10,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::budget::Budget;
-use crate::spans::SpanIndex;
+use crate::index::spans::SpanIndex;
 
 /// The byte span stands for axis 0.
 pub(crate) const MAX_INDEXED_AXES: usize = 3;

@@ -15,8 +15,8 @@ impl Directory {
         check_name(name)?;
         let deleted =
             self.arrays.old().filter(|array| array.spec.name == name && array.target.is_none());
-        let found: Vec<&Array> = self.named(name).into_iter().chain(deleted).collect();
-        let Some(any) = found.first() else { return self.named(name).map(drop) };
+        let found: Vec<&Array> = self.names().named(name).into_iter().chain(deleted).collect();
+        let Some(any) = found.first() else { return self.names().named(name).map(drop) };
         let managed = found.iter().filter(|array| array.access.may_manage(user));
         let ids: BTreeSet<ArrayId> = managed.map(|array| array.id).collect();
         if ids.is_empty() {

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::leaves::{Keyed, Leaves};
+use crate::index::leaves::{Keyed, Leaves};
 
 /// The class of a span that is not empty: its length is below `2 << class`.
 pub(crate) fn size_class(span: &Range<u64>) -> u8 {

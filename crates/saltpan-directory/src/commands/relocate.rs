@@ -7,9 +7,9 @@ use saltpan_proto::{Error, Extent, ExtentId, Incarnation, NodeId, Piece, Result,
 use crate::Directory;
 use crate::arrays::Edit;
 use crate::budget::{Budget, steps_to_list};
-use crate::commit::check_disjoint;
-use crate::decide::Attempt;
-use crate::holdings::lists;
+use crate::commands::commit::check_disjoint;
+use crate::outcomes::Attempt;
+use crate::rules::verdicts::lists;
 use crate::series::{check_shape, malformed};
 
 impl Directory {
@@ -41,12 +41,13 @@ impl Directory {
         let new: Vec<_> = moves.iter().map(|(.., new)| new.clone()).collect();
         check_shape(&Series::of(&new))?;
         let descriptor = |id: ExtentId| new.iter().find(|extent| extent.id == id).cloned();
-        if let Some(missing) = self.find_missing(txn, descriptor) {
+        if let Some(missing) = self.protection().find_missing(txn, descriptor) {
             return Ok(missing);
         }
         let shards = || new.iter().flat_map(Extent::shards);
         let placed = shards().filter(|(_, key)| key.placed_by == txn).map(|(node, _)| node);
-        let (mut stale, standing) = (self.stale(placed, incarnations), self.series.standing());
+        let (mut stale, standing) =
+            (self.protection().stale(placed, incarnations), self.series.standing());
         let wanted = standing.wanted_spares(record.scratch);
         let loses_spares = |(_, old, new): &(_, Extent, Extent)| {
             standing.spares_of(new) < standing.spares_of(old).clamp(0, wanted)
@@ -79,7 +80,7 @@ impl Directory {
             return Ok(Attempt::Busy);
         }
         let read_at = array.last_shown_by(read_at);
-        let mut new = self.check_new_series(txn, &series)?;
+        let mut new = self.protection().check_new_series(txn, &series)?;
         new.check_pieces(&pieces, array.spec.bytes(), array.spec.scratch)?;
         new.check_tiles(&tiles, array, budget)?;
         array.map.charge_for_remap(&pieces, budget)?;
@@ -88,11 +89,12 @@ impl Directory {
         if read_at >= self.version {
             return Err(malformed("it read a version that does not exist"));
         }
-        if let Some(unprotected) = self.unprotected(txn, &series, &new, &incarnations) {
+        if let Some(unprotected) = self.protection().unprotected(txn, &series, &new, &incarnations)
+        {
             return Ok(unprotected);
         }
         let pieces = Piece::joined(pieces);
-        if !self.has_room_to_remap(array, &pieces, &series, tiles.len()) {
+        if !self.shares().has_room_to_remap(array, &pieces, &series, tiles.len()) {
             return Ok(Attempt::Crowded);
         } else if array.map.live.tiles().len() > 0 {
             let runs = pieces.iter().map(|piece| grid.tile_of_run(piece));

@@ -59,7 +59,7 @@ impl Directory {
             .filter(|it| it.intent.reads() && it.intent.writes());
         updates.filter_map(|range| self.arrays.get(range.array)).any(|array| {
             array.map.live.fragmented_from(0).nth(COMPACTION_BACKLOG_WINDOWS).is_some()
-                && !self.could_double(array.access.owner, asked.user.operator)
+                && !self.shares().could_double(array.access.owner, asked.user.operator)
         })
     }
 

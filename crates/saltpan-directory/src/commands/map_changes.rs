@@ -24,7 +24,7 @@ impl Directory {
     ) -> Result<()> {
         let (mut writes, mut kept_rows, mut seen) = (Vec::new(), Vec::new(), BTreeSet::new());
         for &(ref name, rows) in lengths {
-            let array = self.named(name)?;
+            let array = self.names().named(name)?;
             budget.spend(array.steps_to_open(user) + SERIES_STEPS)?;
             array.check_may_write(user)?;
             if array.spec.shape.first().is_none_or(|&length| length < rows) {
@@ -67,7 +67,8 @@ impl Directory {
         bytes: &Range<u64>,
         budget: &Budget,
     ) -> Result<()> {
-        let ((source, epoch), target) = (self.at(source, version)?, self.owned(user, name)?);
+        let ((source, epoch), target) =
+            (self.at(source, version)?, self.names().owned(user, name)?);
         source.check_may_read(user)?;
         source.check_may_read_past(user, version, epoch)?;
         let kind = |Array { spec, .. }: &Array| {
@@ -104,8 +105,8 @@ impl Directory {
         target.map.charge_for(&write.pieces, true, budget)?;
         let owner = target.access.owner;
         let memory_bytes = weight_of(write.pieces.iter(), write.tiles.len(), &[]);
-        self.check_flash(user, owner, added_bytes)?;
-        self.check_catalog_room(user, owner, 0, memory_bytes)?;
+        self.shares().check_flash(user, owner, added_bytes)?;
+        self.shares().check_catalog_room(user, owner, 0, memory_bytes)?;
         let exists = |array| self.arrays.get(array).is_some();
         if !write
             .sources()

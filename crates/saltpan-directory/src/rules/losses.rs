@@ -7,10 +7,11 @@ use rangemap::RangeSet;
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::{Error, Grid, NodeId, Piece, Result, Selection, Source, Tile, Version};
 
-use crate::Directory;
 use crate::arrays::Array;
 use crate::budget::{Budget, TILE_STEPS};
-use crate::spans::{intersection, length};
+use crate::index::spans::{intersection, length};
+use crate::nodes::Nodes;
+use crate::series::SeriesTable;
 
 /// Some runs that ascend, with those of some tiles among them. Ends early if the budget runs out.
 pub(crate) fn with_runs_of<'a>(
@@ -24,10 +25,17 @@ pub(crate) fn with_runs_of<'a>(
     runs.merge_by(of_tiles, |a, b| a.start < b.start)
 }
 
-impl Directory {
+/// The parts of the directory that say which bytes can be read.
+#[derive(Clone, Copy)]
+pub(crate) struct Losses<'a> {
+    pub nodes: &'a Nodes,
+    pub series: &'a SeriesTable,
+}
+
+impl<'a> Losses<'a> {
     /// `RangeLost` names the first lost run, unless nodes that are joining may yet have them all.
-    pub(crate) fn check_readable(
-        &self,
+    pub fn check_readable(
+        self,
         array: &Array,
         version: Version,
         selection: &Selection,
@@ -67,8 +75,8 @@ impl Directory {
     /// The runs and the tiles within `bytes` that the `reachable` nodes cannot give. The runs ascend.
     /// Every node that serves must be `reachable`. Looks only where a damaged series is used, and
     /// finds too little if the budget runs out.
-    pub(crate) fn unreadable<'a>(
-        &'a self,
+    pub fn unreadable(
+        self,
         array: &'a Array,
         version: Version,
         bytes: Range<u64>,
@@ -97,8 +105,8 @@ impl Directory {
     }
 
     /// The runs of one piece that the `reachable` nodes cannot give, as offsets in the array.
-    pub(crate) fn unreadable_in(
-        &self,
+    pub fn unreadable_in(
+        self,
         piece: &Piece,
         reachable: impl Fn(NodeId) -> bool,
     ) -> Vec<Range<u64>> {
@@ -108,7 +116,7 @@ impl Directory {
 
     /// Likewise the parts of one tile.
     fn unreadable_in_tile(
-        &self,
+        self,
         grid: &Grid,
         tile: &Tile,
         reachable: impl Fn(NodeId) -> bool,
@@ -118,8 +126,8 @@ impl Directory {
     }
 
     /// Which of the `len` bytes from `source` on cannot be read, counted from there.
-    pub(crate) fn unreadable_from(
-        &self,
+    pub fn unreadable_from(
+        self,
         source: Source,
         len: u64,
         reachable: impl Fn(NodeId) -> bool,

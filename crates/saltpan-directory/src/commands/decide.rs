@@ -1,33 +1,11 @@
 //! The rule that each transaction is decided once, however often its commands are sent.
 
 use saltpan_proto::directory::{Answer, Applied, Commit};
-use saltpan_proto::{
-    ArrayId, CatalogChange, Committed, Error, NodeId, Outcome, Result, ShardKey, TxnId, User,
-};
+use saltpan_proto::{ArrayId, CatalogChange, Committed, Error, Outcome, Result, TxnId, User};
 
 use crate::Directory;
 use crate::budget::Budget;
-use crate::outcomes::Fate;
-
-/// How an attempt to publish ended, short of a refusal.
-pub(crate) enum Attempt {
-    /// It happened. Holds the first row of each append.
-    Published(Vec<u64>),
-    /// Nothing changed, and it may be tried again with other holders.
-    Stale(Vec<NodeId>),
-    /// Nothing changed, and it may be tried again with these shards on other nodes.
-    Missing(Vec<(NodeId, ShardKey)>),
-    /// Nothing changed, and it may be tried again when the directory has shrunk.
-    Crowded,
-    /// Nothing changed, and it may be tried again with a larger allowance.
-    OverBudget,
-    /// Nothing changed, and no allowance would be enough.
-    TooCostly,
-    /// It may be tried again when a batch has been published.
-    Busy,
-    /// One of its records is staged, and it is still undecided.
-    Staged,
-}
+use crate::outcomes::{Attempt, Fate};
 
 impl Directory {
     pub(crate) fn decide_commit(&mut self, commit: Commit, budget: &Budget) -> Result<Applied> {
@@ -56,7 +34,8 @@ impl Directory {
         fresh_id: ArrayId,
         budget: &Budget,
     ) -> Result<Applied> {
-        let is_busy = |name: &str| self.named(name).is_ok_and(|array| array.is_being_published());
+        let is_busy =
+            |name: &str| self.names().named(name).is_ok_and(|array| array.is_being_published());
         if match &change {
             CatalogChange::Delete { name } | CatalogChange::Reflink { name, .. } => is_busy(name),
             CatalogChange::Truncate { lengths } => lengths.iter().any(|(name, _)| is_busy(name)),

@@ -80,7 +80,7 @@ impl Directory {
             array.check_access(&query.user, &declared.intent)?;
             if declared.intent.reads() {
                 array.check_may_read_past(&query.user, version, epoch)?;
-                self.check_may_pin(&query.user, array, epoch)?;
+                self.shares().check_may_pin(&query.user, array, epoch)?;
             }
             let opened = open(array, epoch, &declared.intent)?;
             let updating = query.batch.filter(|_| matches!(declared.intent, Intent::Update(_)));
@@ -93,7 +93,7 @@ impl Directory {
             let (id, map_version) = map.name();
             let reads = declared.intent.reads() && !opened.selection.is_empty();
             for (array, from) in map.layers().filter(|_| reads) {
-                self.check_readable(array, from, &opened.selection, budget)?;
+                self.losses().check_readable(array, from, &opened.selection, budget)?;
             }
             let span = opened.selection.span();
             let cached = cached.filter(|_| id == array.id && reads);

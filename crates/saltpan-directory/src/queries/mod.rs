@@ -1,5 +1,8 @@
 //! Answers to questions. None of them changes anything.
 
+pub(crate) mod begin;
+pub(crate) mod status;
+
 use saltpan_proto::directory::{Answer, Query};
 use saltpan_proto::{ArrayId, Index, Result, SeriesId, User, Version};
 
@@ -15,9 +18,11 @@ impl Directory {
     /// Answers as of [`version`](Self::version). Whether that is recent enough is for the caller.
     pub fn query(&self, query: &Query) -> Result<Answer> {
         Ok(match query {
-            Query::Array { name } => Answer::Array(self.named(name)?.info(true)),
-            Query::Arrays(listing) => Answer::Arrays(self.list_arrays(listing)?),
-            Query::Snapshots { after } => Answer::Snapshots(self.list_snapshots(after.as_deref())),
+            Query::Array { name } => Answer::Array(self.names().named(name)?.info(true)),
+            Query::Arrays(listing) => Answer::Arrays(self.names().list_arrays(listing)?),
+            Query::Snapshots { after } => {
+                Answer::Snapshots(self.names().list_snapshots(after.as_deref()))
+            }
             Query::Begin(begins) => Answer::Begin(self.begin_all(begins)),
             Query::Granted { txn } => self.granted(*txn)?,
             Query::Outcome { txn } => self.outcome(*txn)?,
@@ -31,18 +36,22 @@ impl Directory {
             Query::Changed { user, array, index, since } => {
                 self.changed(user, *array, index, *since)?
             }
-            Query::Holdings { node, after } => Answer::Holdings(self.holdings(*node, *after)),
+            Query::Holdings { node, after } => {
+                Answer::Holdings(self.verdicts().holdings(*node, *after))
+            }
             Query::SeriesVerdicts { node, keys } => {
                 let keys = self.first_of(keys, |key| key.series, MAX_SCANNED_EXTENTS);
-                Answer::SeriesVerdicts(keys.map(|&key| self.series_verdict(*node, key)).collect())
+                Answer::SeriesVerdicts(
+                    keys.map(|&key| self.verdicts().series_verdict(*node, key)).collect(),
+                )
             }
             Query::Shards { node, keys } => {
                 let keys = self.first_of(keys, |key| key.series, MAX_LISTED_EXTENTS / 4);
-                Answer::Shards(keys.map(|&key| self.listed_shards(*node, key)).collect())
+                Answer::Shards(keys.map(|&key| self.verdicts().listed_shards(*node, key)).collect())
             }
-            Query::Verdicts { node, shards } => {
-                Answer::Verdicts(shards.iter().map(|&key| self.verdict(*node, key)).collect())
-            }
+            Query::Verdicts { node, shards } => Answer::Verdicts(
+                shards.iter().map(|&key| self.verdicts().verdict(*node, key)).collect(),
+            ),
             Query::Membership => Answer::Membership(self.membership().clone()),
             Query::Status => Answer::Status(self.status()),
         })

@@ -42,7 +42,7 @@ impl Directory {
         if claim_of(claim) != Some(claim) || !self.is_abandoned(claim) {
             return;
         }
-        let arrays = self.under_after(claim, claim).chain(self.named(claim));
+        let arrays = self.names().under_after(claim, claim).chain(self.names().named(claim));
         let idle = arrays.take_while(|array| !array.is_being_published()).take(MAX_DELETED);
         let names: Vec<_> = idle.map(|array| array.spec.name.clone()).collect();
         names.iter().for_each(|name| self.remove(name));
@@ -51,8 +51,8 @@ impl Directory {
     fn is_abandoned(&self, claim: &str) -> bool {
         let kept_s = if claim.starts_with(RESUMABLE_PREFIX) { RESUMABLE_S } else { 0 };
         let age_s = |modified_s| self.arrays.unix_s.saturating_sub(modified_s);
-        !self.named(claim).is_ok_and(|array| self.is_locked_from(array, 0))
-            && self.under(claim).take(MAX_SCANNED).all(|it| age_s(it.modified_s) >= kept_s)
+        !self.names().named(claim).is_ok_and(|array| self.is_locked_from(array, 0))
+            && self.names().under(claim).take(MAX_SCANNED).all(|it| age_s(it.modified_s) >= kept_s)
     }
 }
 

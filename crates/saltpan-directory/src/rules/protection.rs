@@ -3,15 +3,18 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::{
-    ExtentId, HolderSet, Incarnation, NodeId, Piece, Result, Series, SeriesId, Source, Tile, TxnId,
+    Extent, ExtentId, HolderSet, Incarnation, NodeId, Piece, Result, Series, SeriesId, ShardKey,
+    Source, Tile, TxnId,
 };
 
-use crate::Directory;
 use crate::arrays::Array;
 use crate::budget::{Budget, TILE_STEPS};
-use crate::decide::Attempt;
+use crate::index::spans::length;
+use crate::nodes::Nodes;
+use crate::outcomes::Attempt;
+use crate::rules::verdicts::lists;
+use crate::series::SeriesTable;
 use crate::series::{check_shape, malformed};
-use crate::spans::length;
 
 /// A record's new series, each with its size and whether only scratch arrays use it.
 pub(crate) struct NewSeries(BTreeMap<SeriesId, (u64, bool)>);
@@ -60,13 +63,20 @@ impl NewSeries {
         self.0.entry(series.id).or_insert((series.bytes(), true));
     }
 
-    fn is_scratch(&self, id: SeriesId) -> bool {
+    pub fn is_scratch(&self, id: SeriesId) -> bool {
         self.0.get(&id).is_some_and(|&(_, scratch)| scratch)
     }
 }
 
-impl Directory {
-    pub(crate) fn check_new_series(&self, txn: TxnId, all: &[Series]) -> Result<NewSeries> {
+/// The parts of the directory that say whether new shards are safe.
+#[derive(Clone, Copy)]
+pub(crate) struct Protection<'a> {
+    pub nodes: &'a Nodes,
+    pub series: &'a SeriesTable,
+}
+
+impl Protection<'_> {
+    pub fn check_new_series(self, txn: TxnId, all: &[Series]) -> Result<NewSeries> {
         let mut new = BTreeMap::new();
         for series in all {
             check_shape(series)?;
@@ -84,8 +94,8 @@ impl Directory {
     }
 
     /// Of `nodes`, those that do not serve in the incarnation that `incarnations` gives for them.
-    pub(crate) fn stale(
-        &self,
+    pub fn stale(
+        self,
         nodes: impl Iterator<Item = NodeId>,
         incarnations: &[(NodeId, Incarnation)],
     ) -> Vec<NodeId> {
@@ -103,8 +113,8 @@ impl Directory {
 
     /// The shards or holders to replace, if the series are not safe to publish. The list is empty when
     /// they only need more holders, as when the pool has grown since they were placed.
-    pub(crate) fn unprotected(
-        &self,
+    pub fn unprotected(
+        self,
         txn: TxnId,
         all: &[Series],
         new: &NewSeries,
@@ -126,13 +136,16 @@ impl Directory {
         (!stale.is_empty() || all.iter().any(has_too_few)).then_some(Attempt::Stale(stale))
     }
 
-    /// Adds series that have been checked. The caller maps them, and then removes those that are unused.
-    pub(crate) fn list(&mut self, all: Vec<Series>, new: &NewSeries) -> Vec<SeriesId> {
-        let ids = all.iter().map(|series| series.id).collect();
-        for series in all {
-            let scratch = new.is_scratch(series.id);
-            self.series.insert(series, scratch, self.version);
-        }
-        ids
+    /// Turns down an attempt to publish extents, if it counts on a shard that has been lost.
+    pub fn find_missing(
+        self,
+        txn: TxnId,
+        descriptor: impl Fn(ExtentId) -> Option<Extent>,
+    ) -> Option<Attempt> {
+        let is_needed = |&(node, key): &(_, ShardKey)| {
+            descriptor(key.name.extent).is_some_and(|extent| lists(&extent, node, key))
+        };
+        let missing: Vec<_> = self.series.missing_of(txn).filter(is_needed).collect();
+        (!missing.is_empty()).then_some(Attempt::Missing(missing))
     }
 }

@@ -5,13 +5,15 @@ use std::ops::Range;
 
 use saltpan_proto::directory::{ArrayWrite, Commit};
 use saltpan_proto::planted::Bug;
-use saltpan_proto::{ArrayId, Error, Grid, Piece, Result, Selection, Source, Tile, TxnId, Version};
+use saltpan_proto::{
+    ArrayId, Error, Grid, Piece, Result, Selection, Series, SeriesId, Source, Tile, TxnId, Version,
+};
 
 use crate::Directory;
 use crate::arrays::{Array, Edit, LiveMap, TileSegment};
 use crate::budget::{Budget, PIECE_STEPS, TILE_STEPS, steps_to_list};
-use crate::decide::Attempt;
-use crate::new_series::NewSeries;
+use crate::outcomes::Attempt;
+use crate::rules::protection::NewSeries;
 use crate::series::malformed;
 
 impl Directory {
@@ -23,19 +25,21 @@ impl Directory {
             return Err(malformed("it is a part of a batch"));
         }
         budget.spend(steps_to_list(&commit.series))?;
-        let mut new = self.check_new_series(commit.txn, &commit.series)?;
+        let mut new = self.protection().check_new_series(commit.txn, &commit.series)?;
         self.check_record(&commit, &mut new, budget)?;
-        match self.check_flash_room(&commit) {
-            Err(_) if self.should_await_collection(&commit) => return Ok(Attempt::Crowded),
+        match self.shares().check_flash_room(&commit) {
+            Err(_) if self.shares().should_await_collection(&commit) => {
+                return Ok(Attempt::Crowded);
+            }
             checked => checked?,
         }
         if let Some(unprotected) =
-            self.unprotected(commit.txn, &commit.series, &new, &commit.incarnations)
+            self.protection().unprotected(commit.txn, &commit.series, &new, &commit.incarnations)
         {
             return Ok(unprotected);
         }
         let cuts = self.prepare_cuts(commit.writes.iter(), &commit.user, budget)?;
-        let Some(cuts) = cuts.filter(|_| self.has_room_to_commit(&commit)) else {
+        let Some(cuts) = cuts.filter(|_| self.shares().has_room_to_commit(&commit)) else {
             return Ok(Attempt::Crowded);
         };
 
@@ -70,7 +74,7 @@ impl Directory {
     ) -> Result<()> {
         let array = self.arrays.existing(array).map_err(|gone| Error::Refused(gone.to_string()))?;
         array.check_may_write(&commit.user)?;
-        self.check_may_overwrite(&commit.user, array)?;
+        self.shares().check_may_overwrite(&commit.user, array)?;
         let (mut appended_rows, mut in_place) = (0u64, Vec::new());
         for write in writes {
             budget.spend(PIECE_STEPS + array.steps_to_open(&commit.user))?;
@@ -142,6 +146,16 @@ impl Directory {
             }
         }
         Ok(())
+    }
+
+    /// Adds series that have been checked. The caller maps them, and then removes those that are unused.
+    pub(crate) fn list(&mut self, all: Vec<Series>, new: &NewSeries) -> Vec<SeriesId> {
+        let ids = all.iter().map(|series| series.id).collect();
+        for series in all {
+            let scratch = new.is_scratch(series.id);
+            self.series.insert(series, scratch, self.version);
+        }
+        ids
     }
 
     /// Maps one write that has been checked, and [unmapped](Self::unmap). Returns its first row if it is an append.

@@ -1,6 +1,6 @@
 //! Publishing a batch, and clearing up after it, in log entries of bounded cost.
 //!
-//! First the entries that it would cut are [split](crate::cuts), which can still be refused.
+//! First the entries that it would cut are [split](crate::commands::cuts), which can still be refused.
 //!
 //! A batch may have more pieces than one entry can map. So they are moved into the real maps over as
 //! many entries as it takes, without starting a new epoch: readers see each array as of its epoch's
@@ -16,8 +16,8 @@ use crate::Directory;
 use crate::arrays::{Array, Edit, Split};
 use crate::batches::{Outline, Phase, Staging};
 use crate::budget::{Budget, PIECE_STEPS, RANGE_STEPS, RETIRE_STEPS, SERIES_STEPS, TILE_STEPS};
-use crate::cuts::{outline, steps_to_outline};
-use crate::decide::Attempt;
+use crate::commands::cuts::{outline, steps_to_outline};
+use crate::outcomes::Attempt;
 use crate::series::Reference;
 
 /// To take a piece out of a staging array, and to collect it there later.
@@ -85,7 +85,7 @@ impl Directory {
             }
             let serves = |node| self.series.standing().serves(node);
             let (mut runs, tiles) =
-                self.unreadable(staged, self.version, 0..u64::MAX, serves, budget);
+                self.losses().unreadable(staged, self.version, 0..u64::MAX, serves, budget);
             if runs.next().is_some() || !tiles.is_empty() {
                 return Err(Error::Refused(format!(
                     "too many of the nodes that held its writes to {:?} were lost; run it again",
@@ -100,7 +100,7 @@ impl Directory {
         for (&owner, &(data_bytes, memory_bytes)) in
             growth.iter().filter(|it| *it.0 != batch.user.uid)
         {
-            self.check_room_to_publish(&batch.user, owner, data_bytes, memory_bytes)?;
+            self.shares().check_room_to_publish(&batch.user, owner, data_bytes, memory_bytes)?;
         }
         let claims = self.locks.claims_to_stage(txn, txn, budget)?;
         budget.check()?;

@@ -12,12 +12,12 @@ use crate::Directory;
 use crate::arrays::Array;
 use crate::batches::{Batch, Staging};
 use crate::budget::{Budget, PIECE_STEPS, TILE_STEPS, steps_to_list};
-use crate::decide::Attempt;
 use crate::footprint::{weight_of, weight_of_array};
-use crate::new_series::NewSeries;
+use crate::index::spans::length;
+use crate::outcomes::Attempt;
 use crate::outcomes::Fate;
+use crate::rules::protection::NewSeries;
 use crate::series::malformed;
-use crate::spans::length;
 
 /// Each keeps an old version of every array that changes, until shortly after its end.
 const MAX_BATCHES_PER_USER: usize = 256;
@@ -65,7 +65,7 @@ impl Directory {
                 user.uid
             )));
         }
-        self.check_may_hold_versions(user)
+        self.shares().check_may_hold_versions(user)
     }
 
     /// Stages a part, which decides it, or one of the records of a large transaction, which does not.
@@ -90,7 +90,7 @@ impl Directory {
             return Err(malformed("an earlier record of its transaction is missing"));
         }
         budget.spend(steps_to_list(&commit.series))?;
-        let mut new = self.check_new_series(commit.txn, &commit.series)?;
+        let mut new = self.protection().check_new_series(commit.txn, &commit.series)?;
         self.allow_own_series(&commit, &mut new);
         self.check_record(&commit, &mut new, budget)?;
         let writes = commit.writes.iter().map(|write| self.redirect(id, write, budget));
@@ -99,12 +99,14 @@ impl Directory {
             is_part.then(|| self.locks.claims_to_stage(commit.txn, id, budget)).transpose()?;
         let memory_bytes = self.check_stagings(id, &commit, &writes)?;
         if let Some(unprotected) =
-            self.unprotected(commit.txn, &commit.series, &new, &commit.incarnations)
+            self.protection().unprotected(commit.txn, &commit.series, &new, &commit.incarnations)
         {
             return Ok(unprotected);
         }
         let cuts = self.prepare_cuts(writes.iter().map(|it| &it.write), &commit.user, budget)?;
-        let Some(cuts) = cuts.filter(|_| self.has_room_to_stage(&commit.user, memory_bytes)) else {
+        let Some(cuts) =
+            cuts.filter(|_| self.shares().has_room_to_stage(&commit.user, memory_bytes))
+        else {
             return Ok(Attempt::Crowded);
         };
 
@@ -217,7 +219,7 @@ impl Directory {
         }
         if added_bytes > replaced_bytes.into() {
             let allowed_for = batch.map_or(0, |batch| batch.replaced_bytes) + replaced_bytes;
-            self.check_flash_to_stage(&commit.user, added_bytes as u64, allowed_for)?;
+            self.shares().check_flash_to_stage(&commit.user, added_bytes as u64, allowed_for)?;
         }
         let pieces = writes.iter().flat_map(|staged| &staged.write.pieces);
         let tiles = writes.iter().map(|staged| staged.write.tiles.len()).sum();

@@ -1,0 +1,247 @@
+//! Changes to names, permissions, named snapshots and quotas.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use saltpan_proto::{
+    Access, ArrayId, ArraySpec, CatalogChange, Error, Result, STAGING_PREFIX, SnapshotInfo, User,
+    Version, check_name,
+};
+
+use crate::Directory;
+use crate::arrays::Array;
+use crate::budget::Budget;
+use crate::footprint::{
+    weight_of_array, weight_of_snapshot, weight_of_snapshot_of, weight_of_text,
+};
+use crate::usage::{Account, Cost};
+
+impl Directory {
+    pub(crate) fn change_catalog(
+        &mut self,
+        user: &User,
+        change: CatalogChange,
+        fresh_id: ArrayId,
+        budget: &Budget,
+    ) -> Result<()> {
+        match change {
+            CatalogChange::Truncate { lengths } => self.truncate(user, &lengths, budget),
+            CatalogChange::Reflink { source, version, name, bytes } => {
+                self.reflink(user, (source, version), &name, &bytes, budget)
+            }
+            CatalogChange::Create { spec, mode } => self.create(user, spec, mode, fresh_id),
+            CatalogChange::Delete { name } => self.delete(user, &name),
+            CatalogChange::Rename { names, unwritten_since } => {
+                self.rename(user, names, unwritten_since)
+            }
+            CatalogChange::SetAttrs { name, attrs, replacing } => {
+                self.set_attrs(user, &name, attrs, replacing)
+            }
+            CatalogChange::SetAccess { name, owner, group, mode } => {
+                let array = self.names().owned(user, &name)?;
+                let access = Access {
+                    owner: owner.unwrap_or(array.access.owner),
+                    group: group.unwrap_or(array.access.group),
+                    mode: mode.unwrap_or(array.access.mode),
+                };
+                check_handover(user, array.access, access)?;
+                self.arrays.update(array.id, |array| array.access = access);
+                Ok(())
+            }
+            CatalogChange::CreateSnapshot { name, prefix } => self.snapshot(user, name, &prefix),
+            CatalogChange::DeleteSnapshot { name } => self.delete_snapshot(user, &name),
+            CatalogChange::Purge { name } => self.purge(user, &name),
+            CatalogChange::SetQuota { .. } if !user.operator => {
+                Err(Error::PermissionDenied("only an operator may set a quota".into()))
+            }
+            CatalogChange::SetQuota { uid, bytes } => {
+                let membership = &mut self.nodes.membership;
+                membership.quotas.remove(&uid);
+                membership.quotas.extend(bytes.map(|bytes| (uid, bytes)));
+                membership.changed = self.version;
+                Ok(())
+            }
+        }
+    }
+
+    fn create(&mut self, user: &User, spec: ArraySpec, mode: u16, id: ArrayId) -> Result<()> {
+        spec.check()?;
+        check_mode(mode)?;
+        if self.catalog.names.contains_key(&spec.name) {
+            return Err(taken(&spec.name));
+        }
+        if self.arrays.get(id).is_some() {
+            return Err(Error::Unavailable(format!("array id {id} is in use; try again")));
+        }
+        self.shares().check_catalog_room(user, user.uid, 0, weight_of_array(&spec, &spec.attrs))?;
+        if user.operator {
+            self.catalog.operators.insert(user.uid);
+        }
+        let group = user.gids.first().copied().unwrap_or(user.uid);
+        self.catalog.names.insert(spec.name.clone(), id);
+        self.arrays.insert(Array::new(
+            id,
+            spec,
+            Access { owner: user.uid, group, mode },
+            self.version,
+        ));
+        Ok(())
+    }
+
+    fn delete(&mut self, user: &User, name: &str) -> Result<()> {
+        self.names().owned(user, name)?;
+        self.remove(name);
+        Ok(())
+    }
+
+    pub(crate) fn remove(&mut self, name: &str) {
+        let Some(id) = self.catalog.names.remove(name) else { return };
+        let version = self.version;
+        self.arrays.update(id, |array| {
+            array.map.clear(version);
+            array.close_epoch(version);
+            // Its readers are not given them, and a snapshot has its own copy.
+            array.attrs = String::new();
+        });
+        self.locks.mark_stale(id);
+    }
+
+    fn rename(
+        &mut self,
+        user: &User,
+        names: Vec<(String, String)>,
+        unwritten_since: Option<Version>,
+    ) -> Result<()> {
+        let sources: BTreeSet<_> = names.iter().map(|(from, _)| from).collect();
+        let mut targets = BTreeMap::new();
+        for (from, to) in &names {
+            check_name(to)?;
+            let id = self.names().owned(user, from)?.id;
+            let stays_taken = self.catalog.names.contains_key(to) && !sources.contains(to);
+            if stays_taken || targets.insert(to, id).is_some() {
+                return Err(taken(to));
+            }
+            if let Some((since, replaced)) = unwritten_since.zip(self.names().named(to).ok())
+                && (replaced.last_write > since || replaced.is_being_published())
+            {
+                return Err(Error::Refused(format!("{to:?} was written meanwhile; run it again")));
+            }
+        }
+        if sources.len() != names.len() {
+            return Err(Error::BadValue("an array is renamed twice; name each once".into()));
+        }
+        self.shares().check_catalog_room(
+            user,
+            user.uid,
+            sources.iter().map(|from| weight_of_text(from)).sum(),
+            targets.keys().map(|to| weight_of_text(to)).sum(),
+        )?;
+        self.catalog.last_rename = self.version;
+        for from in sources {
+            self.catalog.names.remove(from);
+        }
+        for (to, id) in targets {
+            self.catalog.names.insert(to.clone(), id);
+            self.arrays.update(id, |array| array.spec.name.clone_from(to));
+        }
+        Ok(())
+    }
+
+    fn set_attrs(
+        &mut self,
+        user: &User,
+        name: &str,
+        attrs: String,
+        replacing: Option<String>,
+    ) -> Result<()> {
+        let array = self.names().named(name)?;
+        let array =
+            if array.access.may_write(user) { array } else { self.names().owned(user, name)? };
+        if replacing.is_some_and(|replacing| replacing != array.attrs) {
+            return Err(Error::Refused(format!("the attributes of {name:?} changed meanwhile")));
+        }
+        let spec = ArraySpec { attrs, ..array.spec.clone() };
+        spec.check()?;
+        let id = array.id;
+        let (old_bytes, new_bytes) = (weight_of_text(&array.attrs), weight_of_text(&spec.attrs));
+        self.shares().check_catalog_room(user, array.access.owner, old_bytes, new_bytes)?;
+        self.arrays.update(id, |array| array.attrs = spec.attrs);
+        Ok(())
+    }
+
+    fn snapshot(&mut self, user: &User, name: String, prefix: &str) -> Result<()> {
+        check_name(&name)?;
+        if self.catalog.snapshots.contains_key(&name) {
+            return Err(Error::AlreadyExists(format!(
+                "snapshot {name:?} already exists; delete it or choose another name"
+            )));
+        }
+        let is_staged = |array: &Array| array.spec.name.starts_with(STAGING_PREFIX);
+        let readable =
+            || self.names().under(prefix).filter(|it| it.access.may_read(user) && !is_staged(it));
+        let weight = weight_of_snapshot_of(&name, readable().map(|it| (&it.spec, &*it.attrs)));
+        self.shares().check_catalog_room(user, user.uid, 0, weight)?;
+        self.shares().check_flash(user, user.uid, 0)?;
+        let arrays: Vec<_> = readable().map(|array| array.info(true)).collect();
+        if arrays.is_empty() {
+            return Err(Error::NotFound(format!(
+                "there is no readable array under {prefix:.80}; `saltpan ls` lists the arrays"
+            )));
+        }
+        let (version, created_s) = (self.version, self.arrays.unix_s);
+        let snapshot =
+            SnapshotInfo { name: name.clone(), owner: user.uid, version, created_s, arrays };
+        self.recharge_snapshot(user.uid, 0, weight);
+        for info in &snapshot.arrays {
+            self.arrays.update(info.id, |array| _ = array.snapshots.insert(version, user.uid));
+        }
+        self.catalog.snapshots.insert(name, snapshot);
+        Ok(())
+    }
+
+    fn delete_snapshot(&mut self, user: &User, name: &str) -> Result<()> {
+        check_name(name)?;
+        let Some(snapshot) = self.catalog.snapshots.get(name) else {
+            return Err(Error::NotFound(format!("there is no snapshot {name:?}")));
+        };
+        if !user.operator && user.uid != snapshot.owner {
+            return Err(Error::PermissionDenied(format!(
+                "snapshot {name:?} belongs to user {}; ask them or an operator",
+                snapshot.owner
+            )));
+        }
+        for info in &snapshot.arrays {
+            self.arrays.update(info.id, |array| _ = array.snapshots.remove(&snapshot.version));
+        }
+        self.recharge_snapshot(snapshot.owner, weight_of_snapshot(snapshot), 0);
+        self.catalog.snapshots.remove(name);
+        Ok(())
+    }
+
+    /// Charges a snapshot's owner for its new weight, in place of its old one.
+    pub(crate) fn recharge_snapshot(&mut self, owner: u32, old_bytes: u64, new_bytes: u64) {
+        let cost = |memory_bytes| Cost { memory_bytes, ..Cost::default() };
+        self.arrays.usage.recharge((owner, Account::Snapshots), cost(old_bytes), cost(new_bytes));
+        self.catalog.snapshot_bytes = self.catalog.snapshot_bytes + new_bytes - old_bytes;
+    }
+}
+
+fn taken(name: &str) -> Error {
+    Error::AlreadyExists(format!("array {name:?} already exists; open it, or choose another name"))
+}
+
+fn check_mode(mode: u16) -> Result<()> {
+    if mode > 0o777 {
+        return Err(Error::BadValue(format!("bad mode {mode:#o}; use one like 0o640")));
+    }
+    Ok(())
+}
+
+fn check_handover(user: &User, old: Access, new: Access) -> Result<()> {
+    check_mode(new.mode)?;
+    let own_group = new.group == old.group || user.gids.contains(&new.group);
+    if user.operator || (new.owner == old.owner && own_group) {
+        return Ok(());
+    }
+    let advice = "only an operator may give an array to another user, or to a group of others";
+    Err(Error::PermissionDenied(advice.into()))
+}

@@ -1,0 +1,16 @@
+//! Each module carries out one kind of log entry, across the parts of the state.
+
+pub(crate) mod abandoned;
+pub(crate) mod catalog_changes;
+pub(crate) mod commit;
+pub(crate) mod cuts;
+pub(crate) mod decide;
+pub(crate) mod drain;
+pub(crate) mod incarnations;
+pub(crate) mod locking;
+pub(crate) mod map_changes;
+pub(crate) mod publishing;
+pub(crate) mod purge;
+pub(crate) mod relocate;
+pub(crate) mod shard_reports;
+pub(crate) mod staging;

@@ -1,0 +1,116 @@
+//! Finding arrays by name, and listing them. No page is much larger than one array's attributes may be.
+
+use std::ops::Bound;
+
+use saltpan_proto::{
+    ArrayInfo, ArrayListing, Error, Page, Result, SnapshotSummary, User, Version, check_name,
+};
+
+use crate::arrays::Array;
+use crate::arrays::Arrays;
+use crate::catalog::Catalog;
+
+/// A page ends with the item that takes it past this.
+const PAGE_BYTES: usize = 256 << 10;
+/// What an item takes besides its text.
+const ITEM_BYTES: usize = 256;
+
+/// The parts of the directory that say what each array is called.
+#[derive(Clone, Copy)]
+pub(crate) struct Names<'a> {
+    pub catalog: &'a Catalog,
+    pub arrays: &'a Arrays,
+}
+
+impl<'a> Names<'a> {
+    pub fn named(self, name: &str) -> Result<&'a Array> {
+        check_name(name)?;
+        self.catalog.names.get(name).and_then(|&id| self.arrays.get(id)).ok_or_else(|| {
+            Error::NotFound(format!("there is no array {name:?}; `saltpan ls` lists the arrays"))
+        })
+    }
+
+    /// The array `prefix` and those under it, by name.
+    pub fn under(self, prefix: &str) -> impl Iterator<Item = &'a Array> + use<'a> {
+        self.under_after(prefix, "")
+    }
+
+    /// Those of them whose names come after `after`.
+    pub fn under_after(
+        self,
+        prefix: &str,
+        after: &str,
+    ) -> impl Iterator<Item = &'a Array> + use<'a> {
+        let prefix = prefix.trim_end_matches('/');
+        let folder = if prefix.is_empty() { String::new() } else { format!("{prefix}/") };
+        let rest = (Bound::Excluded(after.max(&folder)), Bound::Unbounded);
+        let inside = self.catalog.names.range::<str, _>(rest);
+        let inside = inside.take_while(move |(name, _)| name.starts_with(&folder));
+        let itself = self.catalog.names.get(prefix).filter(|_| prefix > after);
+        let ids = itself.into_iter().chain(inside.map(|(_, id)| id));
+        ids.filter_map(move |&id| self.arrays.get(id))
+    }
+
+    pub fn owned(self, user: &User, name: &str) -> Result<&'a Array> {
+        let array = self.named(name)?;
+        if !array.access.may_manage(user) {
+            return Err(Error::PermissionDenied(format!(
+                "array {name:?} belongs to user {}; ask them or an operator",
+                array.access.owner
+            )));
+        }
+        Ok(array)
+    }
+
+    pub fn list_arrays(self, listing: &ArrayListing) -> Result<Page<ArrayInfo>> {
+        let ArrayListing { prefix, snapshot, with_attrs, after } = listing;
+        let after = after.as_deref().unwrap_or("");
+        let text_bytes = |ArrayInfo { spec, .. }: &ArrayInfo| {
+            spec.name.len() + spec.dtype.len() + spec.attrs.len()
+        };
+        let Some(name) = snapshot else {
+            let arrays = self.under_after(prefix, after).map(|array| array.info(*with_attrs));
+            return Ok(page(arrays, text_bytes, self.catalog.last_rename));
+        };
+        check_name(name)?;
+        let snapshot = self.catalog.snapshots.get(name).ok_or_else(|| {
+            Error::NotFound(format!("there is no snapshot {name:?}; see `saltpan snapshot ls`"))
+        })?;
+        if !prefix.is_empty() || !with_attrs {
+            return Err(Error::BadValue("a snapshot's arrays are listed whole".into()));
+        }
+        let first = snapshot.arrays.partition_point(|array| *array.spec.name <= *after);
+        Ok(page(snapshot.arrays[first..].iter().cloned(), text_bytes, snapshot.version))
+    }
+
+    pub fn list_snapshots(self, after: Option<&str>) -> Page<SnapshotSummary> {
+        let rest = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        let summaries = self.catalog.snapshots.range::<str, _>(rest).map(|(name, snapshot)| {
+            let (owner, version) = (snapshot.owner, snapshot.version);
+            SnapshotSummary {
+                name: name.clone(),
+                owner,
+                version,
+                created_s: snapshot.created_s,
+                arrays: snapshot.arrays.len() as u64,
+            }
+        });
+        page(summaries, |summary| summary.name.len(), Version(0))
+    }
+}
+
+fn page<T>(
+    rest: impl Iterator<Item = T>,
+    text_bytes: impl Fn(&T) -> usize,
+    stamp: Version,
+) -> Page<T> {
+    let (mut items, mut bytes) = (Vec::new(), 0);
+    for item in rest {
+        bytes += ITEM_BYTES + text_bytes(&item);
+        items.push(item);
+        if bytes >= PAGE_BYTES {
+            return Page { items, is_last: false, stamp };
+        }
+    }
+    Page { items, is_last: true, stamp }
+}
