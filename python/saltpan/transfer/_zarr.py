@@ -106,7 +106,7 @@ def _create(root: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
         if missing is not None and dtype.kind != "S":  # With that, xarray could not open it.
             attrs["_FillValue"] = _encode_fill(missing, dtype)
         options = {"fill_value": storage.get("fill_value", missing), "dimension_names": dims}
-    chunks = storage.get("chunks")
+    chunks: Any = storage.get("chunks")
     if "zarr_format" not in storage:  # netCDF's may be one step each, and here each is a file.
         chunks = tile_shape(variable.shape, dtype.itemsize, chunks, _CHUNK_BYTES)
     return root.create_array(
