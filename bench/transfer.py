@@ -5,6 +5,7 @@ the page cache. Every result is checked.
 """
 
 import argparse
+import os
 import subprocess
 import tempfile
 import time
@@ -31,6 +32,8 @@ def write(path, days, names, grid, **options):
             field.setncatts({"units": "K", "long_name": name, "cell_methods": "time: mean"})
             for row, day in enumerate(days):
                 field[row] = step(day, number, grid)
+    with open(path) as written:
+        os.fsync(written)
 
 
 def step(day, number, grid):

@@ -9,7 +9,7 @@ import xarray as xr
 
 from saltpan.pool import STAGING_PREFIX
 from saltpan.transfer import _joining, import_files
-from standins import COMMAND
+from standins import COMMAND, MIB, noise
 
 
 def days(start, stop):
@@ -129,6 +129,23 @@ def test_the_command_and_dask_spread_the_files_over_processes(stand_ins, pool, t
         executor = client.get_executor()
         import_files(pool, paths[40:], "ocean", along="time", append=True, executor=executor)
     xr.testing.assert_identical(loaded(pool), days(0, 80))
+
+
+def test_several_processes_import_within_a_stand_ins_memory(start_pool, tmp_path):
+    stand_ins, field = start_pool(3), noise(0, 64 * 4 * MIB).reshape(64, 4, MIB)
+    paths = save(tmp_path, *(xr.Dataset({"v": (("t", "y", "x"), [step])}) for step in field))
+    stand_ins.command("exec", "--node", 0, "--", COMMAND, "import", *paths, "d", "--along=t")
+    assert stand_ins.total("oom_kills") == 0
+    assert np.array_equal(stand_ins.connect(1).open("d/v")[:], field)
+
+
+def test_a_join_along_an_inner_axis_takes_tiles_that_are_not_whole_rows(pool, tmp_path):
+    field = noise(1, 3 * 5 * 3 * MIB).reshape(3, 5, -1)
+    parts = [xr.Dataset({"v": (("z", "t", "x"), part)}) for part in np.split(field, [2], axis=1)]
+    for part in parts:
+        part.v.encoding["chunksizes"] = (3, 1, MIB)
+    import_files(pool, save(tmp_path, *parts), "d", along="t")
+    assert np.array_equal(pool.open("d/v")[:], field)
 
 
 def test_appended_bounds_get_their_own_stored_units_not_those_of_the_times(pool, tmp_path):

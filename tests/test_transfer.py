@@ -151,6 +151,15 @@ def test_a_dataset_larger_than_memory_goes_in_and_out_within_the_cap(start_pool,
         assert np.array_equal(file["v"][:], expected)
 
 
+def test_a_file_with_a_chunk_for_each_step_makes_few_zarr_files(pool, tmp_path):
+    dataset = xr.Dataset({"v": (("time", "x"), np.arange(6000.0).reshape(2000, 3))})
+    dataset.to_netcdf(tmp_path / "in.nc", unlimited_dims=["time"])
+    transfer.import_dataset(pool, tmp_path / "in.nc", "d")
+    transfer.export_dataset(pool, "d", tmp_path / "out.zarr")
+    assert zarr.open(tmp_path / "out.zarr")["v"].nchunks == 1
+    xr.testing.assert_identical(xr.load_dataset(tmp_path / "out.zarr"), dataset)
+
+
 def test_tiles_are_whole_chunks_within_the_budget():
     assert tile_shape((100, 50, 60), 4, None, 48_000) == (4, 50, 60)
     assert tile_shape((100, 50, 60), 4, (100, 5, 5), 48_000) == (100, 5, 20)

@@ -12,6 +12,7 @@ import operator
 import os
 import secrets
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import BrokenExecutor
 from typing import Any
 
 from numpy.typing import NDArray
@@ -139,7 +140,7 @@ def stage(pool: Pool, name: str, key: str | None = None) -> Iterator[Stage]:
             built.open(claim)
             remove_abandoned(pool)
             yield built
-        except (KeyboardInterrupt, Unavailable):
+        except (BrokenExecutor, KeyboardInterrupt, Unavailable):
             is_kept = bool(key)
             raise
         finally:

@@ -2,7 +2,9 @@
 
 import argparse
 import contextlib
+import gc
 import glob
+import importlib
 import logging
 import multiprocessing
 import os
@@ -20,8 +22,8 @@ from saltpan import housekeeping
 from saltpan._memory import process_limit_bytes
 from saltpan.account import format_bytes
 
-_FILES_FOR_A_PROCESS = 16
-_PROCESS_BYTES = 512 << 20
+_FILES_FOR_A_PROCESS = 4
+_PROCESS_BYTES = 64 << 20
 
 
 class _Parser(argparse.ArgumentParser):
@@ -135,14 +137,17 @@ def _matching(pattern: str) -> list[str]:
 
 
 @contextlib.contextmanager
-def _processes(jobs: int, files: int, is_helper: bool) -> Iterator[Executor | None]:
-    """The netCDF library serves one thread at a time, so small files need several processes."""
-    count = min(jobs, files // _FILES_FOR_A_PROCESS, process_limit_bytes() // _PROCESS_BYTES)
-    if count < 2 or is_helper:
-        yield None
-        return
-    executor = ProcessPoolExecutor(count, multiprocessing.get_context("spawn"), _follow_parent)
+def _processes(count: int) -> Iterator[Executor]:
+    """The netCDF library serves one thread at a time, so many files need several processes.
+
+    Forked ones share the libraries' memory, so that several fit beside a stand-in.
+    """
+    with contextlib.suppress(ModuleNotFoundError):
+        importlib.import_module("saltpan.transfer._netcdf")
+    gc.freeze()  # Or each process's collector would copy the shared pages.
+    executor = ProcessPoolExecutor(count, multiprocessing.get_context("fork"), _follow_parent)
     try:
+        executor.submit(int).result()  # Forks them all, before this process starts any thread.
         yield executor
     finally:
         executor.shutdown(cancel_futures=True)
@@ -151,6 +156,7 @@ def _processes(jobs: int, files: int, is_helper: bool) -> Iterator[Executor | No
 def _follow_parent() -> None:
     """Leave Ctrl-C to the command's own process, and end if that is killed."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
     if parent := multiprocessing.parent_process():
 
         def watch() -> None:
@@ -171,8 +177,14 @@ def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     if args.along:
         flags = ("along", "append", "recode", "lossy", "allow_repeats", "helper")
         options |= {flag: getattr(args, flag) for flag in flags}
-        with _processes(args.jobs, len(files), args.helper) as executor:
-            names = transfer.import_files(pool, files, args.name, executor=executor, **options)
+        most = min(len(files) // _FILES_FOR_A_PROCESS, process_limit_bytes() // _PROCESS_BYTES)
+        with contextlib.ExitStack() as stack:
+            if (count := min(args.jobs, most)) > 1:
+                options |= {
+                    "executor": stack.enter_context(_processes(count)),
+                    "jobs": 2,
+                }
+            names = transfer.import_files(pool, files, args.name, **options)
         if args.helper:
             return "helped"
     elif len(files) > 1 or args.append:

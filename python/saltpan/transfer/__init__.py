@@ -97,7 +97,7 @@ def import_files(
     if not join.paths:
         raise ValueError("name at least one file to import")
     if helper:
-        join.help()
+        join.help(executor)
         return []
     return join.lead(executor, progress)
 

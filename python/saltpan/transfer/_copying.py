@@ -4,7 +4,6 @@ import itertools
 import math
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
-from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -15,35 +14,33 @@ from saltpan._dataset import Variable
 from saltpan._indexing import slabs
 from saltpan.errors import Error
 from saltpan.pool import Pool
+from saltpan.transaction import Transaction
 
 Tile = tuple[slice, ...]
 
-_MOST_TILE_BYTES = 64 << 20
+MOST_TILE_BYTES = 64 << 20
 _LEAST_RUN_BYTES = 256 << 10
-"""Each run that is written is an entry in the directory, which every voter keeps in memory."""
+"""Shorter runs would scatter a chunk of the file over the array."""
 
 
 class SourceError(OSError):
     """A file cannot be loaded, and the message says which."""
 
 
-@dataclass(frozen=True)
-class Shifted:
-    """An array from `start` on along one axis."""
+class OpenRange:
+    """One range of an open transaction, which takes tiles."""
 
-    array: Any
-    axis: int
-    start: int
+    def __init__(self, transaction: Transaction[Any], number: int) -> None:
+        self._transaction, self._number = transaction, number
+        self._shape = transaction.shapes[number]
 
-    def __getitem__(self, tile: Tile) -> Any:
-        return self.array[self._shift(tile)]
-
-    def __setitem__(self, tile: Tile, values: Any) -> None:
-        self.array[self._shift(tile)] = values
-
-    def _shift(self, tile: Tile) -> Tile:
-        span = slice(tile[self.axis].start + self.start, tile[self.axis].stop + self.start)
-        return (*tile[: self.axis], span, *tile[self.axis + 1 :])
+    def __setitem__(self, tile: Tile, values: NDArray[Any]) -> None:
+        shape = self._shape
+        cut = max((axis for axis, n in enumerate(shape) if values.shape[axis] < n), default=0)
+        for outer in np.ndindex(values.shape[:cut]):
+            first = np.add([part.start for part in tile], [*outer, *[0] * (len(shape) - cut)])
+            start = int(np.ravel_multi_index(tuple(first), shape))
+            self._transaction.write_from(values[outer], start=start, range=self._number)
 
 
 def copy_variables(
@@ -54,13 +51,13 @@ def copy_variables(
     progress: bool,
     *,
     is_to_pool: bool = False,
+    most_tile_bytes: int = MOST_TILE_BYTES,
 ) -> None:
     """Copy each variable into its target, which takes `target[tile] = values`."""
     if jobs < 1:
         raise ValueError(f"jobs must be 1 or more, not {jobs}")
-    # A codec holds two or three copies of a tile, so this takes about a fifth of the node.
-    in_flight_bytes = pool._connection().memory_bytes // 16
-    tile_bytes = min(in_flight_bytes // jobs, _MOST_TILE_BYTES)
+    # A codec holds two or three copies of a tile, so four take about a fifth of the node.
+    tile_bytes = min(pool._connection().memory_bytes // 16 // max(jobs, 4), most_tile_bytes)
     total = sum(variable.nbytes for variable in variables)
     with (
         tqdm(
@@ -68,6 +65,7 @@ def copy_variables(
         ) as bar,
         ThreadPoolExecutor(jobs) as threads,
     ):
+        running: set[Future[int]] = set()
         for variable, target in zip(variables, targets, strict=True):
             bar.set_postfix_str(variable.path)
             chunks = getattr(target, "chunks", None) or variable.storage.get("chunks")
@@ -75,13 +73,11 @@ def copy_variables(
             if is_to_pool:
                 shape = with_long_runs(variable.shape, variable.dtype.itemsize, shape)
             # A file's chunk is decoded whole, so huge ones are taken fewer at a time.
-            fitting = in_flight_bytes // (math.prod(shape) * variable.dtype.itemsize)
-            at_once = max(1, min(jobs, fitting))
-            running: set[Future[int]] = set()
+            fitting = jobs * tile_bytes // (math.prod(shape) * variable.dtype.itemsize)
             for tile in tiles(variable.shape, shape):
+                running = _wait_for_fewer(running, max(1, min(jobs, fitting)), bar.update)
                 running.add(threads.submit(_copy_tile, variable, target, tile))
-                running = _wait_for_fewer(running, at_once, bar.update)
-            _wait_for_fewer(running, 1, bar.update)
+        _wait_for_fewer(running, 1, bar.update)
 
 
 def _wait_for_fewer(

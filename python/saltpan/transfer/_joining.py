@@ -2,7 +2,8 @@
 
 One process leads: it checks the files, makes the staged arrays, and publishes them. Any number may
 help with the copying. The files are cut into tasks, each with one byte in a staged array. Its lock
-says that a process is at it, and its value that it is done, so an import that was killed resumes.
+says that a process is at it. Its value, which is committed with the task's data, says that the task
+is done, so an import that was killed resumes.
 """
 
 import contextlib
@@ -27,13 +28,23 @@ from saltpan._staging import Stage
 from saltpan.array import Array
 from saltpan.errors import Error, NotFound, Unavailable
 from saltpan.pool import Pool
+from saltpan.transaction import Transaction
 from saltpan.transfer import _planning
 from saltpan.transfer._coding import Coding, InexactError
-from saltpan.transfer._copying import Shifted, SourceError, Tile, copy_variables, read_tile
+from saltpan.transfer._copying import (
+    MOST_TILE_BYTES,
+    OpenRange,
+    SourceError,
+    Tile,
+    copy_variables,
+    read_tile,
+)
 from saltpan.transfer._formats import Reader
 from saltpan.transfer._planning import Summary
 
-_TASK_BYTES = 128 << 20
+_TASK_BYTES = (16 << 20, 128 << 20)
+_TASKS = 16
+"""Within those bounds, enough to keep a few processes busy until the end."""
 _TASK_FILES = 32
 """All the files of a task are open at once."""
 _CHECKED_FILES = 8
@@ -89,7 +100,7 @@ class Join:
                 self._replace(stage, stored, layout, arrays)
         return [f"{self.name}/{each.path}" for each in layout.variables]
 
-    def help(self) -> None:
+    def help(self, executor: Executor | None) -> None:
         """Copy files for the leader, until none is left or it has ended."""
         claim, deadline = _staging.RESUMABLE_PREFIX + self._key(), time.monotonic() + _LEADER_WAIT_S
         while f"{claim}/done" not in self.pool:
@@ -99,7 +110,8 @@ class Join:
                 return
             time.sleep(0.2)
         try:
-            for _ in self._work(Stage(self.pool, claim, self.name), 0, map):
+            spread: Spread = map if executor is None else executor.map
+            for _ in self._work(Stage(self.pool, claim, self.name), 0, spread):
                 pass
         except Error:
             if f"{claim}/done" in self.pool and self.pool.list(f"{claim}/new"):
@@ -173,38 +185,53 @@ class Join:
 
     def _work(self, stage: Stage, timeout: float | None, spread: Spread) -> Iterable[None]:
         """Do each task that is not done, and whose lock can be had. Yields after each."""
-        cuts = stage.open(f"{stage.claim}/tasks")[:].tolist()
-        left = np.flatnonzero(stage.open(f"{stage.claim}/done")[:] == 0).tolist()
+        cuts, done = (
+            stage.open(f"{stage.claim}/tasks")[:].tolist(),
+            stage.open(f"{stage.claim}/done"),
+        )
+        staged = _dataset.from_arrays(stage.root, map(stage.open, self.pool.list(stage.root)))
+        left = np.flatnonzero(done[:] == 0).tolist()
         parts = [replace(self, paths=self.paths[cuts[n][0] : cuts[n + 1][0]]) for n in left]
-        do = partial(Join._do_task, stage=stage, timeout=timeout)
-        return spread(do, parts, left, [cuts[task][1] for task in left])
+        flags = [done.update(n, timeout=timeout) for n in left]
+        spans = [slice(cuts[n][1], cuts[n + 1][1]) for n in left]
+        return spread(partial(Join._do_task, staged=staged), parts, flags, spans)
 
-    def _do_task(self, task: int, start: int, *, stage: Stage, timeout: float | None) -> None:
-        """Copies all of `paths`, which are that task's."""
-        lock = stage.open(f"{stage.claim}/done").update(task, timeout=timeout)
+    def _do_task(self, flag: Transaction[Any], span: slice, *, staged: Dataset) -> None:
+        """Copy all of `paths`, which are one task's, and set its flag, in one transaction."""
+        axes = [(v, axis) for v in staged.variables if (axis := v.axis(self.dim)) is not None]
+        ranges = [each.data.write((*[slice(None)] * axis, span)) for each, axis in axes]
         with contextlib.ExitStack() as stack:
             try:
-                turn = stack.enter_context(lock.copying())
+                transaction = stack.enter_context(self.pool.transaction(flag, *ranges).copying())
             except Unavailable:
-                if timeout is None:
+                if flag._timeout is None:
                     raise
                 return
-            turn.read_into(flag := np.zeros(1, "u1"))
-            if not flag[0]:
-                self._copy(stage, start)
-                turn.write_from([1])
+            transaction.read_into(is_done := np.zeros(1, "u1"))
+            if not is_done[0]:
+                self._copy((transaction, staged), span.start)
+                transaction.write_from([1])
 
-    def _copy(self, stage: Stage, start: int) -> None:
-        staged = _dataset.from_arrays(stage.root, map(stage.open, self.pool.list(stage.root)))
+    def _copy(self, into: tuple[Transaction[Any], Dataset], start: int) -> None:
+        transaction, staged = into
+        axes = [(v, axis) for v in staged.variables if (axis := v.axis(self.dim)) is not None]
         with contextlib.ExitStack() as stack:
             files = [stack.enter_context(self.reader.open(path)) for path in self.paths]
             sources, targets = [], []
-            for target in staged.variables:
-                if (axis := target.axis(self.dim)) is not None:
-                    data = _Concatenation(self, files, target.path, axis, Coding.of(target, staged))
-                    sources.append(replace(target.with_length(axis, data.length), data=data))
-                    targets.append(Shifted(target.data, axis, start))
-            copy_variables(self.pool, sources, targets, self.jobs, False, is_to_pool=True)
+            for number, (target, axis) in enumerate(axes, 1):
+                data = _Concatenation(self, files, target.path, axis, Coding.of(target, staged))
+                sources.append(replace(target.with_length(axis, data.length), data=data))
+                targets.append(OpenRange(transaction, number))
+                if sources[-1].shape != transaction.shapes[number]:
+                    raise OSError(f"{self.paths[0]} or a later file has changed; import again")
+            # Along the first axis, a tile that is one file's saves joining several.
+            per_file = max(1 << 20, *(each.nbytes // len(files) for each in sources))
+            most = (
+                MOST_TILE_BYTES if any(axis for _, axis in axes) else min(per_file, MOST_TILE_BYTES)
+            )
+            copy_variables(
+                self.pool, sources, targets, self.jobs, False, is_to_pool=True, most_tile_bytes=most
+            )
 
     def _append_rows(self, layout: Dataset, staged: Sequence[Array]) -> None:
         """In one commit. That takes a second copy, since only one transaction's rows stay whole."""
@@ -267,8 +294,9 @@ class _Concatenation:
 def _cut(offsets_bytes: Sequence[float] | np.ndarray[Any, Any]) -> list[int]:
     """The first file of each task, and the number of files, from where each file's bytes start."""
     cuts, files = [0], len(offsets_bytes) - 1
+    task_bytes = np.clip((offsets_bytes[-1] - offsets_bytes[0]) / _TASKS, *_TASK_BYTES)
     for file in range(1, files):
-        is_full = offsets_bytes[file] - offsets_bytes[cuts[-1]] >= _TASK_BYTES
+        is_full = offsets_bytes[file] - offsets_bytes[cuts[-1]] >= task_bytes
         if is_full or file - cuts[-1] == _TASK_FILES:
             cuts.append(file)
     return [*cuts, files]

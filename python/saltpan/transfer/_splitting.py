@@ -1,11 +1,24 @@
 """Cutting a dataset into several along a dimension, for an export."""
 
 import itertools
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import Any
 
 from saltpan._dataset import Dataset, Variable
-from saltpan.transfer._copying import Shifted
+
+
+@dataclass(frozen=True)
+class _Shifted:
+    """An array from `start` on along one axis."""
+
+    array: Any
+    axis: int
+    start: int
+
+    def __getitem__(self, tile: tuple[slice, ...]) -> Any:
+        span = slice(tile[self.axis].start + self.start, tile[self.axis].stop + self.start)
+        return self.array[(*tile[: self.axis], span, *tile[self.axis + 1 :])]
 
 
 def split(dataset: Dataset, path: Path, dim: str, steps: int) -> dict[Path, Dataset]:
@@ -39,7 +52,9 @@ def _part(dataset: Dataset, dim: str, start: int, length: int) -> Dataset:
     def cut(variable: Variable) -> Variable:
         if (axis := variable.axis(dim)) is None:
             return variable
-        return replace(variable.with_length(axis, length), data=Shifted(variable.data, axis, start))
+        return replace(
+            variable.with_length(axis, length), data=_Shifted(variable.data, axis, start)
+        )
 
     groups = {
         at: replace(group, dims=group.dims | {dim: length}) if dim in group.dims else group
