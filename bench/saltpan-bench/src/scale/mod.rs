@@ -34,7 +34,7 @@ pub struct Scale {
     #[arg(long, default_value = "24KiB")]
     pub stripe: Size,
     /// How each sweep divides and commits the field.
-    #[arg(long, value_delimiter = ',', default_value = "slabs,slabs,batch,tiles,tiles")]
+    #[arg(long, value_delimiter = ',', default_value = "tiles,tiles,batch,slabs,tiles")]
     sweeps: Vec<Sweep>,
 }
 
@@ -49,16 +49,11 @@ enum Sweep {
     Tiles,
 }
 
-impl Sweep {
-    fn name(self) -> String {
-        format!("{self:?}").to_lowercase()
-    }
-}
-
 /// One sweep, as one worker's ranks see it.
 struct SweepRun<'a> {
     field: &'a Field,
     sweep: Sweep,
+    name: String,
     /// From 1. It is also the generation of the bytes that the sweep writes.
     number: u64,
     batch: Option<TxnId>,
@@ -92,7 +87,7 @@ impl SweepRun<'_> {
         self.gate.wait();
         let (txn, started) = (txn?, Instant::now());
         let ended = txn.commit();
-        log.record(&format!("end_call_{}", self.sweep.name()), started.elapsed());
+        log.record(&format!("end_call_{}", self.name), started.elapsed());
         ended.map(drop).map_err(|error| {
             anyhow!(
                 "sweep {}: an end call failed after {:.1?}: {error}",
@@ -104,6 +99,19 @@ impl SweepRun<'_> {
 }
 
 impl Scale {
+    /// What a sweep is reported under. Commits of one shape cost more over the other shape.
+    fn name_of(&self, number: u64) -> String {
+        let at = number as usize - 1;
+        let name = match (at.checked_sub(1).map(|before| self.sweeps[before]), self.sweeps[at]) {
+            (_, Sweep::Batch) => "batch",
+            (Some(Sweep::Tiles), Sweep::Slabs) => "slabs_over_tiles",
+            (Some(Sweep::Slabs | Sweep::Batch), Sweep::Tiles) => "tiles_over_slabs",
+            (_, Sweep::Slabs) => "slabs",
+            (_, Sweep::Tiles) => "tiles",
+        };
+        name.into()
+    }
+
     pub fn work(&self, team: &mut Team) -> Result<Log> {
         let field = Field::create(team, self.side, self.stripes, self.stripe.0)?;
         let ranks = team.share(field.ranks()).map(|rank| Ok((rank, team.connect()?)));
@@ -114,7 +122,7 @@ impl Scale {
         team.sample_metrics("0", &mut log)?;
         for (number, &sweep) in (1..).zip(&self.sweeps) {
             let is_over = AtomicBool::new(false);
-            let name = format!("other_user_{}", sweep.name());
+            let name = format!("other_user_{}", self.name_of(number));
             std::thread::scope(|scope| {
                 let commits = scope.spawn(|| other.commit_until(&is_over, &name));
                 let swept = self.sweep(team, &field, &ranks, (number, sweep), &mut log);
@@ -128,7 +136,7 @@ impl Scale {
                     |from| log.seconds(&format!("{from} {number}"), &format!("end {number}"));
                 eprintln!(
                     "sweep {number}, {}: {:.1} s, {:.2} s of it after the barrier; {} map entries in {}",
-                    sweep.name(),
+                    self.name_of(number),
                     took("start"),
                     took("barrier"),
                     sample.map_entries,
@@ -159,7 +167,7 @@ impl Scale {
         let batch =
             (sweep == Sweep::Batch).then(|| team.broadcast(&format!("batch-{number}"), open));
         let (batch, gate) = (batch.transpose()?, Barrier::new(ranks.len() + 1));
-        let run = SweepRun { field, sweep, number, batch, gate };
+        let run = SweepRun { field, sweep, name: self.name_of(number), number, batch, gate };
         log.mark(&format!("start {number}"));
         std::thread::scope(|scope| {
             let be_rank = |(rank, pool): &(u64, Pool), log: &mut Log| run.be_rank(*rank, pool, log);
@@ -186,7 +194,7 @@ impl Scale {
     }
 
     pub fn report(&self, log: &Log, report: &mut Report) {
-        for name in self.sweeps.iter().map(|sweep| sweep.name()) {
+        for name in (1..=self.sweeps.len() as u64).map(|number| self.name_of(number)) {
             let slowest_s = |what| log.latency(&format!("{what}_{name}")).max_ms / 1e3;
             report.figure(&format!("{name}_slowest_end_call_s"), slowest_s("end_call"));
             report.figure(&format!("{name}_other_user_longest_wait_s"), slowest_s("other_user"));
