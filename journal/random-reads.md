@@ -42,3 +42,12 @@ that compresses 2.3 times, the shuffled reader now hits 45% and the Zipf reader 
 - **"Reads that come close together need not move the clock."** A moving window then thrashed in the LRU queue, beside a frequent queue
   that never aged: 0.149 where LRU has 0.046. Every miss moves the clock now.
 - **"Compress only the frequent blocks."** In a job of a few seconds, the queue filled too late to matter: hits rose from 7% only to 17%.
+
+## A cached field on a large node
+
+Sixteen threads over 8 GiB in a node of 14 GiB had one pass in three at a seventeenth of a plain array's rate. A profile showed the *node* compressing
+during the pass. The field was counted twice, as the blocks that had just been written and as the blocks that were being swept, so the cache
+thought that it would not fit. It now takes the larger of the two. The node's share of the samples fell from 28% to 8%.
+
+Keeping consecutive blocks in consecutive slots, so that one `mmap` covers many, was turned down. It would save about 6% of the samples, and only
+until the cache has filled once: after that a block takes over whichever slot is evicted, since fresh pages cost far more.

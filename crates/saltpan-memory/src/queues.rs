@@ -159,8 +159,17 @@ impl EvictionQueues {
 
     /// The memory that would hold everything that is expected to be used again.
     pub fn working_set_bytes(&self, now: Duration) -> u64 {
-        let blocks = self.scans.values().map(|scan| scan.predictor.working_set_blocks(now));
-        blocks.fold(0, u64::saturating_add).saturating_mul(BLOCK_BYTES)
+        let (mut read, mut written, mut being_written) = (0u64, 0u64, 0u64);
+        for Scan { predictor, .. } in self.scans.values() {
+            let sum = match predictor.direction() {
+                Direction::Reading => &mut read,
+                Direction::Writing if predictor.is_open() => &mut being_written,
+                Direction::Writing => &mut written,
+            };
+            *sum = sum.saturating_add(predictor.working_set_blocks(now));
+        }
+        // What has been written is expected to be read, so those are most likely the same blocks.
+        read.max(written).saturating_add(being_written).saturating_mul(BLOCK_BYTES)
     }
 
     pub fn scan(&self, scan: ScanId) -> Option<&Scan> {

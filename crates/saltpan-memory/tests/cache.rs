@@ -82,6 +82,17 @@ fn a_small_read_survives_a_sweep() {
 }
 
 #[test]
+fn a_field_that_is_written_and_then_swept_counts_once() {
+    let mut bench = Bench::new(140);
+    let writer = bench.cache.open_scan(bench.now, 1, Direction::Writing, 80, 1).expect("room");
+    bench.sweep(writer, 0..80);
+    bench.cache.close_scan(bench.now, writer);
+    let reader = bench.open(0, 80, 30);
+    bench.sweep(reader, 0..80);
+    assert!(!bench.cache.is_oversubscribed(bench.now));
+}
+
+#[test]
 fn prefetch_never_evicts_a_block_that_is_needed_sooner() {
     let mut bench = Bench::new(10);
     let quick = bench.open(0, 10, 30);
