@@ -85,6 +85,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [slurm](slurm.md) | What did the Slurm files do under a real Slurm? |
 | [job-reports](job-reports.md) | How does a user learn what a job cost, and an operator whose lock it is? |
 | [key-rotation](key-rotation.md) | How does the key change while the pool runs? |
+| [wheel-and-site](wheel-and-site.md) | How is saltpan installed, and where is it read about? |
 
 ## Checking
 

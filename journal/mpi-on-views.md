@@ -64,3 +64,19 @@ It remains as a second defence, for a static MPI library, and lets a window be l
 We first turned it off in UCX too, with `UCX_TLS=^cma`. One run of the suite then hung in `MPI_Finalize`. A plain C program without saltpan showed why:
 UCX falls back on TCP within the machine, and MPICH 4.0 then hung in 10 runs of 25 and took 52 to 95 ms for what took 12 to 24. That setting is gone.
 
+Two ranks exchange a message, on a quiet AMD EPYC: medians of [three runs](../bench/results/mpi-messages.txt) of `bench/mpi_messages.py`, in
+microseconds, for MPICH 5.0 / Open MPI 4.1.
+
+| | 1 KiB | 32 KiB | 1 MiB | 8 MiB | A column of 16 KiB |
+|---|--:|--:|--:|--:|--:|
+| Without saltpan | 4.4 / 3.2 | 12 / 8 | 106 / 71 | 590 / 460 | 421 / 18 |
+| Ordinary memory, single copy on | 4.3 / 3.2 | 12 / 9 | 76 / 79 | 470 / 530 | 413 / 18 |
+| Ordinary memory, as `saltpan exec` leaves it | 4.4 / 3.2 | 19 / 13 | **386 / 279** | **3,100 / 2,700** | 53 / 20 |
+| A view | 5.9 / 4.8 | 26 / 20 | 582 / 500 | 6,400 / 5,700 | 57 / 44 |
+
+So the wrappers cost a program that fits nothing, but the setting makes its large messages within a machine four to six times slower.
+**A program that does little else misses the goal of 1.2 times.** We kept the setting, since without it a window over a slab larger than memory
+stops the program, and one variable undoes it. Where there is an RDMA device such a window stops anyway, so there it should probably be
+dropped; we had no such machine to try.
+
+A mirror was at first a new mapping each time, and 1 MiB took 3,600 µs, nearly all in page faults (on a busy machine). A few are now kept.
