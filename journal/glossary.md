@@ -27,3 +27,8 @@ Older entries keep the words of their day.
 | keeper; `Budget` (in saltpan-memory) | memory governor; `CacheSizer` |
 | frame (of the cache) | cache slot |
 | a benchmark's meeting, head, announce, snapshot; twin (of a pool) | barrier, root, broadcast, sample of metrics; copy |
+| steward; its chores, jobs | scheduler; dispatcher, assignments |
+| lease, tenure, standing (of a node) | node report, node record, liveness |
+| fate; ledger (in the directory) | transaction state; outcome log |
+| budget; window; keepers (in the directory) | step budget; fragmentation; pinners |
+| frame (of the log); chance | log record; seeded generator |

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 use crate::Position;
 use crate::pool_view::PoolView;
 use crate::shared::Shared;
-use crate::store::frame::{Frame, Kind};
+use crate::store::frame::{Kind, LogRecord};
 use crate::store::{StoreError, read_if_present};
 use crate::wire::Reply;
 
@@ -33,7 +33,7 @@ pub(crate) async fn load(disk: &dyn Disk, pool: PoolId) -> Result<(PoolView, u64
     for name in FILES {
         // The record is only ever a reason to wait, so one that cannot be read stops nothing.
         let bytes = read_if_present(disk, name).await.unwrap_or_default();
-        if let Some(frame) = Frame::parse(&bytes, 0, pool)?
+        if let Some(frame) = LogRecord::parse(&bytes, 0, pool)?
             && frame.generation > newest.1
             && let Ok(view) = codec::decode(&frame.payload)
         {
@@ -106,7 +106,7 @@ pub(crate) async fn save(
         // It has just been made, so its name is not durable yet.
         disk.sync().await?;
     }
-    let frame = Frame { kind: Kind::Watermark, generation, payload }.encode(0, pool);
+    let frame = LogRecord { kind: Kind::Watermark, generation, payload }.encode(0, pool);
     file.write_and_sync(vec![(0, vec![frame])]).await?;
     Ok(file)
 }

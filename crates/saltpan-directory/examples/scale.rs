@@ -11,7 +11,7 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use saltpan_directory::{Directory, Steward};
+use saltpan_directory::{Directory, Scheduler};
 use saltpan_proto::directory::*;
 use saltpan_proto::*;
 
@@ -239,9 +239,9 @@ impl Bench {
             }));
         });
         rate("status", 1000, |_| _ = black_box(self.directory.query(&Query::Status)));
-        let mut steward = Steward::new(Duration::ZERO, &self.directory);
-        rate("steward's poll, two nodes down", 1000, |count| {
-            black_box(steward.poll(Duration::from_millis(50 * count), &self.directory));
+        let mut scheduler = Scheduler::new(Duration::ZERO, &self.directory);
+        rate("scheduler's poll, two nodes down", 1000, |count| {
+            black_box(scheduler.poll(Duration::from_millis(50 * count), &self.directory));
         });
     }
 }

@@ -86,14 +86,14 @@ pub fn next_allowance(last: u64) -> u64 {
 
 /// The steps that are left for a piece of work.
 #[derive(Debug)]
-pub(crate) struct Budget {
+pub(crate) struct StepBudget {
     left: Cell<u64>,
     is_spent: Cell<bool>,
     is_at_limit: bool,
     limit: Limit,
 }
 
-impl Budget {
+impl StepBudget {
     pub fn new(allowance: u64, limit: Limit) -> Self {
         Self {
             left: allowance.min(limit.steps).into(),

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::arrays::Arrays;
 use crate::batches::Batches;
-use crate::budget::{Budget, LOCKING, PUBLISHING};
+use crate::budget::{LOCKING, PUBLISHING, StepBudget};
 use crate::catalog::Catalog;
 use crate::locks::Locks;
 use crate::nodes::Nodes;
@@ -143,15 +143,15 @@ impl Directory {
                 | Command::Remap(_)
                 | Command::Catalog { .. }
         );
-        let budget = Budget::new(allowance, if publishes { PUBLISHING } else { LOCKING });
+        let budget = StepBudget::new(allowance, if publishes { PUBLISHING } else { LOCKING });
         let applied = self.dispatch(command, &budget);
-        self.review_newly_due(&Budget::new(budget.left(), LOCKING));
+        self.review_newly_due(&StepBudget::new(budget.left(), LOCKING));
         let locks = self.locks.take_settled().into_iter().map(Topic::Locks);
         let changed = locks.chain(self.arrays.take_changed().into_iter().map(Topic::Array));
         (applied, Effects { garbage: self.series.take_freed(), changed: changed.collect() })
     }
 
-    fn dispatch(&mut self, command: Command, budget: &Budget) -> Result<Applied> {
+    fn dispatch(&mut self, command: Command, budget: &StepBudget) -> Result<Applied> {
         let done = |()| Applied::Done;
         match command {
             Command::Join {
@@ -207,7 +207,7 @@ impl Directory {
         }
     }
 
-    fn upkeep(&mut self, upkeep: Upkeep, budget: &Budget) -> Applied {
+    fn upkeep(&mut self, upkeep: Upkeep, budget: &StepBudget) -> Applied {
         match upkeep {
             Upkeep::Expire { node, incarnation } => self.expire(node, incarnation),
             Upkeep::Collect { horizon, pins } => {

@@ -4,7 +4,7 @@
 
 use saltpan_proto::{ArraySpec, Piece, Series, SnapshotInfo, Source};
 
-/// Each includes its part of an image. An entry is priced as if it were retired, which is dearer,
+/// Each includes its part of a Raft snapshot. An entry is priced as if it were retired, which is dearer,
 /// since deleting an array must never be refused.
 pub(crate) const ENTRY_BYTES: u64 = 160;
 /// A tile takes about as much memory as this many runs, with its entries in the index.
@@ -16,7 +16,7 @@ const HOLDER_BYTES: u64 = 56;
 pub(crate) const HOLE_BYTES: u64 = 96;
 const ARRAY_BYTES: u64 = 2560;
 const ARRAY_IN_SNAPSHOT_BYTES: u64 = 576;
-/// While an image is made, a name or attributes are in the directory, its frozen copy and the image.
+/// While a Raft snapshot is made, a name or attributes are in the directory, its frozen copy and the encoding.
 const COPIES_OF_TEXT: u64 = 3;
 
 pub(crate) fn weight_of_series(series: &Series) -> u64 {

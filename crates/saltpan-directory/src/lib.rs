@@ -1,7 +1,7 @@
 //! The range directory, with no I/O and no clock.
 //!
 //! [`Directory`] is the replicated state machine: the same commands in the same order give the same
-//! state on every voter. [`Steward`] is what the leader knows besides, from its clock and the
+//! state on every voter. [`Scheduler`] is what the leader knows besides, from its clock and the
 //! heartbeats. It changes nothing itself: it proposes commands, and hands out chores.
 //!
 //! The state is in `nodes`, `catalog`, `arrays`, `series`, `locks`, `batches` and `outcomes`. `commands` change
@@ -21,10 +21,10 @@ mod nodes;
 mod outcomes;
 mod queries;
 mod rules;
+mod scheduler;
 mod series;
-mod steward;
 mod usage;
 
 pub use budget::{first_allowance, next_allowance};
 pub use directory::{Directory, Effects, Frozen, Topic};
-pub use steward::Steward;
+pub use scheduler::Scheduler;

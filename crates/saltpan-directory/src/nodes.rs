@@ -6,13 +6,13 @@ use saltpan_proto::directory::{Member, Membership, NodeState};
 use saltpan_proto::{Extent, Incarnation, NodeId, TOLERATED_LOSSES, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::series::Standing;
+use crate::series::Liveness;
 
 pub(crate) const FULL_COPIES: usize = TOLERATED_LOSSES as usize + 1;
 
 /// What the directory knows of a member besides what it tells the nodes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Tenure {
+pub(crate) struct NodeRecord {
     /// The memory that it would give the directory as a voter.
     pub directory_bytes: u64,
     pub leased: bool,
@@ -27,7 +27,7 @@ pub(crate) struct Tenure {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Nodes {
     pub membership: Membership,
-    pub tenures: BTreeMap<NodeId, Tenure>,
+    pub records: BTreeMap<NodeId, NodeRecord>,
     /// The least that any member would give the directory, since any may have to vote.
     pub room_bytes: u64,
     /// The flash of all members together.
@@ -46,7 +46,7 @@ impl Nodes {
 
     pub fn is_alive(&self, node: NodeId, incarnation: Incarnation) -> bool {
         self.last_incarnation(node) == incarnation
-            && self.tenures.get(&node).is_some_and(|tenure| tenure.leased)
+            && self.records.get(&node).is_some_and(|record| record.leased)
     }
 
     pub fn up(&self) -> impl Iterator<Item = (NodeId, &Member)> {
@@ -56,8 +56,8 @@ impl Nodes {
 
     /// The membership without those members that have been as they are since `known`.
     pub fn changes_since(&self, known: Version) -> Membership {
-        let members = self.membership.members.iter().zip(self.tenures.values());
-        let changed = members.filter(|(_, tenure)| tenure.changed > known);
+        let members = self.membership.members.iter().zip(self.records.values());
+        let changed = members.filter(|(_, record)| record.changed > known);
         let members = changed.map(|((&node, member), _)| (node, member.clone())).collect();
         Membership {
             changed: self.membership.changed,
@@ -78,9 +78,9 @@ impl Nodes {
     }
 
     pub fn least_room_bytes(&self) -> u64 {
-        let members = self.tenures.iter();
+        let members = self.records.iter();
         let staying = members.filter(|&(&node, _)| self.state(node) != Some(NodeState::Drained));
-        staying.map(|(_, tenure)| tenure.directory_bytes).min().unwrap_or(0)
+        staying.map(|(_, record)| record.directory_bytes).min().unwrap_or(0)
     }
 
     pub fn total_flash_bytes(&self) -> u64 {
@@ -89,12 +89,12 @@ impl Nodes {
         staying.fold(0, |sum, member| sum.saturating_add(member.capacity_bytes))
     }
 
-    pub fn standing(&self) -> Standing {
+    pub fn liveness(&self) -> Liveness {
         let members = &self.membership.members;
         let in_pool = members.values().filter(|member| member.state != NodeState::Drained).count();
         let serving = members.iter().filter(|(_, member)| member.state.serves());
-        let leaving = self.tenures.iter().filter(|(_, tenure)| tenure.drain.is_some());
-        Standing {
+        let leaving = self.records.iter().filter(|(_, record)| record.drain.is_some());
+        Liveness {
             serving: serving.map(|(&node, _)| node).collect(),
             leaving: leaving.map(|(&node, _)| node).collect(),
             spares: in_pool.clamp(1, FULL_COPIES) as i16 - 1,

@@ -37,7 +37,7 @@ pub(crate) enum Attempt {
 
 /// Where a transaction stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Fate {
+pub(crate) enum TxnState {
     Undecided,
     Committed,
     Refused,
@@ -47,7 +47,7 @@ pub(crate) enum Fate {
 
 /// The transactions of one incarnation, by sequence number.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Ledger {
+struct OutcomeLog {
     decided: RangeInclusiveSet<u64>,
     /// The decided ones that did not commit. They lie scattered among the others, so this is the one
     /// set that is trimmed, and its nodes bound how fast each user adds to it.
@@ -73,93 +73,91 @@ fn weight(answer: &Result<Committed>) -> usize {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Outcomes {
-    ledgers: BTreeMap<(NodeId, Incarnation), Ledger>,
+    logs: BTreeMap<(NodeId, Incarnation), OutcomeLog>,
     /// The sum of all ticks. It runs no faster than real time.
     clock_s: u64,
 }
 
 impl Outcomes {
     pub fn start_incarnation(&mut self, node: NodeId, incarnation: Incarnation) {
-        self.ledgers
-            .insert((node, incarnation), Ledger { marked_s: self.clock_s, ..Ledger::default() });
+        self.logs.insert(
+            (node, incarnation),
+            OutcomeLog { marked_s: self.clock_s, ..OutcomeLog::default() },
+        );
     }
 
     pub fn end_incarnation(&mut self, node: NodeId, incarnation: Incarnation) {
-        if let Some(ledger) = self.ledgers.get_mut(&(node, incarnation)) {
-            ledger.ended_s.get_or_insert(self.clock_s);
+        if let Some(log) = self.logs.get_mut(&(node, incarnation)) {
+            log.ended_s.get_or_insert(self.clock_s);
         }
     }
 
-    fn ledger(&self, txn: TxnId) -> Option<&Ledger> {
-        self.ledgers.get(&(txn.node, txn.incarnation))
+    fn log(&self, txn: TxnId) -> Option<&OutcomeLog> {
+        self.logs.get(&(txn.node, txn.incarnation))
     }
 
-    pub fn fate(&self, txn: TxnId) -> Fate {
-        match self.ledger(txn) {
-            None => Fate::Unknown,
-            Some(ledger) if ledger.forgotten.contains(&txn.sequence) => Fate::Unknown,
-            Some(ledger) if ledger.refused.contains(txn.sequence) => Fate::Refused,
-            Some(ledger) if ledger.decided.contains(&txn.sequence) => Fate::Committed,
-            Some(ledger) if ledger.ended_s.is_some() => Fate::Refused,
-            Some(_) => Fate::Undecided,
+    pub fn state(&self, txn: TxnId) -> TxnState {
+        match self.log(txn) {
+            None => TxnState::Unknown,
+            Some(log) if log.forgotten.contains(&txn.sequence) => TxnState::Unknown,
+            Some(log) if log.refused.contains(txn.sequence) => TxnState::Refused,
+            Some(log) if log.decided.contains(&txn.sequence) => TxnState::Committed,
+            Some(log) if log.ended_s.is_some() => TxnState::Refused,
+            Some(_) => TxnState::Undecided,
         }
     }
 
     /// What a transaction was told when it was decided, if that was recent.
     pub fn answer(&self, txn: TxnId) -> Option<Result<Committed>> {
-        let mut answers = self.ledger(txn)?.answers.iter().rev();
+        let mut answers = self.log(txn)?.answers.iter().rev();
         answers.find(|(sequence, _)| *sequence == txn.sequence).map(|(_, answer)| answer.clone())
     }
 
-    /// Records the fate of a transaction that is undecided.
+    /// Records the outcome of a transaction that is undecided.
     pub fn decide(&mut self, txn: TxnId, answer: Result<Committed>) {
-        let Some(ledger) = self.ledgers.get_mut(&(txn.node, txn.incarnation)) else { return };
+        let Some(log) = self.logs.get_mut(&(txn.node, txn.incarnation)) else { return };
         let run = txn.sequence..=txn.sequence;
-        ledger.decided.insert(run.clone());
+        log.decided.insert(run.clone());
         if answer.is_ok() {
-            ledger.closed.insert(run);
+            log.closed.insert(run);
         } else {
-            ledger.refused.insert(txn.sequence);
+            log.refused.insert(txn.sequence);
         }
-        ledger.answer_bytes += weight(&answer);
-        while (ledger.answers.len() == MAX_ANSWERS || ledger.answer_bytes > MAX_ANSWER_BYTES)
-            && let Some((_, oldest)) = ledger.answers.pop_front()
+        log.answer_bytes += weight(&answer);
+        while (log.answers.len() == MAX_ANSWERS || log.answer_bytes > MAX_ANSWER_BYTES)
+            && let Some((_, oldest)) = log.answers.pop_front()
         {
-            ledger.answer_bytes -= weight(&oldest);
+            log.answer_bytes -= weight(&oldest);
         }
-        ledger.answers.push_back((txn.sequence, answer));
+        log.answers.push_back((txn.sequence, answer));
     }
 
     /// Notes that a decided transaction needs none of the shards that it did not publish.
     pub fn close(&mut self, txn: TxnId) {
-        if let Some(ledger) = self.ledgers.get_mut(&(txn.node, txn.incarnation)) {
-            ledger.closed.insert(txn.sequence..=txn.sequence);
+        if let Some(log) = self.logs.get_mut(&(txn.node, txn.incarnation)) {
+            log.closed.insert(txn.sequence..=txn.sequence);
         }
     }
 
     pub fn is_closed(&self, txn: TxnId) -> bool {
-        self.ledger(txn).is_some_and(|ledger| ledger.closed.contains(&txn.sequence))
+        self.log(txn).is_some_and(|log| log.closed.contains(&txn.sequence))
     }
 
     pub fn tick(&mut self, elapsed_s: u32) {
         self.clock_s = self.clock_s.saturating_add(elapsed_s.into());
         let now_s = self.clock_s;
-        self.ledgers.retain(|_, ledger| match ledger.ended_s {
+        self.logs.retain(|_, log| match log.ended_s {
             Some(ended_s) => {
                 if now_s - ended_s > ANSWERS_AFTER_END_S {
-                    (ledger.answers, ledger.answer_bytes) = (VecDeque::new(), 0);
+                    (log.answers, log.answer_bytes) = (VecDeque::new(), 0);
                 }
                 now_s - ended_s <= REMEMBER_S
             }
             None => {
-                if now_s - ledger.marked_s > REMEMBER_S {
-                    ledger.forgotten =
-                        std::mem::replace(&mut ledger.marked, ledger.decided.clone());
-                    ledger
-                        .forgotten
-                        .iter()
-                        .for_each(|run| _ = ledger.refused.remove_range(run.clone()));
-                    ledger.marked_s = now_s;
+                if now_s - log.marked_s > REMEMBER_S {
+                    log.forgotten = std::mem::replace(&mut log.marked, log.decided.clone());
+                    log.forgotten.iter().for_each(|run| _ = log.refused.remove_range(run.clone()));
+                    log.marked_s = now_s;
                 }
                 true
             }

@@ -1,4 +1,4 @@
-//! Tasks, time and chance for one node.
+//! Tasks, time and randomness for one node.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +25,7 @@ pub trait Platform: Send + Sync + 'static {
     }
 }
 
-/// One node's tasks, clock, chance and counters.
+/// One node's tasks, clock, randomness and counters.
 #[derive(Clone)]
 pub struct Host {
     platform: Arc<dyn Platform>,

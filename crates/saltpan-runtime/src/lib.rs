@@ -1,4 +1,4 @@
-//! What a node needs from the world: tasks, time, chance, buffers, a network and a disk.
+//! What a node needs from the world: tasks, time, randomness, buffers, a network and a disk.
 //!
 //! Everything that the simulation replays reaches the world through this crate alone. Such code
 //! spawns with [`Host::spawn`], draws with [`Host::random`], waits with `tokio::time`, writes

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use saltpan_proto::directory::{Applied, Command, Commit};
 use saltpan_proto::{Committed, Error, Outcome, TxnId};
-use saltpan_runtime::fake::Chance;
+use saltpan_runtime::fake::SeededRng;
 use tokio::time::sleep;
 
 use crate::arrays::{Purpose, Tile};
@@ -15,16 +15,16 @@ use crate::cluster::{Cluster, Node, operator};
 use crate::history::Txn;
 
 pub async fn run(cluster: Arc<Cluster>) {
-    let chance = cluster.world.chance();
+    let rng = cluster.world.rng();
     loop {
-        sleep(chance.millis(1..1000)).await;
+        sleep(rng.millis(1..1000)).await;
         let mut chosen = in_doubt(&cluster);
         let count = cluster.history().transactions.len();
         if count > 0 && !cluster.is_winding_down() {
-            chosen.extend([chance.index(count), count - 1 - chance.index(count.min(4))]);
+            chosen.extend([rng.index(count), count - 1 - rng.index(count.min(4))]);
         }
         chosen.retain(|&index| !is_open_pulse(&cluster.history().transactions[index]));
-        join_all(chosen.into_iter().map(|index| ask(&cluster, &chance, index))).await;
+        join_all(chosen.into_iter().map(|index| ask(&cluster, &rng, index))).await;
     }
 }
 
@@ -40,10 +40,10 @@ pub fn in_doubt(cluster: &Cluster) -> Vec<usize> {
         .collect()
 }
 
-pub async fn ask(cluster: &Cluster, chance: &Chance, index: usize) {
+pub async fn ask(cluster: &Cluster, rng: &SeededRng, index: usize) {
     let Some(id) = cluster.history().transactions[index].writer_id() else { return };
     let question = async move |node: Node| node.engine.outcome(&operator(), id).await;
-    let outcome = match cluster.on_any(chance, question).await {
+    let outcome = match cluster.on_any(rng, question).await {
         Some(Ok(outcome)) => outcome,
         Some(Err(Error::Unavailable(_))) | None => return,
         Some(Err(error)) => panic!("the outcome of {id} is kept for a day, yet: {error}"),
@@ -52,7 +52,7 @@ pub async fn ask(cluster: &Cluster, chance: &Chance, index: usize) {
     let now = cluster.moment();
     cluster.history().transactions[index].outcomes.push((now, outcome));
     if outcome == Outcome::Committed && cluster.history().transactions[index].is_in_doubt() {
-        let landed = cluster.on_any(chance, |node| find_landing(node, id)).await.flatten();
+        let landed = cluster.on_any(rng, |node| find_landing(node, id)).await.flatten();
         let txn = &mut cluster.history().transactions[index];
         let landed = landed.map(|landed| with_each_append(txn, landed));
         txn.landed = txn.landed.take().or(landed);

@@ -11,7 +11,7 @@ use saltpan_consensus::Control;
 use saltpan_engine::Engine;
 use saltpan_flash::{ShardStore, StoreConfig};
 use saltpan_proto::{ArrayId, NodeId, PoolId, TxnId, User};
-use saltpan_runtime::fake::{Chance, Conditions, FakeDisk, FakeHost, FakeNetwork, World};
+use saltpan_runtime::fake::{Conditions, FakeDisk, FakeHost, FakeNetwork, SeededRng, World};
 use saltpan_runtime::{Host, Platform};
 use tokio::sync::watch;
 use tracing::{Instrument, Span};
@@ -239,10 +239,10 @@ impl Cluster {
     /// Makes a call on some running node. `None` if that dies, or takes longer than any call should.
     pub async fn on_any<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         &self,
-        chance: &Chance,
+        rng: &SeededRng,
         call: impl FnOnce(Node) -> F,
     ) -> Option<T> {
-        let node = chance.pick(&self.running())?.clone();
+        let node = rng.pick(&self.running())?.clone();
         let answer = node.host.clone().run(call(node));
         tokio::time::timeout(Duration::from_secs(20), answer).await.ok()?
     }

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{Answer, Query};
 use saltpan_proto::{CatalogChange, Error};
-use saltpan_runtime::fake::Chance;
+use saltpan_runtime::fake::SeededRng;
 
 use crate::arrays::{Array, Purpose, Slice, Tile};
 use crate::cluster::{Cluster, Node, operator};
@@ -20,17 +20,17 @@ use crate::script::Script;
 use crate::{Promise, Violation, arbiter};
 
 pub async fn run(cluster: &Arc<Cluster>) -> Result<(), Violation> {
-    let chance = &cluster.world.chance();
+    let rng = &cluster.world.rng();
     cluster.history().load.end = cluster.world.now();
     cluster.is_winding_down.store(true, Relaxed);
     eventually(Promise::Progress, async || find_unfinished(cluster)).await?;
     let count = cluster.history().transactions.len();
-    join_all((0..40).map(|_| arbiter::ask(cluster, chance, chance.index(count)))).await;
+    join_all((0..40).map(|_| arbiter::ask(cluster, rng, rng.index(count)))).await;
     for array in Array::ALL {
-        read_or_heal(cluster, chance, array).await?;
+        read_or_heal(cluster, rng, array).await?;
     }
-    health::await_protection(cluster, chance).await?;
-    let nothing_is_lost = async || match health::status(cluster, chance).await?.0.lost {
+    health::await_protection(cluster, rng).await?;
+    let nothing_is_lost = async || match health::status(cluster, rng).await?.0.lost {
         lost if lost.is_empty() => Ok(()),
         lost => {
             Err(format!("status says that {lost:?} are lost, though they were read or overwritten"))
@@ -38,12 +38,12 @@ pub async fn run(cluster: &Arc<Cluster>) -> Result<(), Violation> {
     };
     eventually(Promise::Loud, nothing_is_lost).await?;
 
-    delete(cluster, chance, Array::Scratch).await?;
+    delete(cluster, rng, Array::Scratch).await?;
     eventually(Promise::Protected, async || find_missing_copy(cluster).await).await?;
     for array in Array::ALL {
-        delete(cluster, chance, array).await?;
+        delete(cluster, rng, array).await?;
     }
-    eventually(Promise::Collected, async || find_leak(cluster, chance).await).await?;
+    eventually(Promise::Collected, async || find_leak(cluster, rng).await).await?;
     eventually(Promise::Final, async || find_unfinished(cluster)).await.map(drop)
 }
 
@@ -58,14 +58,14 @@ fn find_unfinished(cluster: &Cluster) -> Result<(), String> {
 /// The checker judges these reads like any others, and whether a loss was allowed.
 async fn read_or_heal(
     cluster: &Arc<Cluster>,
-    chance: &Chance,
+    rng: &SeededRng,
     array: Array,
 ) -> Result<(), Violation> {
     let perform = async |purpose, rows| {
         let (script, shared) =
             (Script::plain(Tile::of_rows(array, purpose, rows)), cluster.clone());
         cluster
-            .on_any(chance, async move |node| Program::new(shared, node).perform(script).await)
+            .on_any(rng, async move |node| Program::new(shared, node).perform(script).await)
             .await
     };
     let look = async || match perform(Purpose::Read, Slice::ALL).await {
@@ -80,11 +80,11 @@ async fn read_or_heal(
     eventually(Promise::Loud, look).await.map(drop)
 }
 
-async fn delete(cluster: &Cluster, chance: &Chance, array: Array) -> Result<(), Violation> {
+async fn delete(cluster: &Cluster, rng: &SeededRng, array: Array) -> Result<(), Violation> {
     let delete = async move |node: Node| {
         node.engine.catalog(&operator(), CatalogChange::Delete { name: array.name() }).await
     };
-    let look = async || match cluster.on_any(chance, delete).await {
+    let look = async || match cluster.on_any(rng, delete).await {
         Some(Ok(()) | Err(Error::NotFound(_))) => Ok(()),
         other => Err(format!("deleting {array:?} gives {other:?}")),
     };
@@ -139,8 +139,8 @@ async fn find_missing_copy(cluster: &Cluster) -> Result<(), String> {
     Ok(())
 }
 
-async fn find_leak(cluster: &Cluster, chance: &Chance) -> Result<(), String> {
-    let (directory, _) = health::status(cluster, chance).await?;
+async fn find_leak(cluster: &Cluster, rng: &SeededRng) -> Result<(), String> {
+    let (directory, _) = health::status(cluster, rng).await?;
     if directory.extents + directory.map_entries > 0 || !directory.locks.is_empty() {
         return Err(format!("every array is deleted, but the directory has {directory:?}"));
     }

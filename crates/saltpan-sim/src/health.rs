@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::status::{DirectoryStatus, PoolStatus};
-use saltpan_runtime::fake::{Chance, FakeHost};
+use saltpan_runtime::fake::{FakeHost, SeededRng};
 use tokio::time::{Instant, sleep};
 
 use crate::arrays::Array;
@@ -36,19 +36,19 @@ pub async fn eventually(
 
 pub async fn status(
     cluster: &Cluster,
-    chance: &Chance,
+    rng: &SeededRng,
 ) -> Result<(DirectoryStatus, PoolStatus), String> {
-    let status = cluster.on_any(chance, async |node| node.engine.status().await).await;
+    let status = cluster.on_any(rng, async |node| node.engine.status().await).await;
     let status = status.ok_or("no node gives a status")?;
     Ok((status.directory.clone()?, status))
 }
 
 /// Waits until the nodes that run are up, the others down, every seat is filled and every byte is
 /// protected. From then on, the pool owes its users two more losses.
-pub async fn await_protection(cluster: &Cluster, chance: &Chance) -> Result<Duration, Violation> {
+pub async fn await_protection(cluster: &Cluster, rng: &SeededRng) -> Result<Duration, Violation> {
     let mut good_looks = 0;
     let look = async || {
-        find_fault(cluster, chance).await.inspect_err(|_| good_looks = 0)?;
+        find_fault(cluster, rng).await.inspect_err(|_| good_looks = 0)?;
         good_looks += 1;
         if good_looks < GOOD_LOOKS {
             Err("the pool is well only now and then".into())
@@ -60,9 +60,9 @@ pub async fn await_protection(cluster: &Cluster, chance: &Chance) -> Result<Dura
 }
 
 /// Waits until no byte is lost, other than of the scratch array.
-pub async fn await_nothing_lost(cluster: &Cluster, chance: &Chance) -> Result<(), Violation> {
+pub async fn await_nothing_lost(cluster: &Cluster, rng: &SeededRng) -> Result<(), Violation> {
     let look = async || {
-        let lost = status(cluster, chance).await?.0.lost;
+        let lost = status(cluster, rng).await?.0.lost;
         let saved = lost.iter().find(|(array, _)| *array != Array::Scratch.name());
         saved.map_or(Ok(()), |lost| Err(format!("{lost:?} is lost")))
     };
@@ -70,7 +70,7 @@ pub async fn await_nothing_lost(cluster: &Cluster, chance: &Chance) -> Result<()
 }
 
 /// Flipped bits are a loss that status cannot show until the node's own scrub has come by them.
-pub async fn await_scrubs(cluster: &Cluster, chance: &Chance) -> Result<(), Violation> {
+pub async fn await_scrubs(cluster: &Cluster, rng: &SeededRng) -> Result<(), Violation> {
     let hosts: Vec<_> = (cluster.numbers())
         .filter_map(|node| cluster.host(node).filter(|_| cluster.unscrubbed.lock().remove(&node)))
         .collect();
@@ -81,22 +81,20 @@ pub async fn await_scrubs(cluster: &Cluster, chance: &Chance) -> Result<(), Viol
             hosts.iter().all(has_scrubbed).then_some(()).ok_or("no scrub has ended".into())
         };
         eventually(Promise::Protected, look).await?;
-        await_protection(cluster, chance).await?;
+        await_protection(cluster, rng).await?;
     }
     Ok(())
 }
 
-async fn find_fault(cluster: &Cluster, chance: &Chance) -> Result<(), String> {
-    let (directory, status) = status(cluster, chance).await?;
+async fn find_fault(cluster: &Cluster, rng: &SeededRng) -> Result<(), String> {
+    let (directory, status) = status(cluster, rng).await?;
     if status.nodes.len() < cluster.scenario.nodes {
         return Err("some nodes have not joined".into());
     }
     for node in &status.nodes {
         let (id, is_running) = (node.id, cluster.host(node.id.0 as usize).is_some());
         if matches!(node.state, NodeState::Draining | NodeState::Drained) {
-            cluster
-                .on_any(chance, async move |node| node.engine.undrain(&operator(), id).await)
-                .await;
+            cluster.on_any(rng, async move |node| node.engine.undrain(&operator(), id).await).await;
         }
         if node.state != if is_running { NodeState::Up } else { NodeState::Down } {
             return Err(format!("node {id} is {:?}", node.state));

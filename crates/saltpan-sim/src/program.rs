@@ -8,7 +8,7 @@ use futures::future::join_all;
 use saltpan_engine::{BeginRequest, Transaction, Urgency};
 use saltpan_proto::directory::LockOwner;
 use saltpan_proto::{ArrayListing, CatalogChange, Declared, Error, Result, TxnId, Version};
-use saltpan_runtime::fake::Chance;
+use saltpan_runtime::fake::SeededRng;
 use tokio::time::{sleep, timeout};
 
 use crate::arrays::{Array, Purpose, Slice, Tile};
@@ -63,7 +63,7 @@ async fn bloat_log(cluster: &Cluster, node: &Node) {
 pub struct Program {
     cluster: Arc<Cluster>,
     node: Node,
-    chance: Chance,
+    rng: SeededRng,
     /// The batch of which its transactions are parts.
     batch: Option<OpenBatch>,
 }
@@ -78,7 +78,7 @@ struct OpenBatch {
 
 impl Program {
     pub fn new(cluster: Arc<Cluster>, node: Node) -> Self {
-        Self { chance: cluster.world.chance(), cluster, node, batch: None }
+        Self { rng: cluster.world.rng(), cluster, node, batch: None }
     }
 
     async fn run(self, role: Role) {
@@ -88,15 +88,15 @@ impl Program {
             let (script, rest_ms) = match role {
                 Role::Pulse => (Script::plain(pulse), PULSE_REST_MS),
                 Role::Competitor => {
-                    (Script::draw(&self.chance), self.cluster.scenario.rest_ms.clone())
+                    (Script::draw(&self.rng), self.cluster.scenario.rest_ms.clone())
                 }
             };
             let may_batch = self.cluster.scenario.has_batches && matches!(role, Role::Competitor);
-            let _ = match may_batch && self.chance.percent(40) {
+            let _ = match may_batch && self.rng.percent(40) {
                 true => self.perform_batch(script.ending).await,
                 false => self.perform(script).await,
             };
-            sleep(self.chance.millis(rest_ms) + Duration::from_millis(1)).await;
+            sleep(self.rng.millis(rest_ms) + Duration::from_millis(1)).await;
         }
     }
 
@@ -110,7 +110,7 @@ impl Program {
             if self.cluster.is_winding_down() {
                 return;
             }
-            let _ = self.perform(Script::sweep(slab, &self.chance)).await;
+            let _ = self.perform(Script::sweep(slab, &self.rng)).await;
         }
     }
 
@@ -118,10 +118,10 @@ impl Program {
     async fn keep_snapshots(self) {
         let (engine, name) = (&self.node.engine, format!("of-node-{}", self.node.number));
         while !self.cluster.is_winding_down() {
-            let array = Array::ALL[self.chance.index(Array::ALL.len())];
+            let array = Array::ALL[self.rng.index(Array::ALL.len())];
             let create = CatalogChange::CreateSnapshot { name: name.clone(), prefix: array.name() };
             let _ = engine.catalog(&operator(), create).await;
-            sleep(self.chance.millis(1..10_000)).await;
+            sleep(self.rng.millis(1..10_000)).await;
             let _ = self.read_snapshot(&name, array).await;
             let delete = CatalogChange::DeleteSnapshot { name: name.clone() };
             let _ = engine.catalog(&operator(), delete).await;
@@ -159,7 +159,7 @@ impl Program {
         let is_alive = matches!(script.ending, Ending::Commit | Ending::Abort);
         if let Some(pause) = script.lingers.filter(|_| is_alive) {
             sleep(pause).await;
-            self.act(&record, &txn, Action::ReadAll(self.chance.index(script.tiles.len()))).await?;
+            self.act(&record, &txn, Action::ReadAll(self.rng.index(script.tiles.len()))).await?;
         }
         Ok(())
     }
@@ -171,15 +171,15 @@ impl Program {
             record.note_begun(self.node.engine.begin_batch(&operator(), record.owner()).await)?;
         let batch = Some(OpenBatch { place: record.index, id: txn.id(), version: txn.version() });
         let run_part = || {
-            let (script, cluster) = (Script::draw(&self.chance), self.cluster.clone());
+            let (script, cluster) = (Script::draw(&self.rng), self.cluster.clone());
             let part =
                 async move |node| Self { batch, ..Self::new(cluster, node) }.perform(script).await;
-            self.cluster.on_any(&self.chance, part)
+            self.cluster.on_any(&self.rng, part)
         };
-        for _ in 0..=self.chance.index(2) {
-            let round = join_all((0..=self.chance.index(3)).map(|_| run_part()));
-            let patience_ms = if self.chance.percent(15) { 0..100 } else { 0..8000 };
-            let _ = timeout(self.chance.millis(patience_ms), round).await;
+        for _ in 0..=self.rng.index(2) {
+            let round = join_all((0..=self.rng.index(3)).map(|_| run_part()));
+            let patience_ms = if self.rng.percent(15) { 0..100 } else { 0..8000 };
+            let _ = timeout(self.rng.millis(patience_ms), round).await;
         }
         self.end(&record, &txn, ending).await
     }
@@ -214,7 +214,7 @@ impl Program {
 
     async fn act(&self, record: &Record, txn: &Transaction, action: Action) -> Result<()> {
         let (all, part) =
-            (|range| 0..len_of(txn, range), |range| draw_part(&self.chance, len_of(txn, range)));
+            (|range| 0..len_of(txn, range), |range| draw_part(&self.rng, len_of(txn, range)));
         match action {
             Action::ReadAll(range) | Action::ReadAtSameVersion(range) => {
                 self.read(record, txn, range, all(range)).await
@@ -222,7 +222,7 @@ impl Program {
             Action::ReadPart(range) => self.read(record, txn, range, part(range)).await,
             Action::WriteAll(range) => self.write(record, txn, range, vec![all(range)]).await,
             Action::WriteParts(range) => {
-                let parts = (0..=self.chance.index(3)).map(|_| part(range)).collect();
+                let parts = (0..=self.rng.index(3)).map(|_| part(range)).collect();
                 self.write(record, txn, range, parts).await
             }
             Action::Clear(range) => {
@@ -240,7 +240,7 @@ impl Program {
         range: usize,
         bytes: Range<usize>,
     ) -> Result<()> {
-        let urgency = if self.chance.percent(70) { Urgency::Demand } else { Urgency::Ahead };
+        let urgency = if self.rng.percent(70) { Urgency::Demand } else { Urgency::Ahead };
         let reading = async {
             let plan = txn.plan(range, bytes.start as u64..bytes.end as u64).await?;
             // Not zeros, so that a byte which the read forgets to fill shows.
@@ -262,10 +262,8 @@ impl Program {
         range: usize,
         parts: Vec<Range<usize>>,
     ) -> Result<()> {
-        let parts: Vec<_> = parts
-            .into_iter()
-            .map(|part| (part.start, draw_bytes(&self.chance, part.len())))
-            .collect();
+        let parts: Vec<_> =
+            parts.into_iter().map(|part| (part.start, draw_bytes(&self.rng, part.len()))).collect();
         let runs: Vec<_> =
             parts.iter().map(|(offset, bytes)| (*offset as u64, &bytes[..])).collect();
         txn.write(range, &runs).await?;

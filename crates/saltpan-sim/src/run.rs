@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltpan_proto::{ArrayId, ArraySpec, CatalogChange, Error};
-use saltpan_runtime::fake::{Chance, World};
+use saltpan_runtime::fake::{SeededRng, World};
 
 use crate::arrays::Array;
 use crate::cluster::{Cluster, Node, Programs, operator};
@@ -47,8 +47,8 @@ async fn simulate(
     nodes: Option<usize>,
     world: World,
 ) -> (History, Result<(), Violation>) {
-    let chance = world.chance();
-    let mut scenario = Scenario::draw(seed, &chance);
+    let rng = world.rng();
+    let mut scenario = Scenario::draw(seed, &rng);
     if let Some(nodes) = nodes {
         scenario = scenario.grown_to(nodes);
     }
@@ -56,7 +56,7 @@ async fn simulate(
     let programs: Programs = |cluster, node| Box::pin(program::start_all(cluster, node));
     let cluster = Stopping(Cluster::new(&world, scenario, programs));
     let ending = async {
-        set_up(&cluster.0, &chance).await?;
+        set_up(&cluster.0, &rng).await?;
         world.spawn(arbiter::run(cluster.0.clone()));
         Nemesis::new(&cluster.0).run().await?;
         finale::run(&cluster.0).await
@@ -84,14 +84,14 @@ impl Drop for Stopping {
     }
 }
 
-async fn set_up(cluster: &Arc<Cluster>, chance: &Chance) -> Result<(), Violation> {
+async fn set_up(cluster: &Arc<Cluster>, rng: &SeededRng) -> Result<(), Violation> {
     cluster.found().await;
     cluster.numbers().for_each(|node| cluster.start(node));
-    health::await_protection(cluster, chance).await?;
+    health::await_protection(cluster, rng).await?;
     let mut ids = Vec::new();
     for array in Array::ALL {
         let spec = array.spec(cluster.scenario.nodes);
-        match cluster.on_any(chance, |node| create(node, spec)).await {
+        match cluster.on_any(rng, |node| create(node, spec)).await {
             Some(Ok(id)) => ids.push(id),
             other => return Promise::Progress.broken(format!("creating {array:?} gave {other:?}")),
         }

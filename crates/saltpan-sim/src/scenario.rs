@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use saltpan_engine::LayoutPolicy;
-use saltpan_runtime::fake::Chance;
+use saltpan_runtime::fake::SeededRng;
 
 /// As many as the largest pool that a seed draws.
 const MOST_COMPETING: usize = 9;
@@ -49,24 +49,21 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn draw(seed: u64, chance: &Chance) -> Self {
-        let nodes = if chance.percent(8) {
-            1 + chance.index(4)
-        } else {
-            [5, 5, 6, 7, 7, 8, 8, 9][chance.index(8)]
-        };
-        let shard_bytes = [8, 16, 32, 96][chance.index(4)] << 10;
+    pub fn draw(seed: u64, rng: &SeededRng) -> Self {
+        let nodes =
+            if rng.percent(8) { 1 + rng.index(4) } else { [5, 5, 6, 7, 7, 8, 8, 9][rng.index(8)] };
+        let shard_bytes = [8, 16, 32, 96][rng.index(4)] << 10;
         let drawn = Self {
             nodes,
-            domains: if nodes > 6 && chance.percent(25) { 6 } else { nodes },
+            domains: if nodes > 6 && rng.percent(25) { 6 } else { nodes },
             layout: LayoutPolicy::Striped,
-            data_shards: [1, 2, 3, 6, 6][chance.index(5)],
+            data_shards: [1, 2, 3, 6, 6][rng.index(5)],
             shard_bytes,
             least_coded_bytes: shard_bytes / 2,
-            network_delay_ms: 0..[2, 3, 12][chance.index(3)],
-            disk_latency_ms: 0..[2, 3, 20][chance.index(3)],
-            programs_per_node: 1 + chance.index(2),
-            rest_ms: 0..[600, 2000, 6000][chance.index(3)],
+            network_delay_ms: 0..[2, 3, 12][rng.index(3)],
+            disk_latency_ms: 0..[2, 3, 20][rng.index(3)],
+            programs_per_node: 1 + rng.index(2),
+            rest_ms: 0..[600, 2000, 6000][rng.index(3)],
             // Taken from the seed, not drawn, so that seeds which once failed keep their other draws.
             bloats_log: seed % 5 == 2,
             has_rarities: seed % 10 == 1,
@@ -74,22 +71,22 @@ impl Scenario {
             has_file_faults: seed >= FIRST_FILE_FAULT_SEED && seed.is_multiple_of(2),
             has_batches: seed >= FIRST_BATCH_SEED,
             has_sweeps: false,
-            episodes: 2 + chance.index(3),
-            ends_in_ruin: chance.percent(10),
+            episodes: 2 + rng.index(3),
+            ends_in_ruin: rng.percent(10),
         };
-        if seed < FIRST_LOCAL_LAYOUT_SEED { drawn } else { drawn.with_local_layout(chance) }
+        if seed < FIRST_LOCAL_LAYOUT_SEED { drawn } else { drawn.with_local_layout(rng) }
     }
 
     /// A node's slab then makes several full extents in each sweep.
-    fn with_local_layout(self, chance: &Chance) -> Self {
-        let shard_bytes = [4, 4, 8][chance.index(3)] << 10;
+    fn with_local_layout(self, rng: &SeededRng) -> Self {
+        let shard_bytes = [4, 4, 8][rng.index(3)] << 10;
         Self {
-            layout: [LayoutPolicy::Local, LayoutPolicy::Auto, LayoutPolicy::Auto][chance.index(3)],
-            data_shards: [2, 3, 6, 6][chance.index(4)],
+            layout: [LayoutPolicy::Local, LayoutPolicy::Auto, LayoutPolicy::Auto][rng.index(3)],
+            data_shards: [2, 3, 6, 6][rng.index(4)],
             shard_bytes,
             least_coded_bytes: shard_bytes / 2,
             has_sweeps: true,
-            has_batches: chance.percent(40),
+            has_batches: rng.percent(40),
             ..self
         }
     }

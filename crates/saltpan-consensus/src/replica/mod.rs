@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raft::prelude::{Entry, Message, MessageType};
-use saltpan_directory::Steward;
+use saltpan_directory::Scheduler;
 use saltpan_proto::directory::Answer;
 use saltpan_proto::{Incarnation, codec};
 use tokio::sync::mpsc;
@@ -242,8 +242,8 @@ impl Replica {
         }
         if let Some(leader) = self.leadership.as_mut().filter(|_| self.state.applied.term == term) {
             leader
-                .steward
-                .get_or_insert_with(|| Steward::new(self.cx.now(), &self.state.directory));
+                .scheduler
+                .get_or_insert_with(|| Scheduler::new(self.cx.now(), &self.state.directory));
         }
     }
 
@@ -258,11 +258,11 @@ impl Replica {
         self.drive_raft();
         let Self { cx, raft, state, writer, leadership, .. } = self;
         leadership.iter_mut().for_each(|leader| leader.watermarks.release(cx, raft, state));
-        let steward = leadership.as_ref().and_then(|leader| leader.steward.as_ref());
+        let scheduler = leadership.as_ref().and_then(|leader| leader.scheduler.as_ref());
         self.queries.answer_some(cx, raft.activity() == Activity::Leaderless, |query| {
             let mut answer = state.directory.query(query);
-            if let (Ok(Answer::Status(status)), Some(steward)) = (&mut answer, steward) {
-                steward.annotate(&state.directory, status);
+            if let (Ok(Answer::Status(status)), Some(scheduler)) = (&mut answer, scheduler) {
+                scheduler.annotate(&state.directory, status);
             }
             answer
         });

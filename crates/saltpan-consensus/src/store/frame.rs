@@ -22,14 +22,14 @@ pub(crate) enum Kind {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Frame {
+pub(crate) struct LogRecord {
     pub kind: Kind,
     /// Files are reused. This tells their present frames from earlier ones.
     pub generation: u64,
     pub payload: Bytes,
 }
 
-impl Frame {
+impl LogRecord {
     /// How much of the file it takes.
     pub fn size_bytes(&self) -> usize {
         (HEADER_BYTES + self.payload.len()).next_multiple_of(PAGE_BYTES)

@@ -21,7 +21,7 @@ use saltpan_runtime::{Buffer, Disk, File, Tampering};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use contents::{Batch, Contents, HardState, RaftSnapshot, position_of, voter_set_in};
-use frame::{Frame, HEADER_BYTES, Kind};
+use frame::{HEADER_BYTES, Kind, LogRecord};
 pub(crate) use recover::{Recovered, recover};
 
 use crate::Position;
@@ -148,7 +148,7 @@ impl Store {
     /// after an error the store must not be used.
     pub fn append(&mut self, batch: &Batch) -> BoxFuture<'static, io::Result<()>> {
         let Cursor { file, generation, offset, .. } = self.cursor;
-        let frame = Frame { kind: Kind::Batch, generation, payload: codec::encode(batch) };
+        let frame = LogRecord { kind: Kind::Batch, generation, payload: codec::encode(batch) };
         let bytes = frame.encode(offset, self.pool);
         self.cursor.offset += bytes.len() as u64;
         self.cursor.carried_to.get_or_insert(self.cursor.offset);
@@ -174,7 +174,7 @@ impl Store {
             let frames = parts.map(|part| (Kind::SnapshotPart, part));
             let mut offset = 0;
             for (kind, payload) in [(Kind::SnapshotHead, head)].into_iter().chain(frames) {
-                let bytes = Frame { kind, generation, payload }.encode(offset, pool);
+                let bytes = LogRecord { kind, generation, payload }.encode(offset, pool);
                 let size_bytes = bytes.len() as u64;
                 files[file].write_at(offset, vec![bytes]).await?;
                 offset += size_bytes;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use saltpan_proto::{PoolId, codec};
 use saltpan_runtime::Disk;
 
-use super::frame::{Frame, Kind, PAGE_BYTES};
+use super::frame::{Kind, LogRecord, PAGE_BYTES};
 use super::{Contents, FILES, RaftSnapshot, SnapshotHead, StoreError, read_if_present};
 
 /// What the files hold.
@@ -56,8 +56,8 @@ fn scan(file: &Bytes, pool: PoolId) -> Result<Scan, StoreError> {
     let mut frames = Vec::new();
     let mut offset = 0;
     while offset < file.len() {
-        let frame = Frame::parse(file, offset, pool)?;
-        let size_bytes = frame.as_ref().map_or(PAGE_BYTES, Frame::size_bytes);
+        let frame = LogRecord::parse(file, offset, pool)?;
+        let size_bytes = frame.as_ref().map_or(PAGE_BYTES, LogRecord::size_bytes);
         frames.extend(frame.map(|frame| (offset, frame)));
         offset += size_bytes;
     }
@@ -88,7 +88,7 @@ fn scan(file: &Bytes, pool: PoolId) -> Result<Scan, StoreError> {
     Ok(scan)
 }
 
-fn read_snapshot(frames: &mut impl Iterator<Item = (usize, Frame)>) -> Option<RaftSnapshot> {
+fn read_snapshot(frames: &mut impl Iterator<Item = (usize, LogRecord)>) -> Option<RaftSnapshot> {
     let mut next = |kind| frames.next().map(|(_, frame)| frame).filter(|frame| frame.kind == kind);
     let head: SnapshotHead = codec::decode(&next(Kind::SnapshotHead)?.payload).ok()?;
     let parts: Option<Vec<Bytes>> =

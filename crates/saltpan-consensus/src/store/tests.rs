@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use raft::prelude::Entry;
 use saltpan_proto::NodeId;
-use saltpan_runtime::fake::{Chance, FakeDisk, World};
+use saltpan_runtime::fake::{FakeDisk, SeededRng, World};
 
 use super::frame::PAGE_BYTES;
 use super::*;
@@ -13,7 +13,7 @@ const POOL: PoolId = PoolId(7);
 /// A store, and every state that it has acknowledged.
 struct History {
     store: Store,
-    chance: Chance,
+    rng: SeededRng,
     states: Vec<Contents>,
 }
 
@@ -24,7 +24,7 @@ impl History {
         let first =
             Contents::starting_at(RaftSnapshot { position, voter_set, directory: "first".into() });
         let store = Store::create(disk, POOL, &Recovered::default(), &first).await.unwrap();
-        let mut history = Self { store, chance: world.chance(), states: vec![first] };
+        let mut history = Self { store, rng: world.rng(), states: vec![first] };
         for _ in 0..steps {
             let (next, write) = history.start_step().await;
             write.await.unwrap();
@@ -34,7 +34,7 @@ impl History {
     }
 
     fn bytes(&self) -> Bytes {
-        vec![self.chance.bits() as u8; self.chance.index(3 * PAGE_BYTES)].into()
+        vec![self.rng.bits() as u8; self.rng.index(3 * PAGE_BYTES)].into()
     }
 
     /// Appends, overwrites the uncommitted tail, or moves to a new snapshot.
@@ -42,7 +42,7 @@ impl History {
         let mut next = self.states.last().unwrap().clone();
         next.hard_state.term += 1;
         let mut kept = 0;
-        if self.chance.percent(20) {
+        if self.rng.percent(20) {
             let (position, in_snapshot) = (next.committed(), next.committed_entries().len());
             next.entries.drain(..in_snapshot);
             (next.snapshot.position, next.snapshot.directory) = (position, self.bytes());
@@ -50,14 +50,13 @@ impl History {
             self.store.switch(cursor);
         } else {
             let committed = next.committed_entries().len();
-            kept = committed + self.chance.index(next.entries.len() - committed + 1);
+            kept = committed + self.rng.index(next.entries.len() - committed + 1);
             next.entries.truncate(kept);
-            for _ in 0..=self.chance.index(3) {
+            for _ in 0..=self.rng.index(3) {
                 let (term, index) = (next.hard_state.term, next.last().index + 1);
                 next.entries.push(Entry { term, index, data: self.bytes(), ..Entry::default() });
             }
-            next.hard_state.commit =
-                self.chance.within(next.hard_state.commit..next.last().index + 1);
+            next.hard_state.commit = self.rng.within(next.hard_state.commit..next.last().index + 1);
         }
         let write = self.store.append(&Batch::new(next.hard_state, &next.entries[kept..]));
         (next, write)
@@ -73,7 +72,7 @@ proptest! {
             let (disk, host) = (FakeDisk::new(&world), world.boot());
             let mut history = History::write(&world, &*disk.mount(&host), steps).await;
             let (next, write) = history.start_step().await;
-            let _ = tokio::time::timeout(history.chance.millis(0..4), write).await;
+            let _ = tokio::time::timeout(history.rng.millis(0..4), write).await;
             host.kill();
             disk.cut_power();
             let found = recover(&*disk.mount(&world.boot()), POOL).await.unwrap().contents.unwrap();
@@ -102,9 +101,9 @@ proptest! {
         World::run(seed, async |world| {
             let disk = FakeDisk::new(&world);
             let files = disk.mount(&world.boot());
-            let History { states, chance, .. } = History::write(&world, &*files, 12).await;
-            (0..chance.index(8)).for_each(|_| drop(disk.flip_bit(|_| true)));
-            disk.truncate(FILES[chance.index(2)], chance.within(0..200_000));
+            let History { states, rng, .. } = History::write(&world, &*files, 12).await;
+            (0..rng.index(8)).for_each(|_| drop(disk.flip_bit(|_| true)));
+            disk.truncate(FILES[rng.index(2)], rng.within(0..200_000));
             let mut recovered = recover(&*files, POOL).await.unwrap();
             let Some(mut found) = recovered.contents.take() else { return };
             Store::create(&*files, POOL, &recovered, &found).await.unwrap();
@@ -116,15 +115,15 @@ proptest! {
 
     #[test]
     fn a_frame_is_read_only_intact_and_in_its_place(payload: Vec<u8>, at: prop::sample::Index, bit in 0..8u8) {
-        let frame = Frame { kind: Kind::Batch, generation: 3, payload: payload.into() };
+        let frame = LogRecord { kind: Kind::Batch, generation: 3, payload: payload.into() };
         let bytes = frame.encode(0, POOL);
-        prop_assert_eq!(Frame::parse(&bytes, 0, POOL).unwrap(), Some(frame.clone()));
-        prop_assert!(Frame::parse(&bytes, 0, PoolId(8)).is_err());
+        prop_assert_eq!(LogRecord::parse(&bytes, 0, POOL).unwrap(), Some(frame.clone()));
+        prop_assert!(LogRecord::parse(&bytes, 0, PoolId(8)).is_err());
         let moved = [&bytes[..], &bytes[..]].concat().into();
-        prop_assert_eq!(Frame::parse(&moved, bytes.len(), POOL).unwrap(), None);
+        prop_assert_eq!(LogRecord::parse(&moved, bytes.len(), POOL).unwrap(), None);
         let (at, mut flipped) = (at.index(HEADER_BYTES + frame.payload.len()), bytes.to_vec());
         flipped[at] ^= 1 << bit;
-        prop_assert_eq!(Frame::parse(&flipped.into(), 0, POOL).unwrap(), None);
-        prop_assert_eq!(Frame::parse(&bytes.slice(..at), 0, POOL).unwrap(), None);
+        prop_assert_eq!(LogRecord::parse(&flipped.into(), 0, POOL).unwrap(), None);
+        prop_assert_eq!(LogRecord::parse(&bytes.slice(..at), 0, POOL).unwrap(), None);
     }
 }

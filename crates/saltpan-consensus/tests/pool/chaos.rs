@@ -7,8 +7,8 @@ use crate::harness::{Pool, address, for_seeds, seconds};
 
 /// Something that harms no disk.
 fn disturb(pool: &mut Pool, node: usize) {
-    let other = address(pool.chance.index(pool.nodes.len()));
-    let kind = pool.chance.index(10);
+    let other = address(pool.rng.index(pool.nodes.len()));
+    let kind = pool.rng.index(10);
     pool.note(format_args!("fault {kind} on {node}, with {other}"));
     let (host, network) = (&pool.nodes[node].host, &pool.network);
     match kind {
@@ -19,7 +19,7 @@ fn disturb(pool: &mut Pool, node: usize) {
         5 => network.isolate(&address(node)),
         6 if other != address(node) => network.cut_one_way(&address(node), &other),
         7 if other != address(node) => network.cut_one_way(&other, &address(node)),
-        8 => host.jump_clock(pool.chance.millis(0..100_000)),
+        8 => host.jump_clock(pool.rng.millis(0..100_000)),
         _ => {
             let bad = Conditions { delay_ms: 0..150, stall_percent: 10, break_percent: 5 };
             network.set_conditions_at(&address(node), Some(bad));
@@ -29,7 +29,7 @@ fn disturb(pool: &mut Pool, node: usize) {
 
 fn harm_disk(pool: &mut Pool, node: usize, old: &DiskImage) {
     pool.cut_power(&[node]);
-    let (disk, kind) = (&pool.nodes[node].disk, pool.chance.index(4));
+    let (disk, kind) = (&pool.nodes[node].disk, pool.rng.index(4));
     pool.note(format_args!("harm {kind} to the disk of {node}"));
     match kind {
         0 => disk.wipe(),
@@ -55,20 +55,20 @@ async fn mend(pool: &mut Pool) {
 
 /// The leader as often as anyone else.
 fn target(pool: &Pool) -> usize {
-    pool.leader().filter(|_| pool.chance.percent(40)).unwrap_or(pool.chance.index(pool.nodes.len()))
+    pool.leader().filter(|_| pool.rng.percent(40)).unwrap_or(pool.rng.index(pool.nodes.len()))
 }
 
 async fn any_faults_on_sound_disks(world: World) -> Vec<String> {
-    let size = [2, 3, 5, 5, 8, 8][world.chance().index(6)];
+    let size = [2, 3, 5, 5, 8, 8][world.rng().index(6)];
     let mut pool = Pool::up(world, size).await;
     for _ in 0..3 {
         for _ in 0..12 {
             let node = target(&pool);
             disturb(&mut pool, node);
-            if pool.chance.percent(20) {
+            if pool.rng.percent(20) {
                 pool.network.heal();
             }
-            sleep(pool.chance.millis(0..1500)).await;
+            sleep(pool.rng.millis(0..1500)).await;
         }
         mend(&mut pool).await;
     }
@@ -88,24 +88,24 @@ fn a_seed_replays_exactly() {
 #[test]
 fn hazard_2_two_nodes_suffer_anything_while_any_others_restart() {
     for_seeds(0..24, async |world| {
-        let size = [5, 6, 8][world.chance().index(3)];
+        let size = [5, 6, 8][world.rng().index(3)];
         let mut pool = Pool::up(world, size).await;
         let mut old: Vec<_> = pool.nodes.iter().map(|node| vec![node.disk.copy()]).collect();
         for _ in 0..3 {
             let first = target(&pool);
             let victims = [first, pool.choose(1, pool.all_but(&[first]))[0]];
             for _ in 0..10 {
-                let victim = victims[pool.chance.index(2)];
+                let victim = victims[pool.rng.index(2)];
                 old[victim].push(pool.nodes[victim].disk.copy());
-                sleep(pool.chance.millis(0..1500)).await;
-                match pool.chance.index(5) {
+                sleep(pool.rng.millis(0..1500)).await;
+                match pool.rng.index(5) {
                     0 | 1 => disturb(&mut pool, victim),
                     2 | 3 => {
-                        let image = pool.chance.pick(&old[victim]).unwrap();
+                        let image = pool.rng.pick(&old[victim]).unwrap();
                         harm_disk(&mut pool, victim, image);
                     }
                     _ => {
-                        let restarted = pool.choose(1 + pool.chance.index(size), pool.all());
+                        let restarted = pool.choose(1 + pool.rng.index(size), pool.all());
                         pool.cut_power(&restarted);
                         pool.start_all(restarted).await;
                     }

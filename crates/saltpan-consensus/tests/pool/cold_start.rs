@@ -42,16 +42,16 @@ fn a_pool_of_any_size_comes_back_from_a_power_cut() {
 #[test]
 fn hazard_2_it_comes_back_from_a_power_cut_with_two_voters_wiped_old_damaged_or_gone() {
     for_seeds(0..48, async |world| {
-        let size = [5, 6, 8][world.chance().index(3)];
+        let size = [5, 6, 8][world.rng().index(3)];
         let mut pool = Pool::up(world, size).await;
         let old = copy_disks(&pool);
-        sleep(pool.chance.millis(0..2000)).await;
+        sleep(pool.rng.millis(0..2000)).await;
         let victims = pool.choose(2, pool.voters());
         pool.cut_power(&pool.all());
         let mut gone = Vec::new();
         for victim in victims {
             let disk = &pool.nodes[victim].disk;
-            match pool.chance.index(4) {
+            match pool.rng.index(4) {
                 0 => disk.wipe(),
                 1 => disk.roll_back(&old[victim]),
                 2 => (0..3).for_each(|_| drop(disk.flip_bit(|_| true))),
@@ -59,9 +59,9 @@ fn hazard_2_it_comes_back_from_a_power_cut_with_two_voters_wiped_old_damaged_or_
             }
         }
         // It may crash again at any point of its recovery.
-        for _ in 0..pool.chance.index(4) {
+        for _ in 0..pool.rng.index(4) {
             pool.start_all(pool.all_but(&gone)).await;
-            sleep(pool.chance.millis(0..5000)).await;
+            sleep(pool.rng.millis(0..5000)).await;
             pool.cut_power(&pool.all());
         }
         pool.start_all(pool.all_but(&gone)).await;
@@ -81,7 +81,7 @@ fn hazard_2_it_comes_back_from_a_power_cut_with_two_voters_wiped_old_damaged_or_
 fn it_comes_back_from_a_power_cut_while_it_grows() {
     for_seeds(0..32, async |world| {
         let mut pool = Pool::found(world, 8, 8).await;
-        sleep(pool.chance.millis(0..900)).await;
+        sleep(pool.rng.millis(0..900)).await;
         pool.cut_power(&pool.all());
         pool.start_all(pool.all()).await;
         pool.await_health(seconds(10)).await;
@@ -110,7 +110,7 @@ fn it_comes_back_from_a_power_cut_in_the_middle_of_replacing_a_voter() {
         let has_log = |&node: &usize| pool.nodes[node].disk.files().len() > 2;
         let has_learner = || pool.all_but(&before).iter().any(has_log);
         pool.await_that(seconds(10), "a learner is added", has_learner).await;
-        sleep(pool.chance.millis(0..300)).await;
+        sleep(pool.rng.millis(0..300)).await;
         pool.cut_power(&pool.all());
         pool.nodes[lost[1]].disk.wipe();
         pool.start_all(pool.all_but(&lost[..1])).await;
@@ -125,7 +125,7 @@ fn most_voters_restart_while_the_rest_run() {
         for count in [3, 4, 5] {
             let victims = pool.choose(count, pool.voters());
             pool.cut_power(&victims);
-            sleep(pool.chance.millis(0..4000)).await;
+            sleep(pool.rng.millis(0..4000)).await;
             pool.start_all(victims).await;
             pool.await_health(seconds(10)).await;
         }
@@ -166,7 +166,7 @@ fn hazard_2_two_old_disks_do_not_outvote_the_one_that_has_a_commit() {
         let mut pool = Pool::up(world, 5).await;
         let holder = hide_commits(&mut pool).await;
         pool.start_all(pool.all_but(&[holder])).await;
-        sleep(pool.chance.millis(0..2000)).await;
+        sleep(pool.rng.millis(0..2000)).await;
         pool.start(holder);
         pool.await_health(seconds(10)).await;
     });
@@ -214,7 +214,7 @@ async fn hide_a_commit_at_once(pool: &mut Pool) -> usize {
     pool.cut_power(&voters[..2]);
     pool.write(voters[4], seconds(1) / 2).await.unwrap();
     pool.cut_power(&pool.all());
-    let old = if pool.chance.percent(75) { quiet } else { old };
+    let old = if pool.rng.percent(75) { quiet } else { old };
     voters[2..4].iter().for_each(|&voter| pool.nodes[voter].disk.roll_back(&old[voter]));
     voters[4]
 }
@@ -222,7 +222,7 @@ async fn hide_a_commit_at_once(pool: &mut Pool) -> usize {
 #[test]
 fn hazard_2_a_power_cut_at_the_moment_of_the_acknowledgement_hides_no_commit() {
     for_seeds(0..40, async |world| {
-        let size = [6, 7, 8, 10, 24][world.chance().index(5)];
+        let size = [6, 7, 8, 10, 24][world.rng().index(5)];
         let mut pool = Pool::up(world, size).await;
         let witnesses = pool.all_but(&pool.voters());
         let holder = hide_a_commit_at_once(&mut pool).await;
@@ -252,7 +252,7 @@ fn a_commit_waits_only_so_long_for_witnesses_that_do_not_answer() {
 fn hazard_2_five_nodes_hide_no_commit_though_nothing_gives_the_old_disks_away() {
     for_seeds(0..16, async |world| {
         let mut pool = Pool::up(world, 5).await;
-        let (voters, are_frozen) = (pool.choose(5, pool.voters()), pool.chance.percent(50));
+        let (voters, are_frozen) = (pool.choose(5, pool.voters()), pool.rng.percent(50));
         let ([away @ .., old_a, old_b, holder], old) = (&voters[..], copy_disks(&pool)) else {
             panic!("there are five voters")
         };
@@ -286,7 +286,7 @@ fn a_pool_of_five_goes_on_when_one_of_three_stopped_voters_returns() {
         let mut pool = Pool::up(world, 5).await;
         let stopped = pool.choose(3, pool.all());
         pool.cut_power(&stopped);
-        sleep(pool.chance.millis(0..6000)).await;
+        sleep(pool.rng.millis(0..6000)).await;
         pool.start(stopped[0]);
         pool.await_health(seconds(15)).await;
     });

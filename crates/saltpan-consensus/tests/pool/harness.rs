@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use saltpan_consensus::{Config, Control, Freshness};
 use saltpan_proto::directory::{Answer, Query};
 use saltpan_proto::{ArrayListing, NodeId, PoolId, VOTERS};
-use saltpan_runtime::fake::{Chance, FakeDisk, FakeHost, FakeNetwork, World};
+use saltpan_runtime::fake::{FakeDisk, FakeHost, FakeNetwork, SeededRng, World};
 use tokio::time::sleep;
 use tracing_subscriber::EnvFilter;
 
@@ -47,7 +47,7 @@ pub struct Node {
 
 pub struct Pool {
     pub world: World,
-    pub chance: Chance,
+    pub rng: SeededRng,
     pub network: FakeNetwork,
     pub nodes: Vec<Node>,
     pub ledger: Arc<Mutex<Ledger>>,
@@ -60,7 +60,7 @@ impl Pool {
     pub async fn up(world: World, size: usize) -> Self {
         let pool = Self::found(world, size, size).await;
         pool.await_health(seconds(5)).await;
-        sleep(pool.chance.millis(200..1000)).await;
+        sleep(pool.rng.millis(200..1000)).await;
         pool
     }
 
@@ -68,8 +68,8 @@ impl Pool {
         let node =
             |_| Node { disk: FakeDisk::new(&world), host: world.boot(), agent: Arc::default() };
         let nodes: Vec<Node> = (0..size).map(node).collect();
-        let (chance, network) = (world.chance(), FakeNetwork::new(&world));
-        let mut pool = Self { world, chance, network, nodes, ledger: Arc::default(), domains };
+        let (rng, network) = (world.rng(), FakeNetwork::new(&world));
+        let mut pool = Self { world, rng, network, nodes, ledger: Arc::default(), domains };
         let founder = &pool.nodes[0];
         saltpan_consensus::found(founder.disk.mount(&founder.host), &pool.config(0)).await.unwrap();
         pool.all().into_iter().for_each(|node| pool.start(node));
@@ -105,7 +105,7 @@ impl Pool {
     pub async fn start_all(&mut self, nodes: Vec<usize>) {
         for node in self.choose(nodes.len(), nodes) {
             self.start(node);
-            sleep(self.chance.millis(0..100)).await;
+            sleep(self.rng.millis(0..100)).await;
         }
     }
 
@@ -138,9 +138,7 @@ impl Pool {
     }
 
     pub fn choose(&self, count: usize, mut from: Vec<usize>) -> Vec<usize> {
-        (0..count.min(from.len()))
-            .map(|_| from.swap_remove(self.chance.index(from.len())))
-            .collect()
+        (0..count.min(from.len())).map(|_| from.swap_remove(self.rng.index(from.len()))).collect()
     }
 
     pub fn agent(&self, node: usize) -> Option<Agent> {

@@ -231,7 +231,7 @@ fn a_watch_returns_as_soon_as_its_answer_changes() {
     for_seeds(0..8, async |world| {
         let pool = Pool::up(world, 8).await;
         let name = pool.write(0, seconds(1)).await.unwrap();
-        let waited = pool.on(pool.chance.index(8), async move |agent| {
+        let waited = pool.on(pool.rng.index(8), async move |agent| {
             let control = &agent.control;
             let answer = control.ask(Query::Array { name }, Freshness::Newest, seconds(1)).await;
             let Ok(Answer::Array(array)) = answer else { panic!("{answer:?}") };
@@ -383,11 +383,11 @@ fn a_disk_is_founded_once_and_serves_no_other_pool() {
 #[test]
 fn with_any_two_nodes_down_no_commit_waits_long_for_a_witness() {
     for_seeds(0..32, async |world| {
-        let size = 5 + world.chance().index(4);
+        let size = 5 + world.rng().index(4);
         let pool = Pool::up(world, size).await;
         let leader = pool.leader().unwrap();
         for node in pool.choose(2, pool.all_but(&[leader])) {
-            if pool.chance.percent(50) { pool.nodes[node].host.pause() } else { pool.kill(node) }
+            if pool.rng.percent(50) { pool.nodes[node].host.pause() } else { pool.kill(node) }
         }
         // Until the two have lost their leases, and their seats have been filled.
         let end = pool.world.now() + seconds(10);

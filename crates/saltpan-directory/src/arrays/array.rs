@@ -9,7 +9,7 @@ use saltpan_proto::{
 use serde::{Deserialize, Serialize};
 
 use super::map::VersionedMap;
-use crate::budget::Budget;
+use crate::budget::StepBudget;
 use crate::footprint::{ENTRY_BYTES, weight_of_array};
 use crate::series::SeriesTable;
 use crate::usage::{Account, Cost, Payer};
@@ -19,7 +19,7 @@ const FOR_EVER: Version = Version(u64::MAX);
 const MAX_HIDDEN: usize = 32;
 
 /// The starts of epochs that have ended, each with a user who keeps it.
-pub(super) type Keepers = BTreeSet<(Version, Payer)>;
+pub(super) type Pinners = BTreeSet<(Version, Payer)>;
 
 /// The versions from one change of an array until the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +52,7 @@ pub(crate) struct Array {
     /// The versions at which named snapshots hold it, each with the snapshot's owner.
     pub snapshots: BTreeMap<Version, u32>,
     /// Who kept which of its old epochs at the last collection.
-    keepers: Keepers,
+    pinners: Pinners,
     /// A segment outlasts every epoch that sees it, so a version is whole if its epoch is here.
     epochs: BTreeMap<Version, Epoch>,
 }
@@ -73,7 +73,7 @@ impl Array {
             hidden: VecDeque::new(),
             purged_at: Version(0),
             snapshots: BTreeMap::new(),
-            keepers: Keepers::new(),
+            pinners: Pinners::new(),
             epochs: BTreeMap::from([(version, epoch)]),
         }
     }
@@ -232,7 +232,7 @@ impl Array {
     }
 
     /// Who keeps old epochs, given the versions that each user has pinned.
-    pub(super) fn find_keepers(&self, pins: impl Iterator<Item = (Version, Payer)>) -> Keepers {
+    pub(super) fn find_pinners(&self, pins: impl Iterator<Item = (Version, Payer)>) -> Pinners {
         let snapshots = self.snapshots.iter().map(|(&at, &uid)| (at, (uid, Account::Snapshots)));
         let keep = |(version, payer)| {
             self.epoch(version).filter(|it| it.until != FOR_EVER).map(|it| (it.from, payer))
@@ -240,13 +240,13 @@ impl Array {
         pins.chain(snapshots).filter_map(keep).collect()
     }
 
-    pub(super) fn keepers(&self) -> &Keepers {
-        &self.keepers
+    pub(super) fn pinners(&self) -> &Pinners {
+        &self.pinners
     }
 
     /// The starts of the old epochs that a user's readers keep.
     pub fn epochs_pinned_by(&self, uid: u32) -> impl Iterator<Item = Version> + Clone {
-        self.keepers.iter().filter(move |it| it.1 == (uid, Account::Pins)).map(|it| it.0)
+        self.pinners.iter().filter(move |it| it.1 == (uid, Account::Pins)).map(|it| it.0)
     }
 
     /// The memory that it takes besides its map entries and series.
@@ -260,24 +260,24 @@ impl Array {
 
     /// What its owner pays for.
     pub(super) fn owners_cost(&self) -> Cost {
-        let is_kept_for_others = self.is_deleted() && !self.keepers.is_empty();
+        let is_kept_for_others = self.is_deleted() && !self.pinners.is_empty();
         let description_bytes = if is_kept_for_others { 0 } else { self.description_bytes() };
         let memory_bytes = description_bytes + self.map.unparked_memory_bytes();
         Cost { memory_bytes, data_bytes: self.map.live.bytes(), flash_bytes: 0 }
     }
 
     /// What its old versions cost those who keep them. Bytes that many versions share are charged
-    /// to the keepers of the oldest and the newest of those: the ones in between add nothing.
-    pub(super) fn keepers_costs(&self) -> BTreeMap<Payer, Cost> {
+    /// to the pinners of the oldest and the newest of those: the ones in between add nothing.
+    pub(super) fn pinners_costs(&self) -> BTreeMap<Payer, Cost> {
         let description_bytes = if self.is_deleted() { self.description_bytes() } else { 0 };
         let base = Cost { memory_bytes: description_bytes, ..Cost::default() };
-        let mut costs: BTreeMap<_, _> = self.keepers.iter().map(|&(_, it)| (it, base)).collect();
-        let keepers_of = |from: Version| {
+        let mut costs: BTreeMap<_, _> = self.pinners.iter().map(|&(_, it)| (it, base)).collect();
+        let pinners_of = |from: Version| {
             let all = (from, (0, Account::Arrays))..=(from, (u32::MAX, Account::Batches));
-            self.keepers.range(all).map(|&(_, payer)| payer)
+            self.pinners.range(all).map(|&(_, payer)| payer)
         };
         for (ends, cost) in self.map.retired.parked() {
-            for payer in ends.into_iter().flat_map(keepers_of).collect::<BTreeSet<_>>() {
+            for payer in ends.into_iter().flat_map(pinners_of).collect::<BTreeSet<_>>() {
                 costs.entry(payer).and_modify(|sum| *sum = *sum + cost);
             }
         }
@@ -302,7 +302,7 @@ impl Array {
         &self,
         horizon: Version,
         held: &BTreeSet<Version>,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> bool {
         budget.try_spend(self.steps_to_collect(held));
         self.map.retired.next_death().is_some_and(|died| died <= self.passed_by(horizon))
@@ -314,11 +314,11 @@ impl Array {
         &mut self,
         horizon: Version,
         held: &BTreeSet<Version>,
-        keepers: Keepers,
+        pinners: Pinners,
         series: &mut SeriesTable,
-        budget: &Budget,
+        budget: &StepBudget,
     ) {
-        self.keepers = keepers;
+        self.pinners = pinners;
         for from in self.unneeded_epochs(horizon, held).collect::<Vec<_>>() {
             self.epochs.remove(&from);
         }

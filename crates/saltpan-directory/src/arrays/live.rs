@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::segment::{Segment, is_fragment, within};
 use super::tiles::{self, LiveTiles, TileSegment};
-use crate::budget::{Budget, RETIRE_STEPS, TILE_STEPS};
+use crate::budget::{RETIRE_STEPS, StepBudget, TILE_STEPS};
 use crate::footprint::ENTRIES_PER_TILE;
 use crate::index::leaves::{Keyed, Leaves};
 use crate::index::spans::{hull, intersection, length};
@@ -24,7 +24,7 @@ const FRAGMENTED: u32 = 32;
 
 /// A window in which fragments start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Window {
+pub(crate) struct Fragmentation {
     pub fragments: u32,
     /// The last commit that added a fragment.
     pub touched: Version,
@@ -57,7 +57,7 @@ pub(crate) struct LiveMap {
     segments: Leaves<Segment>,
     tiles: LiveTiles,
     bytes: u64,
-    windows: BTreeMap<u64, Window>,
+    windows: BTreeMap<u64, Fragmentation>,
     fragmented: BTreeSet<u64>,
 }
 
@@ -95,12 +95,16 @@ impl LiveMap {
     }
 
     /// The tiles that share a byte with `tile`, each with the part that it shares.
-    pub fn tiles_under(&self, tile: &Tile, budget: &Budget) -> Vec<(&TileSegment, Tile)> {
+    pub fn tiles_under(&self, tile: &Tile, budget: &StepBudget) -> Vec<(&TileSegment, Tile)> {
         self.tiles.touching(&self.grid, tile, budget)
     }
 
     /// Likewise for a run.
-    pub fn tiles_within(&self, bytes: &Range<u64>, budget: &Budget) -> Vec<(&TileSegment, Tile)> {
+    pub fn tiles_within(
+        &self,
+        bytes: &Range<u64>,
+        budget: &StepBudget,
+    ) -> Vec<(&TileSegment, Tile)> {
         if self.tiles.all.len() == 0 || bytes.is_empty() {
             return Vec::new();
         }
@@ -109,7 +113,7 @@ impl LiveMap {
     }
 
     /// The whole segments that share a byte with `tile`, each with how many.
-    fn segments_under(&self, tile: &Tile, budget: &Budget) -> Vec<(&Segment, u64)> {
+    fn segments_under(&self, tile: &Tile, budget: &StepBudget) -> Vec<(&Segment, u64)> {
         let near = self.segments.from(tile.span.start + 1);
         let mut near =
             near.take_while(|it| it.start < tile.span.end && budget.try_spend(2)).peekable();
@@ -123,12 +127,12 @@ impl LiveMap {
 
     /// How many of these bytes are stored, in runs or in tiles.
     pub fn stored_within(&self, bytes: &Range<u64>) -> u64 {
-        let in_tiles = self.tiles_within(bytes, &Budget::unlimited());
+        let in_tiles = self.tiles_within(bytes, &StepBudget::unlimited());
         let in_tiles = in_tiles.iter().map(|(_, part)| self.grid.len(part));
         self.within(bytes.clone()).map(|it| it.len).chain(in_tiles).sum()
     }
 
-    pub fn under(&self, tile: &Tile, budget: &Budget) -> Under {
+    pub fn under(&self, tile: &Tile, budget: &StepBudget) -> Under {
         let runs =
             self.segments_under(tile, budget).into_iter().map(|(it, shared)| (it.len, shared));
         let tiles = self.tiles_under(tile, budget).into_iter();
@@ -174,7 +178,7 @@ impl LiveMap {
     /// The entries that share a byte with `cutter`, as tiles, each with whether it has all of theirs. A
     /// cutter that is a run touches only tiles. Also gives the steps that the search took.
     fn touched_by(&self, cutter: &Tile) -> (Vec<(TileSegment, bool)>, u64) {
-        let (is_run, search) = (self.grid.as_run(cutter).is_some(), Budget::unlimited());
+        let (is_run, search) = (self.grid.as_run(cutter).is_some(), StepBudget::unlimited());
         let runs = if is_run { Vec::new() } else { self.segments_under(cutter, &search) };
         let runs =
             runs.into_iter().map(|(run, shared)| (TileSegment::of_run(&self.grid, run), shared));
@@ -189,9 +193,14 @@ impl LiveMap {
     /// Splits the entries that lie partly in `cutter`, while the map has fewer than `most_entries`. Every
     /// byte stays as it was, and as old. It works for as long as the budget lasts, and at least for as
     /// long as it has searched, so that many calls together search for no longer than they work.
-    pub fn split_along(&mut self, cutter: &Tile, most_entries: usize, budget: &Budget) -> Split {
+    pub fn split_along(
+        &mut self,
+        cutter: &Tile,
+        most_entries: usize,
+        budget: &StepBudget,
+    ) -> Split {
         let (touched, search_steps) = self.touched_by(cutter);
-        let work = Budget::of_steps(budget.left().max(search_steps));
+        let work = StepBudget::of_steps(budget.left().max(search_steps));
         let retire_steps: u64 = touched.iter().map(|(it, _)| self.steps_to_retire(it)).sum();
         let mut split = Split::Done { steps_to_unmap: search_steps + retire_steps };
         for (whole, _) in touched.into_iter().filter(|(_, is_covered)| !is_covered) {
@@ -208,9 +217,9 @@ impl LiveMap {
 
     /// Takes exactly the bytes of `cutter` out of the tiles, and out of the segments too unless it is
     /// a run. Stops as [`Self::split_along`] does, and says whether it is done.
-    pub fn cut_tile(&mut self, cutter: &Tile, budget: &Budget) -> (Vec<TileSegment>, bool) {
+    pub fn cut_tile(&mut self, cutter: &Tile, budget: &StepBudget) -> (Vec<TileSegment>, bool) {
         let (touched, search_steps) = self.touched_by(cutter);
-        let (work, count) = (Budget::of_steps(budget.left().max(search_steps)), touched.len());
+        let (work, count) = (StepBudget::of_steps(budget.left().max(search_steps)), touched.len());
         let touched = touched.into_iter().take_while(|_| !work.is_spent());
         let taken: Vec<_> = touched
             .map(|(it, is_covered)| self.take_out(it, (!is_covered).then_some(cutter), &work))
@@ -221,7 +230,7 @@ impl LiveMap {
     }
 
     /// Takes out any one tile.
-    pub fn pop_tile(&mut self, budget: &Budget) -> Option<TileSegment> {
+    pub fn pop_tile(&mut self, budget: &StepBudget) -> Option<TileSegment> {
         let first = self.tiles.all.iter().next()?.clone();
         Some(self.take_out(first, None, budget))
     }
@@ -231,7 +240,7 @@ impl LiveMap {
         &mut self,
         whole: TileSegment,
         cutter: Option<&Tile>,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> TileSegment {
         let parts = cutter.and_then(|cutter| self.grid.split(&whole.tile, cutter));
         let (inside, rest) = parts.unwrap_or((whole.tile.clone(), Vec::new()));
@@ -311,7 +320,7 @@ impl LiveMap {
         self.fragmented.range(first..).copied()
     }
 
-    pub fn fragmented_window(&self, number: u64) -> Option<Window> {
+    pub fn fragmented_window(&self, number: u64) -> Option<Fragmentation> {
         self.windows.get(&number).copied().filter(|window| window.fragments >= FRAGMENTED)
     }
 
@@ -331,7 +340,7 @@ impl LiveMap {
 
     /// Bytes of a window, from its first small tile on, that have no hole and so could be one run.
     /// They are few enough for one compaction to list all their runs.
-    pub fn mergeable_span(&self, number: u64, budget: &Budget) -> Option<Range<u64>> {
+    pub fn mergeable_span(&self, number: u64, budget: &StepBudget) -> Option<Range<u64>> {
         let window = number * WINDOW_BYTES..(number + 1) * WINDOW_BYTES;
         let starting = tiles::near(&self.tiles.all, &window, window.start);
         let starting = starting.take_while(|_| budget.try_spend(2)).flatten();

@@ -12,7 +12,7 @@ use super::live::LiveMap;
 use super::retired::Retired;
 use super::segment::Segment;
 use super::tiles::{self, TileSegment};
-use crate::budget::{Budget, PIECE_STEPS, RETIRE_STEPS};
+use crate::budget::{PIECE_STEPS, RETIRE_STEPS, StepBudget};
 use crate::footprint::{ENTRY_BYTES, HOLE_BYTES};
 use crate::index::spans::length;
 use crate::series::{Reference, SeriesTable};
@@ -76,7 +76,7 @@ impl VersionedMap {
     }
 
     /// Takes from the budget what it would cost to [put](Self::put) these pieces.
-    pub fn charge_for(&self, pieces: &[Piece], in_place: bool, budget: &Budget) -> Result<()> {
+    pub fn charge_for(&self, pieces: &[Piece], in_place: bool, budget: &StepBudget) -> Result<()> {
         budget.spend(pieces.len() as u64 * PIECE_STEPS)?;
         for piece in pieces.iter().filter(|_| in_place) {
             let replaced = self.count_within(&piece.bytes, budget);
@@ -86,14 +86,14 @@ impl VersionedMap {
     }
 
     /// Likewise for [`Self::remap`], which may put a piece for each segment that it finds.
-    pub fn charge_for_remap(&self, pieces: &[Piece], budget: &Budget) -> Result<()> {
+    pub fn charge_for_remap(&self, pieces: &[Piece], budget: &StepBudget) -> Result<()> {
         pieces.iter().try_for_each(|piece| {
             let replaced = self.count_within(&piece.bytes, budget) as u64;
             budget.spend(PIECE_STEPS + replaced * (PIECE_STEPS + RETIRE_STEPS))
         })
     }
 
-    fn count_within(&self, bytes: &Range<u64>, budget: &Budget) -> usize {
+    fn count_within(&self, bytes: &Range<u64>, budget: &StepBudget) -> usize {
         self.live.within(bytes.clone()).take_while(|_| budget.try_spend(1)).count()
     }
 
@@ -103,7 +103,7 @@ impl VersionedMap {
         horizon: Version,
         pins: &BTreeSet<Version>,
         series: &mut SeriesTable,
-        budget: &Budget,
+        budget: &StepBudget,
     ) {
         let no_longer_live = self.retired.collect(horizon, pins, self.live.grid(), series, budget);
         self.series_bytes = self.series_bytes.saturating_sub(no_longer_live);
@@ -166,7 +166,7 @@ impl VersionedMap {
     }
 
     /// Retires all that lies in `cutter`, while the budget lasts. Says whether it is done.
-    pub fn unmap(&mut self, edit: &mut Edit, cutter: &Tile, budget: &Budget) -> bool {
+    pub fn unmap(&mut self, edit: &mut Edit, cutter: &Tile, budget: &StepBudget) -> bool {
         let (taken, is_done) = self.live.cut_tile(cutter, budget);
         taken.into_iter().for_each(|segment| self.retire_tile(edit, segment));
         if let Some(run) = self.live.grid().as_run(cutter).filter(|_| is_done) {
@@ -177,7 +177,7 @@ impl VersionedMap {
     }
 
     /// Retires any one tile, and returns it.
-    pub fn pop_tile(&mut self, edit: &mut Edit, budget: &Budget) -> Option<Tile> {
+    pub fn pop_tile(&mut self, edit: &mut Edit, budget: &StepBudget) -> Option<Tile> {
         let segment = self.live.pop_tile(budget)?;
         self.retire_tile(edit, segment.clone());
         Some(segment.tile)
@@ -211,7 +211,7 @@ impl VersionedMap {
 
     /// Moves a tile, if all of it is mapped as it was at `read_at`.
     pub fn remap_tile(&mut self, edit: &mut Edit, tile: &Tile, read_at: Version) {
-        let (grid, budget) = (self.live.grid(), Budget::unlimited());
+        let (grid, budget) = (self.live.grid(), StepBudget::unlimited());
         let under = self.live.tiles_under(tile, &budget);
         let old = under.iter().filter(|(whole, _)| whole.born <= read_at);
         let written = old.clone().map(|(whole, _)| whole.written).max().unwrap_or_default();
@@ -223,7 +223,7 @@ impl VersionedMap {
 
     /// When a run that has tiles in it was last written, if it is all mapped as it was at `read_at`.
     fn written_if_unchanged(&self, bytes: &Range<u64>, read_at: Version) -> Option<Version> {
-        let tiles = self.live.tiles_within(bytes, &Budget::unlimited());
+        let tiles = self.live.tiles_within(bytes, &StepBudget::unlimited());
         tiles.first()?;
         let tiles =
             tiles.iter().map(|(it, part)| (it.born, it.written, self.live.grid().len(part)));
@@ -237,7 +237,7 @@ impl VersionedMap {
     /// are moved only if nothing at all has changed.
     pub fn remap(&mut self, edit: &mut Edit, piece: &Piece, read_at: Version) {
         if let Some(written) = self.written_if_unchanged(&piece.bytes, read_at) {
-            self.unmap(edit, &self.live.grid().tile_of_run(piece), &Budget::unlimited());
+            self.unmap(edit, &self.live.grid().tile_of_run(piece), &StepBudget::unlimited());
             self.put(edit, piece, written);
             self.live.compacted(piece.bytes.start);
             return;
@@ -273,7 +273,12 @@ impl VersionedMap {
     /// Whether a selected byte was written after `since`. Once neighbours have been merged, a write
     /// to one of them counts for all, and so does any write if the budget runs out. So this may say
     /// yes wrongly, but never no.
-    pub fn written_since(&self, selection: &Selection, since: Version, budget: &Budget) -> bool {
+    pub fn written_since(
+        &self,
+        selection: &Selection,
+        since: Version,
+        budget: &StepBudget,
+    ) -> bool {
         let span = selection.span();
         let mut zeroed = self.zeroed.overlapping(span.clone());
         let mut live = self.live.within(span).take_while(|_| budget.try_spend(1));
@@ -283,7 +288,12 @@ impl VersionedMap {
             || budget.is_spent()
     }
 
-    fn tile_written_since(&self, selection: &Selection, since: Version, budget: &Budget) -> bool {
+    fn tile_written_since(
+        &self,
+        selection: &Selection,
+        since: Version,
+        budget: &StepBudget,
+    ) -> bool {
         let (grid, span) = (self.live.grid(), selection.span());
         let whole = grid.tile_of(selection, Source::Hole);
         let tiles = match whole {
@@ -332,7 +342,7 @@ impl VersionedMap {
         &'a self,
         version: Version,
         bytes: Range<u64>,
-        budget: &'a Budget,
+        budget: &'a StepBudget,
     ) -> impl Iterator<Item = &'a Tile> {
         let retired = (version < self.last_death).then(|| self.retired.tiles(version));
         let all = retired.into_iter().flatten().chain([self.live.tiles()]);
@@ -366,7 +376,7 @@ impl VersionedMap {
         &self,
         version: Version,
         mut bytes: Range<u64>,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> impl Iterator<Item = Piece> {
         let pages = std::iter::from_fn(move || {
             (!bytes.is_empty() && !budget.is_spent()).then(|| {

@@ -16,7 +16,7 @@ use saltpan_proto::directory::Pin;
 use saltpan_proto::{ArrayId, Error, Result, Version};
 use serde::{Deserialize, Serialize};
 
-use self::array::Keepers;
+use self::array::Pinners;
 pub(crate) use self::array::{Array, Epoch};
 use self::holds::Holds;
 pub(crate) use self::live::{LiveMap, MAX_COMPACTED_SEGMENTS, Split, WINDOW_BYTES};
@@ -24,7 +24,7 @@ pub(crate) use self::map::{Edit, PAGE_PIECES};
 pub(crate) use self::map_at::MapAt;
 pub(crate) use self::segment::Segment;
 pub(crate) use self::tiles::TileSegment;
-use crate::budget::{Budget, COLLECTION_STEPS, PUBLISHING};
+use crate::budget::{COLLECTION_STEPS, PUBLISHING, StepBudget};
 use crate::index::sets::set_member;
 use crate::series::SeriesTable;
 use crate::usage::{Account, Cost, Payer, Usage};
@@ -40,7 +40,7 @@ pub(crate) struct Arrays {
     pub holds: Holds,
     /// The date of the entry that is being applied, in seconds since 1970. No promise depends on it.
     pub unix_s: u64,
-    /// What the keepers of each array's old versions were charged at the last collection.
+    /// What the pinners of each array's old versions were charged at the last collection.
     charged: BTreeMap<ArrayId, BTreeMap<Payer, Cost>>,
     map_entries: u64,
     description_bytes: u64,
@@ -143,12 +143,12 @@ impl Arrays {
 
     /// Says yes if it would take too long to find out.
     pub fn would_collect(&self, horizon: Version, pins: &BTreeSet<Pin>) -> bool {
-        let budget = Budget::new(COLLECTION_STEPS, PUBLISHING);
+        let budget = StepBudget::new(COLLECTION_STEPS, PUBLISHING);
         let would_change = |array: &Array| {
             let pins = self.pins_on(array, pins, &budget);
             array.would_collect(horizon, &held_epochs(array, &pins), &budget)
                 || budget.is_spent()
-                || *array.keepers() != keepers(array, &pins)
+                || *array.pinners() != pinners(array, &pins)
         };
         let drops_hold = self.holds.next_end().is_some_and(|end| end <= horizon);
         horizon >= self.horizon && (drops_hold || self.old().any(would_change))
@@ -168,7 +168,7 @@ impl Arrays {
         }
         self.horizon = horizon;
         self.holds.collect(horizon);
-        let budget = Budget::new(COLLECTION_STEPS, PUBLISHING);
+        let budget = StepBudget::new(COLLECTION_STEPS, PUBLISHING);
         for _ in 0..self.with_old_versions.len() {
             let mut in_turn =
                 self.with_old_versions.range(self.next_to_collect..).chain(&self.with_old_versions);
@@ -176,10 +176,10 @@ impl Arrays {
             self.next_to_collect = ArrayId(id.0.wrapping_add(1));
             let pins = self.get(id).map(|it| self.pins_on(it, pins, &budget)).unwrap_or_default();
             self.update(id, |array| {
-                let (held, keepers) = (held_epochs(array, &pins), keepers(array, &pins));
-                array.collect(horizon, &held, keepers, series, &budget);
+                let (held, pinners) = (held_epochs(array, &pins), pinners(array, &pins));
+                array.collect(horizon, &held, pinners, series, &budget);
             });
-            self.charge_keepers(id);
+            self.charge_pinners(id);
         }
     }
 
@@ -188,7 +188,7 @@ impl Arrays {
         &self,
         array: &Array,
         pins: &BTreeSet<Pin>,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> Vec<(Version, Payer)> {
         budget.try_spend(4 * self.holds.len() as u64);
         let at = |version, uid| Pin { array: array.id, version: Version(version), uid };
@@ -197,11 +197,11 @@ impl Arrays {
         reported.chain(self.holds.on(array)).collect()
     }
 
-    fn charge_keepers(&mut self, id: ArrayId) {
+    fn charge_pinners(&mut self, id: ArrayId) {
         for (payer, cost) in self.charged.remove(&id).unwrap_or_default() {
             self.usage.recharge(payer, cost, Cost::default());
         }
-        let costs = self.get(id).map(Array::keepers_costs).unwrap_or_default();
+        let costs = self.get(id).map(Array::pinners_costs).unwrap_or_default();
         costs.iter().for_each(|(&payer, &cost)| self.usage.recharge(payer, Cost::default(), cost));
         if !costs.is_empty() {
             self.charged.insert(id, costs);
@@ -217,6 +217,6 @@ fn held_epochs(array: &Array, pins: &[(Version, Payer)]) -> BTreeSet<Version> {
     array.held_epochs(pins.iter().map(|&(version, _)| version))
 }
 
-fn keepers(array: &Array, pins: &[(Version, Payer)]) -> Keepers {
-    array.find_keepers(pins.iter().copied())
+fn pinners(array: &Array, pins: &[(Version, Payer)]) -> Pinners {
+    array.find_pinners(pins.iter().copied())
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::segment::{Segment, within};
 use super::tiles::TileSegment;
-use crate::budget::{Budget, RETIRE_STEPS};
+use crate::budget::{RETIRE_STEPS, StepBudget};
 use crate::footprint::{ENTRIES_PER_TILE, ENTRY_BYTES, charge_for_series};
 use crate::index::leaves::{Keyed, Leaves};
 use crate::index::spans::{earliest_start, size_class};
@@ -192,7 +192,7 @@ impl Retired {
         pins: &BTreeSet<Version>,
         grid: &Grid,
         series: &mut SeriesTable,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> u64 {
         let mut no_longer_live = 0;
         self.parked.retain(|(first, last), parked| {

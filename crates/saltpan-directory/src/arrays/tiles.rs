@@ -7,7 +7,7 @@ use saltpan_proto::{Grid, SeriesId, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
 use super::segment::Segment;
-use crate::budget::Budget;
+use crate::budget::StepBudget;
 use crate::index::leaves::{Keyed, Leaves};
 use crate::index::regions::{MAX_INDEXED_AXES, RegionIndex};
 use crate::index::spans::{earliest_start, length, size_class};
@@ -134,7 +134,12 @@ impl LiveTiles {
 
     /// Those that share a byte with `tile`, each with the part that it shares. Too few if the budget
     /// runs out.
-    pub fn touching(&self, grid: &Grid, tile: &Tile, budget: &Budget) -> Vec<(&TileSegment, Tile)> {
+    pub fn touching(
+        &self,
+        grid: &Grid,
+        tile: &Tile,
+        budget: &StepBudget,
+    ) -> Vec<(&TileSegment, Tile)> {
         let (bounds, steps) = (grid.tight_bounds(tile), 8 * grid.lengths().len() as u64);
         let near = self.near_both(grid, &bounds, &tile.span, budget).into_iter();
         near.take_while(|_| budget.try_spend(steps))
@@ -149,9 +154,9 @@ impl LiveTiles {
         grid: &Grid,
         bounds: &[Range<u64>],
         span: &Range<u64>,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> Vec<&TileSegment> {
-        let by_span = |trial: &Budget| {
+        let by_span = |trial: &StepBudget| {
             let near = near(&self.all, span, 0).inspect(|_| _ = trial.try_spend(8)).flatten();
             near.take_while(|_| trial.try_spend(2))
                 .filter(|it| {
@@ -159,17 +164,17 @@ impl LiveTiles {
                 })
                 .collect()
         };
-        let by_box = |trial: &Budget| {
+        let by_box = |trial: &StepBudget| {
             let boxes = self.boxes.fewest_candidates(indexed(bounds), trial).into_iter();
             let boxes = boxes.filter(|&it| grid.may_meet(it, bounds) && trial.try_spend(8));
             let starting = |it| self.of_box(it, span.start).take_while(|key| key.1 < span.end);
             let keys = boxes.flat_map(starting).take_while(|_| trial.try_spend(6));
             keys.filter_map(|key| self.all.get(key)).collect()
         };
-        let searches: [&dyn Fn(&Budget) -> Vec<_>; 2] = [&by_span, &by_box];
+        let searches: [&dyn Fn(&StepBudget) -> Vec<_>; 2] = [&by_span, &by_box];
         let mut allowance = FIRST_SEARCH_STEPS;
         for search in searches.into_iter().cycle().take_while(|_| !budget.is_spent()) {
-            let trial = Budget::of_steps(allowance);
+            let trial = StepBudget::of_steps(allowance);
             let found = search(&trial);
             if budget.try_spend(allowance - trial.left()) && !trial.is_spent() {
                 return found;

@@ -9,7 +9,7 @@ use saltpan_proto::{
 
 use crate::Directory;
 use crate::arrays::Array;
-use crate::budget::Budget;
+use crate::budget::StepBudget;
 use crate::footprint::{
     weight_of_array, weight_of_snapshot, weight_of_snapshot_of, weight_of_text,
 };
@@ -21,7 +21,7 @@ impl Directory {
         user: &User,
         change: CatalogChange,
         fresh_id: ArrayId,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> Result<()> {
         match change {
             CatalogChange::Truncate { lengths } => self.truncate(user, &lengths, budget),

@@ -11,13 +11,13 @@ use saltpan_proto::{
 
 use crate::Directory;
 use crate::arrays::{Array, Edit, LiveMap, TileSegment};
-use crate::budget::{Budget, PIECE_STEPS, TILE_STEPS, steps_to_list};
+use crate::budget::{PIECE_STEPS, StepBudget, TILE_STEPS, steps_to_list};
 use crate::outcomes::Attempt;
 use crate::rules::protection::NewSeries;
 use crate::series::malformed;
 
 impl Directory {
-    pub(crate) fn commit(&mut self, commit: Commit, budget: &Budget) -> Result<Attempt> {
+    pub(crate) fn commit(&mut self, commit: Commit, budget: &StepBudget) -> Result<Attempt> {
         let mut arrays = commit.writes.iter().filter_map(|write| self.arrays.get(write.array));
         if arrays.any(Array::is_being_published) {
             return Ok(Attempt::Busy);
@@ -57,7 +57,7 @@ impl Directory {
         &self,
         commit: &Commit,
         new: &mut NewSeries,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> Result<()> {
         by_array(commit.writes.iter())
             .iter()
@@ -70,7 +70,7 @@ impl Directory {
         array: ArrayId,
         writes: &[&ArrayWrite],
         new: &mut NewSeries,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> Result<()> {
         let array = self.arrays.existing(array).map_err(|gone| Error::Refused(gone.to_string()))?;
         array.check_may_write(&commit.user)?;
@@ -112,7 +112,7 @@ impl Directory {
         txn: TxnId,
         array: &Array,
         tile: &Tile,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> Result<()> {
         let grid = array.map.live.grid();
         let held = self.locks.held_at(txn, (array.id, &array.spec), tile.span.start, budget);
@@ -131,7 +131,7 @@ impl Directory {
         txn: TxnId,
         array: &Array,
         runs: &[&Range<u64>],
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> Result<()> {
         // A run is nearly always in the same range as the run before it.
         let mut likely: Option<&Selection> = None;
@@ -188,7 +188,7 @@ pub(crate) fn check_disjoint<'a>(
     grid: &Grid,
     runs: impl Iterator<Item = Range<u64>>,
     tiles: impl Iterator<Item = &'a Tile>,
-    budget: &Budget,
+    budget: &StepBudget,
 ) -> Result<()> {
     let mut tiles = tiles.peekable();
     if tiles.peek().is_none() {

@@ -12,7 +12,7 @@ use saltpan_proto::{ArrayId, Grid, Piece, Result, Source, Tile, User};
 
 use crate::Directory;
 use crate::arrays::{Edit, Split};
-use crate::budget::{Budget, TILE_STEPS};
+use crate::budget::{StepBudget, TILE_STEPS};
 
 /// The outline of what is written to each array, where tiles are involved.
 pub(crate) type Cuts = Vec<(ArrayId, Vec<Tile>)>;
@@ -60,7 +60,7 @@ impl Directory {
         &mut self,
         writes: impl Iterator<Item = &'a ArrayWrite>,
         user: &User,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> Result<Option<Cuts>> {
         let mut by_array: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for write in writes.filter(|write| write.appended_rows.is_none()) {
@@ -91,7 +91,7 @@ impl Directory {
         id: ArrayId,
         cutters: &[Tile],
         is_operator: bool,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> Result<Option<u64>> {
         let (_, split) = self.split_along(id, cutters, is_operator, budget);
         budget.check()?;
@@ -104,7 +104,7 @@ impl Directory {
         id: ArrayId,
         cutters: &[Tile],
         is_operator: bool,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> (usize, Split) {
         let Some(array) = self.arrays.get(id) else { return (0, Split::OutOfRoom) };
         let most_entries =
@@ -132,7 +132,7 @@ impl Directory {
             self.arrays.update(id, |array| {
                 cutters
                     .iter()
-                    .for_each(|it| _ = array.map.unmap(&mut edit, it, &Budget::unlimited()));
+                    .for_each(|it| _ = array.map.unmap(&mut edit, it, &StepBudget::unlimited()));
             });
         }
     }

@@ -4,11 +4,11 @@ use saltpan_proto::directory::{Answer, Applied, Commit};
 use saltpan_proto::{ArrayId, CatalogChange, Committed, Error, Outcome, Result, TxnId, User};
 
 use crate::Directory;
-use crate::budget::Budget;
-use crate::outcomes::{Attempt, Fate};
+use crate::budget::StepBudget;
+use crate::outcomes::{Attempt, TxnState};
 
 impl Directory {
-    pub(crate) fn decide_commit(&mut self, commit: Commit, budget: &Budget) -> Result<Applied> {
+    pub(crate) fn decide_commit(&mut self, commit: Commit, budget: &StepBudget) -> Result<Applied> {
         let txn = commit.txn;
         let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some()).count();
         let attempt = |directory: &mut Self| match directory.commit(commit, budget) {
@@ -32,7 +32,7 @@ impl Directory {
         user: &User,
         change: CatalogChange,
         fresh_id: ArrayId,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> Result<Applied> {
         let is_busy =
             |name: &str| self.names().named(name).is_ok_and(|array| array.is_being_published());
@@ -62,9 +62,9 @@ impl Directory {
         txn: TxnId,
         attempt: impl FnOnce(&mut Self) -> Result<Attempt>,
     ) -> Result<Applied> {
-        let answer = match self.outcomes.fate(txn) {
+        let answer = match self.outcomes.state(txn) {
             _ if self.batches.is_publishing(txn) => return Ok(Applied::Busy),
-            Fate::Undecided => {
+            TxnState::Undecided => {
                 let answer = match attempt(self) {
                     Ok(Attempt::Stale(nodes)) => return Ok(Applied::StaleHolders(nodes)),
                     Ok(Attempt::Missing(shards)) => return Ok(Applied::MissingShards(shards)),
@@ -84,17 +84,17 @@ impl Directory {
                 self.batches.abort(txn);
                 answer
             }
-            Fate::Committed => self
+            TxnState::Committed => self
                 .outcomes
                 .answer(txn)
                 .unwrap_or(Ok(Committed { version: self.version, appended_at: Vec::new() })),
-            Fate::Refused => self.outcomes.answer(txn).unwrap_or_else(|| {
+            TxnState::Refused => self.outcomes.answer(txn).unwrap_or_else(|| {
                 Err(Error::Refused(format!(
                     "node {} lost its lease, or transaction {txn} was given up; run it again",
                     txn.node
                 )))
             }),
-            Fate::Unknown => Err(unknown(txn)),
+            TxnState::Unknown => Err(unknown(txn)),
         };
         answer.map(Applied::Committed)
     }
@@ -116,28 +116,28 @@ impl Directory {
 
     /// What became of a transaction, if it has been decided.
     pub(crate) fn outcome(&self, txn: TxnId) -> Result<Answer> {
-        match self.outcomes.fate(txn) {
+        match self.outcomes.state(txn) {
             _ if self.batches.is_publishing(txn) => Ok(Answer::Pending),
-            Fate::Undecided => Ok(Answer::Pending),
-            Fate::Committed => Ok(Answer::Outcome(Outcome::Committed)),
-            Fate::Refused => Ok(Answer::Outcome(Outcome::Refused)),
-            Fate::Unknown => Err(unknown(txn)),
+            TxnState::Undecided => Ok(Answer::Pending),
+            TxnState::Committed => Ok(Answer::Outcome(Outcome::Committed)),
+            TxnState::Refused => Ok(Answer::Outcome(Outcome::Refused)),
+            TxnState::Unknown => Err(unknown(txn)),
         }
     }
 
     /// Says what became of a transaction, refusing it first if it is undecided.
     pub(crate) fn settle(&mut self, txn: TxnId) -> Result<Applied> {
-        match self.outcomes.fate(txn) {
+        match self.outcomes.state(txn) {
             _ if self.batches.is_publishing(txn) => Ok(Applied::Busy),
-            Fate::Undecided => {
+            TxnState::Undecided => {
                 let why = "it was aborted, its outcome was asked for first, or `saltpan unlock` \
                            broke its locks; run it again";
                 self.refuse(txn, Error::Refused(why.into()));
                 Ok(Applied::Outcome(Outcome::Refused))
             }
-            Fate::Committed => Ok(Applied::Outcome(Outcome::Committed)),
-            Fate::Refused => Ok(Applied::Outcome(Outcome::Refused)),
-            Fate::Unknown => Err(unknown(txn)),
+            TxnState::Committed => Ok(Applied::Outcome(Outcome::Committed)),
+            TxnState::Refused => Ok(Applied::Outcome(Outcome::Refused)),
+            TxnState::Unknown => Err(unknown(txn)),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Starting a drain, calling it off and ending it. The steward moves the shards, as it does for repair.
+//! Starting a drain, calling it off and ending it. The scheduler moves the shards, as it does for repair.
 
 use std::collections::BTreeSet;
 
@@ -6,17 +6,17 @@ use saltpan_proto::directory::NodeState;
 use saltpan_proto::{Error, Incarnation, MAX_DRAIN_FILL_PERCENT, NodeId, Result, User};
 
 use crate::Directory;
-use crate::nodes::{FULL_COPIES, Tenure};
+use crate::nodes::{FULL_COPIES, NodeRecord};
 
 impl Directory {
     /// A node that is down may be drained too: that is how one is retired for good.
     pub(crate) fn drain(&mut self, node: NodeId, user: &User) -> Result<()> {
-        let (state, tenure) = self.managed(node, user)?;
-        if state != NodeState::Drained && tenure.drain.is_none() {
+        let (state, record) = self.managed(node, user)?;
+        if state != NodeState::Drained && record.drain.is_none() {
             self.check_room_without(node)?;
             let version = self.version;
-            self.change_member(node, |state, tenure| {
-                tenure.drain = Some(version);
+            self.change_member(node, |state, record| {
+                record.drain = Some(version);
                 if *state == NodeState::Up {
                     *state = NodeState::Draining;
                 }
@@ -56,13 +56,13 @@ impl Directory {
     }
 
     pub(crate) fn undrain(&mut self, node: NodeId, user: &User) -> Result<()> {
-        let (state, tenure) = self.managed(node, user)?;
-        if state == NodeState::Drained && !tenure.leased {
+        let (state, record) = self.managed(node, user)?;
+        if state == NodeState::Drained && !record.leased {
             let advice = format!("node {node} is not running; start it to put it back in service");
             return Err(Error::Unavailable(advice));
         }
-        if tenure.drain.is_some() {
-            self.change_member(node, |_, tenure| tenure.drain = None);
+        if record.drain.is_some() {
+            self.change_member(node, |_, record| record.drain = None);
         }
         if matches!(state, NodeState::Draining | NodeState::Drained) {
             self.put_in_service(node);
@@ -72,25 +72,25 @@ impl Directory {
 
     /// Whether a drain is under way, and the directory knows of nothing that it must wait for.
     pub(crate) fn is_emptied(&self, node: NodeId) -> bool {
-        self.nodes.tenures.get(&node).is_some_and(|tenure| tenure.drain.is_some())
+        self.nodes.records.get(&node).is_some_and(|record| record.drain.is_some())
             && self.series.held_bytes(node) == 0
             && self.locks.of_node(node).next().is_none()
     }
 
     pub(crate) fn drained(&mut self, node: NodeId, incarnation: Incarnation) {
         if self.nodes.last_incarnation(node) == incarnation && self.is_emptied(node) {
-            self.change_member(node, |state, tenure| {
-                (*state, tenure.drain) = (NodeState::Drained, None);
+            self.change_member(node, |state, record| {
+                (*state, record.drain) = (NodeState::Drained, None);
             });
         }
     }
 
-    fn managed(&self, node: NodeId, user: &User) -> Result<(NodeState, &Tenure)> {
+    fn managed(&self, node: NodeId, user: &User) -> Result<(NodeState, &NodeRecord)> {
         if !user.operator {
             let advice = "only an operator may drain a node or put it back in service";
             return Err(Error::PermissionDenied(advice.into()));
         }
-        self.nodes.state(node).zip(self.nodes.tenures.get(&node)).ok_or_else(|| {
+        self.nodes.state(node).zip(self.nodes.records.get(&node)).ok_or_else(|| {
             Error::NotFound(format!("there is no node {node}; `saltpan status` lists the nodes"))
         })
     }

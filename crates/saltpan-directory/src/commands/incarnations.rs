@@ -5,7 +5,7 @@ use saltpan_proto::planted::Bug;
 use saltpan_proto::{Error, Incarnation, NodeId, Result, TxnId};
 
 use crate::Directory;
-use crate::nodes::Tenure;
+use crate::nodes::NodeRecord;
 
 const MAX_LABEL_BYTES: usize = 512;
 
@@ -36,8 +36,8 @@ impl Directory {
         let incarnation = member.incarnation;
         self.outcomes.start_incarnation(node, incarnation);
         self.nodes.membership.members.insert(node, member);
-        self.change_member(node, |_, tenure| {
-            (tenure.leased, tenure.directory_bytes) = (true, directory_bytes);
+        self.change_member(node, |_, record| {
+            (record.leased, record.directory_bytes) = (true, directory_bytes);
         });
         Ok(Applied::Joined(incarnation))
     }
@@ -54,17 +54,17 @@ impl Directory {
 
     pub(crate) fn put_in_service(&mut self, node: NodeId) {
         let empty_at = (self.series.held_bytes(node) == 0).then_some(self.version);
-        self.change_member(node, |state, tenure| {
-            *state = if tenure.drain.is_some() { NodeState::Draining } else { NodeState::Up };
-            tenure.empty_at = empty_at.unwrap_or(tenure.empty_at);
+        self.change_member(node, |state, record| {
+            *state = if record.drain.is_some() { NodeState::Draining } else { NodeState::Up };
+            record.empty_at = empty_at.unwrap_or(record.empty_at);
         });
     }
 
     pub(crate) fn expire(&mut self, node: NodeId, incarnation: Incarnation) {
         if self.nodes.is_alive(node, incarnation) {
             self.end_incarnation(node, incarnation);
-            self.change_member(node, |state, tenure| {
-                tenure.leased = false;
+            self.change_member(node, |state, record| {
+                record.leased = false;
                 if *state != NodeState::Drained {
                     *state = NodeState::Down;
                 }
@@ -86,15 +86,15 @@ impl Directory {
     pub(crate) fn change_member(
         &mut self,
         node: NodeId,
-        change: impl FnOnce(&mut NodeState, &mut Tenure),
+        change: impl FnOnce(&mut NodeState, &mut NodeRecord),
     ) {
         let Some(member) = self.nodes.membership.members.get_mut(&node) else { return };
-        let tenure = self.nodes.tenures.entry(node).or_default();
-        change(&mut member.state, tenure);
-        tenure.changed = self.version;
+        let record = self.nodes.records.entry(node).or_default();
+        change(&mut member.state, record);
+        record.changed = self.version;
         self.nodes.membership.changed = self.version;
         self.nodes.room_bytes = self.nodes.least_room_bytes();
         self.nodes.flash_bytes = self.nodes.total_flash_bytes();
-        self.series.set_standing(self.nodes.standing());
+        self.series.set_liveness(self.nodes.liveness());
     }
 }

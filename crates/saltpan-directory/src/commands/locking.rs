@@ -5,9 +5,9 @@ use saltpan_proto::{Axis, Error, Index, Intent, Result, TxnId, check_ranges};
 
 use crate::Directory;
 use crate::arrays::Array;
-use crate::budget::{Budget, RANGE_STEPS};
+use crate::budget::{RANGE_STEPS, StepBudget};
 use crate::locks::{Claim, Request, Ticket, first_overlap};
-use crate::outcomes::Fate;
+use crate::outcomes::TxnState;
 
 /// Every voter works out [`Applied::Begun`], so it is given only where that is cheap.
 const MAX_BEGUN_RANGES: usize = 4;
@@ -24,9 +24,9 @@ type Placement = (Request, Option<Ticket>);
 
 impl Directory {
     /// A request that is turned down is refused, so a delayed copy of it cannot take the locks.
-    pub(crate) fn lock(&mut self, asked: LockRequest, budget: &Budget) -> Result<Applied> {
+    pub(crate) fn lock(&mut self, asked: LockRequest, budget: &StepBudget) -> Result<Applied> {
         let txn = asked.txn;
-        if self.outcomes.fate(txn) != Fate::Undecided || self.batches.is_publishing(txn) {
+        if self.outcomes.state(txn) != TxnState::Undecided || self.batches.is_publishing(txn) {
             return Err(self.why_no_locks(txn));
         }
         if asked.may_wait && self.locks.get(txn).is_none() && self.needs_compaction_first(&asked) {
@@ -68,9 +68,9 @@ impl Directory {
         asked: LockRequest,
         rows: u64,
         commit: Commit,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> Result<Applied> {
-        if self.outcomes.fate(asked.txn) == Fate::Undecided {
+        if self.outcomes.state(asked.txn) == TxnState::Undecided {
             let mut arrays = asked.ranges.iter().filter_map(|range| self.arrays.get(range.array));
             if arrays.any(|array| array.spec.rows() != rows) {
                 self.refuse(asked.txn, Error::Refused("its array has grown; run it again".into()));
@@ -90,7 +90,7 @@ impl Directory {
         &mut self,
         asked: LockRequest,
         is_momentary: bool,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> Result<Applied> {
         let txn = asked.txn;
         if self.locks.get(txn).is_none() {
@@ -109,7 +109,7 @@ impl Directory {
         Ok(self.locks.get(txn).and_then(|it| it.granted).map_or(Applied::Queued, Applied::Granted))
     }
 
-    fn admit(&self, asked: LockRequest, budget: &Budget) -> Result<Placement> {
+    fn admit(&self, asked: LockRequest, budget: &StepBudget) -> Result<Placement> {
         let node = asked.txn.node;
         if matches!(self.nodes.state(node), Some(NodeState::Draining | NodeState::Drained)) {
             return Err(Error::Unavailable(format!(
@@ -137,7 +137,7 @@ impl Directory {
         Ok(())
     }
 
-    fn check_deadlock(&self, request: &Request, budget: &Budget) -> Result<()> {
+    fn check_deadlock(&self, request: &Request, budget: &StepBudget) -> Result<()> {
         match request.claims.first() {
             Some(claim) if self.locks.would_deadlock(request, budget)? => {
                 Err(Error::Deadlock(format!(
@@ -150,7 +150,7 @@ impl Directory {
     }
 
     /// Checks every range at the newest version, and resolves those that take a lock.
-    fn claims(&self, asked: &LockRequest, budget: &Budget) -> Result<Vec<Claim>> {
+    fn claims(&self, asked: &LockRequest, budget: &StepBudget) -> Result<Vec<Claim>> {
         check_ranges(asked.ranges.iter())?;
         let mut claims: Vec<Claim> = Vec::new();
         for range in &asked.ranges {
@@ -181,7 +181,7 @@ impl Directory {
     pub(crate) fn is_locked_from(&self, array: &Array, row: u64) -> bool {
         let rows = Axis::Slice { start: row.try_into().ok(), stop: None, step: 1 };
         let claim = Claim::resolve(array.id, &array.spec, &Index(vec![rows])).ok().flatten();
-        claim.is_some_and(|claim| self.locks.is_held(&claim, &Budget::of_steps(4096)))
+        claim.is_some_and(|claim| self.locks.is_held(&claim, &StepBudget::of_steps(4096)))
     }
 
     /// The users who have waiters that only [`Upkeep::ReviewWaiters`] will look at.
@@ -197,7 +197,7 @@ impl Directory {
     }
 
     /// Reviews the waiters that this command has made due, while its budget lasts.
-    pub(crate) fn review_newly_due(&mut self, budget: &Budget) {
+    pub(crate) fn review_newly_due(&mut self, budget: &StepBudget) {
         while let Some(ticket) = self.locks.pop_newly_due()
             && self.review(ticket, budget).is_ok()
         {}
@@ -205,7 +205,7 @@ impl Directory {
 
     /// Reviews a user's waiters while the budget lasts. One that needs more than a whole budget is
     /// refused, so that there is always progress.
-    pub(crate) fn review_waiters(&mut self, uid: u32, budget: &Budget) -> Applied {
+    pub(crate) fn review_waiters(&mut self, uid: u32, budget: &StepBudget) -> Applied {
         let Some(first) = self.locks.first_due(uid) else { return Applied::Done };
         match (self.review(first, budget), self.locks.by_ticket(first)) {
             (Err(_), _) if budget.wants_more() => return Applied::OverBudget,
@@ -220,7 +220,7 @@ impl Directory {
 
     /// Grants a waiter that is due, refuses it, or finds its next blocker. Fails, having changed
     /// nothing, only if the budget runs out.
-    fn review(&mut self, ticket: Ticket, budget: &Budget) -> Result<()> {
+    fn review(&mut self, ticket: Ticket, budget: &StepBudget) -> Result<()> {
         let Some(waiter) = self.locks.by_ticket(ticket).filter(|waiter| waiter.is_due()) else {
             return Ok(());
         };
@@ -234,7 +234,7 @@ impl Directory {
 
     /// A stale waiter is resolved anew. So whenever one is granted, its claims are what its indexes
     /// mean at that version.
-    fn reconsider(&self, waiter: &Request, budget: &Budget) -> Result<Placement> {
+    fn reconsider(&self, waiter: &Request, budget: &StepBudget) -> Result<Placement> {
         budget.spend(RANGE_STEPS * (1 + waiter.asked.ranges.len() as u64))?;
         let mut request = waiter.clone();
         if waiter.is_stale {
@@ -254,7 +254,7 @@ impl Directory {
     }
 
     /// Grants a waiting request out of turn, unless a holder blocks it.
-    pub(crate) fn overtake(&mut self, txn: TxnId, budget: &Budget) -> Applied {
+    pub(crate) fn overtake(&mut self, txn: TxnId, budget: &StepBudget) -> Applied {
         let waiter = self.locks.get(txn).filter(|it| it.granted.is_none() && !it.is_stale);
         let unblocked = waiter.filter(|waiter| {
             budget.try_spend(RANGE_STEPS * waiter.claims.len() as u64)
@@ -269,9 +269,9 @@ impl Directory {
     }
 
     pub(crate) fn granted(&self, txn: TxnId) -> Result<Answer> {
-        match (self.locks.get(txn), self.outcomes.fate(txn)) {
+        match (self.locks.get(txn), self.outcomes.state(txn)) {
             (Some(request), _) => Ok(request.granted.map_or(Answer::Pending, Answer::Granted)),
-            (None, Fate::Undecided) => Ok(Answer::Pending),
+            (None, TxnState::Undecided) => Ok(Answer::Pending),
             (None, _) if txn.incarnation.0 > self.version.0 => Ok(Answer::Pending),
             (None, _) => Err(self.why_no_locks(txn)),
         }

@@ -11,7 +11,7 @@ use saltpan_proto::{ArrayId, Error, Piece, Result, Source, User, Version};
 
 use crate::Directory;
 use crate::arrays::Array;
-use crate::budget::{Budget, SERIES_STEPS, TILE_STEPS};
+use crate::budget::{SERIES_STEPS, StepBudget, TILE_STEPS};
 use crate::footprint::weight_of;
 use crate::series::Reference;
 
@@ -20,7 +20,7 @@ impl Directory {
         &mut self,
         user: &User,
         lengths: &[(String, u64)],
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> Result<()> {
         let (mut writes, mut kept_rows, mut seen) = (Vec::new(), Vec::new(), BTreeSet::new());
         for &(ref name, rows) in lengths {
@@ -65,7 +65,7 @@ impl Directory {
         (source, version): (ArrayId, Version),
         name: &str,
         bytes: &Range<u64>,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> Result<()> {
         let ((source, epoch), target) =
             (self.at(source, version)?, self.names().owned(user, name)?);
@@ -128,7 +128,7 @@ impl Directory {
         Ok(())
     }
 
-    fn write_all(&mut self, user: &User, writes: &[ArrayWrite], budget: &Budget) -> Result<()> {
+    fn write_all(&mut self, user: &User, writes: &[ArrayWrite], budget: &StepBudget) -> Result<()> {
         let cuts = self.prepare_cuts(writes.iter(), user, budget)?;
         self.unmap(
             &cuts.ok_or_else(|| Error::NoSpace(Limit::DirectoryMemory.reached_by(user.uid)))?,

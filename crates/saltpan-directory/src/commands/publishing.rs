@@ -15,7 +15,7 @@ use saltpan_proto::{Committed, Error, Piece, Result, SeriesId, Source, TxnId};
 use crate::Directory;
 use crate::arrays::{Array, Edit, Split};
 use crate::batches::{Outline, Phase, Staging};
-use crate::budget::{Budget, PIECE_STEPS, RANGE_STEPS, RETIRE_STEPS, SERIES_STEPS, TILE_STEPS};
+use crate::budget::{PIECE_STEPS, RANGE_STEPS, RETIRE_STEPS, SERIES_STEPS, StepBudget, TILE_STEPS};
 use crate::commands::cuts::{outline, steps_to_outline};
 use crate::outcomes::Attempt;
 use crate::series::Reference;
@@ -31,7 +31,7 @@ impl Directory {
         self.batches.users_with_unfinished()
     }
 
-    pub(crate) fn decide_publish(&mut self, txn: TxnId, budget: &Budget) -> Result<Applied> {
+    pub(crate) fn decide_publish(&mut self, txn: TxnId, budget: &StepBudget) -> Result<Applied> {
         self.decide(txn, |directory| match directory.start_publishing(txn, budget) {
             Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
             attempt => attempt,
@@ -43,7 +43,7 @@ impl Directory {
     pub(crate) fn ending_batch(
         &mut self,
         txn: TxnId,
-        budget: &Budget,
+        budget: &StepBudget,
         command: impl Fn(&mut Self) -> Result<Applied>,
     ) -> Result<Applied> {
         match command(self) {
@@ -54,7 +54,7 @@ impl Directory {
     }
 
     /// Once this has passed, the batch commits whatever becomes of its node.
-    fn start_publishing(&mut self, txn: TxnId, budget: &Budget) -> Result<Attempt> {
+    fn start_publishing(&mut self, txn: TxnId, budget: &StepBudget) -> Result<Attempt> {
         match self.batches.phase(txn) {
             Some(Phase::Splitting) => return Ok(Attempt::Busy),
             Some(Phase::Open) => match self.split_for_batch(txn, budget) {
@@ -83,7 +83,7 @@ impl Directory {
             if staging.appends {
                 target.check_append(staged.spec.rows())?;
             }
-            let serves = |node| self.series.standing().serves(node);
+            let serves = |node| self.series.liveness().serves(node);
             let (mut runs, tiles) =
                 self.losses().unreadable(staged, self.version, 0..u64::MAX, serves, budget);
             if runs.next().is_some() || !tiles.is_empty() {
@@ -114,7 +114,7 @@ impl Directory {
     }
 
     /// Splits the entries that a batch would cut, from where it last stopped.
-    fn split_for_batch(&mut self, id: TxnId, budget: &Budget) -> Split {
+    fn split_for_batch(&mut self, id: TxnId, budget: &StepBudget) -> Split {
         let Some(batch) = self.batches.get_mut(id) else { return Split::OutOfRoom };
         let (stagings, is_operator) = (batch.staging.clone(), batch.user.operator);
         let (mut outlines, mut split) = (std::mem::take(&mut batch.outlines), None);
@@ -162,7 +162,7 @@ impl Directory {
     }
 
     /// Works on a user's batches that are no longer open, while the budget lasts.
-    pub(crate) fn finish_batches(&mut self, uid: u32, budget: &Budget) {
+    pub(crate) fn finish_batches(&mut self, uid: u32, budget: &StepBudget) {
         while let Some(id) = self.batches.first_unfinished(uid) {
             // An entry is one version, and no two commits may share one.
             let commits = self.batches.is_publishing(id);
@@ -172,7 +172,7 @@ impl Directory {
         }
     }
 
-    fn finish(&mut self, id: TxnId, budget: &Budget) -> bool {
+    fn finish(&mut self, id: TxnId, budget: &StepBudget) -> bool {
         match self.batches.phase(id) {
             Some(Phase::Splitting) => {
                 let is_over = self.split_for_batch(id, budget) != Split::OutOfSteps;
@@ -185,7 +185,7 @@ impl Directory {
     }
 
     /// Moves pieces while the budget lasts, and at least one. Says whether the batch has committed.
-    fn publish(&mut self, id: TxnId, budget: &Budget) -> bool {
+    fn publish(&mut self, id: TxnId, budget: &StepBudget) -> bool {
         while let Some(&staging) = self.batches.get(id).and_then(|it| it.staging.get(it.moved)) {
             if !(self.unmap_under(id, staging, budget)
                 && self.move_pieces(staging, budget)
@@ -204,7 +204,7 @@ impl Directory {
     }
 
     /// Retires what lies under a staging array, if tiles are involved. Says whether that is done.
-    fn unmap_under(&mut self, id: TxnId, staging: Staging, budget: &Budget) -> bool {
+    fn unmap_under(&mut self, id: TxnId, staging: Staging, budget: &StepBudget) -> bool {
         let outline = self.batches.get_mut(id).and_then(|it| it.outlines.get_mut(&staging.id));
         let Some(Outline { cutters, .. }) = outline else { return true };
         let mut edit =
@@ -218,7 +218,7 @@ impl Directory {
     }
 
     /// Says whether the staging array has no runs left.
-    fn move_pieces(&mut self, staging: Staging, budget: &Budget) -> bool {
+    fn move_pieces(&mut self, staging: Staging, budget: &StepBudget) -> bool {
         let (Some(from), Some(to)) = (self.arrays.get(staging.id), self.arrays.get(staging.target))
         else {
             return true;
@@ -252,7 +252,7 @@ impl Directory {
     }
 
     /// Says whether the staging array has no tiles left. Moves one, if there is any.
-    fn move_tiles(&mut self, staging: Staging, budget: &Budget) -> bool {
+    fn move_tiles(&mut self, staging: Staging, budget: &StepBudget) -> bool {
         let (version, mut tiles) = (self.version, Vec::new());
         let mut edit = Edit { array: staging.id, version, series: &mut self.series };
         self.arrays.update(staging.id, |array| {
@@ -295,7 +295,7 @@ impl Directory {
 
     /// Drops the locks and the staging arrays of a batch that has been decided, while the budget
     /// lasts. Says whether it is gone.
-    fn clear_up(&mut self, id: TxnId, budget: &Budget) -> bool {
+    fn clear_up(&mut self, id: TxnId, budget: &StepBudget) -> bool {
         while let Some(request) = self.locks.first_of_batch(id) {
             if budget.is_spent() {
                 return false;

@@ -6,7 +6,7 @@ use saltpan_proto::{Error, Extent, ExtentId, Incarnation, NodeId, Piece, Result,
 
 use crate::Directory;
 use crate::arrays::Edit;
-use crate::budget::{Budget, steps_to_list};
+use crate::budget::{StepBudget, steps_to_list};
 use crate::commands::commit::check_disjoint;
 use crate::outcomes::Attempt;
 use crate::rules::verdicts::lists;
@@ -46,15 +46,15 @@ impl Directory {
         }
         let shards = || new.iter().flat_map(Extent::shards);
         let placed = shards().filter(|(_, key)| key.placed_by == txn).map(|(node, _)| node);
-        let (mut stale, standing) =
-            (self.protection().stale(placed, incarnations), self.series.standing());
-        let wanted = standing.wanted_spares(record.scratch);
+        let (mut stale, liveness) =
+            (self.protection().stale(placed, incarnations), self.series.liveness());
+        let wanted = liveness.wanted_spares(record.scratch);
         let loses_spares = |(_, old, new): &(_, Extent, Extent)| {
-            standing.spares_of(new) < standing.spares_of(old).clamp(0, wanted)
+            liveness.spares_of(new) < liveness.spares_of(old).clamp(0, wanted)
         };
         if !stale.is_empty() || moves.iter().any(loses_spares) {
             let kept = shards().filter(|(_, key)| key.placed_by != txn).map(|(node, _)| node);
-            stale.extend(kept.filter(|&node| !standing.serves(node)).sorted().dedup());
+            stale.extend(kept.filter(|&node| !liveness.serves(node)).sorted().dedup());
             return Ok(Attempt::Stale(stale));
         }
 
@@ -70,7 +70,7 @@ impl Directory {
         Ok(Attempt::Published(Vec::new()))
     }
 
-    pub(crate) fn remap(&mut self, remap: Remap, budget: &Budget) -> Result<Attempt> {
+    pub(crate) fn remap(&mut self, remap: Remap, budget: &StepBudget) -> Result<Attempt> {
         let Remap { txn, array: id, read_at, pieces, tiles, series, incarnations } = remap;
         budget.spend(steps_to_list(&series))?;
         let array = self.arrays.existing(id).map_err(|gone| Error::Refused(gone.to_string()))?;

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use saltpan_proto::{Extent, ExtentId, NodeId, ShardKey};
 
 use crate::Directory;
-use crate::outcomes::Fate;
+use crate::outcomes::TxnState;
 use crate::rules::verdicts::lists;
 
 impl Directory {
@@ -15,7 +15,7 @@ impl Directory {
     pub(crate) fn lose_shards(&mut self, node: NodeId, shards: &[ShardKey]) {
         let mut changed = BTreeMap::new();
         for &key in shards {
-            if self.outcomes.fate(key.placed_by) == Fate::Undecided {
+            if self.outcomes.state(key.placed_by) == TxnState::Undecided {
                 self.series.note_missing(node, key);
             }
             if let Some((record, mut extent)) = self.series.extent(key.name.extent)

@@ -11,11 +11,11 @@ use saltpan_proto::{
 use crate::Directory;
 use crate::arrays::Array;
 use crate::batches::{Batch, Staging};
-use crate::budget::{Budget, PIECE_STEPS, TILE_STEPS, steps_to_list};
+use crate::budget::{PIECE_STEPS, StepBudget, TILE_STEPS, steps_to_list};
 use crate::footprint::{weight_of, weight_of_array};
 use crate::index::spans::length;
 use crate::outcomes::Attempt;
-use crate::outcomes::Fate;
+use crate::outcomes::TxnState;
 use crate::rules::protection::NewSeries;
 use crate::series::malformed;
 
@@ -44,7 +44,7 @@ impl Directory {
         user: User,
         owner: LockOwner,
     ) -> Result<Applied> {
-        if self.outcomes.fate(txn) != Fate::Undecided {
+        if self.outcomes.state(txn) != TxnState::Undecided {
             return Err(Error::Unavailable(format!("batch {txn} was given up; begin again")));
         } else if let Some(version) = self.batches.get(txn).and_then(|batch| batch.version) {
             return Ok(Applied::Granted(version));
@@ -69,7 +69,7 @@ impl Directory {
     }
 
     /// Stages a part, which decides it, or one of the records of a large transaction, which does not.
-    pub(crate) fn decide_stage(&mut self, stage: Stage, budget: &Budget) -> Result<Applied> {
+    pub(crate) fn decide_stage(&mut self, stage: Stage, budget: &StepBudget) -> Result<Applied> {
         let txn = stage.commit.txn;
         self.decide(txn, |directory| match directory.stage_record(stage, budget) {
             Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
@@ -78,7 +78,7 @@ impl Directory {
         })
     }
 
-    fn stage_record(&mut self, stage: Stage, budget: &Budget) -> Result<Attempt> {
+    fn stage_record(&mut self, stage: Stage, budget: &StepBudget) -> Result<Attempt> {
         let Stage { commit, batch: id, number, continues_append } = stage;
         let is_part = id != commit.txn;
         let records = self.batches.get(id).map_or(0, |batch| batch.records);
@@ -140,7 +140,12 @@ impl Directory {
         }
     }
 
-    fn redirect(&self, batch: TxnId, write: &ArrayWrite, budget: &Budget) -> Result<StagedWrite> {
+    fn redirect(
+        &self,
+        batch: TxnId,
+        write: &ArrayWrite,
+        budget: &StepBudget,
+    ) -> Result<StagedWrite> {
         let (target, appends) = (self.arrays.existing(write.array)?, write.appended_rows.is_some());
         let id = ArrayId::staging(batch, target.id, appends);
         let staging = self.arrays.get(id);
@@ -175,7 +180,7 @@ impl Directory {
                 added_bytes -= i128::from(staged_bytes);
                 // Too few, if an earlier part covered a hole here. Then the batch is charged more.
                 // Likewise if it covers too many entries to count, which must not refuse it.
-                let counting = Budget::of_steps(COUNTING_STEPS.saturating_sub(counted_steps));
+                let counting = StepBudget::of_steps(COUNTING_STEPS.saturating_sub(counted_steps));
                 replaced_bytes += below.under(&tile, &counting).bytes.saturating_sub(staged_bytes);
                 counted_steps += counting.used();
             }

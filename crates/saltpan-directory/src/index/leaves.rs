@@ -2,7 +2,7 @@
 //!
 //! `BTreeMap` leaves its nodes half empty when keys come in order, as a commit's do, and stores each
 //! key beside a value that already holds it. Here items lie in short vectors of just their size.
-//! Copies share those until one of them changes, which is how an image is made without a pause.
+//! Copies share those until one of them changes, which is how a Raft snapshot is made without a pause.
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::budget::Budget;
+use crate::budget::StepBudget;
 use crate::index::spans::SpanIndex;
 
 /// The byte span stands for axis 0.
@@ -54,7 +54,7 @@ impl<K: Copy + Default + Ord> RegionIndex<K> {
     pub fn candidates<'a, S: Iterator<Item = Range<u64>>>(
         &'a self,
         spans: S,
-        budget: &'a Budget,
+        budget: &'a StepBudget,
     ) -> impl Iterator<Item = K> + use<'a, K, S> {
         let mut walks: Vec<_> =
             self.0.iter().zip(spans).map(|(index, span)| index.visit(span)).collect();
@@ -68,7 +68,7 @@ impl<K: Copy + Default + Ord> RegionIndex<K> {
     pub fn fewest_candidates(
         &self,
         spans: impl Iterator<Item = Range<u64>>,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> Vec<K> {
         let walks = self.0.iter().zip(spans).map(|(index, span)| (index.visit(span), Vec::new()));
         let mut walks: Vec<_> = walks.collect();

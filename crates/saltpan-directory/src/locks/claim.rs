@@ -7,7 +7,7 @@ use saltpan_proto::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::budget::Budget;
+use crate::budget::StepBudget;
 use crate::index::regions;
 
 /// Euclid's algorithm takes up to 87 divisions.
@@ -92,7 +92,7 @@ impl Claim {
     }
 
     /// Meaningless once the budget has run out.
-    pub(super) fn overlaps(&self, other: &Self, budget: &Budget) -> bool {
+    pub(super) fn overlaps(&self, other: &Self, budget: &StepBudget) -> bool {
         let axes = || self.axes.iter().zip(&other.axes);
         budget.try_spend(1 + self.axes.len() as u64 / 8)
             && axes().all(|(a, b)| a.first <= b.last && b.first <= a.last)

@@ -9,7 +9,7 @@ use saltpan_proto::{ArrayId, ArraySpec, Result, Selection, TxnId};
 use super::claim::keys_of_byte;
 use super::index::ClaimIndex;
 use super::{Claim, Locks, Request, Ticket};
-use crate::budget::{Budget, LOCKING, RANGE_STEPS};
+use crate::budget::{LOCKING, RANGE_STEPS, StepBudget};
 
 /// A thread that holds locks looks this hard for a right to pass the waiters ahead of it. If it
 /// finds none it queues, and overtakes them a second later.
@@ -23,7 +23,7 @@ impl Locks {
         index: &'a ClaimIndex,
         request: &'a Request,
         wanted: impl Fn(Ticket) -> bool + Copy + 'a,
-        budget: &'a Budget,
+        budget: &'a StepBudget,
     ) -> impl Iterator<Item = &'a Request> {
         let claims = request.claims.iter().take_while(|_| !budget.is_spent());
         claims.flat_map(move |claim| {
@@ -38,13 +38,13 @@ impl Locks {
     pub fn holders_blocking<'a>(
         &'a self,
         of: &'a Request,
-        budget: &'a Budget,
+        budget: &'a StepBudget,
     ) -> impl Iterator<Item = &'a Request> {
         self.conflicts(&self.held, of, |_| true, budget)
     }
 
     /// Whether anyone holds a lock on a byte of `claim`. Says yes if the budget runs out.
-    pub fn is_held(&self, claim: &Claim, budget: &Budget) -> bool {
+    pub fn is_held(&self, claim: &Claim, budget: &StepBudget) -> bool {
         let mut near = self.held.candidates(claim.array, claim.keys(), budget);
         near.any(|(ticket, place)| {
             let other = self.by_ticket(ticket).and_then(|it| it.claims.get(place as usize));
@@ -55,14 +55,14 @@ impl Locks {
     pub fn waiters_ahead<'a>(
         &'a self,
         of: &'a Request,
-        budget: &'a Budget,
+        budget: &'a StepBudget,
     ) -> impl Iterator<Item = &'a Request> {
         self.conflicts(&self.wanted, of, |ticket| ticket < of.ticket, budget)
     }
 
     /// A request that `request` must wait for, or `None` if it may go. It goes in its turn, but need
     /// not queue behind those who wait for its own thread.
-    pub fn find_blocker(&self, request: &Request, budget: &Budget) -> Result<Option<Ticket>> {
+    pub fn find_blocker(&self, request: &Request, budget: &StepBudget) -> Result<Option<Ticket>> {
         let holder = || self.holders_blocking(request, budget).next().map(|holder| holder.ticket);
         let blocker = if self.holds_any(request) {
             holder().or_else(|| self.first_not_to_pass(request, budget))
@@ -73,10 +73,10 @@ impl Locks {
         if blocker.is_some() { Ok(blocker) } else { budget.check().map(|()| None) }
     }
 
-    fn first_not_to_pass(&self, request: &Request, budget: &Budget) -> Option<Ticket> {
+    fn first_not_to_pass(&self, request: &Request, budget: &StepBudget) -> Option<Ticket> {
         let mut ahead = self.waiters_ahead(request, budget).peekable();
         ahead.peek().filter(|_| budget.try_spend(PASSING_STEPS))?;
-        let (search, mut passed) = (Budget::new(PASSING_STEPS, LOCKING), BTreeSet::new());
+        let (search, mut passed) = (StepBudget::new(PASSING_STEPS, LOCKING), BTreeSet::new());
         let stays_ahead = |ahead: &&Request| {
             passed.insert(ahead.ticket) && !self.depends_on(ahead, request, true, &search)
         };
@@ -84,7 +84,7 @@ impl Locks {
     }
 
     /// Whether waiting would close a cycle of threads that each hold what another wants.
-    pub fn would_deadlock(&self, request: &Request, budget: &Budget) -> Result<bool> {
+    pub fn would_deadlock(&self, request: &Request, budget: &StepBudget) -> Result<bool> {
         let found = self.holds_any(request) && self.depends_on(request, request, false, budget);
         budget.check().map(|()| found)
     }
@@ -102,7 +102,7 @@ impl Locks {
         waiter: &Request,
         asker: &Request,
         through_queue: bool,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> bool {
         let (mut seen, mut stack) = (BTreeSet::from([waiter.ticket]), vec![waiter]);
         let mut batches = BTreeSet::new();
@@ -134,7 +134,12 @@ impl Locks {
     }
 
     /// Those of a transaction's claims that `batch` does not hold already.
-    pub fn claims_to_stage(&self, txn: TxnId, batch: TxnId, budget: &Budget) -> Result<Vec<Claim>> {
+    pub fn claims_to_stage(
+        &self,
+        txn: TxnId,
+        batch: TxnId,
+        budget: &StepBudget,
+    ) -> Result<Vec<Claim>> {
         let is_held = |claim: &Claim| {
             self.held.candidates(claim.array, claim.keys(), budget).any(|(ticket, place)| {
                 let staged =
@@ -156,7 +161,7 @@ impl Locks {
         txn: TxnId,
         (array, spec): (ArrayId, &ArraySpec),
         offset: u64,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> Option<&Selection> {
         let request = self.get(txn).filter(|request| request.granted.is_some())?;
         let has_it = |place: u32| {

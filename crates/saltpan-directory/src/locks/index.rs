@@ -6,7 +6,7 @@ use std::ops::Range;
 use saltpan_proto::ArrayId;
 
 use super::{Claim, Ticket};
-use crate::budget::Budget;
+use crate::budget::StepBudget;
 use crate::index::regions::RegionIndex;
 
 /// Each claim is named by its request and its place there.
@@ -31,7 +31,7 @@ impl ClaimIndex {
         &'a self,
         array: ArrayId,
         spans: impl Iterator<Item = Range<u64>>,
-        budget: &'a Budget,
+        budget: &'a StepBudget,
     ) -> impl Iterator<Item = (Ticket, u32)> {
         let index = self.0.get(&array).filter(|_| budget.try_spend(2));
         index.map(|index| index.candidates(spans, budget)).into_iter().flatten()
@@ -40,7 +40,7 @@ impl ClaimIndex {
 
 /// A claim that shares a byte with an earlier one of `claims`. Meaningless once the budget has run
 /// out.
-pub(crate) fn first_overlap<'a>(claims: &'a [Claim], budget: &Budget) -> Option<&'a Claim> {
+pub(crate) fn first_overlap<'a>(claims: &'a [Claim], budget: &StepBudget) -> Option<&'a Claim> {
     let mut earlier = ClaimIndex::default();
     for (place, claim) in (0..).zip(claims).filter(|_| claims.len() > 1) {
         let mut near = earlier.candidates(claim.array, claim.keys(), budget);

@@ -10,7 +10,7 @@ use saltpan_proto::{
 
 use crate::Directory;
 use crate::arrays::{Array, Epoch, MapAt, PAGE_PIECES};
-use crate::budget::{ANSWERING, Budget, RANGE_STEPS};
+use crate::budget::{ANSWERING, RANGE_STEPS, StepBudget};
 
 /// The most first pages in one answer. Nodes fetch the others when they need them.
 const MAX_FIRST_PAGES: usize = 256;
@@ -45,7 +45,7 @@ impl FirstPages {
 impl Directory {
     /// The begins share one budget. Those that the others have left too little are told to try again.
     pub(crate) fn begin_all(&self, queries: &[BeginQuery]) -> Vec<Result<Begun>> {
-        let (budget, mut pages) = (Budget::full(ANSWERING), FirstPages::default());
+        let (budget, mut pages) = (StepBudget::full(ANSWERING), FirstPages::default());
         let answer = |(place, query)| match self.begin(query, &mut pages, &budget) {
             Err(_) if place > 0 && budget.is_spent() => Err(Error::Unavailable(
                 "too many ranges are being opened at once; try again".into(),
@@ -55,7 +55,12 @@ impl Directory {
         queries.iter().enumerate().map(answer).collect()
     }
 
-    fn begin(&self, query: &BeginQuery, pages: &mut FirstPages, budget: &Budget) -> Result<Begun> {
+    fn begin(
+        &self,
+        query: &BeginQuery,
+        pages: &mut FirstPages,
+        budget: &StepBudget,
+    ) -> Result<Begun> {
         let version = query.at.unwrap_or(self.version);
         let batch = query.batch.map(|id| self.batches.open_for(id, &query.user)).transpose()?;
         let mut begun = Begun {

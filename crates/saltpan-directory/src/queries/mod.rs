@@ -7,7 +7,7 @@ use saltpan_proto::directory::{Answer, Query};
 use saltpan_proto::{ArrayId, Index, Result, SeriesId, User, Version};
 
 use crate::Directory;
-use crate::budget::{ANSWERING, Budget};
+use crate::budget::{ANSWERING, StepBudget};
 
 /// An answer about several series stops once it has gone through this many of their extents,
 const MAX_SCANNED_EXTENTS: u64 = 256 << 10;
@@ -80,7 +80,7 @@ impl Directory {
         if array.is_being_published() {
             return Ok(Answer::Pending);
         }
-        let (budget, shown) = (Budget::full(ANSWERING), array.last_shown_by(since));
+        let (budget, shown) = (StepBudget::full(ANSWERING), array.last_shown_by(since));
         let changed = array.last_append > since
             || (array.last_write > since && array.map.written_since(&selection, shown, &budget));
         Ok(if changed { Answer::Changed(self.version) } else { Answer::Pending })

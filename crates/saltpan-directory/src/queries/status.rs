@@ -8,7 +8,7 @@ use saltpan_proto::directory::Pin;
 use saltpan_proto::status::{DirectoryStatus, LockStatus, OldVersion};
 
 use crate::Directory;
-use crate::budget::{ANSWERING, Budget};
+use crate::budget::{ANSWERING, StepBudget};
 use crate::index::spans::length;
 use crate::rules::losses::with_runs_of;
 
@@ -58,10 +58,10 @@ impl Directory {
     fn lost(&self) -> (u64, Vec<(String, Range<u64>)>) {
         let (mut lost_bytes, mut lost) = (0, Vec::<(String, Range<u64>)>::new());
         // If the budget runs out, the loss is at least what has been counted.
-        let (budget, listing) = (Budget::full(ANSWERING), Budget::full(ANSWERING));
+        let (budget, listing) = (StepBudget::full(ANSWERING), StepBudget::full(ANSWERING));
         let damaged = self.series.health().unreadable.keys();
         for array in damaged.filter_map(|&id| self.arrays.existing(id).ok()) {
-            let serves = |node| self.series.standing().serves(node);
+            let serves = |node| self.series.liveness().serves(node);
             let (runs, tiles) =
                 self.losses().unreadable(array, self.version, 0..u64::MAX, serves, &budget);
             let (runs, grid) = (Vec::from_iter(runs), array.map.live.grid());

@@ -8,7 +8,7 @@ use saltpan_proto::directory::NodeState;
 use saltpan_proto::{Error, Grid, NodeId, Piece, Result, Selection, Source, Tile, Version};
 
 use crate::arrays::Array;
-use crate::budget::{Budget, TILE_STEPS};
+use crate::budget::{StepBudget, TILE_STEPS};
 use crate::index::spans::{intersection, length};
 use crate::nodes::Nodes;
 use crate::series::SeriesTable;
@@ -18,7 +18,7 @@ pub(crate) fn with_runs_of<'a>(
     runs: impl Iterator<Item = Range<u64>>,
     tiles: Vec<Tile>,
     grid: &'a Grid,
-    budget: &'a Budget,
+    budget: &'a StepBudget,
 ) -> impl Iterator<Item = Range<u64>> {
     let of_tiles = tiles.into_iter().map(|tile| grid.runs(&tile).map(|run| run.bytes));
     let of_tiles = of_tiles.kmerge_by(|a, b| a.start < b.start).take_while(|_| budget.try_spend(8));
@@ -39,7 +39,7 @@ impl<'a> Losses<'a> {
         array: &Array,
         version: Version,
         selection: &Selection,
-        budget: &Budget,
+        budget: &StepBudget,
     ) -> Result<()> {
         let first_lost = |counts: fn(NodeState) -> bool| {
             let reachable = move |node| self.nodes.state(node).is_some_and(counts);
@@ -81,7 +81,7 @@ impl<'a> Losses<'a> {
         version: Version,
         bytes: Range<u64>,
         reachable: impl Fn(NodeId) -> bool + 'a,
-        budget: &'a Budget,
+        budget: &'a StepBudget,
     ) -> (impl Iterator<Item = Range<u64>> + 'a, Vec<Tile>) {
         let index = self.series.health().unreadable.get(&array.id).into_iter();
         let near = index.flat_map(|index| index.visit(bytes.clone()));

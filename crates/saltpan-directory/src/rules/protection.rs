@@ -8,7 +8,7 @@ use saltpan_proto::{
 };
 
 use crate::arrays::Array;
-use crate::budget::{Budget, TILE_STEPS};
+use crate::budget::{StepBudget, TILE_STEPS};
 use crate::index::spans::length;
 use crate::nodes::Nodes;
 use crate::outcomes::Attempt;
@@ -34,7 +34,12 @@ impl NewSeries {
     }
 
     /// Checks that `tiles` are well formed, and lie inside the array and inside new series.
-    pub fn check_tiles(&mut self, tiles: &[Tile], array: &Array, budget: &Budget) -> Result<()> {
+    pub fn check_tiles(
+        &mut self,
+        tiles: &[Tile],
+        array: &Array,
+        budget: &StepBudget,
+    ) -> Result<()> {
         let grid = array.map.live.grid();
         for tile in tiles {
             budget.spend(TILE_STEPS)?;
@@ -104,7 +109,7 @@ impl Protection<'_> {
         for &(node, incarnation) in incarnations {
             if let Some(good) = good.get_mut(&node) {
                 let serves =
-                    self.nodes.is_alive(node, incarnation) && self.series.standing().serves(node);
+                    self.nodes.is_alive(node, incarnation) && self.series.liveness().serves(node);
                 *good = Some(serves && good.unwrap_or(true));
             }
         }
@@ -128,10 +133,10 @@ impl Protection<'_> {
         }
         let stale =
             self.stale(all.iter().flat_map(Series::sets).flat_map(HolderSet::nodes), incarnations);
-        let standing = self.series.standing();
+        let liveness = self.series.liveness();
         let has_too_few = |series: &Series| {
-            let wanted = standing.wanted_spares(new.is_scratch(series.id));
-            series.sets().iter().any(|set| standing.spares_left(set) < wanted)
+            let wanted = liveness.wanted_spares(new.is_scratch(series.id));
+            series.sets().iter().any(|set| liveness.spares_left(set) < wanted)
         };
         (!stale.is_empty() || all.iter().any(has_too_few)).then_some(Attempt::Stale(stale))
     }

@@ -12,7 +12,7 @@ use saltpan_proto::{Error, Piece, Result, Series, Size, Source, User};
 
 use crate::arrays::Arrays;
 use crate::arrays::{Array, Epoch};
-use crate::budget::Budget;
+use crate::budget::StepBudget;
 use crate::catalog::Catalog;
 use crate::footprint::{ENTRY_BYTES, weight_of};
 use crate::index::spans::length;
@@ -54,7 +54,7 @@ pub(crate) struct Shares<'a> {
 }
 
 impl Shares<'_> {
-    /// About the most memory that the maps, series and catalog take on a voter, with an image.
+    /// About the most memory that the maps, series and catalog take on a voter, with a Raft snapshot.
     pub fn footprint_bytes(self) -> u64 {
         self.arrays.map_entries() * ENTRY_BYTES + self.series.memory_bytes() + self.catalog_bytes()
     }
@@ -373,7 +373,7 @@ impl Shares<'_> {
         let array = self.arrays.get(write.array).filter(|_| write.appended_rows.is_none());
         let covered = |piece: &Piece| array.map_or(0, |array| array.map.live.covered(&piece.bytes));
         let under = |tile| {
-            array.map_or(0, |array| array.map.live.under(tile, &Budget::unlimited()).covered)
+            array.map_or(0, |array| array.map.live.under(tile, &StepBudget::unlimited()).covered)
         };
         write.pieces.iter().map(covered).chain(write.tiles.iter().map(under)).sum()
     }
@@ -394,7 +394,7 @@ fn growth_bytes(array: &Array, write: &ArrayWrite) -> i128 {
         if tile.source != Source::Hole {
             growth += i128::from(array.map.live.grid().len(tile));
         }
-        growth -= i128::from(array.map.live.under(tile, &Budget::unlimited()).bytes);
+        growth -= i128::from(array.map.live.under(tile, &StepBudget::unlimited()).bytes);
     }
     growth
 }

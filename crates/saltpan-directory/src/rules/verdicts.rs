@@ -77,7 +77,7 @@ impl Verdicts<'_> {
         let is_away = |node| {
             matches!(self.nodes.state(node), None | Some(NodeState::Down | NodeState::Drained))
         };
-        if self.series.standing().spares_of(&extent) >= 0
+        if self.series.liveness().spares_of(&extent) >= 0
             || is_away(node)
             || extent.shards().any(|(holder, _)| holder == node)
         {
@@ -95,13 +95,13 @@ impl Verdicts<'_> {
     /// Whether an unlisted shard must be kept: its extent is lost, or the shard has no replacement
     /// yet, and one more loss could make it a last copy.
     fn may_need(self, record: &Record, extent: &Extent, key: ShardKey) -> bool {
-        let standing = self.series.standing();
+        let liveness = self.series.liveness();
         let is_its_place = |position| extent.shard_name(position) == key.name;
         let mut places = extent.holders.iter().enumerate().filter(|&(at, _)| is_its_place(at));
-        let left = standing.spares_of(extent);
+        let left = liveness.spares_of(extent);
         left < 0
-            || (left < standing.wanted_spares(record.scratch)
-                && places.any(|(_, holder)| holder.is_none_or(|it| !standing.serves(it.node))))
+            || (left < liveness.wanted_spares(record.scratch)
+                && places.any(|(_, holder)| holder.is_none_or(|it| !liveness.serves(it.node))))
     }
 }
 

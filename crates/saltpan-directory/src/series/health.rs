@@ -12,7 +12,7 @@ use crate::index::spans::{SpanIndex, length};
 
 /// As much of the membership as the health of an extent depends on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Standing {
+pub(crate) struct Liveness {
     pub serving: BTreeSet<NodeId>,
     /// Those with a drain under way.
     pub leaving: BTreeSet<NodeId>,
@@ -20,7 +20,7 @@ pub(crate) struct Standing {
     pub spares: i16,
 }
 
-impl Standing {
+impl Liveness {
     pub fn serves(&self, node: NodeId) -> bool {
         self.serving.contains(&node)
     }
@@ -50,7 +50,7 @@ impl Standing {
     }
 }
 
-/// What follows from each record and the nodes' standing.
+/// What follows from each record and the nodes' liveness.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Health {
     /// The first extent of each [step](Record::step_from) that is readable and needs other holders, by
@@ -69,15 +69,15 @@ pub(crate) struct Health {
 
 impl Health {
     /// Adds or removes what `record` contributes.
-    pub fn count(&mut self, record: &Record, standing: &Standing, add: bool) {
-        let (series, wanted) = (&record.series, standing.wanted_spares(record.scratch));
-        let state = |set| (standing.spares_left(set), standing.leaving_holder(set).is_some());
+    pub fn count(&mut self, record: &Record, liveness: &Liveness, add: bool) {
+        let (series, wanted) = (&record.series, liveness.wanted_spares(record.scratch));
+        let state = |set| (liveness.spares_left(set), liveness.leaving_holder(set).is_some());
         let is_well = |(left, is_leaving): (i16, bool)| left >= wanted && !is_leaving;
         if record.sharing_domain.is_empty() && series.sets().iter().map(state).all(is_well) {
             return;
         }
         let states: Vec<_> = series.sets().iter().map(state).collect();
-        let beyond_repair = series.sets_beyond_repair(|node| standing.serves(node));
+        let beyond_repair = series.sets_beyond_repair(|node| liveness.serves(node));
         let (mut exposed_bytes, mut salvageable_bytes, mut steps) = (0, 0, BTreeSet::new());
         for extent in series.extents() {
             let (left, is_leaving) = states[extent.set_number];

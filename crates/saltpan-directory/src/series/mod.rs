@@ -17,7 +17,7 @@ use saltpan_proto::{
 use serde::{Deserialize, Deserializer, Serialize};
 
 use self::health::Health;
-pub(crate) use self::health::Standing;
+pub(crate) use self::health::Liveness;
 use self::holdings::Holdings;
 pub(crate) use self::record::{Record, check_shape, malformed};
 pub(crate) use self::refcounts::Reference;
@@ -41,11 +41,11 @@ impl Keyed for Filed {
     }
 }
 
-/// A snapshot holds the records and the standing; the indexes are built anew from them.
+/// A snapshot holds the records and the liveness; the indexes are built anew from them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub(crate) struct SeriesTable {
     records: Leaves<Filed>,
-    standing: Standing,
+    liveness: Liveness,
     /// Shards that their holders have lost, by the open transaction that placed them.
     missing: BTreeMap<TxnId, BTreeSet<(NodeId, ShardName)>>,
     #[serde(skip)]
@@ -65,10 +65,10 @@ struct Indexes {
 }
 
 impl Indexes {
-    fn count(&mut self, record: &Record, standing: &Standing, add: bool) {
+    fn count(&mut self, record: &Record, liveness: &Liveness, add: bool) {
         let (series, sign) = (&record.series, if add { 1 } else { -1 });
         self.holdings.count(series, add);
-        self.health.count(record, standing, add);
+        self.health.count(record, liveness, add);
         set_member(&mut self.wasteful, series.id, add && !record.wasteful.is_empty());
         self.extents = self.extents.wrapping_add_signed(sign * series.extents().count() as i64);
         self.memory_bytes =
@@ -78,13 +78,13 @@ impl Indexes {
 
 impl<'de> Deserialize<'de> for SeriesTable {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (records, standing, missing) = <(Leaves<Filed>, _, _)>::deserialize(deserializer)?;
+        let (records, liveness, missing) = <(Leaves<Filed>, _, _)>::deserialize(deserializer)?;
         let mut indexes = Indexes::default();
         for (_, record) in records.iter() {
             check_shape(&record.series).map_err(serde::de::Error::custom)?;
-            indexes.count(record, &standing, true);
+            indexes.count(record, &liveness, true);
         }
-        Ok(Self { records, standing, missing, indexes, freed: Vec::new() })
+        Ok(Self { records, liveness, missing, indexes, freed: Vec::new() })
     }
 }
 
@@ -101,8 +101,8 @@ impl SeriesTable {
 
     /// A copy that shares the records and has no indexes: good only for a snapshot.
     pub fn frozen(&self) -> Self {
-        let (records, standing) = (self.records.clone(), self.standing.clone());
-        Self { records, standing, missing: self.missing.clone(), ..Self::default() }
+        let (records, liveness) = (self.records.clone(), self.liveness.clone());
+        Self { records, liveness, missing: self.missing.clone(), ..Self::default() }
     }
 
     pub fn extent_count(&self) -> u64 {
@@ -113,8 +113,8 @@ impl SeriesTable {
         self.indexes.memory_bytes
     }
 
-    pub fn standing(&self) -> &Standing {
-        &self.standing
+    pub fn liveness(&self) -> &Liveness {
+        &self.liveness
     }
 
     pub fn health(&self) -> &Health {
@@ -162,7 +162,7 @@ impl SeriesTable {
     /// [`remove_if_unused`](Self::remove_if_unused) must follow in the same command.
     pub fn insert(&mut self, series: Series, scratch: bool, version: Version) {
         let record = Record::new(series, scratch, version);
-        self.indexes.count(&record, &self.standing, true);
+        self.indexes.count(&record, &self.liveness, true);
         self.records.insert((record.series.id, Arc::new(record)));
     }
 
@@ -171,7 +171,7 @@ impl SeriesTable {
         if self.get(id).is_some_and(|record| record.kept.total() == 0)
             && let Some((_, record)) = self.records.remove(id)
         {
-            self.indexes.count(&record, &self.standing, false);
+            self.indexes.count(&record, &self.liveness, false);
             let holders = record.series.sets().iter().flat_map(|set| &set.holders);
             self.freed.extend(garbage(id, holders, 0..Series::MAX_EXTENTS));
         }
@@ -301,20 +301,20 @@ impl SeriesTable {
         self.freed.push((node, Garbage { key: SeriesKey::of(key), numbers: number..number + 1 }));
     }
 
-    /// Judges anew the series of the nodes whose standing has changed. All are judged only when the
+    /// Judges anew the series of the nodes whose liveness has changed. All are judged only when the
     /// number of copies wanted changes, which takes a pool of under three nodes.
-    pub fn set_standing(&mut self, new: Standing) {
+    pub fn set_liveness(&mut self, new: Liveness) {
         let (old, Indexes { holdings, health, .. }) =
-            (std::mem::replace(&mut self.standing, new), &mut self.indexes);
-        let affected: BTreeSet<_> = if old.spares == self.standing.spares {
-            let changed = holdings.nodes().filter(|&node| old.differs(&self.standing, node));
+            (std::mem::replace(&mut self.liveness, new), &mut self.indexes);
+        let affected: BTreeSet<_> = if old.spares == self.liveness.spares {
+            let changed = holdings.nodes().filter(|&node| old.differs(&self.liveness, node));
             changed.flat_map(|node| holdings.of(node, SeriesId::default())).collect()
         } else {
             self.records.iter().map(Filed::key).collect()
         };
         for (_, record) in affected.into_iter().filter_map(|id| self.records.get(id)) {
             health.count(record, &old, false);
-            health.count(record, &self.standing, true);
+            health.count(record, &self.liveness, true);
         }
     }
 
@@ -322,10 +322,10 @@ impl SeriesTable {
     fn change(&mut self, id: SeriesId, change: impl FnOnce(&mut Record)) {
         let Some((_, record)) = self.records.get_mut(id) else { return };
         let record = Arc::make_mut(record);
-        self.indexes.count(record, &self.standing, false);
+        self.indexes.count(record, &self.liveness, false);
         change(record);
         record.measure();
-        self.indexes.count(record, &self.standing, true);
+        self.indexes.count(record, &self.liveness, true);
     }
 }
 

@@ -1,9 +1,9 @@
-//! A steward on a made-up clock, and nodes that beat every 100 ms and do their chores at once.
+//! A scheduler on a made-up clock, and nodes that beat every 100 ms and do their chores at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use saltpan_directory::{Effects, Steward};
+use saltpan_directory::{Effects, Scheduler};
 use saltpan_proto::directory::*;
 use saltpan_proto::*;
 
@@ -11,7 +11,7 @@ use crate::pool::Pool;
 
 pub struct Leader {
     pub pool: Pool,
-    pub steward: Steward,
+    pub scheduler: Scheduler,
     pub now: Duration,
     pub silent: BTreeSet<u32>,
     /// Whether chores are done, or given up.
@@ -29,7 +29,7 @@ impl Leader {
     pub fn new(pool: Pool) -> Self {
         let now = Duration::from_secs(1000);
         Self {
-            steward: Steward::new(now, &pool.directory),
+            scheduler: Scheduler::new(now, &pool.directory),
             pool,
             now,
             silent: BTreeSet::new(),
@@ -67,16 +67,16 @@ impl Leader {
     }
 
     pub fn send(&mut self, heartbeat: Heartbeat) -> HeartbeatReply {
-        self.steward.handle_heartbeat(self.now, &self.pool.directory, heartbeat)
+        self.scheduler.handle_heartbeat(self.now, &self.pool.directory, heartbeat)
     }
 
     pub fn poll(&mut self) {
-        for upkeep in self.steward.poll(self.now, &self.pool.directory) {
+        for upkeep in self.scheduler.poll(self.now, &self.pool.directory) {
             self.log.push(upkeep.clone());
             self.pool.must(Command::Upkeep(upkeep));
         }
         let effects = Effects { garbage: std::mem::take(&mut self.pool.garbage), changed: vec![] };
-        self.steward.handle_applied(self.now, &self.pool.directory, &effects);
+        self.scheduler.handle_applied(self.now, &self.pool.directory, &effects);
     }
 
     pub fn run_ms(&mut self, duration_ms: u64) {

@@ -12,10 +12,10 @@ use crate::pool::*;
 fn a_lease_ends_after_four_seconds_of_silence_or_sooner_if_nothing_listens() {
     let mut leader = Leader::new(Pool::new(3));
     leader.silent.extend([1, 2]);
-    leader.steward.handle_unreachable(leader.now, NodeId(0));
+    leader.scheduler.handle_unreachable(leader.now, NodeId(0));
     leader.run_ms(1000);
-    assert_eq!(leader.steward.silent_nodes(leader.now), [NodeId(1), NodeId(2)]);
-    leader.steward.handle_unreachable(leader.now, NodeId(2));
+    assert_eq!(leader.scheduler.silent_nodes(leader.now), [NodeId(1), NodeId(2)]);
+    leader.scheduler.handle_unreachable(leader.now, NodeId(2));
     leader.run_ms(2900);
     assert_eq!([1, 2].map(|node| leader.pool.state(node)), [NodeState::Up, NodeState::Down]);
     leader.run_ms(200);
@@ -78,7 +78,7 @@ fn hazard_3_a_new_leader_collects_only_once_every_node_with_a_lease_has_reported
     };
     assert_eq!(leader.deleted, orders(&unread));
     let mut status = leader.pool.status();
-    leader.steward.annotate(&leader.pool.directory, &mut status);
+    leader.scheduler.annotate(&leader.pool.directory, &mut status);
     let old = &status.old_versions[0];
     assert_eq!((old.held_by.as_str(), old.flash_bytes), ("process 42 on node 3", 300));
     let heartbeat = leader.heartbeat(0);

@@ -1,4 +1,4 @@
-//! The directory and the steward, driven through their public interface.
+//! The directory and the scheduler, driven through their public interface.
 
 mod anything;
 mod batches;

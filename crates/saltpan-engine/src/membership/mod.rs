@@ -1,4 +1,4 @@
-//! This node's standing in the pool, and its picture of the others.
+//! This node's state in the pool, and its picture of the others.
 
 pub(crate) mod aborts;
 mod heartbeat;

@@ -16,13 +16,13 @@ fn any_range_of_any_size_reads_back_before_and_after_a_power_cut() {
         for (number, len) in (0..).zip(SIZES) {
             put(&rig.store, number, len).await.unwrap();
         }
-        let chance = rig.world.chance();
+        let rng = rig.world.rng();
         for _ in 0..2 {
             for (number, len) in (0..).zip(SIZES) {
                 let expected = contents(number, len);
                 for _ in 0..10 {
-                    let start = chance.within(0..len as u64);
-                    let end = chance.within(start..len as u64 + 1);
+                    let start = rng.within(0..len as u64);
+                    let end = rng.within(start..len as u64 + 1);
                     let read = rig.store.read(key(number).name, start..end).await.unwrap();
                     assert!(read == expected[start as usize..end as usize]);
                 }

@@ -17,11 +17,11 @@ fn len_of(number: u64) -> usize {
 }
 
 /// Puts and deletes its own few keys for ever, noting which of them must survive.
-async fn churn(store: ShardStore, worker: u64, chance: Chance, saved: Arc<Mutex<BTreeSet<u64>>>) {
+async fn churn(store: ShardStore, worker: u64, rng: SeededRng, saved: Arc<Mutex<BTreeSet<u64>>>) {
     loop {
-        let number = worker * KEYS_PER_WORKER + chance.within(0..KEYS_PER_WORKER);
+        let number = worker * KEYS_PER_WORKER + rng.within(0..KEYS_PER_WORKER);
         let len = len_of(number);
-        match chance.index(8) {
+        match rng.index(8) {
             0..=1 => {
                 saved.lock().remove(&number);
                 store.delete(key(number));
@@ -33,25 +33,25 @@ async fn churn(store: ShardStore, worker: u64, chance: Chance, saved: Arc<Mutex<
             _ if put(&store, number, len).await.is_ok() => drop(saved.lock().insert(number)),
             _ => {}
         }
-        sleep(chance.millis(1..4)).await;
+        sleep(rng.millis(1..4)).await;
     }
 }
 
 async fn survive_crashes(world: World) {
-    let (chance, saved) = (world.chance(), Arc::new(Mutex::new(BTreeSet::new())));
+    let (rng, saved) = (world.rng(), Arc::new(Mutex::new(BTreeSet::new())));
     let mut rig = Rig::new(world, CONFIG).await;
     for _ in 0..8 {
         for worker in 0..WORKERS {
-            rig.host.host().spawn(churn(rig.store.clone(), worker, chance.fork(), saved.clone()));
+            rig.host.host().spawn(churn(rig.store.clone(), worker, rng.fork(), saved.clone()));
         }
-        for _ in 0..chance.index(6) {
-            rig.disk.set_failing_syncs(chance.percent(30));
-            rig.disk.set_full(chance.percent(20));
-            sleep(chance.millis(0..25)).await;
+        for _ in 0..rng.index(6) {
+            rig.disk.set_failing_syncs(rng.percent(30));
+            rig.disk.set_full(rng.percent(20));
+            sleep(rng.millis(0..25)).await;
         }
         rig.restart(|disk| {
             disk.set_failing_syncs(false);
-            if chance.percent(60) {
+            if rng.percent(60) {
                 disk.cut_power();
             }
         })
@@ -64,7 +64,7 @@ async fn survive_crashes(world: World) {
                     Ok(()),
                     "shard {number}"
                 );
-            } else if chance.percent(30) {
+            } else if rng.percent(30) {
                 let _whole_or_an_error = check(&rig.store, number, len_of(number)).await;
             }
         }
@@ -104,9 +104,9 @@ proptest! {
     #[test]
     fn a_flipped_bit_costs_one_shard_at_most(seed: u64, flips in 1..8u64, in_table: bool) {
         World::run(seed, async |world| {
-            let (chance, mut rig) = (world.chance(), filled(world).await);
+            let (rng, mut rig) = (world.rng(), filled(world).await);
             let flip = |disk: &FakeDisk| match in_table {
-                true => disk.flip_bit_at(&chance.pick(&disk.files()).unwrap().0, chance.within(0..2048)),
+                true => disk.flip_bit_at(&rng.pick(&disk.files()).unwrap().0, rng.within(0..2048)),
                 false => drop(disk.flip_bit(|_| true)),
             };
             rig.restart(|disk| (0..flips).for_each(|_| flip(disk))).await;

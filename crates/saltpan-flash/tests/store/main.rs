@@ -9,7 +9,7 @@ mod real;
 use bytes::Bytes;
 use saltpan_flash::{Durability, ShardStore, StoreConfig, StoreError};
 use saltpan_proto::{ExtentId, Incarnation, NodeId, PoolId, ShardKey, ShardName, TxnId};
-use saltpan_runtime::fake::{Chance, FakeDisk, FakeHost, World};
+use saltpan_runtime::fake::{FakeDisk, FakeHost, SeededRng, World};
 
 const CONFIG: StoreConfig = StoreConfig::new(PoolId(7), 1 << 30);
 
@@ -23,7 +23,7 @@ fn key(number: u64) -> ShardKey {
 
 /// The bytes of shard `number`.
 fn contents(number: u64, len: usize) -> Bytes {
-    let salt = Chance::new(number).bits() | 1;
+    let salt = SeededRng::new(number).bits() | 1;
     let mut bytes = vec![0; len.next_multiple_of(8)];
     for (place, word) in (1u64..).zip(bytes.chunks_exact_mut(8)) {
         word.copy_from_slice(&salt.wrapping_mul(place).to_be_bytes());

@@ -203,7 +203,7 @@ fn mutated_calls_never_make_the_node_fail() {
     let pool = Pool::start(1);
     let mut program = pool.connect(0);
     let array = program.filled("a", 3);
-    let mut chance = StdRng::seed_from_u64(1);
+    let mut rng = StdRng::seed_from_u64(1);
     for _ in 0..20 {
         let mut program = pool.connect(0);
         program.want(20, 20, 20);
@@ -216,9 +216,9 @@ fn mutated_calls_never_make_the_node_fail() {
             program.plan_begin(array, Intent::Read(crate::program::bytes(9..MIB)), 3).0,
         ];
         for _ in 0..200 {
-            let mut encoded = codec::encode(&calls[chance.random_range(0..calls.len())]).to_vec();
-            let at = chance.random_range(1..encoded.len());
-            encoded[at] = chance.random();
+            let mut encoded = codec::encode(&calls[rng.random_range(0..calls.len())]).to_vec();
+            let at = rng.random_range(1..encoded.len());
+            encoded[at] = rng.random();
             let Ok(call) = codec::decode::<Call>(&encoded) else { continue };
             // One that now asks for a lock would wait for ever.
             let id = program.send(call.clone());

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Incarnation, NodeId, Version};
 
-/// A node's standing.
+/// A node's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum NodeState {

@@ -13,14 +13,14 @@ use saltpan_proto::PAGE_BYTES;
 use tokio::sync::oneshot;
 
 use super::medium::{Change, Contents, Inode, InodeId, Medium, Relink};
-use super::{Chance, DiskImage, FakeHost, World};
+use super::{DiskImage, FakeHost, SeededRng, World};
 use crate::{Buffer, Disk, File, Tampering};
 
 /// One node's flash, which outlives its hosts. Clones share it.
 #[derive(Clone)]
 pub struct FakeDisk {
     world: World,
-    chance: Chance,
+    rng: SeededRng,
     state: Arc<Mutex<State>>,
 }
 
@@ -46,7 +46,7 @@ impl FakeDisk {
             failing_reads_percent: 0,
             garbled_reads_percent: 0,
         };
-        Self { world: world.clone(), chance: world.chance(), state: Arc::new(Mutex::new(state)) }
+        Self { world: world.clone(), rng: world.rng(), state: Arc::new(Mutex::new(state)) }
     }
 
     /// The disk as `host` sees it. Once that is killed, its calls fail and change nothing.
@@ -56,7 +56,7 @@ impl FakeDisk {
 
     /// Loses some, all or none of what is not synced, page by page and name by name. Kill the host first.
     pub fn cut_power(&self) {
-        self.state.lock().medium.cut_power(&self.chance);
+        self.state.lock().medium.cut_power(&self.rng);
     }
 
     /// Copies every file.
@@ -94,18 +94,17 @@ impl FakeDisk {
                     medium.inodes[inode].visible.pages.keys().map(move |&page| (name, page))
                 })
                 .collect();
-            self.chance.pick(&pages).map(|&(name, page)| (name.clone(), page))?
+            self.rng.pick(&pages).map(|&(name, page)| (name.clone(), page))?
         };
         // Headers sit at the start of a page, and would otherwise seldom be hit.
-        let offset =
-            page + self.chance.within(0..if self.chance.percent(50) { 128 } else { PAGE_BYTES });
+        let offset = page + self.rng.within(0..if self.rng.percent(50) { 128 } else { PAGE_BYTES });
         self.flip_bit_at(&name, offset);
         Some((name, offset))
     }
 
     /// Flips one bit of the byte at `offset`.
     pub fn flip_bit_at(&self, name: &str, offset: u64) {
-        let bit = self.chance.index(8) as u8;
+        let bit = self.rng.index(8) as u8;
         self.damage(name, |contents| contents.flip_bit(offset, bit));
     }
 
@@ -185,8 +184,8 @@ impl State {
         if self.full { 0 } else { self.capacity_bytes.saturating_sub(self.medium.used_bytes()) }
     }
 
-    fn read(&mut self, inode: InodeId, at: u64, len: usize, chance: &Chance) -> io::Result<Bytes> {
-        let happens = |percent| percent > 0 && chance.percent(percent);
+    fn read(&mut self, inode: InodeId, at: u64, len: usize, rng: &SeededRng) -> io::Result<Bytes> {
+        let happens = |percent| percent > 0 && rng.percent(percent);
         if happens(self.failing_reads_percent) {
             return Err(Errno::IO.into());
         }
@@ -197,8 +196,8 @@ impl State {
         let mut garbled = Buffer::new(read.len());
         garbled.copy_from_slice(&read);
         // Headers sit at the start, and would otherwise seldom be hit.
-        let reach = if chance.percent(50) { read.len().min(512) } else { read.len() };
-        garbled[chance.index(reach)] ^= 1 << chance.index(8);
+        let reach = if rng.percent(50) { read.len().min(512) } else { read.len() };
+        garbled[rng.index(reach)] ^= 1 << rng.index(8);
         Ok(garbled.freeze())
     }
 
@@ -222,7 +221,7 @@ impl Mount {
         call: impl FnOnce(&mut State) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let Self { disk, host } = self.clone();
-        let latency = disk.chance.millis(disk.state.lock().latency_ms.clone());
+        let latency = disk.rng.millis(disk.state.lock().latency_ms.clone());
         let (done, result) = oneshot::channel();
         self.disk.world.spawn(async move {
             if !latency.is_zero() {
@@ -237,12 +236,12 @@ impl Mount {
 
     /// Syncs one file, or else the list of files.
     async fn settle(&self, inode: Option<InodeId>) -> io::Result<()> {
-        let (tick, chance) = (self.disk.state.lock().medium.tick, self.disk.chance.clone());
+        let (tick, rng) = (self.disk.state.lock().medium.tick, self.disk.rng.clone());
         self.perform(move |state| {
             match (inode, state.failing_syncs) {
-                (Some(inode), false) => state.medium.inode(inode).settle(tick, 100, &chance),
-                (Some(inode), true) => state.medium.inode(inode).settle(tick, 50, &chance),
-                (None, false) => state.medium.settle_names(tick, 100, &chance),
+                (Some(inode), false) => state.medium.inode(inode).settle(tick, 100, &rng),
+                (Some(inode), true) => state.medium.inode(inode).settle(tick, 50, &rng),
+                (None, false) => state.medium.settle_names(tick, 100, &rng),
                 (None, true) => {}
             }
             if state.failing_syncs { Err(Errno::IO.into()) } else { Ok(()) }
@@ -330,8 +329,8 @@ fn assert_aligned(offset: u64) {
 impl File for FakeFile {
     async fn read_at(&self, offset: u64, len: usize) -> io::Result<Bytes> {
         assert_aligned(offset);
-        let (inode, chance) = (self.inode, self.mount.disk.chance.clone());
-        self.mount.perform(move |state| state.read(inode, offset, len, &chance)).await
+        let (inode, rng) = (self.inode, self.mount.disk.rng.clone());
+        self.mount.perform(move |state| state.read(inode, offset, len, &rng)).await
     }
 
     async fn write_at(&self, offset: u64, parts: Vec<Bytes>) -> io::Result<()> {

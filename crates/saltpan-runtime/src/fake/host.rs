@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
-use super::{Chance, World};
+use super::{SeededRng, World};
 use crate::{Host, Metrics, Platform};
 
 /// One run of one process, from its start until it is killed. Clones share it.
@@ -15,7 +15,7 @@ use crate::{Host, Metrics, Platform};
 pub struct FakeHost {
     world: World,
     vitals: Arc<Vitals>,
-    chance: Chance,
+    rng: SeededRng,
     metrics: Metrics,
     booted: Duration,
 }
@@ -42,7 +42,7 @@ impl FakeHost {
         Self {
             world: world.clone(),
             vitals: Arc::default(),
-            chance: world.chance(),
+            rng: world.rng(),
             metrics: Metrics::default(),
             booted: world.now(),
         }
@@ -105,7 +105,7 @@ impl Platform for FakeHost {
     }
 
     fn spawn_computation(&self, job: Box<dyn FnOnce() + Send>) {
-        let takes = self.chance.millis(0..20);
+        let takes = self.rng.millis(0..20);
         self.spawn(Box::pin(async move {
             tokio::time::sleep(takes).await;
             job();
@@ -113,7 +113,7 @@ impl Platform for FakeHost {
     }
 
     fn random(&self) -> u64 {
-        self.chance.bits()
+        self.rng.bits()
     }
 
     fn now(&self) -> Duration {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rangemap::RangeSet;
 use saltpan_proto::PAGE_BYTES;
 
-use super::Chance;
+use super::SeededRng;
 use crate::Buffer;
 
 pub(super) type InodeId = u64;
@@ -96,11 +96,11 @@ impl Inode {
         Self { visible: contents.clone(), durable: contents, ..Self::default() }
     }
 
-    /// Settles the changes up to `tick`: each reaches the flash with this chance, or never does.
-    pub fn settle(&mut self, tick: u64, kept_percent: u64, chance: &Chance) {
+    /// Settles the changes up to `tick`: each reaches the flash with this probability, or never does.
+    pub fn settle(&mut self, tick: u64, kept_percent: u64, rng: &SeededRng) {
         let count = self.unsynced.partition_point(|(made, _)| *made <= tick);
         for (_, change) in self.unsynced.drain(..count) {
-            if kept_percent == 100 || chance.percent(kept_percent) {
+            if kept_percent == 100 || rng.percent(kept_percent) {
                 self.durable.apply(change);
             }
         }
@@ -162,10 +162,10 @@ impl Medium {
     }
 
     /// As [`Inode::settle`], for the list of files.
-    pub fn settle_names(&mut self, tick: u64, kept_percent: u64, chance: &Chance) {
+    pub fn settle_names(&mut self, tick: u64, kept_percent: u64, rng: &SeededRng) {
         let count = self.unsynced_names.partition_point(|(made, _)| *made <= tick);
         for (_, relink) in self.unsynced_names.drain(..count) {
-            if chance.percent(kept_percent) {
+            if rng.percent(kept_percent) {
                 relink.apply(&mut self.durable_names);
             }
         }
@@ -187,14 +187,14 @@ impl Medium {
         files.flat_map(|file| file.allocated.iter()).map(|bytes| bytes.end - bytes.start).sum()
     }
 
-    pub fn cut_power(&mut self, chance: &Chance) {
-        let draw_percent = || [0, 0, 50, 90, 100][chance.index(5)];
-        self.settle_names(self.tick, draw_percent(), chance);
+    pub fn cut_power(&mut self, rng: &SeededRng) {
+        let draw_percent = || [0, 0, 50, 90, 100][rng.index(5)];
+        self.settle_names(self.tick, draw_percent(), rng);
         let mut image = DiskImage::default();
         for (name, inode) in self.durable_names.clone() {
             let (tick, inode) = (self.tick, self.inode(inode));
-            inode.settle(tick, draw_percent(), chance);
-            if chance.percent(50) {
+            inode.settle(tick, draw_percent(), rng);
+            if rng.percent(50) {
                 // A file's length may reach the flash without its pages.
                 inode.durable.size = inode.durable.size.max(inode.visible.size);
             }

@@ -14,16 +14,16 @@
 //! });
 //! ```
 
-mod chance;
 mod disk;
 mod host;
 mod medium;
 mod network;
+mod rng;
 mod world;
 
-pub use chance::Chance;
 pub use disk::FakeDisk;
 pub use host::FakeHost;
 pub use medium::DiskImage;
 pub use network::{Conditions, FakeNetwork};
+pub use rng::SeededRng;
 pub use world::World;

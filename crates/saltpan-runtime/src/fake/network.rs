@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{Chance, FakeHost, World};
+use super::{FakeHost, SeededRng, World};
 use crate::{Handler, Lane, Message, Network, Platform, Service, Unreachable};
 
 /// How long a peer may show no sign of life before calls to it fail.
@@ -28,9 +28,9 @@ const LINGER_MS: Range<u64> = 0..30_000;
 pub struct Conditions {
     /// The time one way.
     pub delay_ms: Range<u64>,
-    /// The chance of a lost packet, which holds up the message and those behind it.
+    /// The probability of a lost packet, which holds up the message and those behind it.
     pub stall_percent: u64,
-    /// The chance that the connection breaks under the message.
+    /// The probability that the connection breaks under the message.
     pub break_percent: u64,
 }
 
@@ -44,7 +44,7 @@ impl Default for Conditions {
 #[derive(Clone)]
 pub struct FakeNetwork {
     world: World,
-    chance: Chance,
+    rng: SeededRng,
     wires: Arc<Mutex<Wires>>,
 }
 
@@ -67,7 +67,7 @@ struct Port {
 impl FakeNetwork {
     /// A network in good order.
     pub fn new(world: &World) -> Self {
-        Self { world: world.clone(), chance: world.chance(), wires: Arc::default() }
+        Self { world: world.clone(), rng: world.rng(), wires: Arc::default() }
     }
 
     /// Gives `host` this address, in place of any earlier host.
@@ -145,10 +145,9 @@ impl FakeNetwork {
         let wires = self.wires.lock();
         let special = wires.conditions_at.get(from).or_else(|| wires.conditions_at.get(to));
         let conditions = special.unwrap_or(&wires.conditions);
-        let stall_ms = if self.chance.percent(conditions.stall_percent) { STALL_MS } else { 0..0 };
-        let transit =
-            self.chance.millis(conditions.delay_ms.clone()) + self.chance.millis(stall_ms);
-        (!self.chance.percent(conditions.break_percent)).then_some(transit)
+        let stall_ms = if self.rng.percent(conditions.stall_percent) { STALL_MS } else { 0..0 };
+        let transit = self.rng.millis(conditions.delay_ms.clone()) + self.rng.millis(stall_ms);
+        (!self.rng.percent(conditions.break_percent)).then_some(transit)
     }
 
     /// Waits for a way from `from` to `to`, and says whether one opened within `patience`.
@@ -210,9 +209,9 @@ impl Parcel {
         drop(behind);
         let is_request = self.reply.take().is_some();
         if is_request
-            && network.await_way(&self.from, &self.to, network.chance.millis(LINGER_MS)).await
+            && network.await_way(&self.from, &self.to, network.rng.millis(LINGER_MS)).await
         {
-            sleep(network.chance.millis(0..1000)).await;
+            sleep(network.rng.millis(0..1000)).await;
             self.deliver(None);
         }
     }

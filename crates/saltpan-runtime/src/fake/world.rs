@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::Chance;
+use super::SeededRng;
 use super::host::{FakeHost, Vitals};
 
 /// After this many polls the test's own future gets a turn.
@@ -33,7 +33,7 @@ type Panic = Box<dyn Any + Send>;
 pub struct World(Arc<Shared>);
 
 struct Shared {
-    chance: Chance,
+    rng: SeededRng,
     started: Instant,
     queues: Mutex<Queues>,
     scheduler: AtomicWaker,
@@ -78,14 +78,14 @@ impl World {
 
     fn start(seed: u64) -> (Self, oneshot::Receiver<Panic>) {
         let world = Self(Arc::new(Shared {
-            chance: Chance::new(seed),
+            rng: SeededRng::new(seed),
             started: Instant::now(),
             queues: Mutex::default(),
             scheduler: AtomicWaker::new(),
         }));
         let mut scheduler = Scheduler {
             world: world.clone(),
-            chance: world.chance(),
+            rng: world.rng(),
             tasks: BTreeMap::new(),
             polls_at: (Duration::ZERO, 0),
         };
@@ -106,8 +106,8 @@ impl World {
     }
 
     /// A new stream of draws from the seed.
-    pub fn chance(&self) -> Chance {
-        self.0.chance.fork()
+    pub fn rng(&self) -> SeededRng {
+        self.0.rng.fork()
     }
 
     /// The true time since the world began.
@@ -164,7 +164,7 @@ impl Wake for TaskWaker {
 
 struct Scheduler {
     world: World,
-    chance: Chance,
+    rng: SeededRng,
     tasks: BTreeMap<TaskId, Task>,
     /// The present instant, and how many polls it has seen.
     polls_at: (Duration, u64),
@@ -196,7 +196,7 @@ impl Scheduler {
             }
         }
         let count = queues.ready.len();
-        (count > 0).then(|| queues.ready.remove(self.chance.index(count)))
+        (count > 0).then(|| queues.ready.remove(self.rng.index(count)))
     }
 
     fn poll_task(&mut self, id: TaskId) {

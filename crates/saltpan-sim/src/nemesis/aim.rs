@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltpan_proto::TxnId;
-use saltpan_runtime::fake::Chance;
+use saltpan_runtime::fake::SeededRng;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Cluster, Node};
@@ -13,14 +13,14 @@ use crate::history::Excuse;
 
 pub struct Aim {
     cluster: Arc<Cluster>,
-    chance: Chance,
+    rng: SeededRng,
     /// Those struck since the pool was last well. None is struck twice.
     struck: RefCell<Vec<usize>>,
 }
 
 impl Aim {
-    pub fn new(cluster: Arc<Cluster>, chance: Chance) -> Self {
-        Self { cluster, chance, struck: RefCell::default() }
+    pub fn new(cluster: Arc<Cluster>, rng: SeededRng) -> Self {
+        Self { cluster, rng, struck: RefCell::default() }
     }
 
     /// The pool is well again, so anyone may be next.
@@ -30,7 +30,7 @@ impl Aim {
 
     /// The leader, another voter, a node that is committing, a holder of that commit, or anyone.
     pub async fn choose(&self) -> usize {
-        let aim = self.chance.index(10);
+        let aim = self.rng.index(10);
         let txn = if aim >= 5 { self.await_commit().await } else { None };
         let is_aimed_at = |node: &&Node| match (aim, txn) {
             (0..=2, _) => node.control.role().leader,
@@ -43,8 +43,7 @@ impl Aim {
         let mut candidates = self.cluster.running();
         candidates.retain(|node| !victims.contains(&node.number));
         let aimed: Vec<_> = candidates.iter().filter(is_aimed_at).cloned().collect();
-        let victim =
-            self.chance.pick(&aimed).or(self.chance.pick(&candidates)).expect("most nodes run");
+        let victim = self.rng.pick(&aimed).or(self.rng.pick(&candidates)).expect("most nodes run");
         let role = victim.control.role();
         let post = if role.leader {
             "the leader"
@@ -67,8 +66,7 @@ impl Aim {
         let txn = *committing.borrow();
         let scenario = &self.cluster.scenario;
         sleep(
-            self.chance
-                .millis(0..4 * (scenario.network_delay_ms.end + scenario.disk_latency_ms.end)),
+            self.rng.millis(0..4 * (scenario.network_delay_ms.end + scenario.disk_latency_ms.end)),
         )
         .await;
         txn

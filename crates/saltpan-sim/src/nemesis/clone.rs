@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use saltpan_runtime::fake::{Chance, FakeHost};
+use saltpan_runtime::fake::{FakeHost, SeededRng};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -10,32 +10,32 @@ use crate::history::Excuse;
 use crate::{Promise, Violation, health};
 
 /// Starts the clone beside its original, together with it, or while that is frozen.
-pub async fn strike(cluster: &Arc<Cluster>, chance: &Chance, node: usize) -> Result<(), Violation> {
-    let clone = match chance.index(3) {
+pub async fn strike(cluster: &Arc<Cluster>, rng: &SeededRng, node: usize) -> Result<(), Violation> {
+    let clone = match rng.index(3) {
         0 => cluster.start_clone(node),
         1 => {
             cluster.kill(node);
-            sleep(chance.millis(0..[10, 3000][chance.index(2)])).await;
-            start_both(cluster, chance, node).await
+            sleep(rng.millis(0..[10, 3000][rng.index(2)])).await;
+            start_both(cluster, rng, node).await
         }
         _ => {
             let original = cluster.host(node).expect("only running nodes are struck");
             cluster.excuse(Excuse::Frozen(node));
             original.pause();
             let clone = cluster.start_clone(node);
-            sleep(chance.millis(0..6000)).await;
+            sleep(rng.millis(0..6000)).await;
             original.resume();
             cluster.withdraw(|excuse| excuse == Excuse::Frozen(node));
             clone
         }
     };
-    await_one_survivor(cluster, chance, node, clone).await
+    await_one_survivor(cluster, rng, node, clone).await
 }
 
 /// Starts a stopped node and its clone within a few messages of each other, and gives the clone.
-pub async fn start_both(cluster: &Arc<Cluster>, chance: &Chance, node: usize) -> FakeHost {
+pub async fn start_both(cluster: &Arc<Cluster>, rng: &SeededRng, node: usize) -> FakeHost {
     let clone = cluster.start_clone(node);
-    sleep(chance.millis(0..[1, 30, 500][chance.index(3)])).await;
+    sleep(rng.millis(0..[1, 30, 500][rng.index(3)])).await;
     cluster.start(node);
     clone
 }
@@ -43,7 +43,7 @@ pub async fn start_both(cluster: &Arc<Cluster>, chance: &Chance, node: usize) ->
 /// Afterwards the original runs again. If the clone served, the original's disk is an old one.
 pub async fn await_one_survivor(
     cluster: &Arc<Cluster>,
-    chance: &Chance,
+    rng: &SeededRng,
     node: usize,
     clone: FakeHost,
 ) -> Result<(), Violation> {
@@ -53,7 +53,7 @@ pub async fn await_one_survivor(
         _ => Ok(()),
     };
     health::eventually(Promise::Protected, one_has_stopped).await?;
-    sleep(chance.millis(1000..5000)).await;
+    sleep(rng.millis(1000..5000)).await;
     if running() == 0 {
         return Promise::Progress.broken(format!("node {node} and its clone have both stopped"));
     }

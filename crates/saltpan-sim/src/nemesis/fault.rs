@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use saltpan_proto::NodeId;
 use saltpan_proto::directory::NodeState;
-use saltpan_runtime::fake::{Chance, Conditions, DiskImage};
+use saltpan_runtime::fake::{Conditions, DiskImage, SeededRng};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, SCRUB_REST, address, operator};
@@ -54,22 +54,20 @@ pub enum Loss {
 impl Loss {
     pub const LASTING: [Self; 3] = [Self::Wipe, Self::RollBack, Self::Damage];
 
-    pub fn inflict(self, cluster: &Cluster, node: usize, backups: &[DiskImage], chance: &Chance) {
+    pub fn inflict(self, cluster: &Cluster, node: usize, backups: &[DiskImage], rng: &SeededRng) {
         let disk = &cluster.disks[node];
         match self {
             Self::Nothing => {}
             Self::Power => disk.cut_power(),
             Self::Wipe => disk.wipe(),
             Self::RollBack => {
-                disk.roll_back(chance.pick(backups).expect("every episode starts with a backup"))
+                disk.roll_back(rng.pick(backups).expect("every episode starts with a backup"))
             }
             Self::Damage => {
                 cluster.unscrubbed.lock().insert(node);
-                (0..=chance.index(20)).for_each(|_| drop(disk.flip_bit(|_| true)));
-                if let Some((file, size)) =
-                    chance.pick(&disk.files()).filter(|_| chance.percent(50))
-                {
-                    disk.truncate(file, chance.within(0..*size));
+                (0..=rng.index(20)).for_each(|_| drop(disk.flip_bit(|_| true)));
+                if let Some((file, size)) = rng.pick(&disk.files()).filter(|_| rng.percent(50)) {
+                    disk.truncate(file, rng.within(0..*size));
                 }
             }
         }
@@ -104,11 +102,11 @@ impl Fault {
         [Self::LoseFiles, Self::LoseFiles, Self::BadReads, Self::BadReads, Self::SlowDisk];
 }
 
-pub fn draw_bad_conditions(chance: &Chance) -> Conditions {
+pub fn draw_bad_conditions(rng: &SeededRng) -> Conditions {
     Conditions {
-        delay_ms: 0..[5, 50, 400][chance.index(3)],
-        stall_percent: [0, 2, 10][chance.index(3)],
-        break_percent: [1, 5, 25][chance.index(3)],
+        delay_ms: 0..[5, 50, 400][rng.index(3)],
+        stall_percent: [0, 2, 10][rng.index(3)],
+        break_percent: [1, 5, 25][rng.index(3)],
     }
 }
 
@@ -116,7 +114,7 @@ pub fn draw_bad_conditions(chance: &Chance) -> Conditions {
 #[derive(Clone, Copy)]
 pub struct Strike<'a> {
     pub cluster: &'a Arc<Cluster>,
-    pub chance: &'a Chance,
+    pub rng: &'a SeededRng,
     pub node: usize,
     pub backups: &'a [DiskImage],
     pub length: Duration,
@@ -124,7 +122,7 @@ pub struct Strike<'a> {
 
 impl Strike<'_> {
     pub async fn inflict(&self, fault: Fault) -> Result<(), Violation> {
-        let Self { cluster, chance, node, .. } = *self;
+        let Self { cluster, rng, node, .. } = *self;
         let (disk, host) =
             (&cluster.disks[node], cluster.host(node).expect("only running nodes are struck"));
         match fault {
@@ -145,7 +143,7 @@ impl Strike<'_> {
                 self.during(|on| {
                     cluster
                         .network
-                        .set_conditions_at(&address(node), on.then(|| draw_bad_conditions(chance)))
+                        .set_conditions_at(&address(node), on.then(|| draw_bad_conditions(rng)))
                 })
                 .await;
             }
@@ -154,7 +152,7 @@ impl Strike<'_> {
             Fault::FailSyncs => self.during(|on| disk.set_failing_syncs(on)).await,
             Fault::SlowDisk => {
                 let (slow, usual) =
-                    (0..[300, 3000, 20_000][chance.index(3)], &cluster.scenario.disk_latency_ms);
+                    (0..[300, 3000, 20_000][rng.index(3)], &cluster.scenario.disk_latency_ms);
                 self.during(|on| {
                     disk.set_latency_ms(if on { slow.clone() } else { usual.clone() })
                 })
@@ -164,26 +162,24 @@ impl Strike<'_> {
             }
             Fault::LoseFiles => self.lose_files().await,
             Fault::BadReads => self.spoil_reads().await,
-            Fault::JumpClock => {
-                host.jump_clock(chance.millis(0..[10_000, 3_600_000][chance.index(2)]))
-            }
+            Fault::JumpClock => host.jump_clock(rng.millis(0..[10_000, 3_600_000][rng.index(2)])),
         }
         Ok(())
     }
 
     async fn flap(&self) {
-        let Self { cluster, chance, node, length, .. } = *self;
+        let Self { cluster, rng, node, length, .. } = *self;
         for _ in 0..4 {
             cluster.kill(node);
-            [Loss::Nothing, Loss::Power][chance.index(2)].inflict(cluster, node, &[], chance);
+            [Loss::Nothing, Loss::Power][rng.index(2)].inflict(cluster, node, &[], rng);
             cluster.start(node);
-            sleep(chance.millis(0..length.as_millis() as u64 / 3)).await;
+            sleep(rng.millis(0..length.as_millis() as u64 / 3)).await;
         }
     }
 
     async fn rot(&self) {
-        let Self { cluster, chance, node, .. } = *self;
-        for _ in 0..=chance.index(60) {
+        let Self { cluster, rng, node, .. } = *self;
+        for _ in 0..=rng.index(60) {
             cluster.disks[node].flip_bit(|file| file.ends_with(".slab"));
         }
         // Until a scrub has found it, the pool cannot know that it is under-protected.
@@ -193,15 +189,15 @@ impl Strike<'_> {
     }
 
     async fn lose_files(&self) {
-        let Self { cluster, chance, node, .. } = *self;
-        let (disk, how) = (&cluster.disks[node], chance.index(4));
-        let older = chance.pick(self.backups).expect("every episode starts with a backup");
-        let share_percent = [30, 100, 100][chance.index(3)];
-        for (file, size) in disk.files().iter().filter(|_| chance.percent(share_percent)) {
+        let Self { cluster, rng, node, .. } = *self;
+        let (disk, how) = (&cluster.disks[node], rng.index(4));
+        let older = rng.pick(self.backups).expect("every episode starts with a backup");
+        let share_percent = [30, 100, 100][rng.index(3)];
+        for (file, size) in disk.files().iter().filter(|_| rng.percent(share_percent)) {
             match how {
                 0 => disk.delete(file),
                 1 => disk.replace(file, older),
-                2 => disk.truncate(file, chance.within(0..*size)),
+                2 => disk.truncate(file, rng.within(0..*size)),
                 _ => disk.overwrite(file, older),
             }
         }
@@ -210,10 +206,10 @@ impl Strike<'_> {
     }
 
     async fn spoil_reads(&self) {
-        let Self { cluster, chance, node, .. } = *self;
-        let (failing, garbled) = [(100, 0), (50, 0), (0, 100), (30, 30)][chance.index(4)];
+        let Self { cluster, rng, node, .. } = *self;
+        let (failing, garbled) = [(100, 0), (50, 0), (0, 100), (30, 30)][rng.index(4)];
         cluster.disks[node].set_bad_reads(failing, garbled);
-        if chance.percent(40) {
+        if rng.percent(40) {
             cluster.kill(node);
             cluster.start(node);
         }
@@ -241,10 +237,10 @@ impl Strike<'_> {
 
     async fn stop(&self, loss: Loss) -> Result<(), Violation> {
         // A dead process refuses connections. A dead machine says nothing at all.
-        let is_silent = loss == Loss::Power || (loss != Loss::Nothing && self.chance.percent(40));
+        let is_silent = loss == Loss::Power || (loss != Loss::Nothing && self.rng.percent(40));
         self.set_cuts(is_silent, is_silent, is_silent);
         self.cluster.kill(self.node);
-        loss.inflict(self.cluster, self.node, self.backups, self.chance);
+        loss.inflict(self.cluster, self.node, self.backups, self.rng);
         self.see_locks_freed().await?;
         self.set_cuts(false, is_silent, is_silent);
         self.cluster.start(self.node);
@@ -259,7 +255,7 @@ impl Strike<'_> {
         };
         let struck = self.cluster.world.now();
         sleep(LOCKS_FREED_WITHIN).await;
-        if let Ok((directory, _)) = health::status(self.cluster, self.chance).await
+        if let Ok((directory, _)) = health::status(self.cluster, self.rng).await
             && let Some(lock) =
                 directory.locks.iter().find(|lock| lock.txn.node.0 as usize == self.node)
         {
@@ -272,16 +268,15 @@ impl Strike<'_> {
 
     /// Drains the node and gives it a new disk, or thinks better of it half way.
     async fn drain(&self) -> Result<(), Violation> {
-        let (Self { cluster, chance, node, .. }, id) = (*self, NodeId(self.node as u32));
-        let asked = cluster
-            .on_any(chance, async move |node| node.engine.drain(&operator(), id).await)
-            .await;
-        if asked != Some(Ok(())) || chance.percent(25) {
-            sleep(chance.millis(0..1000)).await;
+        let (Self { cluster, rng, node, .. }, id) = (*self, NodeId(self.node as u32));
+        let asked =
+            cluster.on_any(rng, async move |node| node.engine.drain(&operator(), id).await).await;
+        if asked != Some(Ok(())) || rng.percent(25) {
+            sleep(rng.millis(0..1000)).await;
             return Ok(());
         }
         let is_drained = async || {
-            let (directory, status) = health::status(cluster, chance).await?;
+            let (directory, status) = health::status(cluster, rng).await?;
             match status.nodes[node].state {
                 NodeState::Drained => Ok(()),
                 state => {

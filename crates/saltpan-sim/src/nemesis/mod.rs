@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use saltpan_runtime::fake::{Chance, DiskImage};
+use saltpan_runtime::fake::{DiskImage, SeededRng};
 use tokio::time::sleep;
 
 use self::aim::Aim;
@@ -20,7 +20,7 @@ use crate::{Violation, health};
 
 pub struct Nemesis {
     cluster: Arc<Cluster>,
-    chance: Chance,
+    rng: SeededRng,
     /// For each node, its disk at the start of each episode.
     backups: Vec<Vec<DiskImage>>,
     aim: Aim,
@@ -29,9 +29,9 @@ pub struct Nemesis {
 impl Nemesis {
     pub fn new(cluster: &Arc<Cluster>) -> Self {
         let backups = cluster.numbers().map(|_| Vec::new()).collect();
-        let chance = cluster.world.chance();
-        let aim = Aim::new(cluster.clone(), chance.clone());
-        Self { cluster: cluster.clone(), chance, backups, aim }
+        let rng = cluster.world.rng();
+        let aim = Aim::new(cluster.clone(), rng.clone());
+        Self { cluster: cluster.clone(), rng, backups, aim }
     }
 
     pub async fn run(mut self) -> Result<(), Violation> {
@@ -39,7 +39,7 @@ impl Nemesis {
             for (backups, disk) in self.backups.iter_mut().zip(&self.cluster.disks) {
                 backups.push(disk.copy());
             }
-            sleep(self.chance.millis(200..3000)).await;
+            sleep(self.rng.millis(200..3000)).await;
             self.episode().await?;
             self.cluster.numbers().for_each(|node| self.cluster.start(node));
             self.await_recovery().await?;
@@ -57,7 +57,7 @@ impl Nemesis {
             // So small a pool has no node to spare for a third copy, or no voter.
             self.cluster.excuse(Excuse::Outage);
         }
-        match self.chance.index(20) {
+        match self.rng.index(20) {
             0..=2 => self.black_out().await,
             8..=10 if scenario.has_rarities => self.fill_all_disks().await,
             11..=15 if scenario.has_rarities && scenario.nodes >= 5 => self.hide_commits().await,
@@ -79,8 +79,8 @@ impl Nemesis {
     }
 
     async fn await_recovery(&self) -> Result<(), Violation> {
-        let took = health::await_protection(&self.cluster, &self.chance).await?;
-        health::await_scrubs(&self.cluster, &self.chance).await?;
+        let took = health::await_protection(&self.cluster, &self.rng).await?;
+        health::await_scrubs(&self.cluster, &self.rng).await?;
         tracing::info!(target: "sim", "the pool is well again after {took:.3?}");
         self.aim.forget();
         let mut history = self.cluster.history();
@@ -91,33 +91,33 @@ impl Nemesis {
     async fn strike_all_tolerated(&self) -> Result<(), Violation> {
         let strike = async |turn: usize| {
             // The second may hit the successor of the first, or the repair that it set off.
-            sleep(self.chance.millis(0..[0, 300, 6000][self.chance.index(3)]) * turn as u32).await;
+            sleep(self.rng.millis(0..[0, 300, 6000][self.rng.index(3)]) * turn as u32).await;
             let (node, length) = (self.aim.choose().await, self.draw_length());
-            if self.cluster.scenario.has_clones && self.chance.percent(50) {
+            if self.cluster.scenario.has_clones && self.rng.percent(50) {
                 self.announce("Clone", format_args!("node {node}"));
-                return clone::strike(&self.cluster, &self.chance, node).await;
+                return clone::strike(&self.cluster, &self.rng, node).await;
             }
-            let is_of_files = self.cluster.scenario.has_file_faults && self.chance.percent(60);
+            let is_of_files = self.cluster.scenario.has_file_faults && self.rng.percent(60);
             let faults: &[_] = if is_of_files { &Fault::OF_FILES } else { &Fault::ALL };
-            self.strike(node, faults[self.chance.index(faults.len())], length).await
+            self.strike(node, faults[self.rng.index(faults.len())], length).await
         };
         try_join_all((0..self.cluster.scenario.tolerated_losses()).map(strike)).await.map(drop)
     }
 
     async fn strike(&self, node: usize, fault: Fault, length: Duration) -> Result<(), Violation> {
         self.announce(&format!("{fault:?}"), format_args!("node {node}, for {length:?}"));
-        let (cluster, chance, backups) = (&self.cluster, &self.chance, &self.backups[node]);
-        Strike { cluster, chance, node, backups, length }.inflict(fault).await
+        let (cluster, rng, backups) = (&self.cluster, &self.rng, &self.backups[node]);
+        Strike { cluster, rng, node, backups, length }.inflict(fault).await
     }
 
     /// More than the pool promises to serve through. But no flash is harmed, so no byte may be lost.
     async fn spoil_most_reads(&self) -> Result<(), Violation> {
         self.cluster.excuse(Excuse::Outage);
-        let nodes = self.cluster.numbers().filter(|_| self.chance.percent(75));
+        let nodes = self.cluster.numbers().filter(|_| self.rng.percent(75));
         let strikes = nodes.map(|node| self.strike(node, Fault::BadReads, self.draw_length()));
         try_join_all(strikes).await?;
         // Status counts no lost byte as under-protected.
-        health::await_nothing_lost(&self.cluster, &self.chance).await
+        health::await_nothing_lost(&self.cluster, &self.rng).await
     }
 
     /// The two stay dead while the pool repairs itself, and while it is struck again.
@@ -135,7 +135,7 @@ impl Nemesis {
     async fn cut_pair(&self) {
         let (pair, length) =
             ([self.aim.choose().await, self.aim.choose().await], self.draw_length());
-        let (is_together, is_one_way) = (self.chance.percent(50), self.chance.percent(30));
+        let (is_together, is_one_way) = (self.rng.percent(50), self.rng.percent(30));
         self.announce(
             "CutPair",
             format_args!("{pair:?}, together {is_together}, one way {is_one_way}, for {length:?}"),
@@ -150,12 +150,12 @@ impl Nemesis {
 
     /// Cuts the pool into up to three sides, or cuts links at random.
     async fn split(&self) {
-        let sides: Vec<_> = self.cluster.numbers().map(|_| self.chance.index(3)).collect();
-        let (length, is_ragged) = (self.draw_length(), self.chance.percent(50));
+        let sides: Vec<_> = self.cluster.numbers().map(|_| self.rng.index(3)).collect();
+        let (length, is_ragged) = (self.draw_length(), self.rng.percent(50));
         self.announce("Split", format_args!("{sides:?}, ragged {is_ragged}, for {length:?}"));
         self.cluster.excuse(Excuse::Outage);
         self.cut_for(length, |from, to| {
-            if is_ragged { self.chance.percent(25) } else { sides[from] != sides[to] }
+            if is_ragged { self.rng.percent(25) } else { sides[from] != sides[to] }
         })
         .await;
     }
@@ -171,7 +171,7 @@ impl Nemesis {
     }
 
     async fn storm(&self) {
-        let (conditions, length) = (draw_bad_conditions(&self.chance), self.draw_length());
+        let (conditions, length) = (draw_bad_conditions(&self.rng), self.draw_length());
         self.announce("Storm", format_args!("{conditions:?}, for {length:?}"));
         self.cluster.excuse(Excuse::Outage);
         self.cluster.network.set_conditions(conditions);
@@ -182,35 +182,35 @@ impl Nemesis {
     /// A power cut to all is no loss, so as many nodes as ever may also come back wrong.
     async fn black_out(&self) {
         let mut losers = Vec::new();
-        for _ in 0..self.chance.index(self.cluster.scenario.tolerated_losses() + 1) {
+        for _ in 0..self.rng.index(self.cluster.scenario.tolerated_losses() + 1) {
             losers.push(self.aim.choose().await);
         }
         self.cluster.excuse(Excuse::Outage);
-        for _ in 0..[1, 1, 2][self.chance.index(3)] {
+        for _ in 0..[1, 1, 2][self.rng.index(3)] {
             self.aim.await_commit().await;
             self.announce("BlackOut", format_args!("{losers:?} come back wrong"));
             self.cut_all_power();
             losers.drain(..).for_each(|node| self.inflict_lasting_loss(node));
-            let spread_ms = [0, 1000, 12_000][self.chance.index(3)];
+            let spread_ms = [0, 1000, 12_000][self.rng.index(3)];
             let restart = async |node| {
-                sleep(self.chance.millis(0..spread_ms)).await;
+                sleep(self.rng.millis(0..spread_ms)).await;
                 self.cluster.start(node);
             };
             join_all(self.cluster.numbers().map(restart)).await;
-            sleep(self.chance.millis(0..1500)).await;
+            sleep(self.rng.millis(0..1500)).await;
         }
     }
 
     /// With no leader to ask, the voters must still let only one of the two vote.
     async fn black_out_and_clone(&self) -> Result<(), Violation> {
-        let Self { cluster, chance, .. } = self;
+        let Self { cluster, rng, .. } = self;
         let cloned = self.aim.choose().await;
         self.announce("BlackOutAndClone", format_args!("node {cloned}"));
         cluster.excuse(Excuse::Outage);
         self.cut_all_power();
         cluster.numbers().filter(|&node| node != cloned).for_each(|node| cluster.start(node));
-        let clone = clone::start_both(cluster, chance, cloned).await;
-        clone::await_one_survivor(cluster, chance, cloned, clone).await
+        let clone = clone::start_both(cluster, rng, cloned).await;
+        clone::await_one_survivor(cluster, rng, cloned, clone).await
     }
 
     async fn fill_all_disks(&self) {
@@ -228,7 +228,7 @@ impl Nemesis {
     async fn hide_commits(&self) {
         let mut voters = self.cluster.running();
         voters.retain(|node| node.control.role().voter);
-        voters.sort_by_cached_key(|_| self.chance.bits());
+        voters.sort_by_cached_key(|_| self.rng.bits());
         let voters: Vec<_> = voters.iter().map(|node| node.number).collect();
         let [behind @ .., old_a, old_b, hidden] = &voters[..] else { return };
         self.announce(
@@ -238,7 +238,7 @@ impl Nemesis {
         self.cluster.excuse(Excuse::Outage);
         let copies = [*old_a, *old_b].map(|node| (node, self.cluster.disks[node].copy()));
         behind.iter().for_each(|&node| self.cluster.kill(node));
-        sleep(self.chance.millis(0..4000)).await;
+        sleep(self.rng.millis(0..4000)).await;
         self.cut_all_power();
         copies.iter().for_each(|(node, copy)| self.cluster.disks[*node].roll_back(copy));
         self.cluster.numbers().for_each(|node| self.cluster.start(node));
@@ -257,7 +257,7 @@ impl Nemesis {
         self.announce("Ruin", format_args!("from here on, bytes may be lost"));
         self.cluster.excuse(Excuse::Ruin);
         self.cluster.excuse(Excuse::Outage);
-        for node in self.cluster.numbers().filter(|_| self.chance.percent(50)) {
+        for node in self.cluster.numbers().filter(|_| self.rng.percent(50)) {
             let disk = &self.cluster.disks[node];
             self.cluster.kill(node);
             disk.files()
@@ -270,15 +270,14 @@ impl Nemesis {
     }
 
     fn inflict_lasting_loss(&self, node: usize) {
-        let loss = Loss::LASTING[self.chance.index(Loss::LASTING.len())];
+        let loss = Loss::LASTING[self.rng.index(Loss::LASTING.len())];
         tracing::info!(target: "sim", "node {node} suffers {loss:?}");
-        loss.inflict(&self.cluster, node, &self.backups[node], &self.chance);
+        loss.inflict(&self.cluster, node, &self.backups[node], &self.rng);
     }
 
     /// Too short to be noticed, about as long as a lease, or long enough for repair to start.
     fn draw_length(&self) -> Duration {
-        self.chance
-            .millis([0..500, 1000..7000, 1000..7000, 10_000..20_000][self.chance.index(4)].clone())
+        self.rng.millis([0..500, 1000..7000, 1000..7000, 10_000..20_000][self.rng.index(4)].clone())
     }
 
     fn announce(&self, fault: &str, detail: std::fmt::Arguments) {

@@ -10,7 +10,7 @@ mod watermark_flush;
 use std::time::Duration;
 
 use raft::ReadState;
-use saltpan_directory::Steward;
+use saltpan_directory::Scheduler;
 use saltpan_proto::directory::{Applied, Heartbeat, Upkeep};
 use saltpan_proto::{Error, NodeId};
 use saltpan_runtime::Caller;
@@ -35,7 +35,7 @@ use crate::wire::{Admission, Reply, Submission};
 pub(super) struct Leadership {
     pub term: u64,
     /// Present once an entry of this term has been applied, and with it all earlier ones.
-    pub steward: Option<Steward>,
+    pub scheduler: Option<Scheduler>,
     pub pipeline: Pipeline,
     pub watermarks: WatermarkFlush,
     /// What came after the last round of confirmation began, and what that round is for.
@@ -104,18 +104,18 @@ impl Leadership {
         heartbeat: Heartbeat,
         responder: Responder,
     ) {
-        let Some(steward) = &mut self.steward else { return decline(responder) };
-        let reply = steward.handle_heartbeat(cx.now(), &state.directory, heartbeat);
+        let Some(scheduler) = &mut self.scheduler else { return decline(responder) };
+        let reply = scheduler.handle_heartbeat(cx.now(), &state.directory, heartbeat);
         let _ = responder.send(Reply::Heartbeat(reply));
-        if let Some(collect) = steward.poll_collection(cx.now(), &state.directory) {
+        if let Some(collect) = scheduler.poll_collection(cx.now(), &state.directory) {
             self.pipeline.stage(collect);
         }
     }
 
     pub fn handle_probed(&mut self, cx: &Context, node: NodeId, is_gone: bool) {
         self.prober.handle_probed(cx, node);
-        if let Some(steward) = self.steward.as_mut().filter(|_| is_gone) {
-            steward.handle_unreachable(cx.now(), node);
+        if let Some(scheduler) = self.scheduler.as_mut().filter(|_| is_gone) {
+            scheduler.handle_unreachable(cx.now(), node);
         }
     }
 
@@ -128,8 +128,8 @@ impl Leadership {
         outcome: CommandOutcome,
     ) {
         let (now, index) = (cx.now(), state.applied.index);
-        if let Some(steward) = &mut self.steward {
-            steward.handle_applied(now, &state.directory, &outcome.effects);
+        if let Some(scheduler) = &mut self.scheduler {
+            scheduler.handle_applied(now, &state.directory, &outcome.effects);
         }
         let Some(waiter) = self.pipeline.take_waiter(now, index, outcome.took) else { return };
         if outcome.applied == Ok(Applied::OverBudget) {
@@ -169,7 +169,7 @@ impl Leadership {
     /// Starts one round of heartbeats for all that needs the lead confirmed.
     pub fn confirm_lead(&mut self, cx: &Context, raft: &mut RaftNode) {
         let Round { questions, expiries } = &self.unconfirmed;
-        if self.steward.is_some()
+        if self.scheduler.is_some()
             && !self.slowness.is_confirming()
             && (!questions.is_empty()
                 || !expiries.is_empty()
@@ -212,9 +212,9 @@ impl Leadership {
         }
         self.watermarks.request(cx, raft, state, raft.committed());
         self.pipeline.prune(cx.now());
-        let Some(steward) = &mut self.steward else { return };
-        let upkeep = steward.poll(cx.now(), &state.directory);
-        for node in steward.silent_nodes(cx.now()) {
+        let Some(scheduler) = &mut self.scheduler else { return };
+        let upkeep = scheduler.poll(cx.now(), &state.directory);
+        for node in scheduler.silent_nodes(cx.now()) {
             if let Some(member) = state.member(node) {
                 self.prober.probe(cx, node, &member.address);
             }

@@ -10,9 +10,9 @@ use rand::{Rng, SeedableRng};
 
 /// A stream of draws that is the same on every machine. Clones share it.
 #[derive(Clone)]
-pub struct Chance(Arc<Mutex<Xoshiro256PlusPlus>>);
+pub struct SeededRng(Arc<Mutex<Xoshiro256PlusPlus>>);
 
-impl Chance {
+impl SeededRng {
     /// The stream of this seed.
     pub fn new(seed: u64) -> Self {
         Self(Arc::new(Mutex::new(Xoshiro256PlusPlus::seed_from_u64(seed))))

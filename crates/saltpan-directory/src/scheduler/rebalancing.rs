@@ -9,7 +9,7 @@ use std::time::Duration;
 use saltpan_proto::directory::Chore;
 use saltpan_proto::{Extent, ExtentId, HolderSet, NodeId, Version};
 
-use super::jobs::{Job, Jobs};
+use super::assignments::{Assignments, Target};
 use crate::Directory;
 use crate::index::spans::length;
 use crate::series::Record;
@@ -61,9 +61,9 @@ fn movable(
     (from, to): (NodeId, NodeId),
     is_free: impl Fn(ExtentId) -> bool,
 ) -> Vec<Extent> {
-    let (series, standing) = (&record.series, directory.series.standing());
+    let (series, liveness) = (&record.series, directory.series.liveness());
     let suits = |set: &HolderSet| {
-        standing.spares_left(set) >= standing.wanted_spares(false)
+        liveness.spares_left(set) >= liveness.wanted_spares(false)
             && set.nodes().any(|holder| holder == from)
             && set.nodes().all(|holder| holder != to)
     };
@@ -96,17 +96,17 @@ impl Rebalancing {
         &mut self,
         now: Duration,
         directory: &Directory,
-        jobs: &Jobs,
+        assignments: &Assignments,
         node: NodeId,
         settled: Version,
-    ) -> Option<(Job, Chore)> {
+    ) -> Option<(Target, Chore)> {
         if fill(directory, node, MIN_SHORTFALL_BYTES) > self.pool_fill * FAIR_SHARE
             || self.resting_until.get(&node).is_some_and(|&until| now < until)
         {
             return None;
         }
-        let arrived = directory.nodes.tenures.get(&node)?.empty_at;
-        self.forget_finished(now, directory, jobs);
+        let arrived = directory.nodes.records.get(&node)?.empty_at;
+        self.forget_finished(now, directory, assignments);
         let (share, own_due) = (self.pool_fill * FAIR_SHARE, self.bytes_due(node));
         if fill(directory, node, own_due + MIN_SHORTFALL_BYTES) > share {
             return None;
@@ -124,7 +124,7 @@ impl Rebalancing {
                     self.cursors.insert(source, last_of(record));
                     continue;
                 }
-                let is_free = |id| Some(id) > after && self.is_free(now, jobs, id);
+                let is_free = |id| Some(id) > after && self.is_free(now, assignments, id);
                 let mut extents = movable(directory, record, (source, node), is_free);
                 // The source keeps its own share, and ends up no emptier than the node.
                 let mut bytes = 0.0;
@@ -142,7 +142,7 @@ impl Rebalancing {
                     self.moves.insert(id, Move { extents: ids, from: source, to: node, bytes });
                     let (vacate, prefer) = (Some(source), Some(node));
                     let chore = Chore::Reprotect { extents, vacate, prefer, scratch: false };
-                    return Some((Job::Move(id), chore));
+                    return Some((Target::Move(id), chore));
                 }
             }
         }
@@ -151,13 +151,15 @@ impl Rebalancing {
         None
     }
 
-    fn is_free(&self, now: Duration, jobs: &Jobs, id: ExtentId) -> bool {
-        jobs.is_open(now, Job::Move(id)) && !self.moves.values().any(|it| it.extents.contains(&id))
+    fn is_free(&self, now: Duration, assignments: &Assignments, id: ExtentId) -> bool {
+        assignments.is_open(now, Target::Move(id))
+            && !self.moves.values().any(|it| it.extents.contains(&id))
     }
 
-    fn forget_finished(&mut self, now: Duration, directory: &Directory, jobs: &Jobs) {
+    fn forget_finished(&mut self, now: Duration, directory: &Directory, assignments: &Assignments) {
         self.moves.retain(|&id, &mut Move { from, .. }| {
-            let found = directory.series.extent(id).filter(|_| !jobs.is_open(now, Job::Move(id)));
+            let found =
+                directory.series.extent(id).filter(|_| !assignments.is_open(now, Target::Move(id)));
             found.is_some_and(|(_, extent)| extent.shards().any(|(holder, _)| holder == from))
         });
     }

@@ -6,12 +6,12 @@ use std::time::Duration;
 use saltpan_proto::directory::{Chore, NodeState};
 use saltpan_proto::{NodeId, Version};
 
+use super::assignments::{Assignments, Target};
 use super::compaction::{self, Compaction};
-use super::jobs::{Job, Jobs};
 use super::rebalancing::Rebalancing;
 use super::repair::Repair;
 use crate::Directory;
-use crate::budget::{ANSWERING, Budget};
+use crate::budget::{ANSWERING, StepBudget};
 
 /// Data is compacted once it has been left alone for this long, or sooner if flash is nearly full,
 const QUIET: Duration = Duration::from_secs(2);
@@ -25,8 +25,8 @@ const LONG_PLAN_STEPS: u64 = 32 << 10;
 const PAUSE_PER_STEP: Duration = Duration::from_nanos(500);
 
 #[derive(Debug)]
-pub(super) struct Chores {
-    jobs: Jobs,
+pub(super) struct Dispatcher {
+    assignments: Assignments,
     repair: Repair,
     compaction: Compaction,
     rebalancing: Rebalancing,
@@ -35,10 +35,10 @@ pub(super) struct Chores {
     history: VecDeque<(Duration, Version)>,
 }
 
-impl Chores {
+impl Dispatcher {
     pub fn new(directory: &Directory) -> Self {
         Self {
-            jobs: Jobs::new(directory),
+            assignments: Assignments::new(directory),
             repair: Repair::default(),
             compaction: Compaction::default(),
             rebalancing: Rebalancing::default(),
@@ -55,16 +55,18 @@ impl Chores {
             while self.history.get(1).is_some_and(|&(then, _)| now >= then + SETTLED) {
                 self.history.pop_front();
             }
-            self.jobs.reclaim(now, directory);
+            self.assignments.reclaim(now, directory);
             self.rebalancing.survey(directory);
         }
         if changed {
-            self.jobs.forgive();
+            self.assignments.forgive();
         }
-        self.repair.poll(now, directory, &self.jobs);
+        self.repair.poll(now, directory, &self.assignments);
         if self.compaction.queue.is_empty() {
             let mut due = self.compaction.candidates(directory);
-            due.retain(|&job| self.jobs.is_open(now, job) && self.is_due(now, directory, job));
+            due.retain(|&target| {
+                self.assignments.is_open(now, target) && self.is_due(now, directory, target)
+            });
             self.compaction.queue = due.into();
         }
     }
@@ -75,7 +77,7 @@ impl Chores {
         old_enough.map_or(Version(0), |&(_, version)| version)
     }
 
-    fn is_due(&self, now: Duration, directory: &Directory, job: Job) -> bool {
+    fn is_due(&self, now: Duration, directory: &Directory, target: Target) -> bool {
         let is_tight = directory.shares().is_flash_tight();
         let quiet = self.version_aged(now, if is_tight { QUIET / 4 } else { QUIET });
         // An open batch keeps what a rewrite replaces, and its parts need the flash.
@@ -84,15 +86,15 @@ impl Chores {
             is_tight
                 && arrays.get(id).is_some_and(|it| arrays.holds.open_count_of(it.access.owner) > 0)
         };
-        match job {
-            Job::Move(id) => self.repair.due(now, directory, id).is_some(),
-            Job::Defragment(id, number) => {
+        match target {
+            Target::Move(id) => self.repair.due(now, directory, id).is_some(),
+            Target::Defragment(id, number) => {
                 !is_held(id) && compaction::is_window_due(directory, id, number, quiet)
             }
-            Job::Evacuate(id) => directory.series.get(id.series()).is_some_and(|record| {
+            Target::Evacuate(id) => directory.series.get(id.series()).is_some_and(|record| {
                 let number = id.number();
                 match record.series.get(number) {
-                    Some(extent) if directory.series.standing().spares_left(extent.set) < 0 => {
+                    Some(extent) if directory.series.liveness().spares_left(extent.set) < 0 => {
                         record.live_bytes > 0 && self.repair.is_given_up(now, extent.set)
                     }
                     _ => {
@@ -112,14 +114,16 @@ impl Chores {
         done: &[u64],
     ) {
         for &number in done {
-            self.jobs.finish(now, (node, number), |job, given_at| {
-                !has_progressed(directory, job, given_at)
+            self.assignments.finish(now, (node, number), |target, given_at| {
+                !has_progressed(directory, target, given_at)
             });
         }
     }
 
     pub fn has_work_for(&self, node: NodeId) -> bool {
-        !self.repair.is_idle() || !self.compaction.queue.is_empty() || self.jobs.out_on(node) > 0
+        !self.repair.is_idle()
+            || !self.compaction.queue.is_empty()
+            || self.assignments.out_on(node) > 0
     }
 
     pub fn hand_out(
@@ -133,63 +137,76 @@ impl Chores {
         if directory.nodes.state(node) != Some(NodeState::Up) {
             return chores;
         }
-        let count = self.jobs.room_on(node).min(wanted as usize).min(self.repair.share());
+        let count = self.assignments.room_on(node).min(wanted as usize).min(self.repair.share());
         while chores.len() < count
-            && let Some((job, chore)) = self.next(now, directory, node)
+            && let Some((target, chore)) = self.next(now, directory, node)
         {
-            chores.push((self.jobs.assign(now, directory, job, node), chore));
+            chores.push((self.assignments.assign(now, directory, target, node), chore));
         }
         chores
     }
 
-    fn next(&mut self, now: Duration, directory: &Directory, node: NodeId) -> Option<(Job, Chore)> {
-        let repair = self.repair.next(now, directory, &self.jobs);
-        if repair.is_some() || self.jobs.out_on(node) >= MAX_UNURGENT_PER_NODE {
+    fn next(
+        &mut self,
+        now: Duration,
+        directory: &Directory,
+        node: NodeId,
+    ) -> Option<(Target, Chore)> {
+        let repair = self.repair.next(now, directory, &self.assignments);
+        if repair.is_some() || self.assignments.out_on(node) >= MAX_UNURGENT_PER_NODE {
             return repair;
         }
         self.next_compaction(now, directory).or_else(|| {
             let settled = self.version_aged(now, SETTLED);
-            self.rebalancing.next(now, directory, &self.jobs, node, settled)
+            self.rebalancing.next(now, directory, &self.assignments, node, settled)
         })
     }
 
-    fn next_compaction(&mut self, now: Duration, directory: &Directory) -> Option<(Job, Chore)> {
+    fn next_compaction(&mut self, now: Duration, directory: &Directory) -> Option<(Target, Chore)> {
         // Planning runs on the leader's one thread, and among tiles it can take many steps.
-        let budget = Budget::full(ANSWERING);
+        let budget = StepBudget::full(ANSWERING);
         let steps_before = budget.left();
         while now >= self.compaction.paused_until
-            && let Some(job) = self.compaction.queue.pop_front()
+            && let Some(target) = self.compaction.queue.pop_front()
         {
-            let chore = match job {
-                _ if !self.jobs.is_open(now, job) || !self.is_due(now, directory, job) => continue,
-                Job::Defragment(id, number) => {
+            let chore = match target {
+                _ if !self.assignments.is_open(now, target)
+                    || !self.is_due(now, directory, target) =>
+                {
+                    continue;
+                }
+                Target::Defragment(id, number) => {
                     compaction::defragment(directory, id, number, &budget)
                 }
-                Job::Evacuate(id) | Job::Move(id) => compaction::evacuate(directory, id, &budget),
+                Target::Evacuate(id) | Target::Move(id) => {
+                    compaction::evacuate(directory, id, &budget)
+                }
             };
             if let steps @ LONG_PLAN_STEPS.. = steps_before - budget.left() {
                 self.compaction.paused_until = now + PAUSE_PER_STEP * steps as u32;
             }
             match chore {
-                Some(chore) => return Some((job, chore)),
-                None => self.jobs.back_off(now, job),
+                Some(chore) => return Some((target, chore)),
+                None => self.assignments.back_off(now, target),
             }
         }
         None
     }
 }
 
-/// Whether what a job is about has changed for the better since its chore was given out.
-fn has_progressed(directory: &Directory, job: Job, given_at: Version) -> bool {
-    match job {
-        Job::Move(id) => directory.series.extent(id).is_none_or(|(record, extent)| {
+/// Whether what a target is about has changed for the better since its chore was given out.
+fn has_progressed(directory: &Directory, target: Target, given_at: Version) -> bool {
+    match target {
+        Target::Move(id) => directory.series.extent(id).is_none_or(|(record, extent)| {
             // A move that leaves the extent in need must not be repeated at full speed.
-            let key = (directory.series.standing().spares_of(&extent), id);
+            let key = (directory.series.liveness().spares_of(&extent), id);
             record.moved > given_at && !directory.series.health().needing_repair.contains(&key)
         }),
-        Job::Evacuate(id) => {
+        Target::Evacuate(id) => {
             directory.series.extent(id).is_none_or(|(it, _)| it.touched > given_at)
         }
-        Job::Defragment(id, number) => !compaction::is_window_due(directory, id, number, given_at),
+        Target::Defragment(id, number) => {
+            !compaction::is_window_due(directory, id, number, given_at)
+        }
     }
 }

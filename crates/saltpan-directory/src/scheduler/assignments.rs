@@ -16,7 +16,7 @@ const MAX_FAILURES_KEPT: usize = 16_384;
 
 /// What a chore is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Job {
+pub(super) enum Target {
     /// Other holders for an extent and the rest of its step: repair, drain or rebalancing.
     Move(ExtentId),
     /// Rewriting what is left of an extent that is mostly dead or partly lost.
@@ -27,30 +27,30 @@ pub(super) enum Job {
 
 #[derive(Debug)]
 struct Assignment {
-    job: Job,
+    target: Target,
     incarnation: Incarnation,
     given_at: Version,
     deadline: Duration,
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Jobs {
+pub(super) struct Assignments {
     last_number: u64,
     out: BTreeMap<(NodeId, u64), Assignment>,
-    workers: BTreeMap<Job, NodeId>,
+    workers: BTreeMap<Target, NodeId>,
     /// The last wait, and when it ends.
-    failures: BTreeMap<Job, (Duration, Duration)>,
+    failures: BTreeMap<Target, (Duration, Duration)>,
 }
 
-impl Jobs {
+impl Assignments {
     /// Numbers start from the version, so that an earlier leader's are not mistaken for these.
     pub fn new(directory: &Directory) -> Self {
         Self { last_number: directory.version().0 << 20, ..Self::default() }
     }
 
-    pub fn is_open(&self, now: Duration, job: Job) -> bool {
-        !self.workers.contains_key(&job)
-            && self.failures.get(&job).is_none_or(|&(_, until)| now >= until)
+    pub fn is_open(&self, now: Duration, target: Target) -> bool {
+        !self.workers.contains_key(&target)
+            && self.failures.get(&target).is_none_or(|&(_, until)| now >= until)
     }
 
     pub fn out_on(&self, node: NodeId) -> usize {
@@ -61,41 +61,47 @@ impl Jobs {
         MAX_OUT_PER_NODE.saturating_sub(self.out_on(node))
     }
 
-    pub fn assign(&mut self, now: Duration, directory: &Directory, job: Job, node: NodeId) -> u64 {
+    pub fn assign(
+        &mut self,
+        now: Duration,
+        directory: &Directory,
+        target: Target,
+        node: NodeId,
+    ) -> u64 {
         let (incarnation, given_at) = (directory.nodes.last_incarnation(node), directory.version());
         self.last_number = self.last_number.wrapping_add(1);
-        self.workers.insert(job, node);
+        self.workers.insert(target, node);
         self.out.insert(
             (node, self.last_number),
-            Assignment { job, incarnation, given_at, deadline: now + TIMEOUT },
+            Assignment { target, incarnation, given_at, deadline: now + TIMEOUT },
         );
         self.last_number
     }
 
-    /// Ends a chore. `has_failed` is told its job, and the version at which it was given out.
+    /// Ends a chore. `has_failed` is told its target, and the version at which it was given out.
     pub fn finish(
         &mut self,
         now: Duration,
         chore: (NodeId, u64),
-        has_failed: impl FnOnce(Job, Version) -> bool,
+        has_failed: impl FnOnce(Target, Version) -> bool,
     ) {
-        let Some(Assignment { job, given_at, .. }) = self.out.remove(&chore) else { return };
-        self.workers.remove(&job);
-        if has_failed(job, given_at) {
-            self.back_off(now, job);
+        let Some(Assignment { target, given_at, .. }) = self.out.remove(&chore) else { return };
+        self.workers.remove(&target);
+        if has_failed(target, given_at) {
+            self.back_off(now, target);
         } else {
-            self.failures.remove(&job);
+            self.failures.remove(&target);
         }
     }
 
-    /// Makes the next attempt at a job wait, longer each time.
-    pub fn back_off(&mut self, now: Duration, job: Job) {
-        let last = self.failures.remove(&job);
+    /// Makes the next attempt at a target wait, longer each time.
+    pub fn back_off(&mut self, now: Duration, target: Target) {
+        let last = self.failures.remove(&target);
         let wait = last.map_or(FIRST_BACK_OFF, |(wait, _)| (wait * 2).min(MAX_BACK_OFF));
         if self.failures.len() == MAX_FAILURES_KEPT {
             self.failures.pop_first();
         }
-        self.failures.insert(job, (wait, now + wait));
+        self.failures.insert(target, (wait, now + wait));
     }
 
     /// Takes back the chores that are overdue, or whose node has gone.

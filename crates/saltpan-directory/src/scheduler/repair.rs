@@ -6,7 +6,7 @@ use std::time::Duration;
 use saltpan_proto::directory::Chore;
 use saltpan_proto::{ExtentId, HolderSet, NodeId, Version};
 
-use super::jobs::{Job, Jobs};
+use super::assignments::{Assignments, Target};
 use crate::Directory;
 
 /// How long a holder may be away before its shards are made anew,
@@ -28,7 +28,7 @@ pub(super) struct Repair {
 }
 
 impl Repair {
-    pub fn poll(&mut self, now: Duration, directory: &Directory, jobs: &Jobs) {
+    pub fn poll(&mut self, now: Duration, directory: &Directory, assignments: &Assignments) {
         self.follow(now, directory);
         // A new pass waits for the last one's queue, so that nothing is queued twice.
         if self.cursor.is_none() && !self.queue.is_empty() {
@@ -41,7 +41,9 @@ impl Repair {
                 self.cursor = Some(key);
                 break;
             }
-            if jobs.is_open(now, Job::Move(key.1)) && self.due(now, directory, key.1).is_some() {
+            if assignments.is_open(now, Target::Move(key.1))
+                && self.due(now, directory, key.1).is_some()
+            {
                 self.queue.push_back(key.1);
             }
         }
@@ -81,16 +83,16 @@ impl Repair {
         directory: &Directory,
         id: ExtentId,
     ) -> Option<Option<NodeId>> {
-        let ((record, extent), standing) =
-            (directory.series.extent(id)?, directory.series.standing());
+        let ((record, extent), liveness) =
+            (directory.series.extent(id)?, directory.series.liveness());
         let set = record.series.get(id.number())?.set;
-        let (left, wanted) = (standing.spares_left(set), standing.wanted_spares(record.scratch));
+        let (left, wanted) = (liveness.spares_left(set), liveness.wanted_spares(record.scratch));
         let grace = if left == 0 { SHORT_GRACE } else { GRACE };
         let is_short = self.spares_hoped_for(now, set, grace) < wanted
             && self.up_nodes as i64 - 1 > i64::from(left);
         let shares_domain = record.sharing_domain.contains(&id.number());
         let sharing = shares_domain.then(|| directory.nodes.holder_sharing_domain(&extent));
-        let vacate = standing.leaving_holder(set).or(sharing.flatten());
+        let vacate = liveness.leaving_holder(set).or(sharing.flatten());
         (left >= 0 && (is_short || shares_domain || vacate.is_some())).then_some(vacate)
     }
 
@@ -107,16 +109,16 @@ impl Repair {
         &mut self,
         now: Duration,
         directory: &Directory,
-        jobs: &Jobs,
-    ) -> Option<(Job, Chore)> {
+        assignments: &Assignments,
+    ) -> Option<(Target, Chore)> {
         while let Some(id) = self.queue.pop_front() {
-            if jobs.is_open(now, Job::Move(id))
+            if assignments.is_open(now, Target::Move(id))
                 && let Some(vacate) = self.due(now, directory, id)
                 && let Some(record) = directory.series.get(id.series())
             {
                 let (extents, scratch) = (record.step_from(id.number()).collect(), record.scratch);
                 return Some((
-                    Job::Move(id),
+                    Target::Move(id),
                     Chore::Reprotect { extents, scratch, vacate, prefer: None },
                 ));
             }

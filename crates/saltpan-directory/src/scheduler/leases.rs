@@ -19,7 +19,7 @@ const MAX_QUEUED_GARBAGE: usize = 32_768;
 const MAX_GARBAGE_IN_REPLY: usize = 4096;
 
 #[derive(Debug, Default)]
-struct Lease {
+struct NodeReport {
     incarnation: Incarnation,
     heard: Duration,
     is_unreachable: bool,
@@ -29,7 +29,7 @@ struct Lease {
 
 #[derive(Debug, Default)]
 pub(super) struct Leases {
-    leases: BTreeMap<NodeId, Lease>,
+    leases: BTreeMap<NodeId, NodeReport>,
     membership: Version,
     /// Before when nothing more is to be proposed about a node.
     quiet_until: BTreeMap<NodeId, Duration>,
@@ -45,8 +45,11 @@ impl Leases {
         self.leases.retain(|&node, lease| directory.nodes.is_alive(node, lease.incarnation));
         for (&node, member) in &membership.members {
             if directory.nodes.is_alive(node, member.incarnation) {
-                let lease =
-                    Lease { incarnation: member.incarnation, heard: now, ..Lease::default() };
+                let lease = NodeReport {
+                    incarnation: member.incarnation,
+                    heard: now,
+                    ..NodeReport::default()
+                };
                 self.leases.entry(node).or_insert(lease);
             }
         }
@@ -78,12 +81,12 @@ impl Leases {
     /// The leases and drains that should end.
     pub fn poll(&mut self, now: Duration, directory: &Directory) -> Vec<Upkeep> {
         let mut upkeep = Vec::new();
-        for (&node, tenure) in &directory.nodes.tenures {
+        for (&node, record) in &directory.nodes.records {
             let (lease, incarnation) =
                 (self.leases.get(&node), directory.nodes.last_incarnation(node));
             // Only a node that knows of its drain has stopped taking transactions.
             let is_idle = |report: &Heartbeat| {
-                report.open_writers == 0 && Some(report.membership) >= tenure.drain
+                report.open_writers == 0 && Some(report.membership) >= record.drain
             };
             let decision =
                 if lease.is_some_and(|lease| lease.is_unreachable || now >= lease.heard + LEASE) {

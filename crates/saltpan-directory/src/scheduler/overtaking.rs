@@ -11,7 +11,7 @@ use std::time::Duration;
 use saltpan_proto::TxnId;
 use saltpan_proto::directory::Upkeep;
 
-use crate::budget::{Budget, LOCKING};
+use crate::budget::{LOCKING, StepBudget};
 use crate::locks::{Locks, Request, Ticket};
 
 const FIRST_DELAY: Duration = Duration::from_secs(1);
@@ -77,7 +77,7 @@ impl Overtaking {
         while steps < STEPS_PER_LOOK
             && let Some(waiter) = waiters.next()
         {
-            let budget = Budget::full(LOCKING);
+            let budget = StepBudget::full(LOCKING);
             let before = budget.left();
             if self.is_due(now, locks, waiter, &budget) {
                 upkeep.push(Upkeep::Overtake { txn: waiter.asked.txn });
@@ -92,7 +92,13 @@ impl Overtaking {
     }
 
     /// Whether a request is to pass those ahead of it now. If so, they count as passed.
-    fn is_due(&mut self, now: Duration, locks: &Locks, request: &Request, budget: &Budget) -> bool {
+    fn is_due(
+        &mut self,
+        now: Duration,
+        locks: &Locks,
+        request: &Request,
+        budget: &StepBudget,
+    ) -> bool {
         let txn = request.asked.txn;
         let since = self.unblocked.remove(&txn).unwrap_or(now);
         if blocker(locks, request, budget).is_some() || budget.is_spent() {
@@ -120,7 +126,7 @@ impl Overtaking {
         })
     }
 
-    fn pass(&mut self, locks: &Locks, waiter: &Request, budget: &Budget) {
+    fn pass(&mut self, locks: &Locks, waiter: &Request, budget: &StepBudget) {
         let (txn, rounds) = (waiter.asked.txn, self.rounds(locks, waiter));
         let present = self.passed.get(&txn);
         if !present.is_some_and(|passed| passed.rounds == rounds && passed.blocker.is_some()) {
@@ -129,6 +135,6 @@ impl Overtaking {
     }
 }
 
-fn blocker(locks: &Locks, waiter: &Request, budget: &Budget) -> Option<TxnId> {
+fn blocker(locks: &Locks, waiter: &Request, budget: &StepBudget) -> Option<TxnId> {
     locks.holders_blocking(waiter, budget).next().map(|holder| holder.asked.txn)
 }

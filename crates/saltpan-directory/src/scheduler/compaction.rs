@@ -8,10 +8,10 @@ use std::time::Duration;
 use saltpan_proto::directory::{Chore, Rewrite};
 use saltpan_proto::{ArrayId, ExtentId, SeriesId, Source, Version};
 
-use super::jobs::Job;
+use super::assignments::Target;
 use crate::Directory;
 use crate::arrays::{Array, MAX_COMPACTED_SEGMENTS, Segment, WINDOW_BYTES};
-use crate::budget::{Budget, TILE_STEPS};
+use crate::budget::{StepBudget, TILE_STEPS};
 use crate::index::spans::length;
 use crate::series::Record;
 
@@ -27,29 +27,29 @@ pub(super) struct Compaction {
     next_window: (ArrayId, u64),
     next_wasteful: ExtentId,
     next_damaged: ExtentId,
-    pub queue: VecDeque<Job>,
-    /// No job of the queue is planned before this.
+    pub queue: VecDeque<Target>,
+    /// No target of the queue is planned before this.
     pub paused_until: Duration,
 }
 
 impl Compaction {
     /// The next few candidates, whether or not they are due.
-    pub fn candidates(&mut self, directory: &Directory) -> Vec<Job> {
+    pub fn candidates(&mut self, directory: &Directory) -> Vec<Target> {
         let windows = directory.arrays.fragmented_from(self.next_window);
         let windows = take_turn(windows, &mut self.next_window);
         let (health, wasteful) = (directory.series.health(), directory.series.wasteful());
         let damaged = extents_from(directory, &health.partly_readable, self.next_damaged, |it| {
-            let standing = directory.series.standing();
+            let liveness = directory.series.liveness();
             let is_lost: Vec<_> =
-                it.series.sets().iter().map(|it| standing.spares_left(it) < 0).collect();
+                it.series.sets().iter().map(|it| liveness.spares_left(it) < 0).collect();
             it.series.extents().filter(move |it| is_lost[it.set_number]).map(|it| it.number)
         });
         let wasteful =
             extents_from(directory, wasteful, self.next_wasteful, |it| it.wasteful.keys().copied());
         let damaged = take_turn(damaged, &mut self.next_damaged);
         let wasteful = take_turn(wasteful, &mut self.next_wasteful);
-        let evacuations = damaged.into_iter().chain(wasteful).map(Job::Evacuate);
-        let windows = windows.into_iter().map(|(id, at)| Job::Defragment(id, at));
+        let evacuations = damaged.into_iter().chain(wasteful).map(Target::Evacuate);
+        let windows = windows.into_iter().map(|(id, at)| Target::Defragment(id, at));
         evacuations.chain(windows).collect()
     }
 }
@@ -92,7 +92,7 @@ pub(super) fn defragment(
     directory: &Directory,
     id: ArrayId,
     number: u64,
-    budget: &Budget,
+    budget: &StepBudget,
 ) -> Option<Chore> {
     let array = directory.arrays.get(id)?;
     let live = &array.map.live;
@@ -102,7 +102,7 @@ pub(super) fn defragment(
 }
 
 /// A chore for the first readable bytes that still map to an extent.
-pub(super) fn evacuate(directory: &Directory, id: ExtentId, budget: &Budget) -> Option<Chore> {
+pub(super) fn evacuate(directory: &Directory, id: ExtentId, budget: &StepBudget) -> Option<Chore> {
     let record = directory.series.get(id.series())?;
     let extent = (id.series(), record.series.get(id.number())?.bytes);
     record.uses.iter().find_map(|(array, span)| {
@@ -140,10 +140,10 @@ fn first_tiled_span(
     array: &Array,
     within: &Range<u64>,
     extent: &Place,
-    budget: &Budget,
+    budget: &StepBudget,
 ) -> Option<Range<u64>> {
     let grid = array.map.live.grid();
-    let serves = |node| directory.series.standing().serves(node);
+    let serves = |node| directory.series.liveness().serves(node);
     let tiles = array.map.all_tiles(directory.version(), within.clone(), budget);
     let mut tiles =
         tiles.filter(|it| it.source.series() == Some(extent.0) && budget.try_spend(TILE_STEPS));
@@ -169,7 +169,7 @@ fn first_run(
     segments: impl Iterator<Item = Segment>,
     extent: &Place,
 ) -> Option<Range<u64>> {
-    let serves = |node| directory.series.standing().serves(node);
+    let serves = |node| directory.series.liveness().serves(node);
     let parts = segments.flat_map(|segment| {
         let (piece, start) = (segment.piece(), segment.start);
         let ours = part_of(extent, piece.source, segment.len);

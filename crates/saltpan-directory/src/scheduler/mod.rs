@@ -1,9 +1,9 @@
 //! The leader's duties that need a clock or the heartbeats. Nothing here is logged, so a new leader
 //! starts with none of it, and nothing that is safe depends on it.
 
-mod chores;
+mod assignments;
 mod compaction;
-mod jobs;
+mod dispatcher;
 mod leases;
 mod overtaking;
 mod rebalancing;
@@ -16,14 +16,14 @@ use saltpan_proto::directory::{Heartbeat, HeartbeatReply, Upkeep};
 use saltpan_proto::status::DirectoryStatus;
 use saltpan_proto::{NodeId, Version};
 
-use self::chores::Chores;
+use self::dispatcher::Dispatcher;
 use self::leases::Leases;
 use self::overtaking::Overtaking;
 use self::slow_disks::SlowDisks;
 use crate::queries::status::MAX_LISTED;
 use crate::{Directory, Effects};
 
-/// The most that the steward's clock moves between two calls. After a longer gap it is the leader
+/// The most that the scheduler's clock moves between two calls. After a longer gap it is the leader
 /// that was paused, or its clock that jumped, and the others' silence means nothing.
 const MAX_STEP: Duration = Duration::from_millis(500);
 const COLLECT_EVERY: Duration = Duration::from_millis(40);
@@ -36,7 +36,7 @@ const TICK_EVERY: Duration = Duration::from_secs(60);
 
 /// Made anew for each leadership. Every `now` is from one clock with any origin.
 #[derive(Debug)]
-pub struct Steward {
+pub struct Scheduler {
     last_now: Duration,
     /// How long it has been running, pauses left out.
     clock: Duration,
@@ -48,11 +48,11 @@ pub struct Steward {
     awaits_reports: bool,
     leases: Leases,
     overtaking: Overtaking,
-    chores: Chores,
+    dispatcher: Dispatcher,
     slow_disks: SlowDisks,
 }
 
-impl Steward {
+impl Scheduler {
     /// Starts every lease timer afresh.
     pub fn new(now: Duration, directory: &Directory) -> Self {
         let mut leases = Leases::default();
@@ -67,7 +67,7 @@ impl Steward {
             awaits_reports: false,
             leases,
             overtaking: Overtaking::default(),
-            chores: Chores::new(directory),
+            dispatcher: Dispatcher::new(directory),
             slow_disks: SlowDisks::default(),
         }
     }
@@ -108,15 +108,15 @@ impl Steward {
         };
         if leased {
             reply.slow_disks = self.slow_disks.handle_report(clock, node, heartbeat.flash_latency);
-            self.chores.handle_done(clock, directory, node, &heartbeat.chores_done);
+            self.dispatcher.handle_done(clock, directory, node, &heartbeat.chores_done);
             // Nobody is waiting for the answer to a heartbeat that has been overtaken.
             if self.leases.renew(clock, heartbeat) {
                 reply.garbage = self.leases.take_garbage(node);
-                reply.chores = self.chores.hand_out(clock, directory, node, chores_wanted);
+                reply.chores = self.dispatcher.hand_out(clock, directory, node, chores_wanted);
             }
             reply.hurry = self.awaits_reports
                 || self.leases.has_garbage(node)
-                || self.chores.has_work_for(node);
+                || self.dispatcher.has_work_for(node);
         }
         reply
     }
@@ -146,7 +146,7 @@ impl Steward {
         let clock = self.advance(now, directory);
         let mut upkeep = self.leases.poll(clock, directory);
         upkeep.extend(self.overtaking.poll(clock, &directory.locks));
-        self.chores.poll(clock, directory);
+        self.dispatcher.poll(clock, directory);
         self.awaits_reports = directory.arrays.awaits_horizon();
         upkeep.extend(self.collection(clock, directory));
         if clock >= self.last_staging_scan + SCAN_STAGING_EVERY {
