@@ -16,6 +16,7 @@ as it is. Raw figures are in [bench/results](../bench/results).
 | [bounded-work](bounded-work.md) | How is the work of any log entry bounded, and shared among users? |
 | [fairness](fairness.md) | Which few mechanisms keep one user from crowding out another? |
 | [one-entry-writes](one-entry-writes.md) | How does `a[i] = x` take one log entry, and what limits small commits? |
+| [series-lookups](series-lookups.md) | How do lookups stay fast while small commits make new versions? |
 | [failover](failover.md) | Why did a failover grow with the pool? |
 | [tiles](tiles.md) | How is a tile of a million rows one entry of the map, and its halo cheap to read? |
 | [cuts](cuts.md) | How do tiles land on other writes without ever being refused? |

@@ -32,4 +32,5 @@ Half of the simulation's small writes take this path, and its checker sees to it
 
 Its profile was flat, so the gains are from doing less: the sender encodes the record, where the leader decoded it, encoded it and
 decoded it again; a lock that lasts one entry goes into no index; and a small message takes one allocation. A node of 1 GiB or more
-takes its calls on up to four threads.
+takes its calls on up to four threads. Questions that any voter can answer go to the followers only. And the search for shards to
+rebalance, which ran at heartbeats and walked every extent of 256 series, took 45% of the thread in one profile; it now skips what is too new.

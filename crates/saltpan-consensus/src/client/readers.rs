@@ -14,7 +14,7 @@ const AVOID_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Readers {
-    /// One voter for each node, drawn at random: that spreads the load over few connections.
+    /// One follower for each node, drawn at random: that spreads the load over few connections.
     chosen: Option<NodeId>,
     failed_at: Option<Instant>,
     /// A version that every sound voter has had time to apply.
@@ -38,7 +38,9 @@ impl Readers {
         }
         let view = shared.view.lock();
         self.settle(view.committed.index);
-        let voters = &view.voter_set.voters;
+        let leader = shared.leader.lock().as_ref().map(|leader| leader.node);
+        let voters =
+            Vec::from_iter(view.voter_set.voters.iter().copied().filter(|&it| Some(it) != leader));
         if version.0 > self.settled || voters.is_empty() {
             return None;
         }
