@@ -22,13 +22,12 @@ work, but a node that missed the call would still need to poll.
 
 ## Stalls over 3 s, from the simulation
 
-The seeds with the longest stalls, among 600, had three causes. Their slowest 1% went from 3.6 s to 2.9 s.
+The seeds with the longest stalls, among 600, had three causes. The slowest 1% of seeds went from 3.6 s to 3.0 s.
 
 | Cause | Cure | Seed: before, after |
 |---|---|---|
 | A leader with a lossy link gave way, but Raft's hand-over queued behind all else on that link, and never came in time. Its delayed heartbeats then put the election off. | It also tells its successor to stand on three other connections. | 387: 4.1, 2.4 s |
-| A deaf leader stepped down after 1.5 s, and only then did its followers start their timeouts. | It names a successor as it steps down. | 422: 4.3 s before |
-| A begin had got its locks when its node lost its lease. It asked for 8 s for a version that had been collected. | It starts over. | 518: 5.5 s before |
+| A deaf leader stepped down after 1.5 s, and only then did its followers start their timeouts. | It names a successor as it steps down. | 422: 4.3, 1.6 s |
+| A begin had got its locks when its node lost its lease. It asked for 8 s for a version that had been collected. | It starts over. | 518: 5.5, 1.0 s |
 
-A dead leader also kept its turn in the order of candidates, which cost 100 ms. A few seeds in a thousand still pass 3 s, where a second fault
-comes during the election.
+A dead leader also kept its turn in the order of candidates, which cost 100 ms. One seed in a hundred still passes 3 s; the worst of 400 is seed 541, with 4.3 s.
