@@ -81,7 +81,7 @@ def seconds(command: list[str], env: dict[str, str]) -> float:
 
 def measure(memory: str, repeats: int) -> None:
     with tempfile.TemporaryDirectory(dir="/var/tmp") as dir:
-        env = os.environ | {"SALTPAN_POOL": f"{dir}/pool", "OPENBLAS_NUM_THREADS": "1"}
+        env = os.environ | {"SALTPAN_POOL": f"{dir}/pool", "OPENBLAS_NUM_THREADS": "2"}
         up = ["saltpan", "up", "--nodes=1", f"--memory={memory}"]
         subprocess.run(up, env=env, check=True, stdout=subprocess.DEVNULL)
         try:

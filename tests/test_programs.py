@@ -28,8 +28,9 @@ SUBSETS = {
 )
 def test_programs_give_on_views_what_they_give_in_ram(modules, tmp_path):
     names = [f"{module}.{name}" for module in modules for name in SUBSETS[module]]
-    # Over a temporary's share of the heap, and no limit on time: this is not about speed.
-    options = ["--size-mib=64", "--steps=70", "--nodes=3", "--modes=views", "--limit=1000"]
+    # Each input is larger than its node's memory. No limit on time: this is not about speed.
+    options = ["--size-mib=288", "--memory-mib=256", "--steps=70", "--nodes=3", "--jobs=2"]
+    options += ["--modes=views", "--limit=2000"]
     threads = {f"{library}_NUM_THREADS": "3" for library in ("OMP", "OPENBLAS", "NUMBA")}
     command = [sys.executable, "-m", "bench.programs", *options, f"--out={tmp_path}/rows"]
     subprocess.run([*command, "--only", *names], cwd=ROOT, env=os.environ | threads, check=True)

@@ -70,8 +70,9 @@ def test_four_workers_share_one_account(start_pool, unprivileged, allocate):
     """Each would fit alone. None writes its arrays until all have allocated."""
     stand_ins = start_pool(1)
     code = f"""
-        import ctypes, multiprocessing
-        libc, everyone, size = ctypes.CDLL(None), multiprocessing.Barrier(4), 15 << 20
+        import ctypes
+        from multiprocessing import Barrier, Process
+        libc, everyone, size = ctypes.CDLL(None), Barrier(4, timeout=60), 15 << 20
         libc.malloc.restype = ctypes.POINTER(ctypes.c_char * size)
         def malloc(size):
             return libc.malloc(size).contents
@@ -82,13 +83,11 @@ def test_four_workers_share_one_account(start_pool, unprivileged, allocate):
                 array[:] = n + 1
             everyone.wait()
             assert [array.min() for array in arrays] == [1, 2, 3, 4, 5, 6]
-        workers = [multiprocessing.Process(target=work) for _ in range(4)]
+        workers = [Process(target=work) for _ in range(4)]
         for worker in workers:
             worker.start()
         for worker in workers:
             worker.join()
-            if worker.exitcode:
-                everyone.abort()
         assert [worker.exitcode for worker in workers] == [0] * 4
     """
     stand_ins.run(0, code, uid=unprivileged)
