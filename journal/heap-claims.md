@@ -2,7 +2,7 @@
 
 **Problem.** Spilling had two mechanisms, NumPy's and `malloc`'s, with three fixed shares between them, each counted by the process. A share
 is too small for one program and too large for four. With 64 MiB of idle buffers, the table of a `dict` went to a view, on a node with
-100 MiB free. Four workers, each within its share, were killed together. Nothing knew how much memory there really was, except the node.
+room for it. Four workers, each within its share, were killed together. Nothing knew how much memory there really was, except the node.
 
 ## Options
 
@@ -25,6 +25,35 @@ A grant comes with some spare. Allocating uses that up and freeing gives none ba
 measures itself again, and asks only if it has grown. Every 200 ms it gives back what it did not need. A steady loop sends no messages.
 
 Since the cache now shrinks first, a connected program on a stand-in gets its huge pages back, which `saltpan exec` had turned off.
+
+## Programs that fit
+
+`python bench/fits.py` gives each program's time with saltpan ÷ without; 1.2 was asked. The machine (32 cores, AMD EPYC) was busy, at a load of 30 to 90,
+and a ratio moved by 0.3 or more from run to run. So the tests check the cause instead: that these programs spill nothing.
+
+| On a node of 256 MiB | Shares, one run | Claims, three sets of runs |
+|---|--:|--:|
+| A `dict` of a million keys beside four idle arrays; idle buffers | 1.39; 1.26 | 1.17, 1.30, 1.20; 0.95, 1.07, 0.87 |
+| A 16 MiB array in each step, under a view | 1.24 | 0.96, 0.42, 1.10 |
+| A 16 MiB buffer of `malloc` in each step | 7.7 | 1.28, 1.06, 1.32 |
+| A 64 MiB array in each step | 3.3 | 0.79, 0.86, 0.80 |
+| `Pool(8)` over 1,500 arrays made under a view (4 GiB) | over 4 | 0.91, not run, 1.01 |
+
+The third row looked like a real cost. But its 800 steps take the same page faults with saltpan as without, wait at most three times, and spend
+35 µs more each in the kernel, of 1,200. The report of 25 s for the `dict` was not reproduced with these keys.
+
+## Programs that do not
+
+`python bench/advection.py 12` advects months of 33 MB with `np.roll`. It wrote 6.2 and 7.2 times its input to flash, with three and four temporaries
+alive. Now it writes 2.2 to 2.3, and 4.0 to 5.0; the result itself is 1.3 of that. Python, the node and the windows leave room for two or three months.
+
+These are not the heap's to cure. `eofs` and `singular_values` read and write about the same with `SALTPAN_HEAP=0`, which spills everything.
+
+| Program | What holds it back |
+|---|---|
+| `sklearn.eofs` is still killed with the default threads | Its imports take 99 MiB, the buffers of OpenBLAS's 32 threads 135 (measured in RAM), and the node 40. Those buffers are mapped before the program connects. With four threads it was alive after 45 s. Setting that for the user would slow every program that fits, and no real node has 8 MiB for each core. |
+| `scipy.singular_values` was not killed in four runs, nor did it finish | It had read its input 44 times in 200 s, and written nothing. |
+| The campaign's clustering, 512 MiB: over 150 s, and Dask 72 | Each of 30 sweeps reads 2 GiB of temporaries from one node's flash, and writes 0.5: half for the sweep, half for comparing and copying its labels. That is 75 GiB, at 4 to 5 s a sweep with 4 threads or 32. Dask is given 2 GiB, and reads its page cache. Keeping spills in the memory of idle nodes is the next thing to try. |
 
 ## The guess that remains
 
