@@ -2,7 +2,8 @@
 
 One file for each design decision: the problem, the options and their numbers, the choice, and the
 wrong guesses. An entry describes the code as it was then; [docs/](../docs/architecture.md) describes it
-as it is. Raw figures are in [bench/results](../bench/results).
+as it is. Raw figures are in [bench/results](../bench/results). A study that an entry names and that is no longer in
+the tree can be run from commit `e0b3aff`.
 
 ## Transactions and the directory
 
