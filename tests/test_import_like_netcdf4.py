@@ -180,4 +180,9 @@ def test_random_files_read_back_as_netcdf4_and_xarray_read_them(pool, data):
             *((n, {"engine": "saltpan", "pool": pool}) for n in ("d", "again")),
         ]:
             seen = by_xarray(source, **options).astype(float)
-            np.testing.assert_array_equal(seen[agreed], wanted[agreed])
+            # xarray unpacks a Zarr store in doubles, even if its packing was given in floats.
+            is_packed = source == store and any(
+                attrs.keys() & {"scale_factor", "add_offset"} for _, attrs in some
+            )
+            slack = 1e-6 * is_packed
+            np.testing.assert_allclose(seen[agreed], wanted[agreed], slack, 20 * slack)

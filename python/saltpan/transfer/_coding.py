@@ -292,7 +292,8 @@ def common_coding(codings: Sequence[Coding], units: str | None) -> Coding:
     if units:
         attrs["units"] = units
         dtype = np.dtype("f8" if dtype.kind == "f" else "i8")
-    if any(each.attrs.keys() & RAW_ATTRS for each in codings):
+    is_mixed = len({each.has_default_fill for each in codings}) > 1 and not units
+    if is_mixed or any(each.attrs.keys() & RAW_ATTRS for each in codings):
         # A wider type has a fill that no file can use for a value. NCO and CDO misread NaN.
         wider = 2 * dtype.itemsize if dtype.kind in "iu" else max(dtype.itemsize, 4)
         dtype = np.dtype(f"{dtype.kind}{min(wider, 8)}")

@@ -263,7 +263,7 @@ class Join:
         except InexactError as error:
             remedies = [f"`--recode {path}` to rewrite {self.name!r} in a type that holds both"]
             remedies *= self.append and path not in self.recode
-            if path not in self.lossy:
+            if path not in self.lossy and theirs.dtype.kind in "iuf":
                 remedies.append(f"`--lossy {path}` to let such values be rounded or become missing")
             remedy = ", or ".join(remedies) or f"`--drop {path}`"
             raise SourceError(f"{path!r} of {source}: {error}; pass {remedy}") from None

@@ -57,10 +57,14 @@ class Summary:
         summary.length = lengths.pop()
         return summary
 
-    def check_fits(self, first: "Summary") -> None:
+    def check_fits(self, first: "Summary", *, is_stored: bool) -> None:
         """Raises `ValueError` unless the two differ only in length and in how they are encoded."""
         for path in sorted(self.forms.keys() | first.forms.keys()):
             remedy = f"leave the file out, or the variable with `--drop {path}`"
+            if is_stored and path in first.forms and path not in first.checksums:
+                remedy = (
+                    f"the stored {path!r} must grow too, so mend the file, or `saltpan rm` that"
+                )
             ours, theirs = self.codings.get(path), first.codings.get(path)
             if ours is None or theirs is None:
                 problem = "is in only one of them"
@@ -98,7 +102,7 @@ def check(summaries: Sequence[Summary], dim: str, *, append: bool, allow_repeats
         for path in first.checksums.keys() - summaries[1].forms.keys():
             del first.forms[path]
     for each in summaries[1:]:
-        each.check_fits(first)
+        each.check_fits(first, is_stored=append)
     if varying := {
         f"{path}:{key}"
         for each in summaries[1:]
