@@ -32,3 +32,4 @@ Older entries keep the words of their day.
 | fate; ledger (in the directory) | transaction state; outcome log |
 | budget; window; keepers (in the directory) | step budget; fragmentation; pinners |
 | frame (of the log); chance | log record; seeded generator |
+| claim (of an import) | lockfile |

@@ -1,8 +1,8 @@
 """Changing a whole dataset at once: new arrays are built under hidden names, and then renamed.
 
-The builder holds a lock on one more hidden array, the *claim*, for as long as it works under it.
-Locks die with their process, and the directory deletes what is under a claim that nobody holds
-(crates/saltpan-directory/src/abandoned.rs).
+The builder holds a lock on one more hidden array, the *lockfile*, for as long as it works under it.
+Locks die with their process, and the directory deletes what is under a lockfile that nobody holds
+(crates/saltpan-directory/src/commands/abandoned.rs).
 """
 
 import contextlib
@@ -34,17 +34,17 @@ from saltpan.transaction import Transaction
 
 _COPIED_BYTES = 4 << 20
 RESUMABLE_PREFIX = f"{STAGING_PREFIX}/import-"
-"""The directory keeps these claims for a day."""
+"""The directory keeps these lockfiles for a day."""
 _DEAD_BUILDER_S = 12
 """By then the pool has freed the locks of a builder that died with its node."""
 
 
 class Stage:
-    """The hidden arrays under one claim, which are to become part of the dataset `name`."""
+    """The hidden arrays under one lockfile, which are to become part of the dataset `name`."""
 
-    def __init__(self, pool: Pool, claim: str, name: str) -> None:
-        self.pool, self.claim, self._name = pool, claim, name
-        self.root = f"{claim}/new"
+    def __init__(self, pool: Pool, lockfile: str, name: str) -> None:
+        self.pool, self.lockfile, self._name = pool, lockfile, name
+        self.root = f"{lockfile}/new"
         self._copied_at: int | None = None
 
     def create(self, dataset: Dataset, first_position: int = 0) -> list[Array]:
@@ -66,7 +66,7 @@ class Stage:
         ]
 
     def open(self, name: str) -> Array:
-        """A resumable claim's name can be guessed, so another user may have put an array there."""
+        """A resumable lockfile's name can be guessed, so another user may have used it first."""
         array = self.pool.open(name)
         if array.owner != os.geteuid():
             raise PermissionDenied(f"another user has made {name!r}; ask an operator to delete it")
@@ -84,8 +84,8 @@ class Stage:
         self.rename(names, replacing)
 
     def rename(self, names: Mapping[str, str], replacing: Iterable[str]) -> None:
-        """The arrays in `replacing` move under the claim, to be deleted with it."""
-        away = {name: f"{self.claim}/old/{number}" for number, name in enumerate(replacing)}
+        """The arrays in `replacing` move under the lockfile, to be deleted with it."""
+        away = {name: f"{self.lockfile}/old/{number}" for number, name in enumerate(replacing)}
         self.pool.rename({**away, **names}, self._copied_at)
 
     @contextlib.contextmanager
@@ -111,9 +111,9 @@ class Stage:
             yield
 
     def clear(self) -> None:
-        """Delete the arrays under the claim, in the order of their names."""
-        for name in self.pool.list(self.claim):
-            if name != self.claim:
+        """Delete the arrays under the lockfile, in the order of their names."""
+        for name in self.pool.list(self.lockfile):
+            if name != self.lockfile:
                 with contextlib.suppress(NotFound):
                     self.pool.delete(name)
 
@@ -127,17 +127,17 @@ def stage(pool: Pool, name: str, key: str | None = None) -> Iterator[Stage]:
     """
     if not name:
         raise ValueError('a dataset needs a name, such as "ocean"')
-    claim = RESUMABLE_PREFIX + key if key else f"{STAGING_PREFIX}/{secrets.token_hex(8)}"
-    built = Stage(pool, claim, name)
+    lockfile = RESUMABLE_PREFIX + key if key else f"{STAGING_PREFIX}/{secrets.token_hex(8)}"
+    built = Stage(pool, lockfile, name)
     with contextlib.ExitStack() as stack:
         try:
-            stack.enter_context(_claimed(pool, built.claim, 0o600, _DEAD_BUILDER_S))
+            stack.enter_context(_holding_lockfile(pool, built.lockfile, 0o600, _DEAD_BUILDER_S))
         except Unavailable as error:
             hint = "; the same import may be running already" * bool(key)
             raise Unavailable(f"{error}{hint}") from None
         is_kept = False
         try:
-            built.open(claim)
+            built.open(lockfile)
             remove_abandoned(pool)
             yield built
         except (BrokenExecutor, KeyboardInterrupt, Unavailable):
@@ -146,7 +146,7 @@ def stage(pool: Pool, name: str, key: str | None = None) -> Iterator[Stage]:
         finally:
             if not is_kept:
                 with contextlib.suppress(Error):  # What is left is removed as abandoned.
-                    _remove(pool, built.claim)
+                    _remove(pool, built.lockfile)
 
 
 @contextlib.contextmanager
@@ -155,13 +155,13 @@ def append_lock(pool: Pool, name: str) -> Iterator[None]:
 
     A lock on the dataset's own arrays would not do: they may be empty, or be replaced.
     """
-    claim = f"{STAGING_PREFIX}/append-{hashlib.sha256(name.encode()).hexdigest()[:32]}"
-    with _claimed(pool, claim, 0o666, None):
+    lockfile = f"{STAGING_PREFIX}/append-{hashlib.sha256(name.encode()).hexdigest()[:32]}"
+    with _holding_lockfile(pool, lockfile, 0o666, None):
         try:
             yield
         finally:
             with contextlib.suppress(Error):
-                pool.delete(claim)
+                pool.delete(lockfile)
 
 
 def append_rows(transaction: Transaction[Any], number: int, rows: Array) -> None:
@@ -182,16 +182,16 @@ def remove_abandoned(pool: Pool) -> None:
     """Delete this user's leftovers now, not in a few seconds, since a retry needs their flash."""
     for name in {"/".join(name.split("/")[:2]) for name in pool.list(STAGING_PREFIX)}:
         with contextlib.suppress(Deadlock, NotFound, PermissionDenied, Unavailable):
-            claim = pool.open(name)
+            lockfile = pool.open(name)
             if not name.startswith(RESUMABLE_PREFIX):
-                with locked(claim.update(timeout=0)):
-                    _remove(pool, claim._live_name())
+                with locked(lockfile.update(timeout=0)):
+                    _remove(pool, lockfile._live_name())
 
 
-def is_held(pool: Pool, claim: str) -> bool:
-    """Whether a builder is at work under a claim."""
+def is_held(pool: Pool, lockfile: str) -> bool:
+    """Whether a builder is at work under a lockfile."""
     try:
-        with contextlib.suppress(NotFound), locked(pool.open(claim).update(timeout=0)):
+        with contextlib.suppress(NotFound), locked(pool.open(lockfile).update(timeout=0)):
             pass
     except Unavailable:
         return True
@@ -210,16 +210,16 @@ def locked(transaction: Transaction[Any]) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def _claimed(pool: Pool, name: str, mode: int, timeout: float | None) -> Iterator[None]:
-    """Lock the claim of this name. Until then, its last holder or a cleaner may delete it."""
+def _holding_lockfile(pool: Pool, name: str, mode: int, timeout: float | None) -> Iterator[None]:
+    """Lock the lockfile of this name. Until then, its last holder or a cleaner may delete it."""
     while True:
         with contextlib.ExitStack() as stack:
             try:
                 with contextlib.suppress(AlreadyExists):
                     pool.create(name, 1, "u1", mode=mode)
-                claim = pool.open(name)
-                stack.enter_context(locked(claim.update(timeout=timeout)))
-                claim._live_name()
+                lockfile = pool.open(name)
+                stack.enter_context(locked(lockfile.update(timeout=timeout)))
+                lockfile._live_name()
             except NotFound:
                 continue
             yield
@@ -240,8 +240,8 @@ def copy_access(pool: Pool, name: str, models: Iterable[Any]) -> None:
             pool.chown(name, owners[0])
 
 
-def _remove(pool: Pool, claim: str) -> None:
-    # The claim goes last, so that an interrupted removal is taken up again.
-    Stage(pool, claim, "").clear()
+def _remove(pool: Pool, lockfile: str) -> None:
+    # The lockfile goes last, so that an interrupted removal is taken up again.
+    Stage(pool, lockfile, "").clear()
     with contextlib.suppress(NotFound):
-        pool.delete(claim)
+        pool.delete(lockfile)

@@ -35,12 +35,12 @@ class Account(dict[str, int]):
 
     def __str__(self) -> str:
         names = [name for name in _LABELS | self if name in self]
-        rows = [(_LABELS.get(name, name), _figure(name, self[name])) for name in names]
+        rows = [(_LABELS.get(name, name), _format_count(name, self[name])) for name in names]
         width = max((len(label) for label, _ in rows), default=0)
-        return "\n".join(f"{label:<{width}}  {figure:>10}" for label, figure in rows)
+        return "\n".join(f"{label:<{width}}  {text:>10}" for label, text in rows)
 
 
-def _figure(name: str, count: int) -> str:
+def _format_count(name: str, count: int) -> str:
     if name.endswith("_bytes"):
         return format_bytes(count)
     return f"{count / 1e6:.3f} s" if name.endswith("_us") else f"{count:,}"

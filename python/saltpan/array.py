@@ -40,9 +40,9 @@ LAYOUT_KEY = "_SALTPAN"
 class Pin:
     """A version that a snapshot's arrays share, and the transaction that keeps it, if any."""
 
-    def __init__(self, version: int, keeper: _native.Transaction | None = None) -> None:
+    def __init__(self, version: int, transaction: _native.Transaction | None = None) -> None:
         self.version = version
-        self.keeper = keeper
+        self.transaction = transaction
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Pin, (self.version,)

@@ -194,10 +194,12 @@ class Pool(Client):
                 raise NotFound(f"there are no arrays under {prefix!r}; see `saltpan ls`")
             ranges = [Array(self, info)._nothing() for info in listed]
             try:
-                keeper = self._connection().begin(ranges, None, None)
+                transaction = self._connection().begin(ranges, None, None)
             except NotFound:
                 continue  # One was deleted since it was listed.
-            return Snapshot(self, None, Pin(keeper.version, keeper), keeper.describe(listed))
+            return Snapshot(
+                self, None, Pin(transaction.version, transaction), transaction.describe(listed)
+            )
 
     def create_snapshot(self, name: str, prefix: str = "") -> Snapshot:
         """Keep the newest version of the arrays under `prefix` until the snapshot is deleted."""

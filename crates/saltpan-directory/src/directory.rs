@@ -218,7 +218,7 @@ impl Directory {
             Upkeep::Drained { node, incarnation } => self.drained(node, incarnation),
             Upkeep::Tick { elapsed_s } => self.outcomes.tick(elapsed_s),
             Upkeep::SetDate { unix_s } => self.arrays.unix_s = unix_s,
-            Upkeep::DeleteAbandoned { claim } => self.delete_abandoned(&claim),
+            Upkeep::DeleteAbandoned { lockfile } => self.delete_abandoned(&lockfile),
             Upkeep::FinishBatches { uid } => self.finish_batches(uid, budget),
             Upkeep::ReviewWaiters { uid } => return self.review_waiters(uid, budget),
         }

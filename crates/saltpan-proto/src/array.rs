@@ -218,8 +218,8 @@ pub fn check_name_length(text: &str) -> Result<()> {
     if text.len() > MAX_NAME_BYTES + 1 { check_name(text) } else { Ok(()) }
 }
 
-/// Datasets are built under `.staging/CLAIM/`, while their builder holds a lock on the array
-/// `.staging/CLAIM`. Nothing there is listed by default, or kept for long without that lock.
+/// Datasets are built under `.staging/ID/`, while their builder holds a lock on the array
+/// `.staging/ID`. Nothing there is listed by default, or kept for long without that lock.
 pub const STAGING_PREFIX: &str = ".staging/";
 
 /// A change to the catalog. Each happens whole or not at all.

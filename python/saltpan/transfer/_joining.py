@@ -50,7 +50,7 @@ _TASK_FILES = 32
 _CHECKED_FILES = 8
 _LEADER_WAIT_S = 30
 
-Spread = Callable[..., Iterable[Any]]
+MapFunction = Callable[..., Iterable[Any]]
 """`map`, or an executor's."""
 
 
@@ -71,12 +71,12 @@ class Join:
 
     def lead(self, executor: Executor | None, progress: bool) -> list[str]:
         """Do all that is left of it, and return the arrays' names."""
-        spread: Spread = map if executor is None else executor.map
+        mapper: MapFunction = map if executor is None else executor.map
         with contextlib.ExitStack() as stack:
             if not self.append:
                 _staging.check_free(self.pool, self.name)
             stage = stack.enter_context(_staging.stage(self.pool, self.name, self._key()))
-            files = self._summarise(spread, progress)
+            files = self._summarize(mapper, progress)
             if self.append:
                 stack.enter_context(_staging.append_lock(self.pool, self.name))
                 stored = _dataset.from_arrays(self.name, self.pool.snapshot(self.name).values())
@@ -87,10 +87,10 @@ class Join:
                 with self.reader.open(self.paths[0]) as first:
                     layout = _planning.joined_layout(first, files, self.dim, None)
                     arrays = self._create(stage, layout, files, 0)
-            done = stage.open(f"{stage.claim}/done")
+            done = stage.open(f"{stage.lockfile}/done")
             with tqdm(desc="copying", total=len(done), unit="task", disable=not progress) as bar:
                 for timeout in (0, None):  # What no helper has taken, then what they have left.
-                    for _ in self._work(stage, timeout, spread):
+                    for _ in self._work(stage, timeout, mapper):
                         bar.update(int(done[:].sum()) - bar.n)
             if not self.append:
                 stage.publish(arrays)
@@ -102,19 +102,22 @@ class Join:
 
     def help(self, executor: Executor | None) -> None:
         """Copy files for the leader, until none is left or it has ended."""
-        claim, deadline = _staging.RESUMABLE_PREFIX + self._key(), time.monotonic() + _LEADER_WAIT_S
-        while f"{claim}/done" not in self.pool:
-            if claim in self.pool and _staging.is_held(self.pool, claim):
+        lockfile, deadline = (
+            _staging.RESUMABLE_PREFIX + self._key(),
+            time.monotonic() + _LEADER_WAIT_S,
+        )
+        while f"{lockfile}/done" not in self.pool:
+            if lockfile in self.pool and _staging.is_held(self.pool, lockfile):
                 deadline = time.monotonic() + 1
             elif time.monotonic() > deadline:
                 return
             time.sleep(0.2)
         try:
-            spread: Spread = map if executor is None else executor.map
-            for _ in self._work(Stage(self.pool, claim, self.name), 0, spread):
+            mapper: MapFunction = map if executor is None else executor.map
+            for _ in self._work(Stage(self.pool, lockfile, self.name), 0, mapper):
                 pass
         except Error:
-            if f"{claim}/done" in self.pool and self.pool.list(f"{claim}/new"):
+            if f"{lockfile}/done" in self.pool and self.pool.list(f"{lockfile}/new"):
                 raise  # Otherwise the leader has ended, and reports how.
 
     def _key(self) -> str:
@@ -124,13 +127,13 @@ class Join:
         command = (self.name, self.dim, self.append, flags, os.getuid(), files)
         return hashlib.sha256(repr(command).encode()).hexdigest()[:32]
 
-    def _summarise(self, spread: Spread, progress: bool) -> list[Summary]:
+    def _summarize(self, mapper: MapFunction, progress: bool) -> list[Summary]:
         starts = range(0, len(self.paths), _CHECKED_FILES)
         parts = [replace(self, paths=self.paths[at : at + _CHECKED_FILES]) for at in starts]
-        summaries = chain.from_iterable(spread(Join._summarise_all, parts))
+        summaries = chain.from_iterable(mapper(Join._summarize_all, parts))
         return list(tqdm(summaries, "checking", len(self.paths), unit="file", disable=not progress))
 
-    def _summarise_all(self) -> list[Summary]:
+    def _summarize_all(self) -> list[Summary]:
         summaries = []
         for path in self.paths:
             with self.reader.open(path) as dataset:
@@ -167,7 +170,7 @@ class Join:
         ]
         plan = hashlib.sha256(_encoding.encode_attrs({"arrays": specs}).encode()).hexdigest()
         with contextlib.suppress(NotFound):
-            if stage.open(f"{stage.claim}/done").attrs["plan"] == plan:
+            if stage.open(f"{stage.lockfile}/done").attrs["plan"] == plan:
                 return [stage.open(f"{stage.root}/{each.path}") for each in layout.variables]
         stage.clear()
         arrays = stage.create(layout)
@@ -179,22 +182,22 @@ class Join:
         cuts = _cut(starts * (joined_bytes / max(starts[-1], 1)))
         tasks = np.array([(cut, starts[cut]) for cut in cuts])
         create = partial(self.pool.create, mode=0o600)
-        create(f"{stage.claim}/tasks", tasks.shape, tasks.dtype)[:] = tasks
-        create(f"{stage.claim}/done", len(cuts) - 1, "u1", attrs={"plan": plan})
+        create(f"{stage.lockfile}/tasks", tasks.shape, tasks.dtype)[:] = tasks
+        create(f"{stage.lockfile}/done", len(cuts) - 1, "u1", attrs={"plan": plan})
         return arrays
 
-    def _work(self, stage: Stage, timeout: float | None, spread: Spread) -> Iterable[None]:
+    def _work(self, stage: Stage, timeout: float | None, mapper: MapFunction) -> Iterable[None]:
         """Do each task that is not done, and whose lock can be had. Yields after each."""
         cuts, done = (
-            stage.open(f"{stage.claim}/tasks")[:].tolist(),
-            stage.open(f"{stage.claim}/done"),
+            stage.open(f"{stage.lockfile}/tasks")[:].tolist(),
+            stage.open(f"{stage.lockfile}/done"),
         )
         staged = _dataset.from_arrays(stage.root, map(stage.open, self.pool.list(stage.root)))
         left = np.flatnonzero(done[:] == 0).tolist()
         parts = [replace(self, paths=self.paths[cuts[n][0] : cuts[n + 1][0]]) for n in left]
         flags = [done.update(n, timeout=timeout) for n in left]
         spans = [slice(cuts[n][1], cuts[n + 1][1]) for n in left]
-        return spread(partial(Join._do_task, staged=staged), parts, flags, spans)
+        return mapper(partial(Join._do_task, staged=staged), parts, flags, spans)
 
     def _do_task(self, flag: Transaction[Any], span: slice, *, staged: Dataset) -> None:
         """Copy all of `paths`, which are one task's, and set its flag, in one transaction."""

@@ -13,9 +13,13 @@ import zarr
 
 from saltpan._dataset import Dataset, Group, Variable
 from saltpan.array import DIMENSIONS_KEY
+from saltpan.transfer._coding import same
 from saltpan.transfer._copying import fixed_width, tile_shape
 
 _CHUNK_BYTES = 2 << 20
+_TYPES_KEY = "_nc_attribute_types"
+"""JSON has one type of number, but that of a `scale_factor` decides the decoded values. So the root
+lists them, under a name that xarray hides."""
 _FRUGAL = {"async.concurrency": 1}
 """Tiles are already copied in parallel. By default each would have ten chunks in memory at once."""
 
@@ -34,15 +38,33 @@ def reading(path: Path, drop: Collection[str]) -> Iterator[Dataset]:
         raise OSError(f"cannot open {str(path)!r} as a Zarr store: {error}") from None
     members.append(("" if is_group else path.stem, root))
     members = [(at, node) for at, node in members if at not in drop]
+    types = root.attrs.get(_TYPES_KEY, {})
+    attrs = {at: _typed(dict(node.attrs), types.get(at, {})) for at, node in members}
     with zarr.config.set(_FRUGAL):
         yield Dataset(
-            [_variable(at, node) for at, node in members if isinstance(node, zarr.Array)],
-            {at: Group(dict(node.attrs)) for at, node in members if isinstance(node, zarr.Group)},
+            [_variable(at, it, attrs[at]) for at, it in members if isinstance(it, zarr.Array)],
+            {at: Group(attrs[at]) for at, it in members if isinstance(it, zarr.Group)},
         )
 
 
-def _variable(path: str, array: Any) -> Variable:
-    attrs, zarr_format = dict(array.attrs), array.metadata.zarr_format
+def _typed(attrs: dict[str, Any], types: dict[str, str]) -> dict[str, Any]:
+    attrs.pop(_TYPES_KEY, None)
+    for name in attrs.keys() & types.keys():
+        with contextlib.suppress(OverflowError, TypeError, ValueError):
+            typed = np.array(attrs[name], types[name])[()]
+            attrs[name] = typed if same(typed, attrs[name]) else attrs[name]  # It may be newer.
+    return attrs
+
+
+def _types(attrs: dict[str, Any]) -> dict[str, str]:
+    dtypes = {
+        key: getattr(each, "dtype", None) for key, each in attrs.items() if key != "_FillValue"
+    }
+    return {key: dtype.str for key, dtype in dtypes.items() if dtype and dtype.kind in "iuf"}
+
+
+def _variable(path: str, array: Any, attrs: dict[str, Any]) -> Variable:
+    zarr_format = array.metadata.zarr_format
     dtype = fixed_width(array, array.shape) if array.dtype.kind in "OT" else array.dtype
     dims = attrs.pop(DIMENSIONS_KEY, None) or getattr(array.metadata, "dimension_names", None)
     if zarr_format == 2 and array.fill_value is not None:
@@ -89,6 +111,12 @@ def writing(path: Path, dataset: Dataset) -> Iterator[list[Any]]:
         root = zarr.open_group(path, mode="w-", zarr_format=zarr_format)
         for at, group in dataset.groups.items():
             (root.require_group(at) if at else root).attrs.update(_plain(group.attrs))
+        owners: dict[str, Any] = {
+            **dataset.groups,
+            **{each.path: each for each in dataset.variables},
+        }
+        if types := {at: found for at, it in owners.items() if (found := _types(it.attrs))}:
+            root.attrs[_TYPES_KEY] = types
         yield [_create(root, variable, dims[variable.path]) for variable in dataset.variables]
         zarr.consolidate_metadata(path)
 

@@ -19,7 +19,7 @@ from saltpan.xarray._coding import Codec
 _SLAB_BYTES = 2 << 20
 """Encoding a slab and checking it takes several copies."""
 
-Index = tuple[slice, ...]
+Slices = tuple[slice, ...]
 
 
 @dataclass(frozen=True)
@@ -59,7 +59,7 @@ class _Write:
 
     array: Array
     source: Source
-    index: Index = ()
+    index: Slices = ()
     is_staged: bool = False
     """Whether the array is hidden until it is whole, and so needs no batch."""
 
@@ -91,7 +91,7 @@ class Writer:
         if not holders and all(each.group != path for each in self._new.variables):
             self._new.variables.append(_dataset.marker(path))
 
-    def overwrite(self, stored: _dataset.Variable, source: Source, index: Index) -> None:
+    def overwrite(self, stored: _dataset.Variable, source: Source, index: Slices) -> None:
         """Replace part of a stored variable."""
         self._writes.append(_Write(_dataset.reopen(stored.data), source, index))
 

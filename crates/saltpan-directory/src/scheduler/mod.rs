@@ -151,8 +151,9 @@ impl Scheduler {
         upkeep.extend(self.collection(clock, directory));
         if clock >= self.last_staging_scan + SCAN_STAGING_EVERY {
             self.last_staging_scan = clock;
-            let claims = directory.find_abandoned(&mut self.staging_cursor);
-            upkeep.extend(claims.into_iter().map(|claim| Upkeep::DeleteAbandoned { claim }));
+            let lockfiles = directory.find_abandoned(&mut self.staging_cursor);
+            upkeep
+                .extend(lockfiles.into_iter().map(|lockfile| Upkeep::DeleteAbandoned { lockfile }));
         }
         if clock >= self.last_tick + TICK_EVERY {
             self.last_tick = clock;

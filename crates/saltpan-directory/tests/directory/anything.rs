@@ -90,7 +90,7 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
         Command::Upkeep(Upkeep::Overtake { txn: waiter }),
         Command::Upkeep(Upkeep::ReviewWaiters { uid: 1 }),
         Command::Upkeep(Upkeep::Tick { elapsed_s: 100 }),
-        Command::Upkeep(Upkeep::DeleteAbandoned { claim: ".staging/a".into() }),
+        Command::Upkeep(Upkeep::DeleteAbandoned { lockfile: ".staging/a".into() }),
     ];
     for change in catalog_changes(array, pool.version()) {
         commands.push(Command::Catalog {

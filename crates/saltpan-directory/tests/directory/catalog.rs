@@ -150,7 +150,9 @@ fn a_resumable_import_is_deleted_a_day_after_its_last_write_unless_it_is_locked(
     let mut pool = Pool::new(3);
     let delete_at = |pool: &mut Pool, hours: u64| {
         pool.must(Command::Upkeep(Upkeep::SetDate { unix_s: hours * 3600 }));
-        pool.must(Command::Upkeep(Upkeep::DeleteAbandoned { claim: ".staging/import-a".into() }));
+        pool.must(Command::Upkeep(Upkeep::DeleteAbandoned {
+            lockfile: ".staging/import-a".into(),
+        }));
         pool.directory.query(&Query::Array { name: ".staging/import-a/new/v".into() }).is_err()
     };
     let claim = pool.create(spec(".staging/import-a", &[1]));

@@ -95,7 +95,7 @@ pub enum Upkeep {
     /// The leader's date, in seconds since 1970, for the entries that follow.
     SetDate { unix_s: u64 },
     /// Deletes some of the arrays of a staged dataset, if it is still abandoned.
-    DeleteAbandoned { claim: String },
+    DeleteAbandoned { lockfile: String },
 }
 
 /// The thread that waits for or holds a lock. A cycle of owners is a deadlock.
