@@ -222,6 +222,26 @@ def test_concurrent_appends_along_the_last_axis_all_arrive(stand_ins, pool):
     assert pool.list(STAGING_PREFIX) == []
 
 
+def test_members_of_a_group_append_to_each_others_dataset(stand_ins, pool, public_dir, second_user):
+    paths = [save(public_dir / f"{day}.nc", time=("i4", [day], DAYS)) for day in range(2)]
+    import_dataset(pool, paths[0], "d")
+    code = """
+        import cftime, netCDF4, concurrent.futures.thread
+        from saltpan.transfer import _netcdf, import_files
+        import_files(pool, sys.argv[1:2], sys.argv[3], along="time")  # Imports all that it needs.
+        os.setgid(int(sys.argv[2])), os.setuid(int(sys.argv[2]))
+        try:
+            import_files(saltpan.connect(), sys.argv[1:2], "d", along="time", append=True)
+        except saltpan.PermissionDenied:
+            print("denied")
+    """
+    assert stand_ins.run(0, code, paths[1], second_user, "first") == "denied"
+    pool.chown("d/time", group=second_user)
+    pool.chmod("d/time", 0o660)
+    assert stand_ins.run(0, code, paths[1], second_user, "second") == ""
+    assert (pool.open("d/time")[:].tolist(), pool.list(STAGING_PREFIX)) == ([0, 1], [])
+
+
 def test_a_private_dataset_stays_private(stand_ins, unprivileged):
     code = """
         import xarray as xr

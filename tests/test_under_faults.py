@@ -3,14 +3,17 @@
 A fault strikes at a point that the test has seen the program reach, never after a guess at a time.
 """
 
+import os
 import signal
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
+import xarray as xr
 import zarr
 
 import saltpan
@@ -392,3 +395,28 @@ def test_a_node_still_serves_after_a_reader_died_with_its_reads_in_flight(start_
         stand_ins.up()
         theirs = stand_ins.connect(stand_ins.leader()).open("a")
         assert np.array_equal(theirs[turn], noise(turn, 2 * MIB))
+
+
+@pytest.mark.parametrize("loss", ["two other nodes", "a process"])
+def test_an_import_of_many_files_outlives_or_resumes_after(start_pool, tmp_path, loss):
+    stand_ins, field = start_pool(8), noise(0, 96 * 4 * MIB).reshape(96, 1, -1)
+    for day, step in enumerate(field):
+        xr.Dataset({"v": (("t", "x"), step)}, {"t": [day]}).to_netcdf(tmp_path / f"{day:02}.nc")
+    nodes, victims = bystanders(stand_ins), leader_and_voter(stand_ins)
+    pool, args = stand_ins.connect(nodes[1]), ("import", tmp_path / "*.nc", "d", "--along=t")
+
+    def has_saved_some():
+        return stand_ins.total("flash_used_bytes") > 16 * MIB
+
+    importer = caught_halfway(stand_ins, nodes[0], *args, once=has_saved_some)
+    if loss == "two other nodes":
+        stand_ins.kill(*victims)
+        assert let_go(importer) == ""
+    else:
+        workers = Path(f"/proc/{importer.pid}/task/{importer.pid}/children").read_text().split()
+        os.kill(int(workers[0]), signal.SIGKILL)
+        assert let_go(importer).startswith("saltpan: ")
+        assert (pool.list(), bool(pool.list(STAGING_PREFIX))) == ([], True)
+        stand_ins.command(*args)
+    assert np.array_equal(pool.open("d/v")[:], field[:, 0])
+    assert pool.list(STAGING_PREFIX) == []

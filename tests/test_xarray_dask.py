@@ -174,6 +174,23 @@ def test_a_chunked_region_write_appears_whole_or_not_at_all(stand_ins, pool, sch
     assert_array_equal(open_ocean(pool).to_dataarray(), [[0, 0, *range(1, 9), 0, 0]] * 2)
 
 
+def test_workers_append_whole_or_not_at_all(stand_ins, pool):
+    expected = sample()
+    write_dataset(expected.head(time=2), "ocean", pool=pool)
+    rest = expected.tail(time=4).chunk(time=1, x=3)
+    failing = rest.assign(
+        temp=rest.temp.copy(
+            data=rest.temp.data.map_blocks(lambda _: {}[0], meta=rest.temp.data._meta)
+        )
+    )
+    with workers_on(stand_ins, [1, 2]):
+        with pytest.raises(KeyError):
+            write_dataset(failing, "ocean", append_dim="time", compute=False, pool=pool).compute()
+        assert open_ocean(pool).sizes["time"] == 2
+        write_dataset(rest, "ocean", append_dim="time", compute=False, pool=pool).compute()
+    xr.testing.assert_identical(open_ocean(pool).load(), expected)
+
+
 def test_a_lost_range_raises_instead_of_reading_as_fill(start_pool):
     """With Zarr, a missing chunk reads as the fill value (pydata/xarray 5197)."""
     stand_ins = start_pool(5, memory="512MiB")
