@@ -280,7 +280,7 @@ def test_a_private_file_stays_private(pool, tmp_path):
 
 CDL = r"""netcdf in {
 types:
-  ubyte enum cloud {clear = 0, overcast = 1} ;
+  ubyte enum cloud {clear = 0, overcast = 1} ; compound pair {int a ; float b ;} ;
 dimensions:
   time = UNLIMITED ; x = 2 ;
 variables:
@@ -294,8 +294,8 @@ data:
   v = 1, 2 ; sky = clear, overcast ; flags = 1, 255 ;
 group: outer {
   dimensions: x = 3 ;
-  variables: int own(x) ; int inherited(time) ; string :level = "1" ;
-  data: own = 1, 2, 3 ; inherited = 4 ;
+  variables: int own(x) ; pair both ; int inherited(time) ; string :level = "1" ;
+  data: own = 1, 2, 3 ; both = {1, 2} ; inherited = 4 ;
   group: empty { :level = "2" ; }
   group: inner { dimensions: x = 3 ; variables: short x(x) ; data: x = 7, 8, 9 ; }
 }}"""

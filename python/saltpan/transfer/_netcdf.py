@@ -120,6 +120,10 @@ def _walk(group: Any) -> Iterator[Any]:
         yield from _walk(child)
 
 
+def _outwards(group: Any) -> list[Any]:
+    return [] if group is None else [group, *_outwards(group.parent)]
+
+
 def _attrs(owner: Any) -> dict[str, Any]:
     return {name: owner.getncattr(name) for name in owner.ncattrs()}
 
@@ -145,9 +149,11 @@ def _variable(path: str, variable: Any) -> Variable:
     storage = {"chunks": data.chunks} | _storage(variable, attrs)
     if dtype.kind in "iu" and dtype.itemsize == 1:
         storage["is_prefilled"] = variable.get_fill_value() is not None
-    if isinstance(variable.datatype, netCDF4.EnumType):
-        labels = {name: int(value) for name, value in variable.datatype.enum_dict.items()}
-        storage["enum"] = {"name": variable.datatype.name, "labels": labels}
+    if isinstance(kind := variable.datatype, netCDF4.EnumType | netCDF4.CompoundType):
+        homes = [kind.name in it.enumtypes | it.cmptypes for it in _outwards(variable.group())]
+        storage["type"] = {"name": kind.name, "levels_up": [*homes, True].index(True)}
+    if isinstance(kind, netCDF4.EnumType):
+        storage["enum"] = {name: int(value) for name, value in kind.enum_dict.items()}
     if filters.get("zlib"):
         storage["zlib"] = {name: filters[name] for name in ("complevel", "shuffle")}
     return Variable(path, variable.dimensions, variable.shape, dtype, attrs, data, storage)
@@ -222,10 +228,8 @@ def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> _Raw:
     fill = None if is_plain else attrs.pop("_FillValue", None)
     if "_FillValue" in attrs:
         attrs["_FillValue"] = np.array(attrs["_FillValue"], datatype)
-    if variable.dtype.names:
-        datatype = group.createCompoundType(datatype, f"{name}_type")
-    elif (enum := variable.storage.get("enum")) and variable.dtype.kind in "iu":
-        datatype = _enum_type(group, datatype, **enum)
+    if variable.dtype.names or "enum" in variable.storage:
+        datatype = _user_type(group, datatype, variable)
     chunks = variable.storage.get("chunks")
     chunks = chunks and [max(1, min(pair)) for pair in zip(chunks, variable.shape, strict=True)]
     if variable.dtype.kind == "S" and (width := variable.dtype.itemsize) > 1:
@@ -252,11 +256,18 @@ def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> _Raw:
     return _Raw(created)
 
 
-def _enum_type(group: Any, dtype: Any, name: str, labels: dict[str, int]) -> Any:
-    outer = group
-    while outer is not None and getattr(outer.enumtypes.get(name), "enum_dict", None) != labels:
-        outer = outer.parent
-    return group.createEnumType(dtype, name, labels) if outer is None else outer.enumtypes[name]
+def _user_type(group: Any, dtype: Any, variable: Variable) -> Any:
+    """A compound or an enum, with the name and the group that it had in its file, if free."""
+    groups, labels = _outwards(group), variable.storage.get("enum")
+    kept = variable.storage.get("type", {"name": f"{variable.name}_type", "levels_up": 0})
+    home, name = groups[min(kept["levels_up"], len(groups) - 1)], kept["name"]
+    if (known := (home.enumtypes | home.cmptypes).get(name)) is not None:
+        if (known.dtype, getattr(known, "enum_dict", None)) == (dtype, labels):
+            return known
+        home, name = group, f"{variable.name}_type"
+    return (
+        home.createEnumType(dtype, name, labels) if labels else home.createCompoundType(dtype, name)
+    )
 
 
 def _storable_type(variable: Variable) -> tuple[Any, dict[str, Any]]:

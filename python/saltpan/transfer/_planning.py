@@ -42,7 +42,7 @@ class Summary:
             sizes = list(zip(variable.dims or (), variable.shape, strict=False))
             summary.forms[path] = tuple(d if d == dim else (d, n) for d, n in sizes)
             summary.codings[path] = Coding.of(variable, dataset)
-            summary.enums[path] = variable.storage.get("enum", {}).get("labels")
+            summary.enums[path] = variable.storage.get("enum")
             summary.descriptions |= {(path, key): attrs[key] for key in attrs if key not in ATTRS}
             lengths |= {length for each, length in sizes if each == dim}
             if summary.forms[path].count(dim) > 1:

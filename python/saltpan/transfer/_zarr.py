@@ -131,7 +131,10 @@ def _create(root: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
         attrs[DIMENSIONS_KEY] = dims
         options = {"fill_value": missing}
     else:
-        if missing is not None and dtype.kind != "S":  # With that, xarray could not open it.
+        # xarray cannot open a store in which strings of a fixed width have a `_FillValue`.
+        if missing is not None and dtype.kind == "U" and not storage.get("variable_width"):
+            attrs.setdefault("missing_value", missing)
+        elif missing is not None and dtype.kind != "S":
             attrs["_FillValue"] = _encode_fill(missing, dtype)
         options = {"fill_value": storage.get("fill_value", missing), "dimension_names": dims}
     chunks: Any = storage.get("chunks")
