@@ -33,3 +33,4 @@ Older entries keep the words of their day.
 | budget; window; keepers (in the directory) | step budget; fragmentation; pinners |
 | frame (of the log); chance | log record; seeded generator |
 | claim (of an import) | lockfile |
+| filling | extent buffer |

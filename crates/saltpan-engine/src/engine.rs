@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::calls::{Backoff, unexpected};
 use crate::membership::{Issued, Job, keep_lease};
-use crate::node::{Node, PATIENCE};
+use crate::node::{DIRECTORY_TIMEOUT, Node};
 use crate::programs::Programs;
 use crate::shards::{PeerHandler, peer};
 use crate::upkeep::flatten;
@@ -168,7 +168,7 @@ impl Engine {
         change.check_size()?;
         let fresh_id = ArrayId(self.0.host.random());
         let command = Command::Catalog { txn: job.id(), user, change, fresh_id };
-        match self.0.control.submit(command, PATIENCE).await {
+        match self.0.control.submit(command, DIRECTORY_TIMEOUT).await {
             Ok(Ok(_)) => {
                 job.mark_committed();
                 Ok(())

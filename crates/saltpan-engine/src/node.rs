@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use saltpan_consensus::{Control, Freshness};
-use saltpan_flash::ShardStore;
+use saltpan_flash::{Durability, ShardStore, StoreError};
 use saltpan_proto::directory::{Answer, Applied, Command, Query};
 use saltpan_proto::share::Payer;
 use saltpan_proto::{Error, Result, SeriesId, ShardKey};
@@ -41,7 +42,7 @@ use crate::waiting::Waiting;
 
 /// How long a call waits for the directory. It outlasts a failover, and leaves time to answer
 /// within the promised ten seconds.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(8);
+pub(crate) const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub(crate) struct Node {
     pub config: Config,
@@ -141,13 +142,29 @@ impl Node {
 
     /// Asks the directory, as of now.
     pub async fn ask(&self, query: Query) -> Result<Answer> {
-        self.control.ask(query, Freshness::Newest, PATIENCE).await
+        self.control.ask(query, Freshness::Newest, DIRECTORY_TIMEOUT).await
     }
 
     /// Logs a command whose fate nobody needs to know if no answer comes.
     pub async fn submit(&self, command: Command) -> Result<Applied> {
-        let answer = self.control.submit(command, PATIENCE).await;
+        let answer = self.control.submit(command, DIRECTORY_TIMEOUT).await;
         answer.map_err(|silence| Error::Unavailable(silence.why))?
+    }
+
+    /// Puts a shard on this node's flash, in place of cached ones if it must.
+    pub async fn store_shard(
+        &self,
+        key: ShardKey,
+        shard: Bytes,
+        durability: Durability,
+    ) -> Result<(), StoreError> {
+        match self.store.put(key, shard.clone(), durability).await {
+            // The disk may be shared, and so be full before the store is.
+            Err(StoreError::Full) if self.cache.clear() => {
+                self.store.put(key, shard, durability).await
+            }
+            stored => stored,
+        }
     }
 
     /// Frees a shard on this node's flash.

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 
 use super::aborts::Backlog;
 use crate::calls::{Backoff, unexpected};
-use crate::node::{Node, PATIENCE};
+use crate::node::{DIRECTORY_TIMEOUT, Node};
 
 /// An id that can commit. Unless it did, dropping it closes it in the directory, which frees its
 /// locks and turns its shards into garbage.
@@ -44,7 +44,10 @@ impl Job {
     /// theirs, or the directory would see a thread that waits for itself.
     pub async fn start_locking(node: &Arc<Node>, user: &User, owner: LockOwner) -> Result<Self> {
         let mut releasing = node.lease.releasing.subscribe();
-        if timeout(PATIENCE, releasing.wait_for(|owners| !owners.contains(&owner))).await.is_err() {
+        if timeout(DIRECTORY_TIMEOUT, releasing.wait_for(|owners| !owners.contains(&owner)))
+            .await
+            .is_err()
+        {
             return Err(why_not_in_service(node).await);
         }
         let mut job = Self::start_writer(node, user).await?;
@@ -90,7 +93,7 @@ impl Job {
 
     /// The node's incarnation, once it is in service.
     pub async fn wait_for_service(node: &Node) -> Result<Incarnation> {
-        match timeout(PATIENCE, node.lease.ready()).await {
+        match timeout(DIRECTORY_TIMEOUT, node.lease.ready()).await {
             Ok(incarnation) => Ok(incarnation),
             Err(_) => Err(why_not_in_service(node).await),
         }
@@ -159,7 +162,7 @@ impl Job {
         let send = async move {
             let mut backoff = Backoff::new();
             while node.lease.incarnation() == Some(incarnation)
-                && node.control.submit(command.clone(), PATIENCE).await.is_err()
+                && node.control.submit(command.clone(), DIRECTORY_TIMEOUT).await.is_err()
             {
                 backoff.wait().await;
             }
@@ -186,7 +189,7 @@ impl Drop for Job {
 }
 
 async fn wait_for_aborts(node: &Node, uid: u32) -> Result<()> {
-    let give_up = Instant::now() + PATIENCE;
+    let give_up = Instant::now() + DIRECTORY_TIMEOUT;
     let mut backoff = Backoff::new();
     loop {
         match node.aborts.backlog(uid, node.host.now()) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use futures::future::BoxFuture;
-use saltpan_flash::{Durability, StoreError};
+use saltpan_flash::Durability;
 use saltpan_proto::planted::Bug;
 use saltpan_proto::share::Payer;
 use saltpan_proto::{NodeId, ShardKey};
@@ -84,12 +84,7 @@ async fn put(
     let synced = synced && !Bug::AckBeforeSync.is_planted();
     let durability = if synced { Durability::Synced } else { Durability::Unsynced };
     let started = node.host.now();
-    let mut stored = node.store.put(key, shard.clone(), durability).await;
-    // The disk may be shared, and so be full before the store is.
-    if matches!(stored, Err(StoreError::Full)) && node.cache.clear() {
-        stored = node.store.put(key, shard, durability).await;
-    }
-    stored?;
+    node.store_shard(key, shard, durability).await?;
     admitted.keep();
     let flash_time = node.host.now() - started;
     node.count("shard_store_us", flash_time.as_micros() as u64);

@@ -15,15 +15,15 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::peer::{self, Failure, SMALL_BYTES};
 use super::placement::Candidates;
-use super::{Filling, Placed, Protection, Stored, coding};
+use super::{ExtentBuffer, Placed, Protection, Stored, coding};
 use crate::calls::Backoff;
 use crate::config::LayoutPolicy;
-use crate::node::{Node, PATIENCE};
+use crate::node::{DIRECTORY_TIMEOUT, Node};
 
 /// Long enough for compaction to rewrite mostly dead extents, and for collection to free them.
 const WAIT_FOR_SPACE: Duration = Duration::from_secs(6);
 /// A node that reaches the directory but hardly any holder keeps its lease, and so its locks. Its
-/// writes fail after this long, or each would keep healthy nodes waiting for all of `PATIENCE`. Not
+/// writes fail after this long, or each would keep healthy nodes waiting for all of `DIRECTORY_TIMEOUT`. Not
 /// sooner, since the network takes up to a second to find that a link is back.
 const WAIT_WHILE_STRANDED: Duration = Duration::from_millis(1500);
 /// How far a holder of a small shard may lag behind the others before another takes its place. A
@@ -41,7 +41,7 @@ pub(crate) fn planned_extent_bytes(node: &Node, protection: Protection) -> u64 {
 }
 
 /// A new extent's bytes as they should be stored.
-pub(crate) fn finish(node: &Node, id: ExtentId, filling: Filling) -> Stored {
+pub(crate) fn finish(node: &Node, id: ExtentId, filling: ExtentBuffer) -> Stored {
     let stored = filling.finish();
     if let Some(index) = &stored.index {
         node.frame_indexes.insert(id, index.clone());
@@ -171,14 +171,14 @@ impl<'a> Protector<'a> {
                 LayoutPolicy::Auto => node.cache_policy.lock().handle_stripe(extent.stored_len()),
                 layout => layout == LayoutPolicy::Local,
             };
-        let filling = is_wanted.then(|| {
+        let insertion = is_wanted.then(|| {
             let own = ShardKey { name: extent.shard_name(0), placed_by: self.job };
             let others = (1..extent.layout.data.into())
                 .map(|at| (extent.shard_name(at), shards[at].clone()));
             (own, node.cache.insert(&node.host, own, others.collect()))
         });
         async move {
-            let (own, written) = filling?;
+            let (own, written) = insertion?;
             // Waited for, because the shards' memory counts against the outbox only until then.
             let written = timeout(peer::DISK_WITHIN, written);
             node.roster.slow_disks.unless_found(node.config.node, written).await;
@@ -300,7 +300,7 @@ fn check_worth_waiting(failed: &[(NodeId, Failure)], stuck_for: Duration) -> Res
             "its node can reach too few others to protect the data; run `saltpan doctor`".into(),
         ));
     }
-    if stuck_for >= PATIENCE {
+    if stuck_for >= DIRECTORY_TIMEOUT {
         return Err(Error::Refused(
             "too few nodes are in service to protect the data; see `saltpan status`".into(),
         ));

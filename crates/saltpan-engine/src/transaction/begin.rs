@@ -19,7 +19,7 @@ use super::outgoing::Outgoing;
 use super::{ArrayMap, Draft, OpenRange, Role, Transaction};
 use crate::calls::{Backoff, unexpected};
 use crate::membership::{Floor, Job, refresh_membership};
-use crate::node::{Node, PATIENCE};
+use crate::node::{DIRECTORY_TIMEOUT, Node};
 
 /// The longest that a begin lets compaction go first, while the directory is short of memory.
 const WAIT_FOR_COMPACTION: std::time::Duration = std::time::Duration::from_secs(20);
@@ -330,7 +330,7 @@ async fn find_footing(
 
 /// Rides out what passes by itself: a failover, a holder that is joining, this node's own rejoin.
 async fn retry<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
-    let give_up = Instant::now() + PATIENCE;
+    let give_up = Instant::now() + DIRECTORY_TIMEOUT;
     let mut backoff = Backoff::new();
     loop {
         match attempt().await {
@@ -374,7 +374,7 @@ async fn lock(
     // The floor moves up with each answer, so that a long wait does not hold up collection.
     loop {
         let next = node.pins.floor();
-        let watch = node.control.watch(Query::Granted { txn }, next.version, PATIENCE);
+        let watch = node.control.watch(Query::Granted { txn }, next.version, DIRECTORY_TIMEOUT);
         let answer = match leave_queue_at {
             Some(deadline) => timeout_at(deadline, watch).await,
             None => Ok(watch.await),

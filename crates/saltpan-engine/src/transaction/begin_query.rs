@@ -9,7 +9,7 @@ use saltpan_proto::{Error, Result, Version};
 use tokio::sync::oneshot;
 
 use crate::calls::unexpected;
-use crate::node::{Node, PATIENCE};
+use crate::node::{DIRECTORY_TIMEOUT, Node};
 
 /// Resolves ranges with the newest permissions, and at the newest version unless they name one.
 pub(super) async fn ask_in_batch(node: &Arc<Node>, query: BeginQuery) -> Result<Begun> {
@@ -22,7 +22,10 @@ pub(super) async fn ask_in_batch(node: &Arc<Node>, query: BeginQuery) -> Result<
 
 /// Resolves ranges at a version that is known, which any voter that has reached it can do.
 pub(super) async fn ask_at(node: &Node, query: BeginQuery, version: Version) -> Result<Begun> {
-    match node.control.ask(Query::Begin(vec![query]), Freshness::AtLeast(version), PATIENCE).await?
+    match node
+        .control
+        .ask(Query::Begin(vec![query]), Freshness::AtLeast(version), DIRECTORY_TIMEOUT)
+        .await?
     {
         Answer::Begin(mut answers) => {
             answers.pop().unwrap_or_else(|| Err(unexpected("too few answers")))
@@ -40,7 +43,7 @@ async fn send_batches(node: Arc<Node>, uid: u32) {
         } else {
             Freshness::Newest
         };
-        match node.control.ask(Query::Begin(queries), freshness, PATIENCE).await {
+        match node.control.ask(Query::Begin(queries), freshness, DIRECTORY_TIMEOUT).await {
             Ok(Answer::Begin(answers)) => {
                 for (reply, answer) in replies.into_iter().zip(answers) {
                     let _ = reply.send(answer);

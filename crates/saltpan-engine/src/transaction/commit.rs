@@ -153,7 +153,7 @@ async fn protect_and_publish(
                 txn.node.count("commits_topped_up", 1);
                 let doubt =
                     |id, incarnation| stale.contains(&id) && vouched.contains(&(id, incarnation));
-                txn.outgoing.mend(&doubt).await?;
+                txn.outgoing.repair(&doubt).await?;
                 unsent.clear();
             }
             Ok(Ok(Applied::MissingShards(missing))) => {

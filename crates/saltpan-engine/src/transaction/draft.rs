@@ -189,8 +189,11 @@ impl Draft {
         }
         let compressor = if for_strips { self.compressor.off() } else { self.compressor.clone() };
         let most = (self.likely_rest(next), stream.most_stored_bytes());
-        stream.open =
-            Some(Fresh::open(outgoing, &stream.ids, self.protection, compressor, most).await);
+        stream.open = Some(
+            outgoing
+                .add(Fresh::open(outgoing, &stream.ids, self.protection, compressor, most))
+                .await,
+        );
         outgoing.check_open()
     }
 

@@ -78,9 +78,15 @@ impl EdgeCopier {
             let mut extents = Vec::new();
             while !rest.is_empty() {
                 let len = rest.len() as u64;
-                let extent =
-                    Fresh::open(outgoing, ids, self.protection, compressor.clone(), (len, len))
-                        .await;
+                let extent = outgoing
+                    .add(Fresh::open(
+                        outgoing,
+                        ids,
+                        self.protection,
+                        compressor.clone(),
+                        (len, len),
+                    ))
+                    .await;
                 let taken = extent.append(rest);
                 extent.seal();
                 let Some(taken) = taken else { return };

@@ -14,12 +14,12 @@ use saltpan_proto::share::{Limit, Payer};
 use saltpan_proto::{Error, ExtentId, Holder, Incarnation, NodeId, Result, Series, ShardKey};
 use tokio::time::sleep;
 
-use super::outgoing::Outgoing;
+use super::write_state::WriteState;
 use crate::budget::Reservation;
 use crate::node::Node;
 use crate::shards::peer::Failure;
 use crate::shards::{
-    Compressor, Encoded, FetchError, Filling, Limits, Location, Placed, Protection, Protector,
+    Compressor, Encoded, ExtentBuffer, FetchError, Limits, Location, Placed, Protection, Protector,
     Route, ShardUse, Stored, admit, fetch, fetch_whole, finish, peer, planned_extent_bytes,
 };
 
@@ -29,14 +29,14 @@ const IDLE_AFTER: Duration = Duration::from_millis(100);
 pub(super) struct Fresh {
     id: ExtentId,
     protection: Protection,
-    outgoing: Arc<Outgoing>,
+    txn: Arc<WriteState>,
     stage: Mutex<Stage>,
     /// The commit and the background top-up take turns.
-    mending: tokio::sync::Mutex<()>,
+    repairing: tokio::sync::Mutex<()>,
 }
 
 enum Stage {
-    Filling(Filling, Reservation),
+    Filling(ExtentBuffer, Reservation),
     Sealed(Stored),
     Placed(Placed, Arc<Location>),
     Failed(Error),
@@ -60,30 +60,28 @@ impl ExtentIds {
 impl Fresh {
     /// A new extent of at most `most_bytes`, and `most_stored_bytes` once compressed, once the node's outbox has room for it.
     pub async fn open(
-        outgoing: &Arc<Outgoing>,
+        txn: &Arc<WriteState>,
         ids: &ExtentIds,
         protection: Protection,
         compressor: Compressor,
         (most_bytes, most_stored_bytes): (u64, u64),
     ) -> Arc<Self> {
-        outgoing.give_way().await;
-        let node = &outgoing.node;
+        let node = &txn.node;
         let capacity =
             planned_extent_bytes(node, protection).min(most_bytes).min(most_stored_bytes);
         let bytes = protection.bytes_in_flight(capacity);
-        let room = node.timed("outbox_wait_us", node.outbox.reserve(outgoing.payer, bytes)).await;
+        let room = node.timed("outbox_wait_us", node.outbox.reserve(txn.payer, bytes)).await;
         let compress_from_bytes = node.config.compress_from_bytes();
         let limits =
             Limits { stored_bytes: capacity, plain_bytes: most_bytes, compress_from_bytes };
-        let stage = Mutex::new(Stage::Filling(Filling::new(limits, compressor), room));
+        let stage = Mutex::new(Stage::Filling(ExtentBuffer::new(limits, compressor), room));
         let fresh = Arc::new(Self {
             id: ids.next(node),
             protection,
-            outgoing: outgoing.clone(),
+            txn: txn.clone(),
             stage,
-            mending: <_>::default(),
+            repairing: <_>::default(),
         });
-        outgoing.enlist(&fresh);
         node.host.spawn(seal_when_idle(Arc::downgrade(&fresh)));
         fresh
     }
@@ -94,7 +92,7 @@ impl Fresh {
 
     /// Whether it goes to this node's flash, where no commit can free it.
     pub fn is_spilled(&self) -> bool {
-        self.outgoing.id.is_read_only()
+        self.txn.id.is_read_only()
     }
 
     /// Takes as much of `bytes` as it will, and says where that went. `None` once it is sealed.
@@ -120,7 +118,7 @@ impl Fresh {
         matches!(&*self.stage.lock(), Stage::Filling(filling, _) if filling.len() == 0)
     }
 
-    fn fill<T>(self: &Arc<Self>, append: impl FnOnce(&mut Filling) -> Option<T>) -> Option<T> {
+    fn fill<T>(self: &Arc<Self>, append: impl FnOnce(&mut ExtentBuffer) -> Option<T>) -> Option<T> {
         let mut stage = self.stage.lock();
         let Stage::Filling(filling, _) = &mut *stage else { return None };
         let (taken, is_full) = (append(filling), filling.is_full());
@@ -137,33 +135,33 @@ impl Fresh {
         let (stored, room) =
             match std::mem::replace(&mut *stage, Stage::Sealed(Stored::verbatim(Bytes::new()))) {
                 Stage::Filling(filling, room) if filling.len() > 0 => {
-                    (finish(&self.outgoing.node, self.id, filling), room)
+                    (finish(&self.txn.node, self.id, filling), room)
                 }
                 Stage::Filling(..) => return,
                 later => return *stage = later,
             };
         *stage = Stage::Sealed(stored.clone());
         // Counted before the lock is released, or a commit could find it neither filling nor in flight.
-        let in_flight = self.outgoing.start_placing();
+        let in_flight = self.txn.start_placing();
         drop(stage);
         let this = self.clone();
-        self.outgoing.node.host.spawn(async move {
+        self.txn.node.host.spawn(async move {
             let placed = this.place(Placed::nowhere(this.id, &stored), stored.bytes, &[]).await;
             *this.stage.lock() = match placed {
                 Ok(placed) => Stage::Placed(placed.clone(), Location::new(placed.extent)),
-                Err(error) => Stage::Failed(this.outgoing.fail(error)),
+                Err(error) => Stage::Failed(this.txn.fail(error)),
             };
             drop((room, in_flight));
         });
     }
 
     async fn place(&self, placed: Placed, bytes: Bytes, shun: &[NodeId]) -> Result<Placed> {
-        let (node, job) = (&*self.outgoing.node, self.outgoing.id);
-        let _turn = node.outbox.turn_to_place(self.outgoing.payer, bytes.len() as u64).await;
+        let (node, job) = (&*self.txn.node, self.txn.id);
+        let _turn = node.outbox.turn_to_place(self.txn.payer, bytes.len() as u64).await;
         if job.is_read_only() {
             return self.spill(placed, bytes).await;
         }
-        let (payer, protection) = (self.outgoing.payer, self.protection);
+        let (payer, protection) = (self.txn.payer, self.protection);
         let near = node.config.node;
         let protector = Protector { node, job, payer, protection, near, shun };
         node.count("extents_placed", 1);
@@ -172,9 +170,9 @@ impl Fresh {
 
     /// A temporary goes straight to this node's flash, unknown to the directory.
     async fn spill(&self, mut placed: Placed, bytes: Bytes) -> Result<Placed> {
-        let (node, placed_by) = (&self.outgoing.node, self.outgoing.id);
+        let (node, placed_by) = (&self.txn.node, self.txn.id);
         let key = ShardKey { name: placed.extent.layout.shard_name(self.id, 0), placed_by };
-        let (payer, len) = (self.outgoing.payer, bytes.len() as u64);
+        let (payer, len) = (self.txn.payer, bytes.len() as u64);
         let full = || Error::NoSpace("this node's flash has no room for a temporary".into());
         let admitted = admit(node, (payer, ShardUse::Temporary), key, len);
         let admitted = admitted.map_err(|why| match (why, payer) {
@@ -183,7 +181,7 @@ impl Fresh {
             }
             _ => full(),
         })?;
-        node.store.put(key, bytes, Durability::Unsynced).await.map_err(|error| match error {
+        node.store_shard(key, bytes, Durability::Unsynced).await.map_err(|error| match error {
             StoreError::Full => full(),
             error => Error::Unavailable(format!("a temporary could not spill to flash: {error}")),
         })?;
@@ -205,16 +203,16 @@ impl Fresh {
     }
 
     /// Replaces or reconfirms the holders that are in `doubt`.
-    pub async fn mend(&self, doubt: impl Fn(NodeId, Incarnation) -> bool) -> Result<()> {
-        let _turn = self.mending.lock().await;
+    pub async fn repair(&self, doubt: impl Fn(NodeId, Incarnation) -> bool) -> Result<()> {
+        let _turn = self.repairing.lock().await;
         let Some((mut placed, location)) = self.located() else { return Ok(()) };
-        placed.reconfirm(&self.outgoing.node, doubt).await;
+        placed.reconfirm(&self.txn.node, doubt).await;
         self.top_up(placed, location, &[]).await
     }
 
     /// Takes its shards off these nodes.
     pub async fn leave(&self, nodes: &[NodeId]) -> Result<()> {
-        let _turn = self.mending.lock().await;
+        let _turn = self.repairing.lock().await;
         let Some((mut placed, location)) = self.located() else { return Ok(()) };
         placed.vacate(|holder| nodes.contains(&holder));
         self.top_up(placed, location, nodes).await
@@ -226,10 +224,10 @@ impl Fresh {
         location: Arc<Location>,
         shun: &[NodeId],
     ) -> Result<()> {
-        let node = &self.outgoing.node;
+        let node = &self.txn.node;
         if !placed.is_full() {
             let room_bytes = self.protection.bytes_in_flight(placed.extent.stored_len());
-            let _room = node.outbox.reserve(self.outgoing.payer, room_bytes).await;
+            let _room = node.outbox.reserve(self.txn.payer, room_bytes).await;
             let bytes = fetch_whole(node, &location).await.map_err(|_| {
                 Error::Refused(
                     "too many of the nodes that held its writes were lost while it was open".into(),
@@ -253,7 +251,7 @@ impl Fresh {
             Stage::Placed(_, location) => location.clone(),
             Stage::Failed(error) => return Err(FetchError::Unavailable(error.to_string())),
         };
-        fetch(&self.outgoing.node, &location, bytes, route).await
+        fetch(&self.txn.node, &location, bytes, route).await
     }
 }
 
@@ -267,7 +265,7 @@ async fn seal_when_idle(fresh: Weak<Fresh>) {
             _ => return,
         };
         // A trickle of bytes must not keep another user waiting.
-        let (outbox, payer) = (&fresh.outgoing.node.outbox, fresh.outgoing.payer);
+        let (outbox, payer) = (&fresh.txn.node.outbox, fresh.txn.payer);
         if (len == last_len && outbox.is_contended()) || outbox.is_wanted_by_others(payer) {
             return fresh.seal();
         }
@@ -286,8 +284,8 @@ impl Eq for Fresh {}
 impl Drop for Fresh {
     /// Overwritten or aborted. If no commit record ever named it, nobody else can know of it.
     fn drop(&mut self) {
-        let (node, stage) = (&self.outgoing.node, self.stage.get_mut());
-        let (Stage::Placed(placed, _), false) = (stage, self.outgoing.was_proposed()) else {
+        let (node, stage) = (&self.txn.node, self.stage.get_mut());
+        let (Stage::Placed(placed, _), false) = (stage, self.txn.was_proposed()) else {
             return;
         };
         placed.extent.shards().for_each(|(holder, key)| peer::discard(node, holder, key));

@@ -20,6 +20,7 @@ mod staged;
 mod stall;
 mod streams;
 mod tile_parts;
+mod write_state;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

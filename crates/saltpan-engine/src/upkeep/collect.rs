@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use tracing::{debug, warn};
 
 use crate::calls::unexpected;
-use crate::node::{Node, PATIENCE};
+use crate::node::{DIRECTORY_TIMEOUT, Node};
 
 const JUDGE_EVERY: Duration = Duration::from_millis(500);
 const ASKED_AGAIN_AFTER: Duration = Duration::from_secs(2);
@@ -89,7 +89,7 @@ async fn judge(
     let (mut undecided, mut differing) = (Vec::new(), Vec::new());
     while !keys.is_empty() {
         let query = Query::SeriesVerdicts { node: node.config.node, keys: keys.to_vec() };
-        let verdicts = match node.control.ask(query, freshness, PATIENCE).await? {
+        let verdicts = match node.control.ask(query, freshness, DIRECTORY_TIMEOUT).await? {
             Answer::SeriesVerdicts(it) if (1..=keys.len()).contains(&it.len()) => it,
             other => return Err(unexpected(other)),
         };
@@ -126,7 +126,8 @@ async fn judge_shards(
     let (id, mut unsettled) = (node.config.node, Vec::new());
     while !keys.is_empty() {
         let query = Query::Shards { node: id, keys: keys.to_vec() };
-        let (answered, listed) = match node.control.ask(query, freshness, PATIENCE).await? {
+        let (answered, listed) = match node.control.ask(query, freshness, DIRECTORY_TIMEOUT).await?
+        {
             Answer::Shards(it) if (1..=keys.len()).contains(&it.len()) => (it.len(), it.concat()),
             other => return Err(unexpected(other)),
         };
@@ -140,7 +141,7 @@ async fn judge_shards(
         unsettled.extend(report_missing(node, listed).await?);
         for shards in Vec::from_iter(unlisted).chunks(BATCH) {
             let query = Query::Verdicts { node: id, shards: shards.to_vec() };
-            let verdicts = match node.control.ask(query, freshness, PATIENCE).await? {
+            let verdicts = match node.control.ask(query, freshness, DIRECTORY_TIMEOUT).await? {
                 Answer::Verdicts(verdicts) if verdicts.len() == shards.len() => verdicts,
                 other => return Err(unexpected(other)),
             };
@@ -198,7 +199,7 @@ pub(crate) async fn audit(node: &Arc<Node>, freshness: Freshness) -> Result<()> 
     let (mut keys, mut after) = (BTreeSet::from_iter(shards.map(SeriesKey::of)), None);
     loop {
         let query = Query::Holdings { node: node.config.node, after };
-        let listed = match node.control.ask(query, freshness, PATIENCE).await? {
+        let listed = match node.control.ask(query, freshness, DIRECTORY_TIMEOUT).await? {
             Answer::Holdings(listed) => listed,
             other => return Err(unexpected(other)),
         };

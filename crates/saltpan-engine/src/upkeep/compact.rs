@@ -17,7 +17,7 @@ use saltpan_runtime::Buffer;
 use crate::membership::Job;
 use crate::node::Node;
 use crate::shards::{
-    Compressor, FetchError, Filling, Limits, Location, Placed, Protection, Protector, Route,
+    Compressor, ExtentBuffer, FetchError, Limits, Location, Placed, Protection, Protector, Route,
     Urgency, fetch, finish, incarnations_of,
 };
 use crate::transaction::TilePart;
@@ -50,7 +50,7 @@ pub(super) async fn compact(
     let (job, id) = (Job::start_chore(node).await?, node.new_series_id());
     let compress_from_bytes = node.config.compress_from_bytes();
     let limits = Limits { stored_bytes: len, plain_bytes: len, compress_from_bytes };
-    let mut filling = Filling::new(limits, Compressor::new(Grain::default()));
+    let mut filling = ExtentBuffer::new(limits, Compressor::new(Grain::default()));
     for block in pack(node, &runs, len).await?.chunks(BLOCK_BYTES as usize) {
         if filling.append(block).count() < block.len() {
             return Err(Error::Unavailable("the window does not fit one extent".into()));

@@ -29,7 +29,7 @@ pub(crate) struct Limits {
     pub compress_from_bytes: u64,
 }
 
-pub(crate) struct Filling {
+pub(crate) struct ExtentBuffer {
     buffer: Buffer,
     compressor: Compressor,
     max_len: usize,
@@ -41,7 +41,7 @@ pub(crate) struct Filling {
     block_bytes: usize,
 }
 
-impl Filling {
+impl ExtentBuffer {
     pub fn new(limits: Limits, compressor: Compressor) -> Self {
         Self {
             buffer: Buffer::new(limits.stored_bytes.min(limits.plain_bytes) as usize),
@@ -199,10 +199,10 @@ mod tests {
 
     const BLOCK: usize = BLOCK_BYTES as usize;
 
-    fn filling(stored_bytes: usize) -> Filling {
+    fn filling(stored_bytes: usize) -> ExtentBuffer {
         let stored_bytes = stored_bytes as u64;
         let limits = Limits { stored_bytes, plain_bytes: u64::MAX, compress_from_bytes: 100_000 };
-        Filling::new(limits, compressor())
+        ExtentBuffer::new(limits, compressor())
     }
 
     fn filled_with(stored_bytes: usize, block: &[u8]) -> Stored {
