@@ -200,7 +200,7 @@ def sweep(draw: random.Random) -> Plan:
 
 
 def slab(draw: random.Random, node: int, nodes: int) -> Plan:
-    """One rank's turn in a stencil. Nodes that take theirs together share parity groups."""
+    """One rank's turn in a stencil."""
     rows = ARRAYS["slabs"].rows // nodes
     other = draw.randrange(nodes)
     own, read = (Tile.of_rows("slabs", rank * rows, (rank + 1) * rows) for rank in (node, other))
