@@ -51,3 +51,15 @@ thought that it would not fit. It now takes the larger of the two. The node's sh
 
 Keeping consecutive blocks in consecutive slots, so that one `mmap` covers many, was turned down. It would save about 6% of the samples, and only
 until the cache has filled once: after that a block takes over whichever slot is evicted, since fresh pages cost far more.
+
+## Thousands of small updates
+
+These had become 1.15 times slower than at 0.1 (`bench/mixed.py --cases updates`). The cache has no part in it: the gateway takes 5% of the nodes' time, and the voters half.
+
+- **A round trip had been added while the lock was held.** A begin that is told where a cached map has changed got no page of it, and what is updated has usually
+  just changed: 1.03 pages were fetched for each update. An update now always gets its page, and a small one gets it with its locks, which saves a second round trip.
+- **Boxes of a few cells had become tiles**, which take the voters some 30 times as long as a run, and which compaction cannot merge across holes. A box
+  of under 32 runs and 64 KiB is committed as runs again.
+
+I first suspected the codec, which had 23% of the profile: a fragmented row decodes its frame once for each fragment. But noise, which is not compressed, was just as slow, so that is left as it is.
+What remains is three syncs in series: the lock, the data and the commit.

@@ -1,7 +1,7 @@
 //! Turns lock requests into claims, and reviews the waiters whose turn may have come.
 
 use saltpan_proto::directory::{Answer, Applied, BeginQuery, Commit, LockRequest, NodeState};
-use saltpan_proto::{Axis, Error, Index, Intent, Result, TxnId, check_ranges};
+use saltpan_proto::{Axis, Declared, Error, Index, Intent, Result, TxnId, check_ranges};
 
 use crate::Directory;
 use crate::arrays::Array;
@@ -11,6 +11,8 @@ use crate::outcomes::TxnState;
 
 /// Every voter works out [`Applied::Begun`], so it is given only where that is cheap.
 const MAX_BEGUN_RANGES: usize = 4;
+const MAX_BEGUN_ENTRIES: usize = 64;
+const MAX_BEGUN_SPAN_BYTES: u64 = 1 << 20;
 /// One user's locks may take a third of the directory's memory, within these bounds.
 const LOCK_BYTES_PER_USER: (u64, u64) = (20 << 20, 128 << 20);
 /// A user who has no more than this is never turned down because of what others hold.
@@ -32,9 +34,10 @@ impl Directory {
         if asked.may_wait && self.locks.get(txn).is_none() && self.needs_compaction_first(&asked) {
             return Ok(Applied::Crowded);
         }
-        let is_blind = asked.ranges.len() <= MAX_BEGUN_RANGES
-            && asked.ranges.iter().all(|range| !range.intent.reads());
-        let next_question = is_blind.then(|| BeginQuery {
+        let needs_little_map = |it| asked.batch.is_none() && self.is_small_update(it);
+        let is_cheap = asked.ranges.len() <= MAX_BEGUN_RANGES
+            && asked.ranges.iter().all(|range| !range.intent.reads() || needs_little_map(range));
+        let next_question = is_cheap.then(|| BeginQuery {
             user: asked.user.clone(),
             ranges: asked.ranges.iter().map(|range| (range.clone(), None)).collect(),
             at: Some(self.version),
@@ -47,6 +50,21 @@ impl Directory {
         let question = next_question.filter(|_| granted == self.version);
         let begun = question.and_then(|query| self.begin_all(&[query]).pop()?.ok());
         Ok(begun.map_or(Applied::Granted(granted), Applied::Begun))
+    }
+
+    /// Whether a range is an update whose map is a few entries, which can come with its locks.
+    fn is_small_update(&self, Declared { array, intent }: &Declared) -> bool {
+        let (Some(Array { spec, map, .. }), Intent::Update(index)) =
+            (self.arrays.get(*array), intent)
+        else {
+            return false;
+        };
+        index.resolve(&spec.shape, spec.item_bytes).is_ok_and(|(selection, _)| {
+            let span = selection.span();
+            span.end - span.start <= MAX_BEGUN_SPAN_BYTES
+                && map.live.tiles().len() == 0
+                && map.live.within(span).nth(MAX_BEGUN_ENTRIES).is_none()
+        })
     }
 
     /// An update pins the entries that compaction would free, so at its end it is too late to wait for

@@ -112,7 +112,9 @@ impl Directory {
                 budget.spend(4 * spans.len() as u64)?;
                 begun.map_changes.push(MapChanges { array: id, from, to: map_version, spans });
             }
-            let is_cached = cached == Some(map_version) || has_changes(&begun);
+            // What is updated has often just changed, and others wait while its lock is held.
+            let is_cached =
+                cached == Some(map_version) || (has_changes(&begun) && !declared.intent.writes());
             let needs_map = reads && !is_cached && pages.wants(id, map_version, span.start);
             let page = needs_map.then(|| self.page(&map, span.clone(), None));
             if let Some(MapPage { covers, pieces, tiles, more_tiles, .. }) = &page {

@@ -121,7 +121,7 @@ fn hazard_12_cycles_are_deadlocks() {
         pool.lock_as(txn, 1, &[update(array, byte..byte + 1)])
     };
     for node in 0..3 {
-        assert!(matches!(lock(node, node.into()), Ok(Applied::Granted(_))));
+        assert!(matches!(lock(node, node.into()), Ok(Applied::Begun(_))));
     }
     assert!(matches!(lock(0, 0), Err(Error::Deadlock(_))), "a thread waits for itself");
     assert_eq!((lock(0, 1), lock(1, 2)), (Ok(Applied::Queued), Ok(Applied::Queued)));
@@ -136,7 +136,7 @@ fn hazard_12_a_holder_passes_only_the_waiters_that_wait_for_it() {
     pool.lock(1, &[update(array, 0..20)]);
     pool.lock(1, &[update(array, 50..60)]);
     pool.lock(1, &[update(array, 50..70)]);
-    assert!(matches!(pool.lock_as(inner, 1, &[update(array, 10..20)]), Ok(Applied::Granted(_))));
+    assert!(matches!(pool.lock_as(inner, 1, &[update(array, 10..20)]), Ok(Applied::Begun(_))));
     assert_eq!(pool.lock_as(unrelated, 1, &[update(array, 60..70)]), Ok(Applied::Queued));
 }
 

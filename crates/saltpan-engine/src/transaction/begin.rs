@@ -92,7 +92,15 @@ pub(crate) async fn begin(
         }
     };
     let resolved = match begun {
-        Some(begun) => Some((begun, vec![None; request.ranges.len()])),
+        Some(mut begun) => {
+            // These pages came without the changes that would bring the node's cached map up to date.
+            let mut pages = std::mem::take(&mut begun.first_pages).into_iter();
+            let maps = request.ranges.iter().map(|range| {
+                let page = pages.next().flatten();
+                range.intent.reads().then(|| node.maps.lock().private_from(range.array, page))
+            });
+            Some((begun, maps.collect()))
+        }
         None => retry(resolve).await?,
     };
     let Some((begun, maps)) = resolved else {

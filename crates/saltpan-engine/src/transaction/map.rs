@@ -117,6 +117,13 @@ impl MapCache {
         (cached.version, cached.map) = (changes.to, map);
     }
 
+    /// A map that is not shared, and that starts with one page.
+    pub(super) fn private_from(&self, array: ArrayId, page: Option<MapPage>) -> Arc<ArrayMap> {
+        let map = self.private(array);
+        page.into_iter().filter(|it| it.more_tiles.is_none()).for_each(|it| drop(map.insert(it)));
+        map
+    }
+
     /// An empty map that is not shared.
     pub fn private(&self, array: ArrayId) -> Arc<ArrayMap> {
         ArrayMap::new(array, self.max_pieces, self.directory.clone())
