@@ -1,4 +1,4 @@
-//! The node's memory for connections, calls and transactions, and each user's share of it.
+//! Admission control: the node's memory for connections, calls and transactions, shared among users.
 //!
 //! Whatever a program makes the node keep holds a [`Charge`] until it is dropped. Users share by the
 //! rule of [`saltpan_proto::share`], so one who takes all it can leaves enough for the others.
@@ -23,7 +23,8 @@ const MIB: u64 = 1 << 20;
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(2);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(2);
 
-/// How long some memory is held. Its value is how many times the free memory a user may have.
+/// For how long some memory is held. The number is the factor of the share rule: a user may hold that
+/// many times the memory that is still free.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Term {
     /// For as long as the program likes.

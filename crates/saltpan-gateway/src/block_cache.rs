@@ -24,7 +24,7 @@ pub(crate) struct Block {
     pub shrinks: OnceLock<bool>,
     /// For a whole block of an array: how to tell that a smaller read is part of it.
     outline: Option<Outline>,
-    /// The slot until it is filled. Whoever holds this lock is the one fetch that all share.
+    /// The slot until it is filled. The task that holds this lock fetches the block, and others wait.
     empty: tokio::sync::Mutex<Option<CacheSlot>>,
     full: OnceCell<CacheSlot>,
     /// Who prefetched it, until a program uses it.

@@ -32,7 +32,7 @@ impl MappingLimit {
         self.room_bytes.store(room_bytes.max(LEAST_ROOM_BYTES), Relaxed);
     }
 
-    /// The most that programs may map while a user who is not trusted could keep it. The room is reckoned
+    /// The most that programs may map while a user who is not trusted could keep it. The room is worked out
     /// from what the node uses now, and it must be able to use more: a quarter of its memory for
     /// the directory, an eighth for calls, and as much again for each of reads and a cache.
     pub fn untrusted_room_bytes(&self) -> u64 {

@@ -62,8 +62,8 @@ pub enum Access {
 /// Which cached blocks a new block may evict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
-    /// A program cannot go on without it, and is within its allowance: admitted even if every
-    /// block is held, since whoever holds them may be waiting for this program.
+    /// A program within its allowance is waiting for it. It is admitted even if every block is
+    /// pinned, since the programs that pin them may be waiting for this one at a barrier.
     Required,
     /// Wanted now. Displaces any idle block.
     Demand,

@@ -5,7 +5,7 @@ use std::time::Duration;
 const MIB: u64 = 1 << 20;
 /// How fast programs are assumed able to take memory. It sets how often to look.
 const FASTEST_GROWTH_BYTES_PER_MS: u64 = 10 * MIB;
-/// Use that comes and goes is reckoned at its peak, which fades at this pace. A cache that grew
+/// Memory use is counted at its recent peak, which decays with this half-life. A cache that grew
 /// into every dip would only fault pages in to punch them out again.
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(1);
 /// Growth is expected to go on for about this long, so the cache gets out of its way in advance.
@@ -69,7 +69,7 @@ impl CacheSizer {
         (self.usage, self.measured_at) = (usage, now);
     }
 
-    /// How large the cache may be, blocks that are lent included.
+    /// How large the cache may be, including the blocks that programs have mapped.
     pub fn cache_bytes(&self) -> u64 {
         self.spendable_bytes().saturating_sub(self.outside_cache_bytes + self.trend_bytes)
     }

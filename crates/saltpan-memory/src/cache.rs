@@ -28,7 +28,8 @@ struct Entry<T> {
     value: T,
 }
 
-/// Blocks by key, each with a value that stands for its memory. A held block is never evicted.
+/// Blocks by key, each with a value that stands for its memory. A block that is held, or *pinned*, is
+/// never evicted.
 pub struct Cache<T> {
     capacity_bytes: u64,
     bytes: u64,
@@ -104,8 +105,8 @@ impl<T> Cache<T> {
         self.queues.scan(scan).map(|scan| &scan.predictor)
     }
 
-    /// Whether the range has just lost a block that it was expected to use, so that copying its next
-    /// one into the cache would most likely be wasted.
+    /// Whether a block that this scan expected to use has just been evicted. Caching its next one
+    /// would then most likely be wasted.
     pub fn is_full_for(&self, scan: ScanId) -> bool {
         self.queues.scan(scan).is_none_or(|scan| scan.is_full())
     }
@@ -274,7 +275,7 @@ impl<T> Cache<T> {
             && self.bytes + BLOCK_BYTES * RESERVE_BLOCKS.start() > self.capacity_bytes
     }
 
-    /// Whether what is expected to be used again comes near to filling the cache, or beyond.
+    /// Whether the working set, which is all that scans expect to use again, exceeds 7/8 of the cache.
     pub fn is_oversubscribed(&self, now: Duration) -> bool {
         self.queues.working_set_bytes(now) > self.capacity_bytes - self.capacity_bytes / 8
     }

@@ -1,4 +1,4 @@
-//! Joins the thin strips that a walk down columns leaves behind.
+//! Write coalescing: joins the thin runs that a program stores when it goes down columns.
 //!
 //! Each run that is written apart takes an entry in the transaction's map, and then in the
 //! directory's. So once a row has several thin ones side by side, they are read back and written

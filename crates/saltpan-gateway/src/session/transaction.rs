@@ -29,7 +29,7 @@ pub(super) struct OpenTxn {
     pub ranges: Vec<OpenRange>,
     /// Once a commit is asked for, forgetting the handle no longer stops it.
     pub committing: AtomicBool,
-    /// Why some bytes that were sent never reached the engine.
+    /// Set once a store has failed. The transaction can then only be refused.
     poisoned: OnceLock<Error>,
     forgotten: CancellationToken,
     blocks: Arc<BlockCache>,

@@ -1,4 +1,6 @@
 //! Keeps a range's stores in the order sent, and reads behind the stores that they must see.
+//!
+//! It works like a ticket lock: each store takes a numbered *turn*, and waits for the one before.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -59,7 +61,7 @@ impl WriteOrder {
         self.after(self.queue.lock().issued)
     }
 
-    /// Whether every turn has done its writing. One that was cut short is over, but has not.
+    /// Whether every store succeeded. One that failed or was cancelled has finished, but not succeeded.
     pub fn all_fulfilled(&self) -> bool {
         self.queue.lock().unfulfilled == 0
     }

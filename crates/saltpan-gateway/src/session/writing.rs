@@ -147,7 +147,7 @@ async fn keep_written(
     if scan.is_none() && bytes < BLOCK_BYTES {
         return;
     } else if scan.is_some_and(|scan| blocks.policy(|cache, _| cache.is_full_for(scan))) {
-        // It would be the next to go. The scan still counts it, to know its own pace.
+        // It would be the next to be evicted. The scan's clock must still advance.
         open.visit(blocks, Direction::Writing, block, 0);
         return;
     }

@@ -1,4 +1,4 @@
-//! Hot blocks, passed from reader to reader.
+//! Cooperative caching of hot blocks: readers pass them on to each other.
 //!
 //! A holder that has just sent a block twice answers the next read of it with an earlier reader.
 //! When the whole pool reads one fresh result, each node then sends it twice, instead of its few
