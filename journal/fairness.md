@@ -26,3 +26,10 @@ Seed 5008 paused the victim for 1.02 and 1.11 s while one user connected, sent u
 gives a user's share back at once, but voters and holders still work on its calls, so nothing bounded the rate. No new mechanism was
 needed. A connection, and each call that it abandons, now count against the rate limit that large messages already have, which applies
 only while another user is at work.
+
+## Measured
+
+On eight quiet cores, three runs each ([raw](../bench/results/small-commit-and-fuzzer.txt)), with the fuzzer's limits unchanged. The seed's two episodes of
+reconnects on every node, replayed alone, pass; in the first the victim makes 2,500 commits where it made 750. Replayed alone, the old code also passed, with pauses of
+0.4 to 0.5 s, so this shows the margin and not the failure. The seed's whole 22 minutes have not been run again. `--only tiles --seed 4` passes, with a longest
+pause of 0.62 s where it had 1.22.

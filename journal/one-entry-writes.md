@@ -34,3 +34,11 @@ Its profile was flat, so the gains are from doing less: the sender encodes the r
 decoded it again; a lock that lasts one entry goes into no index; and a small message takes one allocation. A node of 1 GiB or more
 takes its calls on up to four threads. Questions that any voter can answer go to the followers only. And the search for shards to
 rebalance, which ran at heartbeats and walked every extent of 256 series, took 45% of the thread in one profile; it now skips what is too new.
+
+## Measured
+
+| | Before | After | Aim |
+|---|--:|--:|--:|
+| A 4 KiB commit ÷ a synced write, idle, three runs ([raw](../bench/results/small-commit-and-fuzzer.txt)) | 13.8, 13.5, 13.2 | 9.1, 8.8, 8.9 | 8 |
+
+That is missed. A commit is now eight syncs, of three copies and five voters, and stand-ins put them all through one disk that serves one at a time.
