@@ -28,7 +28,7 @@ def test_hazard_10_a_storm_commits_and_is_spread_evenly(tmp_path, way):
 
 
 def test_a_small_scale_model_is_right_on_slabs_as_a_batch_and_on_tiles(public_dir):
-    figures = bench(public_dir, "scale", "--side=4", "--stripes=1024")
+    figures = bench(public_dir, "scale", "--side=5", "--stripes=1024")
     assert len(figures["stripes_written"]) == 5
     assert min(figures["stripes_written"]) >= 1024
 

@@ -102,7 +102,7 @@ impl Control {
                         sleep(pause).await;
                         continue;
                     }
-                    "a large batch is still being published; try again".into()
+                    "a large batch or sweep is still being published; try again".into()
                 }
                 Ok(Reply::Applied(applied)) => return Ok(applied),
                 Ok(_) => mismatch().to_string(),

@@ -114,6 +114,10 @@ impl Batches {
         }
     }
 
+    pub fn stages_for(&self, array: ArrayId) -> bool {
+        self.by_id.values().flat_map(|batch| &batch.staging).any(|it| it.target == array)
+    }
+
     pub fn is_unfinished(&self, id: TxnId) -> bool {
         self.get(id).is_some_and(|batch| batch.phase != Phase::Open)
     }

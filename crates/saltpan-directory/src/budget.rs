@@ -38,6 +38,8 @@ pub(crate) const RETIRE_STEPS: u64 = 20;
 pub(crate) const TILE_STEPS: u64 = 40;
 /// To check a series and index it, besides its extents and holders.
 pub(crate) const SERIES_STEPS: u64 = 64;
+/// A log entry merges an overlay for about this long.
+pub(crate) const MERGE_STEPS: u64 = 2 << 20;
 /// A collection stops here, and the next one goes on.
 pub(crate) const COLLECTION_STEPS: u64 = 256 << 10;
 

@@ -219,6 +219,7 @@ impl Directory {
             Upkeep::Tick { elapsed_s } => self.outcomes.tick(elapsed_s),
             Upkeep::SetDate { unix_s } => self.arrays.unix_s = unix_s,
             Upkeep::DeleteAbandoned { lockfile } => self.delete_abandoned(&lockfile),
+            Upkeep::MergeOverlay { array } => drop(self.merge_overlay(array)),
             Upkeep::FinishBatches { uid } => self.finish_batches(uid, budget),
             Upkeep::ReviewWaiters { uid } => return self.review_waiters(uid, budget),
         }

@@ -3,13 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
+use saltpan_proto::directory::ArrayWrite;
 use saltpan_proto::{
-    Access, ArrayId, ArrayInfo, ArraySpec, Error, Grid, Intent, Result, User, Version,
+    Access, ArrayId, ArrayInfo, ArraySpec, Error, Grid, Intent, Piece, Result, SeriesId, Source,
+    Tile, User, Version,
 };
 use serde::{Deserialize, Serialize};
 
-use super::map::VersionedMap;
-use crate::budget::StepBudget;
+use super::map::{Edit, VersionedMap};
+use super::tiles::TileSegment;
+use crate::budget::{StepBudget, TILE_STEPS};
 use crate::footprint::{ENTRY_BYTES, weight_of_array};
 use crate::series::SeriesTable;
 use crate::usage::{Account, Cost, Payer};
@@ -39,6 +42,10 @@ pub(crate) struct Array {
     pub attrs: String,
     pub access: Access,
     pub map: VersionedMap,
+    /// Commits that lie over `map` and have yet to cut it. See [`crate::commands::overlays`].
+    pub overlay: VersionedMap,
+    /// How many bytes of `map` lie under `overlay`.
+    overlaid_bytes: u64,
     pub last_write: Version,
     pub last_append: Version,
     /// The date of its last write, or else of its making.
@@ -64,6 +71,8 @@ impl Array {
             id,
             attrs: std::mem::take(&mut spec.attrs),
             map: VersionedMap::new(Grid::of(&spec)),
+            overlay: VersionedMap::new(Grid::of(&spec)),
+            overlaid_bytes: 0,
             spec,
             access,
             last_write: Version(0),
@@ -82,7 +91,79 @@ impl Array {
         let attrs = if with_attrs { self.attrs.clone() } else { String::new() };
         let Self { id, access, modified_s, .. } = *self;
         let spec = ArraySpec { attrs, ..self.spec.clone() };
-        ArrayInfo { id, spec, access, written_bytes: self.map.live.bytes(), modified_s }
+        ArrayInfo { id, spec, access, written_bytes: self.stored_bytes(), modified_s }
+    }
+
+    /// The lower one first.
+    pub fn layers(&self) -> [&VersionedMap; 2] {
+        [&self.map, &self.overlay]
+    }
+
+    pub fn has_overlay(&self) -> bool {
+        self.overlay.live.entries() > 0
+    }
+
+    fn stored_bytes(&self) -> u64 {
+        self.map.live.bytes().saturating_sub(self.overlaid_bytes) + self.overlay.live.bytes()
+    }
+
+    pub fn retired_entries(&self) -> usize {
+        self.layers().iter().map(|map| map.retired.entries()).sum()
+    }
+
+    /// See [`Retired::next_death`](super::retired::Retired::next_death).
+    pub fn next_death(&self) -> Option<Version> {
+        self.layers().iter().filter_map(|map| map.retired.next_death()).min()
+    }
+
+    /// Adds a write without holes to the overlay, where that has nothing.
+    pub fn put_on_top(&mut self, edit: &mut Edit, write: &ArrayWrite) {
+        let (below, version) = (&self.map.live, edit.version);
+        let runs = write.pieces.iter().map(|piece| below.grid().tile_of_run(piece));
+        let under = |tile| below.under(&tile, &StepBudget::unlimited()).bytes;
+        self.overlaid_bytes += runs.chain(write.tiles.iter().cloned()).map(under).sum::<u64>();
+        Piece::joined(write.pieces.clone())
+            .iter()
+            .for_each(|it| self.overlay.put(edit, it, version));
+        write.tiles.iter().for_each(|tile| self.overlay.put_tile(edit, tile, version));
+        self.last_write = version;
+        self.map.note_all_changed(version);
+        self.open_epoch(version);
+    }
+
+    /// Retires what lies under a box of the overlay's outline, while the budget lasts. Once that is
+    /// done, moves the box's entries down into the map. Readers see the same bytes throughout.
+    pub fn merge(&mut self, edit: &mut Edit, cutter: &Tile, budget: &StepBudget) {
+        let before = self.map.live.bytes();
+        let is_clear = self.map.unmap(edit, cutter, budget);
+        self.overlaid_bytes = self.overlaid_bytes.saturating_sub(before - self.map.live.bytes());
+        if is_clear {
+            let (above, unlimited) = (&self.overlay.live, StepBudget::unlimited());
+            let runs = above.grid().as_run(cutter).map(|run| above.within(run.bytes));
+            let runs = runs.into_iter().flatten().map(|it| TileSegment::of_run(above.grid(), &it));
+            let tiles = above.tiles_under(cutter, &unlimited).into_iter().map(|it| it.0.clone());
+            let entries = Vec::from_iter(runs.chain(tiles));
+            budget.try_spend(8 * TILE_STEPS * entries.len() as u64);
+            // Out before in, so that a series is charged to one map at a time.
+            self.overlay.unmap(edit, cutter, &unlimited);
+            for TileSegment { mut tile, written, .. } in entries {
+                tile.source = self.source_in_map(tile.source);
+                match self.map.live.grid().as_run(&tile) {
+                    Some(run) => self.map.put(edit, &run, written),
+                    None => self.map.put_tile(edit, &tile, written),
+                }
+            }
+        }
+        // Compaction may have turned some of those bytes into a hole meanwhile.
+        self.overlaid_bytes = self.overlaid_bytes.min(self.overlay.live.bytes());
+        self.map.note_all_changed(edit.version);
+        self.open_epoch(edit.version);
+    }
+
+    /// The zeros of an upper layer are a hole again, where that reads as zeros.
+    pub fn source_in_map(&self, on_top: Source) -> Source {
+        let is_hole = on_top.series() == Some(SeriesId::ZEROS) && self.spec.fill.is_zeros();
+        if is_hole { Source::Hole } else { on_top }
     }
 
     pub fn is_deleted(&self) -> bool {
@@ -218,11 +299,11 @@ impl Array {
 
     pub fn has_old_versions(&self) -> bool {
         self.epochs.first_key_value().is_some_and(|(_, epoch)| epoch.until != FOR_EVER)
-            || self.map.retired.entries() > 0
+            || self.retired_entries() > 0
     }
 
     pub fn has_no_versions(&self) -> bool {
-        self.epochs.is_empty() && self.map.retired.entries() == 0
+        self.epochs.is_empty() && self.retired_entries() == 0
     }
 
     /// The starts of the epochs that `pins` and named snapshots hold.
@@ -262,8 +343,9 @@ impl Array {
     pub(super) fn owners_cost(&self) -> Cost {
         let is_kept_for_others = self.is_deleted() && !self.pinners.is_empty();
         let description_bytes = if is_kept_for_others { 0 } else { self.description_bytes() };
-        let memory_bytes = description_bytes + self.map.unparked_memory_bytes();
-        Cost { memory_bytes, data_bytes: self.map.live.bytes(), flash_bytes: 0 }
+        let maps_bytes: u64 = self.layers().iter().map(|map| map.unparked_memory_bytes()).sum();
+        let memory_bytes = description_bytes + maps_bytes;
+        Cost { memory_bytes, data_bytes: self.stored_bytes(), flash_bytes: 0 }
     }
 
     /// What its old versions cost those who keep them. Bytes that many versions share are charged
@@ -276,7 +358,7 @@ impl Array {
             let all = (from, (0, Account::Arrays))..=(from, (u32::MAX, Account::Batches));
             self.pinners.range(all).map(|&(_, payer)| payer)
         };
-        for (ends, cost) in self.map.retired.parked() {
+        for (ends, cost) in self.layers().into_iter().flat_map(|map| map.retired.parked()) {
             for payer in ends.into_iter().flat_map(pinners_of).collect::<BTreeSet<_>>() {
                 costs.entry(payer).and_modify(|sum| *sum = *sum + cost);
             }
@@ -305,7 +387,7 @@ impl Array {
         budget: &StepBudget,
     ) -> bool {
         budget.try_spend(self.steps_to_collect(held));
-        self.map.retired.next_death().is_some_and(|died| died <= self.passed_by(horizon))
+        self.next_death().is_some_and(|died| died <= self.passed_by(horizon))
             || self.unneeded_epochs(horizon, held).next().is_some()
     }
 
@@ -322,7 +404,9 @@ impl Array {
         for from in self.unneeded_epochs(horizon, held).collect::<Vec<_>>() {
             self.epochs.remove(&from);
         }
-        self.map.collect(self.passed_by(horizon), held, series, budget);
+        let passed = self.passed_by(horizon);
+        self.map.collect(passed, held, series, budget);
+        self.overlay.collect(passed, held, series, budget);
         budget.try_spend(self.steps_to_collect(held));
     }
 }

@@ -199,6 +199,11 @@ impl VersionedMap {
         }
     }
 
+    /// Notes that what readers see may have changed anywhere.
+    pub fn note_all_changed(&mut self, version: Version) {
+        self.changes.forget(version);
+    }
+
     /// See [`ChangeLog::since`].
     pub fn changed_since(&self, version: Version) -> Option<Vec<Range<u64>>> {
         self.changes.since(version)

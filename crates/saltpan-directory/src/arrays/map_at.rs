@@ -1,11 +1,11 @@
-//! What a reader sees of a map: an array's, perhaps under what a batch has staged for it.
+//! What a reader sees of an array: its map, under its overlay or under what a batch has staged for it.
 
 use std::ops::Range;
 
 use saltpan_proto::directory::MapPage;
 use saltpan_proto::{ArrayId, Piece, Version};
 
-use super::Array;
+use super::{Array, VersionedMap};
 
 /// Each array comes with the start of the reader's epoch. Later changes to a map, within that epoch,
 /// are those of a batch that is not yet visible.
@@ -21,32 +21,32 @@ impl MapAt<'_> {
         (top.id, from.max(self.array.1))
     }
 
-    pub fn layers(&self) -> impl Iterator<Item = (&Array, Version)> {
-        self.staged.into_iter().chain([self.array])
+    /// The lower one first, each with its array and version.
+    pub fn layers(&self) -> [((ArrayId, &VersionedMap), Version); 2] {
+        let (array, from) = self.array;
+        let staged = self.staged.map(|(staging, from)| ((staging.id, &staging.map), from));
+        [((array.id, &array.map), from), staged.unwrap_or(((array.id, &array.overlay), from))]
     }
 
     /// The start of `bytes`, which is not empty, without the descriptors of its series.
     pub fn page(&self, mut covers: Range<u64>, tiles_from: Option<u64>) -> MapPage {
-        let mut runs_of = |layer: Option<(&Array, Version)>| {
-            let (array, from) = layer.filter(|_| tiles_from.is_none())?;
-            let pieces;
-            (covers, pieces) = array.map.page(from, covers.clone());
-            Some(pieces)
-        };
-        let [below, staged] =
-            [Some(self.array), self.staged].map(|it| runs_of(it).unwrap_or_default());
-        let mut tiles_of = |(array, from): (&Array, Version)| {
-            array.map.tiles(from, &mut covers, tiles_from.unwrap_or(0))
-        };
-        let (tiles, more) = tiles_of(self.array);
-        let (mut overlay, more_staged) = self.staged.map(tiles_of).unwrap_or_default();
-        let more_tiles = more.into_iter().chain(more_staged).min().filter(|&it| it < covers.end);
-        let staged: Vec<_> = staged.iter().filter_map(|piece| piece.clip(&covers)).collect();
+        let [below, above] = self.layers().map(|((_, map), from)| {
+            let mut pieces = Vec::new();
+            if tiles_from.is_none() {
+                (covers, pieces) = map.page(from, covers.clone());
+            }
+            pieces
+        });
+        let [(tiles, more), (mut overlay, more_above)] = self
+            .layers()
+            .map(|((_, map), from)| map.tiles(from, &mut covers, tiles_from.unwrap_or(0)));
+        let more_tiles = more.into_iter().chain(more_above).min().filter(|&it| it < covers.end);
+        let mut above: Vec<_> = above.iter().filter_map(|piece| piece.clip(&covers)).collect();
         let grid = self.array.0.map.live.grid().clone();
         if !tiles.is_empty() || more_tiles.is_some() {
-            overlay.extend(staged.iter().map(|piece| grid.tile_of_run(piece)));
+            overlay.extend(above.drain(..).map(|piece| grid.tile_of_run(&piece)));
         }
-        let pieces = lay_over(&below, staged, &covers);
+        let pieces = lay_over(&below, above, &covers);
         MapPage { covers, pieces, tiles, overlay, more_tiles, grid, series: Vec::new() }
     }
 }

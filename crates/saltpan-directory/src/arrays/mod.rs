@@ -20,7 +20,7 @@ use self::array::Pinners;
 pub(crate) use self::array::{Array, Epoch};
 use self::holds::Holds;
 pub(crate) use self::live::{LiveMap, MAX_COMPACTED_SEGMENTS, Split, WINDOW_BYTES};
-pub(crate) use self::map::{Edit, PAGE_PIECES};
+pub(crate) use self::map::{Edit, PAGE_PIECES, VersionedMap};
 pub(crate) use self::map_at::MapAt;
 pub(crate) use self::segment::Segment;
 pub(crate) use self::tiles::TileSegment;
@@ -36,6 +36,7 @@ pub(crate) struct Arrays {
     /// Those with overwritten data that no collection has looked at.
     with_garbage: BTreeSet<ArrayId>,
     fragmented: BTreeSet<ArrayId>,
+    overlaid: BTreeSet<ArrayId>,
     pub usage: Usage,
     pub holds: Holds,
     /// The date of the entry that is being applied, in seconds since 1970. No promise depends on it.
@@ -82,8 +83,10 @@ impl Arrays {
     /// The one way to change an array, so that the totals and indexes stay true.
     pub fn update(&mut self, id: ArrayId, change: impl FnOnce(&mut Array)) {
         let Some(array) = self.by_id.get_mut(&id) else { return };
-        let entries =
-            |array: &Array| (array.map.live.entries() + array.map.retired.entries()) as u64;
+        let entries = |array: &Array| {
+            (array.map.live.entries() + array.overlay.live.entries() + array.retired_entries())
+                as u64
+        };
         self.map_entries -= entries(array);
         self.description_bytes -= array.description_bytes();
         self.usage.recharge(owner_of(array), array.owners_cost(), Cost::default());
@@ -95,9 +98,14 @@ impl Arrays {
         }
         self.map_entries += entries(array);
         set_member(&mut self.with_old_versions, id, array.has_old_versions());
-        set_member(&mut self.with_garbage, id, array.map.retired.next_death().is_some());
+        set_member(&mut self.with_garbage, id, array.next_death().is_some());
+        set_member(&mut self.overlaid, id, array.has_overlay());
         let is_fragmented = array.map.live.fragmented_from(0).next().is_some();
-        set_member(&mut self.fragmented, id, is_fragmented && array.target.is_none());
+        set_member(
+            &mut self.fragmented,
+            id,
+            is_fragmented && array.target.is_none() && !array.has_overlay(),
+        );
         if array.has_no_versions() {
             self.by_id.remove(&id);
         } else {
@@ -125,6 +133,15 @@ impl Arrays {
             let from = if array.id == first.0 { first.1 } else { 0 };
             array.map.live.fragmented_from(from).map(|number| (array.id, number))
         })
+    }
+
+    pub fn has_overlay(&self, id: ArrayId) -> bool {
+        self.overlaid.contains(&id)
+    }
+
+    /// Those that have an overlay.
+    pub fn overlaid(&self) -> impl Iterator<Item = &Array> {
+        self.overlaid.iter().filter_map(|&id| self.get(id))
     }
 
     /// Those that keep a version other than the newest, as every deleted array does.

@@ -98,6 +98,7 @@ impl Directory {
         let version = self.version;
         self.arrays.update(id, |array| {
             array.map.clear(version);
+            array.overlay.clear(version);
             array.close_epoch(version);
             // Its readers are not given them, and a snapshot has its own copy.
             array.attrs = String::new();

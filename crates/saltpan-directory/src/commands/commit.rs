@@ -1,6 +1,5 @@
 //! Publishing a transaction. Everything is checked before anything is changed.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use saltpan_proto::directory::{ArrayWrite, Commit};
@@ -12,6 +11,8 @@ use saltpan_proto::{
 use crate::Directory;
 use crate::arrays::{Array, Edit, LiveMap, TileSegment};
 use crate::budget::{PIECE_STEPS, StepBudget, TILE_STEPS, steps_to_list};
+use crate::commands::cuts::by_array;
+use crate::commands::overlays::Layers;
 use crate::outcomes::Attempt;
 use crate::rules::protection::NewSeries;
 use crate::series::malformed;
@@ -38,14 +39,21 @@ impl Directory {
         {
             return Ok(unprotected);
         }
-        let cuts = self.prepare_cuts(commit.writes.iter(), &commit.user, budget)?;
+        let overlaid = match self.choose_layers(&commit, budget)? {
+            Layers::Overlaid(arrays) => arrays,
+            Layers::AfterMerge(array) => return Ok(self.merge_overlay(array)),
+        };
+        let (on_top, in_maps): (Vec<_>, Vec<_>) = (commit.writes.iter())
+            .partition(|write| write.appended_rows.is_none() && overlaid.contains(&write.array));
+        let cuts = self.prepare_cuts(in_maps.iter().copied(), &commit.user, budget)?;
         let Some(cuts) = cuts.filter(|_| self.shares().has_room_to_commit(&commit)) else {
             return Ok(Attempt::Crowded);
         };
 
         self.unmap(&cuts);
         let ids = self.list(commit.series, &new);
-        let appended_at = commit.writes.iter().filter_map(|write| self.write(write)).collect();
+        on_top.into_iter().for_each(|write| self.write_overlay(write));
+        let appended_at = in_maps.into_iter().filter_map(|write| self.write(write)).collect();
         ids.into_iter().for_each(|id| self.series.remove_if_unused(id));
         let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some());
         appends.for_each(|write| self.locks.mark_stale(write.array));
@@ -206,14 +214,6 @@ pub(crate) fn check_disjoint<'a>(
         seen.insert_tile(TileSegment::new(grid, tile.clone(), any, any));
     }
     Ok(())
-}
-
-fn by_array<'a>(
-    writes: impl Iterator<Item = &'a ArrayWrite>,
-) -> BTreeMap<ArrayId, Vec<&'a ArrayWrite>> {
-    let mut by_array: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    writes.for_each(|write| by_array.entry(write.array).or_default().push(write));
-    by_array
 }
 
 fn not_locked(array: &Array, bytes: &Range<u64>) -> Error {

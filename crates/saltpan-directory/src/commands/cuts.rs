@@ -62,12 +62,8 @@ impl Directory {
         user: &User,
         budget: &StepBudget,
     ) -> Result<Option<Cuts>> {
-        let mut by_array: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for write in writes.filter(|write| write.appended_rows.is_none()) {
-            by_array.entry(write.array).or_default().push(write);
-        }
         let mut cuts = Vec::new();
-        for (id, writes) in by_array {
+        for (id, writes) in by_array(writes.filter(|write| write.appended_rows.is_none())) {
             let Some(live) = self.arrays.get(id).map(|array| &array.map.live) else { continue };
             let tiles: Vec<_> = writes.iter().flat_map(|write| &write.tiles).cloned().collect();
             if tiles.is_empty() && live.tiles().len() == 0 {
@@ -136,4 +132,12 @@ impl Directory {
             });
         }
     }
+}
+
+pub(crate) fn by_array<'a>(
+    writes: impl Iterator<Item = &'a ArrayWrite>,
+) -> BTreeMap<ArrayId, Vec<&'a ArrayWrite>> {
+    let mut by_array: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    writes.for_each(|write| by_array.entry(write.array).or_default().push(write));
+    by_array
 }

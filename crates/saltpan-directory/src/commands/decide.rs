@@ -34,13 +34,17 @@ impl Directory {
         fresh_id: ArrayId,
         budget: &StepBudget,
     ) -> Result<Applied> {
-        let is_busy =
-            |name: &str| self.names().named(name).is_ok_and(|array| array.is_being_published());
-        if match &change {
-            CatalogChange::Delete { name } | CatalogChange::Reflink { name, .. } => is_busy(name),
-            CatalogChange::Truncate { lengths } => lengths.iter().any(|(name, _)| is_busy(name)),
-            _ => false,
-        } {
+        let names = match &change {
+            CatalogChange::Delete { name } | CatalogChange::Reflink { name, .. } => vec![name],
+            CatalogChange::Truncate { lengths } => lengths.iter().map(|(name, _)| name).collect(),
+            _ => Vec::new(),
+        };
+        let arrays = Vec::from_iter(names.into_iter().flat_map(|name| self.names().named(name)));
+        let edits_map = !matches!(change, CatalogChange::Delete { .. });
+        if arrays.iter().any(|array| array.is_being_published()) {
+            return Ok(Applied::Busy);
+        } else if let Some(array) = arrays.iter().find(|array| edits_map && array.has_overlay()) {
+            self.merge_overlay(array.id);
             return Ok(Applied::Busy);
         }
         let applied =

@@ -86,36 +86,50 @@ impl Directory {
         self.check_unlocked(target, 0)?;
 
         let grid = source.map.live.grid();
-        let pieces = source.map.pieces(epoch.from, bytes.clone(), budget);
-        let mut write =
-            in_place(target.id, pieces.filter(|it| it.source != Source::Hole).collect());
-        for tile in source.map.all_tiles(epoch.from, bytes.clone(), budget) {
-            budget.spend(TILE_STEPS)?;
-            grid.clip(tile, bytes).into_iter().for_each(|part| write.push_tile(grid, part));
-        }
+        let [write, on_top] = source.layers().map(|map| {
+            let pieces = map.pieces(epoch.from, bytes.clone(), budget);
+            let mut write =
+                in_place(target.id, pieces.filter(|it| it.source != Source::Hole).collect());
+            let tiles = map.all_tiles(epoch.from, bytes.clone(), budget);
+            let tiles = tiles.take_while(|_| budget.try_spend(TILE_STEPS));
+            tiles.flat_map(|it| grid.clip(it, bytes)).for_each(|it| write.push_tile(grid, it));
+            write.pieces.sort_unstable_by_key(|piece| piece.bytes.start);
+            write
+        });
         budget.check()?;
-        write.pieces.sort_unstable_by_key(|piece| piece.bytes.start);
-        let runs = write.pieces.iter().map(|piece| grid.tile_of_run(piece));
+        let has_overlay = on_top.sources().next().is_some();
+        if has_overlay && self.batches.stages_for(target.id) {
+            return Err(Error::Unavailable(format!("a batch writes array {name:?}; try again")));
+        }
+        let pieces = write.pieces.iter().chain(&on_top.pieces);
+        let tiles = write.tiles.iter().chain(&on_top.tiles);
         let mut added_bytes = 0;
-        for tile in runs.chain(write.tiles.iter().cloned()) {
+        for tile in
+            pieces.clone().map(|piece| grid.tile_of_run(piece)).chain(tiles.clone().cloned())
+        {
             let reference = Reference::tile(grid, &tile);
             budget.spend(SERIES_STEPS + 2 * self.series.steps_to_count(&reference))?;
             added_bytes += reference.len;
         }
         target.map.charge_for(&write.pieces, true, budget)?;
         let owner = target.access.owner;
-        let memory_bytes = weight_of(write.pieces.iter(), write.tiles.len(), &[]);
+        let memory_bytes = weight_of(pieces, tiles.count(), &[]);
         self.shares().check_flash(user, owner, added_bytes)?;
         self.shares().check_catalog_room(user, owner, 0, memory_bytes)?;
         let exists = |array| self.arrays.get(array).is_some();
         if !write
             .sources()
+            .chain(on_top.sources())
             .filter_map(Source::series)
             .all(|id| self.series.make_shareable(id, exists))
         {
             return Err(Error::BadValue("too many arrays share these bytes; copy them".into()));
         }
-        self.write_all(user, &[write], budget)
+        self.write_all(user, &[write], budget)?;
+        if has_overlay {
+            self.write_overlay(&on_top);
+        }
+        Ok(())
     }
 
     fn check_unlocked(&self, array: &Array, from_row: u64) -> Result<()> {

@@ -9,6 +9,7 @@ pub(crate) mod drain;
 pub(crate) mod incarnations;
 pub(crate) mod locking;
 pub(crate) mod map_changes;
+pub(crate) mod overlays;
 pub(crate) mod publishing;
 pub(crate) mod purge;
 pub(crate) mod relocate;

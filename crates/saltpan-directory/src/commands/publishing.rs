@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::directory::Applied;
-use saltpan_proto::{Committed, Error, Piece, Result, SeriesId, Source, TxnId};
+use saltpan_proto::{Committed, Error, Piece, Result, TxnId};
 
 use crate::Directory;
 use crate::arrays::{Array, Edit, Split};
@@ -84,8 +84,13 @@ impl Directory {
                 target.check_append(staged.spec.rows())?;
             }
             let serves = |node| self.series.liveness().serves(node);
-            let (mut runs, tiles) =
-                self.losses().unreadable(staged, self.version, 0..u64::MAX, serves, budget);
+            let (mut runs, tiles) = self.losses().unreadable(
+                (staged.id, &staged.map),
+                self.version,
+                0..u64::MAX,
+                serves,
+                budget,
+            );
             if runs.next().is_some() || !tiles.is_empty() {
                 return Err(Error::Refused(format!(
                     "too many of the nodes that held its writes to {:?} were lost; run it again",
@@ -233,7 +238,7 @@ impl Directory {
             let Piece { bytes, source } = segment.piece();
             let piece = [Piece {
                 bytes: shift + bytes.start..shift + bytes.end,
-                source: source_for(to, source),
+                source: to.source_in_map(source),
             }];
             let _ = to.map.charge_for(&piece, !staging.appends, budget);
             budget.try_spend(MOVE_STEPS + self.series.steps_to_count(&segment.reference()));
@@ -267,7 +272,7 @@ impl Directory {
         edit.array = staging.target;
         self.arrays.update(staging.target, |array| {
             for mut tile in tiles {
-                tile.source = source_for(array, tile.source);
+                tile.source = array.source_in_map(tile.source);
                 array.map.put_tile(&mut edit, &tile, version);
             }
         });
@@ -325,10 +330,4 @@ impl Directory {
         }
         false
     }
-}
-
-/// Staged zeros are a hole again, where that reads as zeros.
-fn source_for(target: &Array, staged: Source) -> Source {
-    let is_hole = staged.series() == Some(SeriesId::ZEROS) && target.spec.fill.is_zeros();
-    if is_hole { Source::Hole } else { staged }
 }

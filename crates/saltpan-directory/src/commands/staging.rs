@@ -4,16 +4,14 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::directory::{Applied, ArrayWrite, Commit, LockOwner, NodeState, Stage};
-use saltpan_proto::{
-    Access, ArrayId, Error, Piece, Result, SeriesId, Source, TxnId, User, Version,
-};
+use saltpan_proto::{Access, ArrayId, Error, Result, Source, TxnId, User, Version};
 
 use crate::Directory;
 use crate::arrays::Array;
 use crate::batches::{Batch, Staging};
-use crate::budget::{PIECE_STEPS, StepBudget, TILE_STEPS, steps_to_list};
+use crate::budget::{StepBudget, TILE_STEPS, steps_to_list};
+use crate::commands::overlays::{entries_on_top, holes_as_zeros};
 use crate::footprint::{weight_of, weight_of_array};
-use crate::index::spans::length;
 use crate::outcomes::Attempt;
 use crate::outcomes::TxnState;
 use crate::rules::protection::NewSeries;
@@ -89,6 +87,11 @@ impl Directory {
         } else if number > records {
             return Err(malformed("an earlier record of its transaction is missing"));
         }
+        if let Some(array) =
+            commit.writes.iter().map(|it| it.array).find(|&id| self.arrays.has_overlay(id))
+        {
+            return Ok(self.merge_overlay(array));
+        }
         budget.spend(steps_to_list(&commit.series))?;
         let mut new = self.protection().check_new_series(commit.txn, &commit.series)?;
         self.allow_own_series(&commit, &mut new);
@@ -149,26 +152,16 @@ impl Directory {
         let (target, appends) = (self.arrays.existing(write.array)?, write.appended_rows.is_some());
         let id = ArrayId::staging(batch, target.id, appends);
         let staging = self.arrays.get(id);
-        let mut pieces = Vec::with_capacity(write.pieces.len());
-        for piece in &write.pieces {
-            // Where a staging array has no piece its target shows through, so a hole needs one.
-            if piece.source == Source::Hole && !appends {
-                budget.spend(PIECE_STEPS * length(&piece.bytes).div_ceil(SeriesId::ZEROS_BYTES))?;
-                pieces.extend(Piece::zeros(piece.bytes.clone()));
-            } else {
-                pieces.push(piece.clone());
-            }
-        }
-        let (grid, appended_rows) = (target.map.live.grid(), write.appended_rows);
-        let mut staged = ArrayWrite { array: id, appended_rows, pieces, tiles: Vec::new() };
-        for tile in &write.tiles {
-            if tile.source == Source::Hole {
-                budget.spend(8 * TILE_STEPS * grid.len(tile).div_ceil(SeriesId::ZEROS_BYTES))?;
-                grid.zeros(tile).for_each(|zeros| staged.push_tile(grid, zeros));
-            } else {
-                staged.tiles.push(tile.clone());
-            }
-        }
+        let grid = target.map.live.grid();
+        let mut staged = if appends {
+            write.clone()
+        } else {
+            let more = entries_on_top(write, grid)
+                .saturating_sub((write.pieces.len() + write.tiles.len()) as u64);
+            budget.spend(more.saturating_mul(8 * TILE_STEPS))?;
+            holes_as_zeros(write, grid)
+        };
+        staged.array = id;
         staging.map_or(Ok(()), |it| it.map.charge_for(&staged.pieces, !appends, budget))?;
         let (below, above) = (&target.map.live, staging.map(|staging| &staging.map.live));
         let (mut added_bytes, mut replaced_bytes, mut counted_steps) = (0, 0, 0);

@@ -97,8 +97,8 @@ impl Directory {
             };
             let (id, map_version) = map.name();
             let reads = declared.intent.reads() && !opened.selection.is_empty();
-            for (array, from) in map.layers().filter(|_| reads) {
-                self.losses().check_readable(array, from, &opened.selection, budget)?;
+            for (layer, from) in map.layers().into_iter().filter(|_| reads) {
+                self.losses().check_readable(array, layer, from, &opened.selection, budget)?;
             }
             let span = opened.selection.span();
             let cached = cached.filter(|_| id == array.id && reads);
@@ -117,12 +117,12 @@ impl Directory {
                 cached == Some(map_version) || (has_changes(&begun) && !declared.intent.writes());
             let needs_map = reads && !is_cached && pages.wants(id, map_version, span.start);
             let page = needs_map.then(|| self.page(&map, span.clone(), None));
-            if let Some(MapPage { covers, pieces, tiles, more_tiles, .. }) = &page {
+            if let Some(MapPage { covers, pieces, tiles, overlay, more_tiles, .. }) = &page {
                 pages.given.push((id, map_version, covers.clone()));
                 pages.pieces += if covers.end < span.end || more_tiles.is_some() {
                     PAGE_PIECES
                 } else {
-                    pieces.len() + tiles.len()
+                    pieces.len() + tiles.len() + overlay.len()
                 };
             }
             begun.first_pages.push(page);

@@ -82,7 +82,8 @@ impl Directory {
         }
         let (budget, shown) = (StepBudget::full(ANSWERING), array.last_shown_by(since));
         let changed = array.last_append > since
-            || (array.last_write > since && array.map.written_since(&selection, shown, &budget));
+            || (array.last_write > since
+                && array.layers().iter().any(|map| map.written_since(&selection, shown, &budget)));
         Ok(if changed { Answer::Changed(self.version) } else { Answer::Pending })
     }
 }

@@ -60,10 +60,16 @@ impl Directory {
         // If the budget runs out, the loss is at least what has been counted.
         let (budget, listing) = (StepBudget::full(ANSWERING), StepBudget::full(ANSWERING));
         let damaged = self.series.health().unreadable.keys();
-        for array in damaged.filter_map(|&id| self.arrays.existing(id).ok()) {
+        let damaged = damaged.filter_map(|&id| self.arrays.existing(id).ok());
+        for (array, map) in damaged.flat_map(|array| array.layers().map(|map| (array, map))) {
             let serves = |node| self.series.liveness().serves(node);
-            let (runs, tiles) =
-                self.losses().unreadable(array, self.version, 0..u64::MAX, serves, &budget);
+            let (runs, tiles) = self.losses().unreadable(
+                (array.id, map),
+                self.version,
+                0..u64::MAX,
+                serves,
+                &budget,
+            );
             let (runs, grid) = (Vec::from_iter(runs), array.map.live.grid());
             lost_bytes +=
                 runs.iter().map(length).chain(tiles.iter().map(|it| grid.len(it))).sum::<u64>();

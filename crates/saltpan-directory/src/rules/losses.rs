@@ -5,9 +5,11 @@ use std::ops::Range;
 use itertools::Itertools;
 use rangemap::RangeSet;
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::{Error, Grid, NodeId, Piece, Result, Selection, Source, Tile, Version};
+use saltpan_proto::{
+    ArrayId, Error, Grid, NodeId, Piece, Result, Selection, Source, Tile, Version,
+};
 
-use crate::arrays::Array;
+use crate::arrays::{Array, VersionedMap};
 use crate::budget::{StepBudget, TILE_STEPS};
 use crate::index::spans::{intersection, length};
 use crate::nodes::Nodes;
@@ -37,6 +39,7 @@ impl<'a> Losses<'a> {
     pub fn check_readable(
         self,
         array: &Array,
+        layer: (ArrayId, &VersionedMap),
         version: Version,
         selection: &Selection,
         budget: &StepBudget,
@@ -44,7 +47,7 @@ impl<'a> Losses<'a> {
         let first_lost = |counts: fn(NodeState) -> bool| {
             let reachable = move |node| self.nodes.state(node).is_some_and(counts);
             let (runs, tiles) =
-                self.unreadable(array, version, selection.span(), reachable, budget);
+                self.unreadable(layer, version, selection.span(), reachable, budget);
             let grid = array.map.live.grid();
             let near =
                 |tile| grid.restrict(tile, &grid.bounds_around(selection), &selection.span());
@@ -77,19 +80,19 @@ impl<'a> Losses<'a> {
     /// finds too little if the budget runs out.
     pub fn unreadable(
         self,
-        array: &'a Array,
+        (array, map): (ArrayId, &'a VersionedMap),
         version: Version,
         bytes: Range<u64>,
         reachable: impl Fn(NodeId) -> bool + 'a,
         budget: &'a StepBudget,
     ) -> (impl Iterator<Item = Range<u64>> + 'a, Vec<Tile>) {
-        let index = self.series.health().unreadable.get(&array.id).into_iter();
+        let index = self.series.health().unreadable.get(&array).into_iter();
         let near = index.flat_map(|index| index.visit(bytes.clone()));
         let near = near.take_while(|_| budget.try_spend(4)).flatten();
         let suspect: RangeSet<_> = near.map(|(span, _)| intersection(&span, &bytes)).collect();
-        let (grid, mut tiles) = (array.map.live.grid(), Vec::new());
+        let (grid, mut tiles) = (map.live.grid(), Vec::new());
         for span in suspect.iter() {
-            for tile in array.map.all_tiles(version, span.clone(), budget) {
+            for tile in map.all_tiles(version, span.clone(), budget) {
                 let is_damaged = |id| self.series.health().damaged.contains(&id);
                 if tile.source.series().is_some_and(is_damaged) && budget.try_spend(TILE_STEPS) {
                     let tile = grid.clip(tile, span);
@@ -99,8 +102,7 @@ impl<'a> Losses<'a> {
                 }
             }
         }
-        let pieces =
-            suspect.into_iter().flat_map(move |span| array.map.pieces(version, span, budget));
+        let pieces = suspect.into_iter().flat_map(move |span| map.pieces(version, span, budget));
         (pieces.flat_map(move |piece| self.unreadable_in(&piece, &reachable)), tiles)
     }
 

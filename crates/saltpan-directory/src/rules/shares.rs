@@ -137,8 +137,7 @@ impl Shares<'_> {
     /// Whether a commit's owner is over their share of flash while it has garbage that is about to go.
     pub fn should_await_collection(self, commit: &Commit) -> bool {
         let mut arrays = commit.writes.iter().filter_map(|write| self.arrays.get(write.array));
-        arrays
-            .any(|it| it.map.retired.next_death().is_some() && !self.has_flash(it.access.owner, 0))
+        arrays.any(|it| it.next_death().is_some() && !self.has_flash(it.access.owner, 0))
     }
 
     /// Whether writers may soon have to wait for the flash that dead bytes take.

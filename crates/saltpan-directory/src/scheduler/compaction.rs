@@ -106,7 +106,8 @@ pub(super) fn evacuate(directory: &Directory, id: ExtentId, budget: &StepBudget)
     let record = directory.series.get(id.series())?;
     let extent = (id.series(), record.series.get(id.number())?.bytes);
     record.uses.iter().find_map(|(array, span)| {
-        let array = directory.arrays.get(*array).filter(|array| array.target.is_none())?;
+        let array =
+            directory.arrays.get(*array).filter(|it| it.target.is_none() && !it.has_overlay())?;
         let segments = array.map.live.within(span.clone()).take_while(|_| budget.try_spend(1));
         let (bytes, rewrite) = match first_run(directory, segments, &extent) {
             Some(run) => (run.start..run.end.min(run.start + WINDOW_BYTES), Rewrite::Runs),

@@ -10,11 +10,12 @@ mod rebalancing;
 mod repair;
 mod slow_disks;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use saltpan_proto::directory::{Heartbeat, HeartbeatReply, Upkeep};
 use saltpan_proto::status::DirectoryStatus;
-use saltpan_proto::{NodeId, Version};
+use saltpan_proto::{ArrayId, NodeId, Version};
 
 use self::dispatcher::Dispatcher;
 use self::leases::Leases;
@@ -32,6 +33,8 @@ const LOOK_FOR_GARBAGE_EVERY: Duration = Duration::from_millis(5);
 const PAUSE_PER_LOOK: Duration = Duration::from_micros(10);
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 const SCAN_STAGING_EVERY: Duration = Duration::from_secs(2);
+/// The last writer of a sweep merges its overlay. If that one has died, it is merged after this long.
+const MERGE_AFTER: Duration = Duration::from_secs(5);
 const TICK_EVERY: Duration = Duration::from_secs(60);
 
 /// Made anew for each leadership. Every `now` is from one clock with any origin.
@@ -44,6 +47,8 @@ pub struct Scheduler {
     last_tick: Duration,
     last_staging_scan: Duration,
     staging_cursor: String,
+    /// For each array that has an overlay, its last write and when to merge if that stays so.
+    merges: BTreeMap<ArrayId, (Version, Duration)>,
     /// There is overwritten data that the nodes' next reports may let go.
     awaits_reports: bool,
     leases: Leases,
@@ -64,6 +69,7 @@ impl Scheduler {
             last_tick: Duration::ZERO,
             last_staging_scan: Duration::ZERO,
             staging_cursor: String::new(),
+            merges: BTreeMap::new(),
             awaits_reports: false,
             leases,
             overtaking: Overtaking::default(),
@@ -149,6 +155,7 @@ impl Scheduler {
         self.dispatcher.poll(clock, directory);
         self.awaits_reports = directory.arrays.awaits_horizon();
         upkeep.extend(self.collection(clock, directory));
+        upkeep.extend(self.due_merges(clock, directory));
         if clock >= self.last_staging_scan + SCAN_STAGING_EVERY {
             self.last_staging_scan = clock;
             let lockfiles = directory.find_abandoned(&mut self.staging_cursor);
@@ -167,6 +174,22 @@ impl Scheduler {
     pub fn poll_collection(&mut self, now: Duration, directory: &Directory) -> Option<Upkeep> {
         let clock = self.advance(now, directory);
         self.awaits_reports.then(|| self.collection(clock, directory))?
+    }
+
+    fn due_merges(&mut self, clock: Duration, directory: &Directory) -> Vec<Upkeep> {
+        self.merges.retain(|&array, _| directory.arrays.has_overlay(array));
+        let due = directory.arrays.overlaid().filter(|array| {
+            let fresh = (array.last_write, clock + MERGE_AFTER);
+            let merge = self.merges.entry(array.id).or_insert(fresh);
+            let is_due = merge.0 == array.last_write && merge.1 <= clock;
+            if is_due {
+                merge.1 = clock + MERGE_AFTER / 10;
+            } else if merge.0 != array.last_write {
+                *merge = fresh;
+            }
+            is_due
+        });
+        due.map(|array| Upkeep::MergeOverlay { array: array.id }).collect()
     }
 
     fn collection(&mut self, clock: Duration, directory: &Directory) -> Option<Upkeep> {

@@ -11,6 +11,7 @@ mod leases;
 mod locks;
 mod model;
 mod model_check;
+mod overlays;
 mod pool;
 mod series;
 mod shares;

@@ -15,7 +15,7 @@ const BYTES: u64 = 120;
 
 type Places = Vec<Option<(SeriesId, u64)>>;
 
-fn write_tile(
+pub fn write_tile(
     pool: &mut Pool,
     array: ArrayId,
     index: &Index,
@@ -51,11 +51,12 @@ fn page(
         assert!(more.tiles.len() <= 2048);
         (page.covers, page.more_tiles, answers) = (more.covers, more.more_tiles, answers + 1);
         page.tiles.extend(more.tiles);
+        page.overlay.extend(more.overlay);
     }
     Ok((page, answers))
 }
 
-fn read(pool: &Pool, array: ArrayId, version: Version, bytes: Range<u64>) -> Result<Places> {
+pub fn read(pool: &Pool, array: ArrayId, version: Version, bytes: Range<u64>) -> Result<Places> {
     let (mut places, mut next) = (vec![None; bytes.clone().count()], bytes.start);
     while next < bytes.end {
         let (page, _) = page(pool, array, version, next..bytes.end)?;
@@ -64,6 +65,13 @@ fn read(pool: &Pool, array: ArrayId, version: Version, bytes: Range<u64>) -> Res
             let Source::Series { id, offset } = source else { continue };
             for (offset, at) in (offset..).zip(run) {
                 assert_eq!(places[(at - bytes.start) as usize].replace((id, offset)), None);
+            }
+        }
+        let on_top = page.overlay.iter().flat_map(|tile| page.grid.runs(tile));
+        for Piece { bytes: run, source } in on_top.filter_map(|run| run.clip(&page.covers)) {
+            let Source::Series { id, offset } = source else { continue };
+            for (offset, at) in (offset..).zip(run) {
+                places[(at - bytes.start) as usize] = Some((id, offset));
             }
         }
         next = page.covers.end;

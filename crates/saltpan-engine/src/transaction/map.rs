@@ -345,7 +345,7 @@ pub(crate) struct Page {
     entries: Vec<Entry>,
     /// Zeros that were written to an array with another fill value, ascending.
     zeros: Vec<Range<u64>>,
-    /// By start, each with whether a batch has staged it. Two may have some of the same bytes.
+    /// By start, each with whether it is in an upper layer. Two may have some of the same bytes.
     tiles: Vec<(Tile, bool)>,
     /// For each of `tiles`, the furthest that it or an earlier one reaches.
     tiles_reach: Vec<u64>,

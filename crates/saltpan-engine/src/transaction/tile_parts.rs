@@ -21,7 +21,7 @@ pub(crate) struct TilePart {
     pub location: Option<Arc<Location>>,
     /// Where its first byte lies in the extent.
     pub offset: u64,
-    /// A batch has staged it, and it hides whatever else the map has for its bytes.
+    /// It is in an upper layer, and hides whatever else the map has for its bytes.
     pub is_on_top: bool,
 }
 

@@ -141,6 +141,10 @@ async fn entries(
             rewrite => rewrite == Rewrite::All,
         };
         let tiles: Vec<_> = page.tiles_in(next..window.end, None).filter(is_wanted).collect();
+        if tiles.iter().any(|&(_, is_on_top)| is_on_top) {
+            // These are about to be merged into the map, which would make a rewrite void.
+            return Ok(Entries::default());
+        }
         let needed = tiles.iter().filter_map(|(tile, _)| tile.source.series());
         let needed = needed.chain(entries.iter().map(|entry| entry.series)).collect();
         let (mut locator, mut parts) =

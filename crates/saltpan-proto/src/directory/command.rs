@@ -96,6 +96,8 @@ pub enum Upkeep {
     SetDate { unix_s: u64 },
     /// Deletes some of the arrays of a staged dataset, if it is still abandoned.
     DeleteAbandoned { lockfile: String },
+    /// Goes on merging the commits that lie over an array's map into it.
+    MergeOverlay { array: ArrayId },
 }
 
 /// The thread that waits for or holds a lock. A cycle of owners is a deadlock.

@@ -133,7 +133,8 @@ pub struct MapPage {
     /// The tiles that may have bytes within `covers`, whole and in no order. Those that come with
     /// `tiles_from` may repeat bytes of earlier ones.
     pub tiles: Vec<Tile>,
-    /// What a batch has staged, where it hides `tiles` or is in tiles itself. It lies over the rest.
+    /// An upper layer, where it hides `tiles` or is in tiles itself: what a batch has staged, or commits
+    /// that have yet to cut the map. It lies over the rest.
     pub overlay: Vec<Tile>,
     /// Present if there are too many tiles for one answer.
     pub more_tiles: Option<u64>,

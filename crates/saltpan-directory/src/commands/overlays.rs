@@ -1,0 +1,138 @@
+//! Commits that cross the entries under them, as a job's tiles cross the slabs of the sweep before.
+//!
+//! Were each to cut every entry, a thousand ranks would make a million cuts, all of them undone by the
+//! last rank. So while others are still writing, such a commit is mapped in the array's *overlay*, which
+//! readers see on top of its map. A *merge* later cuts the map once, along the outline of them all.
+//!
+//! Whatever would cut the overlay, or lie over it, waits for a merge. So there are never more than two
+//! layers: an array does not have an overlay and a batch's staging array at once.
+
+use std::collections::BTreeSet;
+
+use saltpan_proto::directory::{ArrayWrite, Commit};
+use saltpan_proto::{ArrayId, Grid, Piece, Result, SeriesId, Source, Tile, TxnId};
+
+use crate::Directory;
+use crate::arrays::{Array, Edit, Split};
+use crate::budget::{MERGE_STEPS, PUBLISHING, StepBudget};
+use crate::commands::cuts::{by_array, outline};
+use crate::index::spans::length;
+use crate::outcomes::Attempt;
+
+/// A write is overlaid if each box of its outline would cut this many entries.
+const MANY_CUTS: usize = 16;
+/// A write of more runs and tiles than this is no rank's share of a sweep, and is not looked into.
+const MAX_WRITE_ENTRIES: u64 = 256;
+/// One log entry may have to move them all.
+const MAX_OVERLAY_ENTRIES: usize = 48 << 10;
+
+/// Where a commit's writes go.
+pub(crate) enum Layers {
+    /// Into the overlays of these arrays, and into the maps of the others.
+    Overlaid(BTreeSet<ArrayId>),
+    /// Nowhere, until this array's overlay has been merged.
+    AfterMerge(ArrayId),
+}
+
+impl Directory {
+    pub(crate) fn choose_layers(&self, commit: &Commit, budget: &StepBudget) -> Result<Layers> {
+        let mut overlaid = BTreeSet::new();
+        for (id, writes) in by_array(commit.writes.iter().filter(|it| it.appended_rows.is_none())) {
+            let array = self.arrays.existing(id)?;
+            let (below, above) = (&array.map.live, &array.overlay.live);
+            let entries = writes.iter().map(|write| entries_on_top(write, below.grid()));
+            let is_large = entries.fold(0, u64::saturating_add) > MAX_WRITE_ENTRIES;
+            let tiles = Vec::from_iter(writes.iter().flat_map(|write| &write.tiles).cloned());
+            let runs = writes.iter().flat_map(|write| &write.pieces).cloned();
+            if array.has_overlay() && is_large {
+                return Ok(Layers::AfterMerge(id));
+            } else if !array.has_overlay() && (is_large || tiles.len() + below.tiles().len() == 0) {
+                continue;
+            }
+            let boxes = outline(below.grid(), runs, tiles);
+            let cuts_overlay = boxes.iter().any(|it| above.under(it, budget).bytes > 0);
+            let cuts: usize = boxes.iter().map(|it| below.under(it, budget).cut).sum();
+            let is_crossing = cuts >= MANY_CUTS * boxes.len().max(1);
+            let overlays = is_crossing && self.may_overlay(commit.txn, array, budget);
+            budget.check()?;
+            if cuts_overlay || (is_crossing && !overlays && array.has_overlay()) {
+                return Ok(Layers::AfterMerge(id));
+            }
+            overlaid.extend(overlays.then_some(id));
+        }
+        Ok(Layers::Overlaid(overlaid))
+    }
+
+    /// The last writer of a sweep may not, so that the next sweep reads a single layer. Nor may one that
+    /// might replace lost bytes, since those would go on being reported.
+    fn may_overlay(&self, txn: TxnId, array: &Array, budget: &StepBudget) -> bool {
+        let others = self.locks.all().take_while(|_| budget.try_spend(1));
+        let mut others = others.filter(|it| it.granted.is_some() && it.asked.txn != txn);
+        array.overlay.live.entries() < MAX_OVERLAY_ENTRIES
+            && !self.series.health().unreadable.contains_key(&array.id)
+            && others.any(|it| it.claims.iter().any(|claim| claim.array == array.id))
+            && !self.batches.stages_for(array.id)
+    }
+
+    /// Maps a write that has been checked in its array's overlay, of which it must touch nothing.
+    pub(crate) fn write_overlay(&mut self, write: &ArrayWrite) {
+        let mut edit = Edit { array: write.array, version: self.version, series: &mut self.series };
+        self.arrays.update(write.array, |array| {
+            array.put_on_top(&mut edit, &holes_as_zeros(write, array.map.live.grid()));
+        });
+    }
+
+    /// Takes an array's overlay one log entry further into its map. The command that needed that must
+    /// do no more in this entry, and be sent again.
+    pub(crate) fn merge_overlay(&mut self, id: ArrayId) -> Attempt {
+        let Some(array) = self.arrays.get(id).filter(|array| array.has_overlay()) else {
+            return Attempt::Busy;
+        };
+        let (above, budget) = (&array.overlay.live, StepBudget::new(MERGE_STEPS, PUBLISHING));
+        let runs = above.within(0..u64::MAX).map(|segment| segment.piece());
+        let tiles = above.tiles().iter().map(|it| it.tile.clone()).collect();
+        for cutter in outline(above.grid(), runs, tiles) {
+            match self.split_along(id, std::slice::from_ref(&cutter), false, &budget).1 {
+                Split::Done { .. } => {}
+                Split::OutOfSteps => break,
+                Split::OutOfRoom => return Attempt::Crowded,
+            }
+            let mut edit = Edit { array: id, version: self.version, series: &mut self.series };
+            self.arrays.update(id, |array| array.merge(&mut edit, &cutter, &budget));
+            if budget.is_spent() {
+                break;
+            }
+        }
+        Attempt::Busy
+    }
+}
+
+/// A write as it goes into an upper layer. Where that has no entry the lower one shows, so a hole needs one.
+pub(crate) fn holes_as_zeros(write: &ArrayWrite, grid: &Grid) -> ArrayWrite {
+    let mut on_top = ArrayWrite { pieces: Vec::new(), tiles: Vec::new(), ..*write };
+    for piece in &write.pieces {
+        match piece.source {
+            Source::Hole => on_top.pieces.extend(Piece::zeros(piece.bytes.clone())),
+            _ => on_top.pieces.push(piece.clone()),
+        }
+    }
+    for tile in &write.tiles {
+        match tile.source {
+            Source::Hole => grid.zeros(tile).for_each(|zeros| on_top.push_tile(grid, zeros)),
+            _ => on_top.tiles.push(tile.clone()),
+        }
+    }
+    on_top
+}
+
+/// How many runs and tiles [`holes_as_zeros`] gives.
+pub(crate) fn entries_on_top(write: &ArrayWrite, grid: &Grid) -> u64 {
+    let runs = write.pieces.iter().map(|piece| (piece.source, length(&piece.bytes)));
+    let all = runs.chain(write.tiles.iter().map(|tile: &Tile| (tile.source, grid.len(tile))));
+    all.map(
+        |(source, len)| {
+            if source == Source::Hole { len.div_ceil(SeriesId::ZEROS_BYTES) } else { 1 }
+        },
+    )
+    .fold(0, u64::saturating_add)
+}
