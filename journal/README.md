@@ -43,6 +43,7 @@ the tree can be run from commit `e0b3aff`.
 | [layout](layout.md) | Three copies, or Reed–Solomon? |
 | [local-layouts](local-layouts.md) | A local copy, or parity groups: how do a writer's bytes stay on its node? |
 | [shard-cache](shard-cache.md) | Why did parity groups go, and why is the local copy only a cache? |
+| [full-wire](full-wire.md) | Where does a stripe wait, and when does `auto` cache it? |
 | [shards-lost-before-the-commit](shards-lost-before-the-commit.md) | What if a holder loses a shard while its transaction is open? |
 | [format-2](format-2.md) | What becomes of a pool that 0.1 wrote? |
 | [compression](compression.md) | How are numeric fields made smaller, cheaply and without loss? |
