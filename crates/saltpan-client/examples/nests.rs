@@ -2,6 +2,7 @@
 //!
 //!     saltpan up --nodes 3 --memory 256MiB
 //!     saltpan exec --node 0 -- target/release/examples/nests FIRST_SEED COUNT
+//!     saltpan exec --node 0 -- target/release/examples/nests known
 //!
 //! Nests whose tile touches over 12 MiB of pages are skipped. Each of the others is allowed 2 s plus
 //! the pages that it touches, in each pass, at 200 MB/s, and is stopped after three times that.
@@ -13,7 +14,7 @@ mod generator;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use generator::{Body, ITEM_BYTES, Line, LoopNest, Scale, page_accesses};
+use generator::{Body, ITEM_BYTES, Line, Loop, LoopNest, Scale, page_accesses};
 use saltpan_client::*;
 
 const SCALE: Scale =
@@ -141,6 +142,7 @@ fn run(
         _ => &[Intent::Read, Intent::Write],
     };
     digest *= u32::from(arrays.len() == 1);
+    let before = pool.account()?;
     let (start, stop) = (Instant::now(), &AtomicBool::new(false));
     let txn =
         begin(pool, &arrays.iter().copied().zip(intents.iter().copied()).collect::<Vec<_>>())?;
@@ -157,11 +159,21 @@ fn run(
             digest = added.fold(digest, u32::wrapping_add);
         });
     }
-    if stop.load(Ordering::Relaxed) {
+    let is_finished = !stop.load(Ordering::Relaxed) && txn.commit().map(|_| true)?;
+    let (took, after) = (start.elapsed(), pool.account()?);
+    let added = |prefix: &str| {
+        let counters = after.iter().filter(|(name, _)| name.starts_with(prefix));
+        counters.map(|(name, count)| count - before[name]).sum::<u64>()
+    };
+    print!(
+        "{} faults, {} MiB fetched, {} stored, ",
+        added("faults"),
+        added("hit_") >> 20,
+        added("stored_bytes") >> 20
+    );
+    if !is_finished {
         return Ok(None);
     }
-    txn.commit()?;
-    let took = start.elapsed();
     if nest.body != Body::Read {
         assert_eq!(
             digest_of(pool, arrays[arrays.len() - 1], elements)?,
@@ -172,6 +184,45 @@ fn run(
     Ok(Some(took))
 }
 
+/// Loops that were once hundreds of times too slow, and a stencil in tiles of latitudes and without.
+fn known_nests() -> Vec<LoopNest> {
+    let nest = |shape: [u64; 3],
+                counts_and_tiles: [(u64, u64); 3],
+                tile_order: [usize; 3],
+                halo,
+                threads| {
+        let to_loop = |(count, tile)| Loop {
+            start: halo,
+            count,
+            step: 1,
+            tile,
+            backwards: (false, false),
+            halo,
+        };
+        let (loops, body) = (counts_and_tiles.map(to_loop).into(), Body::Copy(vec![0, 1, 2]));
+        let (shape, tile_order, point_order) = (shape.into(), tile_order.into(), vec![0, 1, 2]);
+        LoopNest {
+            shape,
+            loops,
+            tile_order,
+            point_order,
+            body,
+            passes: 1,
+            threads,
+            interleaved: false,
+            flat: false,
+        }
+    };
+    let transpose = nest([1, 3317, 3317], [(1, 1), (3317, 64), (3317, 64)], [0, 1, 2], 0, 1);
+    vec![
+        nest([730, 300, 901], [(730, 730), (21, 1), (901, 70)], [0, 1, 2], 0, 1),
+        nest([120, 40, 41000], [(120, 120), (40, 3), (6240, 635)], [2, 1, 0], 0, 1),
+        LoopNest { body: Body::Copy(vec![0, 2, 1]), passes: 8, ..transpose },
+        nest([130, 1026, 1442], [(128, 128), (1024, 16), (1440, 1440)], [0, 1, 2], 1, 8),
+        nest([130, 1026, 1442], [(128, 1), (1024, 1024), (1440, 1440)], [0, 1, 2], 1, 8),
+    ]
+}
+
 fn main() -> Result<()> {
     let number = |nth| std::env::args().nth(nth).and_then(|word| word.parse().ok());
     let (first_seed, count) = (number(1).unwrap_or(0), number(2).unwrap_or(300));
@@ -179,7 +230,14 @@ fn main() -> Result<()> {
     let fits =
         |(_, nest): &(u64, LoopNest)| touched_bytes(nest, nest.lines_of_tile(0)) <= MOST_TILE_BYTES;
     let (pool, mut slow) = (Pool::connect()?, Vec::new());
-    for (seed, nest) in nests.filter(fits).take(count as usize) {
+    let known = std::env::args().nth(1).is_some_and(|word| word == "known");
+    let nests: Vec<_> = if known {
+        (0..).zip(known_nests()).collect()
+    } else {
+        nests.filter(fits).take(count as usize).collect()
+    };
+    let count = nests.len();
+    for (seed, nest) in nests {
         let touched = touched_bytes(&nest, (0..nest.threads).flat_map(|thread| nest.lines(thread)));
         let allowed = Duration::from_secs_f64(2.0 + (nest.passes * touched) as f64 / 200e6);
         let names = [format!("nests/{seed}/x"), format!("nests/{seed}/y")];
@@ -189,13 +247,10 @@ fn main() -> Result<()> {
             .iter()
             .zip(nest.shapes())
             .map(|(name, shape)| create(&pool, name, declared(shape)));
-        let (arrays, before) = (arrays.collect::<Result<Vec<_>>>()?, pool.account()?);
+        let arrays = arrays.collect::<Result<Vec<_>>>()?;
+        print!("{seed}: {} MiB touched, ", touched >> 20);
         let took = run(&pool, &nest, &arrays, 3 * allowed);
-        let faults = pool.account()?["faults"] - before["faults"];
-        println!(
-            "{seed}: {took:.2?} of {allowed:.2?}, {} MiB, {faults} faults, {nest}",
-            touched >> 20
-        );
+        println!("{took:.2?} of {allowed:.2?}: {nest}");
         if !took.is_ok_and(|took| took.is_some_and(|took| took <= allowed)) {
             slow.push(seed);
         }

@@ -68,6 +68,10 @@ pub fn allowances(room: u32, programs: &[(Want, u32)]) -> Vec<u32> {
             granted[at] += extra;
         }
     }
+    // No stream wants a third of the room. These are the pages of a loop, of which every one helps.
+    let of_loops: Vec<_> =
+        flowing.iter().map(|&slots| if slots > room / 3 { slots } else { 0 }).collect();
+    raise_evenly(&mut granted, &of_loops, room - room / 8);
     granted
 }
 

@@ -106,7 +106,7 @@ impl Policy {
         let (windows, ahead) = streams.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
         let streaming = (windows + ahead).min(piece_bytes.max(2 * ahead_bytes));
         let flowing = (self.views.sum(|view| view.trail_bytes) + streaming)
-            .max((4 * windows).min(keep_bytes));
+            .max((windows * 5 / 2).min(keep_bytes));
         let kept = self.views.share(self.budget, room.bytes);
         Want { flowing, most: (kept + streaming).min(kept.max(keep_bytes)).max(flowing) }
     }
@@ -168,10 +168,17 @@ impl Policy {
     ) -> Option<Stream> {
         let (id, level, offset) = (stream.view, heading.level, access.bytes.start);
         self.views.pass(id, std::mem::take(&mut stream.current));
-        let streams = self.predictor.active(self.now).count() as u64 + 1;
-        let most_bytes = (self.waste.scale(self.room.bytes / 4) / streams).max(LEAST_WINDOW_BYTES);
+        // A thread needs its window of each view, and some of the one before.
+        let (threads, streams) = self.predictor.threads_and_views(&stream, self.now);
+        let most_bytes =
+            (self.waste.scale(self.room.bytes * 2 / 5) / streams).max(LEAST_WINDOW_BYTES);
         let (index_bytes, stride) = (stream.nest.bytes_per_index(level), stream.nest.stride(level));
-        if index_bytes * stream.nest.least_growth(level) as u64 > most_bytes {
+        // All the rows of a walk need their next pages, however little else is left.
+        let most_of_rows =
+            if level == 0 { self.waste.scale(self.room.bytes * 3 / 4) / threads } else { 0 };
+        if index_bytes * stream.nest.least_growth(level) as u64 > most_bytes.max(most_of_rows)
+            || (level == 0 && index_bytes * PAGE_BYTES > self.room.bytes)
+        {
             self.views.get(id).note_lap(&stream.nest, offset, self.room.bytes);
             return None;
         }
@@ -212,7 +219,7 @@ impl Policy {
         // Each fault costs a thread's waking, and each row of a window a read of its own.
         let window = if is_remote { depth / 4 } else { (depth / 8).max(2 * BLOCK_BYTES) };
         let of_rows = if level == 0 { stream.nest.rows() * BLOCK_BYTES } else { BLOCK_BYTES };
-        let window = window.max(of_rows).min(self.budget.piece_bytes / 2);
+        let window = window.max(of_rows).min(self.budget.keep_bytes * 2 / 5);
         (window, if is_remote { depth.max(window) } else { 0 })
     }
 

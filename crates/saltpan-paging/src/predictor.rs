@@ -1,6 +1,6 @@
 //! Finds the [`Stream`] that a fault continues. A fault that continues none starts a new one.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::nest::{Heading, LEAST_STRIDE, Nest};
 use crate::residency::BatchId;
@@ -8,6 +8,7 @@ use crate::stream::Stream;
 
 const MOST_STREAMS: usize = 192;
 const STREAMS_OF_THREAD: usize = 24;
+const CHEAP_BYTES: u64 = 64 << 10;
 const MOST_LEARNT_STRIDES: usize = 4;
 
 /// The strides that are likely in a view: those of its axes, and the last few that were seen.
@@ -57,7 +58,8 @@ impl Predictor {
         is_mapped: impl Fn(u64) -> bool,
     ) -> Option<(Stream, Heading)> {
         let in_view = self.0.iter().enumerate().filter(|(_, stream)| stream.view == view);
-        let (own, others): (Vec<_>, Vec<_>) = in_view.partition(|(_, it)| it.thread == thread);
+        let all: Vec<_> = in_view.collect();
+        let own: Vec<_> = all.iter().copied().filter(|(_, it)| it.thread == thread).collect();
         let as_it_is = |&(at, it): &(usize, &Stream)| {
             Some((at, None, it.nest.heading_to(offset, it.expected, &is_mapped)?))
         };
@@ -83,14 +85,24 @@ impl Predictor {
         let by_known_stride = |&(at, it): &(usize, &Stream)| {
             strides.all.iter().find_map(|&stride| with_stride(at, &it.nest, stride))
         };
+        // Among many streams, some lie a stride apart by chance. That must not cost much.
+        let is_small =
+            |it: &Stream| !it.is_sweep && it.nest.rows() * it.nest.columns() <= CHEAP_BYTES;
+        let may_repeat =
+            || (0..).zip(&own).filter(|&(nth, (_, it))| nth < 2 || is_small(it)).map(|(_, it)| it);
         let after_skip =
             |&(at, it): &(usize, &Stream)| Some((at, None, it.heading_after_skip(offset)?));
         let mut has_skipped = false;
         // Threads that take turns at the parts of one loop continue each other's streams.
         let (at, nest, heading) = (own.iter().filter(|(_, it)| !it.is_young()).find_map(as_it_is))
-            .or_else(|| own.iter().find_map(by_known_stride))
-            .or_else(|| own.iter().find_map(by_new_stride))
-            .or_else(|| own.iter().chain(&others).find_map(as_it_is))
+            .or_else(|| {
+                all.iter()
+                    .filter(|(_, it)| !it.is_young() && it.nest.rows() == 1)
+                    .find_map(as_it_is)
+            })
+            .or_else(|| may_repeat().find_map(by_known_stride))
+            .or_else(|| may_repeat().find_map(by_new_stride))
+            .or_else(|| all.iter().find_map(as_it_is))
             .or_else(|| own.iter().find_map(after_skip).inspect(|_| has_skipped = true))?;
         let mut stream = self.0.remove(at)?;
         stream.is_sweep = has_skipped || (stream.is_sweep && stream.faults > 1);
@@ -98,9 +110,9 @@ impl Predictor {
             stream.windows.clear();
             stream.heading = None;
         }
-        if let Some(nest) = nest {
-            strides.learn(nest.stride(heading.level));
-            stream.nest = nest;
+        stream.nest = nest.unwrap_or(stream.nest);
+        if heading.level > 0 && stream.nest.extent(heading.level) > 1 {
+            strides.learn(stream.nest.stride(heading.level));
         }
         (stream.thread, stream.last_fault, stream.faults) = (thread, offset, stream.faults + 1);
         Some((stream, heading))
@@ -147,6 +159,14 @@ impl Predictor {
         let grown = self.0.iter().filter(|stream| stream.heading.is_some());
         let is_active = move |(nth, it): &(u64, &Stream)| now - it.moved_at <= 16 + 4 * nth;
         (0..).zip(grown).take_while(is_active).map(|(_, stream)| stream)
+    }
+
+    /// How many threads are active, with that of one more stream, and in how many views between them.
+    pub fn threads_and_views(&self, more: &Stream, now: u64) -> (u64, u64) {
+        let pairs: BTreeSet<_> =
+            self.active(now).chain([more]).map(|it| (it.thread, it.view)).collect();
+        let threads: BTreeSet<_> = pairs.iter().map(|&(thread, _)| thread).collect();
+        (threads.len() as u64, pairs.len() as u64)
     }
 
     /// The most rows that one thread has, in its largest stream of each view. At least one.

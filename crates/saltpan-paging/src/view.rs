@@ -18,6 +18,7 @@ use crate::stream::{FEW_ROWS, Stream};
 pub const RESIDENT_BLOCKS: u64 = 9;
 /// Loops reach a little way back without anyone meaning them to.
 const SHORTEST_TRAIL_BYTES: u64 = 2 * BLOCK_BYTES;
+const WHOLE_ROWS_ON_TRUST: u64 = 16;
 /// So many of either have cost the program seconds.
 const SLOW_LAPS: u64 = 3;
 const SLOW_STRAYS: u64 = 30_000;
@@ -41,6 +42,8 @@ pub enum ViewKind {
 pub struct ViewInfo {
     /// Its whole pages. Blocks lie at multiples of their size.
     pub offsets: Range<u64>,
+    /// Where its first element is.
+    pub first_byte: u64,
     /// The bytes from one position of each axis to the next.
     pub strides: Vec<u64>,
     /// What its user has declared.
@@ -82,6 +85,10 @@ pub(crate) struct View {
     pub has_ended: bool,
     /// By how many its faults that continued no stream outnumber the others.
     strays: u64,
+    /// How many rows it has been given whole.
+    whole_rows: u64,
+    /// Its first fault in its first page.
+    sweeps_start: Option<u64>,
     /// How often a thread has gone round too many rows.
     laps: Option<(u64, Diagnosis)>,
     budget: Budget,
@@ -101,6 +108,8 @@ impl View {
             has_room_for_reuse: false,
             has_ended: false,
             strays: 0,
+            whole_rows: 0,
+            sweeps_start: None,
             laps: None,
             budget,
         };
@@ -187,17 +196,38 @@ impl View {
             self.expect_reuse();
         }
         self.keep_pieces(if self.least_batch_bytes() == 0 { PAGE_BYTES } else { 0 });
-        // After a long sweep another is likely, and the node's cache learns its order from whole blocks.
-        // Each block that is guessed so uses up some of that belief.
-        let belief =
-            self.strides.last_extent(1).min(256 * BLOCK_BYTES as i64) - 8 * BLOCK_BYTES as i64;
-        if belief >= 0 {
-            self.strides.remember_extent(1, belief);
+        if let Some(row) = self.whole_row_at(bytes.start) {
+            return self.around(
+                &row,
+                if row.end - row.start >= BLOCK_BYTES { BLOCK_BYTES } else { PAGE_BYTES },
+            );
         }
-        let is_sweep =
-            belief >= 0 || (!is_remote && bytes.start < self.info.offsets.start + PAGE_BYTES);
+        // The node's cache learns the order of declared sweeps from whole blocks. A walk down columns
+        // also starts in the first page, but never twice at the same byte.
+        let is_start = bytes.start < self.info.offsets.start + PAGE_BYTES
+            && *self.sweeps_start.get_or_insert(bytes.start) == bytes.start;
+        let is_sweep = is_start && (self.info.hints.sweeps > 1 || !is_remote);
         let takes_block = is_sweep || self.is_small() || (is_scattered && self.is_kept_whole());
         self.around(bytes, if takes_block { BLOCK_BYTES } else { PAGE_BYTES })
+    }
+
+    /// The row that starts at an offset, if the last sweep was of about one such row. A row that is
+    /// given whole shows nothing of how far the program goes, so now and then one is not.
+    fn whole_row_at(&mut self, offset: u64) -> Option<Range<u64>> {
+        let swept = self.strides.last_extent(1) as u64;
+        let is_row = |&&row: &&u64| {
+            (BLOCK_BYTES / 16..=self.budget.ahead_bytes).contains(&row)
+                && (row / 2..2 * row + BLOCK_BYTES).contains(&swept)
+                && offset.checked_sub(self.info.first_byte).is_some_and(|at| at.is_multiple_of(row))
+        };
+        let row = *self.info.strides.iter().find(is_row)?;
+        self.whole_rows += 1;
+        if self.whole_rows.is_multiple_of(WHOLE_ROWS_ON_TRUST) {
+            self.strides.remember_extent(1, row as i64 / 2 - 1);
+            return None;
+        }
+        self.strays -= 1;
+        Some(offset..offset + row)
     }
 
     /// Takes in that a stream has grown at a level, and been given its current batches.

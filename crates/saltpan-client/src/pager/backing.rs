@@ -80,6 +80,7 @@ impl Backing {
         let strides = shape.scan(self.range.grid.len, inner).collect();
         ViewInfo {
             offsets: self.pages(),
+            first_byte: self.range.grid.lead,
             strides,
             hints: self.hints,
             kind,

@@ -48,6 +48,7 @@ impl Pager {
             let is_written = id == 1 || nest.body == Body::Update;
             let info = ViewInfo {
                 offsets: 0..pages * PAGE_BYTES,
+                first_byte: 0,
                 strides: strides.filter(|_| !nest.flat).collect(),
                 hints: Default::default(),
                 kind: if is_written { ViewKind::Committed } else { ViewKind::ReadOnly },
