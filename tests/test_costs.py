@@ -88,11 +88,8 @@ def test_5000_columns_are_read_from_an_array_in_2000_pieces(start_pool, second_u
     array[::2] = expected[::2] = noise(1, 2000 * 5000).reshape(2000, 5000)
     with neighbour_is_unharmed(stand_ins, second_user):
         columns = [array.read(np.s_[:, j]) for j in range(5000)]
-        with pool.transaction(*columns).copying() as transaction:
-            column = np.empty(4000, "u1")
-            for j in range(0, 5000, 1000):
-                transaction.read_into(column, range=j)
-                assert np.array_equal(column, expected[:, j])
+        with pool.transaction(*columns) as views:
+            assert np.array_equal(np.stack(views, axis=1), expected)
     assert max(stand_ins.counters("memory_peak_bytes")) < 200 * MIB
 
 

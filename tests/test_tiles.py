@@ -73,10 +73,11 @@ def test_any_mix_of_tiles_runs_and_steps_reads_back_at_every_version(pool, seed,
 
 
 @pytest.mark.parametrize("shape", [(48, 512, 512), (512, 512, 48)])
-def test_reading_a_tile_with_its_halo_fetches_little_more_than_the_tile(start_pool, shape):
+@pytest.mark.parametrize("lowest", [0, 1 << 23])
+def test_reading_a_tile_with_its_halo_fetches_little_more_than_the_tile(start_pool, shape, lowest):
     stand_ins = start_pool(4)
     array = stand_ins.connect().create("a", shape, "f4")
-    expected = np.random.default_rng(1).integers(1000, size=shape).astype("f4")
+    expected = np.random.default_rng(1).integers(lowest, lowest + 1000, size=shape).astype("f4")
     around = lambda tile: tile if shape[0] == 48 else tile[1:]  # noqa: E731
     nine = tiles((1, 512, 512), 3)
     for tile in nine:
@@ -91,7 +92,11 @@ def test_reading_a_tile_with_its_halo_fetches_little_more_than_the_tile(start_po
 
     halo = bytes_read(1, around(with_halo(nine[4], 1)))
     own = bytes_read(2, around(nine[4]))
-    assert 0 < halo < 1.75 * own
+    # Without edges, a halo costs twice the tile's stored bytes again, or more.
+    tile_bytes = expected[around(nine[4])].nbytes
+    assert 0 < halo < min(1.75 * own, own + 0.25 * tile_bytes), (halo, own)
+    if lowest > 0:  # This field compresses to under a half, and the other to two thirds.
+        assert halo < 0.8 * tile_bytes, (halo, own)
     assert np.array_equal(array[:], expected)
 
     # Bytes that are written twice must not be read from the first copy of their edge.

@@ -11,8 +11,7 @@ use std::sync::OnceLock;
 
 use saltpan_proto::preload::{Client, Interface, SYMBOL};
 
-use crate::view::view_before;
-use crate::{Error, PinnedSpan, Pool, Result};
+use crate::{Error, Result};
 
 /// The library's path, in place of the one that was installed with this one; or `none`.
 const PATH_VARIABLE: &str = "SALTPAN_PRELOAD";
@@ -47,13 +46,12 @@ fn interface() -> Option<&'static Interface> {
 }
 
 /// Fails if the program has MPI, and the library is neither to be found nor turned off.
-pub(crate) fn connect(pool: &Pool) -> Result<()> {
+pub(crate) fn connect(client: Client) -> Result<()> {
     let chosen = std::env::var_os(PATH_VARIABLE).filter(|path| !path.is_empty());
     let is_off = chosen.as_ref().is_some_and(|path| path == "none");
     let late = || *LOADED_LATE.get_or_init(|| (!is_off).then(|| load(chosen))?);
     if let Some(interface) = preloaded().or_else(late) {
-        let node_memory_bytes = pool.memory_bytes() as usize;
-        (interface.connect)(Client { pin, unpin, node_memory_bytes, is_preloaded: is_preloaded() });
+        (interface.connect)(client);
     } else if !is_off && !symbol(c"PMPI_Comm_rank").is_null() {
         let remedy = "this program has MPI, which needs libsaltpan_preload.so to use views; start \
             it with `saltpan exec -- PROGRAM`";
@@ -93,17 +91,4 @@ pub(crate) fn add_span(addresses: Range<usize>) {
 
 pub(crate) fn remove_span(start: usize) {
     interface().inspect(|it| (it.remove_span)(start));
-}
-
-extern "C" fn pin(start: usize, end: usize) -> *mut c_void {
-    let pinned = view_before(start).and_then(|view| {
-        let offset = |address| (address - view.as_ptr().addr()) as u64;
-        view.pin(offset(start)..offset(end)).ok()
-    });
-    pinned.map_or(std::ptr::null_mut(), |pinned| Box::into_raw(Box::new(pinned)).cast())
-}
-
-unsafe extern "C" fn unpin(pin: *mut c_void) {
-    // SAFETY: `pin` made it, and each is given back once.
-    drop(unsafe { Box::from_raw(pin.cast::<PinnedSpan>()) });
 }

@@ -315,9 +315,3 @@ impl Link {
         unanswered.into_values().for_each(|answered| answered(Err(error.clone())));
     }
 }
-
-/// The error for an answer that does not go with its call.
-pub(crate) fn unexpected(reply: &Reply) -> Error {
-    let shown: String = format!("{reply:?}").chars().take(40).collect();
-    Error::Unavailable(format!("the node answered {shown}; install matching versions of saltpan"))
-}

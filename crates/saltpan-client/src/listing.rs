@@ -3,7 +3,7 @@
 use saltpan_proto::local::{Call, Reply};
 use saltpan_proto::{ArrayListing, SnapshotSummary};
 
-use crate::link::unexpected;
+use crate::wire::unexpected;
 use crate::{ArrayInfo, Error, Pool, Result, Version};
 
 /// How often a listing starts again because of a rename between two of its pages.

@@ -8,9 +8,9 @@ use saltpan_proto::local::{BlockGrid, Call, Reply};
 
 use crate::fork::Parental;
 use crate::interrupt::Patience;
-use crate::link::unexpected;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
+use crate::wire::unexpected;
 use crate::{
     ArrayId, ArrayInfo, ArraySpec, Batch, CatalogChange, Committed, Counters, Declared, Error,
     Hints, Index, Intent, NodeId, Outcome, PoolId, PoolStatus, Result, Transaction, TxnId, Version,

@@ -7,10 +7,11 @@ use saltpan_proto::local::Reply;
 
 use crate::descriptor::PrivateFd;
 use crate::interrupt::Patience;
-use crate::link::{Link, unexpected};
+use crate::link::Link;
 use crate::memory::Memory;
 use crate::pager::{Paged, Pager, Stalls};
 use crate::view_spec::ViewSpec;
+use crate::wire::unexpected;
 use crate::{Error, PoolId, Result, lock, system_error, wire};
 
 /// A connection. Pools, transactions and views keep it, and the last of them hangs up.

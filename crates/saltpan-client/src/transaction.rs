@@ -11,10 +11,11 @@ use saltpan_proto::local::{BlockGrid, Call, Reply};
 
 use crate::fork::Parental;
 use crate::interrupt::{Patience, running_time};
-use crate::link::unexpected;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
+use crate::view::interleaved;
 use crate::view_spec::{Backdrop, ViewSpec};
+use crate::wire::unexpected;
 use crate::{
     Committed, Declared, Error, Hints, Intent, NodeId, Opened, Result, TxnId, Version, View, copy,
     lock,
@@ -45,6 +46,8 @@ struct Open {
     ranges: Vec<OpenRange>,
     /// A batch has no ranges, but does have something to commit.
     is_batch: bool,
+    /// Up to which range reading together has been considered, and the bytes that nobody has taken yet.
+    read_early: Mutex<(usize, BTreeMap<usize, Vec<u8>>)>,
     remote: Arc<Remote>,
     session: Arc<Session>,
 }
@@ -102,7 +105,13 @@ impl Transaction {
             }
         };
         let ranges = (0..).zip(declared.iter().zip(&opened)).map(range).collect();
-        let open = Arc::new(Open { ranges, is_batch: false, remote, session });
+        let open = Arc::new(Open {
+            ranges,
+            is_batch: false,
+            read_early: Mutex::default(),
+            remote,
+            session,
+        });
         Self { id, version, opened, open: Parental::new(Mutex::new(Some(open))) }
     }
 
@@ -111,7 +120,13 @@ impl Transaction {
         remote: Arc<Remote>,
         (id, version): (TxnId, Version),
     ) -> Self {
-        let open = Arc::new(Open { ranges: Vec::new(), is_batch: true, remote, session });
+        let open = Arc::new(Open {
+            ranges: Vec::new(),
+            is_batch: true,
+            read_early: Mutex::default(),
+            remote,
+            session,
+        });
         Self { id, version, opened: Vec::new(), open: Parental::new(Mutex::new(Some(open))) }
     }
 
@@ -196,10 +211,11 @@ impl Transaction {
     /// writes all of it: whatever is not stored to becomes zeros.
     pub fn view(&self, range: usize) -> Result<View> {
         let open = self.open()?;
-        let (opened, range) = (self.opened.get(range), open.range(range, 0, 0)?);
+        let (position, opened, range) = (range, self.opened.get(range), open.range(range, 0, 0)?);
         if let Some(view) = &*range.view() {
             return Ok(view.clone());
         }
+        let bytes = self.read_with_others(&open, position);
         // Each view of a write-only range queues a call.
         open.remote.catch_up(Patience::interruptible(None))?;
         let mut place = range.view.write().unwrap_or_else(PoisonError::into_inner);
@@ -214,12 +230,26 @@ impl Transaction {
             writable: range.intent.writes(),
             backdrop: if untouched { Backdrop::Zeros } else { Backdrop::Node },
             hints: range.hints,
+            bytes,
         };
         let view = View::open(&open.session, spec)?;
         if range.has_hidden_bytes {
             open.remote.write_behind(Call::Clear { range: range.remote.name() }, ());
         }
         Ok(place.insert(view).clone())
+    }
+
+    /// The bytes of a small read range, if they are best read together with the next ranges'. If that
+    /// fails, it is read alone, and so fails only for its own bytes.
+    fn read_with_others(&self, open: &Open, position: usize) -> Option<Vec<u8>> {
+        let mut early = lock(&open.read_early);
+        if position >= early.0 {
+            let is_read = |&(at, _): &(usize, _)| !open.ranges[at].intent.writes();
+            let next = (position..).zip(&self.opened[position..]).take_while(is_read);
+            let (read, until) = interleaved::read(&open.session.link, self.version, next);
+            *early = (until.max(position + 1), read);
+        }
+        early.1.remove(&position)
     }
 
     /// Ends the transaction and saves its writes, or fails, within 10 s. Only

@@ -19,4 +19,6 @@ pub(crate) struct ViewSpec {
     pub(crate) writable: bool,
     pub(crate) backdrop: Backdrop,
     pub(crate) hints: Hints,
+    /// All its bytes, if it is tiny and they have been read with others.
+    pub(crate) bytes: Option<Vec<u8>>,
 }

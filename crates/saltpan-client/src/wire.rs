@@ -20,7 +20,6 @@ use saltpan_proto::local::{
 
 use crate::descriptor::PrivateFd;
 use crate::interrupt::Patience;
-use crate::link::unexpected;
 use crate::{Error, Result, TxnId, system_error};
 
 const READ_BYTES: usize = 64 << 10;
@@ -188,4 +187,10 @@ fn connect(path: &Path) -> io::Result<PrivateFd> {
     };
     rustix::io::retry_on_intr(|| net::connect(socket.get()?, &address))?;
     Ok(socket)
+}
+
+/// The error for an answer that does not go with its call.
+pub(crate) fn unexpected(reply: &Reply) -> Error {
+    let shown: String = format!("{reply:?}").chars().take(40).collect();
+    Error::Unavailable(format!("the node answered {shown}; install matching versions of saltpan"))
 }

@@ -13,9 +13,9 @@ use saltpan_proto::local::{Call, Reply};
 use super::backing::{Backing, must};
 use super::event::Event;
 use crate::changes::Baseline;
-use crate::link::unexpected;
 use crate::memory::Slot;
 use crate::trap::Shown;
+use crate::wire::unexpected;
 use crate::{BLOCK_BYTES, Result, mapping};
 
 pub(super) enum Contents {

@@ -14,14 +14,18 @@ use std::ffi::c_void;
 use saltpan_proto::PAGE_BYTES;
 pub use saltpan_proto::preload::LARGE_BYTES;
 
+use crate::view::pins::{pin, unpin};
 use crate::{Pool, Result, View, interposer, mapping, preload};
+use saltpan_proto::preload::Client;
 
 type Address = *mut c_void;
 
 /// From now on, has the node of `pool` account for this process's large allocations. The caller must
 /// have [`preload::HeapOnly`] as its global allocator.
 pub fn start(pool: &Pool) -> Result<()> {
-    interposer::connect(pool)?;
+    let (node_memory_bytes, is_preloaded) =
+        (pool.memory_bytes() as usize, interposer::is_preloaded());
+    interposer::connect(Client { pin, unpin, node_memory_bytes, is_preloaded })?;
     claim::start(pool)?;
     malloc::install();
     Ok(())

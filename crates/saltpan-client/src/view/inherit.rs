@@ -132,6 +132,7 @@ fn reopen(view: &Arc<Shared>, session: Arc<Session>, nth: usize, id: TxnId) -> R
         writable: view.opened.is_none(),
         backdrop: Backdrop::Node,
         hints: Hints::default(),
+        bytes: None,
     };
     let paged = session.page(spec, Some(view.address))?;
     view.backing.replace_in_child((Backing::Paged(paged), session));

@@ -1,6 +1,8 @@
 //! Flat views: a range of any size behind one pointer.
 
 mod inherit;
+pub(crate) mod interleaved;
+pub(crate) mod pins;
 mod tiny;
 
 use std::ops::Range;
@@ -12,7 +14,7 @@ use std::time::Instant;
 use saltpan_paging::RESIDENT_BLOCKS;
 use saltpan_proto::local::BlockGrid;
 
-pub(crate) use self::inherit::{paged_bytes, view_before};
+pub(crate) use self::inherit::paged_bytes;
 use self::tiny::Tiny;
 use crate::fork::{self, Parental};
 use crate::interrupt::Patience;
@@ -92,7 +94,10 @@ impl View {
 
     pub(crate) fn temporary(session: &Arc<Session>, range: RemoteRange) -> Result<Self> {
         let (backdrop, hints) = (Backdrop::Zeros, Hints::default());
-        Self::open(session, ViewSpec { range, opened: None, writable: true, backdrop, hints })
+        Self::open(
+            session,
+            ViewSpec { range, opened: None, writable: true, backdrop, hints, bytes: None },
+        )
     }
 
     /// The first byte. It is aligned for the array's elements.

@@ -27,7 +27,9 @@ impl Tiny {
         let mut tiny = Self { mapping, range: spec.range, baseline: None };
         // SAFETY: the mapping is this long, and nobody else knows of it yet.
         let bytes = unsafe { std::slice::from_raw_parts_mut(tiny.start(), len) };
-        if spec.backdrop == Backdrop::Node {
+        if let Some(read) = spec.bytes {
+            bytes.copy_from_slice(&read);
+        } else if spec.backdrop == Backdrop::Node {
             copy::read(&tiny.range, 0, bytes)?;
         }
         match (spec.writable, spec.backdrop) {

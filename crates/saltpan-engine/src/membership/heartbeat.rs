@@ -118,7 +118,9 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
         if let Some(membership) = reply.membership {
             node.roster.update(membership);
         }
-        node.roster.slow_disks.update(reply.slow_disks, node.host.now());
+        if node.config.avoids_slow_disks {
+            node.roster.slow_disks.update(reply.slow_disks, node.host.now());
+        }
         publish_flash_health(node);
         upkeep::delete_in_background(node, reply.garbage);
         chores.forget(&chores_done);

@@ -157,13 +157,12 @@ fn a_strip_of_every_block_takes_one_request_for_each_holder_and_only_its_own_byt
             (pool.counter(0, "read_requests_sent") - before.0, flash_bytes() - before.1)
         };
         strip(0); // This also fetches indexes and checksums.
-        // The counters also take in the nodes' background reads, and detours round a disk that a busy
-        // machine makes slow. So there are several tries, each of bytes that are not cached.
+        // Each is of bytes that are not cached.
         let costs: Vec<_> = (1..16).map(|frame| strip(frame << 16)).collect();
         let is_cheap = |&(requests, read_bytes): &(u64, u64)| {
             (1..HOLDERS as u64).contains(&requests) && read_bytes <= BLOCKS * most_run_bytes
         };
-        assert!(costs.iter().any(is_cheap), "{name}: {costs:?}");
+        assert!(costs.iter().all(is_cheap), "{name}: {costs:?}");
         let hit_bytes = program.metric("hit_memory_bytes");
         program
             .gather(range, &[0, MIB].map(|block| block + (15 << 16)..block + (15 << 16) + 4096))

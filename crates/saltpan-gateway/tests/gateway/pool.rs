@@ -123,7 +123,11 @@ async fn start_node(id: u32, dir: PathBuf, wires: &Arc<Wires>, flash_cache_bytes
     let control = Control::start(host.clone(), network.clone(), disk("replica"), config).await;
     let store = StoreConfig::new(POOL, 1024 * MIB);
     let store = ShardStore::open(host.clone(), disk("shards"), store).await.expect("a store");
-    let config = saltpan_engine::Config::new(node, address, MEMORY_BYTES);
+    // A busy machine makes disks slow by turns, and reads that go round them would spoil the counts.
+    let config = saltpan_engine::Config {
+        avoids_slow_disks: false,
+        ..saltpan_engine::Config::new(node, address, MEMORY_BYTES)
+    };
     let engine = Engine::start(host, network, control.expect("a replica"), store, config);
 
     fs::write(dir.join("memory.current"), "0").expect("a file");
