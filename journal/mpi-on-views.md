@@ -33,7 +33,8 @@ status as it was. Reductions and files need the real type, and get a mirror with
 set a wall while its receive is pending, and give counts that overlap the next buffer. The standard forbids both, and both work without saltpan.
 
 **Without `saltpan exec`,** NumPy's arrays still spill and views still reach MPI. Refusing to connect would break jobs that use MPI only for
-barriers. So the client loads the library itself, and that repoints the MPI entries in the offset tables of what is loaded, as LLNL's GOTCHA does. The same code
+barriers. So the client loads the library itself, and that repoints the MPI entries in the offset tables of what is loaded, as LLNL's GOTCHA does. It does so again when a view is
+opened after more libraries were loaded: Open MPI makes itself global, so a later module would bind to it first. The same code
 clears the weak references by which mpi4py asks whether a call exists, which replaced our own emulation of the calls with 64-bit counts.
 
 **The C library's streams** call the kernel through two entries in glibc's tables. Replacing those, instead of wrapping `fread` and `fwrite`, also

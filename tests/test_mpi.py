@@ -46,6 +46,8 @@ def flags(*options):
     ids=["views", "single copy", "spills", "views without exec", "spills without exec"],
 )
 def test_exchanges(library, stand_ins, public_dir, memory, order, preload, settings):
+    command = [library.cc, "-shared", "-fPIC", HERE / "receive.c", "-o", public_dir / "receive.so"]
+    subprocess.run(command, check=True)
     program = [sys.executable, HERE / "exchanges.py", memory, order]
     job = library.run(stand_ins, public_dir, *program, preload=preload, settings=settings)
     assert (job.returncode, job.stdout) == (0, "wrong:\n")

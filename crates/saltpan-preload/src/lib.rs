@@ -26,7 +26,7 @@ use saltpan_proto::preload::{Client, Interface};
 #[unsafe(export_name = "saltpan_preload_2")]
 pub static INTERFACE: Interface = Interface {
     connect,
-    add_span: spans::add,
+    add_span,
     remove_span: spans::remove,
     start_spilling: heap::start_spilling,
     keep_on_heap: heap::keep_on_heap,
@@ -37,4 +37,12 @@ extern "C" fn connect(client: Client) {
         stdio::install();
     }
     mpi::rebind();
+}
+
+extern "C" fn add_span(start: usize, end: usize) {
+    // A forked child adds its parent's views again, and must not wait for the loader's locks then.
+    if !client::is_preloaded() && spans::starting_at(start).is_none() {
+        mpi::rebind();
+    }
+    spans::add(start, end);
 }

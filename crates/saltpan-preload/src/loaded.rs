@@ -169,6 +169,19 @@ pub fn find(name: &CStr) -> Option<usize> {
     Some(address)
 }
 
+/// How many objects have ever been loaded.
+pub fn count() -> u64 {
+    unsafe extern "C" fn note(info: *mut libc::dl_phdr_info, _: usize, to: *mut c_void) -> c_int {
+        // SAFETY: the loader passes an object's description, and the number that it was given.
+        unsafe { *to.cast::<u64>() = (*info).dlpi_adds };
+        1
+    }
+    let mut count = 0u64;
+    // SAFETY: `note` takes this number.
+    unsafe { libc::dl_iterate_phdr(Some(note), (&raw mut count).cast()) };
+    count
+}
+
 /// A function that this library exports.
 pub fn own(name: &CStr) -> Option<usize> {
     static HANDLE: std::sync::OnceLock<usize> = std::sync::OnceLock::new();

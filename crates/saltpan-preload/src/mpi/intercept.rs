@@ -2,6 +2,7 @@
 
 use std::ffi::{CStr, c_int};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use saltpan_proto::preload::MPI_SETTINGS;
 
@@ -21,19 +22,24 @@ const UNMAPPED: usize = 4096;
 
 /// Points the references to MPI calls in all loaded libraries where they should be.
 pub fn rebind() {
-    if loaded::find(c"PMPI_Comm_rank").is_none() {
-        return;
+    static LOADED_BEFORE: AtomicU64 = AtomicU64::new(0);
+    let count = loaded::count();
+    if LOADED_BEFORE.load(SeqCst) != count && loaded::find(c"PMPI_Comm_rank").is_some() {
+        loaded::rebind(binding_of);
     }
-    loaded::rebind(|name: &CStr, is_weak| {
-        let is_mpi = |name: &[u8]| name.starts_with(b"MPI") || name.starts_with(b"PMPI");
-        let wrapper = is_mpi(name.to_bytes()).then(|| loaded::own(name))??;
-        if is_weak && loaded::find(name).is_none() {
-            // This is how mpi4py asks whether the library has a call.
-            return Some(0);
-        }
-        // With no `LD_PRELOAD`, libraries that came before this one were bound to MPI itself.
-        (!client::is_preloaded()).then_some(wrapper)
-    });
+    LOADED_BEFORE.store(count, SeqCst);
+}
+
+/// `None` leaves a reference as it is.
+fn binding_of(name: &CStr, is_weak: bool) -> Option<usize> {
+    let is_mpi = |name: &[u8]| name.starts_with(b"MPI") || name.starts_with(b"PMPI");
+    let wrapper = is_mpi(name.to_bytes()).then(|| loaded::own(name))??;
+    if is_weak && loaded::find(name).is_none() {
+        // This is how mpi4py asks whether the library has a call.
+        return Some(0);
+    }
+    // With no `LD_PRELOAD`, a library may have been bound to MPI itself.
+    (!client::is_preloaded()).then_some(wrapper)
 }
 
 /// A call that this library stands in front of.
