@@ -34,3 +34,7 @@ Older entries keep the words of their day.
 | frame (of the log); chance | log record; seeded generator |
 | claim (of an import) | lockfile |
 | filling | extent buffer |
+| chore; upkeep | (maintenance) task; maintenance |
+| draft, fresh, filling | write set, open extent, extent buffer |
+| floor, footing; unjudged | low watermark, begin state; garbage candidates |
+| `Budget` (in the engine) | `ByteSemaphore` |

@@ -37,6 +37,8 @@ it would have read everything twice, and kept a third copy on flash.
 | Slabs over tiles | `OutcomeUnknown` at 9.3 s | 0.84 s |
 | Tiles over slabs | `OutcomeUnknown` | 0.33 s |
 
+The simulation seldom crosses 16 entries. With the threshold set to zero its voters applied 48,546 overlaid writes in 200 seeds, and broke no promise.
+
 ## What it costs
 
 A snapshot taken in the middle of such a sweep keeps, and reads, both layers. If bytes that the overlay hides are lost in those

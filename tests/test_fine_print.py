@@ -146,7 +146,7 @@ def test_reading_writes_nothing_to_the_directorys_log(stand_ins, pool):
         transaction = array.read()
         with transaction:
             versions.add(transaction.version)
-    assert len(versions) < 30  # Upkeep makes a few.
+    assert len(versions) < 30  # Maintenance makes a few.
 
 
 def test_a_snapshot_that_was_made_is_never_reported_as_unavailable(pool, monkeypatch):

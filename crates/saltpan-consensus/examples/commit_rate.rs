@@ -124,8 +124,8 @@ async fn hold_lease(control: Control, node: NodeId, incarnation: Incarnation) {
             open_writers: 0,
             membership: control.last_membership().changed,
             flash_latency: Duration::ZERO,
-            chores_wanted: 0,
-            chores_done: Vec::new(),
+            tasks_wanted: 0,
+            tasks_done: Vec::new(),
         };
         horizon = control.heartbeat(heartbeat, WITHIN).await.map_or(horizon, |reply| reply.version);
         sleep(Duration::from_millis(250)).await;
@@ -165,7 +165,7 @@ fn report(what: &str, mut latencies: Vec<Duration>, time: Duration) {
 }
 
 async fn time_synced_writes(dir: &Path, time: Duration) -> Result<()> {
-    let file = DirectDisk::open(dir, Metrics::default())?.open("yardstick").await?;
+    let file = DirectDisk::open(dir, Metrics::default())?.open("baseline").await?;
     let mut page = Buffer::new(4096);
     page.fill(1);
     let (page, started, mut latencies) = (page.freeze(), Instant::now(), Vec::new());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use raft::prelude::EntryType;
 use saltpan_directory::Directory;
-use saltpan_proto::directory::{Command, Upkeep};
+use saltpan_proto::directory::{Command, Maintenance};
 use saltpan_proto::{Error, NodeId, Result, Version, codec};
 use saltpan_runtime::Disk;
 
@@ -99,7 +99,8 @@ pub async fn rebuild(disk: Arc<dyn Disk>, config: &Config) -> Result<Rebuilt> {
     let mut directory = replay_all(&contents)?;
     // Every node must join again: what it holds, and what it has open, may be ahead of this log.
     for (node, member) in directory.membership().members.clone() {
-        let expire = Command::Upkeep(Upkeep::Expire { node, incarnation: member.incarnation });
+        let expire =
+            Command::Maintenance(Maintenance::Expire { node, incarnation: member.incarnation });
         let _ = directory.apply(Version(start.index), expire);
         start.index += 1;
     }

@@ -57,7 +57,7 @@ fn publish(extents_of_part: u64) {
             let started = Instant::now();
             pool.log(command).expect("the batch is open");
             times.push(started.elapsed());
-            command = Command::Upkeep(Upkeep::FinishBatches { uid: 1 });
+            command = Command::Maintenance(Maintenance::FinishBatches { uid: 1 });
         }
         let what = format!("{what} 1,000 parts of {extents_of_part} extents");
         let (all, longest) = (times.iter().sum::<Duration>(), times.iter().max().expect("one"));
@@ -90,8 +90,8 @@ fn main() {
     }
     let (txn, change) = (pool.txn(0), CatalogChange::Delete { name: "line".into() });
     time("delete them", pool, Command::Catalog { txn, user: user(1), change, fresh_id: line });
-    let collect = Upkeep::Collect { horizon: pool.version(), pins: Vec::new() };
-    time("collect some", pool, Command::Upkeep(collect));
+    let collect = Maintenance::Collect { horizon: pool.version(), pins: Vec::new() };
+    time("collect some", pool, Command::Maintenance(collect));
 
     let field = pool.create(spec("field", &[512, 1024, 1024]));
     let tile = |y: i64, x: i64, side: i64| {

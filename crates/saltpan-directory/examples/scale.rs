@@ -195,7 +195,10 @@ impl Bench {
 
     fn collect(&mut self, pin: Version) {
         let pins = vec![Pin { array: FIELD, version: pin, uid: 1 }];
-        self.apply(Command::Upkeep(Upkeep::Collect { horizon: self.directory.version(), pins }));
+        self.apply(Command::Maintenance(Maintenance::Collect {
+            horizon: self.directory.version(),
+            pins,
+        }));
     }
 
     fn maps(&mut self) {
@@ -230,10 +233,10 @@ impl Bench {
         });
     }
 
-    fn upkeep(&mut self) {
+    fn maintenance(&mut self) {
         rate("end a node's lease", 2, |node| {
             let node = NodeId(node as u32 * 37);
-            self.apply(Command::Upkeep(Upkeep::Expire {
+            self.apply(Command::Maintenance(Maintenance::Expire {
                 node,
                 incarnation: self.incarnation(node),
             }));
@@ -273,5 +276,5 @@ fn main() {
 
     bench.maps();
     bench.locks();
-    bench.upkeep();
+    bench.maintenance();
 }

@@ -6,7 +6,7 @@
 
 use std::cell::Cell;
 
-use saltpan_proto::directory::{Command, Stage, Upkeep};
+use saltpan_proto::directory::{Command, Maintenance, Stage};
 use saltpan_proto::{Error, Result, Series, TOO_MANY_PIECES};
 
 /// The most steps that one kind of work may take, and what to tell a caller who needs more.
@@ -72,10 +72,10 @@ pub fn first_allowance(command: &Command) -> u64 {
         Command::Remap(remap) => record(remap.pieces.len() + 1024, &remap.series),
         // These take no budget. They touch as many arrays as their user's quota allows.
         Command::Catalog { change, .. } if change.touches_many_arrays() => LOCKING.steps,
-        Command::Upkeep(Upkeep::ReviewWaiters { .. }) => 32 * BASE_STEPS,
+        Command::Maintenance(Maintenance::ReviewWaiters { .. }) => 32 * BASE_STEPS,
         // A small batch takes one entry, and a large one a few hundredths of a second at a time.
         Command::Publish { .. } => BASE_STEPS,
-        Command::Upkeep(Upkeep::FinishBatches { .. }) => 256 * BASE_STEPS,
+        Command::Maintenance(Maintenance::FinishBatches { .. }) => 256 * BASE_STEPS,
         _ => 0,
     };
     (BASE_STEPS + steps).min(PUBLISHING.steps)

@@ -1,6 +1,6 @@
 //! The state machine: its parts, and which module carries out each command.
 
-use saltpan_proto::directory::{Applied, Command, Member, Membership, NodeState, Upkeep};
+use saltpan_proto::directory::{Applied, Command, Maintenance, Member, Membership, NodeState};
 use saltpan_proto::{ArrayId, Error, Garbage, Incarnation, NodeId, Result, TxnId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -203,25 +203,25 @@ impl Directory {
                     attempt => attempt,
                 })
             }
-            Command::Upkeep(upkeep) => Ok(self.upkeep(upkeep, budget)),
+            Command::Maintenance(maintenance) => Ok(self.maintenance(maintenance, budget)),
         }
     }
 
-    fn upkeep(&mut self, upkeep: Upkeep, budget: &StepBudget) -> Applied {
-        match upkeep {
-            Upkeep::Expire { node, incarnation } => self.expire(node, incarnation),
-            Upkeep::Collect { horizon, pins } => {
+    fn maintenance(&mut self, maintenance: Maintenance, budget: &StepBudget) -> Applied {
+        match maintenance {
+            Maintenance::Expire { node, incarnation } => self.expire(node, incarnation),
+            Maintenance::Collect { horizon, pins } => {
                 let horizon = horizon.min(Version(self.version.0 - 1));
                 self.arrays.collect(horizon, &pins.into_iter().collect(), &mut self.series);
             }
-            Upkeep::Overtake { txn } => return self.overtake(txn, budget),
-            Upkeep::Drained { node, incarnation } => self.drained(node, incarnation),
-            Upkeep::Tick { elapsed_s } => self.outcomes.tick(elapsed_s),
-            Upkeep::SetDate { unix_s } => self.arrays.unix_s = unix_s,
-            Upkeep::DeleteAbandoned { lockfile } => self.delete_abandoned(&lockfile),
-            Upkeep::MergeOverlay { array } => drop(self.merge_overlay(array)),
-            Upkeep::FinishBatches { uid } => self.finish_batches(uid, budget),
-            Upkeep::ReviewWaiters { uid } => return self.review_waiters(uid, budget),
+            Maintenance::Overtake { txn } => return self.overtake(txn, budget),
+            Maintenance::Drained { node, incarnation } => self.drained(node, incarnation),
+            Maintenance::Tick { elapsed_s } => self.outcomes.tick(elapsed_s),
+            Maintenance::SetDate { unix_s } => self.arrays.unix_s = unix_s,
+            Maintenance::DeleteAbandoned { lockfile } => self.delete_abandoned(&lockfile),
+            Maintenance::MergeOverlay { array } => drop(self.merge_overlay(array)),
+            Maintenance::FinishBatches { uid } => self.finish_batches(uid, budget),
+            Maintenance::ReviewWaiters { uid } => return self.review_waiters(uid, budget),
         }
         Applied::Done
     }

@@ -2,7 +2,7 @@
 //!
 //! [`Directory`] is the replicated state machine: the same commands in the same order give the same
 //! state on every voter. [`Scheduler`] is what the leader knows besides, from its clock and the
-//! heartbeats. It changes nothing itself: it proposes commands, and hands out chores.
+//! heartbeats. It changes nothing itself: it proposes commands, and hands out tasks.
 //!
 //! The state is in `nodes`, `catalog`, `arrays`, `series`, `locks`, `batches` and `outcomes`. `commands` change
 //! it, `queries` read it, and `rules` has what both need to know. `directory` says which command is where.

@@ -4,15 +4,15 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Bytes taken from a [`Budget`], until it is dropped.
+/// Bytes taken from a [`ByteSemaphore`], until it is dropped.
 pub(crate) type Reservation = OwnedSemaphorePermit;
 
-pub(crate) struct Budget {
+pub(crate) struct ByteSemaphore {
     free: Arc<Semaphore>,
     total_bytes: u32,
 }
 
-impl Budget {
+impl ByteSemaphore {
     pub fn new(bytes: u64) -> Self {
         let total_bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
         let free = Arc::new(Semaphore::new(total_bytes as usize));

@@ -19,12 +19,12 @@ use saltpan_runtime::{Counter, Host, Network, Service};
 use tokio::time::{Instant, timeout};
 
 use crate::calls::{Backoff, unexpected};
+use crate::maintenance::flatten;
 use crate::membership::{Issued, Job, keep_lease};
 use crate::node::{DIRECTORY_TIMEOUT, Node};
 use crate::programs::Programs;
 use crate::shards::{PeerHandler, peer};
-use crate::upkeep::flatten;
-use crate::{BeginRequest, Config, Transaction, status, transaction, upkeep};
+use crate::{BeginRequest, Config, Transaction, maintenance, status, transaction};
 
 /// One node's part in the pool. Clones share it.
 #[derive(Clone)]
@@ -55,7 +55,7 @@ impl Engine {
         let node = Arc::new(Node::new(host, network, control, store, config));
         node.network.serve(Service::Engine, Arc::new(PeerHandler(node.clone())));
         node.host.spawn(keep_lease(node.clone()));
-        upkeep::start(&node);
+        maintenance::start(&node);
         Self(node)
     }
 

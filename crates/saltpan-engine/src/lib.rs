@@ -4,13 +4,14 @@
 //! - `membership`: this node's lease, and its picture of the others.
 //! - `shards`: putting an extent's bytes on other nodes, getting them back, and holding theirs.
 //! - `transaction`: begin, read, write and commit.
-//! - `upkeep`: collection, scrubbing, repair and compaction.
+//! - `maintenance`: collection, scrubbing, repair and compaction.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod budget;
 mod calls;
 mod config;
 mod engine;
+mod maintenance;
 mod membership;
 mod node;
 mod outbox;
@@ -19,7 +20,6 @@ mod refusals;
 mod shards;
 mod status;
 mod transaction;
-mod upkeep;
 mod waiting;
 
 pub use config::{Config, LayoutPolicy};

@@ -17,8 +17,9 @@ use saltpan_proto::{Error, Result, SeriesId, ShardKey};
 use saltpan_runtime::{Counter, Host, Network, Shares};
 use tokio::sync::Notify;
 
-use crate::budget::Budget;
+use crate::budget::ByteSemaphore;
 use crate::config::Config;
+use crate::maintenance::garbage_candidates::GarbageCandidates;
 use crate::membership::aborts::Aborts;
 use crate::membership::ids::Ids;
 use crate::membership::lease::Lease;
@@ -35,9 +36,8 @@ use crate::shards::index_cache::IndexCache;
 use crate::shards::referrals::Referrals;
 use crate::shards::series_cache::SeriesCache;
 use crate::transaction::begin_queue::BeginQueue;
-use crate::transaction::deferred_lock::RecentArrays;
 use crate::transaction::map::MapCache;
-use crate::upkeep::unjudged::Unjudged;
+use crate::transaction::recent_arrays::RecentArrays;
 use crate::waiting::Waiting;
 
 /// How long a call waits for the directory. It outlasts a failover, and leaves time to answer
@@ -67,7 +67,7 @@ pub(crate) struct Node {
     pub cache: ShardCache,
     pub cache_policy: Mutex<CachePolicy>,
     /// Series that have arrived, and that the directory has not yet listed or called garbage.
-    pub unjudged: Unjudged,
+    pub garbage_candidates: GarbageCandidates,
     /// What each user has on this flash that is not committed.
     pub flash_shares: FlashShares,
     pub refusals: Refusals,
@@ -80,16 +80,16 @@ pub(crate) struct Node {
     /// Extents being filled or sent.
     pub outbox: Outbox,
     /// Bytes on their way here.
-    pub fetching: Budget,
+    pub fetching: ByteSemaphore,
     /// What is fetched for plans that are put together from many parts.
     pub assembling: Shares<Payer>,
     /// For work that is skipped if there is no room: compressing blocks before they have room in the
     /// outbox, and gathering the edges of tiles.
-    pub staging: Budget,
+    pub staging: ByteSemaphore,
     /// Bytes read from this flash for others.
-    pub serving: Budget,
+    pub serving: ByteSemaphore,
     /// Counts the threads that have an extent open for themselves.
-    pub thread_streams: Budget,
+    pub thread_streams: ByteSemaphore,
     /// Range lookups, which are too frequent to count by name.
     pub lookups: Counter,
 }
@@ -119,18 +119,18 @@ impl Node {
             inbox: Inbox::new(config.transfer_bytes()),
             cache_policy: Mutex::new(CachePolicy::new(config.memory_bytes)),
             cache: ShardCache::new(store.clone(), &config, host.metrics()),
-            unjudged: Unjudged::default(),
+            garbage_candidates: GarbageCandidates::default(),
             flash_shares: FlashShares::default(),
             programs: OnceLock::new(),
             written_by: Mutex::default(),
             refusals: Refusals::default(),
             damage_found: Notify::new(),
             outbox: Outbox::new(config.outbox_bytes()),
-            staging: Budget::new(3 * config.transfer_bytes()),
-            fetching: Budget::new(3 * config.transfer_bytes()),
+            staging: ByteSemaphore::new(3 * config.transfer_bytes()),
+            fetching: ByteSemaphore::new(3 * config.transfer_bytes()),
             assembling: Shares::new(2 * config.transfer_bytes()),
-            thread_streams: Budget::new(config.thread_streams()),
-            serving: Budget::new(config.transfer_bytes()),
+            thread_streams: ByteSemaphore::new(config.thread_streams()),
+            serving: ByteSemaphore::new(config.transfer_bytes()),
             lookups: host.metrics().counter("lookups"),
             config,
             host,

@@ -7,7 +7,7 @@ use saltpan_runtime::Shares;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::budget::{Budget, Reservation};
+use crate::budget::{ByteSemaphore, Reservation};
 use crate::calls::SMALL_BYTES;
 
 /// Small extents take next to no memory, but each takes a place in the queues of three disks.
@@ -18,9 +18,9 @@ const DRAIN_WITHIN: Duration = Duration::from_secs(1);
 const MIN_WINDOW: usize = 3;
 
 pub(crate) struct Outbox {
-    room: Budget,
+    room: ByteSemaphore,
     /// A little more, so that a small write need not queue behind large ones or behind repair.
-    small_room: Budget,
+    small_room: ByteSemaphore,
     /// Only one extent of each user waits for the budget itself. So a user with a thousand writers
     /// delays another user by one extent, not by a thousand.
     waiting: Shares<Payer>,
@@ -56,8 +56,8 @@ impl Outbox {
     pub fn new(bytes: u64) -> Self {
         let small_placings = Shares::new(SMALL_PLACINGS_PER_PAYER);
         Self {
-            room: Budget::new(bytes),
-            small_room: Budget::new(bytes / 32),
+            room: ByteSemaphore::new(bytes),
+            small_room: ByteSemaphore::new(bytes / 32),
             waiting: Shares::new(1),
             small_placings,
             pace: watch::Sender::new(Pace { in_flight: 0, window: usize::MAX }),

@@ -6,7 +6,9 @@ use std::ops::AddAssign;
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
-use crate::status::Counters;
+
+/// Named metrics of one node, from its start: `flash_read_bytes`, `data_sent_bytes` and so on.
+pub type Counters = BTreeMap<String, u64>;
 
 /// A job's name and a program's command are cut to this many characters.
 pub const MAX_LABEL_CHARS: usize = 48;

@@ -6,12 +6,10 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::NodeState;
+pub use crate::job::Counters;
 use crate::job::JobProcesses;
 use crate::share::{Limit, Payer};
 use crate::{NodeId, TxnId, Version};
-
-/// Named figures of one node, from its start: `flash_read_bytes`, `data_sent_bytes` and so on.
-pub type Counters = BTreeMap<String, u64>;
 
 /// The whole pool, as one node can see it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

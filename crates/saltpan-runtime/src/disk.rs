@@ -60,7 +60,7 @@ pub trait File: Send + Sync + 'static {
     async fn write_at(&self, offset: u64, parts: Vec<Bytes>) -> io::Result<()>;
     /// Makes finished writes durable. After an error, nothing written before it can be trusted.
     async fn sync(&self) -> io::Result<()>;
-    /// A few writes, each with its offset, and then a sync. A real disk does them in one errand.
+    /// A few writes, each with its offset, and then a sync. A real disk does them on one visit to its thread.
     async fn write_and_sync(&self, writes: Vec<(u64, Vec<Bytes>)>) -> io::Result<()> {
         for (offset, parts) in writes {
             self.write_at(offset, parts).await?;

@@ -63,7 +63,7 @@ class Summary:
             remedy = f"leave the file out, or the variable with `--drop {path}`"
             if is_stored and path in first.forms and path not in first.checksums:
                 remedy = (
-                    f"the stored {path!r} must grow too, so mend the file, or `saltpan rm` that"
+                    f"the stored {path!r} must grow too, so correct the file, or `saltpan rm` that"
                 )
             ours, theirs = self.codings.get(path), first.codings.get(path)
             if ours is None or theirs is None:

@@ -80,8 +80,8 @@ impl Agent {
                 open_writers: 0,
                 membership: self.control.last_membership().changed,
                 flash_latency: Duration::ZERO,
-                chores_wanted: 0,
-                chores_done: Vec::new(),
+                tasks_wanted: 0,
+                tasks_done: Vec::new(),
             };
             match self.control.heartbeat(heartbeat, Duration::from_secs(1)).await {
                 Ok(reply) if !reply.alive => return,

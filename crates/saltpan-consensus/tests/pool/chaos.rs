@@ -40,8 +40,8 @@ fn harm_disk(pool: &mut Pool, node: usize, old: &DiskImage) {
     pool.start(node);
 }
 
-async fn mend(pool: &mut Pool) {
-    pool.note(format_args!("mend"));
+async fn heal(pool: &mut Pool) {
+    pool.note(format_args!("heal"));
     pool.network.heal();
     for node in pool.all() {
         pool.network.set_conditions_at(&address(node), None);
@@ -70,7 +70,7 @@ async fn any_faults_on_sound_disks(world: World) -> Vec<String> {
             }
             sleep(pool.rng.millis(0..1500)).await;
         }
-        mend(&mut pool).await;
+        heal(&mut pool).await;
     }
     pool.ledger.lock().acknowledged.clone()
 }
@@ -111,7 +111,7 @@ fn hazard_2_two_nodes_suffer_anything_while_any_others_restart() {
                     }
                 }
             }
-            mend(&mut pool).await;
+            heal(&mut pool).await;
         }
     });
 }

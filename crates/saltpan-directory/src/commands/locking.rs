@@ -202,9 +202,9 @@ impl Directory {
         claim.is_some_and(|claim| self.locks.is_held(&claim, &StepBudget::of_steps(4096)))
     }
 
-    /// The users who have waiters that only [`Upkeep::ReviewWaiters`] will look at.
+    /// The users who have waiters that only [`Maintenance::ReviewWaiters`] will look at.
     ///
-    /// [`Upkeep::ReviewWaiters`]: saltpan_proto::directory::Upkeep::ReviewWaiters
+    /// [`Maintenance::ReviewWaiters`]: saltpan_proto::directory::Maintenance::ReviewWaiters
     pub fn users_awaiting_review(&self) -> impl Iterator<Item = u32> {
         self.locks.users_due()
     }

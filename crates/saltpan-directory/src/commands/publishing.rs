@@ -24,9 +24,9 @@ use crate::series::Reference;
 const MOVE_STEPS: u64 = PIECE_STEPS + 2 * RETIRE_STEPS;
 
 impl Directory {
-    /// The users who have batches that only [`Upkeep::FinishBatches`] will get on with.
+    /// The users who have batches that only [`Maintenance::FinishBatches`] will get on with.
     ///
-    /// [`Upkeep::FinishBatches`]: saltpan_proto::directory::Upkeep::FinishBatches
+    /// [`Maintenance::FinishBatches`]: saltpan_proto::directory::Maintenance::FinishBatches
     pub fn users_with_unfinished_batches(&self) -> impl Iterator<Item = u32> {
         self.batches.users_with_unfinished()
     }

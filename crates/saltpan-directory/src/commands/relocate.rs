@@ -1,4 +1,4 @@
-//! The results of chores: extents with other holders, and bytes in other series.
+//! The results of tasks: extents with other holders, and bytes in other series.
 
 use itertools::Itertools;
 use saltpan_proto::directory::Remap;

@@ -1,4 +1,4 @@
-//! The series that a commit or a chore brings: whether they are well formed and protected.
+//! The series that a commit or a task brings: whether they are well formed and protected.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! Which chores are out, and which have failed lately: one node at a time works on each thing.
+//! Which tasks are out, and which have failed lately: one node at a time works on each thing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,14 +7,14 @@ use saltpan_proto::{ArrayId, ExtentId, Incarnation, NodeId, Version};
 
 use crate::Directory;
 
-/// After this long a chore is taken to be lost. Should it finish after all, no harm is done.
+/// After this long a task is taken to be lost. Should it finish after all, no harm is done.
 const TIMEOUT: Duration = Duration::from_secs(15);
 const FIRST_BACK_OFF: Duration = Duration::from_millis(250);
 const MAX_BACK_OFF: Duration = Duration::from_secs(30);
 const MAX_OUT_PER_NODE: usize = 64;
 const MAX_FAILURES_KEPT: usize = 16_384;
 
-/// What a chore is for.
+/// What a task is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Target {
     /// Other holders for an extent and the rest of its step: repair, drain or rebalancing.
@@ -78,14 +78,14 @@ impl Assignments {
         self.last_number
     }
 
-    /// Ends a chore. `has_failed` is told its target, and the version at which it was given out.
+    /// Ends a task. `has_failed` is told its target, and the version at which it was given out.
     pub fn finish(
         &mut self,
         now: Duration,
-        chore: (NodeId, u64),
+        task: (NodeId, u64),
         has_failed: impl FnOnce(Target, Version) -> bool,
     ) {
-        let Some(Assignment { target, given_at, .. }) = self.out.remove(&chore) else { return };
+        let Some(Assignment { target, given_at, .. }) = self.out.remove(&task) else { return };
         self.workers.remove(&target);
         if has_failed(target, given_at) {
             self.back_off(now, target);
@@ -104,13 +104,13 @@ impl Assignments {
         self.failures.insert(target, (wait, now + wait));
     }
 
-    /// Takes back the chores that are overdue, or whose node has gone.
+    /// Takes back the tasks that are overdue, or whose node has gone.
     pub fn reclaim(&mut self, now: Duration, directory: &Directory) {
         let lost = self.out.iter().filter(|&(&(node, _), assignment)| {
             now >= assignment.deadline || !directory.nodes.is_alive(node, assignment.incarnation)
         });
-        for chore in lost.map(|(&chore, _)| chore).collect::<Vec<_>>() {
-            self.finish(now, chore, |_, _| true);
+        for task in lost.map(|(&task, _)| task).collect::<Vec<_>>() {
+            self.finish(now, task, |_, _| true);
         }
         self.failures.retain(|_, &mut (_, until)| now < until + MAX_BACK_OFF);
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use saltpan_proto::directory::{Chore, Rewrite};
+use saltpan_proto::directory::{Rewrite, Task};
 use saltpan_proto::{ArrayId, ExtentId, SeriesId, Source, Version};
 
 use super::assignments::Target;
@@ -93,16 +93,16 @@ pub(super) fn defragment(
     id: ArrayId,
     number: u64,
     budget: &StepBudget,
-) -> Option<Chore> {
+) -> Option<Task> {
     let array = directory.arrays.get(id)?;
     let live = &array.map.live;
     let all = live.mergeable_span(number, budget).map(|bytes| (bytes, Rewrite::All));
     let (bytes, rewrite) = all.or_else(|| Some((live.fragments_span(number)?, Rewrite::Runs)))?;
-    Some(Chore::Compact { array: id, bytes, scratch: array.spec.scratch, rewrite })
+    Some(Task::Compact { array: id, bytes, scratch: array.spec.scratch, rewrite })
 }
 
-/// A chore for the first readable bytes that still map to an extent.
-pub(super) fn evacuate(directory: &Directory, id: ExtentId, budget: &StepBudget) -> Option<Chore> {
+/// A task for the first readable bytes that still map to an extent.
+pub(super) fn evacuate(directory: &Directory, id: ExtentId, budget: &StepBudget) -> Option<Task> {
     let record = directory.series.get(id.series())?;
     let extent = (id.series(), record.series.get(id.number())?.bytes);
     record.uses.iter().find_map(|(array, span)| {
@@ -115,7 +115,7 @@ pub(super) fn evacuate(directory: &Directory, id: ExtentId, budget: &StepBudget)
                 (first_tiled_span(directory, array, span, &extent, budget)?, Rewrite::TilesIn(id))
             }
         };
-        Some(Chore::Compact { array: array.id, bytes, scratch: array.spec.scratch, rewrite })
+        Some(Task::Compact { array: array.id, bytes, scratch: array.spec.scratch, rewrite })
     })
 }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use saltpan_proto::directory::{Chore, NodeState};
+use saltpan_proto::directory::{NodeState, Task};
 use saltpan_proto::{NodeId, Version};
 
 use super::assignments::{Assignments, Target};
@@ -18,7 +18,7 @@ const QUIET: Duration = Duration::from_secs(2);
 /// and moved for the sake of balance after this long.
 const SETTLED: Duration = Duration::from_secs(10);
 const SURVEY_EVERY: Duration = Duration::from_millis(250);
-/// Compaction and rebalancing go only to a node with fewer chores than this.
+/// Compaction and rebalancing go only to a node with fewer tasks than this.
 const MAX_UNURGENT_PER_NODE: usize = 2;
 /// After this many steps of planning, compaction pauses for about ten times as long as they took.
 const LONG_PLAN_STEPS: u64 = 32 << 10;
@@ -132,18 +132,18 @@ impl Dispatcher {
         directory: &Directory,
         node: NodeId,
         wanted: u32,
-    ) -> Vec<(u64, Chore)> {
-        let mut chores = Vec::new();
+    ) -> Vec<(u64, Task)> {
+        let mut tasks = Vec::new();
         if directory.nodes.state(node) != Some(NodeState::Up) {
-            return chores;
+            return tasks;
         }
         let count = self.assignments.room_on(node).min(wanted as usize).min(self.repair.share());
-        while chores.len() < count
-            && let Some((target, chore)) = self.next(now, directory, node)
+        while tasks.len() < count
+            && let Some((target, task)) = self.next(now, directory, node)
         {
-            chores.push((self.assignments.assign(now, directory, target, node), chore));
+            tasks.push((self.assignments.assign(now, directory, target, node), task));
         }
-        chores
+        tasks
     }
 
     fn next(
@@ -151,7 +151,7 @@ impl Dispatcher {
         now: Duration,
         directory: &Directory,
         node: NodeId,
-    ) -> Option<(Target, Chore)> {
+    ) -> Option<(Target, Task)> {
         let repair = self.repair.next(now, directory, &self.assignments);
         if repair.is_some() || self.assignments.out_on(node) >= MAX_UNURGENT_PER_NODE {
             return repair;
@@ -162,14 +162,14 @@ impl Dispatcher {
         })
     }
 
-    fn next_compaction(&mut self, now: Duration, directory: &Directory) -> Option<(Target, Chore)> {
+    fn next_compaction(&mut self, now: Duration, directory: &Directory) -> Option<(Target, Task)> {
         // Planning runs on the leader's one thread, and among tiles it can take many steps.
         let budget = StepBudget::full(ANSWERING);
         let steps_before = budget.left();
         while now >= self.compaction.paused_until
             && let Some(target) = self.compaction.queue.pop_front()
         {
-            let chore = match target {
+            let task = match target {
                 _ if !self.assignments.is_open(now, target)
                     || !self.is_due(now, directory, target) =>
                 {
@@ -185,8 +185,8 @@ impl Dispatcher {
             if let steps @ LONG_PLAN_STEPS.. = steps_before - budget.left() {
                 self.compaction.paused_until = now + PAUSE_PER_STEP * steps as u32;
             }
-            match chore {
-                Some(chore) => return Some((target, chore)),
+            match task {
+                Some(task) => return Some((target, task)),
                 None => self.assignments.back_off(now, target),
             }
         }
@@ -194,7 +194,7 @@ impl Dispatcher {
     }
 }
 
-/// Whether what a target is about has changed for the better since its chore was given out.
+/// Whether what a target is about has changed for the better since its task was given out.
 fn has_progressed(directory: &Directory, target: Target, given_at: Version) -> bool {
     match target {
         Target::Move(id) => directory.series.extent(id).is_none_or(|(record, extent)| {

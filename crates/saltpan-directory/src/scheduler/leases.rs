@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use saltpan_proto::directory::{Heartbeat, Pin, Upkeep};
+use saltpan_proto::directory::{Heartbeat, Maintenance, Pin};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{Garbage, Incarnation, NodeId, Version};
 
@@ -79,8 +79,8 @@ impl Leases {
     }
 
     /// The leases and drains that should end.
-    pub fn poll(&mut self, now: Duration, directory: &Directory) -> Vec<Upkeep> {
-        let mut upkeep = Vec::new();
+    pub fn poll(&mut self, now: Duration, directory: &Directory) -> Vec<Maintenance> {
+        let mut maintenance = Vec::new();
         for (&node, record) in &directory.nodes.records {
             let (lease, incarnation) =
                 (self.leases.get(&node), directory.nodes.last_incarnation(node));
@@ -90,20 +90,20 @@ impl Leases {
             };
             let decision =
                 if lease.is_some_and(|lease| lease.is_unreachable || now >= lease.heard + LEASE) {
-                    Upkeep::Expire { node, incarnation }
+                    Maintenance::Expire { node, incarnation }
                 } else if directory.is_emptied(node)
                     && lease.is_none_or(|lease| lease.report.as_ref().is_some_and(is_idle))
                 {
-                    Upkeep::Drained { node, incarnation }
+                    Maintenance::Drained { node, incarnation }
                 } else {
                     continue;
                 };
             if self.quiet_until.get(&node).is_none_or(|&until| now >= until) {
                 self.quiet_until.insert(node, now + PROPOSE_AGAIN);
-                upkeep.push(decision);
+                maintenance.push(decision);
             }
         }
-        upkeep
+        maintenance
     }
 
     /// Every pin that has been reported, with its node and process.

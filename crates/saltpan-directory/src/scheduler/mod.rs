@@ -13,7 +13,7 @@ mod slow_disks;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use saltpan_proto::directory::{Heartbeat, HeartbeatReply, Upkeep};
+use saltpan_proto::directory::{Heartbeat, HeartbeatReply, Maintenance};
 use saltpan_proto::status::DirectoryStatus;
 use saltpan_proto::{ArrayId, NodeId, Version};
 
@@ -88,7 +88,7 @@ impl Scheduler {
         self.clock
     }
 
-    /// Renews a lease, takes in the node's report, and gives it garbage and chores.
+    /// Renews a lease, takes in the node's report, and gives it garbage and tasks.
     pub fn handle_heartbeat(
         &mut self,
         now: Duration,
@@ -96,7 +96,7 @@ impl Scheduler {
         heartbeat: Heartbeat,
     ) -> HeartbeatReply {
         let clock = self.advance(now, directory);
-        let Heartbeat { node, incarnation, chores_wanted, .. } = heartbeat;
+        let Heartbeat { node, incarnation, tasks_wanted, .. } = heartbeat;
         let (version, membership) = (directory.version(), directory.membership());
         let leased = directory.nodes.is_alive(node, incarnation);
         // What an earlier incarnation knew may have been undone by a rebuild.
@@ -110,15 +110,15 @@ impl Scheduler {
                 .then(|| directory.nodes.changes_since(known)),
             garbage: Vec::new(),
             slow_disks: Vec::new(),
-            chores: Vec::new(),
+            tasks: Vec::new(),
         };
         if leased {
             reply.slow_disks = self.slow_disks.handle_report(clock, node, heartbeat.flash_latency);
-            self.dispatcher.handle_done(clock, directory, node, &heartbeat.chores_done);
+            self.dispatcher.handle_done(clock, directory, node, &heartbeat.tasks_done);
             // Nobody is waiting for the answer to a heartbeat that has been overtaken.
             if self.leases.renew(clock, heartbeat) {
                 reply.garbage = self.leases.take_garbage(node);
-                reply.chores = self.dispatcher.hand_out(clock, directory, node, chores_wanted);
+                reply.tasks = self.dispatcher.hand_out(clock, directory, node, tasks_wanted);
             }
             reply.hurry = self.awaits_reports
                 || self.leases.has_garbage(node)
@@ -148,35 +148,36 @@ impl Scheduler {
     }
 
     /// What to log now. Call it every 50 ms. A proposal that is lost is made again.
-    pub fn poll(&mut self, now: Duration, directory: &Directory) -> Vec<Upkeep> {
+    pub fn poll(&mut self, now: Duration, directory: &Directory) -> Vec<Maintenance> {
         let clock = self.advance(now, directory);
-        let mut upkeep = self.leases.poll(clock, directory);
-        upkeep.extend(self.overtaking.poll(clock, &directory.locks));
+        let mut maintenance = self.leases.poll(clock, directory);
+        maintenance.extend(self.overtaking.poll(clock, &directory.locks));
         self.dispatcher.poll(clock, directory);
         self.awaits_reports = directory.arrays.awaits_horizon();
-        upkeep.extend(self.collection(clock, directory));
-        upkeep.extend(self.due_merges(clock, directory));
+        maintenance.extend(self.collection(clock, directory));
+        maintenance.extend(self.due_merges(clock, directory));
         if clock >= self.last_staging_scan + SCAN_STAGING_EVERY {
             self.last_staging_scan = clock;
             let lockfiles = directory.find_abandoned(&mut self.staging_cursor);
-            upkeep
-                .extend(lockfiles.into_iter().map(|lockfile| Upkeep::DeleteAbandoned { lockfile }));
+            maintenance.extend(
+                lockfiles.into_iter().map(|lockfile| Maintenance::DeleteAbandoned { lockfile }),
+            );
         }
         if clock >= self.last_tick + TICK_EVERY {
             self.last_tick = clock;
-            upkeep.push(Upkeep::Tick { elapsed_s: TICK_EVERY.as_secs() as u32 });
+            maintenance.push(Maintenance::Tick { elapsed_s: TICK_EVERY.as_secs() as u32 });
         }
-        upkeep
+        maintenance
     }
 
     /// The collection that waited for the last heartbeat's report, if any. It need not wait for
     /// [`Self::poll`] as well.
-    pub fn poll_collection(&mut self, now: Duration, directory: &Directory) -> Option<Upkeep> {
+    pub fn poll_collection(&mut self, now: Duration, directory: &Directory) -> Option<Maintenance> {
         let clock = self.advance(now, directory);
         self.awaits_reports.then(|| self.collection(clock, directory))?
     }
 
-    fn due_merges(&mut self, clock: Duration, directory: &Directory) -> Vec<Upkeep> {
+    fn due_merges(&mut self, clock: Duration, directory: &Directory) -> Vec<Maintenance> {
         self.merges.retain(|&array, _| directory.arrays.has_overlay(array));
         let due = directory.arrays.overlaid().filter(|array| {
             let fresh = (array.last_write, clock + MERGE_AFTER);
@@ -189,10 +190,10 @@ impl Scheduler {
             }
             is_due
         });
-        due.map(|array| Upkeep::MergeOverlay { array: array.id }).collect()
+        due.map(|array| Maintenance::MergeOverlay { array: array.id }).collect()
     }
 
-    fn collection(&mut self, clock: Duration, directory: &Directory) -> Option<Upkeep> {
+    fn collection(&mut self, clock: Duration, directory: &Directory) -> Option<Maintenance> {
         if clock < self.next_collect {
             return None;
         }
@@ -203,7 +204,7 @@ impl Scheduler {
         let (horizon, pins) = self.leases.needed_versions(directory)?;
         directory.arrays.would_collect(horizon, &pins).then(|| {
             self.next_collect = clock + pause.max(COLLECT_EVERY);
-            Upkeep::Collect { horizon, pins: pins.into_iter().collect() }
+            Maintenance::Collect { horizon, pins: pins.into_iter().collect() }
         })
     }
 

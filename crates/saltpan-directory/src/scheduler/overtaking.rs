@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use saltpan_proto::TxnId;
-use saltpan_proto::directory::Upkeep;
+use saltpan_proto::directory::Maintenance;
 
 use crate::budget::{LOCKING, StepBudget};
 use crate::locks::{Locks, Request, Ticket};
@@ -45,7 +45,7 @@ pub(super) struct Overtaking {
 }
 
 impl Overtaking {
-    pub fn poll(&mut self, now: Duration, locks: &Locks) -> Vec<Upkeep> {
+    pub fn poll(&mut self, now: Duration, locks: &Locks) -> Vec<Maintenance> {
         if now < self.next_look {
             return Vec::new();
         }
@@ -53,15 +53,15 @@ impl Overtaking {
         let waits = |&txn: &TxnId| locks.get(txn).is_some_and(|known| known.granted.is_none());
         self.passed.retain(|txn, _| waits(txn));
         self.unblocked.retain(|txn, _| waits(txn));
-        let (before, mut upkeep) = (std::mem::take(&mut self.cursors), Vec::new());
+        let (before, mut maintenance) = (std::mem::take(&mut self.cursors), Vec::new());
         for uid in locks.users_waiting() {
             let mut cursor = before.get(&uid).copied().unwrap_or_default();
             if now >= cursor.next_look {
-                cursor = self.look(now, locks, uid, cursor.next_waiter, &mut upkeep);
+                cursor = self.look(now, locks, uid, cursor.next_waiter, &mut maintenance);
             }
             self.cursors.insert(uid, cursor);
         }
-        upkeep
+        maintenance
     }
 
     /// A look that goes far past its steps, for one costly waiter, is made up for by a pause.
@@ -71,7 +71,7 @@ impl Overtaking {
         locks: &Locks,
         uid: u32,
         first: Ticket,
-        upkeep: &mut Vec<Upkeep>,
+        maintenance: &mut Vec<Maintenance>,
     ) -> Cursor {
         let (mut waiters, mut steps) = (locks.waiters_from(uid, first), 0);
         while steps < STEPS_PER_LOOK
@@ -80,7 +80,7 @@ impl Overtaking {
             let budget = StepBudget::full(LOCKING);
             let before = budget.left();
             if self.is_due(now, locks, waiter, &budget) {
-                upkeep.push(Upkeep::Overtake { txn: waiter.asked.txn });
+                maintenance.push(Maintenance::Overtake { txn: waiter.asked.txn });
                 steps += OVERTAKE_STEPS;
             }
             steps += 8 + before - budget.left();

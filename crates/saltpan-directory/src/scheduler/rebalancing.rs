@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use saltpan_proto::directory::Chore;
+use saltpan_proto::directory::Task;
 use saltpan_proto::{Extent, ExtentId, HolderSet, NodeId, Version};
 
 use super::assignments::{Assignments, Target};
@@ -99,7 +99,7 @@ impl Rebalancing {
         assignments: &Assignments,
         node: NodeId,
         settled: Version,
-    ) -> Option<(Target, Chore)> {
+    ) -> Option<(Target, Task)> {
         if fill(directory, node, MIN_SHORTFALL_BYTES) > self.pool_fill * FAIR_SHARE
             || self.resting_until.get(&node).is_some_and(|&until| now < until)
         {
@@ -141,8 +141,8 @@ impl Rebalancing {
                 if let Some(&id) = ids.first() {
                     self.moves.insert(id, Move { extents: ids, from: source, to: node, bytes });
                     let (vacate, prefer) = (Some(source), Some(node));
-                    let chore = Chore::Reprotect { extents, vacate, prefer, scratch: false };
-                    return Some((Target::Move(id), chore));
+                    let task = Task::Reprotect { extents, vacate, prefer, scratch: false };
+                    return Some((Target::Move(id), task));
                 }
             }
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use saltpan_proto::directory::Chore;
+use saltpan_proto::directory::Task;
 use saltpan_proto::{ExtentId, HolderSet, NodeId, Version};
 
 use super::assignments::{Assignments, Target};
@@ -110,7 +110,7 @@ impl Repair {
         now: Duration,
         directory: &Directory,
         assignments: &Assignments,
-    ) -> Option<(Target, Chore)> {
+    ) -> Option<(Target, Task)> {
         while let Some(id) = self.queue.pop_front() {
             if assignments.is_open(now, Target::Move(id))
                 && let Some(vacate) = self.due(now, directory, id)
@@ -119,7 +119,7 @@ impl Repair {
                 let (extents, scratch) = (record.step_from(id.number()).collect(), record.scratch);
                 return Some((
                     Target::Move(id),
-                    Chore::Reprotect { extents, scratch, vacate, prefer: None },
+                    Task::Reprotect { extents, scratch, vacate, prefer: None },
                 ));
             }
         }

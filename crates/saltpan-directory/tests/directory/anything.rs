@@ -82,15 +82,15 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
         Command::Close { txn },
         Command::Relocate { txn: repair, extents: vec![moved], incarnations: pool.incarnations() },
         pool.remap(array, pool.version(), &[piece(5..50, &extent, 0)]).0,
-        Command::Upkeep(Upkeep::Expire { node, incarnation: pool.incarnation(node.0) }),
-        Command::Upkeep(Upkeep::Collect {
+        Command::Maintenance(Maintenance::Expire { node, incarnation: pool.incarnation(node.0) }),
+        Command::Maintenance(Maintenance::Collect {
             horizon: Version(30),
             pins: vec![Pin { array, version, uid: 1 }],
         }),
-        Command::Upkeep(Upkeep::Overtake { txn: waiter }),
-        Command::Upkeep(Upkeep::ReviewWaiters { uid: 1 }),
-        Command::Upkeep(Upkeep::Tick { elapsed_s: 100 }),
-        Command::Upkeep(Upkeep::DeleteAbandoned { lockfile: ".staging/a".into() }),
+        Command::Maintenance(Maintenance::Overtake { txn: waiter }),
+        Command::Maintenance(Maintenance::ReviewWaiters { uid: 1 }),
+        Command::Maintenance(Maintenance::Tick { elapsed_s: 100 }),
+        Command::Maintenance(Maintenance::DeleteAbandoned { lockfile: ".staging/a".into() }),
     ];
     for change in catalog_changes(array, pool.version()) {
         commands.push(Command::Catalog {

@@ -9,7 +9,7 @@ use saltpan_proto::*;
 use crate::pool::*;
 
 const PIECES: u64 = 10_000;
-const FINISH: Command = Command::Upkeep(Upkeep::FinishBatches { uid: 1 });
+const FINISH: Command = Command::Maintenance(Maintenance::FinishBatches { uid: 1 });
 
 /// Two arrays that one extent each fills, and a batch that is in the middle of replacing both.
 fn half_published() -> (Pool, [ArrayId; 2], TxnId) {
@@ -44,8 +44,8 @@ fn readers_notice_nothing_until_the_last_entry_whatever_is_collected_meanwhile()
     let (since, mut entries) = (pool.version(), 0);
     while seen(&pool, arrays, None) == [1, 1] {
         assert!(!pool.changed(arrays[0], 0..PIECES, since));
-        let collect = Upkeep::Collect { horizon: pool.version(), pins: Vec::new() };
-        pool.log(Command::Upkeep(collect)).expect("it cannot fail");
+        let collect = Maintenance::Collect { horizon: pool.version(), pins: Vec::new() };
+        pool.log(Command::Maintenance(collect)).expect("it cannot fail");
         assert_eq!(pool.garbage, []);
         pool.restore();
         pool.log(FINISH).expect("it cannot fail");
@@ -65,8 +65,8 @@ fn readers_notice_nothing_until_the_last_entry_whatever_is_collected_meanwhile()
 #[test]
 fn a_batch_that_has_begun_to_be_published_commits_though_its_node_is_lost() {
     let (mut pool, arrays, batch) = half_published();
-    let expire = Upkeep::Expire { node: batch.node, incarnation: batch.incarnation };
-    pool.log(Command::Upkeep(expire)).expect("it cannot fail");
+    let expire = Maintenance::Expire { node: batch.node, incarnation: batch.incarnation };
+    pool.log(Command::Maintenance(expire)).expect("it cannot fail");
     assert_eq!(pool.must(Command::Refuse { txn: batch }), Applied::Outcome(Outcome::Committed));
     assert_eq!(seen(&pool, arrays, None), [PIECES as usize + 1; 2]);
     assert_eq!(pool.status().locks, []);

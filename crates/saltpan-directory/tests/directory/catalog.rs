@@ -149,8 +149,8 @@ fn a_full_map_alone_stops_no_create() {
 fn a_resumable_import_is_deleted_a_day_after_its_last_write_unless_it_is_locked() {
     let mut pool = Pool::new(3);
     let delete_at = |pool: &mut Pool, hours: u64| {
-        pool.must(Command::Upkeep(Upkeep::SetDate { unix_s: hours * 3600 }));
-        pool.must(Command::Upkeep(Upkeep::DeleteAbandoned {
+        pool.must(Command::Maintenance(Maintenance::SetDate { unix_s: hours * 3600 }));
+        pool.must(Command::Maintenance(Maintenance::DeleteAbandoned {
             lockfile: ".staging/import-a".into(),
         }));
         pool.directory.query(&Query::Array { name: ".staging/import-a/new/v".into() }).is_err()

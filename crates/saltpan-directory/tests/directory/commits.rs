@@ -51,7 +51,7 @@ fn hazard_4_a_holder_must_serve_in_the_incarnation_that_acknowledged() {
         |pool| pool.start(3),
         |pool| {
             pool.drain(3).expect("there is room");
-            pool.must(Command::Upkeep(Upkeep::Drained {
+            pool.must(Command::Maintenance(Maintenance::Drained {
                 node: NodeId(3),
                 incarnation: pool.incarnation(3),
             }));
@@ -158,7 +158,7 @@ fn hazard_6_an_outcome_lasts_two_days_and_then_is_an_error() {
             pool.start(0);
         }
         for hour in 1..=100 {
-            pool.must(Command::Upkeep(Upkeep::Tick { elapsed_s: 3600 }));
+            pool.must(Command::Maintenance(Maintenance::Tick { elapsed_s: 3600 }));
             match pool.apply(Command::Refuse { txn }) {
                 Ok(Applied::Outcome(Outcome::Committed)) => assert!(hour < 100),
                 Err(Error::NotFound(_)) => assert!(hour > 48),

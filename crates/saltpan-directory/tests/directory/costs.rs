@@ -81,7 +81,7 @@ fn waiters_that_one_entry_has_no_steps_for_are_granted_by_later_ones() {
     pool.log(Command::Close { txn: holder }).unwrap();
     assert!(pool.holds(waiters[0]) && !pool.holds(waiters[7999]));
     pool.restore();
-    pool.must(Command::Upkeep(Upkeep::Tick { elapsed_s: 1 }));
+    pool.must(Command::Maintenance(Maintenance::Tick { elapsed_s: 1 }));
     assert!(waiters.iter().all(|&txn| pool.holds(txn)));
 }
 
@@ -200,7 +200,7 @@ proptest! {
         for (kind, index, allowance, thread) in steps {
             let command = match kind {
                 0 if !held.is_empty() => Command::Close { txn: held.remove(0).0 },
-                1 => Command::Upkeep(Upkeep::ReviewWaiters { uid: 1 }),
+                1 => Command::Maintenance(Maintenance::ReviewWaiters { uid: 1 }),
                 2 => {
                     let mut append = pool.append_record(array, 36);
                     append.writes[0].appended_rows = Some(1);
@@ -226,7 +226,7 @@ proptest! {
                 held.push((txn, bytes));
             }
         }
-        pool.must(Command::Upkeep(Upkeep::Tick { elapsed_s: 1 }));
+        pool.must(Command::Maintenance(Maintenance::Tick { elapsed_s: 1 }));
         while let Some(holder) = pool.status().locks.iter().find(|lock| lock.held) {
             pool.close(holder.txn);
         }

@@ -1,4 +1,4 @@
-//! A scheduler on a made-up clock, and nodes that beat every 100 ms and do their chores at once.
+//! A scheduler on a made-up clock, and nodes that beat every 100 ms and do their tasks at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,12 +14,12 @@ pub struct Leader {
     pub scheduler: Scheduler,
     pub now: Duration,
     pub silent: BTreeSet<u32>,
-    /// Whether chores are done, or given up.
+    /// Whether tasks are done, or given up.
     pub working: bool,
     pub pins: Vec<(u32, Pin)>,
     pub open_writers: u32,
-    pub log: Vec<Upkeep>,
-    pub chores: Vec<(u32, Chore)>,
+    pub log: Vec<Maintenance>,
+    pub tasks: Vec<(u32, Task)>,
     pub deleted: Vec<(NodeId, Garbage)>,
     done: BTreeMap<u32, Vec<u64>>,
     beats: u64,
@@ -37,7 +37,7 @@ impl Leader {
             pins: Vec::new(),
             open_writers: 0,
             log: Vec::new(),
-            chores: Vec::new(),
+            tasks: Vec::new(),
             deleted: Vec::new(),
             done: BTreeMap::new(),
             beats: 0,
@@ -61,8 +61,8 @@ impl Leader {
             open_writers: self.open_writers,
             membership: self.pool.directory.membership().changed,
             flash_latency: Duration::ZERO,
-            chores_wanted: 2,
-            chores_done: self.done.remove(&node).unwrap_or_default(),
+            tasks_wanted: 2,
+            tasks_done: self.done.remove(&node).unwrap_or_default(),
         }
     }
 
@@ -71,9 +71,9 @@ impl Leader {
     }
 
     pub fn poll(&mut self) {
-        for upkeep in self.scheduler.poll(self.now, &self.pool.directory) {
-            self.log.push(upkeep.clone());
-            self.pool.must(Command::Upkeep(upkeep));
+        for maintenance in self.scheduler.poll(self.now, &self.pool.directory) {
+            self.log.push(maintenance.clone());
+            self.pool.must(Command::Maintenance(maintenance));
         }
         let effects = Effects { garbage: std::mem::take(&mut self.pool.garbage), changed: vec![] };
         self.scheduler.handle_applied(self.now, &self.pool.directory, &effects);
@@ -92,28 +92,28 @@ impl Leader {
                 let heartbeat = self.heartbeat(node);
                 let reply = self.send(heartbeat);
                 self.deleted.extend(reply.garbage.into_iter().map(|key| (id, key)));
-                for (number, chore) in reply.chores {
-                    self.chores.push((node, chore.clone()));
+                for (number, task) in reply.tasks {
+                    self.tasks.push((node, task.clone()));
                     self.done.entry(node).or_default().push(number);
                     if self.working {
-                        self.work(node, chore);
+                        self.work(node, task);
                     }
                 }
             }
         }
     }
 
-    fn work(&mut self, node: u32, chore: Chore) {
+    fn work(&mut self, node: u32, task: Task) {
         let pool = &mut self.pool;
-        match chore {
-            Chore::Compact { array, bytes, .. } => {
+        match task {
+            Task::Compact { array, bytes, .. } => {
                 let pieces =
                     pool.map(array, pool.version(), bytes.clone()).expect("it is the newest");
                 pool.begin(array, crate::pool::index(bytes), None).expect("no byte is lost");
                 let (remap, _) = pool.remap(array, pool.version(), &pieces);
                 pool.must(remap);
             }
-            Chore::Reprotect { mut extents, vacate, prefer, scratch } => {
+            Task::Reprotect { mut extents, vacate, prefer, scratch } => {
                 let (txn, incarnations) = (pool.txn(node), pool.incarnations());
                 let stays = |id: NodeId| pool.state(id.0) == NodeState::Up && Some(id) != vacate;
                 for extent in &mut extents {

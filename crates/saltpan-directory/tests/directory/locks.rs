@@ -176,6 +176,8 @@ fn hazard_12_overtaking_does_not_starve_the_waiter() {
             }
         }
     }
-    assert!(leader.log.iter().any(|upkeep| matches!(upkeep, Upkeep::Overtake { .. })));
+    assert!(
+        leader.log.iter().any(|maintenance| matches!(maintenance, Maintenance::Overtake { .. }))
+    );
     assert!(leader.pool.holds(stranger));
 }

@@ -3,7 +3,6 @@
 mod anything;
 mod batches;
 mod catalog;
-mod chores;
 mod commits;
 mod costs;
 mod leader;
@@ -15,4 +14,5 @@ mod overlays;
 mod pool;
 mod series;
 mod shares;
+mod tasks;
 mod tiles;

@@ -114,7 +114,7 @@ impl Model {
         self.horizon = horizon;
         let pins =
             self.pins.iter().map(|&version| Pin { array: self.array, version, uid: 1 }).collect();
-        self.pool.must(Command::Upkeep(Upkeep::Collect { horizon, pins }));
+        self.pool.must(Command::Maintenance(Maintenance::Collect { horizon, pins }));
         let needed = (horizon.0..=self.pool.version().0).map(Version).chain(self.pins.clone());
         let needed: BTreeSet<_> =
             needed.flat_map(|version| self.at(version)).flatten().map(|&(id, _)| id).collect();
@@ -248,9 +248,9 @@ fn hazard_3_a_long_reader_holds_its_own_version_and_a_late_pin_gets_an_error() {
     let array = pool.create(spec("a", &[100]));
     let versions: Vec<_> = (0..30).map(|_| (pool.write(array, 0..100), pool.version()).1).collect();
     let pin = |sweep: usize| Pin { array, version: versions[sweep], uid: 1 };
-    let delayed = Upkeep::Collect { horizon: versions[1], pins: vec![] };
+    let delayed = Maintenance::Collect { horizon: versions[1], pins: vec![] };
     pool.collect(&[pin(3)]);
-    pool.must(Command::Upkeep(delayed));
+    pool.must(Command::Maintenance(delayed));
     pool.collect(&[pin(3), pin(9)]);
     assert_eq!(pool.status().extents, 2);
     assert_eq!(pool.map(array, versions[3], 0..100).unwrap().len(), 1);

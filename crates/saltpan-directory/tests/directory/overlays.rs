@@ -124,7 +124,7 @@ proptest! {
                     }
                 }
                 15 => is_tile = !is_tile,
-                16 => drop(pool.must(Command::Upkeep(Upkeep::MergeOverlay { array }))),
+                16 => drop(pool.must(Command::Maintenance(Maintenance::MergeOverlay { array }))),
                 17 | 18 => drop(pins.insert(pool.version(), now.clone())),
                 19 => drop(pins.pop_first()),
                 20 => for (&version, then) in &pins {
@@ -153,7 +153,7 @@ proptest! {
                 }
             }
         }
-        pool.must(Command::Upkeep(Upkeep::MergeOverlay { array }));
+        pool.must(Command::Maintenance(Maintenance::MergeOverlay { array }));
         (0..3).for_each(|_| pool.collect(&[]));
         let needed: BTreeSet<_> = now.iter().flatten().map(|it| it.0).collect();
         prop_assert_eq!(pool.status().extents, needed.len() as u64);

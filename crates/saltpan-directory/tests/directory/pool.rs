@@ -89,14 +89,16 @@ impl Pool {
         }
         self.finish_batches();
         while let Some(uid) = { self.directory.users_awaiting_review().next() } {
-            self.log(Command::Upkeep(Upkeep::ReviewWaiters { uid })).expect("it cannot fail");
+            self.log(Command::Maintenance(Maintenance::ReviewWaiters { uid }))
+                .expect("it cannot fail");
         }
         applied
     }
 
     fn finish_batches(&mut self) {
         while let Some(uid) = { self.directory.users_with_unfinished_batches().next() } {
-            self.log(Command::Upkeep(Upkeep::FinishBatches { uid })).expect("it cannot fail");
+            self.log(Command::Maintenance(Maintenance::FinishBatches { uid }))
+                .expect("it cannot fail");
         }
     }
 
@@ -159,7 +161,7 @@ impl Pool {
     }
 
     pub fn expire(&mut self, node: u32) {
-        self.must(Command::Upkeep(Upkeep::Expire {
+        self.must(Command::Maintenance(Maintenance::Expire {
             node: NodeId(node),
             incarnation: self.incarnation(node),
         }));
@@ -398,7 +400,10 @@ impl Pool {
     }
 
     pub fn collect(&mut self, pins: &[Pin]) {
-        self.must(Command::Upkeep(Upkeep::Collect { horizon: self.version(), pins: pins.into() }));
+        self.must(Command::Maintenance(Maintenance::Collect {
+            horizon: self.version(),
+            pins: pins.into(),
+        }));
     }
 
     pub fn begin(&self, array: ArrayId, index: Index, at: Option<Version>) -> Result<Begun> {

@@ -112,8 +112,8 @@ fn a_lost_node_is_repaired_in_steps_on_many_nodes() {
     leader.kill(3);
     assert_eq!(leader.pool.status().under_protected_bytes, 500 * 6 * MIB);
     leader.run_ms(11_000);
-    assert_eq!((leader.pool.status().under_protected_bytes, leader.chores.len()), (0, 8));
-    assert!(leader.chores.iter().map(|(node, _)| node).collect::<BTreeSet<_>>().len() >= 4);
+    assert_eq!((leader.pool.status().under_protected_bytes, leader.tasks.len()), (0, 8));
+    assert!(leader.tasks.iter().map(|(node, _)| node).collect::<BTreeSet<_>>().len() >= 4);
     assert_eq!(leader.pool.series(id).sets().len(), 8);
     let held_bytes = leader.pool.status().held_bytes;
     assert_eq!([3, 7, 8].map(|node| held_bytes[&NodeId(node)]), [0, 500 * MIB, 500 * MIB]);
@@ -171,8 +171,8 @@ fn only_the_mostly_dead_extent_of_a_series_is_rewritten() {
     pool.write(array, 61 * MIB..65 * MIB);
     let mut leader = Leader::new(pool);
     leader.run_ms(30_000);
-    let rewritten = leader.chores.iter().map(|(_, chore)| match chore {
-        Chore::Compact { bytes, .. } => bytes.start / MIB..bytes.end / MIB,
+    let rewritten = leader.tasks.iter().map(|(_, task)| match task {
+        Task::Compact { bytes, .. } => bytes.start / MIB..bytes.end / MIB,
         other => panic!("{other:?}"),
     });
     assert_eq!(rewritten.collect::<Vec<_>>(), [60..61, 65..66]);

@@ -293,11 +293,11 @@ fn thousands_of_columns_come_in_several_answers_and_are_merged_once_they_leave_n
     let mut leader = Leader::new(pool);
     leader.working = false;
     leader.run_ms(5000);
-    assert_eq!(leader.chores, []);
+    assert_eq!(leader.tasks, []);
     write_column(&mut leader.pool, 0);
     leader.run_ms(60_000);
-    let all = Chore::Compact { array, scratch: false, bytes: 0..50_000, rewrite: Rewrite::All };
-    assert_eq!(leader.chores[0].1, all);
+    let all = Task::Compact { array, scratch: false, bytes: 0..50_000, rewrite: Rewrite::All };
+    assert_eq!(leader.tasks[0].1, all);
 }
 
 /// Stages a part for each of `side` x `side` tiles, which together leave a margin, but for `skipped`.
@@ -344,7 +344,7 @@ fn a_batch_with_too_many_cuts_for_one_entry_is_paced_and_may_still_be_refused() 
         let before = read(&pool, array, pool.version(), all.clone()).unwrap();
         let batch = stage_tiles(&mut pool, array, 12, |number| number % 5 == 0);
         assert_eq!(pool.log(Command::Publish { txn: batch }), Ok(Applied::Busy));
-        pool.log(Command::Upkeep(Upkeep::FinishBatches { uid: 1 })).unwrap();
+        pool.log(Command::Maintenance(Maintenance::FinishBatches { uid: 1 })).unwrap();
         pool.restore();
         assert!(read(&pool, array, pool.version(), all.clone()).unwrap() == before);
         let end = if is_refused {

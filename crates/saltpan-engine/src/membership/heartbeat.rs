@@ -11,8 +11,8 @@ use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
 use crate::calls::{Backoff, unexpected};
+use crate::maintenance::{self, TaskRunner};
 use crate::node::Node;
-use crate::upkeep::{self, Chores};
 
 const INTERVAL: Duration = Duration::from_millis(400);
 const HURRIED: Duration = Duration::from_millis(30);
@@ -80,7 +80,7 @@ pub(crate) async fn refresh_membership(node: &Node) -> Result<()> {
 /// A node cannot know that its disk is current, so it says what it lacks before it counts as a copy.
 /// Never returns.
 async fn enter_service(node: &Arc<Node>, incarnation: Incarnation) {
-    retry(|| upkeep::audit(node, Freshness::Newest)).await;
+    retry(|| maintenance::audit(node, Freshness::Newest)).await;
     retry(|| node.submit(Command::Ready { node: node.config.node, incarnation })).await;
     retry(|| refresh_membership(node)).await;
     node.lease.set_incarnation(Some(incarnation));
@@ -89,11 +89,11 @@ async fn enter_service(node: &Arc<Node>, incarnation: Incarnation) {
 }
 
 async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
-    let chores = Chores::new(node.clone());
+    let tasks = TaskRunner::new(node.clone());
     let mut backoff = Backoff::new();
     for sequence in 1.. {
         let (horizon, pins) = node.pins.report();
-        let chores_done = chores.done();
+        let tasks_done = tasks.done();
         let heartbeat = Heartbeat {
             node: node.config.node,
             incarnation,
@@ -103,8 +103,8 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             open_writers: node.lease.open_writers.load(Ordering::Relaxed),
             membership: node.roster.membership().changed,
             flash_latency: node.store.latency(),
-            chores_wanted: chores.wanted(),
-            chores_done: chores_done.clone(),
+            tasks_wanted: tasks.wanted(),
+            tasks_done: tasks_done.clone(),
         };
         let Ok(reply) = node.control.heartbeat(heartbeat, ANSWER_WITHIN).await else {
             backoff.wait().await;
@@ -122,9 +122,9 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             node.roster.slow_disks.update(reply.slow_disks, node.host.now());
         }
         publish_flash_health(node);
-        upkeep::delete_in_background(node, reply.garbage);
-        chores.forget(&chores_done);
-        chores.start(reply.chores);
+        maintenance::delete_in_background(node, reply.garbage);
+        tasks.forget(&tasks_done);
+        tasks.start(reply.tasks);
 
         let expects_garbage = node.lease.expects_garbage(node.host.now());
         let wanted = if reply.hurry && expects_garbage { COLLECTING } else { HURRIED };

@@ -20,7 +20,7 @@ use crate::node::{DIRECTORY_TIMEOUT, Node};
 pub(crate) struct Job {
     node: Arc<Node>,
     id: TxnId,
-    /// Absent for a chore.
+    /// Absent for a task.
     uid: Option<u32>,
     /// Set if it may hold locks.
     owner: Option<LockOwner>,
@@ -59,7 +59,7 @@ impl Job {
         Self::start(node, Some(user.uid)).await
     }
 
-    pub async fn start_chore(node: &Arc<Node>) -> Result<Self> {
+    pub async fn start_task(node: &Arc<Node>) -> Result<Self> {
         Self::start(node, None).await
     }
 
@@ -80,7 +80,7 @@ impl Job {
         })
     }
 
-    /// Sends a chore's one record. If that fails, the chore is handed out again.
+    /// Sends a task's one record. If that fails, the task is handed out again.
     pub async fn publish(&self, record: Command) -> Result<()> {
         match self.node.submit(record).await? {
             Applied::Committed(_) => {

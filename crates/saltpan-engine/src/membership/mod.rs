@@ -12,4 +12,4 @@ mod slow_disks;
 pub(crate) use heartbeat::{keep_lease, refresh_membership};
 pub(crate) use ids::Issued;
 pub(crate) use job::Job;
-pub(crate) use pins::{Floor, Pinned};
+pub(crate) use pins::{LowWatermark, Pinned};

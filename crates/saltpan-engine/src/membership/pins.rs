@@ -1,7 +1,7 @@
 //! Which versions this node may still read. Heartbeats report them; nothing else keeps an old
 //! version from being collected.
 //!
-//! A begin does not know its version until the directory answers. So it first takes a *floor*,
+//! A begin does not know its version until the directory answers. So it first takes a *low watermark*,
 //! which holds every version from the newest known one on, and swaps that for a pin afterwards.
 
 use std::collections::BTreeMap;
@@ -17,7 +17,7 @@ pub(crate) struct Pins(Arc<Mutex<Table>>);
 #[derive(Default)]
 struct Table {
     newest_known: Version,
-    floors: Counted<Version>,
+    low_watermarks: Counted<Version>,
     pins: Counted<(Pin, u32)>,
 }
 
@@ -32,14 +32,14 @@ impl Pins {
         self.0.lock().newest_known
     }
 
-    pub fn floor(&self) -> Floor {
+    pub fn low_watermark(&self) -> LowWatermark {
         let mut table = self.0.lock();
         let version = table.newest_known;
-        table.floors.add(version);
-        Floor { pins: self.clone(), version }
+        table.low_watermarks.add(version);
+        LowWatermark { pins: self.clone(), version }
     }
 
-    /// Pins versions for a process. The caller holds a floor at or below them.
+    /// Pins versions for a process. The caller holds a low watermark at or below them.
     pub fn pin(&self, pins: impl IntoIterator<Item = Pin>, pid: u32) -> Pinned {
         let held: Vec<_> = pins.into_iter().map(|pin| (pin, pid)).collect();
         let mut table = self.0.lock();
@@ -50,7 +50,7 @@ impl Pins {
     /// The horizon, and the pins that reach behind it. Later ones are safe without being named.
     pub fn report(&self) -> (Version, Vec<(Pin, u32)>) {
         let table = self.0.lock();
-        let horizon = table.floors.0.keys().next().copied().unwrap_or(table.newest_known);
+        let horizon = table.low_watermarks.0.keys().next().copied().unwrap_or(table.newest_known);
         let mut pins: Vec<_> =
             table.pins.0.keys().filter(|(pin, _)| pin.version < horizon).copied().collect();
         pins.dedup_by_key(|(pin, _)| *pin);
@@ -59,14 +59,14 @@ impl Pins {
 }
 
 /// Holds every version from `version` on, until it is dropped.
-pub(crate) struct Floor {
+pub(crate) struct LowWatermark {
     pins: Pins,
     pub version: Version,
 }
 
-impl Drop for Floor {
+impl Drop for LowWatermark {
     fn drop(&mut self) {
-        self.pins.0.lock().floors.remove(&self.version);
+        self.pins.0.lock().low_watermarks.remove(&self.version);
     }
 }
 
@@ -114,13 +114,13 @@ mod tests {
     fn hazard_3_a_begin_in_flight_holds_the_horizon_until_it_has_its_pin() {
         let pins = Pins::default();
         pins.observe(Version(5));
-        let floor = pins.floor();
+        let low_watermark = pins.low_watermark();
         pins.observe(Version(9));
         assert_eq!(pins.report(), (Version(5), vec![]));
 
         let pin = Pin { array: ArrayId(1), version: Version(7), uid: 0 };
         let pinned = pins.pin([pin], 42);
-        drop(floor);
+        drop(low_watermark);
         assert_eq!(pins.report(), (Version(9), vec![(pin, 42)]));
 
         drop(pinned);

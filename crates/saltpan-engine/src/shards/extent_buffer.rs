@@ -206,9 +206,9 @@ mod tests {
     }
 
     fn filled_with(stored_bytes: usize, block: &[u8]) -> Stored {
-        let mut filling = filling(stored_bytes);
-        while !filling.append(block).is_empty() {}
-        filling.finish()
+        let mut buffer = filling(stored_bytes);
+        while !buffer.append(block).is_empty() {}
+        buffer.finish()
     }
 
     #[test]
@@ -239,11 +239,11 @@ mod tests {
             part_bytes in 1usize..100_000,
             (from, to) in any::<(usize, usize)>(),
         ) {
-            let (mut filling, mut taken) = (filling(capacity), Vec::new());
+            let (mut buffer, mut taken) = (filling(capacity), Vec::new());
             for (len, noise_bits) in writes {
                 let bytes = field(len, noise_bits);
-                let block = compressor().compress(&bytes).and_then(|block| filling.append_block(&block));
-                let place = block.unwrap_or_else(|| filling.append(&bytes));
+                let block = compressor().compress(&bytes).and_then(|block| buffer.append_block(&block));
+                let place = block.unwrap_or_else(|| buffer.append(&bytes));
                 prop_assert!(place.start as usize >= taken.len());
                 taken.resize(place.start as usize, 0);
                 taken.extend_from_slice(&bytes[..place.count()]);
@@ -251,8 +251,8 @@ mod tests {
             let from = from % taken.len();
             let part = from..from + 1 + to % (taken.len() - from);
             let wanted = part.start as u64..part.end as u64;
-            prop_assert!(filling.read(wanted.clone()).into_bytes().unwrap() == taken[part.clone()]);
-            let stored = filling.finish();
+            prop_assert!(buffer.read(wanted.clone()).into_bytes().unwrap() == taken[part.clone()]);
+            let stored = buffer.finish();
             prop_assert!(stored.bytes.len() <= capacity);
             prop_assert!(stored.read(wanted.clone()).into_bytes().unwrap() == taken[part.clone()]);
 

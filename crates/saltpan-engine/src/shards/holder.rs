@@ -88,7 +88,7 @@ async fn put(
     admitted.keep();
     let flash_time = node.host.now() - started;
     node.count("shard_store_us", flash_time.as_micros() as u64);
-    node.unjudged.add([key], node.host.now());
+    node.garbage_candidates.add([key], node.host.now());
     if bytes > SMALL_BYTES {
         node.cache_policy.lock().handle_flash_write(flash_time);
         node.lease.expect_garbage(node.host.now());

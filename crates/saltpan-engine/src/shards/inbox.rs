@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::budget::{Budget, Reservation};
+use crate::budget::{ByteSemaphore, Reservation};
 
 /// An offer is answered at least this often, so that its sender can tell a queue from a hang.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
@@ -17,7 +17,7 @@ const CREDIT_LASTS: Duration = Duration::from_secs(2);
 const STALLED_AFTER: Duration = Duration::from_secs(5);
 
 pub(crate) struct Inbox {
-    room: Budget,
+    room: ByteSemaphore,
     state: Mutex<State>,
 }
 
@@ -37,7 +37,7 @@ pub(super) enum Offered {
 
 impl Inbox {
     pub fn new(bytes: u64) -> Self {
-        Self { room: Budget::new(bytes), state: Mutex::default() }
+        Self { room: ByteSemaphore::new(bytes), state: Mutex::default() }
     }
 
     pub(super) async fn offer(&self, bytes: u64, now: impl Fn() -> Duration) -> Offered {

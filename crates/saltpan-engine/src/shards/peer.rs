@@ -235,7 +235,7 @@ pub(super) async fn read_own(node: &Node, parts: Vec<ShardPart>) -> Vec<Result<B
     join_all(reads).await.into_iter().map(|read| read.map_err(Failure::from)).collect()
 }
 
-/// Frees a shard early. If this is lost, the directory condemns the shard later.
+/// Frees a shard early. If this is lost, the directory has it collected later.
 pub(crate) fn discard(node: &Node, holder: NodeId, key: ShardKey) {
     if holder == node.config.node {
         node.delete_shard(key);

@@ -41,8 +41,8 @@ pub(crate) fn planned_extent_bytes(node: &Node, protection: Protection) -> u64 {
 }
 
 /// A new extent's bytes as they should be stored.
-pub(crate) fn finish(node: &Node, id: ExtentId, filling: ExtentBuffer) -> Stored {
-    let stored = filling.finish();
+pub(crate) fn finish(node: &Node, id: ExtentId, buffer: ExtentBuffer) -> Stored {
+    let stored = buffer.finish();
     if let Some(index) = &stored.index {
         node.frame_indexes.insert(id, index.clone());
     }

@@ -16,9 +16,9 @@ use super::begin_query::{ask_at, ask_in_batch};
 use super::commit::CROWDED_PAUSE;
 use super::deferred_lock::DeferredLock;
 use super::outgoing::Outgoing;
-use super::{ArrayMap, Draft, OpenRange, Role, Transaction};
+use super::{ArrayMap, OpenRange, Role, Transaction, WriteSet};
 use crate::calls::{Backoff, unexpected};
-use crate::membership::{Floor, Job, refresh_membership};
+use crate::membership::{Job, LowWatermark, refresh_membership};
 use crate::node::{DIRECTORY_TIMEOUT, Node};
 
 /// The longest that a begin lets compaction go first, while the directory is short of memory.
@@ -54,14 +54,14 @@ impl BeginRequest {
 }
 
 /// What a transaction holds before it looks at its ranges.
-struct Footing {
+struct BeginState {
     /// Absent if it only reads.
     job: Option<Job>,
     /// The version that it must see: the one at which it got its locks, or the one that it named.
     /// Otherwise it sees the newest.
     at: Option<Version>,
     /// Holds the version until it is pinned, unless that is a named, older one.
-    floor: Floor,
+    low_watermark: LowWatermark,
     /// The ranges at that version, if the directory has said already.
     begun: Option<Begun>,
 }
@@ -79,11 +79,11 @@ pub(crate) async fn begin(
     let may_defer = request.may_defer_lock && request.batch.is_none();
     let known = may_defer.then(|| node.recent_arrays.open(&request.ranges)).flatten();
     let rows = known.as_ref().map(|opened| opened.array.spec.rows());
-    let Footing { job, at, floor: _floor, begun } = match known {
+    let BeginState { job, at, low_watermark: _low_watermark, begun } = match known {
         Some(opened) => without_lock(node, &request, opened).await?,
-        None => find_footing(node, &request, leave_queue_at).await?,
+        None => find_begin_state(node, &request, leave_queue_at).await?,
     };
-    // A floor does not hold a version that is older than itself.
+    // The low watermark does not protect older versions, so pin this one explicitly.
     let _early = at.map(|at| pin(&mut request.ranges.iter().map(|range| (range.array, at))));
     let resolve = || async {
         match resolve(node, &request, at).await {
@@ -105,7 +105,7 @@ pub(crate) async fn begin(
     };
     let Some((begun, maps)) = resolved else {
         // The node lost its lease meanwhile, and with it the locks and perhaps their version.
-        drop((job, _floor, _early));
+        drop((job, _low_watermark, _early));
         return Box::pin(begin(node, request, leave_queue_at)).await;
     };
     // A writer that held the old version could be waiting for the room that it takes.
@@ -226,14 +226,14 @@ impl Transaction {
     /// A transaction over one of this one's ranges, as it is now. Neither sees what the other writes
     /// later. Like a temporary, it holds no locks and is never committed.
     pub fn fork(&self, range: usize) -> Result<Self> {
-        let OpenRange { opened, intent, map, version, draft, forks } =
+        let OpenRange { opened, intent, map, version, write_set, forks } =
             self.range(range, &(0..0))?;
         let range = OpenRange {
             opened: opened.clone(),
             intent: intent.clone(),
             map: map.clone(),
             version: *version,
-            draft: forks.add(|| draft.fork(opened)),
+            write_set: forks.add(|| write_set.fork(opened)),
             forks: forks.clone(),
         };
         let id = read_only_id(&self.node);
@@ -259,7 +259,7 @@ impl Transaction {
 impl OpenRange {
     fn new(opened: Opened, intent: Intent, map: Option<Arc<ArrayMap>>) -> Self {
         Self {
-            draft: Draft::new(&opened).into(),
+            write_set: WriteSet::new(&opened).into(),
             forks: Arc::default(),
             opened: Arc::new(opened),
             intent,
@@ -307,19 +307,23 @@ async fn is_leaving(node: &Node) -> bool {
     as_last_heard() && (refresh_membership(node).await.is_err() || as_last_heard())
 }
 
-async fn without_lock(node: &Arc<Node>, request: &BeginRequest, opened: Opened) -> Result<Footing> {
+async fn without_lock(
+    node: &Arc<Node>,
+    request: &BeginRequest,
+    opened: Opened,
+) -> Result<BeginState> {
     let job = Job::start_locking(node, &request.user, request.owner).await?;
     node.count("locks_deferred", 1);
-    let floor = node.pins.floor();
-    let begun = Begun { version: floor.version, ranges: vec![opened], ..Begun::default() };
-    Ok(Footing { job: Some(job), at: None, floor, begun: Some(begun) })
+    let low_watermark = node.pins.low_watermark();
+    let begun = Begun { version: low_watermark.version, ranges: vec![opened], ..Begun::default() };
+    Ok(BeginState { job: Some(job), at: None, low_watermark, begun: Some(begun) })
 }
 
-async fn find_footing(
+async fn find_begin_state(
     node: &Arc<Node>,
     request: &BeginRequest,
     leave_queue_at: Option<Instant>,
-) -> Result<Footing> {
+) -> Result<BeginState> {
     const TIMED_OUT: &str =
         "timed out waiting for locks that another transaction holds; `saltpan top` shows which";
     if request.any(Intent::locks) {
@@ -333,7 +337,7 @@ async fn find_footing(
         Job::wait_for_service(node).await?;
         None
     };
-    Ok(Footing { job, at: request.at, floor: node.pins.floor(), begun: None })
+    Ok(BeginState { job, at: request.at, low_watermark: node.pins.low_watermark(), begun: None })
 }
 
 /// Rides out what passes by itself: a failover, a holder that is joining, this node's own rejoin.
@@ -356,11 +360,11 @@ async fn lock(
     node: &Arc<Node>,
     request: &BeginRequest,
     leave_queue_at: Option<Instant>,
-) -> Result<Option<Footing>> {
+) -> Result<Option<BeginState>> {
     let job = Job::start_locking(node, &request.user, request.owner).await?;
-    let (txn, mut floor) = (job.id(), node.pins.floor());
-    let granted = |version, floor, begun| {
-        Ok(Some(Footing { job: Some(job), at: Some(version), floor, begun }))
+    let (txn, mut low_watermark) = (job.id(), node.pins.low_watermark());
+    let granted = |version, low_watermark, begun| {
+        Ok(Some(BeginState { job: Some(job), at: Some(version), low_watermark, begun }))
     };
     let most_wait = Instant::now() + WAIT_FOR_COMPACTION;
     let insist_at = leave_queue_at.map_or(most_wait, |deadline| deadline.min(most_wait));
@@ -370,18 +374,18 @@ async fn lock(
             .submit(Command::Lock(LockRequest { may_wait, ..request.lock_request(txn) }))
             .await?
         {
-            Applied::Granted(version) => return granted(version, floor, None),
-            Applied::Begun(begun) => return granted(begun.version, floor, Some(begun)),
+            Applied::Granted(version) => return granted(version, low_watermark, None),
+            Applied::Begun(begun) => return granted(begun.version, low_watermark, Some(begun)),
             Applied::Queued => break,
             Applied::Crowded => node.count("begins_held_back", 1),
             other => return Err(unexpected(other)),
         }
         sleep(CROWDED_PAUSE).await;
-        floor = node.pins.floor();
+        low_watermark = node.pins.low_watermark();
     }
-    // The floor moves up with each answer, so that a long wait does not hold up collection.
+    // The low watermark moves up with each answer, so that a long wait does not hold up collection.
     loop {
-        let next = node.pins.floor();
+        let next = node.pins.low_watermark();
         let watch = node.control.watch(Query::Granted { txn }, next.version, DIRECTORY_TIMEOUT);
         let answer = match leave_queue_at {
             Some(deadline) => timeout_at(deadline, watch).await,
@@ -389,8 +393,8 @@ async fn lock(
         };
         let Ok(answer) = answer else { return Ok(None) };
         match answer? {
-            Answer::Granted(version) => return granted(version, floor, None),
-            Answer::Pending => floor = next,
+            Answer::Granted(version) => return granted(version, low_watermark, None),
+            Answer::Pending => low_watermark = next,
             other => return Err(unexpected(other)),
         }
     }

@@ -17,7 +17,7 @@ use super::deferred_lock::{DeferredLock, await_grant};
 use super::staged::{PIECES_PER_TILE, place_appends, split, weight_in_pieces};
 use super::{Role, Transaction};
 use crate::calls::unexpected;
-use crate::membership::{Floor, Job, Pinned};
+use crate::membership::{Job, LowWatermark, Pinned};
 use crate::shards::incarnations_of;
 
 /// The end of the time allowed is kept for getting the directory's last word.
@@ -37,7 +37,7 @@ pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Commit
     let Some(job) = &txn.job else {
         return Ok(Committed { version: txn.version, appended_at: Vec::new() });
     };
-    let mut held = Held { floor: None, staged: None, is_costly: false };
+    let mut held = Held { low_watermark: None, staged: None, is_costly: false };
     let stop_at = deadline - LAST_WORD.min(within / 2);
     let published = timeout_at(stop_at, protect_and_publish(txn, job, &mut held, stop_at)).await;
     let too_slow = || {
@@ -67,7 +67,7 @@ pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Commit
 struct Held {
     /// A view that outlives the transaction goes on reading its extents, at the commit's version. This
     /// is taken only once they are protected, which may have to wait for a collection.
-    floor: Option<Floor>,
+    low_watermark: Option<LowWatermark>,
     /// The records of a large transaction that have been staged so far.
     staged: Option<Pinned>,
     /// The directory has found its one record too costly, so it is staged in small ones.
@@ -106,7 +106,7 @@ async fn protect_and_publish(
         ));
     }
     for range in &txn.ranges {
-        range.draft.finish().await;
+        range.write_set.finish().await;
     }
     txn.outgoing.landed().await?;
     let (mut unsent, mut staged_records) = (VecDeque::new(), 0);
@@ -126,8 +126,8 @@ async fn protect_and_publish(
             }
             _ => Vec::new(),
         };
-        held.floor.get_or_insert_with(|| txn.node.pins.floor());
-        let next_floor = Some(txn.node.pins.floor());
+        held.low_watermark.get_or_insert_with(|| txn.node.pins.low_watermark());
+        let next_low_watermark = Some(txn.node.pins.low_watermark());
         txn.outgoing.mark_proposed();
         let command = match (command, txn.deferred_lock.clone()) {
             (Command::Commit(commit), Some(DeferredLock { request, rows })) => {
@@ -142,7 +142,7 @@ async fn protect_and_publish(
             Ok(Ok(Applied::Committed(committed))) => return Ok(committed),
             Ok(Ok(Applied::Staged(version))) => {
                 held.staged = Some(pin_written(txn, Some(txn.id), version));
-                (held.floor, staged_records) = (next_floor, staged_records + 1);
+                (held.low_watermark, staged_records) = (next_low_watermark, staged_records + 1);
             }
             Ok(Ok(Applied::StaleHolders(stale))) if stale.is_empty() => {
                 return Err(Error::Refused(
@@ -164,8 +164,8 @@ async fn protect_and_publish(
             Ok(Ok(Applied::Queued)) => await_grant(&txn.node, txn.id, txn.user.uid).await?,
             Ok(Ok(Applied::TooCostly)) if !held.is_costly => held.is_costly = true,
             Ok(Ok(Applied::Crowded)) => {
-                // The floor moves up, or it would hold up the collection that makes the room.
-                held.floor = next_floor;
+                // The low watermark moves up, or it would hold up the collection that makes the room.
+                held.low_watermark = next_low_watermark;
                 unsent.clear();
                 wait_for_room(txn, stop_at).await?;
             }
@@ -271,7 +271,7 @@ fn with_own_appends(txn: &Transaction, committed: Committed) -> Result<Committed
 }
 
 fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
-    let extents = txn.ranges.iter().flat_map(|range| range.draft.extents());
+    let extents = txn.ranges.iter().flat_map(|range| range.write_set.extents());
     let extents: BTreeMap<_, _> = extents.map(|extent| (extent.id(), extent)).collect();
     let placed: Option<Vec<_>> = extents.values().map(|extent| extent.placed()).collect();
     let placed = placed.ok_or_else(|| Error::Refused("a write was cut short".into()))?;
@@ -285,7 +285,7 @@ fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
     };
     let writes: Vec<_> = (txn.ranges.iter().filter(|range| range.intent.writes()))
         .map(|range| {
-            let (pieces, tiles) = range.draft.pieces(
+            let (pieces, tiles) = range.write_set.pieces(
                 &range.opened,
                 start_of,
                 txn.node.config.least_tile_runs,

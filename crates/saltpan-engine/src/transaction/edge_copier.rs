@@ -9,7 +9,7 @@ use saltpan_codec::Grain;
 use saltpan_proto::{BLOCK_BYTES, Opened, Source, Tile};
 
 use super::edges::Edges;
-use super::fresh::{ExtentIds, Fresh};
+use super::open_extent::{ExtentIds, OpenExtent};
 use super::outgoing::Outgoing;
 use crate::budget::Reservation;
 use crate::shards::{Compressor, Protection};
@@ -21,7 +21,7 @@ const BYTES_PER_BLOCK: u64 = BLOCK_BYTES / 4;
 pub(super) struct EdgeCopier {
     len: u64,
     protection: Protection,
-    edges: Mutex<Edges<Arc<Fresh>>>,
+    edges: Mutex<Edges<Arc<OpenExtent>>>,
     /// For each edge.
     ids: Vec<ExtentIds>,
     /// The memory of what is being gathered, and how much that is.
@@ -79,7 +79,7 @@ impl EdgeCopier {
             while !rest.is_empty() {
                 let len = rest.len() as u64;
                 let extent = outgoing
-                    .add(Fresh::open(
+                    .add(OpenExtent::open(
                         outgoing,
                         ids,
                         self.protection,
@@ -99,7 +99,7 @@ impl EdgeCopier {
         self.edges.lock().handle_copied(&gathered, copies);
     }
 
-    pub fn extents(&self) -> Vec<Arc<Fresh>> {
+    pub fn extents(&self) -> Vec<Arc<OpenExtent>> {
         self.edges.lock().extents()
     }
 
@@ -107,7 +107,7 @@ impl EdgeCopier {
     pub fn divide(
         &self,
         written: Vec<Tile>,
-        start_of: impl Fn(&Arc<Fresh>) -> Source,
+        start_of: impl Fn(&Arc<OpenExtent>) -> Source,
     ) -> Vec<Tile> {
         self.edges.lock().divide(written, start_of)
     }

@@ -12,34 +12,34 @@ use parking_lot::Mutex;
 use saltpan_proto::Result;
 use saltpan_runtime::Buffer;
 
-use super::draft::{Draft, Written};
 use super::outgoing::Outgoing;
+use super::write_set::{WriteSet, Written};
 use super::{OpenRange, Plan, Transaction};
 use crate::shards::Urgency;
 
-/// The drafts of a range's forks, and of theirs.
+/// The write sets of a range's forks, and of theirs.
 #[derive(Default)]
 pub(super) struct Forks {
-    drafts: Mutex<Vec<Weak<Draft>>>,
+    write_sets: Mutex<Vec<Weak<WriteSet>>>,
     /// What writes the copies, one at a time. It holds none of them: the forks do.
-    copier: tokio::sync::Mutex<Option<(Draft, Arc<Outgoing>)>>,
+    copier: tokio::sync::Mutex<Option<(WriteSet, Arc<Outgoing>)>>,
 }
 
 impl Forks {
-    /// Forks a draft. The lock keeps a write or a copy from passing the new one by.
-    pub fn add(&self, fork: impl FnOnce() -> Draft) -> Arc<Draft> {
-        let mut drafts = self.drafts.lock();
-        let draft = Arc::new(fork());
-        drafts.retain(|draft| draft.strong_count() > 0);
-        drafts.push(Arc::downgrade(&draft));
-        draft
+    /// Forks a write set. The lock keeps a write or a copy from passing the new one by.
+    pub fn add(&self, fork: impl FnOnce() -> WriteSet) -> Arc<WriteSet> {
+        let mut write_sets = self.write_sets.lock();
+        let write_set = Arc::new(fork());
+        write_sets.retain(|write_set| write_set.strong_count() > 0);
+        write_sets.push(Arc::downgrade(&write_set));
+        write_set
     }
 
     /// A run within `packed` that some fork has in a shared extent, and `parent` no longer does.
-    fn overwritten(&self, parent: &Draft, packed: &Range<u64>) -> Option<(Range<u64>, Written)> {
-        let drafts = self.drafts.lock();
+    fn overwritten(&self, parent: &WriteSet, packed: &Range<u64>) -> Option<(Range<u64>, Written)> {
+        let write_sets = self.write_sets.lock();
         let runs =
-            drafts.iter().filter_map(Weak::upgrade).flat_map(|it| it.look_up(packed.clone()));
+            write_sets.iter().filter_map(Weak::upgrade).flat_map(|it| it.look_up(packed.clone()));
         let shared = runs.filter_map(|(run, written)| match &written {
             Some(Written::In { extent, .. }) if !extent.is_spilled() => Some((run, written?)),
             _ => None,
@@ -57,16 +57,16 @@ pub(super) async fn preserve(
     packed: Range<u64>,
 ) -> Result<()> {
     let forks = &range.forks;
-    if forks.overwritten(&range.draft, &packed).is_none() {
+    if forks.overwritten(&range.write_set, &packed).is_none() {
         return Ok(());
     }
     let mut copier = forks.copier.lock().await;
     let (copies, outgoing) = copier.get_or_insert_with(|| {
         let id = super::begin::read_only_id(&txn.node);
         let outgoing = Outgoing::new(txn.node.clone(), id, txn.outgoing.payer);
-        (Draft::for_spill(&range.opened), outgoing)
+        (WriteSet::for_spill(&range.opened), outgoing)
     });
-    while let Some((run, old)) = forks.overwritten(&range.draft, &packed) {
+    while let Some((run, old)) = forks.overwritten(&range.write_set, &packed) {
         let mut plan = Plan::new(range.opened.clone(), run.clone());
         plan.push_written(run.clone(), old.clone());
         let mut bytes = Buffer::new(plan.len() as usize);
@@ -74,8 +74,8 @@ pub(super) async fn preserve(
         copies.take_all(); // What a copy that failed has left.
         copies.write(outgoing, &[(run.start, &bytes)], async {}).await?;
         let copied = copies.take_all();
-        for draft in forks.drafts.lock().iter().filter_map(Weak::upgrade) {
-            copied.iter().for_each(|(run, copy)| draft.replace(run.clone(), &old, copy));
+        for write_set in forks.write_sets.lock().iter().filter_map(Weak::upgrade) {
+            copied.iter().for_each(|(run, copy)| write_set.replace(run.clone(), &old, copy));
         }
     }
     Ok(())

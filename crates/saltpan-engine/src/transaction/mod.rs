@@ -4,22 +4,23 @@ mod begin;
 mod begin_query;
 pub(crate) mod begin_queue;
 mod commit;
-pub(crate) mod deferred_lock;
-mod draft;
+mod deferred_lock;
 mod edge_copier;
 mod edges;
 mod forks;
-mod fresh;
 mod locate;
 mod locator;
 pub(crate) mod map;
+mod open_extent;
 mod outgoing;
 mod plan;
 mod read;
+pub(crate) mod recent_arrays;
 mod staged;
 mod stall;
 mod streams;
 mod tile_parts;
+mod write_set;
 mod write_state;
 
 use std::collections::BTreeMap;
@@ -36,13 +37,13 @@ use saltpan_proto::{
 pub use self::begin::BeginRequest;
 pub(crate) use self::begin::{begin, begin_batch, begin_spill};
 use self::deferred_lock::DeferredLock;
-use self::draft::Draft;
 use self::forks::Forks;
 pub(crate) use self::locator::Locator;
 pub(crate) use self::map::ArrayMap;
 use self::outgoing::Outgoing;
 pub use self::plan::{Outline, Plan};
 pub(crate) use self::tile_parts::TilePart;
+use self::write_set::WriteSet;
 use crate::membership::{Job, Pinned};
 use crate::node::Node;
 use crate::shards::{Batch, Encoded, Urgency};
@@ -119,7 +120,7 @@ struct OpenRange {
     /// The version of those bytes.
     version: Version,
     /// Its own writes.
-    draft: Arc<Draft>,
+    write_set: Arc<WriteSet>,
     /// Its forks share them.
     forks: Arc<Forks>,
 }
@@ -155,7 +156,7 @@ impl Transaction {
     pub async fn plan(&self, range: usize, packed: Range<u64>) -> Result<Plan> {
         let range = self.range(range, &packed)?;
         let mut plan = Plan::new(range.opened.clone(), packed.clone());
-        for (bytes, written) in range.draft.look_up(packed) {
+        for (bytes, written) in range.write_set.look_up(packed) {
             match (written, &range.map) {
                 (Some(written), _) => plan.push_written(bytes, written),
                 (None, Some(map)) => {
@@ -263,7 +264,7 @@ impl Transaction {
             self.writable(range, &(offset..offset.saturating_add(bytes.len() as u64)))?;
         }
         let range = self.writable(range, &(0..0))?;
-        let block = range.draft.write(&self.outgoing, runs, turn).await?;
+        let block = range.write_set.write(&self.outgoing, runs, turn).await?;
         for &(offset, bytes) in runs.iter().filter(|_| self.job.is_some()) {
             // The writer does not pay for a fork's trouble. A fork that has lost bytes says so.
             let _ = forks::preserve(self, range, offset..offset + bytes.len() as u64).await;
@@ -278,12 +279,12 @@ impl Transaction {
 
     /// How many separate runs of a range have been written. Each takes some memory.
     pub fn written_runs(&self, range: usize) -> u64 {
-        self.ranges.get(range).map_or(0, |range| range.draft.runs())
+        self.ranges.get(range).map_or(0, |range| range.write_set.runs())
     }
 
     /// The separate runs in which some of a range's bytes have been written, apart from zeros.
     pub fn stored_runs(&self, range: usize, packed: Range<u64>) -> Vec<Range<u64>> {
-        self.ranges.get(range).map_or(Vec::new(), |range| range.draft.stored_runs(packed))
+        self.ranges.get(range).map_or(Vec::new(), |range| range.write_set.stored_runs(packed))
     }
 
     /// About how many extents hold its writes. Each takes some memory.
@@ -293,13 +294,13 @@ impl Transaction {
 
     /// Compresses up to a block of a range's bytes. `None` if they do not shrink.
     pub fn compress(&self, range: usize, bytes: &[u8]) -> Option<Encoded> {
-        self.ranges.get(range)?.draft.compressor.compress(bytes)
+        self.ranges.get(range)?.write_set.compressor.compress(bytes)
     }
 
     /// Writes zeros over all of a range that has not been written yet.
     pub fn clear(&self, range: usize) -> Result<()> {
         self.outgoing.check_open()?;
-        self.writable(range, &(0..0))?.draft.clear();
+        self.writable(range, &(0..0))?.write_set.clear();
         Ok(())
     }
 

@@ -11,7 +11,7 @@ use saltpan_proto::{Incarnation, NodeId, Result, ShardKey, TxnId};
 use tokio::sync::watch;
 use tokio::time::{Duration, timeout};
 
-use super::fresh::Fresh;
+use super::open_extent::OpenExtent;
 use super::write_state::WriteState;
 use crate::node::Node;
 use crate::shards::has_lapsed;
@@ -24,7 +24,7 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub(super) struct Outgoing {
     state: Arc<WriteState>,
     /// Those that were overwritten are weeded out before it grows.
-    extents: Mutex<Vec<Weak<Fresh>>>,
+    extents: Mutex<Vec<Weak<OpenExtent>>>,
     topping_up: watch::Sender<bool>,
 }
 
@@ -44,7 +44,10 @@ impl Outgoing {
 
     /// Adds the extent that `open` makes. The writer is slowed while its earlier ones are being topped
     /// up: its stores may take as long as they must, and its end call may not.
-    pub async fn add(self: &Arc<Self>, open: impl Future<Output = Arc<Fresh>>) -> Arc<Fresh> {
+    pub async fn add(
+        self: &Arc<Self>,
+        open: impl Future<Output = Arc<OpenExtent>>,
+    ) -> Arc<OpenExtent> {
         if *self.topping_up.borrow() {
             let _ = timeout(GIVE_WAY_FOR, self.topping_up.subscribe().wait_for(|&is| !is)).await;
         }
@@ -61,7 +64,7 @@ impl Outgoing {
     }
 
     /// The extents that have not been wholly overwritten.
-    pub fn extents(&self) -> Vec<Arc<Fresh>> {
+    pub fn extents(&self) -> Vec<Arc<OpenExtent>> {
         self.extents.lock().iter().filter_map(Weak::upgrade).collect()
     }
 
@@ -72,7 +75,7 @@ impl Outgoing {
 
     /// Replaces or reconfirms, in every extent, the holders that are in `doubt`.
     pub async fn repair(&self, doubt: &(dyn Fn(NodeId, Incarnation) -> bool + Sync)) -> Result<()> {
-        let needs_it = |extent: &Arc<Fresh>| {
+        let needs_it = |extent: &Arc<OpenExtent>| {
             extent.placed().is_some_and(|placed| {
                 placed.incarnations().any(|(id, incarnation)| doubt(id, incarnation))
             })
@@ -88,7 +91,7 @@ impl Outgoing {
         missing
             .iter()
             .for_each(|(node, key)| holders.entry(key.name.extent).or_default().push(*node));
-        let with_holders = |extent: Arc<Fresh>| Some((holders.remove(&extent.id())?, extent));
+        let with_holders = |extent: Arc<OpenExtent>| Some((holders.remove(&extent.id())?, extent));
         let extents: Vec<_> = self.extents().into_iter().filter_map(with_holders).collect();
         let repairs =
             stream::iter(extents).map(|(nodes, extent)| async move { extent.leave(&nodes).await });

@@ -12,9 +12,9 @@ use rangemap::RangeSet;
 use saltpan_proto::{ExtentId, FRAME_BYTES, Grid, Opened, Result, Source, Version};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::draft::Written;
-use super::fresh::Fresh;
 use super::map::Entry;
+use super::open_extent::OpenExtent;
+use super::write_set::Written;
 use super::{ArrayMap, Locator, TilePart};
 use crate::node::Node;
 use crate::shards::Location;
@@ -47,7 +47,7 @@ pub(super) struct Part {
 #[derive(Clone)]
 pub(super) enum Origin {
     Committed(Arc<Location>),
-    Own(Arc<Fresh>),
+    Own(Arc<OpenExtent>),
 }
 
 /// Which bytes a plan stands for. Unlike the plan it keeps no extent alive, so a cache may hold it.
@@ -74,7 +74,7 @@ impl Origin {
     fn id(&self) -> ExtentId {
         match self {
             Self::Committed(location) => location.id(),
-            Self::Own(fresh) => fresh.id(),
+            Self::Own(extent) => extent.id(),
         }
     }
 }
@@ -138,7 +138,7 @@ impl Plan {
     /// Whether all of them are the transaction's own writes, and have not left this node's memory.
     pub fn is_buffered(&self) -> bool {
         let is_buffered =
-            |part: &Part| matches!(&part.origin, Origin::Own(fresh) if fresh.placed().is_none());
+            |part: &Part| matches!(&part.origin, Origin::Own(extent) if extent.placed().is_none());
         self.tiles.is_empty() && self.parts.iter().all(is_buffered)
     }
 
@@ -149,7 +149,7 @@ impl Plan {
         let compressed_len = match &part.origin {
             _ if part.strided => None,
             Origin::Committed(location) => location.extent().compressed_len,
-            Origin::Own(fresh) => fresh.placed()?.extent.compressed_len,
+            Origin::Own(extent) => extent.placed()?.extent.compressed_len,
         };
         let into_frame = self.extent_offset(part, self.packed.start) % FRAME_BYTES;
         let end = self.range.selection.len().min(self.packed.start + FRAME_BYTES - into_frame);

@@ -21,7 +21,7 @@ const MOST_FETCHES: usize = 32;
 const MOST_FETCHED_BYTES: u64 = 4 * BLOCK_BYTES;
 
 /// One fetch: some `bytes` of a part's extent, which hold its `packed` offsets.
-struct Window<'a> {
+struct PartRead<'a> {
     part: &'a Part,
     packed: Range<u64>,
     bytes: Range<u64>,
@@ -147,12 +147,12 @@ async fn add_tiles(
     }
 }
 
-fn push_windows<'a>(plan: &Plan, part: &'a Part, windows: &mut Vec<Window<'a>>) {
+fn push_windows<'a>(plan: &Plan, part: &'a Part, windows: &mut Vec<PartRead<'a>>) {
     let in_extent = |bytes: Range<u64>| {
         bytes.start.wrapping_add_signed(part.shift)..bytes.end.wrapping_add_signed(part.shift)
     };
     if !part.strided {
-        return windows.push(Window {
+        return windows.push(PartRead {
             part,
             packed: part.packed.clone(),
             bytes: in_extent(part.packed.clone()),
@@ -169,19 +169,19 @@ fn push_windows<'a>(plan: &Plan, part: &'a Part, windows: &mut Vec<Window<'a>>) 
             {
                 (last.packed.end, last.bytes.end) = (packed.end, run.end);
             }
-            _ => windows.push(Window { part, packed, bytes: run }),
+            _ => windows.push(PartRead { part, packed, bytes: run }),
         }
     }
 }
 
 async fn fetch_window<'a>(
     node: &Arc<Node>,
-    window: &'a Window<'a>,
+    window: &'a PartRead<'a>,
     route: &Route<'_>,
-) -> (&'a Window<'a>, Result<Encoded, FetchError>) {
+) -> (&'a PartRead<'a>, Result<Encoded, FetchError>) {
     let fetched = match &window.part.origin {
         Origin::Committed(location) => fetch(node, location, window.bytes.clone(), route).await,
-        Origin::Own(fresh) => fresh.read(window.bytes.clone(), route).await,
+        Origin::Own(extent) => extent.read(window.bytes.clone(), route).await,
     };
     if Bug::ZerosForLost.is_planted() && matches!(fetched, Err(FetchError::Lost(_))) {
         return (window, Ok(Encoded::verbatim(vec![0; window.bytes.clone().count()].into())));
@@ -192,7 +192,7 @@ async fn fetch_window<'a>(
 /// Copies a window's selected bytes out of all that was `fetched` for it.
 fn scatter(
     plan: &Plan,
-    window: &Window,
+    window: &PartRead,
     fetched: Encoded,
     mut out: &mut [u8],
 ) -> Result<(), FetchError> {
@@ -209,7 +209,7 @@ fn scatter(
     Ok(())
 }
 
-fn explain(plan: &Plan, window: &Window, error: FetchError) -> Error {
+fn explain(plan: &Plan, window: &PartRead, error: FetchError) -> Error {
     let (array, selection) = (plan.range.array.spec.name.clone(), &plan.range.selection);
     match error {
         FetchError::Lost(lost) => {

@@ -54,6 +54,6 @@ fn extents_of(plan: &Plan) -> impl Iterator<Item = Arc<Extent>> {
     let of_tiles = plan.tiles.iter().filter_map(|part| Some(part.location.as_ref()?.extent()));
     of_tiles.chain(plan.parts.iter().filter_map(|part| match &part.origin {
         Origin::Committed(location) => Some(location.extent()),
-        Origin::Own(fresh) => fresh.placed().map(|placed| placed.extent.into()),
+        Origin::Own(extent) => extent.placed().map(|placed| placed.extent.into()),
     }))
 }

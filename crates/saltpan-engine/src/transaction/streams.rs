@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use saltpan_proto::BLOCK_BYTES;
 
-use super::fresh::{ExtentIds, Fresh};
-use crate::budget::{Budget, Reservation};
+use super::open_extent::{ExtentIds, OpenExtent};
+use crate::budget::{ByteSemaphore, Reservation};
 use crate::config::THREAD_EXTENT_BYTES;
 
 /// A write of at least this many runs, each this short on average, is a strip of many rows.
@@ -22,7 +22,7 @@ const IDLE_ROUNDS: u64 = 16;
 #[derive(Default)]
 pub(super) struct Stream {
     pub ids: ExtentIds,
-    pub open: Option<Arc<Fresh>>,
+    pub open: Option<Arc<OpenExtent>>,
     /// Strips are read back a few pages at a time, so they are not compressed. They are often merged,
     /// which frees whole extents of them.
     pub is_for_strips: bool,
@@ -59,7 +59,7 @@ impl Streams {
         &mut self,
         runs: &[(u64, &[u8])],
         is_written: impl FnOnce(u64) -> bool,
-        permits: &Budget,
+        permits: &ByteSemaphore,
     ) -> &mut Stream {
         let bytes: usize = runs.iter().map(|(_, bytes)| bytes.len()).sum();
         let start = runs.first().map_or(0, |&(offset, _)| offset);
@@ -82,7 +82,7 @@ impl Streams {
     }
 
     /// The place of a thread's stream that is idle or new.
-    fn spare(&mut self, permits: &Budget) -> Option<usize> {
+    fn spare(&mut self, permits: &ByteSemaphore) -> Option<usize> {
         let idle_after = IDLE_ROUNDS * (self.threads.len() as u64 + 1);
         self.threads.iter().position(|it| it.last_write + idle_after < self.writes).or_else(|| {
             self.threads

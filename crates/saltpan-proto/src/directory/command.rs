@@ -69,7 +69,7 @@ pub enum Command {
     /// Publishes a compaction. Answers as `Commit` does.
     Remap(Remap),
     /// What the leader decides by its clock and the heartbeats.
-    Upkeep(Upkeep),
+    Maintenance(Maintenance),
     /// The node has these shards after all, as when its own disk is put back. Those that are still
     /// [`Wanted`](super::Verdict::Wanted) are listed.
     Found { node: NodeId, shards: Vec<ShardKey> },
@@ -77,7 +77,7 @@ pub enum Command {
 
 /// Decisions that need a clock. The leader makes them and logs them, so the state machine has none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Upkeep {
+pub enum Maintenance {
     /// Ends an incarnation: its locks are freed and its open transactions refused.
     Expire { node: NodeId, incarnation: Incarnation },
     /// No node reads a version older than `horizon`, except through `pins`.

@@ -41,10 +41,10 @@ pub struct Heartbeat {
     pub membership: Version,
     /// How long its disk takes for a call.
     pub flash_latency: Duration,
-    /// How many more chores it would take now.
-    pub chores_wanted: u32,
-    /// The numbers of the chores that it has finished or given up since its last answered heartbeat.
-    pub chores_done: Vec<u64>,
+    /// How many more tasks it would take now.
+    pub tasks_wanted: u32,
+    /// The numbers of the tasks that it has finished or given up since its last answered heartbeat.
+    pub tasks_done: Vec<u64>,
 }
 
 /// The leader's answer.
@@ -54,7 +54,7 @@ pub struct HeartbeatReply {
     pub alive: bool,
     /// A version that is committed.
     pub version: Version,
-    /// Garbage or chores are waiting on reports, so send the next one soon.
+    /// Garbage or tasks are waiting on reports, so send the next one soon.
     pub hurry: bool,
     /// The membership, if it is newer than the node's. To a node that has a lease, the leader sends
     /// only the members that have changed, and the node's client adds the others.
@@ -64,13 +64,13 @@ pub struct HeartbeatReply {
     /// The nodes whose disks are far slower than the others', and should be avoided.
     pub slow_disks: Vec<NodeId>,
     /// Background work, each with a number.
-    pub chores: Vec<(u64, Chore)>,
+    pub tasks: Vec<(u64, Task)>,
 }
 
 /// Background work that the leader hands to a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]
-pub enum Chore {
+pub enum Task {
     /// Give these extents, which are of one series and on one set, a full set of holders that are `Up`, other than `vacate`. Place new shards
     /// on `prefer` if possible. This is repair, drain and rebalancing.
     Reprotect {

@@ -1,7 +1,7 @@
 //! What nodes and the directory say to each other.
 //!
 //! [`Command`]s go through the log, [`Query`]s read the result, and [`Heartbeat`]s carry what is
-//! too frequent to log: leases, pins and chores.
+//! too frequent to log: leases, pins and tasks.
 
 mod command;
 mod heartbeat;
@@ -9,9 +9,9 @@ mod membership;
 mod query;
 
 pub use command::{
-    Applied, ArrayWrite, Command, Commit, LockOwner, LockRequest, Remap, Stage, Upkeep,
+    Applied, ArrayWrite, Command, Commit, LockOwner, LockRequest, Maintenance, Remap, Stage,
 };
-pub use heartbeat::{Chore, Heartbeat, HeartbeatReply, Pin, Rewrite, SLOW_FLASH_LATENCY};
+pub use heartbeat::{Heartbeat, HeartbeatReply, Pin, Rewrite, SLOW_FLASH_LATENCY, Task};
 pub use membership::{Member, Membership, NodeState};
 pub use query::{
     Answer, BeginQuery, Begun, MapChanges, MapPage, PartSources, Query, SeriesVerdict, Verdict,

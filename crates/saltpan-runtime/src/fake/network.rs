@@ -91,7 +91,7 @@ impl FakeNetwork {
         self.set_cut(from, to, true);
     }
 
-    /// Cuts or mends the way from `from` to `to`.
+    /// Cuts or heals the way from `from` to `to`.
     pub fn set_cut(&self, from: &str, to: &str, is_cut: bool) {
         let mut wires = self.wires.lock();
         let deaf = wires.cuts.entry(from.into()).or_default();
@@ -114,7 +114,7 @@ impl FakeNetwork {
         all.iter().for_each(|other| self.cut(address, other));
     }
 
-    /// Mends every cut.
+    /// Heals every cut.
     pub fn heal(&self) {
         self.wires.lock().cuts.clear();
     }

@@ -161,7 +161,7 @@ impl Strike<'_> {
                 sleep(Duration::from_millis(slow.end)).await;
             }
             Fault::LoseFiles => self.lose_files().await,
-            Fault::BadReads => self.spoil_reads().await,
+            Fault::BadReads => self.corrupt_reads().await,
             Fault::JumpClock => host.jump_clock(rng.millis(0..[10_000, 3_600_000][rng.index(2)])),
         }
         Ok(())
@@ -205,7 +205,7 @@ impl Strike<'_> {
         sleep(LOST_FILES_REPORTED_WITHIN).await;
     }
 
-    async fn spoil_reads(&self) {
+    async fn corrupt_reads(&self) {
         let Self { cluster, rng, node, .. } = *self;
         let (failing, garbled) = [(100, 0), (50, 0), (0, 100), (30, 30)][rng.index(4)];
         cluster.disks[node].set_bad_reads(failing, garbled);

@@ -64,7 +64,7 @@ impl Nemesis {
             8..=10 if scenario.has_clones && scenario.tolerated_losses() > 0 => {
                 self.black_out_and_clone().await?;
             }
-            16..=18 if scenario.has_file_faults => self.spoil_most_reads().await?,
+            16..=18 if scenario.has_file_faults => self.corrupt_most_reads().await?,
             3 => self.split().await,
             4 => self.storm().await,
             _ if scenario.tolerated_losses() == 0 => self.black_out().await,
@@ -111,7 +111,7 @@ impl Nemesis {
     }
 
     /// More than the pool promises to serve through. But no flash is harmed, so no byte may be lost.
-    async fn spoil_most_reads(&self) -> Result<(), Violation> {
+    async fn corrupt_most_reads(&self) -> Result<(), Violation> {
         self.cluster.excuse(Excuse::Outage);
         let nodes = self.cluster.numbers().filter(|_| self.rng.percent(75));
         let strikes = nodes.map(|node| self.strike(node, Fault::BadReads, self.draw_length()));

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use raft::ReadState;
 use saltpan_directory::Scheduler;
-use saltpan_proto::directory::{Applied, Heartbeat, Upkeep};
+use saltpan_proto::directory::{Applied, Heartbeat, Maintenance};
 use saltpan_proto::{Error, NodeId};
 use saltpan_runtime::Caller;
 
@@ -53,7 +53,7 @@ struct Round {
     questions: Vec<Question>,
     /// A leader that has lost its quorum hears from nobody. If it logged the end of their leases,
     /// that could be committed when all are back, and sound bytes would look lost.
-    expiries: Vec<Upkeep>,
+    expiries: Vec<Maintenance>,
 }
 
 impl Leadership {
@@ -213,27 +213,27 @@ impl Leadership {
         self.watermarks.request(cx, raft, state, raft.committed());
         self.pipeline.prune(cx.now());
         let Some(scheduler) = &mut self.scheduler else { return };
-        let upkeep = scheduler.poll(cx.now(), &state.directory);
+        let maintenance = scheduler.poll(cx.now(), &state.directory);
         for node in scheduler.silent_nodes(cx.now()) {
             if let Some(member) = state.member(node) {
                 self.prober.probe(cx, node, &member.address);
             }
         }
-        upkeep.into_iter().for_each(|upkeep| self.log_upkeep(state, upkeep));
+        maintenance.into_iter().for_each(|maintenance| self.log_maintenance(state, maintenance));
         self.voters.tick(cx, raft, state, transport);
     }
 
-    fn log_upkeep(&mut self, state: &StateMachine, upkeep: Upkeep) {
-        match upkeep {
+    fn log_maintenance(&mut self, state: &StateMachine, maintenance: Maintenance) {
+        match maintenance {
             // What is done for a user's waiters takes that user's turn.
-            Upkeep::Overtake { txn } => {
+            Maintenance::Overtake { txn } => {
                 let caller = state.directory.lock_user(txn).map_or(Caller::Pool, Caller::User);
-                self.pipeline.queue_upkeep(caller, upkeep);
+                self.pipeline.queue_maintenance(caller, maintenance);
             }
-            Upkeep::Expire { .. } => self.unconfirmed.expiries.push(upkeep),
+            Maintenance::Expire { .. } => self.unconfirmed.expiries.push(maintenance),
             // A drained node may be switched off, so it first leaves the voter set. This comes again.
-            Upkeep::Drained { node, .. } if state.voter_set.contains(node) => {}
-            _ => self.pipeline.stage(upkeep),
+            Maintenance::Drained { node, .. } if state.voter_set.contains(node) => {}
+            _ => self.pipeline.stage(maintenance),
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use raft::prelude::{Entry, Message, MessageType};
 use saltpan_directory::{Directory, first_allowance, next_allowance};
-use saltpan_proto::directory::{Command, Upkeep};
+use saltpan_proto::directory::{Command, Maintenance};
 use saltpan_proto::{NodeId, codec};
 use saltpan_runtime::Caller;
 
@@ -51,12 +51,12 @@ impl Pipeline {
     }
 
     /// Likewise for what the leader does on a caller's behalf.
-    pub(super) fn queue_upkeep(&mut self, caller: Caller, upkeep: Upkeep) {
-        let reviews = match upkeep {
-            Upkeep::ReviewWaiters { uid } | Upkeep::FinishBatches { uid } => Some(uid),
+    pub(super) fn queue_maintenance(&mut self, caller: Caller, maintenance: Maintenance) {
+        let reviews = match maintenance {
+            Maintenance::ReviewWaiters { uid } | Maintenance::FinishBatches { uid } => Some(uid),
             _ => None,
         };
-        let command = Command::Upkeep(upkeep);
+        let command = Command::Maintenance(maintenance);
         let allowance = first_allowance(&command);
         self.queue(
             Submission::new(caller, command, allowance),
@@ -84,17 +84,17 @@ impl Pipeline {
         // One for each user at a time. Batches come first, since others may be waiting for them.
         let reviews = directory.users_awaiting_review();
         let mut work: BTreeMap<_, _> =
-            reviews.map(|uid| (uid, Upkeep::ReviewWaiters { uid })).collect();
+            reviews.map(|uid| (uid, Maintenance::ReviewWaiters { uid })).collect();
         let batches = directory.users_with_unfinished_batches();
-        work.extend(batches.map(|uid| (uid, Upkeep::FinishBatches { uid })));
+        work.extend(batches.map(|uid| (uid, Maintenance::FinishBatches { uid })));
         work.retain(|uid, _| !self.reviewing.contains(uid));
-        for (uid, upkeep) in work {
-            self.queue_upkeep(Caller::User(uid), upkeep);
+        for (uid, maintenance) in work {
+            self.queue_maintenance(Caller::User(uid), maintenance);
         }
     }
 
-    pub(super) fn stage(&mut self, upkeep: Upkeep) {
-        let command = Command::Upkeep(upkeep);
+    pub(super) fn stage(&mut self, maintenance: Maintenance) {
+        let command = Command::Maintenance(maintenance);
         let allowance = first_allowance(&command);
         self.staged.push((entry_of(&Record::Command(command, allowance)), Waiter::default()));
     }
@@ -117,7 +117,7 @@ impl Pipeline {
             return;
         }
         if unix_s != self.logged_unix_s {
-            let date = Record::Command(Command::Upkeep(Upkeep::SetDate { unix_s }), 0);
+            let date = Record::Command(Command::Maintenance(Maintenance::SetDate { unix_s }), 0);
             batch.insert(0, (entry_of(&date), Waiter::default()));
         }
         let (entries, waiters): (Vec<_>, Vec<_>) = batch.into_iter().unzip();

@@ -11,9 +11,9 @@ const FIRST_ASKED_AFTER: Duration = Duration::from_secs(1);
 
 /// What to ask the directory about, each with when. It is, or lately was, on this flash.
 #[derive(Default)]
-pub(crate) struct Unjudged(Mutex<BTreeMap<SeriesKey, Duration>>);
+pub(crate) struct GarbageCandidates(Mutex<BTreeMap<SeriesKey, Duration>>);
 
-impl Unjudged {
+impl GarbageCandidates {
     /// For shards that have just arrived. A series is not asked about while it keeps growing.
     pub fn add(&self, keys: impl IntoIterator<Item = ShardKey>, now: Duration) {
         self.ask_at(keys.into_iter().map(SeriesKey::of), now + FIRST_ASKED_AFTER);

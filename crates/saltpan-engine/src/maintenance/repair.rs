@@ -22,7 +22,7 @@ pub(super) async fn reprotect(
     vacate: Option<NodeId>,
     mut prefer: Option<NodeId>,
 ) -> Result<()> {
-    let (job, started, mut done) = (Job::start_chore(node).await?, Instant::now(), Vec::new());
+    let (job, started, mut done) = (Job::start_task(node).await?, Instant::now(), Vec::new());
     for extent in extents {
         let placed = match place(node, &job, extent, Protection::of(scratch), vacate, prefer).await
         {

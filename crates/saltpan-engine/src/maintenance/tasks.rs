@@ -1,9 +1,9 @@
-//! Running the chores that the leader hands out, a few at a time so that jobs keep their share.
+//! Running the tasks that the leader hands out, a few at a time so that jobs keep their share.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use saltpan_proto::directory::Chore;
+use saltpan_proto::directory::Task;
 use tokio::sync::Semaphore;
 use tracing::debug;
 
@@ -15,8 +15,8 @@ const AT_ONCE: u32 = 2;
 const SMALL_AT_ONCE: u32 = 32;
 const SMALL_BYTES: u64 = 64 << 10;
 
-/// The chores of one incarnation.
-pub(crate) struct Chores {
+/// The tasks of one incarnation.
+pub(crate) struct TaskRunner {
     node: Arc<Node>,
     state: Arc<Mutex<State>>,
     large_turns: Arc<Semaphore>,
@@ -30,11 +30,11 @@ struct State {
     done: Vec<u64>,
 }
 
-fn is_small(chore: &Chore) -> bool {
-    matches!(chore, Chore::Reprotect { extents, .. } if extents.iter().all(|it| it.len <= SMALL_BYTES))
+fn is_small(task: &Task) -> bool {
+    matches!(task, Task::Reprotect { extents, .. } if extents.iter().all(|it| it.len <= SMALL_BYTES))
 }
 
-impl Chores {
+impl TaskRunner {
     pub fn new(node: Arc<Node>) -> Self {
         Self {
             node,
@@ -57,17 +57,17 @@ impl Chores {
         self.state.lock().done.clone()
     }
 
-    /// Forgets what [`Chores::done`] gave, now that the leader has heard it.
+    /// Forgets what [`TaskRunner::done`] gave, now that the leader has heard it.
     pub fn forget(&self, reported: &[u64]) {
         self.state.lock().done.drain(..reported.len());
     }
 
-    pub fn start(&self, chores: Vec<(u64, Chore)>) {
-        if !chores.is_empty() {
-            self.state.lock().last_were_small = chores.iter().all(|(_, chore)| is_small(chore));
+    pub fn start(&self, tasks: Vec<(u64, Task)>) {
+        if !tasks.is_empty() {
+            self.state.lock().last_were_small = tasks.iter().all(|(_, task)| is_small(task));
         }
-        for (number, chore) in chores {
-            let turns = (!is_small(&chore)).then(|| self.large_turns.clone());
+        for (number, task) in tasks {
+            let turns = (!is_small(&task)).then(|| self.large_turns.clone());
             self.state.lock().running += 1;
             let (node, state) = (self.node.clone(), self.state.clone());
             self.node.host.spawn(async move {
@@ -75,7 +75,7 @@ impl Chores {
                     Some(turns) => turns.acquire().await.ok(),
                     None => None,
                 };
-                run(&node, chore).await;
+                run(&node, task).await;
                 let mut state = state.lock();
                 state.running -= 1;
                 state.done.push(number);
@@ -85,17 +85,17 @@ impl Chores {
     }
 }
 
-async fn run(node: &Arc<Node>, chore: Chore) {
-    let result = match chore {
-        Chore::Reprotect { extents, scratch, vacate, prefer } => {
+async fn run(node: &Arc<Node>, task: Task) {
+    let result = match task {
+        Task::Reprotect { extents, scratch, vacate, prefer } => {
             repair::reprotect(node, extents, scratch, vacate, prefer).await
         }
-        Chore::Compact { array, scratch, bytes, rewrite } => {
+        Task::Compact { array, scratch, bytes, rewrite } => {
             compact::compact(node, array, scratch, bytes, rewrite).await
         }
     };
     if let Err(error) = result {
-        debug!(%error, "a chore failed; the leader will hand it out again");
-        node.count("chores_failed", 1);
+        debug!(%error, "a task failed; the leader will hand it out again");
+        node.count("tasks_failed", 1);
     }
 }

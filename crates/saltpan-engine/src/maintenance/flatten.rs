@@ -26,10 +26,10 @@ const DIRECTORY_BYTES_PER_CUT: u64 = 8 << 10;
 
 /// Flattens the windows that a range with steps crosses, if its runs would cut too many tiles.
 pub(crate) async fn flatten(node: &Arc<Node>, range: &Opened) -> Result<()> {
-    let (Opened { array, selection, .. }, floor) = (range, node.pins.floor());
-    let version = floor.version;
+    let (Opened { array, selection, .. }, low_watermark) = (range, node.pins.low_watermark());
+    let version = low_watermark.version;
     let pinned = node.pins.pin([Pin { array: array.id, version, uid: 0 }], node.config.pid);
-    drop(floor);
+    drop(low_watermark);
     let (map, step) = (node.maps.lock().private(array.id), selection.len() / SAMPLED_RUNS);
     let mut cuts = 0;
     for sample in 0..SAMPLED_RUNS {

@@ -1,18 +1,18 @@
-//! Background work: deleting what the directory condemns, reporting what is damaged, and the
-//! leader's chores.
+//! Background work: deleting garbage, reporting what is damaged, and the
+//! leader's tasks.
 
-mod chores;
 mod collect;
 mod compact;
 pub(crate) mod flatten;
+pub(crate) mod garbage_candidates;
 mod repair;
 mod scrub;
-pub(crate) mod unjudged;
+mod tasks;
 
 use std::sync::Arc;
 
-pub(crate) use self::chores::Chores;
 pub(crate) use self::collect::{audit, delete_in_background};
+pub(crate) use self::tasks::TaskRunner;
 use crate::node::Node;
 
 pub(crate) fn start(node: &Arc<Node>) {
@@ -20,7 +20,7 @@ pub(crate) fn start(node: &Arc<Node>) {
     let temporaries = node.store.keys().into_iter().filter(|key| key.placed_by.is_read_only());
     let (node_for_task, temporaries) = (node.clone(), Vec::from_iter(temporaries));
     node.host.spawn(async move { collect::delete(&node_for_task, &temporaries) });
-    node.host.spawn(collect::judge_for_ever(node.clone()));
+    node.host.spawn(collect::reconcile_for_ever(node.clone()));
     node.host.spawn(collect::audit_for_ever(node.clone()));
     node.host.spawn(scrub::scrub_for_ever(node.clone()));
 }

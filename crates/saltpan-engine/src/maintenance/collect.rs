@@ -16,7 +16,7 @@ use tracing::{debug, warn};
 use crate::calls::unexpected;
 use crate::node::{DIRECTORY_TIMEOUT, Node};
 
-const JUDGE_EVERY: Duration = Duration::from_millis(500);
+const RECONCILE_EVERY: Duration = Duration::from_millis(500);
 const ASKED_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const BATCH: usize = 4096;
 
@@ -49,10 +49,10 @@ pub(super) fn delete(node: &Node, garbage: &[ShardKey]) {
     garbage.iter().for_each(|&key| node.delete_shard(key));
 }
 
-pub(super) async fn judge_for_ever(node: Arc<Node>) {
+pub(super) async fn reconcile_for_ever(node: Arc<Node>) {
     let mut unreported = Vec::new();
     loop {
-        sleep(JUDGE_EVERY).await;
+        sleep(RECONCILE_EVERY).await;
         let (damaged, now) = (node.store.take_damaged(), node.host.now());
         if !damaged.is_empty() {
             warn!(
@@ -61,7 +61,7 @@ pub(super) async fn judge_for_ever(node: Arc<Node>) {
             );
             node.count("damaged_shards", damaged.len() as u64);
             unreported.extend(damaged.iter().filter(|key| !key.placed_by.is_read_only()));
-            node.unjudged.ask_at(damaged.into_iter().map(SeriesKey::of), now);
+            node.garbage_candidates.ask_at(damaged.into_iter().map(SeriesKey::of), now);
             // A pass that is under way is not made to start again by its own finds.
             node.damage_found.notify_waiters();
         }
@@ -71,17 +71,19 @@ pub(super) async fn judge_for_ever(node: Arc<Node>) {
         {
             unreported.truncate(unreported.len() - keys.len());
         }
-        node.unjudged.ask_at(node.store.take_recovered().into_iter().map(SeriesKey::of), now);
-        for keys in node.unjudged.take_due(now).chunks(BATCH) {
+        node.garbage_candidates
+            .ask_at(node.store.take_recovered().into_iter().map(SeriesKey::of), now);
+        for keys in node.garbage_candidates.take_due(now).chunks(BATCH) {
             let freshness = Freshness::AtLeast(node.pins.newest_known());
-            let undecided = judge(&node, keys, freshness).await.unwrap_or_else(|_| keys.to_vec());
-            node.unjudged.ask_at(undecided, node.host.now() + ASKED_AGAIN_AFTER);
+            let undecided =
+                reconcile(&node, keys, freshness).await.unwrap_or_else(|_| keys.to_vec());
+            node.garbage_candidates.ask_at(undecided, node.host.now() + ASKED_AGAIN_AFTER);
         }
     }
 }
 
 /// Acts on the directory's verdicts, and returns the keys that it must be asked about again.
-async fn judge(
+async fn reconcile(
     node: &Arc<Node>,
     mut keys: &[SeriesKey],
     freshness: Freshness,
@@ -112,13 +114,14 @@ async fn judge(
         }
         keys = &keys[verdicts.len()..];
     }
-    undecided
-        .extend(judge_shards(node, &differing, freshness).await?.into_iter().map(SeriesKey::of));
+    undecided.extend(
+        reconcile_shards(node, &differing, freshness).await?.into_iter().map(SeriesKey::of),
+    );
     Ok(undecided)
 }
 
 /// Compares the two lists shard by shard, and returns the shards that are not settled yet.
-async fn judge_shards(
+async fn reconcile_shards(
     node: &Arc<Node>,
     mut keys: &[SeriesKey],
     freshness: Freshness,
@@ -146,11 +149,11 @@ async fn judge_shards(
                 other => return Err(unexpected(other)),
             };
             let with = |wanted| {
-                let judged = shards.iter().zip(&verdicts).filter(move |&(_, &it)| it == wanted);
-                judged.map(|(&key, _)| key).collect::<Vec<_>>()
+                let checked = shards.iter().zip(&verdicts).filter(move |&(_, &it)| it == wanted);
+                checked.map(|(&key, _)| key).collect::<Vec<_>>()
             };
             delete(node, &with(Verdict::Garbage));
-            // Those found are judged once more, in case an earlier order to delete them crossed the report.
+            // Those found are checked once more, in case an earlier order to delete them crossed the report.
             let found = report_found(node, with(Verdict::Wanted)).await?;
             unsettled.extend([found, with(Verdict::Undecided), with(Verdict::Listed)].concat());
         }
@@ -208,7 +211,7 @@ pub(crate) async fn audit(node: &Arc<Node>, freshness: Freshness) -> Result<()> 
         keys.extend(listed);
     }
     for keys in Vec::from_iter(keys).chunks(BATCH) {
-        node.unjudged.ask_at(judge(node, keys, freshness).await?, node.host.now());
+        node.garbage_candidates.ask_at(reconcile(node, keys, freshness).await?, node.host.now());
     }
     Ok(())
 }

@@ -30,7 +30,7 @@ fn a_quick_restart_copies_nothing() {
     leader.pool.start(7);
     leader.silent.clear();
     leader.run_ms(30_000);
-    assert_eq!((leader.pool.status().under_protected_bytes, leader.chores.len()), (0, 0));
+    assert_eq!((leader.pool.status().under_protected_bytes, leader.tasks.len()), (0, 0));
 }
 
 #[test]
@@ -39,12 +39,12 @@ fn repair_starts_with_the_least_protected_and_uses_every_node() {
     leader.kill(6);
     leader.kill(7);
     leader.run_ms(2900);
-    assert_eq!(leader.chores, []);
+    assert_eq!(leader.tasks, []);
     leader.run_ms(1000);
-    assert_eq!(leader.chores.len(), 16, "those that lost two copies");
+    assert_eq!(leader.tasks.len(), 16, "those that lost two copies");
     leader.run_ms(7000);
-    assert_eq!((leader.pool.status().under_protected_bytes, leader.chores.len()), (0, 32));
-    assert_eq!(leader.chores.iter().map(|(node, _)| node).collect::<BTreeSet<_>>().len(), 6);
+    assert_eq!((leader.pool.status().under_protected_bytes, leader.tasks.len()), (0, 32));
+    assert_eq!(leader.tasks.iter().map(|(node, _)| node).collect::<BTreeSet<_>>().len(), 6);
 }
 
 #[test]
@@ -56,9 +56,9 @@ fn a_missing_shard_is_repaired_at_once_and_failures_back_off() {
     let mut leader = Leader::new(pool);
     leader.working = false;
     leader.run_ms(100);
-    assert_eq!(leader.chores.len(), 1);
+    assert_eq!(leader.tasks.len(), 1);
     leader.run_ms(20_000);
-    assert!((5..9).contains(&leader.chores.len()), "{} attempts", leader.chores.len());
+    assert!((5..9).contains(&leader.tasks.len()), "{} attempts", leader.tasks.len());
     leader.working = true;
     leader.run_ms(31_000);
     assert_eq!(leader.pool.status().under_protected_bytes, 0);
@@ -108,7 +108,7 @@ fn a_node_that_joins_takes_a_share_and_then_nothing_moves() {
     leader.run_ms(60_000);
     let held_mib = leader.pool.status().held_bytes[&NodeId(8)] / MIB;
     assert!((64..=80).contains(&held_mib), "{held_mib} MiB, of a fair 80");
-    assert_eq!(leader.chores.len() as u64, held_mib, "no shard moved twice");
+    assert_eq!(leader.tasks.len() as u64, held_mib, "no shard moved twice");
 }
 
 #[test]
@@ -133,10 +133,10 @@ fn hazard_7_small_writes_are_compacted_once() {
     (0..100).for_each(|run| _ = pool.write(array, 9 * MIB + run * 10..9 * MIB + run * 10 + 1));
     let mut leader = Leader::new(pool);
     leader.run_ms(1500);
-    assert_eq!(leader.chores, [], "they are not quiet yet");
+    assert_eq!(leader.tasks, [], "they are not quiet yet");
     leader.run_ms(60_000);
     let status = leader.pool.status();
-    assert_eq!((leader.chores.len(), status.map_entries, status.extents), (2, 101, 2));
+    assert_eq!((leader.tasks.len(), status.map_entries, status.extents), (2, 101, 2));
 }
 
 #[test]
@@ -163,7 +163,7 @@ fn hazard_7_a_mostly_dead_extent_is_freed_without_rewriting_its_neighbours() {
     let mut leader = Leader::new(pool);
     leader.run_ms(30_000);
     assert_eq!(leader.pool.status().held_bytes[&NodeId(0)], 32 * MIB);
-    assert_eq!(leader.chores.len(), 2);
+    assert_eq!(leader.tasks.len(), 2);
 }
 
 #[test]

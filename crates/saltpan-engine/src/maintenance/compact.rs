@@ -34,10 +34,10 @@ pub(super) async fn compact(
     window: Range<u64>,
     rewrite: Rewrite,
 ) -> Result<()> {
-    let floor = node.pins.floor();
-    let read_at = floor.version;
+    let low_watermark = node.pins.low_watermark();
+    let read_at = low_watermark.version;
     let _pinned = node.pins.pin([Pin { array, version: read_at, uid: 0 }], node.config.pid);
-    drop(floor);
+    drop(low_watermark);
 
     let Entries { grid, runs, tiles } = entries(node, array, read_at, window, rewrite).await?;
     let (protection, len) =
@@ -47,17 +47,17 @@ pub(super) async fn compact(
     }
     let payer = Payer::Operator;
     let _room = node.outbox.reserve(payer, protection.bytes_in_flight(len)).await;
-    let (job, id) = (Job::start_chore(node).await?, node.new_series_id());
+    let (job, id) = (Job::start_task(node).await?, node.new_series_id());
     let compress_from_bytes = node.config.compress_from_bytes();
     let limits = Limits { stored_bytes: len, plain_bytes: len, compress_from_bytes };
-    let mut filling = ExtentBuffer::new(limits, Compressor::new(Grain::default()));
+    let mut buffer = ExtentBuffer::new(limits, Compressor::new(Grain::default()));
     for block in pack(node, &runs, len).await?.chunks(BLOCK_BYTES as usize) {
-        if filling.append(block).count() < block.len() {
+        if buffer.append(block).count() < block.len() {
             return Err(Error::Unavailable("the window does not fit one extent".into()));
         }
         tokio::task::yield_now().await;
     }
-    let stored = finish(node, id.extent(0), filling);
+    let stored = finish(node, id.extent(0), buffer);
     let protector =
         Protector { node, job: job.id(), payer, protection, near: node.config.node, shun: &[] };
     let placed = [protector.protect(Placed::nowhere(id.extent(0), &stored), &stored.bytes).await?];

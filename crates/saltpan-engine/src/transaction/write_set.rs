@@ -13,7 +13,7 @@ use saltpan_proto::{
 };
 
 use super::edge_copier::EdgeCopier;
-use super::fresh::Fresh;
+use super::open_extent::OpenExtent;
 use super::outgoing::Outgoing;
 use super::streams::{Stream, Streams};
 use crate::shards::{Compressor, Encoded, Protection};
@@ -28,12 +28,12 @@ pub(super) enum Written {
     /// The byte at packed offset `p` is at `p + shift` in the extent. An extent that nothing names
     /// any more is dropped, which frees its shards.
     In {
-        extent: Arc<Fresh>,
+        extent: Arc<OpenExtent>,
         shift: i64,
     },
 }
 
-pub(super) struct Draft {
+pub(super) struct WriteSet {
     len: u64,
     protection: Protection,
     pub compressor: Compressor,
@@ -45,7 +45,7 @@ pub(super) struct Draft {
     edges: Option<Box<EdgeCopier>>,
 }
 
-impl Draft {
+impl WriteSet {
     pub fn new(opened: &Opened) -> Self {
         let protection = Protection::of(opened.array.spec.scratch);
         Self {
@@ -59,13 +59,13 @@ impl Draft {
         }
     }
 
-    /// A draft of the same range that starts with what this one has now.
+    /// A write set of the same range that starts with what this one has now.
     pub fn fork(&self, opened: &Opened) -> Self {
         let written = self.written.lock().clone().into();
         Self { written, ..Self::for_spill(opened) }
     }
 
-    /// A draft that is never committed, and whose bytes go to this node's flash.
+    /// A write set that is never committed, and whose bytes go to this node's flash.
     pub fn for_spill(opened: &Opened) -> Self {
         Self { protection: Protection::of(true), edges: None, ..Self::new(opened) }
     }
@@ -131,7 +131,8 @@ impl Draft {
             self.open_next(stream, outgoing, bytes).await?;
         }
         if let Some(block) = early.unwrap_or_else(|| self.compressor.compress(bytes)) {
-            let append = |extent: &Arc<Fresh>| Some((extent.clone(), extent.append_block(&block)?));
+            let append =
+                |extent: &Arc<OpenExtent>| Some((extent.clone(), extent.append_block(&block)?));
             let mut taken = stream.open.as_ref().and_then(append);
             if taken.is_none()
                 && let Some(full) = stream.open.take_if(|extent| !extent.is_empty())
@@ -191,14 +192,14 @@ impl Draft {
         let most = (self.likely_rest(next), stream.most_stored_bytes());
         stream.open = Some(
             outgoing
-                .add(Fresh::open(outgoing, &stream.ids, self.protection, compressor, most))
+                .add(OpenExtent::open(outgoing, &stream.ids, self.protection, compressor, most))
                 .await,
         );
         outgoing.check_open()
     }
 
     /// The bytes from `offset` on are now those that an extent has `taken`.
-    fn note_taken(&self, offset: u64, extent: Arc<Fresh>, taken: Range<u64>) -> Written {
+    fn note_taken(&self, offset: u64, extent: Arc<OpenExtent>, taken: Range<u64>) -> Written {
         let (len, shift) = (taken.end - taken.start, taken.start as i64 - offset as i64);
         let written = Written::In { extent, shift };
         self.written.lock().insert(offset..offset + len, written.clone());
@@ -257,7 +258,7 @@ impl Draft {
     }
 
     /// The extents that hold what was written, some more than once.
-    pub fn extents(&self) -> Vec<Arc<Fresh>> {
+    pub fn extents(&self) -> Vec<Arc<OpenExtent>> {
         let extent_of = |(_, written): (_, &Written)| match written {
             Written::In { extent, .. } => Some(extent.clone()),
             Written::Zeros => None,

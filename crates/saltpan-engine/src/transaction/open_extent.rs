@@ -26,7 +26,7 @@ use crate::shards::{
 /// An extent that has not grown for this long gives its room up to writers who wait.
 const IDLE_AFTER: Duration = Duration::from_millis(100);
 
-pub(super) struct Fresh {
+pub(super) struct OpenExtent {
     id: ExtentId,
     protection: Protection,
     txn: Arc<WriteState>,
@@ -57,7 +57,7 @@ impl ExtentIds {
     }
 }
 
-impl Fresh {
+impl OpenExtent {
     /// A new extent of at most `most_bytes`, and `most_stored_bytes` once compressed, once the node's outbox has room for it.
     pub async fn open(
         txn: &Arc<WriteState>,
@@ -75,15 +75,15 @@ impl Fresh {
         let limits =
             Limits { stored_bytes: capacity, plain_bytes: most_bytes, compress_from_bytes };
         let stage = Mutex::new(Stage::Filling(ExtentBuffer::new(limits, compressor), room));
-        let fresh = Arc::new(Self {
+        let extent = Arc::new(Self {
             id: ids.next(node),
             protection,
             txn: txn.clone(),
             stage,
             repairing: <_>::default(),
         });
-        node.host.spawn(seal_when_idle(Arc::downgrade(&fresh)));
-        fresh
+        node.host.spawn(seal_when_idle(Arc::downgrade(&extent)));
+        extent
     }
 
     pub fn id(&self) -> ExtentId {
@@ -97,7 +97,7 @@ impl Fresh {
 
     /// Takes as much of `bytes` as it will, and says where that went. `None` once it is sealed.
     pub fn append(self: &Arc<Self>, bytes: &[u8]) -> Option<Range<u64>> {
-        let taken = self.fill(|filling| Some(filling.append(bytes)))?;
+        let taken = self.fill(|buffer| Some(buffer.append(bytes)))?;
         if taken.is_empty() {
             self.seal();
         }
@@ -106,7 +106,7 @@ impl Fresh {
 
     /// Takes a whole block that is compressed already, if it fits, and says where that went.
     pub fn append_block(self: &Arc<Self>, block: &Encoded) -> Option<Range<u64>> {
-        self.fill(|filling| filling.append_block(block))
+        self.fill(|buffer| buffer.append_block(block))
     }
 
     pub fn is_filling(&self) -> bool {
@@ -115,13 +115,13 @@ impl Fresh {
 
     /// Whether nothing has been written to it yet.
     pub fn is_empty(&self) -> bool {
-        matches!(&*self.stage.lock(), Stage::Filling(filling, _) if filling.len() == 0)
+        matches!(&*self.stage.lock(), Stage::Filling(buffer, _) if buffer.len() == 0)
     }
 
     fn fill<T>(self: &Arc<Self>, append: impl FnOnce(&mut ExtentBuffer) -> Option<T>) -> Option<T> {
         let mut stage = self.stage.lock();
-        let Stage::Filling(filling, _) = &mut *stage else { return None };
-        let (taken, is_full) = (append(filling), filling.is_full());
+        let Stage::Filling(buffer, _) = &mut *stage else { return None };
+        let (taken, is_full) = (append(buffer), buffer.is_full());
         drop(stage);
         if is_full {
             self.seal();
@@ -134,8 +134,8 @@ impl Fresh {
         let mut stage = self.stage.lock();
         let (stored, room) =
             match std::mem::replace(&mut *stage, Stage::Sealed(Stored::verbatim(Bytes::new()))) {
-                Stage::Filling(filling, room) if filling.len() > 0 => {
-                    (finish(&self.txn.node, self.id, filling), room)
+                Stage::Filling(buffer, room) if buffer.len() > 0 => {
+                    (finish(&self.txn.node, self.id, buffer), room)
                 }
                 Stage::Filling(..) => return,
                 later => return *stage = later,
@@ -246,7 +246,7 @@ impl Fresh {
     /// Reads some of it back, from wherever it is by now.
     pub async fn read(&self, bytes: Range<u64>, route: &Route<'_>) -> Result<Encoded, FetchError> {
         let location = match &*self.stage.lock() {
-            Stage::Filling(filling, _) => return Ok(filling.read(bytes)),
+            Stage::Filling(buffer, _) => return Ok(buffer.read(bytes)),
             Stage::Sealed(stored) => return Ok(stored.read(bytes)),
             Stage::Placed(_, location) => location.clone(),
             Stage::Failed(error) => return Err(FetchError::Unavailable(error.to_string())),
@@ -255,33 +255,33 @@ impl Fresh {
     }
 }
 
-async fn seal_when_idle(fresh: Weak<Fresh>) {
+async fn seal_when_idle(extent: Weak<OpenExtent>) {
     let mut last_len = 0;
     loop {
         sleep(IDLE_AFTER).await;
-        let Some(fresh) = fresh.upgrade() else { return };
-        let len = match &*fresh.stage.lock() {
-            Stage::Filling(filling, _) => filling.len(),
+        let Some(extent) = extent.upgrade() else { return };
+        let len = match &*extent.stage.lock() {
+            Stage::Filling(buffer, _) => buffer.len(),
             _ => return,
         };
         // A trickle of bytes must not keep another user waiting.
-        let (outbox, payer) = (&fresh.txn.node.outbox, fresh.txn.payer);
+        let (outbox, payer) = (&extent.txn.node.outbox, extent.txn.payer);
         if (len == last_len && outbox.is_contended()) || outbox.is_wanted_by_others(payer) {
-            return fresh.seal();
+            return extent.seal();
         }
         last_len = len;
     }
 }
 
-impl PartialEq for Fresh {
+impl PartialEq for OpenExtent {
     fn eq(&self, other: &Self) -> bool {
         self.id == other.id
     }
 }
 
-impl Eq for Fresh {}
+impl Eq for OpenExtent {}
 
-impl Drop for Fresh {
+impl Drop for OpenExtent {
     /// Overwritten or aborted. If no commit record ever named it, nobody else can know of it.
     fn drop(&mut self) {
         let (node, stage) = (&self.txn.node, self.stage.get_mut());
