@@ -62,7 +62,10 @@ nav:
   - Evidence:
       - docs/consistency.md
       - docs/promises.md
+      - docs/results.md
+      - docs/limits.md
       - docs/benchmarks.md
+      - docs/results-0.1.md
   - For developers:
       - docs/design.md
       - docs/architecture.md
