@@ -102,6 +102,7 @@ the tree can be run from commit `e0b3aff`.
 | [hostile-user-fuzzer](hostile-user-fuzzer.md) | How do we look for valid calls by which one user harms another? |
 | [audit](audit.md) | What did a stranger find by reading it all, and by using it? |
 | [last-reading](last-reading.md) | What did one more reading and trial find, after every checker had passed? |
+| [search-trial](search-trial.md) | Can a newcomer find ten mechanisms by searching for their usual names? |
 
 ## Measuring
 

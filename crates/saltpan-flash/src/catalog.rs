@@ -37,7 +37,7 @@ pub struct Catalog {
     pub quarantine: Quarantine,
     pub sums: SumCache,
     index: BTreeMap<PackedKey, SlotId>,
-    /// Reads in flight, plus one for an erasure that is not yet durable.
+    /// Reads in flight, plus one for a deletion that is not yet durable.
     holds: BTreeMap<SlotId, u32>,
     /// Pages that are free once their slot's holds are gone.
     retired: BTreeMap<SlotId, Range<u32>>,
@@ -211,7 +211,7 @@ impl Catalog {
     pub fn lose_slab(&mut self, slab: SlabId, now: Duration) {
         self.slab(slab).is_lost = true;
         self.listed_in(slab).into_iter().for_each(|id| self.note_damage(id, now));
-        for slot in std::mem::take(&mut self.slab(slab).batch.erased) {
+        for slot in std::mem::take(&mut self.slab(slab).batch.cleared) {
             self.release(SlotId { slab, slot });
         }
     }
@@ -244,14 +244,14 @@ impl Catalog {
         std::mem::take(&mut self.recovered)
     }
 
-    /// Erases a slot, which is held until a flush has made that durable.
+    /// Clears a slot, which is held until a flush has made that durable.
     pub fn retire(&mut self, Room { id, pages }: Room) {
         self.refund(pages.end - pages.start);
         self.retired.insert(id, pages);
         self.hold(id);
         let slab = self.slab(id.slab);
         slab.table.set(id.slot, EMPTY);
-        if slab.is_lost { self.release(id) } else { slab.batch.erased.push(id.slot) }
+        if slab.is_lost { self.release(id) } else { slab.batch.cleared.push(id.slot) }
     }
 
     pub fn hold(&mut self, id: SlotId) {

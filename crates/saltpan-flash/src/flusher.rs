@@ -1,4 +1,5 @@
-//! Group sync. A slab has one flush at a time, which serves everyone who came during the last.
+//! Group commit: the fsync of shards. A slab has one flush at a time, which serves everyone who
+//! came during the last.
 
 use std::sync::Arc;
 
@@ -31,8 +32,8 @@ pub fn request(
     async { result.await.unwrap_or_else(|_| Err(StoreError::stopping())) }
 }
 
-/// Flushes the erasures and repaired slots that no put has taken along. What fails stays to be done.
-pub async fn flush_erasures(shared: &Arc<Shared>, class: Class) {
+/// Flushes the cleared and repaired slots that no put has taken along. What fails stays to be done.
+pub async fn flush_cleared_slots(shared: &Arc<Shared>, class: Class) {
     let flushes: Vec<_> = (shared.catalog.lock().slabs_of(class))
         .filter(|(_, slab)| slab.table.is_dirty())
         .map(|(id, slab)| request(shared, id, slab, Durability::Synced))
@@ -66,7 +67,7 @@ fn next_flush(shared: &Shared, id: SlabId) -> Option<Flush> {
     slab.is_flushing = !slab.batch.waiters.is_empty();
     slab.is_flushing.then(|| {
         let mut batch = std::mem::take(&mut slab.batch);
-        batch.wants_sync |= !batch.erased.is_empty();
+        batch.wants_sync |= !batch.cleared.is_empty();
         Flush {
             file: slab.file.clone(),
             batch,
@@ -122,11 +123,11 @@ fn finish(shared: &Shared, id: SlabId, flush: &Flush, result: &Result<()>) {
         // The kernel reports a failure once and then forgets it, so write the whole table again.
         slab.failed_flushes += 1;
         slab.table.mark_all_dirty();
-        slab.batch.erased.extend(&flush.batch.erased);
+        slab.batch.cleared.extend(&flush.batch.cleared);
         return;
     }
     slab.is_linked |= flush.batch.wants_sync;
-    for &slot in &flush.batch.erased {
+    for &slot in &flush.batch.cleared {
         catalog.release(SlotId { slab: id, slot });
     }
 }

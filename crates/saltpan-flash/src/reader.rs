@@ -1,4 +1,5 @@
-//! Reads, each checked before anything is returned.
+//! Reads, each verified against its checksums before anything is returned. A shard with a bad
+//! checksum is quarantined and reported for repair, and the engine reads from the other holders.
 
 use std::ops::Range;
 use std::sync::Arc;

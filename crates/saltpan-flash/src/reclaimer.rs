@@ -30,7 +30,7 @@ pub async fn run(shared: Weak<Shared>) {
         let was_busy = has_put().map(|has_put| has_put.swap(false, Relaxed)).contains(&true);
         quiet_ticks = if was_busy { 0 } else { quiet_ticks.saturating_add(1) };
         for (class, pages_per_tick) in Class::ALL.into_iter().zip(&mut pages_per_tick) {
-            flusher::flush_erasures(&shared, class).await;
+            flusher::flush_cleared_slots(&shared, class).await;
             let untouched = &shared.class(class).demand.least_warm_pages;
             if tick == WINDOW_TICKS {
                 let warm_pages = shared.catalog.lock().warm_pages(class);

@@ -204,7 +204,7 @@ fn lies_within(record: &Record, id: SlabId, file_size: u64) -> bool {
 }
 
 /// Sorts `records` by page, and takes out the loser wherever two claim the same one. That takes a
-/// disk that lost an erasure without saying so, and only the bytes can tell which is right.
+/// disk that lost a deletion without saying so, and only the bytes can tell which is right.
 async fn remove_overlaps(
     records: &mut Vec<(u16, Record)>,
     file: &Arc<dyn File>,

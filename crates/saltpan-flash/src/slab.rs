@@ -75,7 +75,7 @@ pub struct Batch {
     /// Small shards, each with its offset.
     pub shards: Vec<(u64, Vec<Bytes>)>,
     /// Slots that are held until the flush has been synced.
-    pub erased: Vec<u16>,
+    pub cleared: Vec<u16>,
     pub waiters: Vec<oneshot::Sender<Result<()>>>,
     pub wants_sync: bool,
 }

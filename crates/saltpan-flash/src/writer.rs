@@ -139,7 +139,7 @@ async fn find_room(shared: &Arc<Shared>, class: Class, pages: u32) -> Result<Roo
     if let Some(room) = reserve() {
         return Ok(room);
     }
-    flusher::flush_erasures(shared, class).await;
+    flusher::flush_cleared_slots(shared, class).await;
     loop {
         match reserve() {
             Some(room) => return Ok(room),

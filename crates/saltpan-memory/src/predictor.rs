@@ -1,4 +1,5 @@
-//! Predicts when a program will next want a block of a range.
+//! Predicts when a program will next want a block of a range, for eviction. What to prefetch is
+//! decided in `saltpan-paging`.
 //!
 //! Time is counted in *ticks*: the blocks of the range that were visited so far. A program that
 //! repeats a pass in any fixed order wants a block again one period after it last did. That holds

@@ -1,4 +1,5 @@
-//! What a program's pager fetches and evicts. Pure: it has no memory, no threads and no clock.
+//! What a program's pager fetches, prefetches and evicts. Pure: it has no memory, no threads and no
+//! clock.
 //!
 //! There is a floor and one predictor. The floor is demand paging: pages that the program has asked
 //! for are kept first in, first out, within the budget. The predictor finds a nest of strides in each

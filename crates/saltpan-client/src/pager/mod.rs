@@ -1,5 +1,5 @@
-//! The pager: one thread for each connection, which fetches and evicts the pages of its views.
-//! What to fetch and evict is decided in `saltpan-paging`.
+//! The pager: one thread for each connection, which serves the page faults of its views.
+//! What to fetch, prefetch and evict is decided in `saltpan-paging`.
 //!
 //! It is reached only by messages. So it never needs a lock that a faulting thread may hold, and
 //! a view can be dropped from anywhere without waiting.

@@ -1,4 +1,4 @@
-//! Faults through userfaultfd, with only what an unprivileged user has on RHEL 9.
+//! Page faults through userfaultfd, with only what an unprivileged user has on RHEL 9.
 
 use std::ops::Range;
 use std::os::fd::AsRawFd;

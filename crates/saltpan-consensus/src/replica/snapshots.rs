@@ -1,4 +1,5 @@
-//! Makes Raft snapshots, and sends one to a replica that the log no longer reaches.
+//! Makes Raft snapshots of the directory (the metadata), which compact the log. Sends one to a
+//! replica that the log no longer reaches, and installs it there.
 //!
 //! Another thread encodes a frozen copy of the directory, and the result goes a chunk at a time on a
 //! bulk lane, so heartbeats wait for neither.

@@ -1,4 +1,5 @@
-//! Segments that have been overwritten, kept for the readers of older versions.
+//! Segments that have been overwritten, kept for the readers of older versions until garbage
+//! collection.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;

@@ -1,4 +1,5 @@
-//! What the leader has heard from each node that has a lease.
+//! Failure detection: what the leader has heard from each node that has a lease. A node whose lease
+//! ends counts as dead, and `commands/incarnations.rs` fences it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

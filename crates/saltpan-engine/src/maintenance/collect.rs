@@ -1,5 +1,5 @@
-//! Keeping this node's flash and the directory's list of it in step. A shard is deleted only when
-//! the directory says so; silence is never a reason.
+//! Garbage collection on a node: keeping its flash and the directory's list of it in step. A shard
+//! is deleted only when the directory says so; silence is never a reason.
 
 use std::collections::BTreeSet;
 use std::ops::Range;

@@ -1,4 +1,5 @@
-//! Giving committed extents a full set of holders again: repair, drain and rebalancing.
+//! Repairs lost shards, by giving committed extents a full set of holders again. Drains and
+//! rebalancing do the same.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,5 +1,5 @@
-//! Which versions this node may still read. Heartbeats report them; nothing else keeps an old
-//! version from being collected.
+//! Which versions this node may still read. Heartbeats report them, which keeps them from garbage
+//! collection. So do named snapshots and open batches, which the directory itself records.
 //!
 //! A begin does not know its version until the directory answers. So it first takes a *low watermark*,
 //! which holds every version from the newest known one on, and swaps that for a pin afterwards.

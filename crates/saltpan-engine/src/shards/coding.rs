@@ -1,4 +1,5 @@
-//! Cutting an extent into shards, and rebuilding part of a lost one. Pure.
+//! Reed–Solomon erasure coding: cutting an extent into shards, and rebuilding part of a lost one.
+//! Pure.
 
 use bytes::Bytes;
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};

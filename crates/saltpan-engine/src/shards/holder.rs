@@ -1,4 +1,5 @@
-//! Answering other engines: keeping their shards, and serving them back.
+//! Answering other engines: keeping their shards, and serving them back. A put is answered after
+//! its fsync, unless it is of a scratch array.
 
 use std::sync::Arc;
 use std::time::Duration;

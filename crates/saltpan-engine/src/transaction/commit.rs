@@ -1,4 +1,5 @@
-//! Ending: protected first, published second.
+//! Commit and abort. A commit is proposed only once every extent is *protected*: each of its
+//! holders has answered its put, which it does after the fsync (see `shards/holder.rs`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
