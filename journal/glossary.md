@@ -38,3 +38,7 @@ Older entries keep the words of their day.
 | draft, fresh, filling | write set, open extent, extent buffer |
 | floor, footing; unjudged | low watermark, begin state; garbage candidates |
 | `Budget` (in the engine) | `ByteSemaphore` |
+| streams, walks, crowds; tripwire | one stream with a nest of strides; the first fault in a window that was read ahead |
+| frames, pieces, window (in the pager) | batches; `PagedView`. A *window* is now one step of read-ahead |
+| turns, seats (in the pager) | load control |
+| `Patience`, `Parental`, `Backdrop`, `Ledger`, `Withheld` (in the client) | `WaitLimit`, `ProcessOwned`, `InitialBytes`, `SlotAccount`, `ForkState` |

@@ -95,7 +95,7 @@ fn start_thread(name: &str, body: impl FnOnce() + Send + 'static) -> Result<()> 
 
 /// Prints an error. It avoids the lock on `stderr`, which a thread that is stopped in a fault may
 /// hold.
-pub(crate) fn complain(problem: &str) {
+pub(crate) fn warn(problem: &str) {
     let line = format!("saltpan: {problem}\n");
     with_program_descriptors(move || {
         // SAFETY: the line is this long.
@@ -105,7 +105,7 @@ pub(crate) fn complain(problem: &str) {
 
 /// Ends the program with SIGBUS: the last resort when a view could no longer be trusted.
 pub(crate) fn die(problem: &str) -> ! {
-    complain(problem);
+    warn(problem);
     // SAFETY: a zeroed signal set is valid, and the process ends here.
     unsafe {
         let none = std::mem::zeroed();

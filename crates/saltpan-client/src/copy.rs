@@ -10,7 +10,7 @@ use std::time::Instant;
 use saltpan_proto::local::{BlockGrid, Call};
 
 use crate::Result;
-use crate::interrupt::Patience;
+use crate::interrupt::WaitLimit;
 use crate::memory::Slot;
 use crate::remote::RemoteRange;
 
@@ -99,7 +99,7 @@ fn pipeline(
     let share = link.start_copy(most as u32);
     let mut parts = parts(range.grid, start, bytes);
     let (sender, answers) = mpsc::channel();
-    let mut patience = Patience::interruptible(None);
+    let mut wait_limit = WaitLimit::interruptible(None);
     let mut in_flight = 0;
     loop {
         while in_flight < share.slots()
@@ -116,9 +116,9 @@ fn pipeline(
         if in_flight == 0 {
             return Ok(());
         }
-        patience.next_nap()?;
+        wait_limit.next_sleep()?;
         let asked = Instant::now();
-        let (reply, part, mut slot) = link.wait(&answers, patience)?;
+        let (reply, part, mut slot) = link.wait(&answers, wait_limit)?;
         link.count_stall(asked.elapsed());
         in_flight -= 1;
         reply?;

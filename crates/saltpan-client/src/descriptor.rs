@@ -18,8 +18,8 @@ pub(crate) struct PrivateFd(pub(crate) Entry);
 impl PrivateFd {
     /// No fork can come between `open` and the descriptor's being registered.
     pub(crate) fn open(open: impl FnOnce() -> Result<OwnedFd>) -> Result<Self> {
-        let mut withheld = fork::withheld();
-        withheld.descriptors.add(open()?).map(Self)
+        let mut fork_state = fork::fork_state();
+        fork_state.descriptors.add(open()?).map(Self)
     }
 
     /// The descriptor, or `EBADF` on a program's thread after the program has closed it.
@@ -47,7 +47,7 @@ impl PrivateFd {
     fn close_for_program(&self) {
         let entry = self.0;
         background::with_program_descriptors(move || {
-            fork::withheld().descriptors.close(entry);
+            fork::fork_state().descriptors.close(entry);
         });
     }
 }

@@ -18,7 +18,7 @@ use crate::mapping::{self, Rights};
 use crate::{Error, Result, lock};
 
 /// What a child must not have.
-pub(crate) struct Withheld {
+pub(crate) struct ForkState {
     pub(crate) descriptors: FdTable,
     /// By the start of a view's addresses: their end, and whether the child may go on reading them.
     spans: BTreeMap<usize, (usize, InChild)>,
@@ -32,8 +32,8 @@ pub(crate) enum InChild {
     ReadOnly,
 }
 
-static WITHHELD: Mutex<Withheld> =
-    Mutex::new(Withheld { descriptors: FdTable::new(), spans: BTreeMap::new() });
+static WITHHELD: Mutex<ForkState> =
+    Mutex::new(ForkState { descriptors: FdTable::new(), spans: BTreeMap::new() });
 static GENERATION: AtomicU64 = AtomicU64::new(0);
 
 /// Something that a parent prepares just before a fork, and that its child takes over.
@@ -49,7 +49,7 @@ pub(crate) trait Inheritance {
 pub(crate) static PREPARE: OnceLock<fn() -> Inheritances> = OnceLock::new();
 
 pub(crate) type Inheritances = Vec<Box<dyn Inheritance>>;
-type Forking = (MutexGuard<'static, Withheld>, Inheritances);
+type Forking = (MutexGuard<'static, ForkState>, Inheritances);
 
 thread_local! {
     /// It has no destructor, which would run before the handlers of `atexit`, and those may fork.
@@ -62,7 +62,7 @@ pub(crate) fn generation() -> u64 {
 }
 
 /// No fork happens while this is held.
-pub(crate) fn withheld() -> MutexGuard<'static, Withheld> {
+pub(crate) fn fork_state() -> MutexGuard<'static, ForkState> {
     static HANDLERS: Once = Once::new();
     HANDLERS.call_once(|| {
         // SAFETY: the handlers are plain functions that last as long as the process.
@@ -83,10 +83,10 @@ extern "C" fn in_parent() {
 extern "C" fn in_child() {
     GENERATION.fetch_add(1, Ordering::Relaxed);
     let Some(forking) = FORKING.take() else { return };
-    let (mut withheld, inheritances) = ManuallyDrop::into_inner(forking);
+    let (mut fork_state, inheritances) = ManuallyDrop::into_inner(forking);
     let kept: Vec<_> = inheritances.iter().map(|it| it.descriptor()).collect();
-    withheld.descriptors.close_all(&kept);
-    for (start, (end, in_child)) in std::mem::take(&mut withheld.spans) {
+    fork_state.descriptors.close_all(&kept);
+    for (start, (end, in_child)) in std::mem::take(&mut fork_state.spans) {
         // SAFETY: these addresses are a view's. If forbidding fails they stay unmapped, which faults
         // too.
         let _ = unsafe {
@@ -96,18 +96,18 @@ extern "C" fn in_child() {
             }
         };
     }
-    drop(withheld);
+    drop(fork_state);
     inheritances.into_iter().for_each(Inheritance::take_over);
 }
 
 /// Keeps a view's addresses from children, until [`release_span`].
-pub(crate) fn withhold_span(span: Range<usize>, in_child: InChild) {
-    withheld().spans.insert(span.start, (span.end, in_child));
+pub(crate) fn register_span(span: Range<usize>, in_child: InChild) {
+    fork_state().spans.insert(span.start, (span.end, in_child));
 }
 
 /// To be called before the span is unmapped.
 pub(crate) fn release_span(start: usize) {
-    withheld().spans.remove(&start);
+    fork_state().spans.remove(&start);
 }
 
 /// A static that each process makes for itself, without touching its parent's locks.
@@ -137,9 +137,9 @@ impl<T: Send + Sync> PerProcess<T> {
 
 /// A value that only the process that made it may use or drop. In a child its locks may be held
 /// by threads that do not exist, so there it gives errors, and leaks.
-pub(crate) struct Parental<T>(AtomicPtr<(u64, T)>, PhantomData<T>);
+pub(crate) struct ProcessOwned<T>(AtomicPtr<(u64, T)>, PhantomData<T>);
 
-impl<T> Parental<T> {
+impl<T> ProcessOwned<T> {
     pub(crate) fn new(value: T) -> Self {
         Self(Box::into_raw(Box::new((generation(), value))).into(), PhantomData)
     }
@@ -161,7 +161,7 @@ impl<T> Parental<T> {
     }
 }
 
-impl<T> Drop for Parental<T> {
+impl<T> Drop for ProcessOwned<T> {
     fn drop(&mut self) {
         if self.get().is_ok() {
             // SAFETY: it came from a box, and this is its last use.

@@ -39,12 +39,12 @@ pub(crate) fn running_time() -> Instant {
 
 /// How long a call waits, and whether it can be interrupted.
 #[derive(Clone, Copy)]
-pub(crate) struct Patience {
+pub(crate) struct WaitLimit {
     deadline: Option<Instant>,
     next_check: Option<Instant>,
 }
 
-impl Patience {
+impl WaitLimit {
     /// Until interrupted, or for `limit` if there is one.
     pub(crate) fn interruptible(limit: Option<Duration>) -> Self {
         let now = running_time();
@@ -61,7 +61,7 @@ impl Patience {
 
     /// How long to sleep before asking again, or why to stop. The check may run the program's own
     /// code, so the caller must hold no lock that serves other threads.
-    pub(crate) fn next_nap(&mut self) -> Result<Duration> {
+    pub(crate) fn next_sleep(&mut self) -> Result<Duration> {
         let now = running_time();
         if self.next_check.is_some_and(|at| at <= now) {
             self.next_check = Some(now + CHECK_EVERY);
@@ -84,7 +84,7 @@ impl Patience {
             if let Ok(value) = answer.try_recv() {
                 return Ok(value);
             }
-            match answer.recv_timeout(self.next_nap()?) {
+            match answer.recv_timeout(self.next_sleep()?) {
                 Ok(value) => return Ok(value),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => {

@@ -18,7 +18,7 @@ use rustix::net::{self, SendFlags, Shutdown};
 use saltpan_proto::local::{Call, Reply, ToNode, ToProgram};
 
 use crate::descriptor::PrivateFd;
-use crate::interrupt::Patience;
+use crate::interrupt::WaitLimit;
 use crate::memory::{CopyShare, Memory, Want};
 use crate::wire::{self, Inbox};
 use crate::{Error, NodeId, Result, lock, system_error};
@@ -153,10 +153,10 @@ impl Link {
         self.send_unsent(&mut lock(&self.outbox));
     }
 
-    /// Makes a call and waits for its answer. If patience runs out, the call is cancelled.
-    pub(crate) fn call(&self, call: Call, patience: Patience) -> Result<Reply> {
+    /// Makes a call and waits for its answer. If the limit passes, the call is cancelled.
+    pub(crate) fn call(&self, call: Call, wait_limit: WaitLimit) -> Result<Reply> {
         let (id, answer) = self.ask(call);
-        self.wait(&answer, patience).inspect_err(|_| self.tell(&ToNode::Cancel { id }))?
+        self.wait(&answer, wait_limit).inspect_err(|_| self.tell(&ToNode::Cancel { id }))?
     }
 
     /// Queues a call whose answer will be waited for.
@@ -166,16 +166,16 @@ impl Link {
     }
 
     /// Sends what is queued, and waits until a call's callback has put something in `answers`.
-    pub(crate) fn wait<T>(&self, answers: &Receiver<T>, mut patience: Patience) -> Result<T> {
+    pub(crate) fn wait<T>(&self, answers: &Receiver<T>, mut wait_limit: WaitLimit) -> Result<T> {
         loop {
             if let Ok(answer) = answers.try_recv() {
                 self.flush();
                 return Ok(answer);
             }
-            let nap = patience.next_nap().inspect_err(|_| self.flush())?;
+            let sleep = wait_limit.next_sleep().inspect_err(|_| self.flush())?;
             let (Ok(_), Ok(mut inbox)) = (self.socket.get(), self.inbox.try_lock()) else {
                 self.flush();
-                match answers.recv_timeout(nap) {
+                match answers.recv_timeout(sleep) {
                     Ok(answer) => return Ok(answer),
                     Err(_) => continue,
                 }
@@ -183,7 +183,7 @@ impl Link {
             self.set_caller_reads(true);
             // The last reader may have delivered the answer just before it let go.
             let answer = answers.try_recv().or_else(|_| {
-                wire::await_readable(&self.socket, nap);
+                wire::await_readable(&self.socket, sleep);
                 self.deliver(&mut inbox);
                 answers.try_recv()
             });
@@ -198,9 +198,9 @@ impl Link {
     pub(crate) fn verdict(
         &self,
         answer: &Receiver<Result<Reply>>,
-        patience: Patience,
+        wait_limit: WaitLimit,
     ) -> Option<Result<Reply>> {
-        let answer = self.wait(answer, patience).ok()?;
+        let answer = self.wait(answer, wait_limit).ok()?;
         let is_silence = answer.as_ref().is_err_and(|error| self.broken.get() == Some(error));
         (!is_silence).then_some(answer)
     }
@@ -258,7 +258,7 @@ impl Link {
     }
 
     fn serve(&self) {
-        let nap = Timespec::try_from(TICK).unwrap_or_default();
+        let sleep = Timespec::try_from(TICK).unwrap_or_default();
         let mut events = Vec::with_capacity(1);
         let mut ticked = Instant::now();
         while self.check().is_ok() {
@@ -275,7 +275,7 @@ impl Link {
             }
             events.clear();
             let room = rustix::buffer::spare_capacity(&mut events);
-            let _ = self.epoll.get().and_then(|epoll| epoll::wait(epoll, room, Some(&nap)));
+            let _ = self.epoll.get().and_then(|epoll| epoll::wait(epoll, room, Some(&sleep)));
         }
         self.memory.handle_disconnect();
     }

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use saltpan_proto::local::{BlockGrid, Call, Reply};
 
-use crate::fork::Parental;
-use crate::interrupt::Patience;
+use crate::fork::ProcessOwned;
+use crate::interrupt::WaitLimit;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
 use crate::wire::unexpected;
@@ -58,7 +58,7 @@ pub struct Pool {
     node: NodeId,
     memory_bytes: u64,
     socket: Arc<Path>,
-    session: Arc<Parental<Mutex<Arc<Session>>>>,
+    session: Arc<ProcessOwned<Mutex<Arc<Session>>>>,
 }
 
 impl Pool {
@@ -83,7 +83,7 @@ impl Pool {
             node: session.link.node,
             memory_bytes: session.memory_bytes,
             socket: socket.into(),
-            session: Arc::new(Parental::new(Mutex::new(session))),
+            session: Arc::new(ProcessOwned::new(Mutex::new(session))),
         })
     }
 
@@ -158,13 +158,13 @@ impl Pool {
     /// [`Self::change`], for a caller with a further step that may fail after the change is made.
     pub fn change_with_id(&self, change: CatalogChange) -> Result<TxnId> {
         let session = self.session()?;
-        let (link, patience) = (&session.link, Patience::interruptible(Some(ANSWER_LIMIT)));
-        let ticket = match link.call(Call::Ticket, patience)? {
+        let (link, wait_limit) = (&session.link, WaitLimit::interruptible(Some(ANSWER_LIMIT)));
+        let ticket = match link.call(Call::Ticket, wait_limit)? {
             Reply::Ticket(ticket) => ticket,
             other => return Err(unexpected(&other)),
         };
         let (_, answer) = link.ask(Call::Catalog { ticket, change });
-        link.verdict(&answer, patience).ok_or(Error::OutcomeUnknown(ticket))?.map(|_| ticket)
+        link.verdict(&answer, wait_limit).ok_or(Error::OutcomeUnknown(ticket))?.map(|_| ticket)
     }
 
     /// The final word on a transaction. One that is still undecided is refused by asking, so only
@@ -265,7 +265,7 @@ impl Pool {
         let session = self.session()?;
         let remote = Remote::new(&session.link);
         let call = Call::BeginBatch { txn: remote.handle, thread: thread_id() };
-        match session.link.call(call, Patience::interruptible(Some(ANSWER_LIMIT)))? {
+        match session.link.call(call, WaitLimit::interruptible(Some(ANSWER_LIMIT)))? {
             Reply::Begun { id, version, .. } => {
                 Ok(Batch(Transaction::of_batch(session, remote, (id, version))))
             }
@@ -280,7 +280,7 @@ impl Pool {
         let txn = Remote::new(&session.link);
         let call = Call::BeginSpill { txn: txn.handle, bytes };
         let id =
-            wire::begun(session.link.call(call, Patience::interruptible(Some(ANSWER_LIMIT)))?)?;
+            wire::begun(session.link.call(call, WaitLimit::interruptible(Some(ANSWER_LIMIT)))?)?;
         View::temporary(
             &session,
             RemoteRange { txn, id, position: 0, grid: BlockGrid { lead: 0, len: bytes } },
@@ -288,7 +288,7 @@ impl Pool {
     }
 
     pub(crate) fn call(&self, call: Call) -> Result<Reply> {
-        self.session()?.link.call(call, Patience::interruptible(Some(ANSWER_LIMIT)))
+        self.session()?.link.call(call, WaitLimit::interruptible(Some(ANSWER_LIMIT)))
     }
 
     /// A connection that works, as far as is known.
@@ -336,6 +336,6 @@ fn milliseconds(timeout: Option<Duration>) -> Option<u64> {
     timeout.and_then(|timeout| timeout.as_micros().div_ceil(1000).try_into().ok())
 }
 
-fn patience_for(timeout: Option<Duration>) -> Patience {
-    Patience::interruptible(timeout.and_then(|timeout| timeout.checked_add(TIMEOUT_GRACE)))
+fn patience_for(timeout: Option<Duration>) -> WaitLimit {
+    WaitLimit::interruptible(timeout.and_then(|timeout| timeout.checked_add(TIMEOUT_GRACE)))
 }

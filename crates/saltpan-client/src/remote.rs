@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use saltpan_proto::local::{BlockGrid, Call, Handle, RangeRef, ToNode};
 
-use crate::interrupt::Patience;
+use crate::interrupt::WaitLimit;
 use crate::link::Link;
 use crate::{Error, Result, TxnId, lock};
 
@@ -61,13 +61,13 @@ impl Remote {
     }
 
     /// Waits until few of those writes are unanswered, so that more can be queued.
-    pub(crate) fn catch_up(&self, patience: Patience) -> Result<()> {
+    pub(crate) fn catch_up(&self, wait_limit: WaitLimit) -> Result<()> {
         let oldest: Vec<_> = {
             let mut behind = lock(&self.behind);
             let excess = behind.len().saturating_sub(MAX_WRITES_BEHIND);
             behind.drain(..excess).collect()
         };
-        oldest.iter().try_for_each(|answer| self.link.wait(answer, patience))
+        oldest.iter().try_for_each(|answer| self.link.wait(answer, wait_limit))
     }
 }
 

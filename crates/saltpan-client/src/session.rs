@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use saltpan_proto::local::Reply;
 
 use crate::descriptor::PrivateFd;
-use crate::interrupt::Patience;
+use crate::interrupt::WaitLimit;
 use crate::link::Link;
 use crate::memory::Memory;
 use crate::pager::{Paged, Pager, Stalls};
@@ -27,7 +27,7 @@ pub(crate) struct Session {
 
 impl Session {
     pub(crate) fn connect(socket: &Path) -> Result<Arc<Self>> {
-        let greeted = wire::greet(socket, Patience::interruptible(Some(wire::GREETING_LIMIT)))?;
+        let greeted = wire::greet(socket, WaitLimit::interruptible(Some(wire::GREETING_LIMIT)))?;
         Self::start(socket.into(), greeted)
     }
 

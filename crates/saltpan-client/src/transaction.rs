@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 use rangemap::RangeSet;
 use saltpan_proto::local::{BlockGrid, Call, Reply};
 
-use crate::fork::Parental;
-use crate::interrupt::{Patience, running_time};
+use crate::fork::ProcessOwned;
+use crate::interrupt::{WaitLimit, running_time};
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
 use crate::view::interleaved;
-use crate::view_spec::{Backdrop, ViewSpec};
+use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::wire::unexpected;
 use crate::{
     Committed, Declared, Error, Hints, Intent, NodeId, Opened, Result, TxnId, Version, View, copy,
@@ -38,7 +38,7 @@ pub struct Transaction {
     id: TxnId,
     version: Version,
     opened: Vec<Opened>,
-    open: Parental<Mutex<Option<Arc<Open>>>>,
+    open: ProcessOwned<Mutex<Option<Arc<Open>>>>,
 }
 
 /// What the end call lets go of. The node's transaction is dropped before the connection.
@@ -112,7 +112,7 @@ impl Transaction {
             remote,
             session,
         });
-        Self { id, version, opened, open: Parental::new(Mutex::new(Some(open))) }
+        Self { id, version, opened, open: ProcessOwned::new(Mutex::new(Some(open))) }
     }
 
     pub(crate) fn of_batch(
@@ -127,7 +127,7 @@ impl Transaction {
             remote,
             session,
         });
-        Self { id, version, opened: Vec::new(), open: Parental::new(Mutex::new(Some(open))) }
+        Self { id, version, opened: Vec::new(), open: ProcessOwned::new(Mutex::new(Some(open))) }
     }
 
     /// Its name in the pool, for [`Pool::outcome`](crate::Pool::outcome).
@@ -167,7 +167,7 @@ impl Transaction {
         let (mut totals, mut from) = (BTreeMap::new(), 0);
         while from < range.grid.len {
             let call = Call::Locate { range: range.name(), from };
-            match open.session.link.call(call, Patience::interruptible(None))? {
+            match open.session.link.call(call, WaitLimit::interruptible(None))? {
                 Reply::Located { held_bytes, until } if until > from => {
                     for (node, bytes) in held_bytes {
                         *totals.entry(node).or_default() += bytes;
@@ -217,7 +217,7 @@ impl Transaction {
         }
         let bytes = self.read_with_others(&open, position);
         // Each view of a write-only range queues a call.
-        open.remote.catch_up(Patience::interruptible(None))?;
+        open.remote.catch_up(WaitLimit::interruptible(None))?;
         let mut place = range.view.write().unwrap_or_else(PoisonError::into_inner);
         self.open()?;
         if let Some(view) = &*place {
@@ -228,7 +228,7 @@ impl Transaction {
             range: range.remote.clone(),
             opened: opened.cloned(),
             writable: range.intent.writes(),
-            backdrop: if untouched { Backdrop::Zeros } else { Backdrop::Node },
+            initial: if untouched { InitialBytes::Zeros } else { InitialBytes::Node },
             hints: range.hints,
             bytes,
         };
@@ -272,7 +272,7 @@ impl Transaction {
         }
         let within = deadline.saturating_duration_since(running_time() + ANSWER_MARGIN);
         let (_, answer) = link.ask(Call::Commit { txn, within_ms: within.as_millis() as u64 });
-        match link.verdict(&answer, Patience::until(deadline)) {
+        match link.verdict(&answer, WaitLimit::until(deadline)) {
             Some(Ok(Reply::Committed(committed))) => Ok(committed),
             Some(Err(error)) => Err(error),
             _ => Err(Error::OutcomeUnknown(self.id)),
@@ -292,7 +292,7 @@ impl Transaction {
         let _ = open.freeze_views(start + ABORT_FLUSH_LIMIT, View::is_shared);
         let link = &open.session.link;
         let (_, answer) = link.ask(Call::Abort { txn: open.remote.handle });
-        match link.wait(&answer, Patience::until(start + END_LIMIT)) {
+        match link.wait(&answer, WaitLimit::until(start + END_LIMIT)) {
             Ok(Ok(reply)) if reply != Reply::Done => Err(unexpected(&reply)),
             // With or without an answer it can never commit, and a lost node's locks are freed.
             _ => Ok(()),
@@ -359,7 +359,7 @@ impl Open {
             if let Ok(view) = range.view.try_read() {
                 flushes.extend(view.iter().filter(|view| chosen(view)).map(View::freeze));
             }
-            outcome = outcome.and_then(|()| self.remote.catch_up(Patience::until(deadline)));
+            outcome = outcome.and_then(|()| self.remote.catch_up(WaitLimit::until(deadline)));
         }
         flushes.into_iter().try_for_each(|flush| flush?.wait(deadline)).and(outcome)
     }

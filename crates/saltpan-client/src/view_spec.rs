@@ -5,7 +5,7 @@ use crate::{Hints, Opened};
 
 /// What a view holds where the program has not stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Backdrop {
+pub(crate) enum InitialBytes {
     Zeros,
     /// Whatever the node says.
     Node,
@@ -17,7 +17,7 @@ pub(crate) struct ViewSpec {
     /// The array and its bytes; nothing for a temporary.
     pub(crate) opened: Option<Opened>,
     pub(crate) writable: bool,
-    pub(crate) backdrop: Backdrop,
+    pub(crate) initial: InitialBytes,
     pub(crate) hints: Hints,
     /// All its bytes, if it is tiny and they have been read with others.
     pub(crate) bytes: Option<Vec<u8>>,

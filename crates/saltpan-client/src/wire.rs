@@ -19,7 +19,7 @@ use saltpan_proto::local::{
 };
 
 use crate::descriptor::PrivateFd;
-use crate::interrupt::Patience;
+use crate::interrupt::WaitLimit;
 use crate::{Error, Result, TxnId, system_error};
 
 const READ_BYTES: usize = 64 << 10;
@@ -96,11 +96,12 @@ fn arrived(read: rustix::io::Result<usize>) -> io::Result<()> {
     }
 }
 
-/// Sleeps until the socket has something to say, or for `nap`.
-pub(crate) fn await_readable(socket: &PrivateFd, nap: Duration) {
-    let nap = Timespec::try_from(nap).unwrap_or_default();
+/// Sleeps until the socket has something to say, or for `sleep`.
+pub(crate) fn await_readable(socket: &PrivateFd, sleep: Duration) {
+    let sleep = Timespec::try_from(sleep).unwrap_or_default();
     // Whatever went wrong, the read that follows finds out.
-    let poll = |socket| rustix::event::poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&nap));
+    let poll =
+        |socket| rustix::event::poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&sleep));
     let _ = socket.get().and_then(poll);
 }
 
@@ -113,7 +114,7 @@ pub(crate) struct Greeted {
 }
 
 /// Connects and says hello.
-pub(crate) fn greet(path: &Path, patience: Patience) -> Result<Greeted> {
+pub(crate) fn greet(path: &Path, wait_limit: WaitLimit) -> Result<Greeted> {
     let unreachable = |error: io::Error| {
         let problem = format!("cannot reach the node at {}: {error}", path.display());
         match error.kind() {
@@ -130,17 +131,17 @@ pub(crate) fn greet(path: &Path, patience: Patience) -> Result<Greeted> {
     let mut greeted =
         Greeted { socket, inbox: Inbox::default(), welcome: Reply::Done, descriptors: Vec::new() };
     greeted.welcome =
-        greeted.exchange(Call::Hello { protocol: PROTOCOL }, patience).map_err(unreachable)??;
+        greeted.exchange(Call::Hello { protocol: PROTOCOL }, wait_limit).map_err(unreachable)??;
     Ok(greeted)
 }
 
 impl Greeted {
     /// Makes a call, on a connection that has no thread of its own yet.
-    pub(crate) fn call(&mut self, call: Call, patience: Patience) -> Result<Reply> {
-        self.exchange(call, patience).map_err(|error| system_error("reach the node", error))?
+    pub(crate) fn call(&mut self, call: Call, wait_limit: WaitLimit) -> Result<Reply> {
+        self.exchange(call, wait_limit).map_err(|error| system_error("reach the node", error))?
     }
 
-    fn exchange(&mut self, call: Call, mut patience: Patience) -> io::Result<Result<Reply>> {
+    fn exchange(&mut self, call: Call, mut wait_limit: WaitLimit) -> io::Result<Result<Reply>> {
         let mut frame = Vec::new();
         put_frame(&mut frame, &ToNode::Call { id: 0, call }).map_err(io::Error::other)?;
         // A node that turns a connection away says why, and hangs up without reading.
@@ -153,8 +154,8 @@ impl Greeted {
                 Some(ToProgram::Reply { reply, .. }) => return Ok(reply),
                 Some(ToProgram::Allowance { .. }) => {}
                 None => {
-                    match patience.next_nap() {
-                        Ok(nap) => await_readable(&self.socket, nap),
+                    match wait_limit.next_sleep() {
+                        Ok(sleep) => await_readable(&self.socket, sleep),
                         Err(error) => return Ok(Err(error)),
                     }
                     self.inbox.fill_with_descriptors(&self.socket, &mut self.descriptors)?;

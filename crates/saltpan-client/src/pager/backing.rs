@@ -18,7 +18,7 @@ use crate::link::Link;
 use crate::memory::Slot;
 use crate::remote::RemoteRange;
 use crate::trap::Span;
-use crate::view_spec::{Backdrop, ViewSpec};
+use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::{Error, Hints, Opened, Result, background};
 
 /// The offsets that a view's span covers: whole pages.
@@ -46,9 +46,9 @@ pub(super) struct Backing {
 
 impl Backing {
     pub(super) fn new((view, events): (ViewId, Sender<Event>), span: Span, spec: ViewSpec) -> Self {
-        let ViewSpec { range, opened, backdrop, hints, .. } = spec;
+        let ViewSpec { range, opened, initial, hints, .. } = spec;
         let at_node =
-            (backdrop == Backdrop::Node).then(|| pages_of(range.grid)).into_iter().collect();
+            (initial == InitialBytes::Node).then(|| pages_of(range.grid)).into_iter().collect();
         let grain_bytes = if span.takes_copies() { PAGE_BYTES } else { BLOCK_BYTES };
         let (storing, discarded, store_failure) = Default::default();
         Self {
@@ -197,7 +197,7 @@ impl Backing {
     }
 
     /// Whether the node is gone or takes no more stores, so that what is held is all that there is.
-    pub(super) fn is_stranded(&self) -> bool {
+    pub(super) fn is_cut_off(&self) -> bool {
         self.store_failure.is_some() || self.link().check().is_err()
     }
 

@@ -17,7 +17,7 @@ use super::event::Event;
 use super::load_control::LoadControl;
 use super::paged_view::PagedView;
 use super::stalls::Stalls;
-use super::threads::{Futile, Threads};
+use super::threads::{SpuriousFault, Threads};
 use super::waiter::{Waiter, Who};
 use crate::link::Link;
 use crate::memory::Slot;
@@ -139,25 +139,27 @@ impl Server {
         for waiter in self.waiters.extract_if(.., |waiter| waiter.view == id) {
             if let Who::Thread(fault) = waiter.who {
                 self.threads.handle_waking(fault.thread);
-                fault.disown();
+                fault.pass_on();
             }
         }
     }
 
     fn handle_fault(&mut self, id: ViewId, fault: Fault) {
-        let Some(view) = self.views.get(&id) else { return fault.disown() };
+        let Some(view) = self.views.get(&id) else { return fault.pass_on() };
         let offset = view.backing.offset_of(fault.address);
         let held = self.policy.batches_in(id, offset..offset + 1).next();
         // Once is a race with the mapping. Twice is an access that the mapping forbids.
         if let Some((_, batch)) =
             held.filter(|(_, batch)| fault.may_be_forbidden() && view.batches[batch].is_shown)
-            && self.threads.handle_futile(fault.thread, Futile { address: fault.address, batch })
+            && self
+                .threads
+                .handle_spurious(fault.thread, SpuriousFault { address: fault.address, batch })
         {
-            background::complain(&format!(
+            background::warn(&format!(
                 "the view of {} is read-only",
                 view.backing.describe(offset)
             ));
-            return fault.disown();
+            return fault.pass_on();
         }
         // Unmapping takes a lock that mapping needs too, and many threads would wait for it. A large
         // node loses little by lending a view that fits until the program has done with it.
@@ -243,7 +245,7 @@ impl Server {
                 }
                 Who::Thread(fault) => {
                     if nth == 0 {
-                        background::complain(&format!(
+                        background::warn(&format!(
                             "cannot reach {}: {error}",
                             view.backing.describe(waiter.bytes.start)
                         ));
@@ -312,7 +314,7 @@ impl Server {
                 );
                 if let Some(why) = self.policy.diagnosis(waiter.view).filter(|_| !self.has_warned) {
                     self.has_warned = true;
-                    background::complain(&backing.explain(why));
+                    background::warn(&backing.explain(why));
                 }
             }
             if waiter.has_asked && !waiter.is_backing_off(now) {
@@ -441,7 +443,7 @@ impl Server {
                     view.backing.stores() + (stored_bytes / BLOCK_BYTES) as usize,
                 );
                 // When the node is gone or takes no more stores, what is here is all that there is.
-                let is_kept = (!is_needed && view.backing.is_stranded())
+                let is_kept = (!is_needed && view.backing.is_cut_off())
                     || guarded.contains(&batch)
                     || view.is_pinned(it);
                 if is_kept || matches!(it.contents, Contents::Loading) {

@@ -24,7 +24,7 @@ type Place = (ViewId, u64);
 
 /// A fault on an address that was mapped already.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Futile {
+pub(super) struct SpuriousFault {
     pub(super) address: usize,
     pub(super) batch: BatchId,
 }
@@ -44,7 +44,7 @@ struct Thread {
     recent: VecDeque<Place>,
     is_stuck: bool,
     state: State,
-    last_futile: Option<Futile>,
+    last_spurious: Option<SpuriousFault>,
 }
 
 /// The threads that have faulted lately.
@@ -69,9 +69,9 @@ impl Threads {
         (thread.is_stuck, thread.state) = (again.is_some(), State::Waiting);
     }
 
-    /// Takes in a futile fault, and says whether the thread's last one was the same.
-    pub(super) fn handle_futile(&mut self, id: u32, fault: Futile) -> bool {
-        self.0.entry(id).or_default().last_futile.replace(fault) == Some(fault)
+    /// Takes in a spurious fault, and says whether the thread's last one was the same.
+    pub(super) fn handle_spurious(&mut self, id: u32, fault: SpuriousFault) -> bool {
+        self.0.entry(id).or_default().last_spurious.replace(fault) == Some(fault)
     }
 
     /// To be called just before a thread is woken.

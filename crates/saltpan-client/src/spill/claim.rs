@@ -14,7 +14,7 @@ use saltpan_proto::local::{Call, HeapClaim, Reply, ToNode};
 use super::LARGE_BYTES;
 use super::heap::{self, Reservation};
 use crate::fork::{self, PerProcess};
-use crate::interrupt::{Patience, running_time};
+use crate::interrupt::{WaitLimit, running_time};
 use crate::link::Link;
 use crate::{Error, Pool, Result, lock, view};
 
@@ -59,7 +59,7 @@ struct Claim {
 fn claim() -> &'static Mutex<Claim> {
     static OF_PROCESS: PerProcess<Mutex<Claim>> = PerProcess::new();
     let inherit = || {
-        let _no_fork = fork::withheld();
+        let _no_fork = fork::fork_state();
         Mutex::new(Claim { settings: lock(&SETTINGS).clone(), ..Claim::default() })
     };
     OF_PROCESS.get(|_| true, inherit)
@@ -89,7 +89,7 @@ pub(super) fn start(pool: &Pool) -> Result<()> {
         let settings = Some(Arc::new(Settings { socket, fixed_limit_bytes, is_on_stand_in }));
         let limit_bytes = heap::committed_bytes() + pool.memory_bytes() as usize / 4;
         *claim = Claim { settings, pool: Some(pool.clone()), limit_bytes, ..Claim::default() };
-        let _no_fork = fork::withheld();
+        let _no_fork = fork::fork_state();
         lock(&SETTINGS).clone_from(&claim.settings);
     }
     Ok(())
@@ -163,7 +163,7 @@ impl Claim {
             allocations: heap::count() as u64,
             is_on_stand_in: settings.is_on_stand_in,
         });
-        let answer = session.link.call(call, Patience::until(running_time() + ANSWER_TIMEOUT));
+        let answer = session.link.call(call, WaitLimit::until(running_time() + ANSWER_TIMEOUT));
         self.spare_bytes = 0;
         if let Ok(Reply::HeapLimit { limit_bytes, spare_bytes }) = answer {
             (self.limit_bytes, self.spare_bytes) = (limit_bytes as usize, spare_bytes as usize);

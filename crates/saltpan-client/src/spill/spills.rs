@@ -33,7 +33,7 @@ struct SharedView {
 fn with_spills<T>(work: impl FnOnce(&mut Spills) -> T) -> T {
     static SPILLS: Mutex<Spills> =
         Mutex::new(Spills { allocations: BTreeMap::new(), shared: Vec::new() });
-    let _no_fork = fork::withheld();
+    let _no_fork = fork::fork_state();
     work(&mut lock(&SPILLS))
 }
 

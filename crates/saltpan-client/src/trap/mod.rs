@@ -53,10 +53,10 @@ impl Fault {
     }
 
     /// Lets the access fail as it would without saltpan.
-    pub(crate) fn disown(self) {
+    pub(crate) fn pass_on(self) {
         match self.waker {
             Waker::Userfault(userfault) => userfault.wake(self.address),
-            Waker::Signal(sleeper) => sleeper.disown(),
+            Waker::Signal(sleeper) => sleeper.pass_on(),
         }
     }
 }
@@ -138,7 +138,7 @@ impl Trap {
     fn route(&self, fault: Fault) {
         match lock(&self.routes).range(..=fault.address).next_back() {
             Some((_, (end, route))) if fault.address < *end => route(fault),
-            _ => fault.disown(),
+            _ => fault.pass_on(),
         }
     }
 

@@ -101,7 +101,7 @@ impl Sleeper {
         self.wake(RESUME);
     }
 
-    pub(super) fn disown(self) {
+    pub(super) fn pass_on(self) {
         self.wake(DISOWN);
     }
 

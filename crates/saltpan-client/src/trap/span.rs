@@ -50,7 +50,7 @@ impl Span {
                  about 90 TB in one piece, so drop views that are no longer needed, or open a part"
             ))
         })?;
-        fork::withhold_span(mapping.addresses(), InChild::Forbidden);
+        fork::register_span(mapping.addresses(), InChild::Forbidden);
         interposer::add_span(mapping.addresses());
         trap.add_route(mapping.addresses(), Box::new(route));
         Ok(Self { trap, mapping, rights })

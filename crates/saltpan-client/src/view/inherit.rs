@@ -14,10 +14,10 @@ use saltpan_proto::local::{Call, Handle};
 use super::{Backing, Shared};
 use crate::fd_table::Entry;
 use crate::fork::{self, Inheritance, Inheritances, PerProcess};
-use crate::interrupt::{Patience, running_time};
+use crate::interrupt::{WaitLimit, running_time};
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
-use crate::view_spec::{Backdrop, ViewSpec};
+use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::wire::{self, Greeted};
 use crate::{Hints, Result, TxnId, background, lock};
 
@@ -76,9 +76,9 @@ impl Snapshots {
                 by_session.entry(key).or_insert_with(|| (session, Vec::new())).1.push(view);
             }
         }
-        let patience = Patience::until(running_time() + FORK_LIMIT);
+        let wait_limit = WaitLimit::until(running_time() + FORK_LIMIT);
         let prepare = |(session, views)| {
-            let prepared = Self::prepare(session, views, patience);
+            let prepared = Self::prepare(session, views, wait_limit);
             prepared.inspect_err(|error| warn_of(&error.to_string())).ok()
         };
         by_session.into_values().filter_map(prepare).map(|it| Box::new(it) as _).collect()
@@ -87,17 +87,17 @@ impl Snapshots {
     fn prepare(
         parent: Arc<Session>,
         all: Vec<Arc<Shared>>,
-        mut patience: Patience,
+        mut wait_limit: WaitLimit,
     ) -> Result<Self> {
         parent.link.check()?;
-        let mut connection = wire::greet(&parent.socket, patience)?;
+        let mut connection = wire::greet(&parent.socket, wait_limit)?;
         let mut views = Vec::new();
         for view in all {
             let Ok((Backing::Paged(paged), _)) = view.backing() else { continue };
-            patience.receive(&paged.checkpoint())??;
+            wait_limit.receive(&paged.checkpoint())??;
             let (from, range) = paged.origin;
             let call = Call::Inherit { txn: handle_of(views.len()), from, range };
-            let id = wire::begun(connection.call(call, patience)?)?;
+            let id = wire::begun(connection.call(call, wait_limit)?)?;
             views.push((view, id));
         }
         Ok(Self { parent, connection, views })
@@ -130,7 +130,7 @@ fn reopen(view: &Arc<Shared>, session: Arc<Session>, nth: usize, id: TxnId) -> R
         opened: view.opened.clone(),
         // The child's stores to a temporary are its own, as with ordinary memory.
         writable: view.opened.is_none(),
-        backdrop: Backdrop::Node,
+        initial: InitialBytes::Node,
         hints: Hints::default(),
         bytes: None,
     };
@@ -141,7 +141,7 @@ fn reopen(view: &Arc<Shared>, session: Arc<Session>, nth: usize, id: TxnId) -> R
 }
 
 fn warn_of(problem: &str) {
-    background::complain(&format!(
+    background::warn(&format!(
         "a forked child will die if it touches its parent's views or spilled arrays: {problem}"
     ));
 }

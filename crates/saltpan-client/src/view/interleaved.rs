@@ -10,7 +10,7 @@ use saltpan_proto::PAGE_BYTES;
 use saltpan_proto::local::{BlockGrid, Call};
 
 use super::TINY_BYTES;
-use crate::interrupt::Patience;
+use crate::interrupt::WaitLimit;
 use crate::link::Link;
 use crate::remote::{Remote, RemoteRange};
 use crate::{
@@ -65,7 +65,7 @@ fn read_rows(
         batch: None,
         may_defer_lock: false,
     };
-    let id = wire::begun(link.call(begin, Patience::interruptible(None))?)?;
+    let id = wire::begun(link.call(begin, WaitLimit::interruptible(None))?)?;
     let first = rows.start * row_bytes;
     let grid = BlockGrid { lead: first % BLOCK_BYTES, len: rows.end * row_bytes - first };
     let all = RemoteRange { txn, id, position: 0, grid };

@@ -16,12 +16,12 @@ use saltpan_proto::local::BlockGrid;
 
 pub(crate) use self::inherit::paged_bytes;
 use self::tiny::Tiny;
-use crate::fork::{self, Parental};
-use crate::interrupt::Patience;
+use crate::fork::{self, ProcessOwned};
+use crate::interrupt::WaitLimit;
 use crate::pager::Paged;
 use crate::remote::RemoteRange;
 use crate::session::Session;
-use crate::view_spec::{Backdrop, ViewSpec};
+use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::{Error, Hints, Opened, Result, copy, mapping};
 
 /// Views up to this size are private copies.
@@ -46,7 +46,7 @@ struct Shared {
     /// The process that opened it, as [`fork::generation`] counts them.
     opened_in: u64,
     /// In this order, so that the view is closed before its connection.
-    backing: Parental<(Backing, Arc<Session>)>,
+    backing: ProcessOwned<(Backing, Arc<Session>)>,
 }
 
 enum Backing {
@@ -77,7 +77,7 @@ impl View {
         } else {
             session.page(spec, None).map(|paged| (paged.address, Backing::Paged(paged)))?
         };
-        let backing = Parental::new((backing, Arc::clone(session)));
+        let backing = ProcessOwned::new((backing, Arc::clone(session)));
         let view = Self(Arc::new(Shared { address, grid, opened, writable, opened_in, backing }));
         if let Backing::Paged(_) = view.backing()? {
             inherit::add(&view.0);
@@ -93,10 +93,10 @@ impl View {
     }
 
     pub(crate) fn temporary(session: &Arc<Session>, range: RemoteRange) -> Result<Self> {
-        let (backdrop, hints) = (Backdrop::Zeros, Hints::default());
+        let (initial, hints) = (InitialBytes::Zeros, Hints::default());
         Self::open(
             session,
-            ViewSpec { range, opened: None, writable: true, backdrop, hints, bytes: None },
+            ViewSpec { range, opened: None, writable: true, initial, hints, bytes: None },
         )
     }
 
@@ -133,7 +133,7 @@ impl View {
             let block = |packed| self.0.grid.locate(packed).0;
             let (pin, answer) = paged.pin(block(bytes.start)..block(bytes.end - 1) + 1);
             span.pin = Some((pin, fork::generation()));
-            Patience::interruptible(None).receive(&answer)??;
+            WaitLimit::interruptible(None).receive(&answer)??;
         }
         Ok(span)
     }
@@ -206,7 +206,7 @@ pub(crate) struct Flush(Option<Receiver<Result<()>>>);
 
 impl Flush {
     pub(crate) fn wait(self, deadline: Instant) -> Result<()> {
-        self.0.map_or(Ok(()), |answer| Patience::until(deadline).receive(&answer)?)
+        self.0.map_or(Ok(()), |answer| WaitLimit::until(deadline).receive(&answer)?)
     }
 }
 

@@ -5,7 +5,7 @@ use crate::changes::Baseline;
 use crate::fork::{self, InChild};
 use crate::mapping::{self, Mapping, Rights};
 use crate::remote::RemoteRange;
-use crate::view_spec::{Backdrop, ViewSpec};
+use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::{Result, copy, system_error};
 
 pub(super) struct Tiny {
@@ -22,20 +22,20 @@ impl Tiny {
             .map_err(|error| system_error("allocate a view", error))?;
         // A temporary is the program's own memory, of which a child may do with its copy as it likes.
         if spec.opened.is_some() {
-            fork::withhold_span(mapping.addresses(), InChild::ReadOnly);
+            fork::register_span(mapping.addresses(), InChild::ReadOnly);
         }
         let mut tiny = Self { mapping, range: spec.range, baseline: None };
         // SAFETY: the mapping is this long, and nobody else knows of it yet.
         let bytes = unsafe { std::slice::from_raw_parts_mut(tiny.start(), len) };
         if let Some(read) = spec.bytes {
             bytes.copy_from_slice(&read);
-        } else if spec.backdrop == Backdrop::Node {
+        } else if spec.initial == InitialBytes::Node {
             copy::read(&tiny.range, 0, bytes)?;
         }
-        match (spec.writable, spec.backdrop) {
+        match (spec.writable, spec.initial) {
             (false, _) => tiny.protect()?,
-            (true, Backdrop::Zeros) => tiny.baseline = Some(Baseline::Zeros),
-            (true, Backdrop::Node) => tiny.baseline = Some(Baseline::of(bytes)),
+            (true, InitialBytes::Zeros) => tiny.baseline = Some(Baseline::Zeros),
+            (true, InitialBytes::Node) => tiny.baseline = Some(Baseline::of(bytes)),
         }
         Ok(tiny)
     }
