@@ -1,6 +1,6 @@
 //! The views of one connection, which share its memory: what they ask for, and what they give up.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use saltpan_proto::local::MAX_RUNS_OF_CALL;
 use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
@@ -59,9 +59,11 @@ impl Views {
     /// Asks for what is missing of some runs, in their order.
     pub fn fetch(&mut self, id: ViewId, runs: Runs, state: State, is_reused: bool) -> Vec<BatchId> {
         let (view, mut batches) = (&self.all[&id], Vec::<(Runs, u64, bool)>::new());
-        let mut whole: Runs = runs.iter().map(|run| view.around(run, PAGE_BYTES)).collect();
-        whole.dedup();
-        for gap in whole.into_iter().flat_map(|run| view.held.missing(run)) {
+        let gaps = runs.iter().flat_map(|run| view.held.missing(view.around(run, PAGE_BYTES)));
+        // In a view that takes only blocks, several runs may ask for the same one.
+        let mut seen = BTreeSet::new();
+        for gap in gaps.filter(|gap| view.info.grain_bytes == PAGE_BYTES || seen.insert(gap.start))
+        {
             let (bytes, is_block) = (gap.end - gap.start, gap == view.around(&gap, BLOCK_BYTES));
             match batches.last_mut() {
                 Some((pieces, sum, false))

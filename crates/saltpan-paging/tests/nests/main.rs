@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use saltpan_paging::*;
-use saltpan_proto::PAGE_BYTES;
+use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 
 use self::generator::{Body, ITEM_BYTES, LoopNest, Scale, log_uniform, page_accesses, strides_of};
 use self::lru::Lru;
@@ -40,7 +40,7 @@ fn bytes_of(runs: &Runs) -> u64 {
 }
 
 impl Pager {
-    fn new(nest: &LoopNest, pages: u64, memory_bytes: u64) -> Self {
+    fn new(nest: &LoopNest, pages: u64, memory_bytes: u64, grain_bytes: u64) -> Self {
         let room = Room { bytes: memory_bytes, runs: u64::MAX, programs: 1 };
         let mut policy = Policy::new(Budget::new(memory_bytes * 3 / 2, u64::MAX), room);
         for (id, shape) in (0..).zip(nest.shapes()) {
@@ -52,7 +52,7 @@ impl Pager {
                 strides: strides.filter(|_| !nest.flat).collect(),
                 hints: Default::default(),
                 kind: if is_written { ViewKind::Committed } else { ViewKind::ReadOnly },
-                grain_bytes: PAGE_BYTES,
+                grain_bytes,
             };
             policy.handle_open(id, info);
         }
@@ -63,7 +63,9 @@ impl Pager {
     fn set_mapped(&mut self, view: ViewId, batch: BatchId, is_mapped: bool) {
         for run in &self.batches[&batch] {
             let pages = (run.start / PAGE_BYTES) as usize..(run.end / PAGE_BYTES) as usize;
-            self.is_mapped[view as usize][pages].fill(is_mapped);
+            let pages = &mut self.is_mapped[view as usize][pages];
+            assert!(!(is_mapped && pages.contains(&true)), "a page is in two batches");
+            pages.fill(is_mapped);
         }
     }
 
@@ -107,7 +109,6 @@ struct Outcome {
     faults: f64,
     bytes: f64,
     misses: u64,
-    slowness: f64,
 }
 
 fn memory_bytes(seed: u64) -> u64 {
@@ -117,7 +118,7 @@ fn memory_bytes(seed: u64) -> u64 {
 fn compare(seed: u64) -> Outcome {
     let nest = LoopNest::draw(seed, &SCALE);
     let pages = (nest.shape.iter().product::<u64>() * ITEM_BYTES).div_ceil(PAGE_BYTES);
-    let mut pager = Pager::new(&nest, pages, memory_bytes(seed));
+    let mut pager = Pager::new(&nest, pages, memory_bytes(seed), PAGE_BYTES);
     let (mut lru, references) =
         (Lru::new(2 * pages, memory_bytes(seed) / PAGE_BYTES), nest.references());
     for _ in 0..nest.passes {
@@ -138,9 +139,7 @@ fn compare(seed: u64) -> Outcome {
     }
     let misses = lru.misses as f64;
     let bytes = (pager.fetched_bytes / PAGE_BYTES) as f64 / misses;
-    let slowness = (pager.faults as f64 * 3e-4 + pager.fetched_bytes as f64 / 500e6)
-        / (2.0 + misses * 4096.0 / 200e6);
-    Outcome { seed, faults: pager.faults as f64 / misses, bytes, misses: lru.misses, slowness }
+    Outcome { seed, faults: pager.faults as f64 / misses, bytes, misses: lru.misses }
 }
 
 /// Prints a ratio's distribution and its worst nests, and returns its median and its 99th percentile.
@@ -184,9 +183,24 @@ fn no_nest_costs_much_more_than_under_plain_lru() {
         let workers: Vec<_> = (0..6).map(|_| scope.spawn(work)).collect();
         workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()
     });
-    report("slowness", &mut outcomes, |it| it.slowness, 1.0);
     let (_, faults) = report("faults", &mut outcomes, |it| it.faults, 2.0);
     let (median_bytes, bytes) = report("bytes", &mut outcomes, |it| it.bytes, 4.0);
     // A few loops need all but a sliver of the memory, and fit only under true LRU. See the journal.
     assert!(faults <= 2.0 && median_bytes <= 1.25 && bytes <= 4.0);
+}
+
+/// A kernel that cannot write-protect gives writable views no pieces.
+#[test]
+fn a_view_that_takes_only_blocks_never_has_one_twice() {
+    for seed in 0..200 {
+        let nest = LoopNest::draw(seed, &SCALE);
+        let pages = (nest.shape.iter().product::<u64>() * ITEM_BYTES).div_ceil(PAGE_BYTES);
+        let mut pager = Pager::new(&nest, pages, memory_bytes(seed), BLOCK_BYTES);
+        for (array, offset) in page_accesses(&nest.references(), nest.lines(0)).take(5000) {
+            pager.access(0, array, offset);
+        }
+        assert!(
+            pager.batches.values().all(|runs| runs.len() == 1 && runs[0].start % BLOCK_BYTES == 0)
+        );
+    }
 }
