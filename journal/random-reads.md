@@ -52,6 +52,11 @@ thought that it would not fit. It now takes the larger of the two. The node's sh
 Keeping consecutive blocks in consecutive slots, so that one `mmap` covers many, was turned down. It would save about 6% of the samples, and only
 until the cache has filled once: after that a block takes over whichever slot is evicted, since fresh pages cost far more.
 
+## Points that are read one at a time
+
+`field[row, column]` in a loop fetched a page of the map for every point: 999 for 1,000 points, of a map that had one entry. A page reached no further than
+the transaction's own range, here four bytes. For a range of up to 16 MiB it now reaches a GiB further, or to the next page that is cached.
+
 ## Thousands of small updates
 
 These had become 1.15 times slower than at 0.1 (`bench/mixed.py --cases updates`). The cache has no part in it: the gateway takes 5% of the nodes' time, and the voters half.

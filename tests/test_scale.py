@@ -178,3 +178,10 @@ def test_a_new_version_costs_a_reader_only_the_pages_of_the_map_that_changed(sta
         with array.write(rows[0] + 1 if rows[0] < 9999 else 1):
             expected[rows[0] + 1 if rows[0] < 9999 else 1] = 0
         assert 1 <= pages_fetched_to_read_it() <= len(rows)
+
+
+def test_points_in_transactions_of_their_own_share_pages_of_the_map(stand_ins, pool):
+    pool.create("a", 8 * MIB, "u1")[:] = 7
+    array, before = stand_ins.connect(1).open("a"), stand_ins.total("map_pages_fetched")
+    assert all(array[place] == 7 for place in np.random.default_rng(0).integers(8 * MIB, size=500))
+    assert stand_ins.total("map_pages_fetched") - before < 40

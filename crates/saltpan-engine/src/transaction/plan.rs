@@ -20,6 +20,10 @@ use crate::node::Node;
 use crate::shards::Location;
 
 const MAX_OUTLINED_PARTS: usize = 64;
+/// A point or a row is usually followed by others, each in a transaction of its own. So the map is
+/// fetched beyond it, or every one of them would ask the directory twice.
+const SHORT_RANGE_BYTES: u64 = 16 << 20;
+const MAP_AHEAD_BYTES: u64 = 1 << 30;
 
 /// What some packed offsets of a range stood for when they were planned.
 #[derive(Clone)]
@@ -205,10 +209,13 @@ impl Plan {
         if !range.array.spec.fill.is_zeros() && !packed.is_empty() {
             self.unwritten.insert(packed.clone());
         }
+        let Range { start, end } = selection.span();
+        let ahead_bytes = if end - start <= SHORT_RANGE_BYTES { MAP_AHEAD_BYTES } else { 0 };
+        let limit = end.saturating_add(ahead_bytes).min(range.array.spec.bytes().max(end));
         let mut next = packed.start;
         while next < packed.end {
             let span = selection.span_of(next..packed.end);
-            let page = map.page(version, span.clone(), selection.span().end).await?;
+            let page = map.page(version, span.clone(), limit).await?;
             let planned = |bytes: Range<u64>| {
                 let picked = selection.packed_within(bytes);
                 picked.start.max(next)..picked.end.min(packed.end)
