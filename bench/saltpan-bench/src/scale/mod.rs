@@ -34,7 +34,7 @@ pub struct Scale {
     #[arg(long, default_value = "24KiB")]
     pub stripe: Size,
     /// How each sweep divides and commits the field.
-    #[arg(long, value_delimiter = ',', default_value = "tiles,tiles,batch,slabs,tiles")]
+    #[arg(long, value_delimiter = ',', default_value = "slabs,slabs,batch,tiles,tiles")]
     sweeps: Vec<Sweep>,
 }
 
@@ -47,6 +47,12 @@ enum Sweep {
     Batch,
     /// Each rank commits a tile, through every plane.
     Tiles,
+}
+
+impl Sweep {
+    fn part(self, field: &Field, rank: u64) -> Part {
+        if self == Self::Tiles { field.tile(rank) } else { field.slab(rank) }
+    }
 }
 
 /// One sweep, as one worker's ranks see it.
@@ -64,10 +70,7 @@ struct SweepRun<'a> {
 impl SweepRun<'_> {
     /// Reads the last sweep's bytes, which another rank's node wrote, and writes this one's.
     fn compute(&self, rank: u64, pool: &Pool, log: &mut Log) -> Result<Transaction> {
-        let part = |rank| match self.sweep {
-            Sweep::Tiles => self.field.tile(rank),
-            Sweep::Slabs | Sweep::Batch => self.field.slab(rank),
-        };
+        let part = |rank| self.sweep.part(self.field, rank);
         let (own, next) = (part(rank), part((rank + 1) % self.field.ranks()));
         let ranges = [Intent::Write(own.index()), Intent::Read(next.index())]
             .map(|intent| (Declared { array: self.field.array, intent }, Hints::default()));
@@ -144,8 +147,9 @@ impl Scale {
                 );
             }
         }
+        let last = self.sweeps.last().copied().unwrap_or(Sweep::Slabs);
         log.merge(Log::of_threads(&ranks, |(rank, pool), log| {
-            self.check_last(&field, field.slab((rank + 2) % field.ranks()), pool, log)
+            self.check_last(&field, last.part(&field, (rank + 2) % field.ranks()), pool, log)
         })?);
         team.sample_metrics("checked", &mut log)?;
         other.finish()?;
