@@ -408,7 +408,15 @@ impl Page {
         let (start, end) = (start.max(self.covers.start), end.min(self.covers.end));
         let near = &self.tiles[self.tiles_reach.partition_point(|&reach| reach <= start)..];
         let near = near.iter().take_while(move |(tile, _)| tile.span.start < end);
-        near.filter(move |(tile, _)| tile.span.end > start).filter_map(move |(tile, is_on_top)| {
+        // A short read lies in the span of every tile of a job, and in the box of very few.
+        let run = Piece { bytes: start..end, source: Source::Hole };
+        let around = (start < end && self.has_tiles())
+            .then(|| self.grid.tight_bounds(&self.grid.tile_of_run(&run)));
+        let may_meet = move |(tile, _): &&(Tile, _)| {
+            tile.span.end > start
+                && around.as_ref().is_some_and(|around| self.grid.may_meet(tile.corners(), around))
+        };
+        near.filter(may_meet).filter_map(move |(tile, is_on_top)| {
             let part = match bounds {
                 Some(bounds) if !self.grid.may_meet(tile.corners(), bounds) => None,
                 Some(bounds) => self.grid.restrict(tile, bounds, &(start..end)),
