@@ -23,3 +23,20 @@ wrote, and the bytes differ from sweep to sweep, so neither a cache nor an old v
 connection is made by a thread with another effective user id, because a second connection of the same user would share the job's queues.
 
 What it leaves out: stripes of 24 KiB are under one frame, so none is compressed, and all have the same length.
+
+## What it found
+
+- **Tiles over slabs were quadratic.** Each rank's commit cut every old entry. 256 ranks took 1.5 s, and 576 ended in `OutcomeUnknown`. No
+  test had had more than a few dozen writers of the other shape. That led to [overlays](overlays.md).
+- **A node fetched written blocks back from their holders**, to cache them, whenever their stripe had left its memory first. With real stripes that is
+  rare; here it was most of them. It now caches only what it still has.
+- **A short read over tiles cut every tile in its span**, 3 ms for 576 of them. It now tests their boxes first.
+- **The old map's compaction** took 24 KiB extents for fragments, and rewrote the field. Series cured that by the way.
+
+## Wrong guesses
+
+The first version read every byte in every sweep, a block of 1 MiB at a time. That is 6 million reads of 4 KiB, of which the disk does
+60,000 a second, and 260,000 of them were queued at once, so any small read waited 1.4 s. A real rank has less than a stripe under way. So requests are
+scaled with the stripes: a sweep reads one page of each, which makes the same lookups, and the last pass reads every byte, a stripe at a time.
+
+We first put half of the directory's 32 MiB down to sets of holders. It is 30 bytes for each stripe, as the directory reckons them, and the sets are 2 MiB.
