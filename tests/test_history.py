@@ -71,6 +71,15 @@ def test_the_promises_hold_while_all_nodes_write_slabs(layout):
     assert summary["cache_read_bytes"] > 0 or layout == "auto"
 
 
+def test_the_promises_hold_for_writes_that_cross():
+    with tempfile.TemporaryDirectory(prefix="saltpan-test-", dir=_ROOT) as dir:
+        command = [sys.executable, "-m", "history.crossing", "run", dir, "--seconds", "15"]
+        command += ["--faults", "kill,pause,wipe,rollback"]
+        subprocess.run(command, cwd=Path(__file__).parent, check=True)
+        summary = json.loads(Path(dir, "records", "summary.json").read_text())
+    assert min(summary["commits"], summary["reads"]) > 100
+
+
 @needs_network
 @pytest.mark.skipif(not _PLANTED, reason="run by `make test-planted`")
 @pytest.mark.parametrize(
