@@ -230,7 +230,9 @@ impl Policy {
             given.iter().filter_map(|&it| self.views.all[&id].held.get(it)).map(|it| it.bytes);
         let was_full = self.full_at.is_some_and(|at| self.now - at < GUESS_TICKS);
         let is_wasted = was_full && refault.is_some_and(|it| self.waste.may_explain(it.shortfall));
-        self.waste.add(bytes.sum(), is_wasted, self.room.bytes);
+        let bytes = bytes.sum();
+        self.waste.add(bytes, is_wasted, self.room.bytes);
+        self.views.get(id).refetched_bytes += if was_full && refault.is_some() { bytes } else { 0 };
         given
     }
 

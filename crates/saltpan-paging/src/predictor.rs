@@ -9,6 +9,7 @@ use crate::stream::Stream;
 const MOST_STREAMS: usize = 192;
 const STREAMS_OF_THREAD: usize = 24;
 const CHEAP_BYTES: u64 = 64 << 10;
+const MOST_ZIGZAGS: u64 = 8;
 const MOST_LEARNT_STRIDES: usize = 4;
 
 /// The strides that are likely in a view: those of its axes, and the last few that were seen.
@@ -34,6 +35,11 @@ impl Strides {
         if stride == 1 || self.all.contains(&stride) {
             self.extents.insert(stride, extent);
         }
+    }
+
+    fn forget(&mut self, stride: i64) {
+        let learnt = self.all.iter().position(|&it| it == stride).filter(|&at| at >= self.of_axes);
+        learnt.map(|at| self.all.remove(at));
     }
 
     fn learn(&mut self, stride: i64) {
@@ -106,6 +112,19 @@ impl Predictor {
             .or_else(|| own.iter().find_map(after_skip).inspect(|_| has_skipped = true))?;
         let mut stream = self.0.remove(at)?;
         stream.is_sweep = has_skipped || (stream.is_sweep && stream.faults > 1);
+        // A box grows at one level after another. One that keeps growing at two has a wrong stride.
+        stream.zigzags += u64::from(
+            stream
+                .heading
+                .is_some_and(|it| it.level.min(heading.level) > 0 && it.level != heading.level),
+        );
+        if stream.zigzags > MOST_ZIGZAGS {
+            strides.forget(stream.nest.largest_stride() as i64);
+            stream.nest = Nest::new(&(offset..offset + 1));
+            (stream.zigzags, stream.heading, stream.faults) = (0, None, 0);
+            self.0.push_back(stream);
+            return None;
+        }
         if nest.is_some() || stream.heading != Some(heading) {
             stream.windows.clear();
             stream.heading = None;

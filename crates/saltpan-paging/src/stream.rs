@@ -37,6 +37,8 @@ pub(crate) struct Stream {
     pub origin: u64,
     pub last_fault: u64,
     pub faults: u64,
+    /// How often it has gone from growing at one stride to growing at another.
+    pub zigzags: u64,
     /// It was given a whole block from the start, or has been seen to skip.
     pub is_sweep: bool,
     /// Absent until it has grown.
@@ -69,6 +71,7 @@ impl Stream {
             origin,
             last_fault: origin,
             faults: 1,
+            zigzags: 0,
             is_sweep,
             heading,
             windows,

@@ -19,7 +19,8 @@ pub const RESIDENT_BLOCKS: u64 = 9;
 /// Loops reach a little way back without anyone meaning them to.
 const SHORTEST_TRAIL_BYTES: u64 = 2 * BLOCK_BYTES;
 const WHOLE_ROWS_ON_TRUST: u64 = 16;
-/// So many of either have cost the program seconds.
+/// So many of any have cost the program seconds.
+const SLOW_REFETCHES: u64 = 50;
 const SLOW_LAPS: u64 = 3;
 const SLOW_STRAYS: u64 = 30_000;
 
@@ -60,6 +61,8 @@ pub struct ViewInfo {
 pub enum Diagnosis {
     /// It goes round and round more rows than the memory has pages.
     TooManyRows { rows: u64, stride_bytes: u64 },
+    /// It has fetched a view so many times over, for lack of room to keep what it comes back to.
+    NodeIsFull { times: u64 },
     /// It has waited for so many pages in no order.
     Random { pages: u64 },
 }
@@ -85,6 +88,8 @@ pub(crate) struct View {
     pub has_ended: bool,
     /// By how many its faults that continued no stream outnumber the others.
     strays: u64,
+    /// What it has fetched for refaults.
+    pub refetched_bytes: u64,
     /// How many rows it has been given whole.
     whole_rows: u64,
     /// Its first fault in its first page.
@@ -108,6 +113,7 @@ impl View {
             has_room_for_reuse: false,
             has_ended: false,
             strays: 0,
+            refetched_bytes: 0,
             whole_rows: 0,
             sweeps_start: None,
             laps: None,
@@ -253,9 +259,13 @@ impl View {
     }
 
     pub fn diagnosis(&self) -> Option<Diagnosis> {
-        let too_many_rows = self.laps.filter(|&(laps, _)| laps >= SLOW_LAPS).map(|(_, it)| it);
-        too_many_rows
-            .or((self.strays > SLOW_STRAYS).then_some(Diagnosis::Random { pages: self.strays }))
+        let times = self.refetched_bytes / self.bytes();
+        match self.laps {
+            Some((laps, too_many_rows)) if laps >= SLOW_LAPS => Some(too_many_rows),
+            _ if self.strays > SLOW_STRAYS => Some(Diagnosis::Random { pages: self.strays }),
+            _ if times >= SLOW_REFETCHES => Some(Diagnosis::NodeIsFull { times }),
+            _ => None,
+        }
     }
 
     /// Makes room behind the program for pieces that it was just given.

@@ -242,6 +242,11 @@ impl Backing {
                 Size(stride_bytes),
                 Size(rows * PAGE_BYTES),
             ),
+            Diagnosis::NodeIsFull { times } => format!(
+                "this program is slow because it has fetched {name} {times} times over: the node has \
+                 no room for the pages that it comes back to; run fewer programs or threads on the \
+                 node, or use a larger one"
+            ),
             Diagnosis::Random { pages } => format!(
                 "this program is slow because it has waited for {pages} pages of {name} one at a time, \
                  in no order that can be foreseen; sort the indices, or use a node that can hold the array"
