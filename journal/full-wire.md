@@ -45,7 +45,9 @@ there a stripe goes without the holder whose backlog is 1.5 times the mean. A st
 network is the limit and the flash is under 60% full.
 
 **On a slow network a full outbox is too much.** With 16 nodes sharing a machine's link it held 6 s of data, and an end call has 10. So each stripe that lands now sets, by Little's law,
-how many may be in flight for a second's wait, and never fewer than three. That came after the runs below, in which a stripe took 0.2 to 0.7 s. It has only been tested against a model of a link.
+how many may be in flight for a second's wait, and never fewer than three. That came after the runs below, in which a stripe took 0.2 to 0.7 s. The window starts at three and grows by one for each stripe.
+We checked it with eight stand-ins of 1 GiB in a network namespace whose loopback carried 800 Mbit/s (`tc` tbf), on a busy machine. Without it, a storm of 8 × 300 MiB had
+every commit refused; with it (before it started small), none. `saltpan bench storm --memory 1GiB --writers 8 --each 200MiB --last-moment` then took 19.8 s twice, where the link needs 19.6, and the slowest end calls 1.3 and 2.2 s.
 
 ## `auto`
 

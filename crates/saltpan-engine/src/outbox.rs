@@ -46,7 +46,9 @@ impl Drop for Placing<'_> {
         outbox.pace.send_modify(|pace| {
             // By Little's law, this many would have taken the time that is allowed.
             let ratio = DRAIN_WITHIN.div_duration_f64(started.elapsed());
-            pace.window = MIN_WINDOW.max((in_flight.max(pace.in_flight) as f64 * ratio) as usize);
+            let fitting = (in_flight.max(pace.in_flight) as f64 * ratio) as usize;
+            // It grows slowly, because the first of a burst are quicker than the rest will be.
+            pace.window = fitting.clamp(MIN_WINDOW, pace.window + 1);
             pace.in_flight -= 1;
         });
     }
@@ -60,7 +62,7 @@ impl Outbox {
             small_room: ByteSemaphore::new(bytes / 32),
             waiting: Shares::new(1),
             small_placings,
-            pace: watch::Sender::new(Pace { in_flight: 0, window: usize::MAX }),
+            pace: watch::Sender::new(Pace { in_flight: 0, window: MIN_WINDOW }),
         }
     }
 
