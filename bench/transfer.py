@@ -54,6 +54,9 @@ def imports(folder, pool, files, variables, **options):
         write(folder / f"day-{day:05}.nc", [day], names, grid, **options)
     one = timed(folder / "pool", "import", folder / "whole.nc", "one")
     many = timed(folder / "pool", "import", folder / "day-*.nc", "many", "--along", "time")
+    assert len(pool.open("many/time")) == files
+    for path in folder.glob("*.nc"):
+        path.unlink()
     for name in pool.list():
         if (last := name.rpartition("/")[2]) in names:
             array, number = pool.open(name), names.index(last)

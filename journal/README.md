@@ -82,6 +82,7 @@ the tree can be run from commit `e0b3aff`.
 | [joining-files](joining-files.md) | How are thousands of files loaded as one dataset, by many processes? |
 | [read-back-rule](read-back-rule.md) | What makes a join or an append right, whatever the files' encodings? |
 | [housekeeping](housekeeping.md) | How do dates, shortening, restoring and backups work, and who frees a dead import? |
+| [small-files](small-files.md) | Why were many small files slow to import, and a Zarr export slow to write? |
 | [ordinary-programs](ordinary-programs.md) | Do programs that we did not write run unchanged, and how fast? |
 | [fill-value](fill-value.md) | How does the map tell unwritten bytes from written zeros? |
 | [xarray-writes](xarray-writes.md) | How do we stop finding wrong values in the conversions for xarray? |

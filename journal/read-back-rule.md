@@ -52,3 +52,15 @@ turns, on a hidden array. We first meant to lock the dataset's own first element
 It does not tell `char` attributes from `string` ones, and drops NULs, so those are read and written through the C library that it has
 loaded. Reading its source showed two more traps. It skips variables of types that it cannot read, with only a warning. And it finds a
 variable's dimensions by name, so it misreads one that uses an outer dimension which its own group hides. Both are now refused.
+
+## Attacking it
+
+`tests/test_import_like_netcdf4.py` joins, appends and exports random files, follows each refusal's advice, and compares with netCDF4 and xarray
+reading the sources. It found that an `int64` which equals netCDF's default fill was refused with no flag that helped, and that a round trip
+through Zarr turned a float32 `scale_factor` into a double, which changed the decoded values. The store's root now lists the attributes' types.
+After that, 600 random cases passed.
+
+We also ran `ncdump` on 140 real files (iris-sample-data, ferret-datasets, and the test data of compliance-checker, Py-ART, SciPy and xarray) before and
+after a round trip. That found `_FillValue` moving to the front of the attributes, and Zarr exports that xarray could not open because a
+string had a fill value. Two files with no variables are refused. xarray reading a Zarr export itself still unpacks in doubles, as it does
+its own stores.

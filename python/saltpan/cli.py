@@ -14,7 +14,7 @@ import threading
 import time
 import warnings
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Executor, ProcessPoolExecutor
+from concurrent.futures import Executor, InvalidStateError, ProcessPoolExecutor
 from typing import Any, NoReturn
 
 import saltpan
@@ -145,6 +145,10 @@ def _processes(count: int) -> Iterator[Executor]:
     with contextlib.suppress(ModuleNotFoundError):
         importlib.import_module("saltpan.transfer._netcdf")
     gc.freeze()  # Or each process's collector would copy the shared pages.
+    # If a scheduler kills them all at once, the executor's thread trips over cancelled tasks.
+    threading.excepthook = lambda raised: (
+        None if raised.exc_type is InvalidStateError else threading.__excepthook__(raised)
+    )
     executor = ProcessPoolExecutor(count, multiprocessing.get_context("fork"), _follow_parent)
     try:
         executor.submit(int).result()  # Forks them all, before this process starts any thread.
