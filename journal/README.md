@@ -65,6 +65,7 @@ the tree can be run from commit `e0b3aff`.
 | [mpi-on-views](mpi-on-views.md) | How is every MPI call made right on a view? |
 | [any-order](any-order.md) | How does a view serve a walk along time, or random points, without a cliff? |
 | [many-threads](many-threads.md) | How does one pager keep up with many threads, on a large node and on a small one? |
+| [paging-floor](paging-floor.md) | How does one predictor serve any nest of loops, and never do much worse than none? |
 | [view-window](view-window.md) | Which blocks does a view keep mapped? |
 | [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |
 | [read-path](read-path.md) | How does a block get from flash to a program with the least work? Why was one sweep slow? |
