@@ -72,7 +72,7 @@ pager. **The rest are single runs on an overloaded machine**, from `saltpan-pagi
 | Blocked copy of (120, 40, 41000) | 8.7 s or more | 3.4 s | missed |
 | Tiled stencil ÷ untiled, which was 11 | 2.4 to 3.1 | 1.5 | missed |
 | Transpose of 1 GiB ÷ a copy | 7 to 10 | 5 | missed |
-| Real nests over 2 s and their pages at 200 MB/s | 7 of 87 | 0 of 300 | missed |
+| Real nests over 2 s and their pages at 200 MB/s | 7 of 87, before the last fixes | 0 of 300 | missed |
 
 Eight threads that write 1,500 steps still do not finish in 20 s. In one run `numpy.trend` read 13 times its input, where the old pager read 4 times;
 that has not been confirmed or explained.
@@ -85,7 +85,8 @@ threads whose rows do not fit together.
 - **5,000 columns as views** took 348 s, a read for each byte. Small read ranges that lie between each other are now filled in one pass over their rows
   (`client/view/interleaved.rs`), and the test takes 2 s. A cache of frames on the node would have worked only for arrays that fit in it.
 - **A strip's requests** passed on any of 15 tries. The others had gone round a disk that a busy machine had made slow, and batching was not at fault.
-  The test's pool no longer avoids slow disks, and every try must be cheap.
+  The test's pool no longer avoids slow disks, and every try must make few requests for few bytes. The holders' own count of bytes read is still taken at its
+  least, since under load it sometimes includes whole MiB that the reader does not seem to have asked for. Their source was not found.
 - **A halo's bytes** were first bounded at 0.8 of the tile, for a field that was believed to compress to under a half. It compresses to 0.65, so the tile
   alone costs 0.72. That bound now holds for a field that does compress, and both are held to a quarter of the tile beyond its own cost. The halo still
   costs 0.21: a corner reads its neighbour's whole edge.

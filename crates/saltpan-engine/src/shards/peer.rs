@@ -202,6 +202,8 @@ pub(super) async fn read_many(
     sharing: Option<Sharing>,
 ) -> ReadReply {
     let lens: Vec<_> = parts.iter().map(|(_, bytes)| (bytes.end - bytes.start) as usize).collect();
+    let bytes = lens.iter().sum::<usize>() as u64;
+    node.count("read_requested_bytes", bytes);
     let failed = |failure| ReadReply::Parts(vec![Err(failure); lens.len()]);
     if holder == node.config.node {
         // Not through the holder's side, whose budget must never wait on this node's own readers.
@@ -209,7 +211,7 @@ pub(super) async fn read_many(
         let reads = node.roster.slow_disks.unless_found(holder, reads).await.and_then(Result::ok);
         return reads.map_or_else(|| failed(Failure::Unresponsive), ReadReply::Parts);
     }
-    let is_small = lens.iter().sum::<usize>() as u64 <= SMALL_BYTES;
+    let is_small = bytes <= SMALL_BYTES;
     let lane = if is_small && urgency == Urgency::Demand { Lane::Urgent } else { Lane::Read };
     node.count("read_requests_sent", 1);
     match call(node, holder, lane, Message::new(&Request::Read { parts, sharing })).await {

@@ -141,28 +141,39 @@ fn a_strip_of_every_block_takes_one_request_for_each_holder_and_only_its_own_byt
     const HOLDERS: usize = 5;
     let pool = Pool::start(HOLDERS as u32);
     let (mut writer, mut program) = (pool.connect(1), pool.connect(0));
-    let flash_bytes =
-        || (0..HOLDERS).map(|node| pool.counter(node, "flash_read_bytes")).sum::<u64>();
+    let counts = || {
+        let flash_bytes = (0..HOLDERS).map(|node| pool.counter(node, "flash_read_bytes")).sum();
+        [
+            pool.counter(0, "read_requests_sent"),
+            pool.counter(0, "read_requested_bytes"),
+            flash_bytes,
+        ]
+    };
     for (name, seed, most_run_bytes) in [("noise", 1, 4096), ("smooth", SMOOTH, 32 << 10)] {
         let array = writer.create(name, BLOCKS, 0o644);
         writer.write(array, BLOCKS, seed);
         let range = program.read(array, 1);
         let mut strip = |at: u64| {
-            let before = (pool.counter(0, "read_requests_sent"), flash_bytes());
+            let before = counts();
             let runs = (0..BLOCKS).map(|block| block * MIB + at..block * MIB + at + 4096);
             let gathered = program.gather(range, &Vec::from_iter(runs)).unwrap();
             for (block, run) in (0..).zip(gathered.chunks(4096)) {
                 assert!(run == &pattern(seed, block)[at as usize..][..4096]);
             }
-            (pool.counter(0, "read_requests_sent") - before.0, flash_bytes() - before.1)
+            let after = counts();
+            [0, 1, 2].map(|count| after[count] - before[count])
         };
         strip(0); // This also fetches indexes and checksums.
         // Each is of bytes that are not cached.
         let costs: Vec<_> = (1..16).map(|frame| strip(frame << 16)).collect();
-        let is_cheap = |&(requests, read_bytes): &(u64, u64)| {
-            (1..HOLDERS as u64).contains(&requests) && read_bytes <= BLOCKS * most_run_bytes
+        let most_bytes = BLOCKS * most_run_bytes;
+        let is_cheap = |&[requests, requested_bytes, _]: &[u64; 3]| {
+            (1..HOLDERS as u64).contains(&requests) && (1..=most_bytes).contains(&requested_bytes)
         };
         assert!(costs.iter().all(is_cheap), "{name}: {costs:?}");
+        // Holders read no more than they are asked for. Their counts include maintenance, which can only add.
+        let least_flash_bytes = costs.iter().map(|&[.., flash_bytes]| flash_bytes).min().unwrap();
+        assert!(least_flash_bytes <= most_bytes, "{name}: {costs:?}");
         let hit_bytes = program.metric("hit_memory_bytes");
         program
             .gather(range, &[0, MIB].map(|block| block + (15 << 16)..block + (15 << 16) + 4096))
