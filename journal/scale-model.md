@@ -24,6 +24,23 @@ connection is made by a thread with another effective user id, because a second 
 
 What it leaves out: stripes of 24 KiB are under one frame, so none is compressed, and all have the same length.
 
+## Figures
+
+1,024 ranks on 16 nodes, on an idle AMD EPYC of 32 cores ([raw](../bench/results/scale-model.txt)). Each column is one run. The time is from
+the barrier to the last end call on the first node, or for a batch to its publication; all nodes' calls had returned without error.
+
+| 1,048,576 stripes | An entry for each extent | Series, 6+2 | With overlays, 3+2 | Aim |
+|---|---|--:|--:|--:|
+| Slabs, s | one sweep did not end in 170 s | 0.60 | 0.37 | 2 |
+| One batch, s | | 1.00 | 0.72 | 2 |
+| 32 × 32 tiles over slabs, s | | | 0.54 | 2 |
+| Map entries on slabs; after tiles | | 1,041 | 1,041; 47,939 | |
+| The directory's memory on slabs; after tiles, MiB | | 32.4 | 31.7; 71.8 | 32 |
+
+**No run of the full size has reached its end.** In the last, the second sweep on tiles was still running after 245 s, where the first took 102, and we do not
+know why. So at this size the slab sweeps were checked by a page of each stripe, the tiles were not read back, and the other user's wait was not
+reported. With 576 ranks and a twentieth of the stripes, whole runs were right, and that user waited 0.48 s at most.
+
 ## What it found
 
 - **Tiles over slabs were quadratic.** Each rank's commit cut every old entry. 256 ranks took 1.5 s, and 576 ended in `OutcomeUnknown`. No
