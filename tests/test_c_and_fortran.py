@@ -166,6 +166,15 @@ def test_a_program_may_have_its_own_allocator_and_fork_at_exit(
     assert stand_ins.command("exec", "--node", 0, "--", program).stdout == "done\n"
 
 
+@pytest.mark.parametrize(("flags", "place"), [([], "spilled"), (["-DOWN_FREE"], "on the heap")])
+def test_a_program_at_a_fixed_address_spills_unless_it_defines_free(
+    build, stand_ins, monkeypatch, flags, place
+):
+    monkeypatch.setenv("SALTPAN_HEAP", "0")
+    program = build("tests/native/takes_free.c", extra=["-fno-pie", "-no-pie", *flags])
+    assert stand_ins.command("exec", "--node", 0, "--", program).stdout.strip() == place
+
+
 def test_a_program_whose_system_call_fails_on_a_view_is_told_why(
     build, stand_ins, pool, monkeypatch
 ):

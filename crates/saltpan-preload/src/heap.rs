@@ -15,7 +15,7 @@ use saltpan_proto::preload::{LARGE_BYTES, Request, Spiller};
 
 use crate::callers::may_spill;
 use crate::next::Next;
-use crate::spans;
+use crate::{loaded, spans};
 
 type Address = *mut c_void;
 
@@ -36,14 +36,11 @@ pub extern "C" fn start_spilling(spiller: &'static Spiller) {
             found.dli_fbase
         }
     };
-    // SAFETY: looking a name up has no other effect.
-    let programs = unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"free".as_ptr()) };
-    let is_first = library_of(programs) == library_of(start_spilling as Address);
     let is_libcs = move |heap: &Heap| {
         library_of(heap.free as Address)
             == library_of(Next::new("gnu_get_libc_version\0").address())
     };
-    if is_first && heap().is_some_and(is_libcs) {
+    if loaded::is_first_to_define(c"free") && heap().is_some_and(is_libcs) {
         SPILLER.get_or_init(|| spiller);
     }
 }

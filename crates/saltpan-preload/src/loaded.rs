@@ -16,6 +16,9 @@ const DT_RELA: usize = 7;
 const DT_RELASZ: usize = 8;
 const DT_JMPREL: usize = 23;
 const STB_WEAK: u8 = 2;
+const SHN_UNDEF: u16 = 0;
+// From dlfcn.h.
+const RTLD_DL_SYMENT: c_int = 1;
 /// The kinds of relocation that store a symbol's address.
 const ADDRESS_RELOCATIONS: [u32; 3] =
     if cfg!(target_arch = "aarch64") { [257, 1025, 1026] } else { [1, 6, 7] };
@@ -65,6 +68,19 @@ impl Object {
     fn symbol(&self, name: &CStr) -> Option<usize> {
         // SAFETY: the handle is open.
         Some(unsafe { libc::dlsym(self.handle, name.as_ptr()) } as usize).filter(|&it| it != 0)
+    }
+
+    /// A program that is not position-independent has a stub for each function whose address it
+    /// takes. `dlsym` finds that stub, but it is no definition.
+    fn defines(&self, name: &CStr) -> bool {
+        let Some(address) = self.symbol(name).filter(|&it| self.contains(it)) else { return false };
+        let mut entry = std::ptr::null_mut();
+        // SAFETY: a zeroed description is valid, and the call gives a symbol's entry or null.
+        unsafe {
+            let mut info: libc::Dl_info = std::mem::zeroed();
+            libc::dladdr1(address as *const c_void, &mut info, &mut entry, RTLD_DL_SYMENT);
+            entry.cast::<Elf64_Sym>().as_ref().is_none_or(|it| it.st_shndx != SHN_UNDEF)
+        }
     }
 
     fn addresses(
@@ -167,6 +183,11 @@ pub fn find(name: &CStr) -> Option<usize> {
     let (address, library) = libraries.filter_map(|it| Some((it.symbol(name)?, it))).next()?;
     std::mem::forget(library);
     Some(address)
+}
+
+/// Whether the process's calls of a function come to this library before any other.
+pub fn is_first_to_define(name: &CStr) -> bool {
+    objects().iter().find(|it| it.defines(name)).is_some_and(Object::is_own)
 }
 
 /// How many objects have ever been loaded.
