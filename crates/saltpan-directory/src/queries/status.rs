@@ -105,7 +105,9 @@ impl Directory {
         self.catalog.snapshots.values().flat_map(move |snapshot| {
             snapshot.arrays.iter().filter_map(move |info| {
                 let pin = Pin { array: info.id, version: snapshot.version, uid: snapshot.owner };
-                self.old_version(pin, || format!("snapshot {:?}", snapshot.name))
+                let old = self.old_version(pin, || format!("snapshot {:?}", snapshot.name))?;
+                // An array that was replaced has since been moved to a hidden name.
+                Some(OldVersion { array: info.spec.name.clone(), ..old })
             })
         })
     }

@@ -95,6 +95,19 @@ fn a_snapshot_keeps_a_deleted_array_until_it_goes_itself() {
 }
 
 #[test]
+fn status_calls_a_snapshots_old_version_by_the_name_that_it_has_there() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("ocean/temp", &[10]));
+    pool.write(array, 0..10);
+    pool.catalog(1, CatalogChange::CreateSnapshot { name: "s".into(), prefix: "ocean".into() })
+        .unwrap();
+    let names = [("ocean/temp".into(), "hidden".into())].into();
+    pool.catalog(1, CatalogChange::Rename { names, unwritten_since: None }).unwrap();
+    pool.catalog(1, CatalogChange::Delete { name: "hidden".into() }).unwrap();
+    assert_eq!(pool.status().old_versions[0].array, "ocean/temp");
+}
+
+#[test]
 fn a_catalog_that_outgrows_the_directorys_room_is_refused_and_can_be_emptied() {
     const ROOM_BYTES: u64 = 16 << 20;
     const ATTRS_BYTES: u64 = 1 << 20;
