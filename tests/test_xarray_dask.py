@@ -227,6 +227,18 @@ def write_times(pool, values, chunked=False):
     write_dataset(dataset, "ocean", region={"n": slice(0, len(values))}, pool=pool)
 
 
+@pytest.mark.parametrize("how", [{"mode": "a"}, {"append_dim": "n"}, {"region": {"n": slice(1)}}])
+def test_values_in_other_units_are_turned_down(pool, how):
+    kelvin = xr.Dataset({"temp": ("n", [280.0], {"units": "K"})})
+    write_dataset(kelvin, "ocean", pool=pool)
+    celsius = xr.Dataset({"temp": ("n", [7.0], {"units": "degC"})})
+    with pytest.raises(ValueError, match="units of 'K', not 'degC'"):
+        write_dataset(celsius, "ocean", pool=pool, **how)
+    assert_array_equal(open_ocean(pool).temp, [280])
+    write_dataset(xr.Dataset({"temp": ("n", [281.0])}), "ocean", pool=pool, **how)
+    assert open_ocean(pool).temp[-1] == 281
+
+
 @pytest.mark.filterwarnings("ignore:Times can't be serialized")
 def test_a_region_turns_down_model_dates_that_the_stored_units_cannot_hold(pool):
     def days(start):

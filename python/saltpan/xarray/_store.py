@@ -295,9 +295,21 @@ class SaltpanStore(WritableCFDataStore):
         source, index = self._fit(name, variable)
         stored = next(each for each in self._layout.variables if each.path == name)
         if self._append_dim in variable.dims:
+            _check_units(name, variable, self._stored[name])
             plan.append(stored, source, source.variable.dims.index(self._append_dim))
         elif self.mode != "a-" or self._append_dim is None:
+            _check_units(name, variable, self._stored[name])
             plan.overwrite(stored, source, index)
+
+
+def _check_units(name: str, given: xr.Variable, stored: xr.Variable) -> None:
+    """A stored variable keeps its attributes, so values in other units would be mislabelled."""
+    new, old = given.attrs.get("units"), stored.attrs.get("units")
+    if isinstance(new, str) and isinstance(old, str) and new != old:
+        raise ValueError(
+            f"{name!r} is stored in units of {old!r}, not {new!r}; convert the values and their "
+            "`units`, or delete the stored variable first"
+        )
 
 
 def _array_name(name: object) -> str:
