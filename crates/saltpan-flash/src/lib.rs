@@ -10,7 +10,7 @@
 //!
 //! Five rules make that safe:
 //!
-//! 1. Pages are reused only once the clearing of their slot is durable and their last reader is done.
+//! 1. Pages are reused only once their slot is durably cleared and their last reader is done.
 //! 2. A slot may reach the flash before its shard, so nothing is believed without its checksum.
 //! 3. A failed sync fails every put to that slab that was under way.
 //! 4. A write to a slab that was deleted, replaced or truncated fails, and its shards stop counting.
