@@ -74,6 +74,8 @@ the heap and then imports a large library can be killed, where the old shares wo
 - **Other allocators.** mimalloc frees through functions of its own, and would be handed a spill, so `malloc` spills only in front of glibc's.
   The sanitizers call `malloc` while they start, when neither `malloc_usable_size` nor a thread-local variable works. The compiler had moved our
   read of one above the test that guarded it. LeakSanitizer also needs a tail call, or it blames us for the loader's allocations.
+  At first we asked `dlsym` whose `free` the program has. A program at a fixed address that takes `&free`, as Debian's Python does, answers with
+  a stub of its own, so its `malloc` never spilled and it was killed. Now we look for the first object that *defines* the function.
 - **`fork` in `atexit`** found a thread-local variable already destroyed. It now has no destructor.
 - **A dead node's cache** is one file, and one descriptor keeps all of it. A program now closes that when its node goes. It copies the blocks of small
   views and pins. It drops those of large views, since a copy could not fit beside the original.

@@ -55,6 +55,13 @@ extern "C" fn __asan_default_options() -> *const c_char {
     c"verify_asan_link_order=0".as_ptr()
 }
 
+/// ThreadSanitizer sees the client's calls of `memcpy` but not its atomics, so it would take each
+/// message between the client's threads for a race.
+#[unsafe(no_mangle)]
+extern "C" fn __tsan_default_suppressions() -> *const c_char {
+    c"race:libsaltpan.so\n".as_ptr()
+}
+
 /// The allocator behind this one.
 struct Heap {
     malloc: unsafe extern "C" fn(usize) -> Address,
