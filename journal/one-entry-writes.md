@@ -42,3 +42,9 @@ rebalance, which ran at heartbeats and walked every extent of 256 series, took 4
 | A 4 KiB commit ÷ a synced write, idle, three runs ([raw](../bench/results/small-commit-and-fuzzer.txt)) | 13.8, 13.5, 13.2 | 9.1, 8.8, 8.9 | 8 |
 
 That is missed. A commit is now eight syncs, of three copies and five voters, and stand-ins put them all through one disk that serves one at a time.
+
+On 512 nodes ([raw](../bench/results/scale-512.txt)) the pool makes 23,000, 30,000 and 27,000 assignments a second on the map of 60 TB, where it made 13,100 commits, and
+17,000 to 21,000 with a begin and an end call. At half that load the slowest 1% take 78 to 107 ms. On a map of 20,000 entries it made 30,000 and 32,000, with 47 and 39 ms. **The aims of 50,000
+and 50 ms are missed.** The leader's directory thread is 85 to 94% busy, at about 30 µs a commit. In its profile no function has over 6% of the thread: two thirds is our own code, mostly
+searches of the map and the table of series, a fifth is the allocator and copying, and the kernel has under a tenth. Consensus is no longer what costs. The next step would be to apply commits to
+different arrays, or parts of one, on several threads. That was not tried.
