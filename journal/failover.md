@@ -41,9 +41,9 @@ The slowest end call of a storm, in seconds ([raw](../bench/results/scale-512.tx
 | 256 MiB | 1.4, 1.0, 1.8, 2.1 | 2.3, 1.6, 1.4 |
 | 1 GiB | 4.8 | 5.8 |
 
-**The two old figures were not of the same thing.** The 0.8 s was on nodes of 256 MiB, and the 3.5 s on nodes of 1 GiB, because small nodes could not hold that storm.
+**The two old figures were not of the same thing.** The 0.8 s was on nodes of 256 MiB, and the 3.5 s on nodes of 1 GiB.
 An end call waits for its node's buffers to empty, and those grow with its memory. At 43 MB/s a node, that is most of the time, with or without a failover. Nobody had run
 the control. The polls were real, but we did not run the old search on these machines, so we cannot say what they cost in seconds.
 
 The aim of 2 s is met in two runs of three on small nodes, and missed on larger ones, where the build already limited its stripes in flight to a second of the measured rate. What
-else an end call waits for there has not been traced. With no storm, the slowest commit in such a failover took 0.18 s, but its sample is one commit a second on each node.
+else an end call waits for there has not been traced.

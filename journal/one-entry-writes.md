@@ -45,6 +45,6 @@ That is missed. A commit is now eight syncs, of three copies and five voters, an
 
 On 512 nodes ([raw](../bench/results/scale-512.txt)) the pool makes 23,000, 30,000 and 27,000 assignments a second on the map of 60 TB, where it made 13,100 commits, and
 17,000 to 21,000 with a begin and an end call. At half that load the slowest 1% take 78 to 107 ms. On a map of 20,000 entries it made 30,000 and 32,000, with 47 and 39 ms. **The aims of 50,000
-and 50 ms are missed.** The leader's directory thread is 85 to 94% busy, at about 30 µs a commit. In its profile no function has over 6% of the thread: two thirds is our own code, mostly
+and 50 ms are missed.** The leader's directory thread is 85 to 94% busy, at about 30 µs a commit. In its profile no function has more than about 6% of the thread: two thirds is our own code, mostly
 searches of the map and the table of series, a fifth is the allocator and copying, and the kernel has under a tenth. Consensus is no longer what costs. The next step would be to apply commits to
 different arrays, or parts of one, on several threads. That was not tried.
