@@ -90,3 +90,8 @@ threads whose rows do not fit together.
 - **A halo's bytes** were first bounded at 0.8 of the tile, for a field that was believed to compress to under a half. It compresses to 0.65, so the tile
   alone costs 0.72. That bound now holds for a field that does compress, and both are held to a quarter of the tile beyond its own cost. The halo still
   costs 0.21: a corner reads its neighbour's whole edge.
+
+## A regression that the whole suite found
+
+A sweep now takes its first block in growing pieces, and the next sweep in other pieces, so rereading a cached range cost a block of traffic. Giving
+every view its first block whole made the traces miss their bound. So the node caches that block when a long piece reaches its end.
