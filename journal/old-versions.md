@@ -50,6 +50,15 @@ seeds failed, both on the fullest pools:
 - **The test was wrong too.** It allowed 4/3 of the array for each version, but small tiles and appended days are three copies, and a batch
   keeps the dead bytes of the version that it began at. Its pools were really over 88% full. It now allows three copies, and another test fills a pool to 80%.
 
+## Stripes that narrowed while they waited
+
+The eight ranks' test later failed in five runs of eight on a busy machine. Holders free an old version one after another, and a writer that found only
+some of them with room cut its extent anew for those: down to three copies, with the shards that it had already sent left behind. That used up the room
+that the collection had made. Such a writer now waits up to 4.5 s for its own holders first, and sixteen runs in a row passed.
+
 ## Left as it is
+
+With sixteen pools at once on one disk, that test still failed three times in eight. In the run that I looked at, one of the eight nodes had been passed over for a whole sweep,
+probably as slow, and seven cannot hold both versions. Going round a slow disk should give way when flash is short.
 
 A pin holds a version of the whole array, so each rank's view also keeps the other ranks' old slabs.

@@ -68,3 +68,18 @@ These had become 1.15 times slower than at 0.1 (`bench/mixed.py --cases updates`
 
 I first suspected the codec, which had 23% of the profile: a fragmented row decodes its frame once for each fragment. But noise, which is not compressed, was just as slow, so that is left as it is.
 What remains is three syncs in series: the lock, the data and the commit.
+
+## Results
+
+On a quiet 32-core AMD EPYC ([raw](../bench/results/mixed.txt)); medians of three runs against 0.1, for data that compresses and for noise. They include the new pager.
+
+| | Before | Now | Asked |
+|---|--:|--:|--:|
+| Several jobs at once ÷ 0.1 | 0.89, 0.95 | 0.78, 0.71 | 0.8: met |
+| Small updates ÷ 0.1 | 1.15, 1.18 | 1.09, 1.10 | 0.8: **missed** |
+| 16 threads over cached data ÷ a plain array, one run: just written; later | 0.29; 0.62 (noise) | 0.47, 0.35; 0.54, 0.56 | 0.5: **missed in the first pass** |
+| A random point through a view ÷ a direct read and a round trip, one run | not measured | 2.8 | 2: **missed** |
+
+This benchmark never showed the 1.35 that had been reported, perhaps because 0.1 fetches a whole block for each of its points. Of a remote point's 511 µs,
+109 pass between the program and its node, 315 in the node and the holder (where the disk and the network alone take 180), and 87 in the pager.
+Nothing was changed in the node for that.

@@ -73,7 +73,9 @@ impl<'a> Protector<'a> {
         let mut backoff = Backoff::new();
         loop {
             let failed_nodes = failed.iter().map(|&(id, _)| id);
-            if let Some(targets) = self.choose(&mut placed, failed_nodes.collect()) {
+            if !self.awaits_collection(&failed, stuck_since)
+                && let Some(targets) = self.choose(&mut placed, failed_nodes.collect())
+            {
                 let shards = coding::cut(bytes, placed.extent.layout);
                 let caching = self.cache(&placed, &targets, &shards);
                 let sending = self.send(&mut placed, &targets, shards, &failed);
@@ -93,6 +95,23 @@ impl<'a> Protector<'a> {
             failed.clear();
             backoff.wait().await;
         }
+    }
+
+    /// On a nearly full pool, holders get their room back from a collection one after another. Cutting
+    /// the extent anew for the first of them would take more flash, and strand the shards already sent.
+    /// A wait that was in vain is not repeated for a while, since that holder may stay full.
+    fn awaits_collection(&self, failed: &[(NodeId, Failure)], since: Option<Instant>) -> bool {
+        let (Node { store, waited_in_vain_at, .. }, now) = (self.node, self.node.host.now());
+        let mut in_vain_at = waited_in_vain_at.lock();
+        if !failed.iter().any(|&(_, failure)| failure == Failure::OverShare)
+            || store.used_bytes() < store.capacity_bytes() / 3
+            || in_vain_at.is_some_and(|at| now < at + 10 * WAIT_FOR_SPACE)
+        {
+            return false;
+        }
+        let is_in_vain = since.is_some_and(|since| since.elapsed() > WAIT_FOR_SPACE * 3 / 4);
+        *in_vain_at = is_in_vain.then_some(now);
+        !is_in_vain
     }
 
     /// A user who is over their share waits for room like anyone else, but not while the extent
