@@ -115,7 +115,8 @@ def flip(cluster: Cluster, node: int, draw: random.Random) -> Fault:
     """
     for path in sorted(cluster.flash(node).glob("*/*")):
         if path.parent.name != "directory" or draw.random() < 0.4:
-            _flip_bits(path, draw)
+            with contextlib.suppress(FileNotFoundError):  # The node may remove a file meanwhile.
+                _flip_bits(path, draw)
     if draw.random() < 0.5:
         _restart(cluster, node)
     yield
