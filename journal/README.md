@@ -101,6 +101,7 @@ the tree can be run from commit `e0b3aff`.
 | [simulation-bugs](simulation-bugs.md) | What did that find? |
 | [model-checking](model-checking.md) | Does every order of a commit, a repair and two losses keep the promises? |
 | [history-checker](history-checker.md) | How are real processes held to the promises, with a small record? |
+| [checking-crossing-writes](checking-crossing-writes.md) | Do overlays, assignments, truncation and restoring keep the promises while nodes fail? |
 | [hostile-user-fuzzer](hostile-user-fuzzer.md) | How do we look for valid calls by which one user harms another? |
 | [audit](audit.md) | What did a stranger find by reading it all, and by using it? |
 | [last-reading](last-reading.md) | What did one more reading and trial find, after every checker had passed? |
