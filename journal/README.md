@@ -22,6 +22,7 @@ the tree can be run from commit `e0b3aff`.
 | [tiles](tiles.md) | How is a tile of a million rows one entry of the map, and its halo cheap to read? |
 | [cuts](cuts.md) | How do tiles land on other writes without ever being refused? |
 | [overlays](overlays.md) | How do a thousand ranks commit tiles over slabs without a million cuts? |
+| [pages-in-several-answers](pages-in-several-answers.md) | Why did a few pages of a field of 3,000 tiles read as zeros? |
 | [collection](collection.md) | When may an old version go, if reads are not logged? |
 | [consensus-library](consensus-library.md) | Which Raft library, and what is built around it? |
 | [staying-on-raft](staying-on-raft.md) | Is `raft` 0.7 still the right library, given its advisories? |

@@ -116,7 +116,12 @@ impl Part {
             let mut found = vec![0; expected.len()];
             txn.read_into(range, pages.start.min(self.pages()) * PAGE_BYTES, &mut found)?;
             log.check(found == expected, || {
-                format!("pages {pages:?} of {:?} are not those of sweep {generation}", self.ranges)
+                let older = (1..generation).find(|&it| found == self.bytes(pages.clone(), it));
+                let zeros = found.iter().filter(|&&byte| byte == 0).count();
+                format!(
+                    "pages {pages:?} of {:?} are not those of sweep {generation}; sweep {older:?} has them, and {zeros} bytes are zero",
+                    self.ranges
+                )
             });
             log.add("checked_bytes", found.len() as u64);
         }

@@ -31,10 +31,8 @@ impl MapAt<'_> {
     /// The start of `bytes`, which is not empty, without the descriptors of its series.
     pub fn page(&self, mut covers: Range<u64>, tiles_from: Option<u64>) -> MapPage {
         let [below, above] = self.layers().map(|((_, map), from)| {
-            let mut pieces = Vec::new();
-            if tiles_from.is_none() {
-                (covers, pieces) = map.page(from, covers.clone());
-            }
+            let pieces;
+            (covers, pieces) = map.page(from, covers.clone());
             pieces
         });
         let [(tiles, more), (mut overlay, more_above)] = self
@@ -43,7 +41,7 @@ impl MapAt<'_> {
         let more_tiles = more.into_iter().chain(more_above).min().filter(|&it| it < covers.end);
         let mut above: Vec<_> = above.iter().filter_map(|piece| piece.clip(&covers)).collect();
         let grid = self.array.0.map.live.grid().clone();
-        if !tiles.is_empty() || more_tiles.is_some() {
+        if !tiles.is_empty() || more_tiles.or(tiles_from).is_some() {
             overlay.extend(above.drain(..).map(|piece| grid.tile_of_run(&piece)));
         }
         let pieces = lay_over(&below, above, &covers);

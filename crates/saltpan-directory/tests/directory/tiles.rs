@@ -49,9 +49,8 @@ fn page(
     while let Some(from) = page.more_tiles {
         let more = ask(page.covers.clone(), Some(from))?;
         assert!(more.tiles.len() <= 2048);
-        (page.covers, page.more_tiles, answers) = (more.covers, more.more_tiles, answers + 1);
-        page.tiles.extend(more.tiles);
-        page.overlay.extend(more.overlay);
+        page.extend(more);
+        answers += 1;
     }
     Ok((page, answers))
 }
@@ -60,23 +59,28 @@ pub fn read(pool: &Pool, array: ArrayId, version: Version, bytes: Range<u64>) ->
     let (mut places, mut next) = (vec![None; bytes.clone().count()], bytes.start);
     while next < bytes.end {
         let (page, _) = page(pool, array, version, next..bytes.end)?;
-        let runs = page.tiles.iter().flat_map(|tile| page.grid.runs(tile)).chain(page.pieces);
-        for Piece { bytes: run, source } in runs.filter_map(|run| run.clip(&page.covers)) {
-            let Source::Series { id, offset } = source else { continue };
-            for (offset, at) in (offset..).zip(run) {
-                assert_eq!(places[(at - bytes.start) as usize].replace((id, offset)), None);
-            }
-        }
-        let on_top = page.overlay.iter().flat_map(|tile| page.grid.runs(tile));
-        for Piece { bytes: run, source } in on_top.filter_map(|run| run.clip(&page.covers)) {
-            let Source::Series { id, offset } = source else { continue };
-            for (offset, at) in (offset..).zip(run) {
-                places[(at - bytes.start) as usize] = Some((id, offset));
-            }
-        }
         next = page.covers.end;
+        paint(page, bytes.start, &mut places);
     }
     Ok(places)
+}
+
+/// Notes where each byte of a page lies, in `places` that start at `first`.
+fn paint(page: MapPage, first: u64, places: &mut Places) {
+    let runs = page.tiles.iter().flat_map(|tile| page.grid.runs(tile)).chain(page.pieces);
+    for Piece { bytes: run, source } in runs.filter_map(|run| run.clip(&page.covers)) {
+        let Source::Series { id, offset } = source else { continue };
+        for (offset, at) in (offset..).zip(run) {
+            assert_eq!(places[(at - first) as usize].replace((id, offset)), None);
+        }
+    }
+    let on_top = page.overlay.iter().flat_map(|tile| page.grid.runs(tile));
+    for Piece { bytes: run, source } in on_top.filter_map(|run| run.clip(&page.covers)) {
+        let Source::Series { id, offset } = source else { continue };
+        for (offset, at) in (offset..).zip(run) {
+            places[(at - first) as usize] = Some((id, offset));
+        }
+    }
 }
 
 fn tile() -> impl Strategy<Value = Index> {
@@ -298,6 +302,31 @@ fn thousands_of_columns_come_in_several_answers_and_are_merged_once_they_leave_n
     leader.run_ms(60_000);
     let all = Task::Compact { array, scratch: false, bytes: 0..50_000, rewrite: Rewrite::All };
     assert_eq!(leader.tasks[0].1, all);
+}
+
+#[test]
+fn a_page_that_comes_in_several_answers_misses_no_tile_that_is_cut_into_runs_meanwhile() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[2, 3000]));
+    for column in 0..3000 {
+        write_tile(&mut pool, array, &Index(vec![Axis::ALL, Axis::At(column)]), 0..2, false);
+    }
+    let (version, before) = (pool.version(), read(&pool, array, pool.version(), 0..6000));
+    let ask = |pool: &Pool, tiles_from| match pool.directory.query(&Query::Map {
+        array,
+        version,
+        bytes: 0..6000,
+        tiles_from,
+    }) {
+        Ok(Answer::Map(page)) => page,
+        other => panic!("{other:?}"),
+    };
+    let mut page = ask(&pool, None);
+    write_tile(&mut pool, array, &Index(vec![Axis::At(0), Axis::range(2900, 2910)]), 0..10, false);
+    page.extend(ask(&pool, page.more_tiles));
+    let mut places = vec![None; 6000];
+    paint(page, 0, &mut places);
+    assert!(Ok(places) == before);
 }
 
 /// Stages a part for each of `side` x `side` tiles, which together leave a margin, but for `skipped`.

@@ -289,13 +289,8 @@ impl ArrayMap {
     async fn fetch(&self, version: Version, bytes: Range<u64>) -> Result<MapPage> {
         let mut page = self.ask(version, bytes, None).await?;
         while let Some(from) = page.more_tiles {
-            let more = self.ask(version, page.covers.clone(), Some(from)).await?;
-            (page.covers, page.more_tiles) = (more.covers, more.more_tiles);
-            page.tiles.extend(more.tiles);
-            page.overlay.extend(more.overlay);
-            page.series.extend(more.series);
+            page.extend(self.ask(version, page.covers.clone(), Some(from)).await?);
         }
-        page.pieces = page.pieces.iter().filter_map(|piece| piece.clip(&page.covers)).collect();
         Ok(page)
     }
 

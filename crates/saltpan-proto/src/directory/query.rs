@@ -30,7 +30,7 @@ pub enum Query {
     Outcome { txn: TxnId },
     /// The map of `bytes` at `version`, or as much of it as fits in a page. `Unavailable` if that
     /// version has been collected. To get the rest of a page's tiles, ask again for what it covers,
-    /// with its [`MapPage::more_tiles`] as `tiles_from`.
+    /// with its [`MapPage::more_tiles`] as `tiles_from`, and [extend](MapPage::extend) it.
     Map { array: ArrayId, version: Version, bytes: Range<u64>, tiles_from: Option<u64> },
     /// The present descriptors of these series, or of as many of the first as fit in an answer.
     Series(Vec<SeriesId>),
@@ -143,6 +143,29 @@ pub struct MapPage {
     /// The descriptors of the short series that the page names. Nodes keep the long ones from one
     /// version to the next, so they ask for those by themselves.
     pub series: Vec<Arc<Series>>,
+}
+
+impl MapPage {
+    /// Takes in the answer that goes on from [`Self::more_tiles`]. A tile that had not been sent may
+    /// have been cut into runs since the last answer, so each brings its pieces, and the new ones count.
+    pub fn extend(&mut self, more: Self) {
+        let mut pieces = Vec::from_iter(self.pieces.iter().filter_map(|it| it.clip(&more.covers)));
+        let known = pieces.clone();
+        for piece in more.pieces {
+            let first = known.partition_point(|it| it.bytes.end <= piece.bytes.start);
+            let mut next = piece.bytes.start;
+            for old in known[first..].iter().take_while(|it| it.bytes.start < piece.bytes.end) {
+                pieces.extend(piece.clip(&(next..old.bytes.start)));
+                next = old.bytes.end;
+            }
+            pieces.extend(piece.clip(&(next..piece.bytes.end)));
+        }
+        pieces.sort_unstable_by_key(|piece| piece.bytes.start);
+        (self.covers, self.more_tiles, self.pieces) = (more.covers, more.more_tiles, pieces);
+        self.tiles.extend(more.tiles);
+        self.overlay.extend(more.overlay);
+        self.series.extend(more.series);
+    }
 }
 
 /// What a node should have of the shards that a [`SeriesKey`] covers.

@@ -1,0 +1,21 @@
+# Zeros from a page of the map that came in several answers
+
+**Problem.** The first [scale model](scale-model.md) that ran to its end on tiles failed its last check, with no fault: a few pages of 4 KiB
+read as zeros. `saltpan bench scale --nodes 16 --memory 2GiB --stripe 12KiB --stripes 1 --sweeps slabs,tiles,tiles` showed it too. Nothing was lost on flash.
+
+**Cause.** A page with over 2,048 tiles comes in several answers. The first had all its runs, and the others only tiles. We had reasoned that a map at one
+version never changes. Its bytes do not, but its entries do: a later write *splits* them in place. If a tile that had not yet been sent was split, and one of its
+parts was a single run, that part was in no answer, and bytes in no entry read as the fill value. Here compaction did the splitting, thousands of times a second.
+
+No earlier test had so many tiles and a writer at once, and the simulation's arrays have far fewer.
+
+**Options.** Keeping a split's parts as tiles would give the map two forms of a run. One answer without a bound would stall the directory. So every answer now
+brings the runs too, and the node adds those that are new (`MapPage::extend`). A part never starts before the tile that it came from. So a byte that has not been
+sent is, at each answer, either in a run, and is sent, or in a tile that is still to come.
+
+`a_page_that_comes_in_several_answers_misses_no_tile_that_is_cut_into_runs_meanwhile` fails without the change.
+
+**Wrong guess.** We first suspected the [overlays](overlays.md), which were an hour old. The code at fault was older.
+
+**Left.** The model's tiles have edges of 12 KiB, which compaction takes for fragments, so it sets out to rewrite the whole field. That is probably why
+sweeps after the first on tiles are slow there. The site's edges would be far above the 64 KiB at which an entry is a fragment.
