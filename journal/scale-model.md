@@ -37,9 +37,29 @@ the barrier to the last end call on the first node, or for a batch to its public
 | Map entries on slabs; after tiles | | 1,041 | 1,041; 47,939 | |
 | The directory's memory on slabs; after tiles, MiB | | 32.4 | 31.7; 71.8 | 32 |
 
-**No run of the full size has reached its end.** In the last, the second sweep on tiles was still running after 245 s, where the first took 102, and we do not
-know why. So at this size the slab sweeps were checked by a page of each stripe, the tiles were not read back, and the other user's wait was not
-reported. With 576 ranks and a twentieth of the stripes, whole runs were right, and that user waited 0.48 s at most.
+None of those runs reached its end. In the last, a second sweep on tiles was still running after 245 s, where the first took 102.
+
+### Whole runs, and a wrong answer
+
+Three later runs of the full size, with stripes of 3+2, reached their end and compared every byte. **Both that swept tiles over tiles read wrong bytes.**
+Here the time is from the barrier to the last end call on any node. After it comes the other user's longest wait.
+
+| Seconds | `slabs,batch,tiles` at `7ccdd74` | `slabs,tiles,tiles` at `7ccdd74` | The same at `5f8ac40` |
+|---|--:|--:|--:|
+| Slabs | 0.70; **2.25** | 0.55; 0.21 | 0.81; 0.30 |
+| One batch | 0.67; 0.22 | | |
+| Tiles over slabs | 0.91; 1.14 | 0.86; 0.22 | 1.33; 0.21 |
+| Tiles over tiles | | 0.66; 0.79 | 0.89; 0.89 |
+| Every byte, after the last sweep | right | **wrong** | **wrong** |
+
+**The wrong answer is not mended.** No node failed, and no call gave an error. In the last run 4 pages of 3.1 million were wrong. Each began with
+a zero word and had no right one, and was still wrong when the same transaction read it again. Each was a tile's first row in plane 999 or 1,007, of 1,024;
+the run before had at least three wrong reads, two of them in planes 997 and 998. That looks like a gap in the map or in a reader's copy of it. We do not know which, nor whether
+the bytes are lost. The reads within the sweeps, of one page in three, were all right in the last run.
+
+The sweep that did not end was not seen again: tiles over tiles took 73 and 86 s, though with no batch before them, and its four sweeps were not repeated.
+So it is unexplained. In a profile of reading tiles the allocator has 18% of the processors and testing tiles' boxes 4%. The wait of 2.25 s is unexplained too.
+No run of the full size with stripes of 6+2 has reached its end.
 
 ## What it found
 

@@ -22,6 +22,14 @@ The first column is from `8be4673`. The others are `cargo run --release -p saltp
 `-- --ordered-ids`, and include decoding each record, on a busy machine. That harness now draws
 random ids, compresses, and takes four copysets in turn, as a node does.
 
+Measured again on an idle AMD EPYC ([raw](../bench/results/directory-60tb.txt)), as the range over three runs of three replacing sweeps each. The sizes
+were the same. The first column was not run again, and the busy machine had made ordered ids look up to twice as slow as they are.
+
+| Idle machine | Ids in order | Series |
+|---|--:|--:|
+| Applying the barrier's commits, s | 2.8 to 3.0 | **0.076 to 0.081** |
+| Collecting the old version, s | 1.8 to 2.0 | **0.027 to 0.028** |
+
 - *Ordered ids alone* are a few lines, and make the B-trees' work local. They leave the memory, the log, the polling and the orders as they
   were, and still take much of an end call's time. The flag stays in the example, since it only changes what the harness sends.
 - *A manifest among the data*, as Icechunk and Iceberg have, was not built. Repair and drain would have to read and rewrite
