@@ -52,10 +52,10 @@ Here the time is from the barrier to the last end call on any node. After it com
 | Tiles over tiles | | 0.66; 0.79 | 0.89; 0.89 |
 | Every byte, after the last sweep | right | **wrong** | **wrong** |
 
-**The wrong answer is not mended.** No node failed, and no call gave an error. In the last run 4 pages of 3.1 million were wrong. Each began with
+No node failed, and no call gave an error. In the last run 4 pages of 3.1 million were wrong. Each began with
 a zero word and had no right one, and was still wrong when the same transaction read it again. Each was a tile's first row in plane 999 or 1,007, of 1,024;
-the run before had at least three wrong reads, two of them in planes 997 and 998. That looks like a gap in the map or in a reader's copy of it. We do not know which, nor whether
-the bytes are lost. The reads within the sweeps, of one page in three, were all right in the last run.
+the run before had at least three wrong reads, two of them in planes 997 and 998. The cause that we found is in
+[pages that come in several answers](pages-in-several-answers.md), and `4ffedf9` mends it. **None of these runs has that fix.** The reads within the sweeps, of one page in three, were all right in the last run.
 
 The sweep that did not end was not seen again: tiles over tiles took 73 and 86 s, though with no batch before them, and its four sweeps were not repeated.
 So it is unexplained. In a profile of reading tiles the allocator has 18% of the processors and testing tiles' boxes 4%. The wait of 2.25 s is unexplained too.
