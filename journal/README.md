@@ -118,3 +118,5 @@ the tree can be run from commit `e0b3aff`.
 | [scaling](scaling.md) | Does the campaign slow down from 8 nodes to 512? |
 | [yardsticks](yardsticks.md) | How were the peers made as fast as they can be? |
 | [scale-model](scale-model.md) | How does a job of 1,000 ranks and a million stripes run on one machine? |
+
+Older entries keep the words of their day; the [glossary](glossary.md) has the present ones.
