@@ -34,3 +34,5 @@ meanwhile. We found that by reading, not by a test.
 
 Splits that a refused write has made stay, so splitting may use only three quarters of the directory's room. Ranks that commit
 tiles *one by one* over many slabs still make a cut for each pair, about 3 µs each; as one batch they make none.
+
+That last figure was a guess, and wrong: see [overlays](overlays.md).
