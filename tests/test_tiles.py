@@ -1,6 +1,7 @@
 """A domain that is split by latitude and longitude, as ocean models split it."""
 
 import itertools
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -159,3 +160,24 @@ def test_a_mostly_overwritten_tile_gives_its_flash_back_and_stays_a_tile(start_p
     wait_until(lambda: stand_ins.total("flash_used_bytes") < 12 * MIB, "dead flash to go")
     assert np.array_equal(array[:], expected)
     assert stand_ins.status()["map_entries"] < 50
+
+
+@pytest.mark.parametrize("kept_rows", [1, 20], ids=["into runs", "into tiles"])
+def test_thousands_of_tiles_are_read_right_while_others_cut_them(stand_ins, pool, kept_rows):
+    array, first_row = pool.create("a", (40, 16_000), "u4"), np.zeros(16_000, "u4")
+    first_row[::2] = np.arange(1, 8001)
+    for columns in np.split(np.arange(0, 16_000, 2), 16):
+        with pool.transaction(*(array.write(np.s_[:, j]) for j in columns)).copying() as txn:
+            for number, column in enumerate(columns):
+                txn.write_from(np.full(40, first_row[column]), range=number)
+
+    def cut():
+        for column in range(15_998, 15_400, -2):
+            array[kept_rows:, column] = 9
+
+    elsewhere = stand_ins.connect(1).open("a")
+    with ThreadPoolExecutor(1) as threads:
+        cutting = threads.submit(cut)
+        while not cutting.done():
+            assert np.array_equal(elsewhere[0], first_row)
+    cutting.result()
