@@ -13,7 +13,8 @@ No earlier test had so many tiles and a writer at once, and the simulation's arr
 brings the runs too, and the node adds those that are new (`MapPage::extend`). A part never starts before the tile that it came from. So a byte that has not been
 sent is, at each answer, either in a run, and is sent, or in a tile that is still to come.
 
-`a_page_that_comes_in_several_answers_misses_no_tile_that_is_cut_into_runs_meanwhile` fails without the change.
+`a_page_that_comes_in_several_answers_misses_no_tile_that_is_cut_into_runs_meanwhile` fails without the change. With it, one run of the
+model at a third of its size and one at the full size had every byte right; all three such runs before it had failed.
 
 **Wrong guess.** We first suspected the [overlays](overlays.md), which were an hour old. The code at fault was older.
 

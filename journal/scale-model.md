@@ -77,3 +77,8 @@ The first version read every byte in every sweep, a block of 1 MiB at a time. Th
 scaled with the stripes: a sweep reads one page of each, which makes the same lookups, and the last pass reads every byte, a stripe at a time.
 
 We first put half of the directory's 32 MiB down to sets of holders. It is 30 bytes for each stripe, as the directory reckons them, and the sets are 2 MiB.
+
+## After the fix
+
+With [the cause of the zeros](pages-in-several-answers.md) removed, one full run of slabs, tiles and tiles had every byte right. Its slowest end calls took
+0.75, 1.16 and 0.93 s, and the other user waited 0.57 s at most.
