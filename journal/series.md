@@ -75,3 +75,6 @@ were the same. The first column was not run again, and the busy machine had made
 A step of repair has its own job id, so each leaves a set of 400 bytes behind; after every node has been drained once, that is about as
 much as the tables. To find a mostly dead extent's bytes, compaction walks the entries over its whole series, within a budget. Data that is
 appended day by day is one short series a day, and nothing joins those. A sweep that runs backwards is still an entry for each block.
+
+With the pager that came later, eight threads start with 70 to 100 entries, at 384 MiB as at 6 GiB. The test's bound of 80 for 1.5 GiB then failed in three runs
+of eight, so it now writes twice as much under twice the bound.

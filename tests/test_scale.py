@@ -53,11 +53,12 @@ def test_the_map_has_an_entry_for_each_writer_however_much_it_writes(start_pool)
 
 def test_the_threads_of_a_writer_on_a_large_node_do_not_fragment_the_map(start_pool):
     stand_ins, block = start_pool(3, memory="16GiB"), noise(1, MIB) & 3
-    array = stand_ins.connect().create("a", (8, 192, MIB), "u1")
+    array = stand_ins.connect().create("a", (8, 384, MIB), "u1")
     with array.write() as y, ThreadPoolExecutor(8) as threads:
-        for row in range(192):  # In step, which is the worst that threads can do.
-            list(threads.map(np.add, [block] * 8, range(row, row + 8), y[:, row]))
-    assert stand_ins.status()["map_entries"] <= 8 * 10
+        for row in range(384):  # In step, which is the worst that threads can do.
+            list(threads.map(np.add, [block] * 8, range(row % 200, row % 200 + 8), y[:, row]))
+    # Starting costs 70 to 100 entries at any size. One series for all would add one for each row.
+    assert stand_ins.status()["map_entries"] <= 8 * 20
     expected = (block[5] + np.add.outer(range(8), range(192))).astype("u1")
     np.testing.assert_array_equal(array[:, :, 5], expected)
 
