@@ -59,7 +59,7 @@ def test_the_threads_of_a_writer_on_a_large_node_do_not_fragment_the_map(start_p
             list(threads.map(np.add, [block] * 8, range(row % 200, row % 200 + 8), y[:, row]))
     # Starting costs 70 to 100 entries at any size. One series for all would add one for each row.
     assert stand_ins.status()["map_entries"] <= 8 * 20
-    expected = (block[5] + np.add.outer(range(8), range(192))).astype("u1")
+    expected = (block[5] + np.add.outer(range(8), np.arange(384) % 200)).astype("u1")
     np.testing.assert_array_equal(array[:, :, 5], expected)
 
 
