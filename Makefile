@@ -8,7 +8,9 @@ PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
 # Each pytest worker runs a whole pool, so more than a few only slow each other down.
-WORKERS ?= $(shell n=$$(nproc); echo $$((n < 8 ? 3 : 6)))
+WORKERS ?= $(shell n=$$(nproc); echo $$((n < 8 ? 2 : 6)))
+# With few cores the suites take turns, or a compiler would starve the pools into missing deadlines.
+SUITES_AT_ONCE ?= $(shell n=$$(nproc); echo $$((n < 8 ? 1 : 2)))
 DEBIAN_PACKAGES := gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev netcdf-bin nftables pkg-config ferret-datasets prometheus shellcheck slurm-client slurmctld slurmd systemd tmux
 SCRIPTS := .ci/run .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch deploy/wheel/build deploy/wheel/cc
 TIMED_TESTS := tests/test_costs.py tests/test_hostile.py
@@ -17,11 +19,14 @@ NEED_ROOT := $(if $(filter 0,$(shell id -u)),,-- --skip users::)
 # Cargo would otherwise take make's two jobs for its own limit.
 APART := MAKEFLAGS= MFLAGS=
 
-.PHONY: test test-rust test-python test-hostile test-mpi test-planted lint lint-rust lint-python lint-deploy format demo docs install wheel packages
+.PHONY: build-tests test test-rust test-python test-hostile test-mpi test-planted lint lint-rust lint-python lint-deploy format demo docs install wheel packages
 
 test: packages
-	$(MAKE) -j2 --keep-going --output-sync=target test-rust test-python test-planted
-	$(MAKE) test-hostile
+	$(MAKE) -j$(SUITES_AT_ONCE) --keep-going --output-sync=target test-rust test-python test-planted
+	$(MAKE) --old-file=install test-hostile
+
+build-tests:
+	$(APART) cargo test --locked --workspace --no-run
 
 test-rust:
 	$(APART) cargo test --locked --workspace --no-fail-fast $(NEED_ROOT)

@@ -3,21 +3,19 @@
 python bench/advection.py [MONTHS]
 """
 
-import json
 import os
-import subprocess
 import sys
-import tempfile
+from pathlib import Path
 
 import numpy as np
 
-import saltpan
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+from standins import NOBODY, StandIns, running
 
 MONTH = (32, 360, 720)
 
 PROGRAM = """
-import time, numpy as np, saltpan
-pool, started = saltpan.connect(), time.perf_counter()
+started = time.perf_counter()
 with pool.transaction(pool.open("temp").read(), pool.open("out").write()) as (temp, out):
     for month, t in enumerate(temp):
 {work}
@@ -36,37 +34,23 @@ FORMS = {
 }
 
 
-def flash_written_bytes() -> int:
-    status = json.loads(subprocess.run(["saltpan", "status", "--json"], capture_output=True).stdout)
-    return sum(node["flash_written_bytes"] for node in status["nodes"])
-
-
-def main(months: int) -> None:
-    pool, rng = saltpan.connect(os.environ["SALTPAN_POOL"], node=1), np.random.default_rng(0)
+def main(stand_ins: StandIns, months: int) -> None:
+    pool, rng = stand_ins.connect(1), np.random.default_rng(0)
     temp = pool.create("temp", (months, *MONTH), "f4", mode=0o644)
     out = pool.create("out", temp.shape, "f4", mode=0o666)
     for month in range(months):
         temp[month] = t = rng.normal(10, 1, MONTH).astype("f4")
     expected = 0.1 * (np.roll(t, 1, 2) - np.roll(t, -1, 2))
     expected += 0.2 * (np.roll(t, 1, 1) - np.roll(t, -1, 1))
-    user = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
-    user += ["--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
+    user = NOBODY if os.geteuid() == 0 else None
     for name, work in FORMS.items():
-        before = flash_written_bytes()
-        python = [*user * (os.geteuid() == 0), sys.executable, "-c", PROGRAM.format(work=work)]
-        seconds = float(subprocess.check_output(["saltpan", "exec", "--node=0", "--", *python]))
-        times = (flash_written_bytes() - before) / (months * t.nbytes)
+        before = stand_ins.total("flash_written_bytes")
+        seconds = float(stand_ins.run(0, PROGRAM.format(work=work), uid=user))
+        times = (stand_ins.total("flash_written_bytes") - before) / (months * t.nbytes)
         assert np.allclose(out[-1], expected, atol=1e-5)
         print(f"{name:22}{seconds:6.1f} s, and {times:.2f} times its input to flash", flush=True)
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory(dir="/var/tmp") as dir:
-        os.chmod(dir, 0o755)
-        os.environ["SALTPAN_POOL"] = f"{dir}/pool"
-        up = ["saltpan", "up", "--nodes=8", "--memory=256MiB"]
-        subprocess.run(up, check=True, stdout=subprocess.DEVNULL)
-        try:
-            main(int(sys.argv[1]) if sys.argv[1:] else 24)
-        finally:
-            subprocess.run(["saltpan", "down"], stdout=subprocess.DEVNULL)
+    with running(8) as stand_ins:
+        main(stand_ins, int(sys.argv[1]) if sys.argv[1:] else 24)

@@ -6,10 +6,12 @@
 least of its runs, which alternate.
 """
 
-import os
 import subprocess
 import sys
-import tempfile
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+from standins import running
 
 FRAME = """
 import contextlib, multiprocessing, sys, time
@@ -80,28 +82,17 @@ def seconds(command: list[str], env: dict[str, str]) -> float:
 
 
 def measure(memory: str, repeats: int) -> None:
-    with tempfile.TemporaryDirectory(dir="/var/tmp") as dir:
-        env = os.environ | {"SALTPAN_POOL": f"{dir}/pool", "OPENBLAS_NUM_THREADS": "2"}
-        up = ["saltpan", "up", "--nodes=1", f"--memory={memory}"]
-        subprocess.run(up, env=env, check=True, stdout=subprocess.DEVNULL)
-        try:
-            create = "import saltpan; saltpan.connect().create('small', 8, 'u1')"
-            subprocess.run([sys.executable, "-c", create], env=env, check=True)
-            for name, (_, setup, work) in (it for it in PROGRAMS.items() if it[1][0] == memory):
-                python = [sys.executable, "-c", FRAME.format(setup=setup, work=work)]
-                commands = (
-                    [*python, "without"],
-                    ["saltpan", "exec", "--node=0", "--", *python, "with"],
-                )
-                runs: list[list[float]] = []
-                while len(runs) < repeats and not (runs and runs[-1][1] > 10 * runs[-1][0]):
-                    runs.append([seconds(command, env) for command in commands])
-                plain, attached = map(min, zip(*runs, strict=True))
-                print(
-                    f"{name:48}{plain:6.2f} s{attached:7.2f} s{attached / plain:7.2f}", flush=True
-                )
-        finally:
-            subprocess.run(["saltpan", "down"], env=env, stdout=subprocess.DEVNULL)
+    with running(1, memory=memory) as stand_ins:
+        env = stand_ins.env | {"OPENBLAS_NUM_THREADS": "2"}
+        stand_ins.connect().create("small", 8, "u1")
+        for name, (_, setup, work) in (it for it in PROGRAMS.items() if it[1][0] == memory):
+            python = [sys.executable, "-c", FRAME.format(setup=setup, work=work)]
+            commands = [*python, "without"], ["saltpan", "exec", "--node=0", "--", *python, "with"]
+            runs: list[list[float]] = []
+            while len(runs) < repeats and not (runs and runs[-1][1] > 10 * runs[-1][0]):
+                runs.append([seconds(command, env) for command in commands])
+            plain, attached = map(min, zip(*runs, strict=True))
+            print(f"{name:48}{plain:6.2f} s{attached:7.2f} s{attached / plain:7.2f}", flush=True)
 
 
 if __name__ == "__main__":

@@ -6,8 +6,7 @@ the page cache. Every result is checked.
 
 import argparse
 import os
-import subprocess
-import tempfile
+import sys
 import time
 from pathlib import Path
 
@@ -15,7 +14,8 @@ import netCDF4
 import numpy as np
 import zarr
 
-import saltpan
+sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
+from standins import running
 
 
 def write(path, days, names, grid, **options):
@@ -40,20 +40,20 @@ def step(day, number, grid):
     return np.random.default_rng([day, number]).normal(280, 5, grid).astype("f4")
 
 
-def timed(pool_dir, *args):
+def timed(stand_ins, *args):
     started = time.monotonic()
-    command = ["saltpan", "--pool", pool_dir, "exec", "--node", "0", "--", "saltpan", *args]
-    subprocess.run([*map(str, command)], check=True, stdout=subprocess.DEVNULL)
+    stand_ins.command("exec", "--node", 0, "--", "saltpan", *args)
     return time.monotonic() - started
 
 
-def imports(folder, pool, files, variables, **options):
+def imports(stand_ins, files, variables, **options):
+    folder, pool = stand_ins.dir.parent, stand_ins.connect(1)
     names, grid = [f"v{n}" for n in range(variables)], (20 // variables, 180, 360)
     write(folder / "whole.nc", range(files), names, grid, **options)
     for day in range(files):
         write(folder / f"day-{day:05}.nc", [day], names, grid, **options)
-    one = timed(folder / "pool", "import", folder / "whole.nc", "one")
-    many = timed(folder / "pool", "import", folder / "day-*.nc", "many", "--along", "time")
+    one = timed(stand_ins, "import", folder / "whole.nc", "one")
+    many = timed(stand_ins, "import", folder / "day-*.nc", "many", "--along", "time")
     assert len(pool.open("many/time")) == files
     for path in folder.glob("*.nc"):
         path.unlink()
@@ -68,11 +68,12 @@ def imports(folder, pool, files, variables, **options):
     )
 
 
-def export(folder, pool):
+def export(stand_ins):
+    folder, pool = stand_ins.dir.parent, stand_ins.connect(1)
     days, grid = range(6000), (1, 36, 36)
     write(folder / "long.nc", days, ["v"], grid)
-    timed(folder / "pool", "import", folder / "long.nc", "long")
-    seconds = timed(folder / "pool", "export", "long", folder / "out.zarr")
+    timed(stand_ins, "import", folder / "long.nc", "long")
+    seconds = timed(stand_ins, "export", "long", folder / "out.zarr")
     assert np.array_equal(zarr.open(folder / "out.zarr")["v"][:], pool.open("long/v")[:])
     files = sum(each.is_file() for each in (folder / "out.zarr").rglob("*"))
     print(f"30 MiB in 6,000 steps to Zarr: {seconds:.2f} s, {files} files")
@@ -83,19 +84,11 @@ def main():
     parser.add_argument("--files", type=int, default=400)
     parser.add_argument("--memory", default="256MiB")
     args = parser.parse_args()
-    with tempfile.TemporaryDirectory(dir="/var/tmp") as name:
-        folder = Path(name)
-        command = ["saltpan", "--pool", folder / "pool"]
-        up = ["up", "--nodes", "8", "--memory", args.memory]
-        subprocess.run([*command, *up], check=True, stdout=subprocess.DEVNULL)
-        try:
-            pool = saltpan.connect(folder / "pool", 1)
-            imports(folder, pool, args.files, 1)
-            imports(folder, pool, args.files, 4)
-            imports(folder, pool, args.files // 4, 4, compression="zlib", complevel=1)
-            export(folder, pool)
-        finally:
-            subprocess.run([*command, "down"], stdout=subprocess.DEVNULL)
+    with running(8, memory=args.memory) as stand_ins:
+        imports(stand_ins, args.files, 1)
+        imports(stand_ins, args.files, 4)
+        imports(stand_ins, args.files // 4, 4, compression="zlib", complevel=1)
+        export(stand_ins)
 
 
 if __name__ == "__main__":

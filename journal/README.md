@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options and their numbers, the choice, and the
 wrong guesses. An entry describes the code as it was then; [docs/](../docs/architecture.md) describes it
 as it is. Raw figures are in [bench/results](../bench/results). A study that an entry names and that is no longer in
-the tree can be run from commit `e0b3aff`.
+the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`.
 
 ## Transactions and the directory
 
@@ -19,6 +19,9 @@ the tree can be run from commit `e0b3aff`.
 | [one-entry-writes](one-entry-writes.md) | How does `a[i] = x` take one log entry, and what limits small commits? |
 | [series-lookups](series-lookups.md) | How do lookups stay fast while small commits make new versions? |
 | [failover](failover.md) | Why did a failover grow with the pool? |
+| [lossy-leaders](lossy-leaders.md) | Why did one run in a hundred stall for over 3 s? |
+| [map-slices](map-slices.md) | How do lookups survive thousands of commits a second? |
+| [waiting-for-memory](waiting-for-memory.md) | Where do a small commit's 30 µs go, and a small update's? |
 | [tiles](tiles.md) | How is a tile of a million rows one entry of the map, and its halo cheap to read? |
 | [cuts](cuts.md) | How do tiles land on other writes without ever being refused? |
 | [overlays](overlays.md) | How do a thousand ranks commit tiles over slabs without a million cuts? |
@@ -31,6 +34,7 @@ the tree can be run from commit `e0b3aff`.
 | [batches](batches.md) | How do 1,000 parts appear at one version, if each log entry may do only so much? |
 | [failing-closed](failing-closed.md) | Which checks could be passed by making them slow, and who may read an old version? |
 | [user-shares](user-shares.md) | How does one user leave enough for the others? |
+| [ending-connections](ending-connections.md) | How does a connection end, when its program is hostile? |
 | [old-versions](old-versions.md) | Who is stopped when views keep too much? |
 | [duplicate-nodes](duplicate-nodes.md) | How is a clone of a node told from its restart? |
 
@@ -52,6 +56,9 @@ the tree can be run from commit `e0b3aff`.
 | [frame-index](frame-index.md) | How is a frame found, without padding and without the directory? |
 | [placement](placement.md) | Where do shards go, so that storms spread and few triple losses matter? |
 | [storm](storm.md) | What happens when 1,000 writers end at once? |
+| [storm-tails](storm-tails.md) | Why was a storm uneven, and why were its slowest end calls long? |
+| [short-of-flash](short-of-flash.md) | Is a slow disk still worth going round when flash is short? |
+| [in-flight-budgets](in-flight-budgets.md) | Why six budgets of bytes in flight, and not three? |
 | [hot-reads](hot-reads.md) | How do all nodes read one fresh range? |
 | [network](network.md) | How do nodes prove the key, share sockets, and tell busy from frozen? |
 
@@ -67,6 +74,8 @@ the tree can be run from commit `e0b3aff`.
 | [any-order](any-order.md) | How does a view serve a walk along time, or random points, without a cliff? |
 | [many-threads](many-threads.md) | How does one pager keep up with many threads, on a large node and on a small one? |
 | [paging-floor](paging-floor.md) | How does one predictor serve any nest of loops, and never do much worse than none? |
+| [paging-credit](paging-credit.md) | How can a pager that sees no hits bound what its guesses cost? |
+| [open-compaction](open-compaction.md) | What keeps a transaction that overwrites itself from filling the flash? |
 | [view-window](view-window.md) | Which blocks does a view keep mapped? |
 | [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |
 | [read-path](read-path.md) | How does a block get from flash to a program with the least work? Why was one sweep slow? |
@@ -86,6 +95,7 @@ the tree can be run from commit `e0b3aff`.
 | [housekeeping](housekeeping.md) | How do dates, shortening, restoring and backups work, and who frees a dead import? |
 | [small-files](small-files.md) | Why were many small files slow to import, and a Zarr export slow to write? |
 | [ordinary-programs](ordinary-programs.md) | Do programs that we did not write run unchanged, and how fast? |
+| [fancy-indexing](fancy-indexing.md) | How can points in no order cost less than a round trip each, and what does one cost? |
 | [fill-value](fill-value.md) | How does the map tell unwritten bytes from written zeros? |
 | [xarray-writes](xarray-writes.md) | How do we stop finding wrong values in the conversions for xarray? |
 | [stand-ins-and-status](stand-ins-and-status.md) | How do `up` and `status` avoid hopeful answers? |
@@ -103,9 +113,13 @@ the tree can be run from commit `e0b3aff`.
 | [model-checking](model-checking.md) | Does every order of a commit, a repair and two losses keep the promises? |
 | [history-checker](history-checker.md) | How are real processes held to the promises, with a small record? |
 | [checking-crossing-writes](checking-crossing-writes.md) | Do overlays, assignments, truncation and restoring keep the promises while nodes fail? |
+| [checking-0.2](checking-0.2.md) | What did the hours of faults and 50,000 new seeds find in the finished code? |
 | [hostile-user-fuzzer](hostile-user-fuzzer.md) | How do we look for valid calls by which one user harms another? |
+| [snapshots-and-names](snapshots-and-names.md) | How did a snapshot show a state that never existed? |
+| [trials-of-0.2](trials-of-0.2.md) | What did fresh testers find, and which rules were wrong? |
 | [audit](audit.md) | What did a stranger find by reading it all, and by using it? |
 | [last-reading](last-reading.md) | What did one more reading and trial find, after every checker had passed? |
+| [less-source](less-source.md) | What can be removed, and what makes CI slow? |
 | [search-trial](search-trial.md) | Can a newcomer find ten mechanisms by searching for their usual names? |
 
 ## Measuring
@@ -116,7 +130,7 @@ the tree can be run from commit `e0b3aff`.
 | [baseline](baseline.md) | What did the first complete version take? |
 | [bottlenecks](bottlenecks.md) | What held the campaign back, and in which order did it fall? |
 | [scaling](scaling.md) | Does the campaign slow down from 8 nodes to 512? |
-| [yardsticks](yardsticks.md) | How were the peers made as fast as they can be? |
+| [yardsticks](yardsticks.md) | How were the peers made as fast as they can be, and how far are they and the hardware's limit from 0.2? |
 | [scale-model](scale-model.md) | How does a job of 1,000 ranks and a million stripes run on one machine? |
 
 Older entries keep the words of their day; the [glossary](glossary.md) has the present ones.

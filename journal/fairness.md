@@ -31,5 +31,5 @@ only while another user is at work.
 
 On eight quiet cores, three runs each ([raw](../bench/results/small-commit-and-fuzzer.txt)), with the fuzzer's limits unchanged. The seed's two episodes of
 reconnects on every node, replayed alone, pass; in the first the victim makes 2,500 commits where it made 750. Replayed alone, the old code also passed, with pauses of
-0.4 to 0.5 s, so this shows the margin and not the failure. The seed's whole 22 minutes have not been run again. `--only tiles --seed 4` passes, with a longest
+0.4 to 0.5 s, so this shows the margin and not the failure. The seed's whole 22 minutes were run again only on an overloaded machine, [and failed](hostile-user-fuzzer.md#what-is-still-open). `--only tiles --seed 4` passes, with a longest
 pause of 0.62 s where it had 1.22.

@@ -82,9 +82,9 @@ In turn, three times unless it says otherwise, with every answer checked.
 
 A mean sweep took 1.38, 1.21 and 1.22 times as long as free-running TCP needed for 7/6 of its bytes (asked: 1.25), and less than even TCP did.
 
-## What is still missed
+## What was still missed
 
-- **On 64 machines of two cores the processor is the limit**, not the wire: 95% busy, a fifth of that taken by the host, and a quarter by the node. The stencil is hardly faster than in 0.1, and
+- **On 64 machines of two cores the processor is the limit**, not the wire: the leader's was 95% busy, a fifth of that taken by the host, and a quarter by the node. The stencil is hardly faster than in 0.1, and
   the gain is in the analyses. Nothing here saves processor time.
 - **A storm** of 125 writers of 200 MiB on those machines sent 0.38 of plain TCP's rate, and 0.51 of even TCP's (asked: 0.7), in one run. Its writers never waited for the outbox, so they were short of processor too.
   The busiest node took 1.05 times the mean (asked: 1.15).
@@ -95,3 +95,64 @@ A mean sweep took 1.38, 1.21 and 1.22 times as long as free-running TCP needed f
   the bare disk itself gives [2.5 GB/s](../bench/results/disk-shapes.txt), about what we get.
 - **A 4 KiB commit** spends 0.75 to 1.0 ms on its three copies, which is six or seven synced writes, before the directory has been asked. Two thirds of that is each holder's two writes, sync and changes of thread.
   Eight synced writes for the whole commit would need the bytes to travel in the log entry. We did not build that.
+
+## Later runs
+
+These came after the [storm's changes](storm-tails.md), which cut the outbox's window to 0.3 s and made `auto` average over 128 shards instead of 16. Where they differ from
+the figures above, they replace them. [Raw](../bench/results/write-path-again.txt): eight machines at 9b9f7c1, and 64 at ef51df4. Every answer was checked, unless a row says otherwise.
+The later runs on one machine are [beside the peers'](yardsticks.md#again-for-02-on-a-quiet-machine).
+
+| The campaign, s | 0.1 | Now | Ratio of medians | Asked |
+|---|---|---|--:|--:|
+| Eight machines, six sweeps, compression off | 123, 117, 116 | 68, 61, 63 | 0.54 | 0.55 |
+| … compressed | 54, 58, 55 | 35, 30, 38 | 0.62 | 0.55: **missed** |
+| … compressed, 30 sweeps, one run | 197 | 139 | 0.71 | 0.55: **missed** |
+| Analyses on other nodes, off, with a `flash_cache` of 4 GiB | 108, 93, 96 | 69, 70, 70 | 0.73 | 0.7: **missed** |
+| 64 machines of two cores, eight sweeps, off, one run | 314 | 285 | 0.91 | 0.6: **missed** |
+| … their stencil alone | 223 | 237 | 1.06 | |
+| … on other machines at 1852b02, four sweeps; 0.1's answers not checked | 123 | 123 | 1.00 | |
+
+| Other measures | Measured | Asked |
+|---|---|--:|
+| A mean sweep ÷ free-running TCP's time for 7/6 of its bytes | 1.44, 1.38, 1.42 | 1.25: **missed** |
+| … ÷ even TCP's | 1.05, 1.03, 1.14 | |
+| Median barrier wait, off, s; in 0.1, 0.12 to 0.17 | 0.19, 0.31, 0.12; 0.33, 0.22, 0.11 | No worse: **missed** |
+| … compressed; in 0.1, 0.12, 0.12, 0.14 | 0.10, 0.13, 0.10 | No worse |
+| `auto` ÷ `local` on 16 of 64, ten sweeps, one run; `striped` was not run | 161 ÷ 184 s = 0.88 | 1.1 |
+| `auto` ÷ `local` on 16 small machines, the stencil, unchecked | 48.5 ÷ 43.5 s = 1.11 | |
+| `auto` ÷ `striped` on slow disks, the stencil, unchecked | 35.7, 34.8 ÷ 34.8 s = 1.03, 1.00 | 1.1 |
+| Flash written for each byte there; 1.45 with the old average, and 1.34 when striped | 1.37, 1.37 | 1.4 |
+
+**The wire.** We did not get slower: a node sent 286 to 308 MB/s. But free-running TCP was faster on these machines, 366 to 381 against 327 to 342 before, and a stripe cannot follow it, since it needs
+every link. Even TCP gave 267 to 304. The rest is the first sweep, which fetches what it reads, so that a node sends 1.30 bytes for each and not 7/6. The sixth sweep alone gives 1.39, 1.27 and 1.34.
+
+**Compression and long runs** gain less because 0.1 had less to lose. What we save is fetching what a sweep reads, and there more of it is in memory: 0.1 sent 1.77 bytes for each that it stored with
+compression off, 1.50 with it, and 1.33 over 30 sweeps, where we send 1.23 to 1.30.
+
+**Analyses on other nodes** still take as long as in 0.1, 18 to 19 s in both. The whole gain is the stencil's.
+
+### 64 machines: no gain in the stencil
+
+The analyses take half as long as in 0.1, and the stencil no less. Two things explain that.
+
+**Two cores are too few.** A profile of one of 16 such machines found 15% of its time idle. The node's data threads had 36%, the tunnel that carries the packets 23%, the kernel's workers 13%, and the
+job itself 2%. We send a quarter fewer bytes than 0.1 but write half as many again to flash, and the profiles differ little. The median node of the 64 needs 19.7 s for its part of a sweep, against 22.0.
+
+**Everyone waits for the leader's machine.** It was the slowest in all four runs, on two sets of machines and in 0.1 too: 27 to 30 s, when the second slowest took 23 to 27. The median machine is therefore
+idle for a third of a sweep. If the leader's kept up with the second slowest, in both releases, the ratio would be 0.8, which is still a miss.
+
+We suspected the campaign's own barrier. Each rank that waits there [begins a transaction](campaign.md#meeting-through-the-pool) whenever another arrives. On a local pool, with ranks that come one by one
+(`python bench/barrier.py`, [raw](../bench/results/barrier.txt)):
+
+| One barrier, ranks | 16 | 32 | 64 | 128 |
+|---|--:|--:|--:|--:|
+| Begins | 135 | 527 | 1,781 | 8,255 |
+| Messages that the leader sends | 1,122 | 2,823 | 8,063 | 24,843 |
+| The leader's processor time, s, on a busy machine | 0.06 | 0.15 | 0.41 | 1.17 |
+
+So it does cost n²/2 begins, and at 64 nodes it more than doubles the leader's messages: in a sweep of 29 s, heartbeats and writers cause about 18,000. **But it is not shown to be the cause.** Both together take the
+leader 2.3 s more than another node, of the 58 that two cores have in a sweep, and its machine is 9 s behind the median. What those small packets cost in the tunnel was not measured. The test would be a
+run whose voters have no ranks, or whose ranks meet through MPI.
+
+The barrier stays, so that all releases run the same job. A job of 1,000 ranks should not copy it, since it would make half a million begins at each meeting. Use MPI's, or
+[the experiments'](../bench/saltpan-bench/src/team.rs), in which only the last rank to arrive wakes the others.

@@ -42,3 +42,4 @@ Older entries keep the words of their day.
 | frames, pieces, window (in the pager) | batches; `PagedView`. A *window* is now one step of read-ahead |
 | turns, seats (in the pager) | load control |
 | `Patience`, `Parental`, `Backdrop`, `Ledger`, `Withheld` (in the client) | `WaitLimit`, `ProcessOwned`, `InitialBytes`, `SlotAccount`, `ForkState` |
+| `Borrow`, `Lent`, `GiveBack` (between a program and its node) | `Pin`, `Pinned`, `Unpin` |

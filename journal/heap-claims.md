@@ -79,3 +79,17 @@ the heap and then imports a large library can be killed, where the old shares wo
 - **`fork` in `atexit`** found a thread-local variable already destroyed. It now has no destructor.
 - **A dead node's cache** is one file, and one descriptor keeps all of it. A program now closes that when its node goes. It copies the blocks of small
   views and pins. It drops those of large views, since a copy could not fit beside the original.
+
+## Claims that are never used
+
+A hostile user claimed all of a machine's free memory, used none, and so made other users' arrays spill. A limit on each user's claims would
+make a lone user spill an array that fits, and a claim that lapses can be renewed. So anyone may still claim everything, but other users' unwritten
+claims count for at most half of the room. Two users who really allocate at one moment can then be granted one and a half times what is free, as
+they could take without saltpan.
+
+## Many arrays of just under a block
+
+A list of 365 maps of half a degree, each of 0.99 MiB, was killed. Allocations now count from 128 KiB, and such small ones always share a view. The first 8 MiB of them
+are left to the slack, or a program near its cap would spill every small temporary of its loops. Arrays of under 128 KiB can still fill the memory.
+
+On the quiet machine, all nine programs of `bench/fits.py` now take 0.93 to 1.06 times as long as without saltpan (1.2 was asked; the best of three runs of each).

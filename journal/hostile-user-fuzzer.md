@@ -149,14 +149,27 @@ remaps of about 30,000 pieces that took 100 to 200 ms each. We have not confirme
 | `1b47628` | 6 of 10 minutes | 4 | Pauses of up to 1.18 s, under crossing tiles and under reconnects |
 | `ab2daf1` | 8 of 22 minutes | 4 | The four below |
 
-- Seed 5008: pauses of 1.02 and 1.11 s, under reconnects on every node. **Not fixed.**
+- Seed 5008: pauses of 1.02 and 1.11 s, under reconnects on every node. [Those are now paced](fairness.md#reconnecting).
 - Seed 5011: a node at 274 MiB, under a flood of calls to locate. Those now count among their user's loads (`078c648`). We could not
   make it happen again even before the change, so the cure is not confirmed.
 - Seed 5009: the operator's Python program failed on an array whose elements were too large for NumPy. Such elements are now refused.
 - Seed 5007: `up` found a directory still locked just after `down`. `down` waited only for the socket's claim, and now waits for the
   process.
 
-None of these seeds has been run again in full since. Each longer run found something new, so the next will too.
+Each longer run found something new, so the next will too.
+
+**Seeds 4 and 5008 were run again in full at `4c2493f`, and both failed** ([raw](../bench/results/hostile/known-seeds.txt)), on pauses and no other check. The machine was
+overloaded by other work, with a load average of 120 to 256 on 32 cores, and one disk for all of it.
+
+- Seed 4 had three pauses at one moment, of up to 1.09 s. The disk's probe was late for all but 0.16 s of each.
+- Seed 5008 had 129, of up to 4.1 s. In 120 the disk's probe was late for most of the pause. We do not know whose writes stalled the disk.
+- The other nine, of up to 1.44 s, were in two of its seven episodes with `raw-crossing-tiles`. The disk was not late, and the nodes' threads waited 0.4 to 0.7 s for a core.
+  That attack has paused a quiet machine before, so the pool may well be at fault.
+- Its two episodes of reconnects on every node, which failed before, had no pause.
+
+**Both then passed at `67a69eb`**, in one run each, on a virtual machine of 8 cores that did nothing else and had no cap from the kernel. The longest pause was 0.57 s with seed 4.
+Seed 5008 had 224 episodes, 27 million hostile calls and 369,658 commits of the victim. Its longest pause was 0.69 s, again under `raw-crossing-tiles`, with no probe late: so that one is the pool's own.
+The machine and the code both differ from the runs that failed, and this was 22 minutes, not an hour.
 
 Trying a batch's cuts before it is published has a price: it has turned down an ordinary batch on an array of 425 KB.
 

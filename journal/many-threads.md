@@ -50,3 +50,23 @@ turns ([numpy-temporaries.md](numpy-temporaries.md)) made it finish, but each tu
 | **Pieces of 64 to 256 KiB for all**, once six threads or more have had to queue | 15 GiB | 32 s |
 
 One run each, on a machine at a load of 70 to 100, so trust the bytes. Turns remain for fewer threads, and for walks whose strips do not fit.
+
+## Later: admit only the threads whose windows fit
+
+The new pager gave 32 threads of `KMeans` pieces of 128 KiB each: 8,000 faults for each iteration, every byte copied twice, and all of it on the pager's thread.
+Load control did nothing, since a page or two of each row did fit. It now asks how many threads can have *full* windows: a block of each view, or a frame of each row.
+That is about five on a stand-in, and no limit on a large node. Every thread that faults takes part.
+
+Threads that meet at a barrier would then wait for each other. So whenever no running thread has needed a page for 3 ms, one more is let in. An iteration now takes
+about 1,500 faults, and `sklearn.pca` takes 4.3 s where it took 12.4. A turn is never taken back early, so threads that start with tiny windows all keep running.
+
+Fewer threads of OpenMP looked simpler, and was built first. But scikit-learn sums in `float32` for each thread. With four threads its centres were wrong by far more than
+rounding, also in RAM, and it spent minutes refilling empty clusters. **The number of threads is part of a program's answer.** Only OpenBLAS is limited, since
+its buffers would otherwise kill the program ([ordinary-programs.md](ordinary-programs.md)).
+
+## Later: the first pass on a large node
+
+A pass just after the write took 0.34 to 0.38 s, a later one 0.21 to 0.23, and a plain array 0.09 to 0.11 (8 GiB, 16 threads, the quiet machine).
+
+- **Neighbouring blocks in neighbouring slots**, so that one `mmap` covers a window, gained nothing: 0.28 to 0.38 s, and 0.21 to 0.23. It is commit 8ada3a8, and was removed.
+- `strace` then showed the link's thread freeing the writer's 330 idle slots during the first pass, while the node's answers waited for it. It now frees 16 at a time.

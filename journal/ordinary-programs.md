@@ -52,3 +52,37 @@ Zarr in the least memory that it survives. The field is the campaign's starting 
 | Clustering | over 60 | not run | 43.7 | 2 GiB | over 1.37 |
 
 Dask is killed in the memory that the views have. With 2 GiB it can keep the whole field in the page cache.
+
+## The second run
+
+At ef53e00, with [the present pager](paging-credit.md), on a quiet machine of the same kind: `python -m bench.programs --modes views --jobs 3 --most-seconds 230`.
+One run of each ([raw](../bench/results/paging.txt)). Memmap was not run again.
+
+| | First run | Now | Asked |
+|---|--:|--:|--:|
+| Right, within 20 *T* | 51 | **56** | 59 |
+| Within 5 *T* | 45 | **50** | 55 |
+| Killed for memory | 2 | 0 | 0 |
+| Wrong, or raised | 0 | 0 | 0 |
+
+Three programs at once can lengthen *T*. With the lesser *T* of the two runs, the counts are 56 and 49. OpenBLAS now has two threads on a stand-in, and the two programs that were killed are only slow.
+
+| Program | What the counters show |
+|---|---|
+| `numpy.transpose`, `numpy.tiles` | Stopped. Each pass needs more pages than fit. They had fetched 8 and 34 times their input, and the first had written 3% of its answer. |
+| `sklearn.split` | Stopped. It shuffles a permutation that is too large for its heap. |
+| `scipy.singular_values`, `sklearn.eofs` | Stopped, the second at 15 *T*. They had fetched 7 and 15 times their input, at under 200 MB/s, with a fault for every 300 KiB. Why their windows stay so small is not known. |
+| `numpy.trend`, `scipy.detrend`, `sklearn.kmeans`, `xarray.monthly_anomaly` | 6 to 10 *T*. Their temporaries spill: they fetch 9 to 52 times their input, and write 7 to 19 times. |
+| `numpy.scatter` | 5.8 *T*, with 164 faults. The node [decodes a frame for each point](fancy-indexing.md). |
+| `mpi.send_recv` | 12 *T*, with a fault for each MiB that it receives. Not profiled. |
+
+| The campaign's analyses, 512 MiB | In RAM, s | Views, s | Dask + Zarr, s | Dask's memory | Views ÷ Dask |
+|---|--:|--:|--:|--:|--:|
+| Sections | 0.01 | 0.58 | 1.00 | 512 MiB | 0.58 |
+| Density scan | 1.45 | 2.10 | 1.95 | 1 GiB | 1.08 |
+| Clustering (0.7 asked) | 20.8 | 78.7 | 38.7 | 2 GiB | **2.03** |
+
+The clustering now finishes, and misses its aim. It takes 0.54 of Dask's time in RAM already, and on a stand-in its table of cells spills, and is read again in each iteration.
+
+**Its centres differ from Dask's**, by more than the benchmark's 1%, and that first looked like a wrong answer. But scikit-learn sums in `float32`: in RAM too, two of its eight centres
+are far from those that it finds in `float64`. The benchmark now also runs each job in RAM, and the answers on views match those.

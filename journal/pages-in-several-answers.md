@@ -20,3 +20,14 @@ model at a third of its size and one at the full size had every byte right; all 
 
 **Left.** The model's tiles have edges of 12 KiB, which compaction takes for fragments, so it sets out to rewrite the whole field. That is probably why
 sweeps after the first on tiles are slow there. The site's edges would be far above the 64 KiB at which an entry is a fragment.
+
+## Later: the same zeros, from two voters
+
+That argument assumed that each answer is at least as new as the last. But a node asks whichever voter has the *reader's* version, and changes to its own replica as soon as that has
+caught up so far. A newer voter has split a tile, so that a part starts after its answer's end; an older one has it whole, starting before, and takes it for sent. Neither sends that part.
+
+The history checker found it, once it had a load with thousands of tiles: 2 of 1,627 reads, each just after a restart. No fault is needed, only a follower that is one write behind.
+An answer now says which version gave it, the next is asked of a voter that has at least that, and `extend` refuses one that is older. Asking the leader for every further answer needed no
+new field, but would have sent every node to it for every large map of tiles.
+
+**Left**, above, is mended: a thin tile now counts towards compaction by how much of it lies in a window.

@@ -95,3 +95,9 @@ threads whose rows do not fit together.
 
 A sweep now takes its first block in growing pieces, and the next sweep in other pieces, so rereading a cached range cost a block of traffic. Giving
 every view its first block whole made the traces miss their bound. So the node caches that block when a long piece reaches its end.
+
+That special case has since gone. Pieces of compressed data never had the problem, since they are cached by frames. Now a sweep's pieces of any data are: a lone run of
+several pages takes the whole 64 KiB around it, in any block, and every small read looks there first.
+
+`numpy.trend` had not regressed. The old account left out what `malloc` had spilled, which then had a connection of its own. It says that 3 GiB were written, by a program
+that fills temporaries of 1, 2 and 2 GiB. LAPACK's own passes over the last of them are the 13 and more.

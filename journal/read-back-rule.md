@@ -64,3 +64,8 @@ We also ran `ncdump` on 140 real files (iris-sample-data, ferret-datasets, and t
 after a round trip. That found `_FillValue` moving to the front of the attributes, and Zarr exports that xarray could not open because a
 string had a fill value. Two files with no variables are refused. xarray reading a Zarr export itself still unpacks in doubles, as it does
 its own stores.
+
+Four of those files still differed. In three, `ncdump` only wraps a long attribute differently. The fourth was a **wrong value**, and not ours: where a
+variable has stored less than the length of an unlimited dimension that is not its first, libnetcdf 4.10 packs the stored values together, so
+`[[1, 2, _, _], [3, 4, _, _]]` reads as `[[1, 2, 3, 4], [_, _, _, _]]`. The differential test could not see that, since its judge is the same library. Such
+variables are now read line by line. Asking HDF5 for the stored extent would be faster, but means opening the file twice behind the library's back.

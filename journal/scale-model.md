@@ -59,7 +59,6 @@ the run before had at least three wrong reads, two of them in planes 997 and 998
 
 The sweep that did not end was not seen again: tiles over tiles took 73 and 86 s, though with no batch before them, and its four sweeps were not repeated.
 So it is unexplained. In a profile of reading tiles the allocator has 18% of the processors and testing tiles' boxes 4%. The wait of 2.25 s is unexplained too.
-No run of the full size with stripes of 6+2 has reached its end.
 
 ## What it found
 
@@ -82,3 +81,37 @@ We first put half of the directory's 32 MiB down to sets of holders. It is 30 by
 
 With [the cause of the zeros](pages-in-several-answers.md) removed, one full run of slabs, tiles and tiles had every byte right. Its slowest end calls took
 0.75, 1.16 and 0.93 s, and the other user waited 0.57 s at most.
+
+## The full size, with stripes of 6+2
+
+One run reached its end, at `4ff9c8a`, with every byte right. Its output was lost but for the figures below. Two later runs at `6b6d655` **did not**: we stopped each
+after 680 s, the first in the pass that compares every byte, and the second after it had filled the disk. In those two, the time after the barrier is the first node's.
+That is only a lower bound: in other runs the last node's was up to 0.7 s more. All three had the machine to themselves ([raw](../bench/results/scale-model.txt)).
+
+| | Slabs | Slabs again | One batch | Tiles over slabs | Tiles over tiles | Aim |
+|---|--:|--:|--:|--:|--:|--:|
+| `4ff9c8a`: the slowest end call, s | 0.68 | | 0.83 | 1.18 | 0.94 | 2 |
+| `6b6d655`: the first node's last, s | 0.60; 0.69 | 0.43; 0.53 | 0.78; 0.79 | 0.67; 0.87 | 0.57; not known | 2 |
+| `4ff9c8a`: the other user's longest wait, s | 0.35 | | 0.25 | **1.28** | **3.06** | 1 |
+| `6b6d655`: likewise | under 0.7 | 0.98; under 0.7 | **1.44**; 0.81 | 0.85; **1.63** | **1.77**; **3.27** or more | 1 |
+| `4ff9c8a`: the directory right after the sweep, MiB | **32.4** | | **32.4** | **82.8** | **46.6** | 32 |
+| `6b6d655`: likewise | **32.4** | **33.9; 32.4** | **32.4** | **86.8; 86.6** | **37.0**; not known | 32 |
+
+**The other user's waits miss the aim.** Two controls ran beside the later runs: one only slept, and one synced a page on the same disk. We have their logs of the first.
+The sleeper never paused for 0.3 s, and in neither run did a node touch its memory cap. The waits are of three kinds.
+
+| When | What was seen | Cause |
+|---|---|---|
+| Just after a barrier that replaced slabs with slabs; up to 1.6 s | Most nodes waited at once. In the first run the disk's control stalled too: for 0.92 s beside a wait of 1.44, and 0.37 beside 0.85. | The one disk, probably under the freeing of 8 million shards. The first barrier frees none, and had no such wait. |
+| For 7 s after tiles replaced slabs; up to 1.8 s | Nearly all nodes, in begins and reads as well as in end calls. The disk's control was not late. | **The pool, and not found.** The slabs are then being collected, and 1,024 ranks fetch a map of 137,000 entries. |
+| Late in the second run; up to 3.3 s | Scattered over the nodes, and only in the end call. Free space fell to nothing in that run. | Probably the full disk. Each stand-in takes the whole disk for its own, so none holds the job back in time. |
+
+The waits at `4ff9c8a` were on one node, like the third kind, but nobody watched the disk then. The first kind is partly the model's: each of its 16 nodes frees 32 times as many shards as one of 512 would,
+and all on one disk. Nothing was changed for any of them.
+
+**The directory's memory misses the aim too**: narrowly on slabs, and by up to 2.7 times just after tiles, when it may still hold what they replaced. Compaction used to add to that.
+Since `9feb728` a thin tile counts towards compacting a window only by how much of it lies there, so compaction leaves such tiles alone. Tiles over tiles left 9,428 entries in the one run that shows it; with 3+2 and before
+that change they left 11,576 to 38,258. The peak after tiles over slabs did not fall, but it passes. A model of a third of the size, at `0a05e74`, had 11.9 MiB on slabs, 45 and 29 after its two sweeps on tiles, and 14.4 once
+all was collected. Every byte of it was right, and the other user waited 0.31 s at most.
+
+The model needs more disk than its two versions of 34 GB: one run took 70 GB and the other all 83.

@@ -76,3 +76,8 @@ field as it was loaded, in bands of 16 latitudes that every tile and edge crosse
 
 The halo's test compares its bytes with those of the tile alone. Its first form also bounded them at 0.8 of the surrounding rows, and one of its shapes does not meet
 that: it reads 5.2 MB where the bound is 4.5.
+
+## Later
+
+At ef53e00, at the full 4 GiB and compressed, tiles take 1.03 times as long as slabs with depth last, and 1.19 with depth first, which now finishes. The map has 480 and 780 entries.
+One run each, on a quiet machine ([raw](../bench/results/paging.txt)). Slabs have slowed meanwhile, from 1.7 to 2.2 s a sweep, so not all of that is a gain. Compression off was not run again.

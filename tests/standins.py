@@ -156,13 +156,16 @@ class StandIns:
         """Connect this process, which stays outside the node's memory cap."""
         return saltpan.connect(self.dir, node=node)
 
-    def start(self, node: int, code: str, *args: object, uid: int | None = None) -> Program:
+    def start(
+        self, node: int, code: str, *args: object, uid: int | None = None, preload: bool = True
+    ) -> Program:
         """Start Python inside a node's memory cap, with `np`, `saltpan` and `pool` defined."""
         become = "" if uid is None else _BECOME.format(uid=uid)
         source = f"{_PRELUDE}{become}pool = saltpan.connect()\n{textwrap.dedent(code)}"
         python = [sys.executable, "-u", "-c", source, *map(str, args)]
+        unset = [] if preload else ["env", "-u", "LD_PRELOAD"]
         program = Program(
-            [COMMAND, "exec", "--node", str(node), "--", *python],
+            [COMMAND, "exec", "--node", str(node), "--", *unset, *python],
             env={"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"} | self.env,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,

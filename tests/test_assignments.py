@@ -60,3 +60,15 @@ def test_an_assignment_raises_what_a_begin_would(pool):
     pool.delete("a")
     with pytest.raises(saltpan.NotFound):
         array[:] = 4
+
+
+def test_no_value_is_changed_where_numpy_or_netcdf4_would_keep_it_or_raise(pool):
+    array = pool.create("a", 4, "i2", attrs={"_FillValue": np.int16(-9)})
+    array[:] = np.ma.masked_greater([1, 2, 30, 4], 10)
+    array[0] = np.ma.masked
+    for scalar in (np.int64(70000), np.float64("nan"), np.float64(1e10)):
+        with pytest.raises((OverflowError, ValueError)):
+            array[1] = scalar
+    assert array[:].tolist() == [-9, 2, -9, 4]
+    with pytest.raises(TypeError, match="handle"):
+        np.where(array != 0, 1, 0)

@@ -12,8 +12,8 @@ import pytest
 
 from standins import COMMAND
 
-# A frame with the call Hello { protocol: 2 }.
-HELLO = struct.pack("<I", 4) + bytes([0, 0, 0, 2])
+# A frame with the call Hello { protocol: 3 }.
+HELLO = struct.pack("<I", 4) + bytes([0, 0, 0, 3])
 
 
 def refusal(*args, env=None):

@@ -5,7 +5,7 @@ import json
 import numpy as np
 import pytest
 
-from standins import MIB
+from standins import MIB, noise, wait_until
 
 PEAK = """
         assert peak_mib() < 256, "the program alone broke the cap"
@@ -176,3 +176,18 @@ def test_a_walk_down_columns_is_right_although_two_nodes_die_under_it(start_pool
     stand_ins.kill(3, 4)
     program.finish()
     assert np.array_equal(field[:], before.cumsum(axis=0, dtype="u4"))
+
+
+def test_overwritten_bytes_do_not_pile_up_on_flash_while_a_transaction_is_open(start_pool):
+    """A thrashing program stores the same pages again and again, among a few that are done."""
+    stand_ins, rounds, hot, cold = start_pool(3), 400, 2 * MIB, 5000
+    array = stand_ins.connect().create("x", (hot + rounds * cold,), "u1")
+    values = noise(1, array.shape[0] + rounds)
+    with array.write().copying() as transaction:
+        for nth in range(rounds):
+            transaction.write_from(values[nth : nth + hot])
+            transaction.write_from(values[hot + nth * cold :][:cold], start=hot + nth * cold)
+        # With three copies, all that was written would be 2,400 MiB.
+        wait_until(lambda: stand_ins.total("flash_used_bytes") < 600 * MIB, "freed flash", 10)
+    assert np.array_equal(array[:hot], values[rounds - 1 :][:hot])
+    assert np.array_equal(array[hot:], values[hot : array.shape[0]])

@@ -4,6 +4,7 @@ import os
 import pickle
 import subprocess
 import sys
+import threading
 import time
 
 import numpy as np
@@ -185,3 +186,27 @@ def test_a_record_keeps_its_fields_whatever_made_its_dtype(pool):
     dtype = np.dtype([("name", as_from_h5py), (np.str_("depth"), "f4"), ("inner", inner)])
     pool.create("a", 1, dtype)
     assert pool.open("a").dtype == dtype
+
+
+def test_a_snapshot_has_the_names_and_attributes_of_its_version(stand_ins, pool):
+    for name in ("ds/a", "ds/b", "spare/a"):
+        pool.create(name, 1, "i8").attrs["written"] = 0
+    other, is_over = stand_ins.connect(1), threading.Event()
+
+    def change():
+        written, array = 0, pool.open("ds/b")
+        while not is_over.is_set():
+            pool.rename({"ds/a": "spare/a", "spare/a": "ds/a"})
+            array.attrs["written"] = written = written + 1
+            array[0] = written
+
+    changer = threading.Thread(target=change)
+    changer.start()
+    try:
+        for _ in range(200):
+            with other.snapshot("ds") as snapshot:
+                assert sorted(snapshot) == ["ds/a", "ds/b"]
+                assert snapshot["ds/b"].attrs["written"] - snapshot["ds/b"][0] in (0, 1)
+    finally:
+        is_over.set()
+        changer.join()

@@ -249,33 +249,35 @@ def test_real_nodes_start_from_files_and_are_founded_once(public_dir):
         assert "joined the pool" in [json.loads(line)["message"] for line in log.splitlines()]
 
 
-@pytest.mark.skipif(not shutil.which("tmux"), reason="needs tmux")
-def test_top_shows_who_holds_and_who_waits(stand_ins, pool, public_dir):
+@pytest.fixture
+def tmux(stand_ins, public_dir):
+    """Runs a command of tmux, on a server of the test's own."""
+    if not shutil.which("tmux"):
+        pytest.skip("needs tmux")
+
     def tmux(*args):
         command = ["tmux", "-S", public_dir / "tmux", *args]
         return subprocess.run(command, env=stand_ins.env, capture_output=True, text=True)
 
+    yield tmux
+    tmux("kill-server")
+
+
+def test_top_shows_who_holds_and_who_waits(stand_ins, pool, tmux):
     with pool.create("contended", MIB, "u1").update(np.s_[:100]):
         waiter = stand_ins.start(1, "pool.open('contended')[50:60] = 1")
         tmux("new-session", "-d", "-x", "80", "-y", "24", f"{COMMAND} top")
-        try:
-            wait_until(lambda: "waits" in tmux("capture-pane", "-p").stdout, "the waiter to show")
-            rows = [line.split() for line in tmux("capture-pane", "-p").stdout.splitlines()]
-            rows = [row[2:4] + row[5:7] for row in rows]
-            assert [f"0:{os.getpid()}", "holds", "contended", "0..100"] in rows
-            assert [f"1:{waiter.pid}", "waits", "contended", "50..60"] in rows
-            tmux("send-keys", "q")
-            wait_until(lambda: tmux("has-session").returncode != 0, "top to quit")
-        finally:
-            tmux("kill-server")
+        wait_until(lambda: "waits" in tmux("capture-pane", "-p").stdout, "the waiter to show")
+        rows = [line.split() for line in tmux("capture-pane", "-p").stdout.splitlines()]
+        rows = [row[2:4] + row[5:7] for row in rows]
+        assert [f"0:{os.getpid()}", "holds", "contended", "0..100"] in rows
+        assert [f"1:{waiter.pid}", "waits", "contended", "50..60"] in rows
+        tmux("send-keys", "q")
+        wait_until(lambda: tmux("has-session").returncode != 0, "top to quit")
     waiter.finish()
 
 
-def test_top_shows_how_much_more_a_program_fetches_than_it_declared(stand_ins, pool, public_dir):
-    def tmux(*args):
-        command = ["tmux", "-S", public_dir / "tmux", *args]
-        return subprocess.run(command, env=stand_ins.env, capture_output=True, text=True)
-
+def test_top_shows_how_much_more_a_program_fetches_than_it_declared(stand_ins, pool, tmux):
     pool.create("a", 300 * MIB, "u1")[:] = 1
     idle = [stand_ins.connect(0) for _ in range(12)]  # More than the screen has rows for.
     assert all(other.open("a")[0] == 1 for other in idle)
@@ -289,14 +291,11 @@ def test_top_shows_how_much_more_a_program_fetches_than_it_declared(stand_ins, p
     assert listed["declared_bytes"] == 300 * MIB
     assert listed["stalled_us"] > 0
     tmux("new-session", "-d", "-x", "80", "-y", "24", f"{COMMAND} top")
-    try:
-        wait_until(lambda: str(program.pid) in tmux("capture-pane", "-p").stdout, "its row")
-        rows = [line.split() for line in tmux("capture-pane", "-p").stdout.splitlines()]
-        [row] = [row for row in rows if row[2:3] == [f"1:{program.pid}"]]
-        assert 2.9 < float(row[6]) < 3.3
-        assert row[7].startswith("python")
-    finally:
-        tmux("kill-server")
+    wait_until(lambda: str(program.pid) in tmux("capture-pane", "-p").stdout, "its row")
+    rows = [line.split() for line in tmux("capture-pane", "-p").stdout.splitlines()]
+    [row] = [row for row in rows if row[2:3] == [f"1:{program.pid}"]]
+    assert 2.9 < float(row[6]) < 3.3
+    assert row[7].startswith("python")
 
 
 def test_a_copy_of_a_pool_does_not_start_while_the_original_runs(start_pool):
@@ -369,3 +368,11 @@ def test_up_does_not_call_nodes_running_that_were_stopped_meanwhile(start_pool):
         time.sleep(3)
         stand_ins.command("down")
     assert [up.result().returncode for up in ups] == [1, 1]
+
+
+def test_up_refuses_a_folder_that_a_stranger_has_made(public_dir, second_user):
+    (folder := public_dir / "pool").mkdir()
+    os.chown(folder, second_user, -1)
+    command = [COMMAND, "--pool", folder, "up", "--nodes", "1"]
+    assert "belongs to user" in subprocess.run(command, capture_output=True, text=True).stderr
+    assert not any(folder.iterdir())

@@ -10,7 +10,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from history import checks, stamps
+from history import checks, crossing, large, stamps
 from history.checks.history import History
 from history.layout import ARRAYS, Tile
 from history.record import Episode, Harm, Log, read_all
@@ -436,3 +436,49 @@ def test_a_record_may_be_torn_only_by_a_power_cut(tmp_path):
     restarted.add("trouble", what="behind a damaged line")
     with pytest.raises(ValueError, match="damaged"):
         list(read_all(tmp_path))
+
+
+def large_violations(*events):
+    """Of events in the order of their times, all from one client of large.py's ocean."""
+    common = {"node": 0, "client": "0-large-ocean"}
+    history = History(common | {"t": 10.0 * at} | event for at, event in enumerate(events, 1))
+    return [violation.split(":")[0] for violation in large.check(history)[0]]
+
+
+@pytest.mark.parametrize("is_seen", [True, False])
+@pytest.mark.parametrize("refused", ["part", "batch", None])
+def test_a_ranks_part_shows_only_if_it_and_its_batch_commit(refused, is_seen):
+    box, shape = [[0, 2], [0, 2], [0, 9]], (2, 2, 9)
+    seen = crossing.values(5, shape) if is_seen else np.full(shape, crossing.FILL, "u4")
+    ends = {"part": {"version": None}, "batch": {"version": 8}, refused: {"refused": True}}
+    found = large_violations(
+        {"e": "put", "id": "part", "box": box, "stamp": 5, "held": 3, "locked": True, "batch": "b"},
+        {"e": "done", "id": "part", **ends["part"]},
+        {"e": "put", "id": "b", "box": None},
+        {"e": "done", "id": "b", **ends["batch"]},
+        {"e": "read", "box": box, "version": 9, "crc": crossing.crc(seen), "called": 49},
+    )
+    assert found == ([] if is_seen == (refused is None) else ["Visible"])
+
+
+@pytest.mark.parametrize(
+    ("happened", "seen", "found"),
+    [
+        (True, "new", []),
+        (True, "old", ["Visible"]),
+        (False, "old", []),
+        (False, "new", ["Visible"]),
+        (None, "old", []),
+        (None, "new", []),
+        (None, "half", ["Visible"]),
+    ],
+)
+def test_a_look_at_a_ledger_shows_its_last_whole_change(happened, seen, found):
+    states = {"old": {"a": 1, "b": 1}, "new": {"a": 2, "b": 2}, "half": {"a": 2, "b": 1}}
+    assert found == large_violations(
+        {"e": "changing", "of": 0, "step": "append", "state": states["old"]},
+        {"e": "changed", "of": 0, "happened": True},
+        {"e": "changing", "of": 0, "step": "restore", "state": states["new"]},
+        {"e": "start"} if happened is None else {"e": "changed", "of": 0, "happened": happened},
+        {"e": "ledger", "of": 0, "state": states[seen], "called": 49},
+    )

@@ -283,3 +283,10 @@ def test_the_runbooks_backup_comes_back_exactly_in_another_pool(
     assert run(restore, fresh).stderr == ""
     assert described(fresh.connect()) == expected
     assert "exists" in run(restore, fresh).stderr
+
+
+def test_a_groups_own_dimension_is_not_truncated_with_its_namesake(pool):
+    pool.create("d/time", 12, dims=["time"])
+    pool.create("d/daily/time", 365, dims=["time"])
+    with pytest.raises(ValueError, match="of its own"):
+        housekeeping.truncate(pool, "d", 6, along="time")

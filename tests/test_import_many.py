@@ -1,11 +1,14 @@
 """`saltpan import FILE... NAME --along DIM [--append]`."""
 
+import os
 import subprocess
 
 import distributed
+import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
 from saltpan.pool import STAGING_PREFIX
 from saltpan.transfer import _joining, import_files
@@ -163,3 +166,46 @@ def test_an_export_that_is_split_can_be_joined_again(stand_ins, pool, tmp_path, 
     xr.testing.assert_identical(xr.load_dataset(tmp_path / f"out-10.{suffix}"), days(20, 21))
     stand_ins.command("import", tmp_path / "out-*", "ocean", "--along", "time")
     xr.testing.assert_identical(loaded(pool), days(0, 21))
+
+
+def interrupt_before_publishing(pool, paths, monkeypatch):
+    def interrupt(*_, **__):
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch:
+        patch.setattr(pool, "rename", interrupt)
+        with pytest.raises(KeyboardInterrupt):
+            import_files(pool, paths, "ocean", along="time")
+
+
+@pytest.mark.parametrize("kind", ["zarr", "linked", "nc"])
+def test_an_import_starts_anew_if_its_sources_were_edited_in_place(
+    pool, tmp_path, monkeypatch, kind
+):
+    paths = [tmp_path / f"{day}.{kind}" for day in range(2)]
+    for day, path in enumerate(paths):
+        part = xr.Dataset({"v": (("time", "x"), [[day]])})
+        part.to_netcdf(path) if kind == "nc" else part.to_zarr(path, consolidated=False)
+        if kind == "linked":
+            (path / "v").symlink_to((path / "v").rename(tmp_path / f"v{day}"))
+    interrupt_before_publishing(pool, paths, monkeypatch)
+    was = paths[0].stat()
+    if kind == "nc":
+        with netCDF4.Dataset(paths[0], "r+") as file:
+            file["v"][:] = 5
+    else:
+        zarr.open_group(paths[0], mode="r+")["v"][:] = 5
+    os.utime(paths[0], ns=(was.st_atime_ns, was.st_mtime_ns))  # As `cp -p` may leave it.
+    import_files(pool, paths, "ocean", along="time")
+    assert pool.open("ocean/v")[:].tolist() == [[5], [1]]
+
+
+def test_an_import_that_is_run_again_follows_the_new_umask(pool, tmp_path, monkeypatch):
+    paths, umask = save(tmp_path, days(0, 1)), os.umask(0o022)
+    try:
+        interrupt_before_publishing(pool, paths, monkeypatch)
+        os.umask(0o077)
+        names = import_files(pool, paths, "ocean", along="time")
+    finally:
+        os.umask(umask)
+    assert {pool.open(name).mode for name in names} == {0o600}

@@ -114,14 +114,14 @@ def test_cached_shards_give_way_to_saved_data(start_pool):
 
 @pytest.mark.parametrize(("nodes", "returns"), [(8, True), (16, False)])
 def test_repair_on_nearly_full_flash_writes_only_what_was_lost(start_pool, nodes, returns):
-    stand_ins = start_pool(nodes, "--flash", "96MiB", "--set", "layout=striped")
+    stand_ins = start_pool(nodes, "--flash", "94MiB", "--set", "layout=striped")
     part = 6 * MIB
     field = stand_ins.connect().create("field", (10 * nodes, part), "u1")
     for node in range(nodes):
         for row in range(node, 10 * nodes, nodes):
             stand_ins.connect(node).open("field")[row] = noise(row, part)
     used = stand_ins.counters("flash_used_bytes")
-    assert sum(used) > 0.83 * nodes * 96 * MIB
+    assert sum(used) > 0.85 * nodes * 94 * MIB
     before = stand_ins.counters("shards_received_bytes")
     stand_ins.kill(3, wipe=True)
     wait_until(lambda: stand_ins.status()["under_protected_bytes"], "the loss to show")

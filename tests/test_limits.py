@@ -217,3 +217,12 @@ def test_a_job_of_many_programs_shares_one_node(start_pool):
     stand_ins.run(0, "import concurrent.futures\nif True:" + code, programs)
     assert (pool.open("out")[:] == data).all()
     assert stand_ins.total("oom_kills") == 0
+
+
+def test_a_range_with_steps_over_a_few_tiles_of_a_vast_array_begins_at_once(pool):
+    array = pool.create("vast", (8192, 1 << 44), "u1")
+    for start in range(0, 256, 32):
+        array[:, start : start + 8] = 1
+    with array.write(slice(None, None, 2), timeout=60).copying():
+        pass
+    assert array[8190, :9].tolist() == [1] * 8 + [0]

@@ -66,10 +66,11 @@ def test_prefetch_does_not_collapse_over_thirty_sweeps(start_pool, times_memory)
     assert min(sweep["cache_bytes"] for sweep in sweeps[1:]) >= min(size, 150 * MIB)
     least = size + sum(max(size - sweep["cache_bytes"], 0) for sweep in sweeps[:-1])
     assert stand_ins.total("flash_read_bytes") - before <= 1.1 * least
-    # Bytes stand in for time, which a loaded machine decides. bench/sweeps.py has the times.
+    # Bytes stand in for time, which a loaded machine decides. bench/baselines has the times.
     assert flash_bytes(sweeps[29]) <= flash_bytes(sweeps[1]) + size / 20
     assert stand_ins.total("prefetch_wasted_blocks") <= stand_ins.total("prefetched_blocks") / 100
-    assert stand_ins.total("prefetched_blocks") * MIB >= 0.8 * sum(map(flash_bytes, sweeps))
+    # Nothing can foresee the first block, which may be all that is missing of an array that fits.
+    assert (stand_ins.total("prefetched_blocks") + 1) * MIB >= 0.8 * sum(map(flash_bytes, sweeps))
     assert stand_ins.total("oom_kills") == 0
 
 

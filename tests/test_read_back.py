@@ -3,6 +3,7 @@
 netCDF4 and xarray, reading the source files, say what was given.
 """
 
+import itertools
 import os
 import shlex
 import stat
@@ -191,10 +192,12 @@ def test_a_dask_append_that_fails_leaves_nothing(pool, dims, compute):
     with pytest.raises(KeyError):
         append(fail)
     xr.testing.assert_identical(xr.load_dataset("d", engine="saltpan", pool=pool), first)
+    assert pool.list(STAGING_PREFIX) == []
     append(np.copy)
     whole = steps(np.arange(1, 5), [10, 20, 30, 40])
     xr.testing.assert_identical(xr.load_dataset("d", engine="saltpan", pool=pool), whole)
-    assert pool.list(STAGING_PREFIX) == []
+    # A delayed append leaves its receipt, of one byte.
+    assert [pool.open(name).size for name in pool.list(STAGING_PREFIX)] == [1] * (not compute)
 
 
 def test_a_template_can_be_lengthened_and_filled_in(pool):
@@ -272,6 +275,25 @@ def test_a_split_export_replaces_all_of_an_earlier_one(pool, tmp_path, suffix):
         export_dataset(pool, "d", tmp_path / f"out.{suffix}", split=("time", 1))
 
 
+def test_a_split_export_deletes_no_series_that_something_else_wrote(pool, tmp_path):
+    pool.create("d/v", 12, dims=["time"])
+    (models := tmp_path / "run-00.nc").write_text("a model's own")
+    with pytest.raises(FileExistsError, match="delete it yourself"):
+        export_dataset(pool, "d", tmp_path / "run.nc", split=("time", 6), overwrite=True)
+    assert list(tmp_path.iterdir()) == [models]
+
+
+@pytest.mark.parametrize("form", ["{} {}", "{}T{}Z", "{}  {}:00:00", "{} {}:00:00 -6:00"])
+def test_reference_times_are_read_to_their_end(pool, tmp_path, form):
+    files = [tmp_path / "a.nc", tmp_path / "b.nc"]
+    for file, since in zip(files, [("2000-01-01", "06"), ("2000-01-02", "18")], strict=True):
+        time = ("time", [1.0], {"units": f"hours since {form.format(*since)}"})
+        xr.Dataset({"v": ("time", [1.0])}, {"time": time}).to_netcdf(file)
+    import_files(pool, files, "d", along="time")
+    stored = xr.load_dataset("d", engine="saltpan", pool=pool).time.values
+    assert list(stored) == [xr.load_dataset(file).time.values[0] for file in files]
+
+
 def test_a_private_file_stays_private(pool, tmp_path):
     pool.create("d/v", 1)
     exported(pool, tmp_path).chmod(0o600)
@@ -308,3 +330,43 @@ def test_ncdump_sees_no_difference_after_a_round_trip(pool, tmp_path):
     subprocess.run(["ncgen", "-4", "-o", tmp_path / "in.nc"], input=CDL.encode(), check=True)
     import_dataset(pool, tmp_path / "in.nc", "d")
     assert ncdump(exported(pool, tmp_path)) == ncdump(tmp_path / "in.nc")
+
+
+@pytest.mark.parametrize("unlimited", ["b", "c", "ab", "ac", "bc", "abc"])
+def test_a_variable_that_stops_short_of_an_inner_unlimited_dimension(pool, tmp_path, unlimited):
+    """netCDF4 itself misreads such a variable, so what was written says what was given."""
+    given = {}
+    with netCDF4.Dataset(tmp_path / "in.nc", "w") as file:
+        for shape in [(2, 3, 9), (6, 5, 2)]:
+            dims = [f"{dim}{shape[0]}" for dim in "abc"]
+            for dim, length in zip(dims, shape, strict=True):
+                file.createDimension(dim, None if dim[0] in unlimited else length)
+            for stored in itertools.product(*[{1, length - 1, length} for length in shape]):
+                name, box = f"v{len(given)}", tuple(map(slice, stored))
+                given[name] = np.full(shape, -9, "i4")
+                given[name][box] = np.arange(np.prod(stored)).reshape(stored)
+                file.createVariable(name, "i4", dims, fill_value=-9)[box] = given[name][box]
+    import_dataset(pool, tmp_path / "in.nc", "d")
+    for name, values in given.items():
+        assert_array_equal(pool.open(f"d/{name}")[...], values, name)
+
+
+@pytest.mark.parametrize(
+    ("first", "encoding", "later"),
+    [
+        (True, {}, 100),
+        (np.float32(1), {}, 20000101),
+        (
+            np.datetime64("2000-01-01", "ns"),
+            {"units": "days since 1850-01-01", "dtype": "f4"},
+            np.datetime64("2001-01-01T01", "ns"),
+        ),
+    ],
+)
+def test_an_append_that_would_change_a_whole_number_or_a_time_is_refused(
+    pool, first, encoding, later
+):
+    write_dataset(xr.Dataset({"v": ("t", [first])}), "d", encoding={"v": encoding}, pool=pool)
+    with pytest.raises(ValueError, match="cannot hold"):
+        write_dataset(xr.Dataset({"v": ("t", [later])}), "d", append_dim="t", pool=pool)
+    write_dataset(xr.Dataset({"v": ("t", [first])}), "d", append_dim="t", pool=pool)

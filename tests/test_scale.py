@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from standins import COMMAND, MIB, noise
+from standins import COMMAND, MIB, noise, wait_until
 
 
 def bench(dir, *arguments):
@@ -51,16 +51,31 @@ def test_the_map_has_an_entry_for_each_writer_however_much_it_writes(start_pool)
     np.testing.assert_array_equal(stand_ins.connect().open("a")[5, 33], noise([5, 33], MIB))
 
 
+def test_a_sweep_that_leaves_land_as_it_was_does_not_fragment_the_map(stand_ins, pool):
+    array, ocean = pool.create("a", (128, 720, 1440), "u4"), np.ones((720, 1), "u4")
+    array[:], ocean[:60], ocean[300:304] = 1, 0, 0
+    with array.update() as y:
+        for plane in y:
+            plane += ocean
+    # Starting may cost 130 entries, at any size. Each plane has two gaps, and four blocks.
+    assert stand_ins.status()["map_entries"] <= 200
+    assert array[:, :, 7][:, [0, 100, 302]].tolist() == [[1, 2, 1]] * 128
+
+
 def test_the_threads_of_a_writer_on_a_large_node_do_not_fragment_the_map(start_pool):
     stand_ins, block = start_pool(3, memory="16GiB"), noise(1, MIB) & 3
     array = stand_ins.connect().create("a", (8, 384, MIB), "u1")
     with array.write() as y, ThreadPoolExecutor(8) as threads:
         for row in range(384):  # In step, which is the worst that threads can do.
             list(threads.map(np.add, [block] * 8, range(row % 200, row % 200 + 8), y[:, row]))
-    # Starting costs 70 to 100 entries at any size. One series for all would add one for each row.
-    assert stand_ins.status()["map_entries"] <= 8 * 20
+    # A thread's first rows come in growing pieces, which are 5 to 30 entries at any size.
+    assert stand_ins.status()["map_entries"] <= 8 * 48
     expected = (block[5] + np.add.outer(range(8), np.arange(384) % 200)).astype("u1")
     np.testing.assert_array_equal(array[:, :, 5], expected)
+    del y
+    for thread in range(8):
+        array[thread, :16] = 0
+    wait_until(lambda: stand_ins.status()["map_entries"] <= 8 * 20, "few entries beyond those")
 
 
 def test_lookups_run_over_a_map_of_tiny_stripes(tmp_path):
@@ -179,6 +194,28 @@ def test_a_new_version_costs_a_reader_only_the_pages_of_the_map_that_changed(sta
         with array.write(rows[0] + 1 if rows[0] < 9999 else 1):
             expected[rows[0] + 1 if rows[0] < 9999 else 1] = 0
         assert 1 <= pages_fetched_to_read_it() <= len(rows)
+
+
+def test_a_reader_that_is_thousands_of_changes_behind_keeps_the_rest_of_the_map(start_pool):
+    stand_ins = start_pool(3)
+    array = stand_ins.connect(0).create("a", (3000, 1 << 20), "u1")
+
+    def write(rows: range, value: int) -> None:
+        with array.pool.transaction(*(array.write(np.s_[r, :1]) for r in rows)).copying() as txn:
+            for place in range(len(rows)):
+                txn.write_from([value], range=place)
+
+    write(range(3000), 1)
+    reader = stand_ins.connect(1).open("a")
+    assert (reader[:, 0] == 1).all()
+    with reader.read(pattern="random") as old:
+        for first in range(0, 1600, 16):
+            write(range(first, first + 16), 2)
+        with reader.read(pattern="random") as new:
+            before = stand_ins.counters("map_pages_fetched")[1]
+            assert all(new[row, 1 << 19] == 0 for row in range(0, 3000, 7))
+            assert stand_ins.counters("map_pages_fetched")[1] == before
+            assert all((old[row, 0], new[row, 0]) == (1, 2) for row in range(0, 1600, 7))
 
 
 def test_points_in_transactions_of_their_own_share_pages_of_the_map(stand_ins, pool):

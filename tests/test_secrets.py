@@ -1,8 +1,15 @@
 """Opening an array to others shows them its present bytes, and none that were private."""
 
+import contextlib
+import os
+
 import pytest
+import xarray as xr
 
 import saltpan
+from saltpan import _staging
+from saltpan.housekeeping import restore_snapshot
+from saltpan.xarray import write_dataset
 from standins import MIB, noise, wait_until
 
 SECRET, PUBLIC = 7, 1
@@ -30,6 +37,18 @@ def as_user(stand_ins, second_user):
         return evaluate
 
     return console
+
+
+@contextlib.contextmanager
+def as_private_user():
+    """This process is a third user, whose umask lets nobody in."""
+    umask = os.umask(0o077)
+    os.seteuid(12345)
+    try:
+        yield
+    finally:
+        os.seteuid(0)
+        os.umask(umask)
 
 
 def private_array(pool, name="a"):
@@ -130,3 +149,108 @@ def test_the_command_purges_and_the_flash_is_freed(stand_ins, pool, as_user):
     wait_until(lambda: stand_ins.status()["extents"] == 0, "the extents to go")
     with pytest.raises(saltpan.NotFound):
         pool.purge("a")
+
+
+def test_purge_reaches_an_array_that_a_dataset_write_has_replaced(pool, as_user):
+    write_dataset(xr.Dataset({"v": ("x", [SECRET])}), "d", pool=pool)
+    other = as_user()
+    other("pool.create_snapshot('theirs', 'd')")
+    write_dataset(xr.Dataset({"v": ("x", [PUBLIC])}), "d", mode="w", pool=pool)
+    assert other("pool.open_snapshot('theirs')['d/v'][0]") == str(SECRET)
+    pool.purge("d/v")
+    assert other("list(pool.open_snapshot('theirs'))") == "[]"
+
+
+def test_whoever_takes_a_name_first_gets_none_of_the_bytes_that_are_put_there(
+    stand_ins, pool, as_user
+):
+    dataset, other = xr.Dataset({"a": ("x", [SECRET])}), as_user()
+    write_dataset(dataset, "own", pool=pool)
+    pool.chmod("own/a", 0o600)
+    pool.create_snapshot("nightly", "own")
+    pool.delete("own/a")
+    other("[pool.create(name, 1, mode=0o666, dims=['q']) for name in ('own/a', 'new/z')]")
+    restore_snapshot(pool, "nightly")
+    assert other("pool.open('own/a')[0]") == "PermissionDenied"
+
+    with as_private_user():
+        write_dataset(dataset, "new", mode="a", pool=stand_ins.connect(2))
+    assert other("pool.open('new/a')[0]") == "PermissionDenied"
+
+
+def test_a_strangers_array_in_a_dataset_gets_no_secret_and_changes_nothing_silently(
+    stand_ins, pool, as_user
+):
+    one, two = (xr.Dataset({name: ("x", [float(SECRET)])}) for name in ("t", "s"))
+    write_dataset(one, "imports-all-that-it-needs", pool=pool)
+    xr.open_dataset("imports-all-that-it-needs", engine="saltpan", pool=pool).load()
+    other = as_user()
+    with as_private_user():
+        own = stand_ins.connect(2)
+        write_dataset(one, "d/t", pool=own)
+        other("pool.create('d/t/s', 1, 'f8', mode=0o666, dims=['x'])")
+        with pytest.warns(match="mixes"), pytest.raises(saltpan.PermissionDenied, match="d/t/s"):
+            write_dataset(two, "d/t", mode="a", pool=own)
+        other("pool.create('d/t/g/s', 1, 'f8', mode=0o666, dims=['x'])")
+        with pytest.raises(saltpan.PermissionDenied, match="d/t/g/s"):
+            write_dataset(two, "d/t", group="g", mode="a", pool=own)
+        assert other("pool.open('d/t/s')[0] + pool.open('d/t/g/s')[0]") == "0.0"
+        with pytest.warns(match="mixes"):
+            xr.open_dataset("d/t", engine="saltpan", pool=own)
+        other("pool.create('d/t', 1, 'f8', mode=0o644, dims=['x'])")
+        with pytest.warns(match="mixes"), pytest.raises(ValueError, match="the same variable"):
+            xr.open_dataset("d/t", engine="saltpan", pool=own)
+
+
+@pytest.mark.parametrize("mode", [None, "a", "w"])
+def test_a_new_group_gets_the_permissions_of_its_dataset(pool, mode):
+    dataset = xr.Dataset({"v": ("x", [SECRET])})
+    write_dataset(dataset, "d", pool=pool)
+    pool.chmod("d/v", 0o600)
+    write_dataset(dataset, "d", group="g", mode=mode, pool=pool)
+    assert pool.open("d/g/v").mode == 0o600
+
+
+@pytest.mark.filterwarnings("ignore:.*mixes")
+@pytest.mark.parametrize(
+    ("trap", "how", "target"),
+    [("d/s", {"mode": "w"}, "d/s"), ("d/g/z", {"mode": "a", "group": "g"}, "d/g/s")],
+)
+def test_an_operator_gives_nothing_to_a_stranger_in_a_dataset(pool, as_user, trap, how, target):
+    one, two = (xr.Dataset({name: ("x", [float(SECRET)])}) for name in ("t", "s"))
+    write_dataset(one, "d", pool=pool)
+    pool.chmod("d/t", 0o600)
+    other = as_user()
+    other(f"pool.create({trap!r}, 1, 'f8', mode=0o666, dims=['x'])")
+    write_dataset(two, "d", pool=pool, **how)
+    assert other(f"pool.open({target!r})[0]") == "PermissionDenied"
+
+    write_dataset(one, "users", pool=pool)
+    pool.chmod("users/t", 0o600)
+    pool.chown("users/t", 12345)
+    other("pool.create('users/s', 1, 'f8', mode=0o666, dims=['x'])")
+    with pytest.raises(saltpan.PermissionDenied):
+        write_dataset(two, "users", mode="a", pool=pool)
+
+
+def test_a_lockfile_with_no_bytes_is_not_taken_for_a_lock(pool):
+    pool.create(".staging/empty", 0, "u1")
+    with pytest.raises(saltpan.PermissionDenied, match="locks nothing"):
+        _staging._holding_lockfile(pool, ".staging/empty", 0o666, None).__enter__()
+
+
+def test_an_array_named_like_the_staging_prefix_is_not_taken_for_a_lockfile(pool, as_user):
+    as_user()("pool.create('.staging', 1, 'u1', mode=0o666)")
+    with _staging.stage(pool, "d") as stage:
+        assert stage.lockfile in pool
+    pool.delete(".staging")
+
+
+def test_another_users_snapshot_is_restored_as_a_copy(pool, as_user):
+    pool.create("a", 3 * MIB, "u1", mode=0o644)[:] = PUBLIC
+    pool.create_snapshot("s", "a")
+    other = as_user()
+    other(
+        "__import__('saltpan.housekeeping').housekeeping.restore_snapshot(pool, 's', 'a', to='b')"
+    )
+    assert other("pool.open('b')[:].sum()") == str(3 * MIB * PUBLIC)

@@ -191,3 +191,17 @@ def test_spills_that_share_a_view_start_as_zeros_and_keep_their_bytes(stand_ins,
         assert all(bytes(array).count(value) == len(array) for value, array in kept.values())
     """
     stand_ins.run(0, code, uid=unprivileged)
+
+
+@pytest.mark.parametrize(
+    "allocate", ["np.full(size, nth % 251, 'u1')", "bytes([nth % 251]) * size"]
+)
+def test_many_arrays_of_less_than_a_block_spill_too(start_pool, unprivileged, allocate):
+    stand_ins = start_pool(1)
+    code = f"""
+        size = 180 * 360 * 4
+        kept = [{allocate} for nth in range(1300)]
+        assert all(bytes(array).count(nth % 251) == size for nth, array in enumerate(kept))
+    """
+    stand_ins.run(0, code, uid=unprivileged)
+    assert stand_ins.total("oom_kills") == 0

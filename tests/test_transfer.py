@@ -240,6 +240,16 @@ def test_nothing_is_overwritten_by_accident(stand_ins, pool, tmp_path):
     assert list(tmp_path.iterdir()) == [path]
 
 
+@pytest.mark.parametrize("name", ["results", "results.zarr"])
+def test_an_export_never_replaces_a_folder_that_is_no_store(pool, tmp_path, name):
+    pool.create("d/a", 1)
+    (tmp_path / name).mkdir()
+    (thesis := tmp_path / name / "thesis.tex").touch()
+    with pytest.raises(IsADirectoryError, match="name a file in it"):
+        transfer.export_dataset(pool, "d", tmp_path / name, overwrite=True)
+    assert thesis.exists()
+
+
 def test_an_export_that_is_interrupted_at_its_last_step_keeps_the_old_store(
     pool, tmp_path, monkeypatch
 ):

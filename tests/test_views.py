@@ -122,7 +122,8 @@ def test_hazard_8_the_nodes_death_under_a_view_is_loud(start_pool, unprivileged)
 
 
 @pytest.mark.usefixtures("all_spilled")
-def test_views_and_copies_work_in_system_calls(stand_ins, pool, unprivileged, public_dir):
+@pytest.mark.parametrize("preload", [True, False])
+def test_views_and_copies_work_in_system_calls(stand_ins, pool, unprivileged, public_dir, preload):
     expected = np.arange(12 * MIB, dtype="i4").reshape(12, MIB)
     pool.create("a", expected.shape, "i4", mode=0o666)[:] = expected
     code = """
@@ -146,7 +147,7 @@ def test_views_and_copies_work_in_system_calls(stand_ins, pool, unprivileged, pu
             file.seek(y.nbytes)
             assert file.readinto(y) == y.nbytes
     """
-    stand_ins.run(1, code, public_dir, uid=unprivileged)
+    stand_ins.start(1, code, public_dir, uid=unprivileged, preload=preload).finish()
     for path in public_dir.iterdir():
         saved = np.load(path) if path.suffix == ".npy" else np.fromfile(path, "i4")
         assert np.array_equal(saved.ravel(), expected.ravel()), path.name
@@ -154,18 +155,19 @@ def test_views_and_copies_work_in_system_calls(stand_ins, pool, unprivileged, pu
 
 
 @pytest.mark.usefixtures("all_spilled")
-def test_a_large_file_is_read_whole_inside_a_transaction(stand_ins, pool, unprivileged, public_dir):
+@pytest.mark.parametrize("preload", [True, False])
+def test_a_large_file_is_read_whole_inside_a_transaction(
+    stand_ins, pool, unprivileged, public_dir, preload
+):
     pool.create("a", 4, mode=0o666)
     np.arange(12 * MIB, dtype="i4").tofile(public_dir / "raw")
     (public_dir / "raw").chmod(0o666)
     np.save(public_dir / "saved.npy", np.arange(12 * MIB, dtype="i4"))
     code = """
-        from numpy import fromfile as unwrapped
         os.chdir(sys.argv[1])
         def counts_up(x, start, stop):
             return np.array_equal(x.ravel(), np.arange(start, stop, dtype="i4"))
         with pool.open("a").read(), open("raw", "rb") as file:
-            assert counts_up(unwrapped("raw", "i4"), 0, 12 << 20)
             assert counts_up(np.fromfile("raw", "i4"), 0, 12 << 20)
             assert counts_up(np.fromfile("raw", "i4", 13 << 20, offset=8), 2, 12 << 20)
             assert counts_up(np.fromfile(file, "(2,)i4", 5 << 20), 0, 10 << 20)
@@ -174,7 +176,18 @@ def test_a_large_file_is_read_whole_inside_a_transaction(stand_ins, pool, unpriv
             os.truncate("raw", 400 << 20)  # More than the node's memory.
             assert np.count_nonzero(np.fromfile("raw", "i4")) == (12 << 20) - 1
     """
-    stand_ins.run(1, code, public_dir, uid=unprivileged)
+    stand_ins.start(1, code, public_dir, uid=unprivileged, preload=preload).finish()
+
+
+@pytest.mark.usefixtures("all_spilled")
+def test_a_file_is_not_read_as_zeros_with_no_library_at_all(stand_ins, public_dir, monkeypatch):
+    monkeypatch.setenv("SALTPAN_PRELOAD", "none")
+    monkeypatch.setenv("SALTPAN_FAULTS", "user")
+    np.ones(48 * MIB, "u1").tofile(public_dir / "raw")
+    assert (
+        stand_ins.run(1, "print(np.fromfile(sys.argv[1], 'u1').all())", public_dir / "raw")
+        == "True"
+    )
 
 
 def test_the_fallback_survives_a_handler_that_comes_after_it(stand_ins, pool):

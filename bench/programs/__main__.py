@@ -68,7 +68,16 @@ def main() -> int:
         row = {"program": name, "ram_s": in_ram["seconds"], "T": t} | setting
         limit_s = min(args.limit * t, args.most_seconds)
         if "views" in args.modes:
-            row["views"] = judged(runner.on_views(name, program, limit_s, node), in_ram, program)
+            result = runner.on_views(name, program, limit_s, node)
+            row["views"] = judged(result, in_ram, program)
+            if (
+                row["views"]["outcome"] == "wrong"
+                and result["blas_threads"] != in_ram["blas_threads"]
+            ):
+                # A stand-in has fewer threads of BLAS, and their number changes how sums round.
+                alike = f"OPENBLAS_NUM_THREADS={result['blas_threads']}"
+                row["views"] = judged(result, runner.in_ram(name, program, 3600, alike), program)
+                row["views"]["compared_with"] = alike
         if "memmap" in args.modes:
             result = runner.on_memmap(name, program, limit_s, caps, node)
             row["memmap"] = judged(result, in_ram, program)

@@ -109,7 +109,8 @@ def main(name: str, mode: str, inputs: str, folder: str, limit_s: str) -> None:
     seconds = time.perf_counter() - started
     timer.cancel()
     if is_first:
-        _report(seconds=seconds, account=arrays.account())
+        blas_threads = os.environ.get("OPENBLAS_NUM_THREADS")
+        _report(seconds=seconds, account=arrays.account(), blas_threads=blas_threads)
         written = [each for each in ("out", "state") if each in given]
         if mode == "views":  # What was committed counts, not what the view shows.
             given = {each: _committed(arrays, each) for each in written}

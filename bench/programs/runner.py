@@ -55,9 +55,10 @@ class Runner:
         pool = saltpan.connect(self.pool, node=0)
         pool.create(name, values.shape, values.dtype, mode=0o666, **options)[:] = values
 
-    def in_ram(self, name: str, program: Program, limit_s: float) -> dict:
+    def in_ram(self, name: str, program: Program, limit_s: float, *settings: str) -> dict:
         with self._folder() as folder:
-            return run_process(self._command(name, program, "ram", folder, limit_s), limit_s)
+            command = self._command(name, program, "ram", folder, limit_s)
+            return run_process(["env", *settings, *command], limit_s)
 
     def on_memmap(self, name: str, program: Program, limit_s: float, caps: Caps, cap: int) -> dict:
         with self._folder() as folder:

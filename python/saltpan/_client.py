@@ -5,7 +5,7 @@ import operator
 import os
 from collections.abc import Mapping
 
-from saltpan import _native, _numpy_files
+from saltpan import _forecast, _native
 from saltpan.errors import Error, Unavailable
 
 
@@ -18,8 +18,9 @@ class Client:
 
     def __init__(self, dir: str | None, node: int | None) -> None:
         self._dir, self._node = dir, node
-        self._adopt(_native.Connection(dir, node))
+        self._native, self._pid = _native.Connection(dir, node), os.getpid()
         self.id = self._native.pool_id
+        _forecast.install()
 
     @property
     def node(self) -> int:
@@ -31,12 +32,8 @@ class Client:
             fresh = _native.Connection(self._dir, self._node)
             if fresh.pool_id != self.id:
                 raise Unavailable(f"pool {self.id} was replaced by another; connect again")
-            self._adopt(fresh)
+            self._native, self._pid = fresh, os.getpid()
         return self._native
-
-    def _adopt(self, connection: _native.Connection) -> None:
-        self._native, self._pid = connection, os.getpid()
-        _numpy_files.wrap()
 
     def _is_reachable(self) -> bool:
         try:

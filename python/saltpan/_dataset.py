@@ -7,7 +7,10 @@ attributes hold the rest, so that there is no extra object to list, rename or de
 from __future__ import annotations
 
 import contextlib
+import itertools
 import math
+import os
+import warnings
 from collections.abc import Container, Iterable, Mapping
 from dataclasses import asdict, dataclass, field, replace
 from functools import cached_property
@@ -18,7 +21,7 @@ from numpy.typing import NDArray
 
 from saltpan import _encoding
 from saltpan.array import DIMENSIONS_KEY, LAYOUT_KEY, Array
-from saltpan.errors import NotFound
+from saltpan.errors import NotFound, PermissionDenied
 
 _MARKER = ".group"
 """An empty array of this name carries the attributes of a group that was written with no other."""
@@ -190,7 +193,8 @@ def _join(group: str, name: str) -> str:
 
 def from_arrays(name: str, arrays: Iterable[Array]) -> Dataset:
     """The dataset made of these arrays, which are called `name` or lie under it."""
-    variables = []
+    variables: list[Variable] = []
+    _warn_of_strangers(name, arrays := list(arrays))
     for array in arrays:
         attrs = array.attrs.copy()
         attrs.pop(DIMENSIONS_KEY, None)
@@ -206,6 +210,8 @@ def from_arrays(name: str, arrays: Iterable[Array]) -> Dataset:
         variable.fill_value, variable.scratch = array.fill_value, array.scratch
         variable.layout = layout
         variables.append(variable)
+    if len({each.path for each in variables}) < len(variables):
+        raise ValueError(f"the array {name!r} and one under it would be the same variable")
     variables.sort(key=lambda each: each.layout.get("position", math.inf))
     groups, own_groups = {"": Group()}, dict[str, Group]()
     for variable in variables:
@@ -219,11 +225,42 @@ def from_arrays(name: str, arrays: Iterable[Array]) -> Dataset:
     )
 
 
-def reopen(array: Array) -> Array:
-    """The live array that a snapshot's stands for. Raises `NotFound` if it has been replaced."""
+def _warn_of_strangers(name: str, arrays: list[Array]) -> None:
+    """Anyone can add an array to a dataset, and it can change how the others are decoded."""
+    kinds = {(it.owner, it.group, it.mode): it for it in (each._describe() for each in arrays)}
+    for own, other in itertools.permutations(kinds.values(), 2):
+        if not _lets(own, other, 0o2):
+            warnings.warn(
+                f"{name!r} mixes the arrays of users who cannot write each other's: "
+                f"{own.name!r} of uid {own.owner}, and {other.name!r} of uid {other.owner}. "
+                "Either can affect how the other is read.",
+                stacklevel=3,
+            )
+            return
+
+
+def _lets(array: Any, other: Any, bit: int) -> bool:
+    """Whether the owner of `other` has a permission on `array`, as far as their groups show."""
+    granted = array.mode >> 3 if array.group == other.group else array.mode
+    return other.owner in (0, array.owner) or bool(granted & bit)
+
+
+def reopen(array: Array, root: str) -> Array:
+    """The live array that a snapshot's stands for, to be written.
+
+    Raises `NotFound` if it has been replaced, and `PermissionDenied` if its owner cannot read
+    the rest of the dataset `root`: a stranger may have made it, to be sent the next variable.
+    """
     live: Array = array.pool.open(array.name)
     if live._id != array._id:
         raise NotFound(f"array {array.name!r} was replaced by another; write again")
+    if (info := array._describe()).owner != os.geteuid():
+        for each in (it._describe() for it in array.pool.snapshot(root).values()):
+            if not _lets(each, info, 0o4):
+                raise PermissionDenied(
+                    f"{array.name!r} belongs to uid {info.owner}, who cannot read {each.name!r}; "
+                    "use another name, or open that to them with `saltpan chmod`"
+                )
     return live
 
 

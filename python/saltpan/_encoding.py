@@ -38,9 +38,9 @@ def decode_dtype(text: str, item_bytes: int) -> np.dtype[Any]:
     try:
         descr: Any = ast.literal_eval(text) if text.startswith("[") else text
         dtype = npy.descr_to_dtype(descr)
-    except (TypeError, ValueError, SyntaxError):
+    except Exception:  # Any program can write this text, and NumPy fails on it in many ways.
         return np.dtype((np.void, item_bytes))
-    # Any program can write this text, and an object dtype would make pointers of its bytes.
+    # An object dtype would make pointers of its bytes.
     if dtype.hasobject or dtype.shape or dtype.itemsize != item_bytes:
         return np.dtype((np.void, item_bytes))
     return dtype

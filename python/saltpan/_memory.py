@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 
 from saltpan.account import format_bytes
 
-UNSPILLED_BYTES = 1 << 19
-"""An array of this size is never spilled, so large jobs are done in such pieces."""
+SLAB_BYTES = 1 << 19
+"""A few arrays of this size are never spilled, so large jobs are done in such pieces."""
 
 _LIMIT_FILES = {"": "memory.max", "memory": "memory.limit_in_bytes"}
 

@@ -8,15 +8,17 @@ Locks die with their process, and the directory deletes what is under a lockfile
 import contextlib
 import functools
 import hashlib
+import math
 import operator
 import os
 import secrets
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import BrokenExecutor
 from typing import Any
 
 from numpy.typing import NDArray
 
+from saltpan import _native
 from saltpan._dataset import Dataset, reopen
 from saltpan._indexing import slabs
 from saltpan.array import Array
@@ -25,6 +27,7 @@ from saltpan.errors import (
     Deadlock,
     Error,
     NotFound,
+    OutcomeUnknown,
     PermissionDenied,
     Refused,
     Unavailable,
@@ -42,8 +45,9 @@ _DEAD_BUILDER_S = 12
 class Stage:
     """The hidden arrays under one lockfile, which are to become part of the dataset `name`."""
 
-    def __init__(self, pool: Pool, lockfile: str, name: str) -> None:
+    def __init__(self, pool: Pool, lockfile: str, name: str, group_of: str = "") -> None:
         self.pool, self.lockfile, self._name = pool, lockfile, name
+        self._whole = group_of or name
         self.root = f"{lockfile}/new"
         self._copied_at: int | None = None
 
@@ -51,7 +55,7 @@ class Stage:
         """An empty array for each variable."""
         if not dataset.variables:
             raise ValueError("the dataset has no variables")
-        mode = 0o600 if self.pool.list(self._name) else None  # Until `publish` finds a better one.
+        mode = 0o600 if self.pool.list(self._whole) else None  # Until it is published.
         return [
             self.pool.create(
                 f"{self.root}/{variable.path}",
@@ -72,21 +76,41 @@ class Stage:
             raise PermissionDenied(f"another user has made {name!r}; ask an operator to delete it")
         return array
 
+    def publish_new(self, arrays: Sequence[Array]) -> None:
+        """Make arrays a new dataset, unless this user has made another of its name meanwhile.
+
+        What strangers have put under its name gives them no say in its permissions.
+        """
+        with publish_lock(self.pool, self._name):
+            for info in self.pool._arrays(self._name, with_attrs=False):
+                if info.owner == os.geteuid():
+                    raise AlreadyExists(f"{info.name!r} was made meanwhile; pick another name")
+            if self._whole != self._name:
+                self._copy_access(self._names(arrays), self._whole)
+            self.pool.rename(self._names(arrays))
+
     def publish(self, arrays: Sequence[Array], replacing: Iterable[str] = ()) -> None:
-        """Give arrays their names, in one change that also takes away those in `replacing`.
+        """Give arrays their names, in one change that also deletes those in `replacing`.
 
         Each gets the permissions of the array that had its name, or else those of its dataset.
         """
-        names = {each.name: self._name + each.name.removeprefix(self.root) for each in arrays}
-        present = {info.name: info for info in self.pool._arrays(self._name, with_attrs=False)}
-        for hidden, name in names.items() if present else ():
-            copy_access(self.pool, hidden, [present[name]] if name in present else present.values())
-        self.rename(names, replacing)
+        names = self._names(arrays)
+        self._copy_access(names, self._name if self.pool.list(self._name) else self._whole)
+        self.pool.rename(names, replacing, self._copied_at)
 
-    def rename(self, names: Mapping[str, str], replacing: Iterable[str]) -> None:
-        """The arrays in `replacing` move under the lockfile, to be deleted with it."""
-        away = {name: f"{self.lockfile}/old/{number}" for number, name in enumerate(replacing)}
-        self.pool.rename({**away, **names}, self._copied_at)
+    def _copy_access(self, names: dict[str, str], under: str) -> None:
+        present = {info.name: info for info in self.pool._arrays(under, with_attrs=False)}
+        whole = self.pool._arrays(self._whole, with_attrs=False)
+        for hidden, name in names.items() if present else ():
+            models = [present[name]] if name in present else [*present.values()]
+            # Another's array speaks for a dataset only if the rest is theirs too.
+            is_doubtful = len({it.owner for it in whole}) > 1 and any(
+                it.owner != os.geteuid() for it in models
+            )
+            copy_access(self.pool, hidden, whole if is_doubtful else models)
+
+    def _names(self, arrays: Sequence[Array]) -> dict[str, str]:
+        return {each.name: self._name + each.name.removeprefix(self.root) for each in arrays}
 
     @contextlib.contextmanager
     def copying_in(
@@ -96,18 +120,20 @@ class Stage:
     ) -> Iterator[None]:
         """Copy each stored array, given as a snapshot has it, to the start of a longer one.
 
-        The stored arrays stay locked during the block, which is to publish the longer ones.
+        The stored arrays stay locked during the block, which is to publish the longer ones. That is
+        refused if they change after the lock is taken. The longer ones have the snapshot's length
+        and attributes, so a change to those before then is refused here.
         """
-        live = [reopen(old) for old, _ in pairs]
+        live = [reopen(old, self._name) for old, _ in pairs]
         with locked(lock := self.pool.transaction(*(each.update() for each in live))):
             self._copied_at = lock.version  # Appends take no lock, and locks go with their node.
             for source, (old, new) in zip(live, pairs, strict=True):
+                now = source._describe()
+                if (tuple(now.shape), now.attrs) != (old.shape, old._describe().attrs):
+                    raise Refused(f"{old.name!r} was changed or lengthened meanwhile; append again")
                 for slab in slabs(old.shape, old.dtype.itemsize, _COPIED_BYTES):
                     index = (*slab, *map(slice, old.shape[len(slab) :]))
                     new[index] = convert(old, source[index])
-            for source, (old, _) in zip(live, pairs, strict=True):
-                if source.shape != old.shape:
-                    raise Refused(f"{old.name!r} was lengthened meanwhile; append again")
             yield
 
     def clear(self) -> None:
@@ -119,16 +145,17 @@ class Stage:
 
 
 @contextlib.contextmanager
-def stage(pool: Pool, name: str, key: str | None = None) -> Iterator[Stage]:
+def stage(pool: Pool, name: str, key: str | None = None, group_of: str = "") -> Iterator[Stage]:
     """A place to build arrays for the dataset `name`. What is left there is deleted afterwards.
 
     With a `key`, it has whatever an earlier attempt with that key left. It is then kept for a day
-    if the block is interrupted or the pool fails it.
+    if the block is interrupted or the pool fails it. A new group takes its permissions from the
+    dataset that it is a `group_of`.
     """
     if not name:
         raise ValueError('a dataset needs a name, such as "ocean"')
     lockfile = RESUMABLE_PREFIX + key if key else f"{STAGING_PREFIX}/{secrets.token_hex(8)}"
-    built = Stage(pool, lockfile, name)
+    built = Stage(pool, lockfile, name, group_of)
     with contextlib.ExitStack() as stack:
         try:
             stack.enter_context(_holding_lockfile(pool, built.lockfile, 0o600, _DEAD_BUILDER_S))
@@ -149,19 +176,54 @@ def stage(pool: Pool, name: str, key: str | None = None) -> Iterator[Stage]:
                     _remove(pool, built.lockfile)
 
 
-@contextlib.contextmanager
-def append_lock(pool: Pool, name: str) -> Iterator[None]:
+def append_lock(pool: Pool, name: str) -> contextlib.AbstractContextManager[None]:
     """Make the appends to a dataset take turns, so that each sees what the last one left.
 
     A lock on the dataset's own arrays would not do: they may be empty, or be replaced.
     """
-    lockfile = f"{STAGING_PREFIX}/append-{hashlib.sha256(name.encode()).hexdigest()[:32]}"
+    return _dataset_lock(pool, "append", name)
+
+
+def publish_lock(pool: Pool, name: str) -> contextlib.AbstractContextManager[None]:
+    """Held briefly: from looking at a dataset's names and attributes until they are changed."""
+    return _dataset_lock(pool, "publish", name)
+
+
+@contextlib.contextmanager
+def _dataset_lock(pool: Pool, kind: str, name: str) -> Iterator[None]:
+    lockfile = f"{STAGING_PREFIX}/{kind}-{hashlib.sha256(name.encode()).hexdigest()[:32]}"
     with _holding_lockfile(pool, lockfile, 0o666, None):
         try:
             yield
         finally:
             with contextlib.suppress(Error):
                 pool.delete(lockfile)
+
+
+def append_once(pool: Pool, name: str, token: str, append: Callable[[], object]) -> None:
+    """Make an append that Dask may run again, as it does when the worker with its result dies.
+
+    Call it under the dataset's `append_lock`. A receipt, kept for a day, says how far it has come.
+    """
+
+    def size() -> int:
+        return sum(math.prod(info.shape) for info in pool._arrays(name, with_attrs=False))
+
+    before = size()
+    with contextlib.suppress(AlreadyExists):
+        pool.create(RESUMABLE_PREFIX + token, 1, "u1", attrs={"size": before}, mode=0o600)
+    receipt = pool.open(RESUMABLE_PREFIX + token)
+    if receipt[0]:
+        return
+    if receipt.attrs["size"] != before:
+        raise Error(f"an attempt at this append died, and it may have been made; look at {name!r}")
+    try:
+        append()
+    except Exception as error:
+        if not isinstance(error, OutcomeUnknown) and size() == before:
+            pool.delete(receipt.name)
+        raise
+    receipt[0] = 1
 
 
 def append_rows(transaction: Transaction[Any], number: int, rows: Array) -> None:
@@ -180,7 +242,8 @@ def check_free(pool: Pool, name: str) -> None:
 
 def remove_abandoned(pool: Pool) -> None:
     """Delete this user's leftovers now, not in a few seconds, since a retry needs their flash."""
-    for name in {"/".join(name.split("/")[:2]) for name in pool.list(STAGING_PREFIX)}:
+    names = {"/".join(name.split("/")[:2]) for name in pool.list(STAGING_PREFIX)}
+    for name in names - {STAGING_PREFIX}:  # Anyone can make an array of that very name.
         with contextlib.suppress(Deadlock, NotFound, PermissionDenied, Unavailable):
             lockfile = pool.open(name)
             if not name.startswith(RESUMABLE_PREFIX):
@@ -220,6 +283,8 @@ def _holding_lockfile(pool: Pool, name: str, mode: int, timeout: float | None) -
                 lockfile = pool.open(name)
                 stack.enter_context(locked(lockfile.update(timeout=timeout)))
                 lockfile._live_name()
+                if not lockfile.size:
+                    raise PermissionDenied(f"{name!r} locks nothing; ask an operator to delete it")
             except NotFound:
                 continue
             yield
@@ -227,17 +292,30 @@ def _holding_lockfile(pool: Pool, name: str, mode: int, timeout: float | None) -
 
 
 def copy_access(pool: Pool, name: str, models: Iterable[Any]) -> None:
-    """Open an array to nobody to whom any of the models is closed."""
+    """Open an array to nobody to whom any of the models is closed.
+
+    Anyone can make a model. So those of others never open an array further than the umask would,
+    except for an operator, who gives it to their owner.
+    """
     owners, groups, modes = zip(*((it.owner, it.group, it.mode) for it in models), strict=True)
     mode = functools.reduce(operator.and_, modes) | 0o600 * (len(modes) > 1)
+    if os.geteuid() not in owners and not _give_away(pool, name, set(owners)):
+        usual = _native.default_mode()
+        is_usual_group = groups[0] == pool.open(name).group
+        mode &= 0o700 | (usual if is_usual_group else usual & (0o707 | usual << 3))
     with contextlib.suppress(PermissionDenied):
         pool.chown(name, group=groups[0])
     if set(groups) != {pool.open(name).group}:
         mode &= 0o707 | mode << 3
     pool.chmod(name, mode)
-    if set(owners) != {os.geteuid()} and len(set(owners)) == 1:
-        with contextlib.suppress(PermissionDenied):  # Only an operator may.
-            pool.chown(name, owners[0])
+
+
+def _give_away(pool: Pool, name: str, owners: set[int]) -> bool:
+    with contextlib.suppress(PermissionDenied):  # Only an operator may.
+        if len(owners) == 1:
+            pool.chown(name, owners.pop())
+            return True
+    return False
 
 
 def _remove(pool: Pool, lockfile: str) -> None:

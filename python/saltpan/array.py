@@ -11,6 +11,7 @@ import pwd
 import time
 from collections.abc import Mapping
 from datetime import UTC, datetime
+from numbers import Number
 from types import SimpleNamespace
 from typing import Any, Literal, cast
 
@@ -271,9 +272,19 @@ class Array:
         return copy[()] if transaction._ranges[0].index.is_element else copy
 
     def __setitem__(self, index: Any, values: Any) -> None:
-        """Replace a range in a transaction of its own, broadcasting and casting as NumPy does."""
+        """Replace a range in a transaction of its own, broadcasting and casting as NumPy does.
+
+        Masked values become its `_FillValue`, if it has one, as in netCDF4.
+        """
         write = self.write(index)
-        values = values if isinstance(values, np.ndarray) else np.asarray(values, self.dtype)
+        if np.ma.is_masked(values) and "_FillValue" in (attrs := self.attrs):
+            values = np.ma.filled(values.astype(self.dtype), attrs["_FillValue"])
+        elif isinstance(values, np.generic):
+            values = np.array([values], self.dtype)[
+                0, ...
+            ]  # In a list, it is checked for overflow.
+        elif not isinstance(values, np.ndarray):
+            values = np.asarray(values, self.dtype)
         if values.nbytes <= _SMALL_WRITE_BYTES:
             # Nobody sees this transaction open, so its commit may take the lock: one log entry.
             # That is refused if the lock is held for long, and may use a shape that is out of date.
@@ -290,6 +301,13 @@ class Array:
         if copy is False:
             raise ValueError("this would copy the array; for a view, use `with array.read() as x`")
         return np.asarray(self[...], dtype)
+
+    def __eq__(self, other: object) -> bool:
+        if isinstance(other, Number | np.generic | np.ndarray):  # `False` would pass for an answer.
+            raise TypeError("an Array is a handle; to compare its values, use `array[...] == x`")
+        return self is other
+
+    __hash__ = object.__hash__
 
     def __len__(self) -> int:
         if self.ndim == 0:
@@ -357,7 +375,7 @@ class Array:
             if source.dtype == self.dtype and source.flags.c_contiguous:
                 transaction.write_from(source)
                 return
-            slabs = _indexing.slabs(source.shape, self.dtype.itemsize, _memory.UNSPILLED_BYTES)
+            slabs = _indexing.slabs(source.shape, self.dtype.itemsize, _memory.SLAB_BYTES)
             transaction._write_all(source[slab] for slab in slabs)
 
     def _nothing(self) -> Range:

@@ -6,6 +6,7 @@ import json
 import math
 import os
 import shutil
+import warnings
 import zlib
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -21,7 +22,7 @@ from numpy.lib import format as npy
 from saltpan import _staging
 from saltpan._indexing import slabs
 from saltpan.array import Array
-from saltpan.errors import AlreadyExists, NotFound
+from saltpan.errors import AlreadyExists, NotFound, PermissionDenied
 from saltpan.pool import Pool
 
 __all__ = ["back_up", "restore_backup", "restore_snapshot", "truncate"]
@@ -52,6 +53,8 @@ def truncate(pool: Pool, name: str, length: int, *, along: str | None = None) ->
             raise NotFound(f"no array under {name!r} has the dimension {along!r}")
         for each in (each for each in names if along in dims[each][1:]):
             raise ValueError(f"{along!r} is not the first axis of {each!r}; write a selection anew")
+        if len({pool.open(each).shape for each in names if each.endswith(f"/{along}")}) > 1:
+            raise ValueError(f"a group under {name!r} has a {along!r} of its own; cut each array")
         pool._truncate(dict.fromkeys(names, length))
     return names
 
@@ -59,8 +62,9 @@ def truncate(pool: Pool, name: str, length: int, *, along: str | None = None) ->
 def restore_snapshot(pool: Pool, snapshot: str, prefix: str = "", *, to: str = "") -> list[str]:
     """Put a snapshot's arrays back, all at once, in place of those that have their names now.
 
-    They share the snapshot's flash, so no data is copied. Arrays that it lacks stay, and so do the
-    present permissions of those that are replaced. Programs must open the arrays again.
+    Your own share the snapshot's flash, so no data is copied. Arrays that it lacks stay, and so do
+    the present permissions of those that are replaced, if their owner is the same. Programs must
+    open the arrays again.
 
     Args:
         pool: The pool.
@@ -169,18 +173,28 @@ def _restoring(pool: Pool, infos: Sequence[Any], names: Sequence[str]) -> Iterat
             arrays.append(Array(pool, pool._connection().create(json.dumps(spec), 0o600)))
         yield arrays
         for array, name, info in zip(arrays, names, infos, strict=True):
-            _staging.copy_access(pool, array.name, [present.get(name, info)])
-        stage.rename({array.name: name for array, name in zip(arrays, names, strict=True)}, present)
+            # Anyone can take the name of an array that was deleted.
+            model = present.get(name, info)
+            is_trusted = model.owner in (info.owner, os.geteuid())
+            _staging.copy_access(pool, array.name, [model if is_trusted else info])
+        pool.rename({array.name: name for array, name in zip(arrays, names, strict=True)}, present)
+    groups = {name.rpartition("/")[0] for name in present} - {""}
+    if newer := sorted({each for group in groups for each in pool.list(group)} - set(names)):
+        advice = "they may no longer fit the restored coordinates"
+        warnings.warn(f"{', '.join(newer[:10])} stayed as they were; {advice}", stacklevel=4)
 
 
 def _reflink(old: Array, new: Array, elements: range, depth: int = 0) -> None:
-    """One change maps only so many pieces. What is still too many in parts is copied instead."""
+    """One change maps only so many pieces. What is still too many in parts is copied instead.
+
+    So is another user's array.
+    """
     start, end = (each * old.dtype.itemsize for each in (elements.start, elements.stop))
     try:
         source = {"source": old._id, "version": old.version, "bytes": {"start": start, "end": end}}
         new._client._change("Reflink", name=new.name, **source)
-    except ValueError:
-        if depth < 2:
+    except (PermissionDenied, ValueError) as error:
+        if depth < 2 and not isinstance(error, PermissionDenied):
             cuts = {elements.start + len(elements) * part // 16 for part in range(17)}
             for first, last in pairwise(sorted(cuts)):
                 _reflink(old, new, range(first, last), depth + 1)
@@ -196,7 +210,13 @@ def _reflink(old: Array, new: Array, elements: range, depth: int = 0) -> None:
 
 def _save(array: Array, path: Path, jobs: int) -> dict[str, Any]:
     """Returns its entry in the manifest. Zeros stay holes in the file."""
-    offset, info = npy.open_memmap(path, "w+", array.dtype, array.shape).offset, array._describe()
+    try:
+        offset, info = (
+            npy.open_memmap(path, "w+", array.dtype, array.shape).offset,
+            array._describe(),
+        )
+    except OSError as error:
+        raise OSError(f"cannot make a file for {array!r} ({error}); back up by prefix") from None
 
     def save(slab: Slab, start: int) -> int:
         data = array[(*slab, ...)].reshape(-1).view("u1")

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import builtins
+import contextlib
 import json
 import operator
 import os
+import time
 import weakref
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Literal, SupportsIndex
@@ -24,6 +26,8 @@ from saltpan.transaction import Transaction
 
 STAGING_PREFIX = ".staging"
 """Where datasets are built until they are complete. `Pool.list` leaves out what is there."""
+
+_SNAPSHOT_TIMEOUT_S = 60
 
 _connected: weakref.WeakValueDictionary[str, Pool] = weakref.WeakValueDictionary()
 """A connection of this process to each pool, by id, for unpickled arrays to share."""
@@ -117,14 +121,20 @@ class Pool(Client):
         """Delete an array. Open views and snapshots of it stay readable."""
         self._change("Delete", name=_checked_name(name))
 
-    def rename(self, names: Mapping[str, str], unwritten_since: int | None = None) -> None:
+    def rename(
+        self,
+        names: Mapping[str, str],
+        replacing: Iterable[str] = (),
+        unchanged_since: int | None = None,
+    ) -> None:
         """Rename arrays, each key to its value, in one atomic change.
 
-        With `unwritten_since`, raises `Unavailable` if an array whose name goes to another was
-        written after that version.
+        The same change deletes the arrays in `replacing`. With `unchanged_since`, it raises
+        `Unavailable` instead if one of those was written, or changed otherwise, after that version.
         """
         pairs = [[*map(_checked_name, pair)] for pair in names.items()]
-        self._change("Rename", names=pairs, unwritten_since=unwritten_since)
+        olds = [*map(_checked_name, [replacing] if isinstance(replacing, str) else replacing)]
+        self._change("Rename", names=pairs, replacing=olds, unchanged_since=unchanged_since)
 
     def move(self, source: str, target: str) -> None:
         """Rename an array, or a dataset: all the arrays under `source`, in one atomic change."""
@@ -188,18 +198,24 @@ class Pool(Client):
 
     def snapshot(self, prefix: str = "") -> Snapshot:
         """Fix the arrays under `prefix` at their newest version, while the result is kept."""
+        connection, deadline = self._connection(), time.monotonic() + _SNAPSHOT_TIMEOUT_S
+        stamp = connection.stamp(prefix)
         while True:
             listed = self._arrays(prefix)
-            if not listed:
-                raise NotFound(f"there are no arrays under {prefix!r}; see `saltpan ls`")
             ranges = [Array(self, info)._nothing() for info in listed]
-            try:
-                transaction = self._connection().begin(ranges, None, None)
-            except NotFound:
-                continue  # One was deleted since it was listed.
-            return Snapshot(
-                self, None, Pin(transaction.version, transaction), transaction.describe(listed)
-            )
+            transaction = None
+            with contextlib.suppress(NotFound):  # One was deleted, which the stamp will show.
+                transaction = connection.begin(ranges, None, None) if listed else None
+            before, stamp = stamp, connection.stamp(prefix)
+            if stamp == before:
+                if transaction is None:
+                    raise NotFound(f"there are no arrays under {prefix!r}; see `saltpan ls`")
+                pin = Pin(transaction.version, transaction)
+                return Snapshot(self, None, pin, transaction.describe(listed))
+            if time.monotonic() > deadline:
+                raise Unavailable(
+                    f"names or attributes under {prefix!r} keep changing; use `create_snapshot`"
+                )
 
     def create_snapshot(self, name: str, prefix: str = "") -> Snapshot:
         """Keep the newest version of the arrays under `prefix` until the snapshot is deleted."""

@@ -10,7 +10,6 @@ import re
 from collections.abc import Iterator
 from typing import Any, TypeVar
 
-import numpy as np
 from numpy.lib.array_utils import byte_bounds
 from numpy.typing import NDArray
 
@@ -55,9 +54,4 @@ def pinned(part: _ArrayT) -> Iterator[_ArrayT]:
 
 def view_behind(array: NDArray[Any]) -> _native.View | None:
     """The view or spill that holds an array's bytes, unless they are in ordinary memory."""
-    owner: Any = array
-    while (base := getattr(owner, "base", None)) is not None:
-        owner = base
-    if isinstance(owner, np.ndarray):
-        return _native.spill_holding(owner.ctypes.data)
-    return owner if isinstance(owner, _native.View) else None
+    return _native.view_at(array.ctypes.data)

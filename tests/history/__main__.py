@@ -10,8 +10,8 @@ from pathlib import Path
 
 import saltpan
 
-from . import audit, checks, network, recorder
-from .checks.history import History
+from . import audit, checks, large, network, recorder
+from .checks.history import History, Violation
 from .client import Client, create_arrays
 from .cluster import Cluster
 from .record import Episode, Harm, Log, read_all
@@ -22,13 +22,15 @@ _SHOWN = 8  # Violations of each promise.
 
 def _post(args: argparse.Namespace, records: Path, node: int) -> recorder.Post:
     load = args.seed, args.workers, args.think, args.sync, args.sweeper, args.batches, args.slabs
-    return recorder.Post(records, node, args.nodes, *load, args.walker)
+    return recorder.Post(records, node, args.nodes, *load, args.walker, args.ranks, args.hostile)
 
 
 def _report(records: list[Path], skew_s: float, about: dict) -> int:
     history = History(read_all(*records))
     found = checks.violations(history, skew_s)
-    summary = about | checks.summary(history, found)
+    complaints, counts = large.check(history)
+    found += [Violation(*complaint.split(": ", 1)) for complaint in complaints]
+    summary = about | checks.summary(history, found) | ({"large": counts} if counts else {})
     for promise in summary["violations"]:
         for violation in [each for each in found if each.promise == promise][:_SHOWN]:
             print(f"VIOLATION of {promise}: {violation.what}")
@@ -46,7 +48,9 @@ def run(args: argparse.Namespace) -> int:
         print("no network faults: they need network namespaces, iproute2 and nftables")
     dir = args.dir.resolve()
     net = network.Network(args.nodes) if args.isolated else None
-    cluster = Cluster(dir, args.nodes, args.command, net, args.memory.split(","), args.layout)
+    settings = large.SETTINGS if args.ranks else {}
+    memory = args.memory.split(",")
+    cluster = Cluster(dir, args.nodes, args.command, net, memory, args.layout, settings)
     posts = [_post(args, dir / "records", node) for node in cluster.nodes]
     records = run_here(cluster, posts, args.seconds, args.faults)
     return _report(
@@ -59,6 +63,7 @@ def run(args: argparse.Namespace) -> int:
 def create(args: argparse.Namespace) -> None:
     """Create the arrays, once, in this machine's pool."""
     create_arrays(saltpan.connect())
+    large.create_arrays(saltpan.connect())
 
 
 def record(args: argparse.Namespace) -> None:
@@ -122,6 +127,10 @@ def _parser() -> argparse.ArgumentParser:
                 "--slabs", action="store_true", help="one more, that rewrites a slab"
             )
             command.add_argument("--walker", action="store_true", help="one more, across the grain")
+            command.add_argument(
+                "--ranks", type=int, default=0, help="at one barrier, with large.py's other clients"
+            )
+            command.add_argument("--hostile", action="store_true", help="a neighbour; needs root")
             command.add_argument(
                 "--sync", action="store_true", help="keep records through power cuts"
             )

@@ -91,6 +91,7 @@ class Attempt:
         ranges = [[step.intent, step.tile.encode()] for step in plan.steps]
         named = {"snapshot": self._snapshot.name} if self._snapshot else {}
         named |= {"batch": self._batch.stamp} if self._batch else {}
+        named |= {"hints": plan.hints} if plan.hints else {}
         self._note("call", ranges=ranges, views=plan.views, **named)
         try:
             with self._txn.copying() if plan.steps and not plan.views else self._txn as opened:
@@ -178,6 +179,7 @@ class Attempt:
         tile = self._tiles[number]
         own = when == "after" and self._plan.steps[number].locks
         marks = {"locked": True} if self._batch and self._plan.steps[number].locks else {}
+        marks["since"] = self._client.log.now()
         if walk := self._plan.steps[number].walk:
             for patch, summary in walks.read(self._views[number], tile, walk):
                 fields = summary.fields(places=False)

@@ -51,6 +51,7 @@ class Cluster:
         net: Network | None,
         memory: list[str],
         layout: str = "auto",
+        settings_of_nodes: dict[int, dict] | None = None,
     ) -> None:
         self.dir = dir
         self.nodes = range(size)
@@ -66,11 +67,11 @@ class Cluster:
         subprocess.run(
             ["cc", "-O2", "-shared", "-fPIC", source, "-o", dir / "spoiler.so", "-ldl"], check=True
         )
-        self._configure(memory, layout)
+        self._configure(memory, layout, settings_of_nodes or {})
         init = [self.command, "init", "--config", self._config(0)]
         subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
 
-    def _configure(self, memory: list[str], layout: str) -> None:
+    def _configure(self, memory: list[str], layout: str, of_nodes: dict[int, dict]) -> None:
         addresses = [f"{network.address(node)}:{network.PORT}" for node in self.nodes]
         addresses = addresses if self.network else _free_addresses(len(self.nodes))
         for node in self.nodes:
@@ -88,7 +89,7 @@ class Cluster:
                 "layout": layout,
                 "log": "text",
             }
-            _write_settings(self._config(node), settings)
+            _write_settings(self._config(node), settings | of_nodes.get(node, {}))
             self._knobs(node).write_bytes(bytes(8 * len(_KNOBS)))
 
     def _config(self, node: int) -> Path:

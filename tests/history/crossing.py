@@ -79,15 +79,17 @@ def crc(data):
 
 
 class Worker:
-    def __init__(self, connect, records, node, name, seed):
-        self.pool, self.node, self.name = patiently(connect), node, name
-        self.log = Log(records, node, name, sync=True)
-        self.draw = random.Random(f"{seed} {name} {self.log.path.stat().st_size}")
-        self.field = patiently(self.pool.open, FIELD)
+    field_name = FIELD
 
-    def loop(self, step, stop):
+    def __init__(self, connect, records, node, name, seed, *, sync=True):
+        self.pool, self.node, self.name = patiently(connect), node, name
+        self.log = Log(records, node, name, sync=sync)
+        self.draw = random.Random(f"{seed} {name} {self.log.path.stat().st_size}")
+        self.field = patiently(self.pool.open, self.field_name)
+
+    def loop(self, step, is_over):
         try:
-            while not stop.exists():
+            while not is_over():
                 called = self.log.now()
                 try:
                     step(self)
@@ -366,13 +368,13 @@ def work(args):
 
         worker = Worker(connect, args.dir / "records", args.node, f"{args.node}-{name}", args.seed)
         worker.settle()
-        worker.loop(step, args.dir / "stop")
+        worker.loop(step, (args.dir / "stop").exists)
 
     for item in steps.items():
         threading.Thread(target=serve, args=item).start()
 
 
-def replay(events, counts):
+def replay(events, counts, shape=SHAPE):
     """Yields each read that differs from the commits up to its version, and each broken lock."""
     done = {e["id"]: e for e in events if e["e"] == "done"}
     moments, acknowledged = [], []
@@ -390,8 +392,8 @@ def replay(events, counts):
     moments += [(e["version"], 1, e) for e in events if e["e"] == "read"]
     acknowledged = np.array([(0, 0), *sorted(acknowledged)])
     floors = np.maximum.accumulate(acknowledged[:, 1])
-    model, written, unsure_until = np.full(SHAPE, FILL, "u4"), np.zeros(SHAPE), np.zeros(SHAPE)
-    unordered_until = np.zeros(SHAPE)
+    model, written, unsure_until = np.full(shape, FILL, "u4"), np.zeros(shape), np.zeros(shape)
+    unordered_until = np.zeros(shape)
     for version, is_read, e in sorted(moments, key=lambda moment: moment[:2]):
         where = index(e["box"])
         if not is_read:
@@ -414,24 +416,28 @@ def replay(events, counts):
             yield f"Visible: {e} has the wrong bytes"
 
 
-def check(args):
-    events, counts = list(read_all(args.dir)), Counter()
-    history = History(e for e in events if e["e"] == "episode")
-    found = list(replay(events, counts))
+def check_service(events, history, counts):
+    """Yields each error that no fault excuses, and each end call that took too long."""
     for e in events:
         if e["e"] == "wrong":
-            found.append(f"{e['client']} at {e['t']}: {e['what']}")
+            yield f"Wrong: {e['client']} at {e['t']}: {e['what']}"
         elif e["e"] == "step":
             counts[f"owners' {e['step']}"] += 1
         elif e["e"] == "end" and e["t"] - e["since"] > LIMIT_S:
             if not _harmed(history, e["node"], e["since"], e["t"], _STOPPED):
-                found.append(f"Bounded: {e} ({_context(history, e['since'], e['t'])})")
+                yield f"Bounded: {e} ({_context(history, e['since'], e['t'])})"
         elif e["e"] == "error":
             counts[e["error"]] += 1
             span = e["called"], e["t"]
             is_lost = e["error"] == "RangeLost" and not _excused(history, e["node"], *span)
             if is_lost or not history.during(*span):
-                found.append(f"{'Saved' if is_lost else 'Unharmed'}: {e}")
+                yield f"{'Saved' if is_lost else 'Unharmed'}: {e}"
+
+
+def check(args):
+    events, counts = list(read_all(args.dir)), Counter()
+    history = History(e for e in events if e["e"] == "episode")
+    found = [*replay(events, counts), *check_service(events, history, counts)]
     for violation in found[:20]:
         print("VIOLATION of", violation)
     print(text := json.dumps({"violations": len(found), **dict(sorted(counts.items()))}, indent=2))

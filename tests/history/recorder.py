@@ -17,7 +17,7 @@ from pathlib import Path
 
 import saltpan
 
-from . import shelf, workload
+from . import large, shelf, workload
 from .client import Client
 from .record import Log
 
@@ -40,6 +40,8 @@ class Post:
     batches: bool = False
     slabs: bool = False
     walker: bool = False
+    ranks: int = 0  # With any, all of large.py's clients run.
+    hostile: bool = False
 
     def log(self, role: str) -> Log:
         return Log(self.records, self.node, f"{self.node}-{role}", sync=self.sync)
@@ -58,7 +60,8 @@ class Recorder:
         self._stopping = threading.Event()
         roles = ["probes", "shelf", *(f"worker{n}" for n in range(post.workers))]
         roles += ["sweeper"] * post.sweeper + ["batcher"] * post.batches + ["slabs"] * post.slabs
-        roles += ["walker"] * post.walker
+        roles += ["walker"] * post.walker + large.ROLES * bool(post.ranks)
+        roles += [large.HOSTILE] * post.hostile
         self._threads = [threading.Thread(target=self._keep, args=[role]) for role in roles]
         for thread in self._threads:
             thread.start()
@@ -77,12 +80,13 @@ class Recorder:
             command = [sys.executable, "-m", "history", "client", post.records, "--role", role]
             command += ["--node", post.node, "--nodes", post.nodes, "--think", post.think_s]
             command += ["--seed", post.seed * 1_000_000 + life, *["--sync"] * post.sync]
+            command += ["--ranks", post.ranks]
             with (post.records / f"{post.node}-{role}.err").open("a") as errors:
                 # A client stops when its input closes, so none outlives its recorder.
                 # In our session, a frozen one would get SIGHUP if the shell that started us ended.
                 process = subprocess.Popen(
                     map(str, command),
-                    env=self._env,
+                    env=self._env | large.environment(role, post.node),
                     stdin=subprocess.PIPE,
                     stderr=errors,
                     start_new_session=True,
@@ -182,6 +186,8 @@ def serve(post: Post, role: str) -> None:
             "pulse": partial(_transact, lambda _: workload.pulse(post.node), 0.1),
             "ring": partial(_transact, lambda _: workload.ring(post.node, post.nodes), 0.01),
         }
+    elif role.startswith("large-"):
+        loops = {role: partial(large.serve, post, role)}
     stop = threading.Event()
     threads = [
         threading.Thread(target=_or_die, args=[loop, post.log(name), draw, stop])

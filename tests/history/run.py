@@ -7,6 +7,7 @@ from pathlib import Path
 
 import saltpan
 
+from . import large
 from .client import create_arrays
 from .cluster import Cluster, TroubleError
 from .episodes import Nemesis
@@ -44,6 +45,8 @@ def run(cluster: Cluster, posts: list[Post], seconds: float, kinds: list[str] | 
         cluster.start(*cluster.nodes)
         nemesis.await_protection()
         create_arrays(saltpan.connect(cluster.dir, node=0))
+        if posts[0].ranks or posts[0].hostile:
+            large.create_arrays(saltpan.connect(cluster.dir, node=0))
         _under_load(cluster, nemesis, posts, seconds)
         nemesis.finish()
     except (TroubleError, saltpan.Error) as trouble:

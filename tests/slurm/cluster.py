@@ -102,11 +102,8 @@ def running(stand_ins: StandIns, machines: int) -> Iterator[Slurm]:
             daemons.callback(daemon.wait)
             daemons.callback(daemon.terminate)
         daemons.callback(slurm.run, "scancel", "--user=root")
-        daemons.callback(
-            lambda: print(
-                *(it.read_text() for it in [*dir.glob("*.out"), *dir.glob("health-check.log")])
-            )
-        )
+        logs = ["*.out", "health-check.log", "controller/log"]
+        daemons.callback(lambda: print(*(it.read_text() for log in logs for it in dir.glob(log))))
         idle = f"{machines} idle\n"
         wait_until(lambda: slurm.run("sinfo", "-h", "-o", "%D %T") == idle, "Slurm to start")
         yield slurm

@@ -61,7 +61,8 @@ def test_a_job_whose_node_dies_is_requeued_and_resumes(stand_ins, slurm, is_rest
         wait_until(lambda: "not answer" in slurm.show("node", machine, "Reason"), "a drain")
     (slurm.dir / "go-on").touch()
     wait_until(lambda: slurm.show("job", job, "JobState") == "PENDING", "the job to be requeued")
-    slurm.run("scontrol", "update", f"JobId={job}", "StartTime=now")  # Or it waits two minutes.
+    # Or it waits two minutes. Not at once: Slurm revokes a launch in the second of the requeue.
+    slurm.run("scontrol", "update", f"JobId={job}", "StartTime=now+2")
     wait_until(lambda: slurm.show("job", job, "JobState") == "COMPLETED", "the job to end")
     assert (counts[:] == 6).all()
     assert slurm.output(job).count("starts at 0") == 4

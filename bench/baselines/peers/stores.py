@@ -46,10 +46,9 @@ class Zarr:
 
 
 class CompressedZarr(Zarr):
-    """With the fastest codec that was tried, which needs room for buffers of its own."""
+    """With the fastest codec that was tried."""
 
-    CHUNKS_IN_MEMORY = 32
-    CODEC = BloscCodec(cname="lz4", shuffle="shuffle", typesize=4)
+    CODEC = BloscCodec(cname="lz4", shuffle="bitshuffle", typesize=4)
 
 
 class Icechunk:

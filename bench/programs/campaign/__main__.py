@@ -1,6 +1,7 @@
 """Runs each job as one process in one node's memory: on views, and with Dask's threads on Zarr.
 
-Dask gets the least of 1, 2, 4 or more times that memory in which it finishes.
+Dask gets the least of 1, 2, 4 or more times that memory in which it finishes. An answer on views
+is `right` if it is the same program's in RAM. It need not `agree` with Dask's sums in float64.
 """
 
 import argparse
@@ -27,7 +28,7 @@ CHUNK_ROWS = 8
 """Chunks of 4 MiB."""
 _AS_DASK_ADVISES = ["env", "OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1"]
 TOLERANCES = {"clustering": 1e-2, "density_scan": 0, "sections": 0}
-"""scikit-learn sums its centres in float32."""
+"""scikit-learn sums its centres in float32. Two of its own runs are held to a hundredth of this."""
 
 
 def load(runner: Runner, field_bytes: int) -> None:
@@ -73,9 +74,17 @@ def main() -> None:
             one = [sys.executable, "-m", f"{__package__}.one", job]
             views = runner.attached(node, [*one, "views", runner.inputs], args.most_seconds)
             dask = with_dask(runner, one, args.most_seconds)
-            digests = [each.pop("digest") for each in (views, dask) if "digest" in each]
-            row = {"job": job, "field_mib": args.field_mib, "views": views, "dask": dask}
-            row["agree"] = agree(*digests, TOLERANCES[job]) if len(digests) == 2 else None
+            ram = run_process([*one, "ram", runner.inputs], args.most_seconds)
+            own, of_dask, in_ram = (each.pop("digest", None) for each in (views, dask, ram))
+            row = {
+                "job": job,
+                "field_mib": args.field_mib,
+                "views": views,
+                "dask": dask,
+                "ram": ram,
+            }
+            row["right"] = own and in_ram and agree(own, in_ram, TOLERANCES[job] / 100)
+            row["agree"] = own and of_dask and agree(own, of_dask, TOLERANCES[job])
             print(json.dumps(row), flush=True)
 
 

@@ -21,6 +21,12 @@ def main(job: str, mode: str, inputs: Path) -> None:
         from . import with_dask as version
 
         field = contextlib.nullcontext([da.from_zarr(inputs / name) for name in VARIABLES])
+    elif mode == "ram":
+        import zarr
+
+        from . import plain as version
+
+        field = contextlib.nullcontext([zarr.load(inputs / name) for name in VARIABLES])
     else:
         import saltpan
 

@@ -3,17 +3,11 @@
 use std::ops::Range;
 
 use saltpan_client::{
-    ArrayId, ArraySpec, Axis, BeginOptions, Declared, Hints, Index, Intent, Pool, Result,
-    Transaction, TxnId,
+    ArrayId, Axis, BeginOptions, Declared, Hints, Index, Intent, Pool, Result, Transaction, TxnId,
 };
 
 pub const CHUNK_BYTES: u64 = 1 << 20;
 pub const WORD_BYTES: usize = size_of::<u64>();
-
-pub fn byte_array(name: &str, shape: &[u64], attrs: &str) -> ArraySpec {
-    let (name, shape, dtype, attrs) = (name.into(), shape.into(), "|u1".into(), attrs.into());
-    ArraySpec { name, shape, dtype, item_bytes: 1, scratch: false, attrs, fill: Default::default() }
-}
 
 pub fn index(bytes: &Range<u64>) -> Index {
     Index(vec![Axis::range(bytes.start as i64, bytes.end as i64)])

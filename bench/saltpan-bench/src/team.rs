@@ -7,11 +7,11 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use saltpan_client::{ArrayId, CatalogChange, Error, Index, Intent, Outcome, Pool};
+use saltpan_client::{ArrayId, ArraySpec, CatalogChange, Error, Index, Intent, Outcome, Pool};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::arrays::{begin, byte_array};
+use crate::arrays::begin;
 use crate::log::Log;
 use crate::metrics::Sample;
 
@@ -49,7 +49,8 @@ fn retry<T>(call: impl Fn() -> saltpan_client::Result<T>) -> Result<T> {
 }
 
 fn open_or_create(pool: &Pool, name: &str, shape: &[u64], attrs: &str) -> Result<ArrayId> {
-    let array = retry(|| match pool.create(byte_array(name, shape, attrs), 0o600) {
+    let spec = ArraySpec { attrs: attrs.into(), ..ArraySpec::of_bytes(name, shape) };
+    let array = retry(|| match pool.create(spec.clone(), 0o600) {
         Err(Error::AlreadyExists(_)) => pool.open(name),
         created => created,
     });

@@ -1,7 +1,6 @@
 //! Arrays, snapshots and quotas.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Write};
 
 use anyhow::{Result, anyhow, ensure};
 use clap::Subcommand;
@@ -248,9 +247,5 @@ fn list_quotas(pool: &Pool) -> Result<()> {
 }
 
 fn print(headings: &[&str], rows: Vec<Vec<String>>) -> Result<()> {
-    let mut out = io::BufWriter::new(io::stdout());
-    if !rows.is_empty() {
-        table::write(&mut out, headings, rows)?;
-    }
-    Ok(out.flush()?)
+    if rows.is_empty() { Ok(()) } else { Ok(table::print(headings, rows)?) }
 }

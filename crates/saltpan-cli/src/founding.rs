@@ -1,6 +1,5 @@
 //! The two ways in which a directory starts without a quorum's word: `init` and `rebuild-directory`.
 
-use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -63,11 +62,7 @@ pub fn rebuild(target: &Target, args: &RebuildArgs) -> Result<()> {
         })
         .collect::<Result<_>>()?;
     let headings = [">NODE", ">TERM", ">LOG ENDS AT", "INTACT", ">NEWEST COMMIT SEEN"];
-    table::write(
-        &mut io::stdout(),
-        &headings,
-        survivors.iter().map(|(node, found)| row(node, found)),
-    )?;
+    table::print(&headings, survivors.iter().map(|(node, found)| row(node, found)))?;
     let (best, found) = survivors
         .iter()
         .filter(|(_, found)| found.last.is_some())

@@ -46,7 +46,7 @@ pub fn run(target: &Target, args: &LocateArgs) -> Result<()> {
         }));
     }
     if !args.hosts {
-        table::write(&mut io::stdout(), &["ROWS", ">NODE", "HOST", ">HOLDS"], lines)?;
+        table::print(&["ROWS", ">NODE", "HOST", ">HOLDS"], lines)?;
     }
     Ok(())
 }

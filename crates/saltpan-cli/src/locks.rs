@@ -1,7 +1,5 @@
 //! `saltpan locks` and `saltpan unlock`.
 
-use std::io::{self, Write};
-
 use anyhow::{Result, anyhow, ensure};
 use saltpan_proto::{Outcome, TxnId};
 
@@ -34,24 +32,17 @@ pub fn list(target: &Target, prefix: &str) -> Result<()> {
             command,
         ]
     });
-    let mut out = io::BufWriter::new(io::stdout());
     let headings =
         ["ID", "STATE", "ARRAY", "BYTES", ">NODE", "USER", ">PID", "JOB", ">AGE", "COMMAND"];
-    table::write(&mut out, &headings, rows)?;
-    Ok(out.flush()?)
+    Ok(table::print(&headings, rows)?)
 }
 
 /// Asking for an open transaction's outcome refuses it, which frees its locks and fences its commit.
 pub fn unlock(target: &Target, id: TxnId) -> Result<()> {
     let pool = target.connect()?;
     // A mistyped id must not refuse some other transaction, or one that has yet to begin.
-    let is_listed = pool
-        .status()?
-        .directory
-        .map_err(|why| anyhow!(why))?
-        .locks
-        .iter()
-        .any(|lock| lock.txn == id);
+    let locks = pool.status()?.directory.map_err(|why| anyhow!(why))?.locks;
+    let is_listed = locks.iter().any(|lock| lock.txn == id);
     ensure!(is_listed, "transaction {id} holds no lock, and waits for none; see `saltpan locks`");
     match pool.outcome(id)? {
         Outcome::Refused => println!("transaction {id} is refused, and its locks are free"),

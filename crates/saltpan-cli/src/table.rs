@@ -2,17 +2,14 @@
 
 use std::io::{self, Write};
 
-/// Writes rows in aligned columns. A heading that starts with `>` is aligned to the right.
-pub fn write(
-    out: &mut impl Write,
-    headings: &[&str],
-    rows: impl IntoIterator<Item = Vec<String>>,
-) -> io::Result<()> {
+/// Prints rows in aligned columns. A heading that starts with `>` is aligned to the right.
+pub fn print(headings: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> io::Result<()> {
     let first = headings.iter().map(|heading| heading.trim_start_matches('>').to_owned()).collect();
     let rows: Vec<Vec<String>> = [first].into_iter().chain(rows).collect();
     let widths: Vec<usize> = (0..headings.len())
         .map(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0))
         .collect();
+    let mut out = io::BufWriter::new(io::stdout());
     for row in &rows {
         let cells = row.iter().zip(&widths).zip(headings).map(|((cell, &width), heading)| {
             if heading.starts_with('>') {
@@ -23,5 +20,5 @@ pub fn write(
         });
         writeln!(out, "{}", cells.collect::<String>().trim_end())?;
     }
-    Ok(())
+    out.flush()
 }

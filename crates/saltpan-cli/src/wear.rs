@@ -17,10 +17,9 @@ const DAY_S: u64 = 86_400;
 
 pub fn print(target: &Target) -> Result<()> {
     let report = status::gather(target.stand_ins()?.as_ref())?;
-    let mut out = io::BufWriter::new(io::stdout());
     let headings = [">NODE", ">WRITTEN", ">OVER", ">DRIVE", ">DRIVE WRITES", ">A DAY"];
-    table::write(&mut out, &headings, report.nodes.iter().map(node_row))?;
-    writeln!(out)?;
+    table::print(&headings, report.nodes.iter().map(node_row))?;
+    writeln!(io::stdout())?;
     let mut by_payer = BTreeMap::<_, u64>::new();
     for &(payer, bytes) in report.nodes.iter().flat_map(|node| &node.written_by) {
         *by_payer.entry(payer).or_default() += bytes;
@@ -33,8 +32,7 @@ pub fn print(target: &Target) -> Result<()> {
     let row = |(name, bytes)| {
         vec![name, Size(bytes).to_string(), percent(bytes as f64 / all.max(1) as f64)]
     };
-    table::write(&mut out, &["FOR", ">WRITTEN", ">SHARE"], rows.into_iter().map(row))?;
-    Ok(out.flush()?)
+    Ok(table::print(&["FOR", ">WRITTEN", ">SHARE"], rows.into_iter().map(row))?)
 }
 
 /// A drive that is not yet a day old is not judged as if it would go on so all day.

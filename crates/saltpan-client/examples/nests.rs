@@ -5,11 +5,14 @@
 //!     saltpan exec --node 0 -- target/release/examples/nests known
 //!
 //! Nests whose tile touches over 12 MiB of pages are skipped. Each of the others is allowed 2 s plus
-//! the pages that it touches, in each pass, at 200 MB/s, and is stopped after three times that.
+//! the pages that it touches, in each pass, at 200 MB/s, and is stopped after three times that. One that
+//! takes longer than allowed also shows what plain LRU would fetch, in about a stand-in's room.
 
 #[allow(dead_code, reason = "the trace tests use the rest")]
 #[path = "../../saltpan-paging/tests/nests/generator.rs"]
 mod generator;
+#[path = "../../saltpan-paging/tests/nests/lru.rs"]
+mod lru;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -20,6 +23,7 @@ use saltpan_client::*;
 const SCALE: Scale =
     Scale { array_bytes: 32 << 20..800 << 20, most_accesses: 60_000_000, grain_bytes: ITEM_BYTES };
 const MOST_TILE_BYTES: u64 = 12 << 20;
+const ROOM_BYTES: u64 = 128 << 20;
 const BLOCK_WORDS: u64 = BLOCK_BYTES / ITEM_BYTES;
 
 fn scramble(element: u64) -> u32 {
@@ -37,6 +41,17 @@ fn touched_bytes(nest: &LoopNest, lines: impl Iterator<Item = Line>) -> u64 {
     page_accesses(&references, lines)
         .for_each(|(array, at)| touched[at as usize / 4096][array] = true);
     touched.as_flattened().iter().filter(|&&is| is).count() as u64 * 4096
+}
+
+/// What plain LRU would fetch if the threads ran one after another, which is kind to it.
+fn lru_bytes(nest: &LoopNest) -> u64 {
+    let pages = nest.shape.iter().product::<u64>() * ITEM_BYTES / 4096 + 1;
+    let mut lru = lru::Lru::new(2 * pages, ROOM_BYTES / 4096);
+    let lines =
+        (0..nest.passes).flat_map(|_| 0..nest.threads).flat_map(|thread| nest.lines(thread));
+    page_accesses(&nest.references(), lines)
+        .for_each(|(array, at)| lru.access((array as u64 * pages + at / 4096) as u32));
+    lru.misses * 4096
 }
 
 type Purpose = fn(Index) -> Intent;
@@ -102,15 +117,10 @@ fn digest_of(pool: &Pool, array: ArrayId, elements: u64) -> Result<u32> {
 }
 
 fn create(pool: &Pool, name: &str, shape: Vec<u64>) -> Result<ArrayId> {
-    let (name, dtype, attrs) = (name.into(), "<u4".into(), String::new());
     let spec = ArraySpec {
-        name,
-        shape,
-        dtype,
+        dtype: "<u4".into(),
         item_bytes: ITEM_BYTES,
-        scratch: false,
-        attrs,
-        fill: Default::default(),
+        ..ArraySpec::of_bytes(name, &shape)
     };
     Ok(pool.create(spec, 0o600)?.id)
 }
@@ -166,10 +176,11 @@ fn run(
         counters.map(|(name, count)| count - before[name]).sum::<u64>()
     };
     print!(
-        "{} faults, {} MiB fetched, {} stored, ",
+        "{} faults, {:.2} s stalled, {} MiB fetched, {} stored, ",
         added("faults"),
+        added("stalled_us") as f64 / 1e6,
         added("hit_") >> 20,
-        added("stored_bytes") >> 20
+        added("program_written_bytes") >> 20
     );
     if !is_finished {
         return Ok(None);
@@ -232,7 +243,7 @@ fn main() -> Result<()> {
     let (pool, mut slow) = (Pool::connect()?, Vec::new());
     let known = std::env::args().nth(1).is_some_and(|word| word == "known");
     let nests: Vec<_> = if known {
-        (0..).zip(known_nests()).collect()
+        (0..).zip(known_nests()).filter(|it| number(2).is_none_or(|nth| nth == it.0)).collect()
     } else {
         nests.filter(fits).take(count as usize).collect()
     };
@@ -250,10 +261,11 @@ fn main() -> Result<()> {
         let arrays = arrays.collect::<Result<Vec<_>>>()?;
         print!("{seed}: {} MiB touched, ", touched >> 20);
         let took = run(&pool, &nest, &arrays, 3 * allowed);
-        println!("{took:.2?} of {allowed:.2?}: {nest}");
-        if !took.is_ok_and(|took| took.is_some_and(|took| took <= allowed)) {
+        if !matches!(took, Ok(Some(took)) if took <= allowed) {
+            print!("LRU {} MiB, ", lru_bytes(&nest) >> 20);
             slow.push(seed);
         }
+        println!("{took:.2?} of {allowed:.2?}: {nest}");
         for name in names.into_iter().take(arrays.len()) {
             pool.change(CatalogChange::Delete { name })?;
         }

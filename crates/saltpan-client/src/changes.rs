@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use saltpan_proto::PAGE_BYTES;
-use xxhash_rust::xxh3::xxh3_128_with_seed;
+use twox_hash::XxHash3_128;
 
 const PAGE: usize = PAGE_BYTES as usize;
 
@@ -46,10 +46,15 @@ impl Baseline {
                 _ => runs.push(at..at + page.len() as u64),
             }
         }
-        // New data with some pages of zeros, such as land, is best kept in one run. A page here and
-        // there is probably one column of many, and the zeros between would have to be fetched again.
-        let is_column = runs.iter().all(|run| run.end - run.start <= 2 * PAGE_BYTES);
-        if matches!(self, Self::Zeros) && !is_column {
+        // Data with some pages that stay as they were, such as land, is best kept in one run, which then
+        // continues its neighbours' entry in the map. Over zeros, only a page here and there is not: it
+        // is probably one column of many, and the zeros between would have to be fetched again.
+        let lengths = || runs.iter().map(|run| run.end - run.start);
+        let is_dense = match self {
+            Self::Zeros => lengths().any(|len| len > 2 * PAGE_BYTES),
+            Self::Hashes(_) => 2 * lengths().sum::<u64>() > bytes.len() as u64,
+        };
+        if is_dense {
             runs.truncate(1);
             runs[0] = start..start + bytes.len() as u64;
         }
@@ -62,7 +67,7 @@ impl Baseline {
 }
 
 fn hash(page: &[u8]) -> u128 {
-    xxh3_128_with_seed(page, *SEED)
+    XxHash3_128::oneshot_with_seed(*SEED, page)
 }
 
 #[cfg(test)]
@@ -78,6 +83,8 @@ mod tests {
             bytes[at] = 8;
         }
         assert_eq!(baseline.changes(&bytes, 100), [100..8292, 20580..20590]);
+        bytes[3 * PAGE] = 8;
+        assert_eq!(baseline.changes(&bytes, 100).pop(), Some(100..20590));
     }
 
     #[test]

@@ -4,6 +4,8 @@ use std::path::Path;
 
 use saltpan_proto::local::ToNode;
 
+const PLAIN: [&str; 8] = ["-m", "-u", "-um", "-B", "-I", "-O", "-OO", "--vanilla"];
+
 pub(crate) fn message() -> ToNode {
     let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
     let job = variable("SALTPAN_JOB").or_else(|| variable("SLURM_JOB_ID"));
@@ -18,8 +20,10 @@ fn command(line: &str) -> String {
     let mut words = line.split('\0');
     let program = name(words.next().unwrap_or_default());
     let is_interpreter = ["python", "julia", "Rscript"].iter().any(|it| program.starts_with(it));
-    let mut words =
-        words.take_while(|&word| is_interpreter && !["-c", "-e", "-", ""].contains(&word));
+    // Any other option may bring code or take a value, which would pass for the script.
+    let is_plain =
+        |word: &str| !word.is_empty() && (!word.starts_with('-') || PLAIN.contains(&word));
+    let mut words = words.take_while(|word| is_interpreter && is_plain(word));
     match words.find(|word| !word.starts_with('-')) {
         Some(script) => format!("{program} {}", name(script)),
         None => program.into(),
@@ -34,6 +38,8 @@ mod tests {
         assert_eq!(command("/usr/bin/python3 -u jobs/heat.py --token x "), "python3 heat.py");
         assert_eq!(command("python -m dask worker "), "python dask");
         assert_eq!(command("python -c login('secret') "), "python");
+        assert_eq!(command("python -uc login('secret') "), "python");
+        assert_eq!(command("python -clogin() secret "), "python");
         assert_eq!(command("./model secret "), "model");
     }
 }

@@ -194,6 +194,13 @@ impl Link {
         }
     }
 
+    /// Takes in the answers that have come, unless another thread is doing that.
+    pub(crate) fn poll(&self) {
+        if let Ok(mut inbox) = self.inbox.try_lock() {
+            self.deliver(&mut inbox);
+        }
+    }
+
     /// Waits for what the node itself says to a call. `None` if that is never heard.
     pub(crate) fn verdict(
         &self,
@@ -205,7 +212,7 @@ impl Link {
         (!is_silence).then_some(answer)
     }
 
-    /// Hangs up, after which the node may reuse every slot that it lent.
+    /// Hangs up, after which the node may reuse every slot that it pinned.
     pub(crate) fn close(&self) {
         let mut outbox = lock(&self.outbox);
         outbox.closing = true;
@@ -218,8 +225,8 @@ impl Link {
     }
 
     /// Records what views want, and how many slots they hold outside the workspace.
-    pub(crate) fn report_views(&self, want: Want, borrowed: u32) {
-        self.memory.report_views(&|want| self.ask_for_room(want), want, borrowed);
+    pub(crate) fn report_views(&self, want: Want, outside_workspace: u32) {
+        self.memory.report_views(&|want| self.ask_for_room(want), want, outside_workspace);
     }
 
     fn ask_for_room(&self, Want { least, flowing, most }: Want) {

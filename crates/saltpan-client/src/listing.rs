@@ -3,10 +3,10 @@
 use saltpan_proto::local::{Call, Reply};
 use saltpan_proto::{ArrayListing, SnapshotSummary};
 
-use crate::wire::unexpected;
+use crate::wire::unpack;
 use crate::{ArrayInfo, Error, Pool, Result, Version};
 
-/// How often a listing starts again because of a rename between two of its pages.
+/// How often a listing starts again because of a change between two of its pages.
 const ATTEMPTS: usize = 3;
 
 impl Pool {
@@ -22,6 +22,14 @@ impl Pool {
         Ok(self.arrays(listing)?.1)
     }
 
+    /// A number that changes whenever an array under `prefix` is made, deleted or renamed, or gets new
+    /// attributes. If it is the same before a listing and after a begin, the listing is of that version.
+    pub fn stamp(&self, prefix: &str) -> Result<Version> {
+        let (prefix, after) = (prefix.into(), Some(char::MAX.into()));
+        let listing = ArrayListing { prefix, after, ..ArrayListing::default() };
+        unpack!(self.call(Call::Arrays(listing))?, Reply::Arrays(page) => page.stamp)
+    }
+
     /// The version at which to begin to read a named snapshot, and its arrays as they were then.
     pub fn open_snapshot(&self, name: &str) -> Result<(Version, Vec<ArrayInfo>)> {
         let snapshot = Some(name.into());
@@ -33,10 +41,8 @@ impl Pool {
         let mut snapshots = Vec::<SnapshotSummary>::new();
         loop {
             let after = snapshots.last().map(|last| last.name.clone());
-            let page = match self.call(Call::Snapshots { after })? {
-                Reply::Snapshots(page) => page,
-                other => return Err(unexpected(&other)),
-            };
+            let page =
+                unpack!(self.call(Call::Snapshots { after })?, Reply::Snapshots(page) => page)?;
             snapshots.extend(page.items);
             if page.is_last {
                 return Ok(snapshots);
@@ -50,10 +56,8 @@ impl Pool {
         let (mut arrays, mut first_stamp, mut attempt) = (Vec::<ArrayInfo>::new(), None, 1);
         loop {
             listing.after = arrays.last().map(|last| last.spec.name.clone());
-            let page = match self.call(Call::Arrays(listing.clone()))? {
-                Reply::Arrays(page) => page,
-                other => return Err(unexpected(&other)),
-            };
+            let page =
+                unpack!(self.call(Call::Arrays(listing.clone()))?, Reply::Arrays(page) => page)?;
             if *first_stamp.get_or_insert(page.stamp) != page.stamp {
                 if attempt < ATTEMPTS {
                     (arrays, first_stamp, attempt) = (Vec::new(), None, attempt + 1);

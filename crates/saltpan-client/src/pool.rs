@@ -10,7 +10,7 @@ use crate::fork::ProcessOwned;
 use crate::interrupt::WaitLimit;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
-use crate::wire::unexpected;
+use crate::wire::{unexpected, unpack};
 use crate::{
     ArrayId, ArrayInfo, ArraySpec, Batch, CatalogChange, Committed, Counters, Declared, Error,
     Hints, Index, Intent, NodeId, Outcome, PoolId, PoolStatus, Result, Transaction, TxnId, Version,
@@ -23,16 +23,6 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(30);
 const TIMEOUT_GRACE: Duration = Duration::from_secs(10);
 /// An assignment that is refused later has met a lost node, and repeating it would double the stall.
 const REPEAT_WITHIN: Duration = Duration::from_secs(5);
-
-/// Makes a call and takes its answer apart.
-macro_rules! ask {
-    ($pool:expr, $call:expr, $answer:pat => $value:expr) => {
-        match $pool.call($call)? {
-            $answer => Ok($value),
-            other => Err(unexpected(&other)),
-        }
-    };
-}
 
 /// How to begin a transaction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -131,7 +121,7 @@ impl Pool {
 
     /// Looks an array up, at the newest version.
     pub fn open(&self, name: &str) -> Result<ArrayInfo> {
-        ask!(self, Call::Array { name: name.into() }, Reply::Array(array) => array)
+        unpack!(self.call(Call::Array { name: name.into() })?, Reply::Array(array) => array)
     }
 
     /// Renames the array `from` and all those under it at once. There must be none at or under `to`.
@@ -147,7 +137,7 @@ impl Pool {
             let problem = format!("{:?} exists; choose another name than {to:?}", spec.name);
             return Err(Error::AlreadyExists(problem));
         }
-        self.change(CatalogChange::Rename { names, unwritten_since: None })
+        self.change(CatalogChange::Rename { names, replacing: Vec::new(), unchanged_since: None })
     }
 
     /// Changes the catalog. If the answer is lost, the error is [`Error::OutcomeUnknown`].
@@ -159,10 +149,8 @@ impl Pool {
     pub fn change_with_id(&self, change: CatalogChange) -> Result<TxnId> {
         let session = self.session()?;
         let (link, wait_limit) = (&session.link, WaitLimit::interruptible(Some(ANSWER_LIMIT)));
-        let ticket = match link.call(Call::Ticket, wait_limit)? {
-            Reply::Ticket(ticket) => ticket,
-            other => return Err(unexpected(&other)),
-        };
+        let ticket =
+            unpack!(link.call(Call::Ticket, wait_limit)?, Reply::Ticket(ticket) => ticket)?;
         let (_, answer) = link.ask(Call::Catalog { ticket, change });
         link.verdict(&answer, wait_limit).ok_or(Error::OutcomeUnknown(ticket))?.map(|_| ticket)
     }
@@ -170,34 +158,35 @@ impl Pool {
     /// The final word on a transaction. One that is still undecided is refused by asking, so only
     /// its own user or an operator may ask while it is open.
     pub fn outcome(&self, id: TxnId) -> Result<Outcome> {
-        ask!(self, Call::Outcome { id }, Reply::Outcome(outcome) => outcome)
+        unpack!(self.call(Call::Outcome { id })?, Reply::Outcome(outcome) => outcome)
     }
 
     /// The pool's health.
     pub fn status(&self) -> Result<PoolStatus> {
-        ask!(self, Call::Status, Reply::Status(status) => status)
+        unpack!(self.call(Call::Status)?, Reply::Status(status) => status)
     }
 
     /// What this user's job of that name has cost, or else the totals of the latest ones. An operator
     /// gets every user's.
     pub fn jobs(&self, name: Option<&str>) -> Result<Vec<saltpan_proto::job::JobRecord>> {
-        ask!(self, Call::Jobs { name: name.map(Into::into) }, Reply::Jobs(jobs) => jobs)
+        unpack!(self.call(Call::Jobs { name: name.map(Into::into) })?, Reply::Jobs(jobs) => jobs)
     }
 
     /// Starts draining a node. [`Self::status`] shows the progress.
     pub fn drain(&self, node: NodeId) -> Result<()> {
-        ask!(self, Call::Drain { node }, Reply::Done => ())
+        unpack!(self.call(Call::Drain { node })?, Reply::Done => ())
     }
 
     /// Puts a draining or drained node back in service.
     pub fn undrain(&self, node: NodeId) -> Result<()> {
-        ask!(self, Call::Undrain { node }, Reply::Done => ())
+        unpack!(self.call(Call::Undrain { node })?, Reply::Done => ())
     }
 
     /// This connection's figures: the node's, such as hits by tier, and from its views `faults`,
     /// `refaults` (of blocks evicted shortly before) and `stalled_us` (summed over threads).
     pub fn account(&self) -> Result<Counters> {
-        let mut counters = ask!(self, Call::Account, Reply::Account(counters) => counters)?;
+        let mut counters =
+            unpack!(self.call(Call::Account)?, Reply::Account(counters) => counters)?;
         self.session()?.stalls.add_to(&mut counters);
         Ok(counters)
     }
@@ -212,10 +201,8 @@ impl Pool {
         timeout: Option<Duration>,
     ) -> Result<Version> {
         let call = Call::WaitForChange { array, index, since, timeout_ms: milliseconds(timeout) };
-        match self.session()?.link.call(call, patience_for(timeout))? {
-            Reply::Version(version) => Ok(version),
-            other => Err(unexpected(&other)),
-        }
+        let reply = self.session()?.link.call(call, patience_for(timeout))?;
+        unpack!(reply, Reply::Version(version) => version)
     }
 
     /// Begins a transaction: takes all of its locks at once, and pins one version for all ranges.

@@ -73,7 +73,7 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
-        // A pager hangs up by itself, when it no longer maps anything that the node lent.
+        // A pager hangs up by itself, when it no longer maps any slot of the cache.
         if lock(&self.pager).is_none() {
             self.link.close();
         }

@@ -167,10 +167,7 @@ impl Greeted {
 
 /// The id of the transaction that a call has begun.
 pub(crate) fn begun(reply: Reply) -> Result<TxnId> {
-    match reply {
-        Reply::Begun { id, .. } => Ok(id),
-        other => Err(unexpected(&other)),
-    }
+    unpack!(reply, Reply::Begun { id, .. } => id)
 }
 
 fn connect(path: &Path) -> io::Result<PrivateFd> {
@@ -189,6 +186,17 @@ fn connect(path: &Path) -> io::Result<PrivateFd> {
     rustix::io::retry_on_intr(|| net::connect(socket.get()?, &address))?;
     Ok(socket)
 }
+
+/// Takes a reply apart, or fails if it is of another kind.
+macro_rules! unpack {
+    ($answer:expr, $kind:pat $(if $guard:expr)? => $value:expr) => {
+        match $answer {
+            $kind $(if $guard)? => Ok($value),
+            other => Err($crate::wire::unexpected(&other)),
+        }
+    };
+}
+pub(crate) use unpack;
 
 /// The error for an answer that does not go with its call.
 pub(crate) fn unexpected(reply: &Reply) -> Error {

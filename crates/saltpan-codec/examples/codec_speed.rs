@@ -1,4 +1,4 @@
-//! The ratio and speed of the codec on a file of raw float32. `python -m bench.compression` runs this.
+//! The ratio and speed of the codec on a file of raw float32.
 //!
 //! Usage: codec_speed FILE ROW_BYTES
 

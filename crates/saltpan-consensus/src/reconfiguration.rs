@@ -173,43 +173,43 @@ mod tests {
     }
 
     proptest! {
-           #[test]
-           fn hazard_2_voters_settle_on_the_most_domains_and_leave_draining_nodes(
-               nodes in prop::collection::vec((0..6u8, 0..6u8), 1..12),
-               voters in 1..=VOTERS,
-           ) {
-               let member = |&(domain, state): &(u8, u8)| Member {
-                   address: String::new(),
-                   domain: domain.to_string(),
-                   incarnation: Incarnation(1),
-    instance: 1,
-                   state: match state {
-                       0 => NodeState::Down,
-                       1 => NodeState::Draining,
-                       _ => NodeState::Up,
-                   },
-                   capacity_bytes: 0,
-               };
-               let members = (0..).map(NodeId).zip(nodes.iter().map(member)).collect();
-               let membership = Membership { members, ..Membership::default() };
-               let state = |node| membership.members[&node].state;
-               let all = || membership.members.keys().copied();
-               let mut voter_set = VoterSet { voters: all().take(voters).collect(), ..VoterSet::default() };
-               voter_set.addresses = voter_set.voters.iter().map(|&node| (node, String::new())).collect();
-               let up: BTreeSet<NodeId> = all().filter(|&node| state(node) == NodeState::Up).collect();
-               let down = voter_set.all_voters().filter(|&node| state(node) == NodeState::Down).count();
-               prop_assume!(voter_set.is_quorum(|node| state(node) != NodeState::Down) && up.len() > down);
+        #[test]
+        fn hazard_2_voters_settle_on_the_most_domains_and_leave_draining_nodes(
+            nodes in prop::collection::vec((0..6u8, 0..6u8), 1..12),
+            voters in 1..=VOTERS,
+        ) {
+            let member = |&(domain, state): &(u8, u8)| Member {
+                address: String::new(),
+                domain: domain.to_string(),
+                incarnation: Incarnation(1),
+                instance: 1,
+                state: match state {
+                    0 => NodeState::Down,
+                    1 => NodeState::Draining,
+                    _ => NodeState::Up,
+                },
+                capacity_bytes: 0,
+            };
+            let members = (0..).map(NodeId).zip(nodes.iter().map(member)).collect();
+            let membership = Membership { members, ..Membership::default() };
+            let state = |node| membership.members[&node].state;
+            let all = || membership.members.keys().copied();
+            let mut voter_set = VoterSet { voters: all().take(voters).collect(), ..VoterSet::default() };
+            voter_set.addresses = voter_set.voters.iter().map(|&node| (node, String::new())).collect();
+            let up: BTreeSet<NodeId> = all().filter(|&node| state(node) == NodeState::Up).collect();
+            let down = voter_set.all_voters().filter(|&node| state(node) == NodeState::Down).count();
+            prop_assume!(voter_set.is_quorum(|node| state(node) != NodeState::Down) && up.len() > down);
 
-               let leader = settle(&mut voter_set, &membership);
+            let leader = settle(&mut voter_set, &membership);
 
-               let domains = |nodes: &BTreeSet<NodeId>| {
-                   BTreeSet::from_iter(nodes.iter().map(|node| &membership.members[node].domain)).len()
-               };
-               let sound = &voter_set.voters & &up;
-               prop_assert_eq!(sound.len(), up.len().min(VOTERS));
-               prop_assert_eq!(domains(&sound), domains(&up).min(VOTERS));
-               prop_assert!(up.contains(&leader) && voter_set.learners().next().is_none());
-               prop_assert!(voter_set.all_voters().all(|node| state(node) != NodeState::Draining));
-           }
-       }
+            let domains = |nodes: &BTreeSet<NodeId>| {
+                BTreeSet::from_iter(nodes.iter().map(|node| &membership.members[node].domain)).len()
+            };
+            let sound = &voter_set.voters & &up;
+            prop_assert_eq!(sound.len(), up.len().min(VOTERS));
+            prop_assert_eq!(domains(&sound), domains(&up).min(VOTERS));
+            prop_assert!(up.contains(&leader) && voter_set.learners().next().is_none());
+            prop_assert!(voter_set.all_voters().all(|node| state(node) != NodeState::Draining));
+        }
+    }
 }

@@ -91,16 +91,7 @@ impl Bench {
             bench.apply(Command::Ready { node, incarnation: bench.incarnation(node) });
         }
         for (fresh_id, shape) in [(FIELD, vec![RANKS * SLAB_BYTES]), (GRID, vec![4096, 1 << 20])] {
-            let (name, dtype, attrs) = (fresh_id.to_string(), "u1".into(), "{}".into());
-            let spec = ArraySpec {
-                name,
-                shape,
-                dtype,
-                item_bytes: 1,
-                scratch: false,
-                attrs,
-                fill: Default::default(),
-            };
+            let spec = ArraySpec::of_bytes(&fresh_id.to_string(), &shape);
             let (txn, change) = (bench.txn(), CatalogChange::Create { spec, mode: 0o600 });
             bench.apply(Command::Catalog { txn, user: operator(), change, fresh_id });
         }

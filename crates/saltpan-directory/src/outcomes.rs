@@ -1,6 +1,7 @@
 //! What became of each transaction, kept as runs of each incarnation's sequence numbers.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use rangemap::RangeInclusiveSet;
 use roaring::RoaringTreemap;
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 const REMEMBER_S: u64 = 48 * 3600;
 /// Repeats come within seconds, so full answers are kept only for each incarnation's latest decisions,
 const MAX_ANSWERS: usize = 2048;
+const ANSWERS_PER_CHUNK: usize = 32;
 const MAX_ANSWER_BYTES: usize = 256 << 10;
 /// and only this long after its end.
 const ANSWERS_AFTER_END_S: u64 = 600;
@@ -59,9 +61,12 @@ struct OutcomeLog {
     marked: RangeInclusiveSet<u64>,
     marked_s: u64,
     ended_s: Option<u64>,
-    answers: VecDeque<(u64, Result<Committed>)>,
+    /// In chunks, which a frozen copy shares.
+    answers: VecDeque<Arc<Vec<Answered>>>,
     answer_bytes: usize,
 }
+
+type Answered = (u64, Result<Committed>);
 
 /// What an answer takes besides its place in the queue.
 fn weight(answer: &Result<Committed>) -> usize {
@@ -109,7 +114,7 @@ impl Outcomes {
 
     /// What a transaction was told when it was decided, if that was recent.
     pub fn answer(&self, txn: TxnId) -> Option<Result<Committed>> {
-        let mut answers = self.log(txn)?.answers.iter().rev();
+        let mut answers = self.log(txn)?.answers.iter().flat_map(|chunk| chunk.iter()).rev();
         answers.find(|(sequence, _)| *sequence == txn.sequence).map(|(_, answer)| answer.clone())
     }
 
@@ -124,12 +129,20 @@ impl Outcomes {
             log.refused.insert(txn.sequence);
         }
         log.answer_bytes += weight(&answer);
-        while (log.answers.len() == MAX_ANSWERS || log.answer_bytes > MAX_ANSWER_BYTES)
-            && let Some((_, oldest)) = log.answers.pop_front()
+        while (log.answers.len() > MAX_ANSWERS / ANSWERS_PER_CHUNK + 1
+            || log.answer_bytes > MAX_ANSWER_BYTES)
+            && let Some(oldest) = log.answers.pop_front()
         {
-            log.answer_bytes -= weight(&oldest);
+            log.answer_bytes -= oldest.iter().map(|(_, answer)| weight(answer)).sum::<usize>();
         }
-        log.answers.push_back((txn.sequence, answer));
+        // A heavy answer ends its chunk, so that it takes few others with it when it goes.
+        let is_light = |(_, answer): &Answered| weight(answer) < MAX_ANSWER_BYTES / 256;
+        match log.answers.back_mut() {
+            Some(last) if last.len() < ANSWERS_PER_CHUNK && last.last().is_some_and(is_light) => {
+                Arc::make_mut(last).push((txn.sequence, answer));
+            }
+            _ => log.answers.push_back(vec![(txn.sequence, answer)].into()),
+        }
     }
 
     /// Notes that a decided transaction needs none of the shards that it did not publish.

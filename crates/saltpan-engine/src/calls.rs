@@ -33,6 +33,17 @@ pub(crate) fn unexpected(answer: impl std::fmt::Debug) -> Error {
     Error::Unavailable(format!("unexpected answer from the pool: {:.80}", format!("{answer:?}")))
 }
 
+/// Takes an answer apart, or fails if it is of another kind.
+macro_rules! unpack {
+    ($answer:expr, $kind:pat $(if $guard:expr)? => $value:expr) => {
+        match $answer {
+            $kind $(if $guard)? => Ok($value),
+            other => Err($crate::calls::unexpected(other)),
+        }
+    };
+}
+pub(crate) use unpack;
+
 /// Why bytes that a transaction had pinned cannot be read.
 pub(crate) const COLLECTED: &str =
     "its version is gone, because this node was out of touch with the pool for too long";

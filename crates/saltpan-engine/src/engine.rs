@@ -18,7 +18,7 @@ use saltpan_proto::{
 use saltpan_runtime::{Counter, Host, Network, Service};
 use tokio::time::{Instant, timeout};
 
-use crate::calls::{Backoff, unexpected};
+use crate::calls::{Backoff, unexpected, unpack};
 use crate::maintenance::flatten;
 use crate::membership::{Issued, Job, keep_lease};
 use crate::node::{DIRECTORY_TIMEOUT, Node};
@@ -183,29 +183,20 @@ impl Engine {
     /// The array of this name, now.
     pub async fn array(&self, name: &str) -> Result<ArrayInfo> {
         check_name(name)?;
-        match self.0.ask(Query::Array { name: name.into() }).await? {
-            Answer::Array(array) => Ok(array),
-            other => Err(unexpected(other)),
-        }
+        unpack!(self.0.ask(Query::Array { name: name.into() }).await?, Answer::Array(it) => it)
     }
 
     /// A page of arrays, now.
     pub async fn arrays(&self, listing: ArrayListing) -> Result<Page<ArrayInfo>> {
         let names = [&listing.snapshot, &listing.after].into_iter().flatten();
         names.chain([&listing.prefix]).try_for_each(|name| check_name_length(name))?;
-        match self.0.ask(Query::Arrays(listing)).await? {
-            Answer::Arrays(arrays) => Ok(arrays),
-            other => Err(unexpected(other)),
-        }
+        unpack!(self.0.ask(Query::Arrays(listing)).await?, Answer::Arrays(arrays) => arrays)
     }
 
     /// A page of the named snapshots, from after this name.
     pub async fn snapshots(&self, after: Option<String>) -> Result<Page<SnapshotSummary>> {
         after.as_deref().map_or(Ok(()), check_name_length)?;
-        match self.0.ask(Query::Snapshots { after }).await? {
-            Answer::Snapshots(snapshots) => Ok(snapshots),
-            other => Err(unexpected(other)),
-        }
+        unpack!(self.0.ask(Query::Snapshots { after }).await?, Answer::Snapshots(it) => it)
     }
 
     /// The final word on a transaction. Asking refuses one that is still undecided. A read-only
@@ -217,10 +208,7 @@ impl Engine {
         if !user.operator {
             self.check_may_refuse(user, txn).await?;
         }
-        match self.0.submit(Command::Refuse { txn }).await? {
-            Applied::Outcome(outcome) => Ok(outcome),
-            other => Err(unexpected(other)),
-        }
+        unpack!(self.0.submit(Command::Refuse { txn }).await?, Applied::Outcome(outcome) => outcome)
     }
 
     /// Ids can be guessed, and only a transaction's own node knows whose it is. Silence proves

@@ -79,8 +79,6 @@ pub(crate) struct Node {
     pub damage_found: Notify,
     /// Extents being filled or sent.
     pub outbox: Outbox,
-    /// When a writer last waited for a full holder that did not get room.
-    pub waited_in_vain_at: Mutex<Option<Duration>>,
     /// Bytes on their way here.
     pub fetching: ByteSemaphore,
     /// What is fetched for plans that are put together from many parts.
@@ -127,8 +125,7 @@ impl Node {
             written_by: Mutex::default(),
             refusals: Refusals::default(),
             damage_found: Notify::new(),
-            waited_in_vain_at: Mutex::default(),
-            outbox: Outbox::new(config.outbox_bytes()),
+            outbox: Outbox::new(config.outbox_bytes(), config.extent_bytes(config.data_shards)),
             staging: ByteSemaphore::new(3 * config.transfer_bytes()),
             fetching: ByteSemaphore::new(3 * config.transfer_bytes()),
             assembling: Shares::new(2 * config.transfer_bytes()),

@@ -12,10 +12,11 @@ use crate::calls::SMALL_BYTES;
 
 /// Small extents take next to no memory, but each takes a place in the queues of three disks.
 const SMALL_PLACINGS_PER_PAYER: u64 = 64;
-/// An end call waits for what is in flight. So on a slow network that is kept to about this long,
-const DRAIN_WITHIN: Duration = Duration::from_secs(1);
-/// but not to fewer extents than this.
-const MIN_WINDOW: usize = 3;
+/// An end call waits for what is in flight, and the slowest of a storm for three times the average. So
+/// on a slow network that is kept to about this long,
+const DRAIN_WITHIN: Duration = Duration::from_millis(300);
+/// but not to less than this many full extents.
+const MIN_WINDOW_EXTENTS: u64 = 2;
 
 pub(crate) struct Outbox {
     room: ByteSemaphore,
@@ -28,54 +29,70 @@ pub(crate) struct Outbox {
     pace: watch::Sender<Pace>,
 }
 
-/// In large extents.
+/// The congestion window of large extents.
 struct Pace {
-    in_flight: usize,
-    window: usize,
+    /// When each was sent, and its size; the oldest first.
+    in_flight: Vec<(Instant, u64)>,
+    window_bytes: u64,
+    least_bytes: u64,
+}
+
+impl Pace {
+    fn in_flight_bytes(&self) -> u64 {
+        self.in_flight.iter().map(|&(_, bytes)| bytes).sum()
+    }
 }
 
 /// An extent on its way to its holders.
 pub(crate) enum Placing<'a> {
     Small { _turn: Option<Reservation> },
-    Large { outbox: &'a Outbox, started: Instant, in_flight: usize },
+    Large { outbox: &'a Outbox, sent: (Instant, u64), in_flight_bytes: u64 },
 }
 
 impl Drop for Placing<'_> {
     fn drop(&mut self) {
-        let Self::Large { outbox, started, in_flight } = *self else { return };
+        let Self::Large { outbox, sent, in_flight_bytes } = *self else { return };
         outbox.pace.send_modify(|pace| {
-            // By Little's law, this many would have taken the time that is allowed.
-            let ratio = DRAIN_WITHIN.div_duration_f64(started.elapsed());
-            let fitting = (in_flight.max(pace.in_flight) as f64 * ratio) as usize;
+            // By Little's law, this much would have taken the time that is allowed. The oldest counts,
+            // or those that land quickly would make room for more to queue behind a slow holder.
+            let ratio = DRAIN_WITHIN.div_duration_f64(pace.in_flight[0].0.elapsed());
+            let fitting = (in_flight_bytes.max(pace.in_flight_bytes()) as f64 * ratio) as u64;
             // It grows slowly, because the first of a burst are quicker than the rest will be.
-            pace.window = fitting.clamp(MIN_WINDOW, pace.window + 1);
-            pace.in_flight -= 1;
+            pace.window_bytes = fitting.clamp(pace.least_bytes, pace.window_bytes + sent.1);
+            pace.in_flight.remove(pace.in_flight.partition_point(|&other| other < sent));
         });
     }
 }
 
 impl Outbox {
-    pub fn new(bytes: u64) -> Self {
+    pub fn new(bytes: u64, extent_bytes: u64) -> Self {
+        let least_bytes = MIN_WINDOW_EXTENTS * extent_bytes;
+        let pace = Pace { in_flight: Vec::new(), window_bytes: least_bytes, least_bytes };
         let small_placings = Shares::new(SMALL_PLACINGS_PER_PAYER);
         Self {
             room: ByteSemaphore::new(bytes),
             small_room: ByteSemaphore::new(bytes / 32),
             waiting: Shares::new(1),
             small_placings,
-            pace: watch::Sender::new(Pace { in_flight: 0, window: MIN_WINDOW }),
+            pace: watch::Sender::new(pace),
         }
     }
 
     pub async fn reserve(&self, payer: Payer, bytes: u64) -> Reservation {
         let is_small = bytes <= SMALL_BYTES + SMALL_BYTES / 3;
-        if is_small && let Some(room) = self.small_room.try_reserve(bytes) {
-            return room;
+        let in_turn = async {
+            let _first = self.waiting.take(payer, 1).await;
+            if !is_small {
+                let has_room = |pace: &Pace| pace.in_flight_bytes() < pace.window_bytes;
+                let _ = self.pace.subscribe().wait_for(has_room).await;
+            }
+            self.room.reserve(bytes).await
+        };
+        tokio::select! {
+            biased;
+            room = self.small_room.reserve(bytes), if is_small => room,
+            room = in_turn => room,
         }
-        let _first = self.waiting.take(payer, 1).await;
-        if !is_small {
-            let _ = self.pace.subscribe().wait_for(|pace| pace.in_flight < pace.window).await;
-        }
-        self.room.reserve(bytes).await
     }
 
     /// Waits until an extent of this size may go to its holders. Keep the result until it is there.
@@ -83,12 +100,12 @@ impl Outbox {
         if bytes <= SMALL_BYTES {
             return Placing::Small { _turn: self.small_placings.take(payer, 1).await };
         }
-        self.pace.send_modify(|pace| pace.in_flight += 1);
-        Placing::Large {
-            outbox: self,
-            started: Instant::now(),
-            in_flight: self.pace.borrow().in_flight,
-        }
+        let sent = (Instant::now(), bytes);
+        self.pace.send_modify(|pace| {
+            pace.in_flight.push(sent);
+            pace.in_flight.sort();
+        });
+        Placing::Large { outbox: self, sent, in_flight_bytes: self.pace.borrow().in_flight_bytes() }
     }
 
     /// Whether anyone is waiting.
@@ -104,8 +121,10 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
     use std::sync::Arc;
 
+    use futures::poll;
     use tokio::time::sleep;
 
     use super::*;
@@ -114,7 +133,7 @@ mod tests {
     #[allow(clippy::disallowed_methods, reason = "it is not simulated")]
     async fn last_wait(each: Duration) -> Duration {
         let (outbox, link) =
-            (Arc::new(Outbox::new(20 << 20)), Arc::new(tokio::sync::Mutex::new(())));
+            (Arc::new(Outbox::new(20 << 20, 1 << 20)), Arc::new(tokio::sync::Mutex::new(())));
         let mut last = None;
         for _ in 0..100 {
             let room = outbox.reserve(Payer::Operator, 1 << 20).await;
@@ -132,9 +151,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_fast_link_gets_the_whole_outbox_and_a_slow_one_a_second_of_it() {
+    async fn a_small_write_takes_small_room_that_comes_free_while_a_large_one_waits() {
+        let (outbox, payer) = (Outbox::new(32 << 12, 1 << 20), Payer::Operator);
+        let (_all, small) =
+            (outbox.reserve(payer, 1 << 20).await, outbox.reserve(payer, 4096).await);
+        let mut large = pin!(outbox.reserve(payer, 1 << 20));
+        let mut next = pin!(outbox.reserve(payer, 4096));
+        assert!(poll!(&mut large).is_pending() && poll!(&mut next).is_pending());
+        drop(small);
+        assert!(poll!(&mut next).is_ready());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_fast_link_gets_the_whole_outbox_and_a_slow_one_a_part_of_it() {
         assert_eq!(last_wait(Duration::from_millis(10)).await.as_millis(), 200);
-        let slow = last_wait(Duration::from_millis(200)).await;
-        assert!((600..1500).contains(&slow.as_millis()), "{slow:?}");
+        let slow = last_wait(Duration::from_millis(60)).await;
+        assert!((180..450).contains(&slow.as_millis()), "{slow:?}");
     }
 }

@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::rate_limit::RateLimiter;
+use crate::session::ending::Endings;
 use crate::threads::{ThreadShare, Threads};
 
 const MIB: u64 = 1 << 20;
@@ -66,6 +67,7 @@ impl Admission {
                 reading: tokio::sync::Mutex::default(),
                 threads: self.threads.share_of(user.uid),
                 rate_limit: RateLimiter::new(room_bytes / 4),
+                endings: Endings::new(),
                 lookups: permits(128 * MIB, 2, 32),
                 heap_claims: permits(128 * MIB, 4, 32),
                 loads: permits(8 * MIB, 32, 1024),
@@ -88,6 +90,7 @@ pub(crate) struct UserShare {
     reading: tokio::sync::Mutex<()>,
     pub threads: ThreadShare,
     pub rate_limit: RateLimiter,
+    pub endings: Endings,
     /// For calls whose answers may be large, and cannot be charged until they have come.
     pub lookups: Semaphore,
     /// Claims are decided one at a time, so one user may queue only a few.

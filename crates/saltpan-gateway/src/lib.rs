@@ -27,6 +27,7 @@ use std::time::Duration;
 use saltpan_engine::Engine;
 use saltpan_runtime::Disk;
 use tokio::net::UnixListener;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 pub use crate::config::GatewayConfig;
@@ -34,6 +35,8 @@ use crate::gateway::Gateway;
 
 /// How long to wait when a connection cannot be accepted, as for want of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// Bounds the connections that count against no user: those just accepted, or being turned away.
+const UNCHARGED_CONNECTIONS: usize = 256;
 
 /// Serves programs until the future is dropped, which ends every session. Fails only at the start.
 pub async fn serve(
@@ -44,12 +47,14 @@ pub async fn serve(
 ) -> io::Result<()> {
     let gateway = Arc::new(Gateway::start(engine, cache_disk, config).await?);
     let mut sessions = JoinSet::new();
+    let uncharged = Arc::new(Semaphore::new(UNCHARGED_CONNECTIONS));
     loop {
+        let permit = uncharged.clone().acquire_owned().await.map_err(io::Error::other)?;
         tokio::select! {
             biased;
             Some(_) = sessions.join_next() => {}
             accepted = listener.accept() => match accepted {
-                Ok((socket, _)) => drop(sessions.spawn(session::run(gateway.clone(), socket))),
+                Ok((socket, _)) => drop(sessions.spawn(session::run(gateway.clone(), socket, permit))),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a program's connection");
                     tokio::time::sleep(ACCEPT_PAUSE).await;

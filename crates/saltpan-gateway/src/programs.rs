@@ -62,6 +62,7 @@ struct Register {
     room_slots: u32,
     /// The room while anyone but an operator is connected.
     untrusted_room_slots: u32,
+    has_had_outsider: bool,
 }
 
 impl Programs {
@@ -78,6 +79,7 @@ impl Programs {
         let mut register = self.register.lock();
         let number = register.next_number;
         register.next_number += 1;
+        register.has_had_outsider |= !program.is_operator && !program.in_cgroup;
         let (sender, mut allowance) = watch::channel(Allowance::default());
         register.programs_by_number.insert(
             number,
@@ -86,6 +88,11 @@ impl Programs {
         register.share_out();
         allowance.mark_unchanged();
         Attachment { programs: self.clone(), number, allowance }
+    }
+
+    /// Whether a user has ever connected who is neither trusted nor under the node's own cap.
+    pub fn has_had_outsider(&self) -> bool {
+        self.register.lock().has_had_outsider
     }
 
     /// What programs hold of their allowances in their own memory, where that is measured. None is

@@ -60,8 +60,8 @@ pub fn range(txn: Handle, range: u64) -> RangeRef {
     RangeRef { txn, range: range as u32 }
 }
 
-pub fn borrow(range: RangeRef, block: u64, ahead: bool) -> Call {
-    Call::Borrow { range, block, ahead }
+pub fn pin(range: RangeRef, block: u64, ahead: bool) -> Call {
+    Call::Pin { range, block, ahead }
 }
 
 pub fn load(range: RangeRef, packed: Range<u64>, slot: u32) -> Call {
@@ -106,15 +106,7 @@ pub fn want(least: u64, flowing: u64, most: u64) -> ToNode {
 
 /// An array of bytes.
 pub fn spec(name: &str, shape: &[u64]) -> ArraySpec {
-    ArraySpec {
-        name: name.into(),
-        shape: shape.into(),
-        dtype: "|u1".into(),
-        item_bytes: 1,
-        scratch: false,
-        attrs: "{}".into(),
-        fill: Default::default(),
-    }
+    ArraySpec::of_bytes(name, shape)
 }
 
 pub fn create(spec: ArraySpec) -> CatalogChange {

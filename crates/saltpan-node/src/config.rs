@@ -57,7 +57,7 @@ pub struct Config {
     pub cgroup: Option<PathBuf>,
     /// The `host:port` at which to serve Prometheus metrics.
     pub metrics: Option<String>,
-    /// Threads that move and code data. By default one for each 64 MiB, from 2 to 16.
+    /// Threads that move and code data. By default one for each 64 MiB, from 2 to 64, and no more than the cores.
     pub data_threads: Option<NonZeroUsize>,
     /// How its writers protect their extents: `auto`, `local`, `striped` or `copies`.
     pub layout: Option<LayoutPolicy>,

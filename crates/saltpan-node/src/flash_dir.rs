@@ -18,10 +18,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::wear;
 
-const FORMAT: &str = "saltpan format 3";
+const FORMAT: &str = "saltpan format 4";
 /// Each with what wrote it.
-const OLD_FORMATS: [(&str, &str); 2] =
-    [("saltpan format 1", "saltpan 0.1"), ("saltpan format 2", "a development version of 0.2")];
+const OLD_FORMATS: [(&str, &str); 3] = [
+    ("saltpan format 1", "saltpan 0.1"),
+    ("saltpan format 2", "a development version of 0.2"),
+    ("saltpan format 3", "a development version of 0.2"),
+];
 const IDENTITY: &str = "identity";
 /// The subdirectory with the node's replica of the range directory.
 pub const REPLICA: &str = "directory";

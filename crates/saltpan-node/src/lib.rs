@@ -1,5 +1,6 @@
 //! The daemon: reads a node's [`Config`], claims its directory and sockets, and assembles its parts.
 
+mod allocator;
 mod config;
 mod daemon;
 mod flash_dir;

@@ -11,25 +11,13 @@ use saltpan_runtime::Metrics;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// The rate is that of this many looks.
 const WINDOW: usize = 30;
-/// For repair, and for drains: what is done, what is left, what is done each second, and how long
-/// ago the last of it was.
-const NAMES: [[&str; 4]; 2] = [
-    [
-        "progress_repair_done_bytes",
-        "progress_repair_left_bytes",
-        "progress_repair_bytes_per_second",
-        "progress_repair_idle_seconds",
-    ],
-    [
-        "progress_drain_done_bytes",
-        "progress_drain_left_bytes",
-        "progress_drain_bytes_per_second",
-        "progress_drain_idle_seconds",
-    ],
-];
+/// The ends of the metrics' names, after `progress_repair_` and `progress_drain_`: what is done, what
+/// is left, what is done each second, and how long ago the last of it was.
+const NAMES: [&str; 4] = ["done_bytes", "left_bytes", "bytes_per_second", "idle_seconds"];
 
 pub async fn watch(control: Control, metrics: Metrics) {
-    let mut watched = NAMES.map(|names| (Progress::default(), names.map(|it| metrics.counter(it))));
+    let counters = |work| NAMES.map(|it| metrics.counter(format!("progress_{work}_{it}").leak()));
+    let mut watched = ["repair", "drain"].map(|work| (Progress::default(), counters(work)));
     let started = Instant::now();
     loop {
         let left = if control.role().leader { bytes_left(&control).await } else { Some([0; 2]) };

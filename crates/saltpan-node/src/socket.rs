@@ -75,10 +75,20 @@ pub fn bind(path: &Path) -> Result<(UnixListener, SocketClaim)> {
             Path::new(&format!("/proc/self/fd/{}", dir.as_raw_fd())).join(name),
         )?;
         listener.set_nonblocking(true)?;
+        refuse_descriptors(&listener);
         fs::set_permissions(path, Permissions::from_mode(0o666))?;
         Ok((listener, SocketClaim { path: path.to_owned(), _lock: lock }))
     };
     bind().with_context(|| format!("cannot serve the socket {}", path.display()))
+}
+
+/// No program needs to send one, and closing one can block for ever. Kernels before 6.16 cannot refuse.
+fn refuse_descriptors(listener: &UnixListener) {
+    const SO_PASSRIGHTS: libc::c_int = 83;
+    let off: libc::c_int = 0;
+    let (value, len) = ((&raw const off).cast(), size_of_val(&off) as libc::socklen_t);
+    // SAFETY: the option is one int, which outlives the call.
+    unsafe { libc::setsockopt(listener.as_raw_fd(), libc::SOL_SOCKET, SO_PASSRIGHTS, value, len) };
 }
 
 /// The file is made anew and locked before others can open it. Any user could otherwise hold a read

@@ -5,12 +5,16 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use saltpan_runtime::Metrics;
 
+use crate::allocator;
+
 const WATCH_EVERY: Duration = Duration::from_millis(200);
 const LEAST_TRIMMED_BYTES: u64 = 4 << 20;
+/// A smaller directory fits in the processor's caches.
+const LEAST_PACKED_BYTES: u64 = 4 << 20;
 
 /// Publishes the processor time used, and gives back the memory that the directory no longer needs.
 /// Run it on the directory's thread.
-pub async fn watch(metrics: Metrics) {
+pub async fn watch(metrics: Metrics, is_large_node: bool) {
     let clocks = [
         (metrics.counter("cpu_us"), ClockId::ProcessCPUTime),
         (metrics.counter("directory_cpu_us"), ClockId::ThreadCPUTime),
@@ -22,13 +26,11 @@ pub async fn watch(metrics: Metrics) {
             counter.set(used.as_micros() as u64);
         }
         let bytes = directory.get();
+        allocator::set_packing(is_large_node && bytes > LEAST_PACKED_BYTES);
         peak_bytes = bytes.max(peak_bytes);
         if peak_bytes - bytes > LEAST_TRIMMED_BYTES.max(peak_bytes / 4) {
             peak_bytes = bytes;
-            // The directory is made of small blocks, whose pages glibc keeps unless it is asked.
-            #[cfg(target_env = "gnu")]
-            // SAFETY: it only releases pages on which nothing is allocated.
-            tokio::task::spawn_blocking(|| unsafe { libc::malloc_trim(0) });
+            allocator::trim();
         }
         tokio::time::sleep(WATCH_EVERY).await;
     }

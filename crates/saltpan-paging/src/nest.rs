@@ -22,7 +22,7 @@ struct Level {
 }
 
 /// The levels are in order of stride. The first is the columns, whose stride is one byte.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Default)]
 pub(crate) struct Nest(Vec<Level>);
 
 /// The level along which a nest grows, and in which direction.

@@ -5,16 +5,15 @@ use std::ops::Range;
 use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 
 use crate::budget::{Budget, Room, Want};
+use crate::credit::Credit;
+use crate::forecast::Forecast;
 use crate::nest::Heading;
 use crate::predictor::Predictor;
-use crate::residency::{BatchId, Runs, State};
+use crate::residency::{Batch, BatchId, Runs, State};
 use crate::stream::{Reach, Stream};
-use crate::view::{Diagnosis, RESIDENT_BLOCKS, Refault, View, ViewId, ViewInfo};
-use crate::views::{Action, Views};
-use crate::waste::Waste;
+use crate::view::{Diagnosis, RESIDENT_BLOCKS, View, ViewId, ViewInfo};
+use crate::views::{Action, Ground, Views};
 
-/// A window may be this large however short memory is, or no stream could start.
-const LEAST_WINDOW_BYTES: u64 = 16 * PAGE_BYTES;
 /// A guess that the program has not reached after this many faults was wrong.
 const GUESS_TICKS: u64 = 128;
 
@@ -38,7 +37,6 @@ pub struct Policy {
     room: Room,
     views: Views,
     predictor: Predictor,
-    waste: Waste,
     /// Counts faults, and the last at which a batch had to make room.
     now: u64,
     full_at: Option<u64>,
@@ -49,8 +47,9 @@ pub struct Policy {
 impl Policy {
     /// For a connection with no views yet.
     pub fn new(budget: Budget, room: Room) -> Self {
-        let (views, predictor, waste, now, full_at, last_sweep_bytes) = Default::default();
-        Self { budget, room, views, predictor, waste, now, full_at, last_sweep_bytes }
+        let views = Views::new(Credit::new(budget.keep_bytes));
+        let (predictor, now, full_at, last_sweep_bytes) = Default::default();
+        Self { budget, room, views, predictor, now, full_at, last_sweep_bytes }
     }
 
     /// Takes in a new view.
@@ -62,7 +61,12 @@ impl Policy {
             .remember_extent(1, if is_swept { view.bytes() as i64 } else { self.last_sweep_bytes });
         let start = view.info.offsets.start;
         let first_block = is_swept.then(|| view.around(&(start..start + 1), BLOCK_BYTES));
-        self.views.fetch(id, first_block.into_iter().collect(), State::Guess(self.now), false);
+        self.views.fetch(
+            id,
+            first_block.into_iter().collect(),
+            State::Guess(self.now),
+            Ground::Demand,
+        );
     }
 
     /// Takes in that a view's transaction has ended. It keeps nothing unless it is used again, apart
@@ -93,6 +97,11 @@ impl Policy {
         self.views.get(id).expect_reuse();
     }
 
+    /// Takes in where the program says that it will go next in a view.
+    pub fn handle_forecast(&mut self, id: ViewId, forecast: Forecast) {
+        self.views.get(id).forecast = forecast;
+    }
+
     /// Forgets a batch that could not be fetched, or has been lost.
     pub fn handle_failure(&mut self, id: ViewId, batch: BatchId) {
         self.views.get(id).held.remove(batch);
@@ -113,26 +122,41 @@ impl Policy {
 
     /// Gives the program some bytes, and guesses nothing from that.
     pub fn handle_demand(&mut self, id: ViewId, bytes: &Range<u64>) {
-        let given = self.views.give(id, vec![self.views.all[&id].around(bytes, PAGE_BYTES)], false);
+        let pages = self.views.all[&id].around(bytes, PAGE_BYTES);
+        let given = self.views.give(id, vec![pages.clone()], Ground::Demand);
         self.views.pass(id, given);
+        for (run, batch) in self.batches_in(id, pages).collect::<Vec<_>>() {
+            if let Some(probe_bytes) = self.views.get(id).held.take_probe(batch) {
+                self.earn(id, run, probe_bytes);
+                self.views.actions.push_back(Action::Show(id, batch));
+            }
+        }
     }
 
     /// Gives the program some bytes, and what it is likely to need next.
     pub fn handle_access(&mut self, id: ViewId, access: &Access) {
         let (view, offset) = (self.views.get(id), access.bytes.start);
         if view.held.is_given(offset) {
-            return;
+            return self.handle_demand(id, &access.bytes);
         }
         self.now += 1;
-        let refault = view.handle_miss(offset);
+        view.handle_miss(offset);
+        let announced = view.forecast.advance(offset, self.room.bytes / 4, &view.info.offsets);
+        if !announced.is_empty() {
+            view.keep_pieces(self.room.bytes / 4);
+            let given = self.give(id, offset, announced, Ground::Demand);
+            return self.views.pass(id, given);
+        }
         let is_mapped = |offset| view.held.is_given(offset);
         let continued = self.predictor.take_continued(
             (id, access.thread, offset),
             &mut view.strides,
             is_mapped,
         );
-        let advanced = continued.and_then(|(stream, to)| self.advance(stream, to, access, refault));
-        let stream = advanced.or_else(|| self.start(id, access, refault));
+        let pages = view.around(&access.bytes, PAGE_BYTES);
+        self.earn(id, pages.clone(), pages.end - pages.start);
+        let advanced = continued.and_then(|(stream, to)| self.advance(stream, to, access));
+        let stream = advanced.or_else(|| self.start(id, access));
         self.handle_demand(id, &access.bytes);
         for (view, left) in self.predictor.put(stream, self.now) {
             self.views.pass(view, left);
@@ -140,68 +164,79 @@ impl Policy {
     }
 
     /// Serves a fault that continues no stream, and returns the stream that it may be the start of.
-    fn start(&mut self, id: ViewId, access: &Access, refault: Option<Refault>) -> Option<Stream> {
-        let (view, offset) = (self.views.get(id), access.bytes.start);
-        let passed = self.predictor.passed(id, offset);
+    fn start(&mut self, id: ViewId, access: &Access) -> Option<Stream> {
+        let offset = access.bytes.start;
+        let (is_lost, has_credit) = (self.is_lost(id, offset), self.views.credit.bytes() > 0);
+        let (view, passed) = (self.views.get(id), self.predictor.passed(id, offset));
         passed.inspect(|stream| view.note_lap(&stream.nest, offset, self.room.bytes));
         // A part of a window was never given if the node declined it, or another stream guessed it.
         let window = passed
-            .filter(|_| refault.is_none())
+            .filter(|_| has_credit && view.refault_at(offset).is_none())
             .and_then(|it| it.window_at(offset, &view.info.offsets));
         let is_new = window.is_none() && !view.info.hints.random;
-        let runs =
-            window.unwrap_or_else(|| vec![view.handle_stray(&access.bytes, access.is_remote)]);
+        let (runs, ground) = match window {
+            Some(runs) => (runs, Ground::Probed),
+            None => {
+                (vec![view.handle_stray(&access.bytes, access.is_remote, is_lost)], Ground::Demand)
+            }
+        };
         let is_sweep = runs.first().is_some_and(|run| run.end - run.start > PAGE_BYTES);
-        let given = self.give(id, runs, refault);
+        let given = self.give(id, offset, runs, ground);
         self.views.pass(id, given);
         is_new.then(|| Stream::new(id, access.thread, &access.bytes, is_sweep))
     }
 
     /// Grows a stream's nest by the window of a fault, and reads ahead of that. Ends the stream if
-    /// the least that it can grow by is too much: its loops are smaller than its nest.
-    fn advance(
-        &mut self,
-        mut stream: Stream,
-        heading: Heading,
-        access: &Access,
-        refault: Option<Refault>,
-    ) -> Option<Stream> {
+    /// it is wrong, or the least that it can grow by is too much: its loops are smaller than its nest.
+    fn advance(&mut self, mut stream: Stream, heading: Heading, access: &Access) -> Option<Stream> {
         let (id, level, offset) = (stream.view, heading.level, access.bytes.start);
+        // The thread has left its window. If it has not used most of that, the nest is not its loops'.
+        let unused = self.probes_in(id, &stream.current);
+        let is_wrong = unused > (stream.probes / 2).max(1);
         self.views.pass(id, std::mem::take(&mut stream.current));
+        let (credit_bytes, is_lost) = (self.views.credit.bytes(), self.is_lost(id, offset));
+        // A long sweep uses all of a block, so it may have one in the place of a page.
+        let is_sweep = stream.nest.largest_stride() == 1;
+        let block = self.views.all[&id].around(&access.bytes, BLOCK_BYTES);
+        let takes_block = is_sweep
+            && offset.abs_diff(stream.origin) >= BLOCK_BYTES / 2
+            && self.batches_in(id, block).next().is_none();
         // A thread needs its window of each view, and some of the one before.
         let (threads, streams) = self.predictor.threads_and_views(&stream, self.now);
-        let most_bytes =
-            (self.waste.scale(self.room.bytes * 2 / 5) / streams).max(LEAST_WINDOW_BYTES);
+        let most_bytes = ((self.room.bytes * 2 / 5).min(credit_bytes / 2) / streams)
+            .max(if takes_block { BLOCK_BYTES } else { PAGE_BYTES });
         let (index_bytes, stride) = (stream.nest.bytes_per_index(level), stream.nest.stride(level));
-        // All the rows of a walk need their next pages, however little else is left.
-        let most_of_rows =
-            if level == 0 { self.waste.scale(self.room.bytes * 3 / 4) / threads } else { 0 };
-        if index_bytes * stream.nest.least_growth(level) as u64 > most_bytes.max(most_of_rows)
+        // The least step, such as the next page of every row, may take more than that.
+        let most_of_least = (self.room.bytes * 3 / 4 / threads).min(credit_bytes).max(most_bytes);
+        if index_bytes * stream.nest.least_growth(level) as u64 > most_of_least
             || (level == 0 && index_bytes * PAGE_BYTES > self.room.bytes)
+            || is_wrong
+            || (is_lost && credit_bytes == 0 && !takes_block)
         {
             self.views.get(id).note_lap(&stream.nest, offset, self.room.bytes);
             return None;
         }
         // Guesses may take a quarter of the room, or whatever views have no use for.
         let kept_bytes = self.views.sum(|view| view.keep_bytes() + view.held.current_bytes);
-        let share_bytes =
-            self.waste.scale(self.room.bytes.saturating_sub(kept_bytes).max(self.room.bytes / 4));
+        let spare_bytes = self.room.bytes.saturating_sub(kept_bytes).max(self.room.bytes / 4);
+        let share_bytes = spare_bytes.min(credit_bytes / 2);
         let (window_bytes, ahead_bytes) = self.wanted_bytes(&stream, level, access.is_remote);
-        let (view, is_believed) = (&self.views.all[&id], self.waste.is_low());
+        let view = &self.views.all[&id];
         let reach = Reach {
             window_bytes: window_bytes.min(most_bytes),
             ahead_bytes: ahead_bytes.min(share_bytes / streams),
-            growth: self.waste.growth(),
-            last_extent: if is_believed { view.strides.last_extent(stride) } else { 0 },
+            last_extent: view.strides.last_extent(stride),
         };
         let offsets = view.info.offsets.clone();
         let runs = stream.advance(heading, offset, reach, &offsets);
-        stream.current = self.give(id, runs, refault);
+        let ground = if is_sweep && !is_lost { Ground::Trusted } else { Ground::Probed };
+        stream.current = self.give(id, offset, runs, ground);
+        stream.probes = self.probes_in(id, &stream.current);
         self.views.get(id).handle_advance(&stream, level);
         let free_bytes =
             |views: &Views| share_bytes.saturating_sub(views.sum(|it| it.held.guess_bytes));
         while let Some(runs) = stream.guess(reach, free_bytes(&self.views), &offsets) {
-            self.views.fetch(id, runs, State::Guess(self.now), refault.is_some());
+            self.views.fetch(id, runs, State::Guess(self.now), ground);
         }
         let past_bytes = stream.nest.extent(level).max(stream.expected) as u64 * index_bytes;
         stream.wanted_bytes =
@@ -223,17 +258,40 @@ impl Policy {
         (window, if is_remote { depth.max(window) } else { 0 })
     }
 
-    /// Shows the program some runs, and counts them as useful or wasted.
-    fn give(&mut self, id: ViewId, runs: Runs, refault: Option<Refault>) -> Vec<BatchId> {
-        let given = self.views.give(id, runs, refault.is_some());
-        let bytes =
-            given.iter().filter_map(|&it| self.views.all[&id].held.get(it)).map(|it| it.bytes);
-        let was_full = self.full_at.is_some_and(|at| self.now - at < GUESS_TICKS);
-        let is_wasted = was_full && refault.is_some_and(|it| self.waste.may_explain(it.shortfall));
-        let bytes = bytes.sum();
-        self.waste.add(bytes, is_wasted, self.room.bytes);
-        self.views.get(id).refetched_bytes += if was_full && refault.is_some() { bytes } else { 0 };
+    /// Shows the program some runs for a fault, and takes those for used that have no probes.
+    fn give(&mut self, id: ViewId, offset: u64, runs: Runs, ground: Ground) -> Vec<BatchId> {
+        let (is_lost, given) = (self.is_lost(id, offset), self.views.give(id, runs, ground));
+        let view = self.views.get(id);
+        let batches = || given.iter().filter_map(|&batch| view.held.get(batch));
+        let is_trusted =
+            |it: &&Batch| ground == Ground::Trusted || (ground == Ground::Probed && it.is_block);
+        let used: Runs = batches().filter(is_trusted).flat_map(|it| it.runs.clone()).collect();
+        view.refetched_bytes += if is_lost { batches().map(|it| it.bytes).sum() } else { 0 };
+        used.into_iter().for_each(|run| self.earn(id, run.clone(), run.end - run.start));
         given
+    }
+
+    /// Takes in that a run was used, which stands for some bytes. If it was lost, only the sample can
+    /// tell whether LRU would have fetched it again.
+    fn earn(&mut self, id: ViewId, run: Range<u64>, bytes: u64) {
+        let is_lost = self.is_lost(id, run.start);
+        let is_refault = self.views.all[&id].held.refault_distance(run.start).is_some();
+        let (missed_bytes, lru_bytes) = self.views.credit.replay(id, run, self.room.bytes);
+        self.views.credit.earn(if is_lost { missed_bytes } else { bytes });
+        lru_bytes.filter(|_| is_refault).inspect(|&bytes| self.views.get(id).limit_reuse(bytes));
+    }
+
+    /// How many of some batches are probes that have not been used.
+    fn probes_in(&self, id: ViewId, batches: &[BatchId]) -> usize {
+        let held = batches.iter().filter_map(|&batch| self.views.all[&id].held.get(batch));
+        held.filter(|it| it.probe_bytes.is_some()).count()
+    }
+
+    /// Whether a page was evicted not long ago, and room is still short. Guesses may be to blame.
+    fn is_lost(&self, id: ViewId, offset: u64) -> bool {
+        let distance = self.views.all[&id].held.refault_distance(offset);
+        self.full_at.is_some_and(|at| self.now - at < GUESS_TICKS)
+            && distance.is_some_and(|it| it.bytes as u64 <= 4 * self.room.bytes)
     }
 
     /// The next thing to do.
@@ -255,12 +313,7 @@ impl Policy {
             self.full_at = Some(self.now);
             victim = victim.or_else(|| self.views.victim(may_go));
         }
-        let view = self.views.get(victim?.0);
-        let evicted = view.held.evict(victim?.1)?;
-        if matches!(evicted.state, State::Guess(_)) && !view.has_ended {
-            self.waste.add(evicted.bytes, true, self.room.bytes);
-        }
-        victim
+        victim.inspect(|&(id, batch)| self.views.get(id).held.evict(batch))
     }
 
     /// The last resort when nothing else can make room: lets the batches go that one thread is in.
@@ -277,9 +330,11 @@ impl Policy {
         self.views.are_over(self.room)
     }
 
-    /// For how many threads there is room, if each needs a page or two of as many rows as any has.
+    /// For how many threads there is room, if each needs windows as large as any has a use for.
     pub fn threads_that_fit(&self) -> usize {
-        (self.room.bytes / (2 * PAGE_BYTES * self.predictor.most_rows_of_thread())).max(1) as usize
+        // The room follows what is wanted, and threads that are held back want nothing.
+        let room_bytes = self.room.bytes.max(self.budget.trail_bytes);
+        (room_bytes * 2 / 5 / self.predictor.most_window_bytes_of_thread()).max(1) as usize
     }
 
     /// The runs that have any of some bytes of a view, with their batches.

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use saltpan_proto::{BLOCK_BYTES, FRAME_BYTES, PAGE_BYTES};
+
 use crate::nest::{Heading, LEAST_STRIDE, Nest};
 use crate::residency::BatchId;
 use crate::stream::Stream;
@@ -9,7 +11,6 @@ use crate::stream::Stream;
 const MOST_STREAMS: usize = 192;
 const STREAMS_OF_THREAD: usize = 24;
 const CHEAP_BYTES: u64 = 64 << 10;
-const MOST_ZIGZAGS: u64 = 8;
 const MOST_LEARNT_STRIDES: usize = 4;
 
 /// The strides that are likely in a view: those of its axes, and the last few that were seen.
@@ -35,11 +36,6 @@ impl Strides {
         if stride == 1 || self.all.contains(&stride) {
             self.extents.insert(stride, extent);
         }
-    }
-
-    fn forget(&mut self, stride: i64) {
-        let learnt = self.all.iter().position(|&it| it == stride).filter(|&at| at >= self.of_axes);
-        learnt.map(|at| self.all.remove(at));
     }
 
     fn learn(&mut self, stride: i64) {
@@ -112,19 +108,6 @@ impl Predictor {
             .or_else(|| own.iter().find_map(after_skip).inspect(|_| has_skipped = true))?;
         let mut stream = self.0.remove(at)?;
         stream.is_sweep = has_skipped || (stream.is_sweep && stream.faults > 1);
-        // A box grows at one level after another. One that keeps growing at two has a wrong stride.
-        stream.zigzags += u64::from(
-            stream
-                .heading
-                .is_some_and(|it| it.level.min(heading.level) > 0 && it.level != heading.level),
-        );
-        if stream.zigzags > MOST_ZIGZAGS {
-            strides.forget(stream.nest.largest_stride() as i64);
-            stream.nest = Nest::new(&(offset..offset + 1));
-            (stream.zigzags, stream.heading, stream.faults) = (0, None, 0);
-            self.0.push_back(stream);
-            return None;
-        }
         if nest.is_some() || stream.heading != Some(heading) {
             stream.windows.clear();
             stream.heading = None;
@@ -188,13 +171,15 @@ impl Predictor {
         (threads.len() as u64, pairs.len() as u64)
     }
 
-    /// The most rows that one thread has, in its largest stream of each view. At least one.
-    pub fn most_rows_of_thread(&self) -> u64 {
-        let mut rows = BTreeMap::<u32, BTreeMap<u64, u64>>::new();
-        for stream in &self.0 {
-            let most = rows.entry(stream.thread).or_default().entry(stream.view).or_default();
-            *most = stream.nest.rows().max(*most);
+    /// The most that one thread needs for a full window in each of its views: a block, or a frame of
+    /// each row. Smaller windows take more work for each byte. Never zero.
+    pub fn most_window_bytes_of_thread(&self) -> u64 {
+        let mut bytes = BTreeMap::<u32, BTreeMap<u64, u64>>::new();
+        for Stream { thread, view, nest, .. } in &self.0 {
+            let full_bytes = BLOCK_BYTES.max(nest.rows() * FRAME_BYTES);
+            let most = bytes.entry(*thread).or_default().entry(*view).or_default();
+            *most = full_bytes.min(nest.rows() * nest.columns().max(PAGE_BYTES)).max(*most);
         }
-        rows.values().map(|of_views| of_views.values().sum()).max().unwrap_or(1)
+        bytes.values().map(|of_views| of_views.values().sum()).max().unwrap_or(1)
     }
 }

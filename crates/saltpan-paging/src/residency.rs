@@ -34,8 +34,8 @@ pub(crate) struct Batch {
     pub runs: Runs,
     pub is_block: bool,
     pub state: State,
-    /// It was fetched for a refault.
-    pub is_reused: bool,
+    /// For a probe that has not been shown: the bytes that it stands for.
+    pub probe_bytes: Option<u64>,
     /// The memory that it is charged for.
     pub bytes: u64,
 }
@@ -81,6 +81,10 @@ impl Residency {
 
     pub fn get(&self, id: BatchId) -> Option<&Batch> {
         self.batches.get(&id)
+    }
+
+    pub fn take_probe(&mut self, id: BatchId) -> Option<u64> {
+        self.batches.get_mut(&id)?.probe_bytes.take()
     }
 
     /// The held runs that have any of some offsets, last first.
@@ -135,13 +139,14 @@ impl Residency {
     }
 
     /// Removes a batch, and remembers its pages if the program may have used them.
-    pub fn evict(&mut self, id: BatchId) -> Option<Batch> {
+    pub fn evict(&mut self, id: BatchId) {
         let ghost = Distance {
             bytes: self.evicted.bytes - self.passed_bytes as i64,
             piece_bytes: self.evicted.piece_bytes - self.passed_piece_bytes as i64,
         };
-        let batch = self.remove(id)?;
-        if !matches!(batch.state, State::Guess(_)) {
+        let was_shown =
+            |it: &Batch| !matches!(it.state, State::Guess(_)) && it.probe_bytes.is_none();
+        if let Some(batch) = self.remove(id).filter(was_shown) {
             if self.ghosts[0].len() > MOST_GHOSTS {
                 self.ghosts[1] = std::mem::take(&mut self.ghosts[0]);
             }
@@ -149,7 +154,6 @@ impl Residency {
             self.evicted.bytes += batch.bytes as i64;
             self.evicted.piece_bytes += batch.piece_bytes() as i64;
         }
-        Some(batch)
     }
 
     /// For an evicted page: how long the queue would have had to be to keep it.

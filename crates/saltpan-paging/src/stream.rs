@@ -16,6 +16,8 @@ use crate::residency::{BatchId, Runs};
 pub(crate) const FEW_ROWS: u64 = 8;
 /// The most that a sweep skips, and comes back to.
 const MOST_SKIPPED_BYTES: i64 = 2 * BLOCK_BYTES as i64;
+/// A thread is believed to want one more index for every so many that it has been through.
+const HISTORY_PER_GUESS: i64 = 3;
 
 /// How far a stream may guess.
 #[derive(Clone, Copy)]
@@ -23,12 +25,11 @@ pub(crate) struct Reach {
     pub window_bytes: u64,
     /// For all the windows that are read ahead.
     pub ahead_bytes: u64,
-    /// For each index that the thread has been through, how many more it is believed to want.
-    pub growth: f64,
-    /// How many indices the last stream had at this level, if that is still to be believed.
+    /// How many indices the last stream had at this level.
     pub last_extent: i64,
 }
 
+#[derive(Default)]
 pub(crate) struct Stream {
     pub view: u64,
     pub thread: u32,
@@ -37,8 +38,6 @@ pub(crate) struct Stream {
     pub origin: u64,
     pub last_fault: u64,
     pub faults: u64,
-    /// How often it has gone from growing at one stride to growing at another.
-    pub zigzags: u64,
     /// It was given a whole block from the start, or has been seen to skip.
     pub is_sweep: bool,
     /// Absent until it has grown.
@@ -50,6 +49,8 @@ pub(crate) struct Stream {
     pub expected: i64,
     /// The batches that the thread is in.
     pub current: Vec<BatchId>,
+    /// How many of them were probes.
+    pub probes: usize,
     /// The window and the read-ahead that it would have, in bytes, if memory were plentiful.
     pub wanted_bytes: (u64, u64),
     pub is_remote: bool,
@@ -62,8 +63,7 @@ fn count(window: &Range<i64>) -> i64 {
 
 impl Stream {
     pub fn new(view: u64, thread: u32, bytes: &Range<u64>, is_sweep: bool) -> Self {
-        let (windows, expected, current, wanted_bytes, is_remote, moved_at) = Default::default();
-        let (nest, origin, heading) = (Nest::new(bytes), bytes.start, None);
+        let (nest, origin) = (Nest::new(bytes), bytes.start);
         Self {
             view,
             thread,
@@ -71,15 +71,8 @@ impl Stream {
             origin,
             last_fault: origin,
             faults: 1,
-            zigzags: 0,
             is_sweep,
-            heading,
-            windows,
-            expected,
-            current,
-            wanted_bytes,
-            is_remote,
-            moved_at,
+            ..Self::default()
         }
     }
 
@@ -130,8 +123,7 @@ impl Stream {
         let window =
             |earned, most_bytes| self.nest.window(heading, place[level], earned, most_bytes);
         if reached.is_none() {
-            self.windows
-                .push_back(window((history as f64 * reach.growth) as i64, reach.window_bytes));
+            self.windows.push_back(window(history / HISTORY_PER_GUESS, reach.window_bytes));
         }
         let leap = Some(window(self.expected - history, reach.window_bytes));
         let leap = leap.filter(|leap| count(leap) > count(&self.windows[0]));
@@ -155,7 +147,7 @@ impl Stream {
         // A sweep of whole blocks is the commonest case, and the one in which the wait matters most.
         let is_sweep = self.nest.rows() == 1 && extent >= 2 * BLOCK_BYTES as i64;
         let rest = if is_sweep { self.expected - extent } else { 0 };
-        let earned = ((extent as f64 * reach.growth) as i64).max(rest * 2 / 3);
+        let earned = (extent / HISTORY_PER_GUESS).max(rest * 2 / 3);
         let next = self.nest.window(heading, from, earned, reach.window_bytes);
         let most_ahead = if is_sweep { earned * 3 / 2 } else { earned - count(&self.windows[0]) };
         let ahead = self.windows.iter().skip(1).map(count).sum::<i64>() + count(&next);

@@ -9,6 +9,7 @@ use saltpan_proto::local::Hints;
 use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 
 use crate::budget::{Budget, MOST_DIRTY_BYTES};
+use crate::forecast::Forecast;
 use crate::nest::Nest;
 use crate::predictor::Strides;
 use crate::residency::{Batch, Residency};
@@ -61,26 +62,17 @@ pub struct ViewInfo {
 pub enum Diagnosis {
     /// It goes round and round more rows than the memory has pages.
     TooManyRows { rows: u64, stride_bytes: u64 },
-    /// It has fetched a view so many times over, for lack of room to keep what it comes back to.
-    NodeIsFull { times: u64 },
+    /// It has fetched so much of a view again, for lack of room to keep what it comes back to.
+    NodeIsFull { bytes: u64 },
     /// It has waited for so many pages in no order.
     Random { pages: u64 },
-}
-
-/// A fault on a page that more memory could have kept.
-#[derive(Clone, Copy)]
-pub(crate) struct Refault {
-    needed_bytes: u64,
-    /// Most of what was evicted since was pieces, not the blocks of a sweep.
-    is_of_pieces: bool,
-    /// How many times as many pieces the view would have had to keep.
-    pub shortfall: f64,
 }
 
 pub(crate) struct View {
     pub info: ViewInfo,
     pub held: Residency,
     pub strides: Strides,
+    pub forecast: Forecast,
     /// What it keeps in any case, and what it keeps if there is room for all of that.
     pub trail_bytes: u64,
     pub reuse_bytes: u64,
@@ -88,6 +80,8 @@ pub(crate) struct View {
     pub has_ended: bool,
     /// By how many its faults that continued no stream outnumber the others.
     strays: u64,
+    /// Those that were for lack of room are counted apart.
+    lost_strays: u64,
     /// What it has fetched for refaults.
     pub refetched_bytes: u64,
     /// How many rows it has been given whole.
@@ -99,6 +93,10 @@ pub(crate) struct View {
     budget: Budget,
 }
 
+fn with_slack(bytes: u64) -> u64 {
+    bytes + bytes / 8 + BLOCK_BYTES
+}
+
 impl View {
     pub fn new(info: ViewInfo, mut budget: Budget) -> Self {
         if info.kind == ViewKind::Committed {
@@ -107,12 +105,14 @@ impl View {
         let mut view = Self {
             strides: Strides::new(&info.strides),
             info,
+            forecast: Forecast::default(),
             held: Residency::default(),
             trail_bytes: SHORTEST_TRAIL_BYTES,
             reuse_bytes: 0,
             has_room_for_reuse: false,
             has_ended: false,
             strays: 0,
+            lost_strays: 0,
             refetched_bytes: 0,
             whole_rows: 0,
             sweeps_start: None,
@@ -165,22 +165,26 @@ impl View {
         }
     }
 
-    pub fn refault_at(&self, offset: u64) -> Option<Refault> {
+    /// Takes in how much of it LRU would hold. Refaults overstate that, since they count guesses too.
+    pub fn limit_reuse(&mut self, bytes: u64) {
+        self.reuse_bytes = self.reuse_bytes.min(with_slack(bytes));
+    }
+
+    /// For an evicted page that more memory could have kept: how much, and whether most of that would
+    /// have been pieces, not the blocks of a sweep.
+    pub fn refault_at(&self, offset: u64) -> Option<(u64, bool)> {
         let distance = self.held.refault_distance(offset)?;
-        let (is_of_pieces, bytes) =
-            (2 * distance.piece_bytes >= distance.bytes, distance.bytes as u64);
-        let shortfall =
-            if is_of_pieces { bytes as f64 / self.held.passed_bytes as f64 } else { f64::MAX };
-        let refault =
-            Refault { needed_bytes: bytes + bytes / 8 + BLOCK_BYTES, is_of_pieces, shortfall };
+        let (bytes, is_of_pieces) =
+            (distance.bytes as u64, 2 * distance.piece_bytes >= distance.bytes);
         // Guesses may have taken most of the room of pieces, and even a part of it helps them.
-        (bytes <= self.budget.keep_bytes * if is_of_pieces { 4 } else { 1 }).then_some(refault)
+        (bytes <= self.budget.keep_bytes * if is_of_pieces { 4 } else { 1 })
+            .then_some((with_slack(bytes), is_of_pieces))
     }
 
     /// Learns from a fault on a page that the program has not been given.
-    pub fn handle_miss(&mut self, offset: u64) -> Option<Refault> {
+    pub fn handle_miss(&mut self, offset: u64) {
         self.lengthen_trail(SHORTEST_TRAIL_BYTES);
-        let refault @ Refault { needed_bytes, is_of_pieces, .. } = self.refault_at(offset)?;
+        let Some((needed_bytes, is_of_pieces)) = self.refault_at(offset) else { return };
         if 2 * needed_bytes > self.bytes() {
             self.expect_reuse();
         }
@@ -189,15 +193,24 @@ impl View {
         if is_of_pieces || needed_bytes <= self.budget.trail_bytes {
             self.lengthen_trail(needed_bytes);
         }
-        Some(refault)
     }
 
-    /// Takes in an access that continues no stream, and says what it gets: its page, as a rule.
-    pub fn handle_stray(&mut self, bytes: &Range<u64>, is_remote: bool) -> Range<u64> {
+    /// Takes in an access that continues no stream, and says what it gets: its page, as a rule, and
+    /// always if it `is_lost` for lack of room.
+    pub fn handle_stray(
+        &mut self,
+        bytes: &Range<u64>,
+        is_remote: bool,
+        is_lost: bool,
+    ) -> Range<u64> {
+        if is_lost {
+            self.lost_strays += 1;
+            return self.around(bytes, PAGE_BYTES);
+        }
         // A block costs about as much as a fault or two. Once strays have cost as much as the whole
         // view would, it is read by blocks, if it fits.
         self.strays += 1;
-        let is_scattered = self.strays > (self.bytes() / BLOCK_BYTES).max(64);
+        let is_scattered = self.strays > (self.bytes() / BLOCK_BYTES).max(256);
         if is_scattered && !self.has_ended {
             self.expect_reuse();
         }
@@ -259,17 +272,18 @@ impl View {
     }
 
     pub fn diagnosis(&self) -> Option<Diagnosis> {
-        let times = self.refetched_bytes / self.bytes();
+        let bytes = self.refetched_bytes;
+        let is_full = bytes / self.bytes() >= SLOW_REFETCHES || self.lost_strays > SLOW_STRAYS;
         match self.laps {
             Some((laps, too_many_rows)) if laps >= SLOW_LAPS => Some(too_many_rows),
             _ if self.strays > SLOW_STRAYS => Some(Diagnosis::Random { pages: self.strays }),
-            _ if times >= SLOW_REFETCHES => Some(Diagnosis::NodeIsFull { times }),
+            _ if is_full => Some(Diagnosis::NodeIsFull { bytes }),
             _ => None,
         }
     }
 
     /// Makes room behind the program for pieces that it was just given.
-    fn keep_pieces(&mut self, bytes: u64) {
+    pub fn keep_pieces(&mut self, bytes: u64) {
         self.lengthen_trail((self.trail_bytes + bytes).min(self.budget.piece_bytes));
     }
 

@@ -1,11 +1,13 @@
 //! The views of one connection, which share its memory: what they ask for, and what they give up.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use saltpan_proto::local::MAX_RUNS_OF_CALL;
 use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 
 use crate::budget::{Budget, Room};
+use crate::credit::Credit;
 use crate::residency::{Batch, BatchId, Runs, State};
 use crate::view::{View, ViewId, ViewKind};
 
@@ -18,8 +20,19 @@ pub enum Action {
     Show(ViewId, BatchId),
 }
 
-#[derive(Default)]
+/// On what ground some runs are fetched.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ground {
+    /// They cost no credit.
+    Demand,
+    /// A window that counts as used once it is shown.
+    Trusted,
+    /// A window whose pieces count as used as far as their probes are. Blocks have none.
+    Probed,
+}
+
 pub(crate) struct Views {
+    pub credit: Credit,
     pub all: BTreeMap<ViewId, View>,
     pub actions: VecDeque<Action>,
     /// Numbers batches, and places in the queues.
@@ -27,6 +40,10 @@ pub(crate) struct Views {
 }
 
 impl Views {
+    pub fn new(credit: Credit) -> Self {
+        Self { credit, all: BTreeMap::new(), actions: VecDeque::new(), serial: 0 }
+    }
+
     pub fn get(&mut self, id: ViewId) -> &mut View {
         self.all.get_mut(&id).expect("the view is open")
     }
@@ -40,8 +57,8 @@ impl Views {
             || self.sum(|view| view.held.runs()) > room.runs
     }
 
-    /// Shows the program all of some runs, and returns the batches that it did not have yet.
-    pub fn give(&mut self, id: ViewId, runs: Runs, is_reused: bool) -> Vec<BatchId> {
+    /// Shows the program some runs, but for probes, and returns the batches that it did not have yet.
+    pub fn give(&mut self, id: ViewId, runs: Runs, ground: Ground) -> Vec<BatchId> {
         let (held, mut given) = (&mut self.get(id).held, Vec::new());
         for run in &runs {
             while let Some((_, batch)) =
@@ -51,46 +68,63 @@ impl Views {
                 given.push(batch);
             }
         }
-        given.extend(self.fetch(id, runs, State::Current, is_reused));
-        self.actions.extend(given.iter().map(|&batch| Action::Show(id, batch)));
+        given.extend(self.fetch(id, runs, State::Current, ground));
+        let is_shown =
+            |&&it: &&_| self.all[&id].held.get(it).is_some_and(|it| it.probe_bytes.is_none());
+        self.actions.extend(given.iter().filter(is_shown).map(|&batch| Action::Show(id, batch)));
         given
     }
 
     /// Asks for what is missing of some runs, in their order.
-    pub fn fetch(&mut self, id: ViewId, runs: Runs, state: State, is_reused: bool) -> Vec<BatchId> {
-        let (view, mut batches) = (&self.all[&id], Vec::<(Runs, u64, bool)>::new());
+    pub fn fetch(&mut self, id: ViewId, runs: Runs, state: State, ground: Ground) -> Vec<BatchId> {
+        let (view, each_bytes) = (&self.all[&id], self.credit.probe_bytes());
+        let is_block = |run: &Range<u64>| *run == view.around(run, BLOCK_BYTES);
+        let (mut batches, mut open) = (Vec::<Batch>::new(), usize::MAX);
+        let mut push = |run: Range<u64>, probe_bytes: Option<u64>| {
+            let (bytes, is_block) = (run.end - run.start, is_block(&run));
+            let is_piece = !is_block && probe_bytes.is_none();
+            let fits = |it: &&mut Batch| {
+                it.bytes + bytes <= BLOCK_BYTES && it.runs.len() < MAX_RUNS_OF_CALL
+            };
+            if let Some(batch) = batches.get_mut(open).filter(|it| is_piece && fits(it)) {
+                batch.runs.push(run);
+                return batch.bytes += bytes;
+            }
+            open = if is_piece { batches.len() } else { open };
+            let bytes = if is_block { BLOCK_BYTES } else { bytes };
+            batches.push(Batch { runs: vec![run], bytes, is_block, state, probe_bytes });
+        };
         let gaps = runs.iter().flat_map(|run| view.held.missing(view.around(run, PAGE_BYTES)));
         // In a view that takes only blocks, several runs may ask for the same one.
         let mut seen = BTreeSet::new();
-        for gap in gaps.filter(|gap| view.info.grain_bytes == PAGE_BYTES || seen.insert(gap.start))
+        for mut gap in
+            gaps.filter(|it| view.info.grain_bytes == PAGE_BYTES || seen.insert(it.start))
         {
-            let (bytes, is_block) = (gap.end - gap.start, gap == view.around(&gap, BLOCK_BYTES));
-            match batches.last_mut() {
-                Some((pieces, sum, false))
-                    if !is_block
-                        && *sum + bytes <= BLOCK_BYTES
-                        && pieces.len() < MAX_RUNS_OF_CALL =>
-                {
-                    pieces.push(gap);
-                    *sum += bytes;
-                }
-                _ => batches.push((vec![gap], bytes, is_block)),
+            let has_probes = ground == Ground::Probed && !is_block(&gap);
+            for page in self.credit.sample(gap.clone(), each_bytes).take_while(|_| has_probes) {
+                (gap.start < page).then(|| push(gap.start..page, None));
+                gap.start = page + PAGE_BYTES;
+                push(page..gap.start, Some(each_bytes));
             }
+            (!gap.is_empty()).then(|| push(gap, None));
         }
-        let add = |(mut runs, bytes, is_block): (Runs, u64, bool)| {
-            runs.sort_unstable_by_key(|run| run.start);
+        let add = |mut batch: Batch| {
+            self.credit.spend(if ground == Ground::Demand { 0 } else { batch.bytes });
             self.serial += 1;
-            self.actions.push_back(Action::Fetch(id, self.serial, runs.clone()));
-            let (batch, view) = (self.serial, self.get(id));
-            let bytes = if is_block { BLOCK_BYTES } else { bytes.max(view.least_batch_bytes()) };
-            view.held.insert(batch, Batch { runs, bytes, is_block, state, is_reused });
-            batch
+            batch.runs.sort_unstable_by_key(|run| run.start);
+            self.actions.push_back(Action::Fetch(id, self.serial, batch.runs.clone()));
+            let (serial, view) = (self.serial, self.get(id));
+            batch.bytes = batch.bytes.max(view.least_batch_bytes());
+            view.held.insert(serial, batch);
+            serial
         };
         batches.into_iter().map(add).collect()
     }
 
-    /// Puts batches at the back of their view's queue for eviction.
-    pub fn pass(&mut self, id: ViewId, batches: Vec<BatchId>) {
+    /// Puts batches at the back of their view's queue for eviction. They go by offset, since only bytes
+    /// that are stored in order share an entry of the map.
+    pub fn pass(&mut self, id: ViewId, mut batches: Vec<BatchId>) {
+        batches.sort_by_key(|&it| self.all[&id].held.get(it).map(|it| it.runs[0].start));
         for batch in batches {
             self.serial += 1;
             let place = State::Passed(self.serial);
@@ -151,13 +185,16 @@ impl Views {
     ) -> Option<(ViewId, BatchId)> {
         let oldest = |(&id, view): (&ViewId, &View)| {
             let found = view.held.queue.iter().find(|&(_, &batch)| may_go(id, batch));
-            found.map(|(&place, &batch)| (place, id, batch))
+            found.map(|(&place, &batch)| (place, (id, batch)))
         };
-        while let Some((place, id, batch)) = self.all.iter().filter_map(oldest).min() {
-            // What has been fetched twice gets another round, three times in four. So pages that are
-            // always in use outlast a sweep, and a loop that is a little too large keeps most of itself.
+        while let Some((place, (id, batch))) = self.all.iter().filter_map(oldest).min() {
+            // Refaults earn credit only in a loop that does not fit. Then what was fetched twice gets
+            // another round, three times in four, so that the loop keeps some of itself. Otherwise
+            // the order is strict, which gets rid of every page that was fetched in vain.
+            let held = &self.all[&id].held;
+            let is_reused = held.refault_distance(held.get(batch)?.runs[0].start).is_some();
             let is_lucky = place.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 62 != 0;
-            if !(is_lucky && self.all[&id].held.get(batch)?.is_reused) {
+            if !(is_reused && is_lucky && self.credit.is_ample()) {
                 return Some((id, batch));
             }
             self.pass(id, vec![batch]);

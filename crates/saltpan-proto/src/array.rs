@@ -123,6 +123,12 @@ impl Fill {
 }
 
 impl ArraySpec {
+    /// An array of bytes that starts as zeros, and has no attributes.
+    pub fn of_bytes(name: &str, shape: &[u64]) -> Self {
+        let (name, shape, dtype, attrs) = (name.into(), shape.into(), "|u1".into(), "{}".into());
+        Self { name, shape, dtype, item_bytes: 1, scratch: false, attrs, fill: Fill::default() }
+    }
+
     /// Turns down a description that no array may have. The other methods assume that it passed.
     pub fn check(&self) -> Result<()> {
         check_name(&self.name)?;
@@ -135,6 +141,7 @@ impl ArraySpec {
         } else if self.item_bytes == 0
             || self.dtype.is_empty()
             || self.dtype.len() > MAX_DTYPE_BYTES
+            || self.dtype.chars().any(char::is_control)
         {
             "its dtype must have a name and a size".into()
         } else if self.item_bytes > MAX_ITEM_BYTES {
@@ -232,9 +239,14 @@ pub enum CatalogChange {
     Delete { name: String },
     /// Renames arrays together, each `(from, to)`: how an import becomes visible at once.
     ///
-    /// With `unwritten_since`, it is `Refused` if an array whose name goes to another has been
-    /// written after that version, since that write would be lost.
-    Rename { names: Vec<(String, String)>, unwritten_since: Option<Version> },
+    /// The arrays in `replacing` are deleted in the same change, so they take no later commit. With
+    /// `unchanged_since`, it is `Refused` if the bytes, name, attributes or permissions of one of them
+    /// have changed after that version, since that change would be lost.
+    Rename {
+        names: Vec<(String, String)>,
+        replacing: Vec<String>,
+        unchanged_since: Option<Version>,
+    },
     /// Shortens axis 0 of arrays together, each `(name, rows)`. Readers keep their version.
     Truncate { lengths: Vec<(String, u64)> },
     /// Makes the array `name` share what is written of these `bytes` of another, as it was at
@@ -274,7 +286,8 @@ impl CatalogChange {
             {
                 too_large("the attributes are over 1 MiB; store large values as arrays")
             }
-            Self::Rename { names, .. } => {
+            Self::Rename { names, replacing, .. } => {
+                replacing.iter().try_for_each(|name| check_name(name))?;
                 names.iter().try_for_each(|(from, to)| check_name(from).and(check_name(to)))
             }
             Self::CreateSnapshot { name, prefix } => {

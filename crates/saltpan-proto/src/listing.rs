@@ -24,8 +24,8 @@ pub struct Page<T> {
     pub items: Vec<T>,
     /// Whether the listing ends here.
     pub is_last: bool,
-    /// For a snapshot's arrays, its version. For the newest arrays, the version of the last rename.
-    /// If it differs between two pages, they may not belong together.
+    /// For a snapshot's arrays, its version. For the newest arrays, it changes whenever a name or
+    /// attributes under the prefix do. If it differs between two pages, they may not belong together.
     pub stamp: Version,
 }
 

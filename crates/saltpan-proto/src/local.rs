@@ -5,10 +5,11 @@
 //! descriptors come with [`Reply::Welcome`]:
 //!
 //! - The **cache** is the user's part of the node's cache. The program can only read it. A slot
-//!   that was lent to a program is not reused until it gives it back or disconnects.
+//!   that is pinned for a program is not reused until it unpins it or disconnects.
 //! - The **workspace** belongs to this connection, and both sides can write it. The program picks
-//!   its slots, and frees their memory by punching holes. The node copies bytes out of it before
-//!   it checksums them, so a late store can never make a saved copy disagree with its checksum.
+//!   its slots, and frees their memory by punching holes; hanging up frees them all. The node copies
+//!   bytes out before it checksums them, so a late store can never make a saved copy disagree with
+//!   its checksum.
 //!
 //! A range's bytes are addressed by *packed* offset: see [`Selection`]. Memory is the node's to
 //! share out: a program holds no more slots, of both kinds together, than its allowance.
@@ -26,7 +27,7 @@ use crate::{
 };
 
 /// The version of this protocol.
-pub const PROTOCOL: u32 = 2;
+pub const PROTOCOL: u32 = 3;
 
 /// Where a real machine's node listens, unless it is told otherwise.
 pub const SYSTEM_SOCKET: &str = "/run/saltpan/node.sock";
@@ -108,10 +109,10 @@ pub enum ToNode {
     Call { id: u64, call: Call },
     /// Gives up on a call that waits (`Begin`, `WaitForChange`, `Drain`). It is still answered.
     Cancel { id: u64 },
-    /// These cache slots are no longer mapped. One for each [`Reply::Lent`].
-    GiveBack { slots: Vec<u32> },
-    /// Like `GiveBack`, for blocks that were borrowed ahead and that the program never reached.
-    GiveBackUnused { slots: Vec<u32> },
+    /// These cache slots are no longer mapped. One for each [`Reply::Pinned`].
+    Unpin { slots: Vec<u32> },
+    /// Like `Unpin`, for blocks that were pinned ahead and that the program never reached.
+    UnpinUnused { slots: Vec<u32> },
     /// How many slots the program must have to make progress, how many let it stream at full speed,
     /// and how many would keep its views wholly mapped. The step from `flowing` to `most` is granted
     /// whole or not at all, because a long window only takes from the cache what the next sweep
@@ -169,13 +170,13 @@ pub enum Call {
     /// Begins a transaction over one nameless range of zeros that spills to this node's flash and
     /// is never committed: room for a temporary. Answers `Begun`.
     BeginSpill { txn: Handle, bytes: u64 },
-    /// Borrows a block, with the transaction's own stores in it. Answers `Lent` or `Zeros`; a block
+    /// Pins a cached block, with the transaction's own stores in it. Answers `Pinned` or `Zeros`; one
     /// that is wanted `ahead` of need may instead be `Declined`.
-    Borrow { range: RangeRef, block: u64, ahead: bool },
+    Pin { range: RangeRef, block: u64, ahead: bool },
     /// Copies bytes of one block into a workspace slot, at their place in the block. Answers `Done`.
     Load { range: RangeRef, packed: Range<u64>, slot: u32 },
     /// Takes runs of one block from their places in a workspace slot. Answers `Done` once the slot
-    /// may be reused, which is how pressure slows a writer. Later loads and borrows see the bytes.
+    /// may be reused, which is how pressure slows a writer. Later loads and pins see the bytes.
     Store { range: RangeRef, packed: Vec<Range<u64>>, slot: u32 },
     /// Writes zeros over all of a write-only range that has not been stored to. Answers `Done`.
     Clear { range: RangeRef },
@@ -259,7 +260,7 @@ pub enum Reply {
         ranges: Vec<Opened>,
     },
     /// The block is in this cache slot. Bytes of the slot outside the range mean nothing.
-    Lent {
+    Pinned {
         slot: u32,
     },
     Zeros,

@@ -7,8 +7,8 @@ use std::ffi::{CStr, c_void};
 /// The name of the preloaded library's [`Interface`]. Change its number with the interface.
 pub const SYMBOL: &CStr = c"saltpan_preload_2";
 
-/// Smaller allocations never spill: a spill holds this much in memory anyway.
-pub const LARGE_BYTES: usize = crate::BLOCK_BYTES as usize;
+/// Smaller allocations never spill, and are not counted one by one. A map of one degree is larger.
+pub const LARGE_BYTES: usize = 128 << 10;
 
 /// Settings that keep MPI ranks from reaching into each other's memory, where a view may have no
 /// page. They matter for buffers that the library cannot mirror. A user's own value is kept.

@@ -6,8 +6,7 @@ use proptest::prelude::*;
 use saltpan_proto::*;
 
 fn spec(shape: Vec<u64>, item_bytes: u64) -> ArraySpec {
-    let (name, dtype, attrs, fill) = ("a".into(), "V".into(), String::new(), Default::default());
-    ArraySpec { name, shape, dtype, item_bytes, scratch: false, attrs, fill }
+    ArraySpec { item_bytes, ..ArraySpec::of_bytes("a", &shape) }
 }
 
 fn index() -> impl Strategy<Value = Index> {

@@ -10,7 +10,7 @@ use std::sync::OnceLock;
 use pyo3::ffi;
 use pyo3::prelude::*;
 use saltpan_client::spill::{self, LARGE_BYTES};
-use saltpan_client::system_calls_work;
+use saltpan_client::stdio_works;
 
 /// The place of `PyDataMem_DefaultHandler` in NumPy's table, fixed by its ABI.
 const DEFAULT_HANDLER_SLOT: usize = 306;
@@ -33,13 +33,6 @@ struct Handler {
 
 static NUMPYS_OWN: OnceLock<Handler> = OnceLock::new();
 static FROM_FILE: OnceLock<usize> = OnceLock::new();
-
-/// The view of the spill that starts at `address`, if there is one.
-#[pyfunction]
-pub fn spill_holding(address: usize) -> Option<crate::view::View> {
-    spill::find(std::ptr::without_provenance_mut(address))
-        .map(|(_, view)| crate::view::View::new(view))
-}
 
 /// Puts this allocator in front of NumPy's default one, once.
 pub fn install(py: Python<'_>) -> PyResult<()> {
@@ -76,11 +69,11 @@ fn allocate(bytes: usize, old: *mut c_void, on_heap: impl FnOnce() -> *mut c_voi
     if bytes < LARGE_BYTES {
         return on_heap();
     }
-    spill::allocate(bytes, old, || !is_for_a_file() || system_calls_work(), on_heap)
+    spill::allocate(bytes, old, || stdio_works() || !is_for_a_file(), on_heap)
 }
 
-/// Whether `fromfile` is asking. The kernel cannot write to a spill, and NumPy would not notice: it
-/// would return zeros. `np.fromfile` is wrapped to read in pieces; this is for its other names.
+/// Whether `fromfile` is asking. If the kernel cannot write to a spill, NumPy does not notice: it
+/// returns zeros.
 fn is_for_a_file() -> bool {
     unsafe extern "C" {
         fn _Unwind_FindEnclosingFunction(address: *mut c_void) -> *mut c_void;
@@ -106,7 +99,7 @@ unsafe extern "C" fn calloc(context: usize, count: usize, item_bytes: usize) -> 
 }
 
 unsafe extern "C" fn realloc(context: usize, old: *mut c_void, bytes: usize) -> *mut c_void {
-    let spilled = spill::find(old).map(|(bytes, _)| bytes);
+    let spilled = spill::size_of(old);
     let mut is_moved = false;
     // SAFETY: NumPy's call, passed on for null or for its own memory. NumPy may call this without
     // the GIL. Its own `realloc` is safe then, and its `malloc` is not.

@@ -71,6 +71,10 @@ impl Connection {
         Ok(waiting(py, || list(&self.pool, prefix))?.into_iter().map(Into::into).collect())
     }
 
+    fn stamp(&self, py: Python<'_>, prefix: &str) -> PyResult<u64> {
+        Ok(waiting(py, || self.pool.stamp(prefix))?.0)
+    }
+
     fn snapshot_names(&self, py: Python<'_>) -> PyResult<Vec<String>> {
         Ok(waiting(py, || self.pool.snapshots())?.into_iter().map(|it| it.name).collect())
     }

@@ -8,6 +8,7 @@ mod call;
 mod catalog;
 mod connection;
 mod scope;
+mod subscript;
 mod transaction;
 mod view;
 
@@ -22,6 +23,11 @@ fn system_call_advice() -> Option<&'static str> {
     (!saltpan_client::system_calls_work()).then_some(saltpan_client::SYSTEM_CALL_ADVICE)
 }
 
+#[pyfunction]
+fn default_mode() -> u16 {
+    saltpan_client::default_mode()
+}
+
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     saltpan_client::set_interrupt_check(call::interrupted);
@@ -32,6 +38,8 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<transaction::Transaction>()?;
     module.add_class::<view::PinnedSpan>()?;
     module.add_class::<view::View>()?;
+    module.add_function(wrap_pyfunction!(default_mode, module)?)?;
     module.add_function(wrap_pyfunction!(system_call_advice, module)?)?;
-    module.add_function(wrap_pyfunction!(allocator::spill_holding, module)?)
+    module.add_function(wrap_pyfunction!(subscript::view_at, module)?)?;
+    module.add_function(wrap_pyfunction!(subscript::watch_subscripts, module)?)
 }

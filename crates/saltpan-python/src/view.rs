@@ -45,6 +45,12 @@ impl View {
         self.inner.as_ptr().addr()
     }
 
+    /// `starts` is an array of 64-bit offsets.
+    fn forecast(&self, starts: &[u8], run_bytes: u64) {
+        self.inner
+            .forecast(starts.as_chunks().0.iter().map(|&it| u64::from_ne_bytes(it)), run_bytes);
+    }
+
     fn pin(&self, py: Python<'_>, start: u64, stop: u64) -> PyResult<PinnedSpan> {
         let span = waiting(py, || self.inner.pin(start..stop))?;
         Ok(PinnedSpan { inner: Mutex::new(Some(span)) })

@@ -7,15 +7,13 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 
-/// A directory. Creating, renaming and removing are durable once [`Disk::sync`] returns.
+/// A directory. Creating and removing are durable once [`Disk::sync`] returns.
 #[async_trait]
 pub trait Disk: Send + Sync + 'static {
     /// Opens a file, creating it empty if there is none.
     async fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
     /// The names of the files, in order.
     async fn list(&self) -> io::Result<Vec<String>>;
-    /// Renames a file, atomically replacing any other of that name.
-    async fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Removes a file.
     async fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes the list of files durable.

@@ -90,9 +90,10 @@ impl Summary {
     fn spread(&self, figure: impl Fn(&Report) -> Duration) -> String {
         let mut all: Vec<_> = self.0.iter().map(|report| (figure(report), report.seed)).collect();
         all.sort();
-        let Some((worst, seed)) = all.last() else { return "none".into() };
-        let at = |percent: usize| all[all.len() * percent / 100].0;
-        format!("median {:.2?}, 99% {:.2?}, worst {worst:.2?} (seed {seed})", at(50), at(99))
+        let at = |percent: usize| all.get(all.len() * percent / 100).map(|&(time, _)| time);
+        let (Some(median), Some(high)) = (at(50), at(99)) else { return "none".into() };
+        let worst = all.iter().rev().take(8).map(|(time, seed)| format!("{time:.2?} ({seed})"));
+        format!("median {median:.2?}, 99% {high:.2?}, worst {}", Vec::from_iter(worst).join(", "))
     }
 }
 

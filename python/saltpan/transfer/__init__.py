@@ -44,7 +44,7 @@ def import_dataset(
     ):
         arrays = stage.create(dataset)
         copy_variables(pool, dataset.variables, arrays, jobs, progress, is_to_pool=True)
-        stage.publish(arrays)
+        stage.publish_new(arrays)
     return [f"{name}/{variable.path}" for variable in dataset.variables]
 
 
@@ -129,13 +129,21 @@ def export_dataset(
         whole = _dataset.from_arrays(name, arrays)
         files = {path: whole} if split is None else _splitting.split(whole, path, *split)
         old = [*filter(Path.exists, files), *(_splitting.earlier_parts(path) if split else ())]
+        is_zarr = path.suffix == ".zarr"
+        for folder in filter(Path.is_dir, old):
+            if not (is_zarr and _formats.is_store_or_empty(folder)):
+                raise IsADirectoryError(f"{str(folder)!r} is a folder; name a file in it")
+        for file in (each for each in old if each not in files):
+            if not _splitting.was_exported(file):
+                advice = "pick another path, or delete it yourself"
+                raise FileExistsError(f"{str(file)!r} would pass for one of the files; {advice}")
         if old and not overwrite:
             raise FileExistsError(f"{str(old[0])!r} exists; pick another path, or pass --overwrite")
         with _replacing(path, set(old)) as folder:
             for file, dataset in files.items():
-                is_zarr = path.suffix == ".zarr"
                 with _formats.writing(folder / file.name, dataset, is_zarr=is_zarr) as targets:
                     copy_variables(pool, dataset.variables, targets, jobs, progress)
+                _splitting.mark_exported(folder / file.name)
     return [array.name for array in arrays]
 
 

@@ -5,6 +5,7 @@ equal the given ones exactly: the same numbers or dates, and missing in the same
 """
 
 import math
+import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -130,7 +131,7 @@ class Coding:
         if state == _VALID and self._clock and abs(value * float(self._clock[0])) < 1e21:
             import cftime
 
-            since = self.attrs["units"].partition(" since ")[2]
+            since = _spelt_out(self.attrs["units"].partition(" since ")[2])
             seconds = float(value) * self._clock[0] / 1e9
             return str(cftime.num2date(seconds, f"seconds since {since}", self._calendar))
         return f"{value!s}{', which is outside its valid range,' * int(state == _OUT_OF_RANGE)}"
@@ -163,6 +164,7 @@ class Coding:
         unit, _, since = self.attrs["units"].partition(" since ")
         unit_ns = _UNITS_NS.get(unit.strip().lower().rstrip("s") + "s")
         try:
+            since = _spelt_out(since)
             units = f"{'days' if unit_ns else unit} since {since}"
             epoch, later = cftime.num2date([0, 1], units, self._calendar)
         except (OverflowError, TypeError, ValueError):
@@ -306,6 +308,17 @@ def common_coding(codings: Sequence[Coding], units: str | None) -> Coding:
     if "valid_range" in first.attrs and attrs.keys() >= {"valid_min", "valid_max"}:
         attrs["valid_range"] = np.array([attrs.pop("valid_min"), attrs.pop("valid_max")])
     return first._with(attrs, dtype)
+
+
+def _spelt_out(since: str) -> str:
+    """A reference time as cftime reads it whole. It ignores whatever it cannot match."""
+    time = r"(?:[ T] *(\d\d?)(:\d\d?(?::\d\d?(?:\.\d*)?)?)?)?"
+    zone = r" *(?:Z|UTC|GMT|0+:00|([+-])(\d\d?):?(\d\d)?)?"
+    if not (found := re.fullmatch(rf"([+-]?\d+-\d+-\d+){time}{zone}", since.strip(), re.I)):
+        raise ValueError(f"cannot read the reference time {since!r}")
+    date, hour, rest, sign, zone_hour, zone_minute = found.groups()
+    offset = f" {sign}{zone_hour:0>2}:{zone_minute or '00'}" if sign else ""
+    return f"{date} {hour or 0}{rest or ':00'}{offset}"
 
 
 def common_time_units(codings: Sequence[Coding]) -> str | None:

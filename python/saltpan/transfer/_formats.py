@@ -1,6 +1,8 @@
 """Choosing between netCDF and Zarr. Each library is optional, and takes memory once imported."""
 
 import contextlib
+import hashlib
+import os
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 from importlib import import_module
@@ -35,6 +37,29 @@ class Reader:
                         is_raw = key in (*RAW_ATTRS, "flag_values", "flag_masks")
                         variables[name].attrs[key] = np.array(value, dtype)[()] if is_raw else value
             yield dataset
+
+
+def fingerprint(path: Path) -> str:
+    """Changes whenever a file does, or any file in a store. Unlike mtime, ctime cannot be set."""
+    digest, path = hashlib.sha256(), path.resolve()
+    for file in _files_under(path) if path.is_dir() else [path]:
+        with contextlib.suppress(FileNotFoundError):  # A broken link reads as a missing chunk.
+            stat = file.stat()
+            facts = (file, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns)
+            digest.update(repr(facts).encode())
+    return digest.hexdigest()
+
+
+def _files_under(path: Path) -> Iterator[Path]:
+    for folder, folders, names in os.walk(path, followlinks=True):
+        folders.sort()
+        yield from (Path(folder, name) for name in sorted(names))
+
+
+def is_store_or_empty(folder: Path) -> bool:
+    """Whether a Zarr export may replace it."""
+    names = set(os.listdir(folder))
+    return not names or not names.isdisjoint(["zarr.json", ".zgroup", ".zarray"])
 
 
 def writing(path: Path, dataset: Dataset, *, is_zarr: bool) -> Any:

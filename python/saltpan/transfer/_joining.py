@@ -22,7 +22,7 @@ import numpy as np
 from numpy.typing import NDArray
 from tqdm import tqdm
 
-from saltpan import _dataset, _encoding, _staging
+from saltpan import _dataset, _encoding, _native, _staging
 from saltpan._dataset import Dataset
 from saltpan._staging import Stage
 from saltpan.array import Array
@@ -39,7 +39,7 @@ from saltpan.transfer._copying import (
     copy_variables,
     read_tile,
 )
-from saltpan.transfer._formats import Reader
+from saltpan.transfer._formats import Reader, fingerprint
 from saltpan.transfer._planning import Summary
 
 _TASK_BYTES = (16 << 20, 128 << 20)
@@ -93,7 +93,7 @@ class Join:
                     for _ in self._work(stage, timeout, mapper):
                         bar.update(int(done[:].sum()) - bar.n)
             if not self.append:
-                stage.publish(arrays)
+                stage.publish_new(arrays)
             elif start is None:
                 self._append_rows(layout, arrays)
             else:
@@ -121,7 +121,7 @@ class Join:
                 raise  # Otherwise the leader has ended, and reports how.
 
     def _key(self) -> str:
-        """Equal for the same command on files that have not changed."""
+        """Equal for the same command. Every helper works it out, so it looks into no store."""
         files = [(str(p.resolve()), p.stat().st_size, p.stat().st_mtime_ns) for p in self.paths]
         flags = [*map(sorted, (self.reader.drop, self.recode, self.lossy)), self.reader.attrs]
         command = (self.name, self.dim, self.append, flags, os.getuid(), files)
@@ -136,11 +136,13 @@ class Join:
     def _summarize_all(self) -> list[Summary]:
         summaries = []
         for path in self.paths:
+            before = fingerprint(path)
             with self.reader.open(path) as dataset:
                 try:
-                    summaries.append(Summary.of(str(path), dataset, self.dim))
+                    summary = Summary.of(str(path), dataset, self.dim)
                 except (OSError, RuntimeError) as error:
                     raise OSError(f"cannot read {path}, so it is damaged: {error}") from error
+            summaries.append(replace(summary, fingerprint=before))
         return summaries
 
     def _plan_append(self, stored: Dataset, files: list[Summary]) -> tuple[Dataset, int | None]:
@@ -163,12 +165,17 @@ class Join:
     def _create(
         self, stage: Stage, layout: Dataset, files: Sequence[Summary], start: int
     ) -> list[Array]:
-        """The staged arrays and their tasks, which may be those of an earlier attempt."""
+        """The staged arrays and their tasks: an earlier attempt's, if its inputs were the same."""
         specs = [
             (each.path, each.shape, str(each.dtype), layout.stored_attrs(position))
             for position, each in enumerate(layout.variables)
         ]
-        plan = hashlib.sha256(_encoding.encode_attrs({"arrays": specs}).encode()).hexdigest()
+        inputs = {
+            "arrays": specs,
+            "sources": [each.fingerprint for each in files],
+            "access": [_native.default_mode(), os.getegid()],
+        }
+        plan = hashlib.sha256(_encoding.encode_attrs(inputs).encode()).hexdigest()
         with contextlib.suppress(NotFound):
             if stage.open(f"{stage.lockfile}/done").attrs["plan"] == plan:
                 return [stage.open(f"{stage.root}/{each.path}") for each in layout.variables]
@@ -238,7 +245,7 @@ class Join:
 
     def _append_rows(self, layout: Dataset, staged: Sequence[Array]) -> None:
         """In one commit. That takes a second copy, since only one transaction's rows stay whole."""
-        stored = [_dataset.reopen(each.data) for each in layout.variables]
+        stored = [_dataset.reopen(each.data, self.name) for each in layout.variables]
         ranges = [old.append(len(rows)) for old, rows in zip(stored, staged, strict=True)]
         with self.pool.transaction(*ranges).copying() as transaction:
             for number, rows in enumerate(staged):

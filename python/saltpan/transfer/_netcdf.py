@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import mmap
 import re
 import threading
@@ -40,14 +41,35 @@ class _Raw:
         variable.set_auto_chartostring(False)
         chunking = variable.chunking()
         self.chunks = chunking if isinstance(chunking, list) else None
-        if self.chunks:
+        self._unlimited = [n for n, dim in enumerate(variable.get_dims()) if dim.isunlimited()]
+        if self.chunks and not any(self._unlimited):
             # Tiles are whole chunks, so the cache (tens of MiB for each variable) would never hit.
             variable.set_var_chunk_cache(size=1)
         self._variable = variable
 
     def __getitem__(self, tile: Any) -> Any:
         with _LIBRARY:
-            return self._variable[tile]
+            return self._read_by_lines(tile) if any(self._unlimited) else self._variable[tile]
+
+    def _read_by_lines(self, tile: Any) -> Any:
+        """Read with one index either of every unlimited axis, or of all axes before the last.
+
+        A variable may have stored less than an unlimited dimension's length. libnetcdf (4.10) then
+        packs what there is at the start of the result, which is right only along the first axis.
+        """
+        shape = self._variable.shape
+        tile = (*(() if tile is ... else tile), *[slice(None)] * len(shape))[: len(shape)]
+        spans = [range(*it.indices(length)) for it, length in zip(tile, shape, strict=True)]
+        choices = (self._unlimited, list(range(self._unlimited[-1])))
+        axes = min(choices, key=lambda axes: math.prod(len(spans[axis]) for axis in axes))
+        values = self._variable[tile]
+        for index in np.ndindex(*(len(spans[axis]) for axis in axes)):
+            source, target = list(tile), [slice(None)] * len(tile)
+            for axis, at in zip(axes, index, strict=True):
+                source[axis] = slice(spans[axis][at], spans[axis][at] + 1)
+                target[axis] = slice(at, at + 1)
+            values[tuple(target)] = self._variable[tuple(source)]
+        return values
 
     def __setitem__(self, tile: Any, values: Any) -> None:
         is_text = self._variable.dtype is str

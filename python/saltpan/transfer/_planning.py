@@ -32,6 +32,8 @@ class Summary:
     """Of the variables that lack the dimension."""
     labels: dict[str, NDArray[Any]] = field(default_factory=dict)
     """The raw values of the dimension's coordinate, and of the other times along it."""
+    fingerprint: str = ""
+    """Of a file, from before it was read."""
 
     @classmethod
     def of(cls, source: str, dataset: Dataset, dim: str) -> "Summary":

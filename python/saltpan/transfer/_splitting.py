@@ -1,6 +1,8 @@
 """Cutting a dataset into several along a dimension, for an export."""
 
+import contextlib
 import itertools
+import os
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -19,6 +21,9 @@ class _Shifted:
     def __getitem__(self, tile: tuple[slice, ...]) -> Any:
         span = slice(tile[self.axis].start + self.start, tile[self.axis].stop + self.start)
         return self.array[(*tile[: self.axis], span, *tile[self.axis + 1 :])]
+
+
+_MARK = "user.saltpan.export"
 
 
 def split(dataset: Dataset, path: Path, dim: str, steps: int) -> dict[Path, Dataset]:
@@ -46,6 +51,19 @@ def earlier_parts(path: Path) -> list[Path]:
         names = (path.with_stem(f"{path.stem}-{number:0{digits}}") for number in range(10**digits))
         found += itertools.takewhile(Path.exists, names)
     return found
+
+
+def mark_exported(file: Path) -> None:
+    """Lets a later export delete it, where the file system can keep that."""
+    with contextlib.suppress(OSError):
+        os.setxattr(file, _MARK, b"")
+
+
+def was_exported(file: Path) -> bool:
+    """Whether it has that mark."""
+    with contextlib.suppress(OSError):
+        return _MARK in os.listxattr(file)
+    return False
 
 
 def _part(dataset: Dataset, dim: str, start: int, length: int) -> Dataset:

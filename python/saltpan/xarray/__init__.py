@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import os
+import secrets
 from collections.abc import Hashable, Iterable, Mapping
 from typing import Any
 
@@ -67,11 +68,11 @@ def write_dataset(
     Returns:
         If `compute` is false, a `dask.delayed` that writes the Dask arrays.
     """
-    connection, name = to_pool(pool), group_name(name, group)
+    connection, root, name = to_pool(pool), group_name(name, None), group_name(name, group)
 
     def plan() -> Writer:
         store = SaltpanStore(connection, name, mode, append_dim, region)
-        writer = Writer(connection, name, store.mode)
+        writer = Writer(connection, name, store.mode, root)
         store.add(dataset, encoding, writer, unlimited_dims)
         return writer
 
@@ -80,12 +81,16 @@ def write_dataset(
         with _staging.append_lock(connection, name) if is_append else contextlib.nullcontext():
             return plan().commit(compute=compute)
 
+    def append_once(token: str) -> None:
+        with _staging.append_lock(connection, name):
+            _staging.append_once(connection, name, token, lambda: plan().commit(compute=True))
+
     is_chunked = any(each.chunks for each in dataset.variables.values())
     if append_dim is not None and is_chunked and not (compute or template):
         from dask.delayed import delayed
 
         plan()  # Raises now what can be known now.
-        return delayed(write, pure=False)(compute=True)
+        return delayed(append_once, pure=False)(secrets.token_hex(16))
     rest = write(compute=compute and not template)
     return None if template else rest
 

@@ -23,6 +23,8 @@ _PACKING = ("scale_factor", "add_offset")
 _MISSING = ("_FillValue", "missing_value")
 _TIMES = ("units", "calendar")
 _CODING_ATTRS = (*_PACKING, *_MISSING, *_TIMES, "_Unsigned", "_Encoding", "dtype")
+_MOST_TIME_ERROR_NS = 1e9
+"""A float32 of days since 1850 would move an hour by minutes."""
 _CODING_ERRORS = (ArithmeticError, KeyError, TypeError, ValueError)
 
 
@@ -37,7 +39,7 @@ class Codec:
     characters: int | None = None
     """The length of the last axis, if the stored variable spells strings out along it."""
     may_round: bool = False
-    """Whether fractions may be stored as plain integers, because an encoding asks for that."""
+    """Whether values may be rounded to the stored type, because an encoding asks for that."""
 
     @classmethod
     def between(
@@ -152,7 +154,12 @@ class Codec:
         decoded = conventions.decode_cf_variable(
             self.path, variable, decode_times=times, decode_timedelta=wanted.kind == "m"
         )
-        if wanted.kind in "iu" and raw.dtype.kind in "iu" and not self._is_packed():
+        if (
+            wanted.kind in "iu"
+            and raw.dtype.kind in "iu"
+            and not self._is_packed()
+            and decoded.dtype != bool
+        ):
             exact = "_Unsigned" not in self.attrs and not decoded.isnull().any()
             return raw if exact else np.asarray(decoded.values)  # Floats would round 64 bits.
         return np.asarray(decoded.values)
@@ -163,6 +170,8 @@ class Codec:
         if equal.all():
             return equal
         step = abs(np.ravel(self.attrs.get("scale_factor", 1.0))[0])
+        if values.dtype.kind in "iu" and not (self._is_packed() or self.may_round):
+            return equal
         if self.dtype.kind in "fc":
             slack = step * np.spacing(np.abs(raw)).astype(float)
         elif self._is_packed() or (self.may_round and values.dtype.kind == "f"):
@@ -173,7 +182,9 @@ class Codec:
         if error.dtype.kind in "mO":
             unit = pd.Timedelta(f"1 {self.attrs['units'].split()[0]}") / pd.Timedelta(1, "ns")
             error_ns = error.astype("m8[ns]").astype(float)
-            return error_ns <= 2 * slack * unit + 1000  # Model dates are in microseconds.
+            most_ns = np.inf if self.may_round else _MOST_TIME_ERROR_NS
+            # Model dates are in microseconds.
+            return error_ns <= np.minimum(2 * slack * unit + 1000, most_ns)
         if self._is_packed():  # Unpacking rounds as well.
             offset = np.abs(self.attrs.get("add_offset", 0))
             slack = slack + 2 * np.finfo(read.dtype).eps * (np.abs(read) + offset)

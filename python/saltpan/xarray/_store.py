@@ -6,6 +6,7 @@ import contextlib
 import warnings
 from collections.abc import Hashable, Iterable, Mapping
 from dataclasses import replace
+from functools import partial
 from typing import Any, Literal, get_args
 
 import numpy as np
@@ -109,7 +110,9 @@ class SaltpanStore(WritableCFDataStore):
         for name in variables.keys() - new.keys():
             self._change(name, variables[name], plan)
         if self.mode != "r+":
-            plan.set_group(self.name, self._merged_group(attributes, unlimited_dims), self._layout)
+            plan.set_group(
+                self.name, partial(_merged_group, attributes, unlimited_dims), self._layout
+            )
         if plan is not writer:
             plan.commit(compute=True)
             self._read_layout()
@@ -138,14 +141,6 @@ class SaltpanStore(WritableCFDataStore):
                 if "units" in raw.attrs:
                     decoded[name] = conventions.decode_cf_variable(name, raw)
         return decoded
-
-    def _merged_group(self, attrs: Mapping[str, Any], unlimited: Any) -> _dataset.Group:
-        old = self._layout.groups[""]
-        merged = {**old.attrs, **attrs}
-        if "coordinates" in old.attrs and "coordinates" in attrs:
-            names = f"{old.attrs['coordinates']} {attrs['coordinates']}".split()
-            merged["coordinates"] = " ".join(sorted(set(names)))
-        return replace(old, attrs=merged, unlimited=sorted({*old.unlimited, *(unlimited or ())}))
 
     def _find_region(self, dataset: xr.Dataset) -> dict[Hashable, slice]:
         asked = self._asked_region or {}
@@ -181,29 +176,34 @@ class SaltpanStore(WritableCFDataStore):
     def _check_context(self, dataset: xr.Dataset) -> list[Hashable]:
         """Names the variables that only say where the others belong. They must be as stored."""
         context = []
+        attrs = [self.get_attrs(), *(each.attrs for each in self._stored.values())]
+        listed = " ".join(str(each.get("coordinates", "")) for each in attrs)
+        coords = {*dataset.coords, *listed.split()}
         for name, variable in dataset.variables.items():
             is_outside = bool(self._region) and self._region.keys().isdisjoint(variable.dims)
             if name not in self._stored:
                 context += [name] * (is_outside and name in dataset.coords)
-            elif is_outside or (name in dataset.indexes and self._must_keep(dataset, name)):
+            elif is_outside or (name in coords and self._must_keep(dataset, name)):
                 context.append(name)
                 if not self._holds(name, variable):
-                    kind = "coordinate" if name in dataset.coords else "variable"
+                    kind = "coordinate" if name in coords else "variable"
                     raise ValueError(
                         f"{kind} {name!r} differs from the stored one, in its values or its shape, "
                         "and this write would not change it; reindex the dataset, or drop it"
                     )
         return context
 
-    def _must_keep(self, dataset: xr.Dataset, dim: Hashable) -> bool:
-        """Whether other labels along `dim` would put old or new values in the wrong places."""
+    def _must_keep(self, dataset: xr.Dataset, name: Hashable) -> bool:
+        """Whether changing a coordinate would put old or new values in the wrong places."""
+        is_index, dims = name in dataset.indexes, set(dataset[name].dims)
         if self._region:
-            return not self._is_unwritten(dim)
+            return is_index and not self._is_unwritten(name)
         if self._append_dim is not None:
-            return dim != self._append_dim
-        given = {name for name, each in dataset.variables.items() if dim in each.dims}
-        stored = {name for name, each in self._stored.items() if dim in each.dims}
-        return given != {dim} and not stored <= given
+            return self._append_dim not in dims and (is_index or self.mode != "a-")
+        given = {key for key, each in dataset.variables.items() if dims <= set(each.dims)}
+        stored = {key for key, each in self._stored.items() if dims <= set(each.dims)}
+        is_alone = given == {name} if is_index else dataset.data_vars.keys() <= {name}
+        return not is_alone and not stored <= given
 
     def _is_unwritten(self, dim: Hashable) -> bool:
         """Whether the region's writers are to fill in this coordinate too."""
@@ -318,6 +318,14 @@ def _array_name(name: object) -> str:
     if name == "":
         raise ValueError("a variable cannot be called '': the string must be length 1 or greater")
     return NONE_VAR_NAME if name is None else name
+
+
+def _merged_group(attrs: Mapping[str, Any], unlimited: Any, old: _dataset.Group) -> _dataset.Group:
+    merged = {**old.attrs, **attrs}
+    if "coordinates" in old.attrs and "coordinates" in attrs:
+        names = f"{old.attrs['coordinates']} {attrs['coordinates']}".split()
+        merged["coordinates"] = " ".join(sorted(set(names)))
+    return replace(old, attrs=merged, unlimited=sorted({*old.unlimited, *(unlimited or ())}))
 
 
 def _unlimited(dataset: xr.Dataset, asked: Any) -> set[Hashable]:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from saltpan import _dataset, _indexing, _staging
 from saltpan.array import Array
+from saltpan.errors import NotFound, Refused
 from saltpan.pool import Pool
 from saltpan.xarray._coding import Codec
 
@@ -20,6 +21,8 @@ _SLAB_BYTES = 2 << 20
 """Encoding a slab and checking it takes several copies."""
 
 Slices = tuple[slice, ...]
+Merge = Callable[[_dataset.Group], _dataset.Group]
+"""What a write makes of a stored group."""
 
 
 @dataclass(frozen=True)
@@ -67,11 +70,13 @@ class _Write:
 class Writer:
     """Collects what is to be written under a name, and then writes it."""
 
-    def __init__(self, pool: Pool, name: str, mode: str) -> None:
-        self.pool, self._name, self._mode = pool, name, mode
+    def __init__(self, pool: Pool, name: str, mode: str, root: str | None = None) -> None:
+        self.pool, self._name, self._mode, self._root = pool, name, mode, root or name
         self._new = _dataset.Dataset([], {})
         self._first_position = 0
-        self._changed_groups: list[tuple[_dataset.Group, list[_dataset.Variable]]] = []
+        self._merges: dict[str, Merge] = {}
+        self._compared: list[_dataset.Variable] = []
+        self._changes_groups = False
         self._writes: list[_Write] = []
         self._appends: list[tuple[_dataset.Variable, Source, int]] = []
 
@@ -81,19 +86,18 @@ class Writer:
         self._new.variables.append(replace(variable, path=path))
         self._first_position = max(self._first_position, first_position)
 
-    def set_group(self, name: str, group: _dataset.Group, stored: _dataset.Dataset) -> None:
+    def set_group(self, name: str, merge: Merge, stored: _dataset.Dataset) -> None:
         """Give a group its attributes. `stored` is what lies under its name now."""
         path, old = self._relative(name), stored.groups[""]
-        self._new.groups[path] = group
-        holders = [each for each in stored.variables + stored.markers if not each.group]
-        if holders and not _dataset.same_group(group, old):
-            self._changed_groups.append((group, holders))
-        if not holders and all(each.group != path for each in self._new.variables):
+        self._new.groups[path], self._merges[name] = merge(old), merge
+        self._compared += stored.variables
+        self._changes_groups |= not _dataset.same_group(self._new.groups[path], old)
+        if not _holders(stored) and all(each.group != path for each in self._new.variables):
             self._new.variables.append(_dataset.marker(path))
 
     def overwrite(self, stored: _dataset.Variable, source: Source, index: Slices) -> None:
         """Replace part of a stored variable."""
-        self._writes.append(_Write(_dataset.reopen(stored.data), source, index))
+        self._writes.append(_Write(_dataset.reopen(stored.data, self._root), source, index))
 
     def append(self, stored: _dataset.Variable, source: Source, axis: int) -> None:
         """Lengthen a stored variable."""
@@ -113,8 +117,10 @@ class Writer:
             _staging.check_free(self.pool, self._name)
         if not (staged or self._new.variables):
             delayed = self._write_values({}, compute=compute)
+            with self._merging_groups([]):
+                pass
         else:
-            with _staging.stage(self.pool, self._name) as stage:
+            with _staging.stage(self.pool, self._name, group_of=self._root) as stage:
                 new = self._stage_new(stage)
                 extended = self._stage_appends(stage, staged, is_rewrite)
                 if is_rewrite:
@@ -122,15 +128,63 @@ class Writer:
                     pairs = [(old.data, extended[old.path]) for old, _, _ in staged]
                     with stage.copying_in(pairs):
                         delayed = self._write_values({}, compute=compute)
-                        stage.publish([*new, *extended.values()], [old.name for old, _ in pairs])
+                        with self._merging_groups(new):
+                            stage.publish([*new, *extended.values()], [it.name for it, _ in pairs])
                 else:
                     delayed = self._write_values(extended, compute=compute)
-                    if new:
-                        stage.publish(new, self.pool.list(self._name) if self._mode == "w" else ())
-        for group, holders in self._changed_groups:
-            for holder in holders:
-                _dataset.set_group(self.pool.open(holder.data.name), group)
+                    self._publish(stage, new)
         return delayed
+
+    def _publish(self, stage: _staging.Stage, new: Sequence[Array]) -> None:
+        if self._mode == "w-":
+            stage.publish_new(new)
+        elif self._mode == "w":
+            with _staging.publish_lock(self.pool, self._name):
+                stage.publish(new, self.pool.list(self._name))
+        else:
+            with self._merging_groups(new):
+                if new:
+                    stage.publish(new)
+
+    @contextlib.contextmanager
+    def _merging_groups(self, new: Sequence[Array]) -> Iterator[None]:
+        """Merge into the groups as they are now, round a block that publishes the `new` arrays.
+
+        Others may have changed them since the write was planned, and each array has a whole copy.
+        """
+        if not (new or self._changes_groups):
+            yield
+            return
+        with _staging.publish_lock(self.pool, self._name):
+            self._check_compared()
+            outdated: dict[str, _dataset.Group] = {}
+            for name, merge in self._merges.items():
+                try:
+                    stored = _dataset.from_arrays(name, self.pool.snapshot(name).values())
+                except NotFound:
+                    continue
+                path, group = self._relative(name), merge(stored.groups[""])
+                if not _dataset.same_group(group, stored.groups[""]):
+                    outdated |= {each.data.name: group for each in _holders(stored)}
+                if not _dataset.same_group(group, self._new.groups[path]):
+                    for array, variable in zip(new, self._new.variables, strict=True):
+                        if variable.group == path:
+                            _dataset.set_group(array, group)
+            yield
+            for name, group in outdated.items():
+                _dataset.set_group(self.pool.open(name), group)
+
+    def _check_compared(self) -> None:
+        """New variables were fitted to the stored ones that share their dimensions."""
+        dims = {dim for each in self._new.variables for dim in each.dims or ()}
+        now = {info.id: info for info in self.pool._arrays(self._name, with_attrs=False)}
+        for old in self._compared:
+            info = now.get(old.data._id)
+            for axis in (axis for axis, dim in enumerate(old.dims or ()) if dim in dims):
+                if info is None or info.shape[axis] != old.shape[axis]:
+                    raise Refused(
+                        f"{old.data.name!r} was replaced or resized meanwhile; write again"
+                    )
 
     def _relative(self, name: str) -> str:
         return name[len(self._name) :].lstrip("/")
@@ -189,7 +243,7 @@ class Writer:
         eager = [each for each in self._writes if not each.source.is_chunked]
         ranges = [each.array.write(each.index) for each in eager]
         for old, source, _ in self._appends:
-            ranges.append(_dataset.reopen(old.data).append(source.variable.shape[0]))
+            ranges.append(_dataset.reopen(old.data, self._root).append(source.variable.shape[0]))
         if not ranges:
             return
         with self.pool.transaction(*ranges, batch=batch).copying() as transaction:
@@ -200,6 +254,11 @@ class Writer:
                     _staging.append_rows(transaction, number, staged_rows[old.path])
                 elif not source.is_chunked:
                     transaction._write_all(source.slabs(), number)
+
+
+def _holders(stored: _dataset.Dataset) -> list[_dataset.Variable]:
+    """The arrays that carry the attributes of its root."""
+    return [each for each in stored.variables + stored.markers if not each.group]
 
 
 @contextlib.contextmanager

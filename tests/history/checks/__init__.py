@@ -33,6 +33,11 @@ def _longest(waits: Iterable[service.Wait]) -> dict | None:
     return wait and {"seconds": round(wait.seconds, 2), "what": wait.what}
 
 
+def _over(seconds: float, waits: Iterable[service.Wait]) -> dict:
+    """How many there are in each episode."""
+    return Counter(wait.what.rpartition("(")[2][:-1] for wait in waits if wait.seconds > seconds)
+
+
 def _spread(seconds: list[float]) -> dict | None:
     if not seconds:
         return None
@@ -77,6 +82,9 @@ def summary(history: History, found: list[Violation]) -> dict:
         "longest_end_call": _longest(service.end_calls(history)),
         "longest_end_call_on_an_unharmed_node": _longest(service.end_calls(history, unharmed=True)),
         "longest_commit_stall": _longest(service.commit_gaps(history)),
+        "commit_stalls_over_3_s": _over(3, service.commit_gaps(history)),
+        "longest_read_on_an_unharmed_node": _longest(service.slow_reads(history)),
+        "reads_over_5_s": _over(5, service.slow_reads(history)),
         "longest_lock_wait": _longest(service.lock_waits(history)),
         "seconds_to_full_protection_with_nodes_gone": _spread(
             [episode.repair_s for episode in episodes if episode.repair_s]

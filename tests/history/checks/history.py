@@ -11,6 +11,7 @@ from typing import NamedTuple
 from ..layout import SHELVES, Tile
 from ..record import Episode, Harm
 
+SLOW_S = 1
 REFUSALS = {"Refused", "NoSpace", "Unavailable", "aborted"}
 
 
@@ -152,8 +153,12 @@ class History:
         self._by_stamp: dict[int, Transaction] = {}
         self._latest: dict[str, Transaction | None] = {}
         self._answers: dict[str, list[Answer]] = defaultdict(list)
+        self.large: list[dict] = []  # The events of large.py's clients, which it checks itself.
+        self.reads: dict[tuple[Transaction, float], float] = {}  # Slow ones, from when to when.
         for event in events:
-            if "stamp" in event:
+            if "-large-" in event["client"]:
+                self.large.append(event)
+            elif "stamp" in event:
                 self._add_step(event)
             elif "shelf" in event:
                 self._add_to_shelf(event)
@@ -190,12 +195,16 @@ class History:
         txn.last = time
         if kind == "begun":
             txn.begun, txn.id, txn.version = time, event["id"], event["version"]
+            if not txn.writer and time - txn.called > SLOW_S:
+                self.reads[txn, txn.called] = time
         elif kind == "saw":
             tile = Tile.decode(event["tile"])
             sight = Sight(tile, event["own"], event["checksum"], event["writers"])
             sights = txn.locked_sights if event.get("locked") else txn.sights
             if sight not in sights:  # A later pass that saw the same needs no second look.
                 sights.append(sight)
+            if time - event.get("since", time) > SLOW_S:
+                self.reads[txn, event["since"]] = time
             for writer, row in event.get("places", ()):
                 self.places[writer] = min(row, self.places.get(writer, row))
         elif kind == "wrote":

@@ -62,6 +62,14 @@ def end_calls(history: History, *, unharmed: bool = False) -> Iterator[Wait]:
                 yield Wait(seconds, f"the end call of {txn}: {txn.result} ({context})")
 
 
+def slow_reads(history: History) -> Iterator[Wait]:
+    """Reads, and begins that take no lock, of programs that ran and had a right to service."""
+    for (txn, start), stop in history.reads.items():
+        is_scratch = any(ARRAYS[tile.array].scratch for _, tile in txn.ranges)
+        if not (txn.frozen or is_scratch or _excused(history, txn.node, start, stop)):
+            yield Wait(stop - start, f"a read of {txn} ({_context(history, start, stop)})")
+
+
 def _served_spans(history: History, node: int, start: float, stop: float) -> Iterator[tuple]:
     """The parts of a span in which a node's clients had a right to service."""
     for episode in history.during(start, stop):

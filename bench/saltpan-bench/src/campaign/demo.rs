@@ -10,7 +10,7 @@ use super::settings::Settings;
 use super::summary::Summary;
 
 const INTRODUCTION: &str = "\
-Ordinary C loops diffuse an ocean field that incarnations in a pool of eight nodes, committing every
+Ordinary C loops diffuse an ocean field that lives in a pool of eight nodes, committing every
 sweep. Halfway through, two nodes are killed, the leader among them. The job resumes from its last
 commits on the six that remain, and three analyses read its result. Every answer must match, to the
 bit, what the same loops give on plain memory.

@@ -222,6 +222,7 @@ impl Scale {
         let levels = |name| Vec::from_iter(sweeps.iter().map(|it| it.after.levels(name).max()));
         report.figure("directory_bytes", levels("directory_bytes"));
         let Some(all) = log.interval("0", "checked") else { return };
+        report.figure("directory_bytes_once_collected", all.after.levels("directory_bytes").max());
         report.figure("memory_peak_bytes", all.after.levels("memory_peak_bytes").max());
         report.figure("leader_directory_thread_cores", all.leader_cores("directory_cpu_us"));
         report.check(all.gains("leases_lost").sum() == 0, "a live node was declared dead");

@@ -1,18 +1,20 @@
 //! Somebody else, who makes small commits on every node while the job runs.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use rustix::process::{Uid, geteuid};
-use saltpan_client::{ArrayId, CatalogChange, Index, Intent, Pool};
+use saltpan_client::{ArrayId, ArraySpec, CatalogChange, Index, Intent, Pool};
 
-use crate::arrays::{begin, byte_array};
+use crate::arrays::begin;
 use crate::log::Log;
 use crate::team::Team;
 
 const NOBODY: Uid = Uid::from_raw_unchecked(65_534);
 const PAUSE: Duration = Duration::from_millis(50);
+/// A transaction that takes this many milliseconds says where they went.
+const SLOW_MS: u128 = 700;
 const PAGE_BYTES: usize = 4096;
 
 pub struct OtherUser {
@@ -20,6 +22,7 @@ pub struct OtherUser {
     name: String,
     array: ArrayId,
     commits: u64,
+    connected: Instant,
 }
 
 impl OtherUser {
@@ -35,8 +38,8 @@ impl OtherUser {
         let pool = std::thread::scope(|scope| scope.spawn(connect).join());
         let pool = pool.map_err(|_| anyhow!("the other user panicked"))??;
         let name = format!("other-user-{}", team.name(&team.worker.to_string()));
-        let array = pool.create(byte_array(&name, &[PAGE_BYTES as u64], "{}"), 0o600)?.id;
-        Ok(Self { pool, name, array, commits: 0 })
+        let array = pool.create(ArraySpec::of_bytes(&name, &[PAGE_BYTES as u64]), 0o600)?.id;
+        Ok(Self { pool, name, array, commits: 0, connected: Instant::now() })
     }
 
     pub fn has_own_uid(&self) -> bool {
@@ -58,12 +61,20 @@ impl OtherUser {
     }
 
     fn increment(&self) -> saltpan_client::Result<u64> {
+        let started = Instant::now();
         let txn = begin(&self.pool, self.array, Intent::Update(Index::default()))?;
-        let mut word = [0; 8];
+        let (mut word, begun) = ([0; 8], started.elapsed());
         txn.read_into(0, 0, &mut word)?;
-        let found = u64::from_le_bytes(word);
+        let (found, read) = (u64::from_le_bytes(word), started.elapsed());
         txn.write_from(0, 0, &(found + 1).to_le_bytes().repeat(PAGE_BYTES / 8))?;
-        txn.commit().map(|_| found)
+        txn.commit()?;
+        if let ended @ SLOW_MS.. = started.elapsed().as_millis() {
+            let (name, age) = (&self.name, self.connected.elapsed());
+            eprintln!(
+                "at {age:.1?}, {name} began in {begun:.2?}, had read by {read:.2?}, and ended by {ended} ms"
+            );
+        }
+        Ok(found)
     }
 
     pub fn finish(self) -> Result<()> {

@@ -40,7 +40,7 @@ fn for_bytes(job: &JobRecord, all: &Activity) -> String {
     } else if fetched as f64 > 1.5 * declared as f64 {
         let times = fetched as f64 / declared as f64;
         format!(
-            "It fetched {times:.1} times the bytes that it declared. Make the last axis the innermost loop, do several steps in one pass, and give sweeps=N to a range that is passed over N times."
+            "It fetched {times:.1} times the bytes that it declared. Take long runs of the last axis in the innermost loop, do several steps in one pass, and give sweeps=N to a range that is passed over N times."
         )
     } else if declined > ahead / 4.0 {
         "Its nodes had no room to fetch ahead. Run fewer processes on each node, or keep fewer views open.".into()

@@ -47,17 +47,17 @@ pub fn run(target: &Target, args: &JobArgs) -> Result<()> {
         std::fs::write(path, page::render(job)?)
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let mut out = io::BufWriter::new(io::stdout());
+    let mut out = io::stdout();
     match (job, args.json) {
         (None, true) => writeln!(out, "{}", serde_json::to_string_pretty(&jobs)?)?,
         (Some(job), true) => writeln!(out, "{}", serde_json::to_string_pretty(job)?)?,
-        (None, false) => write_list(&mut out, &jobs)?,
-        (Some(job), false) => write_report(&mut out, job)?,
+        (None, false) => print_list(&jobs)?,
+        (Some(job), false) => print_report(job)?,
     }
-    Ok(out.flush()?)
+    Ok(())
 }
 
-fn write_list(out: &mut impl Write, jobs: &[JobRecord]) -> io::Result<()> {
+fn print_list(jobs: &[JobRecord]) -> io::Result<()> {
     let row = |job: &JobRecord| {
         let all = Activity::of(&job.totals);
         let ended = format!("{} ago", duration(now_s().saturating_sub(job.seen_s.1)));
@@ -73,14 +73,15 @@ fn write_list(out: &mut impl Write, jobs: &[JobRecord]) -> io::Result<()> {
         ]
     };
     let headings = ["JOB", "USER", ">ENDED", ">TOOK", ">READ", ">WRITTEN", ">WAITED", "COMMAND"];
-    table::write(out, &headings, jobs.iter().map(row))
+    table::print(&headings, jobs.iter().map(row))
 }
 
-fn write_report(out: &mut impl Write, job: &JobRecord) -> io::Result<()> {
+fn print_report(job: &JobRecord) -> io::Result<()> {
+    let mut out = io::stdout();
     writeln!(out, "{}\n{}", title(job), summary(job))?;
     for Section { headings, rows } in sections(job) {
         writeln!(out)?;
-        table::write(out, headings, rows)?;
+        table::print(headings, rows)?;
     }
     writeln!(out, "\nWhat would help:")?;
     advice::of(job).iter().try_for_each(|advice| writeln!(out, "  - {advice}"))

@@ -11,7 +11,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -164,7 +164,11 @@ pub fn make_dir(dir: &Path) -> Result<PathBuf> {
             fs::create_dir_all(dir)?;
             fs::set_permissions(dir, Permissions::from_mode(0o755))?;
         }
-        dir.canonicalize()
+        // Its owner could read all that is put into the pool.
+        let (dir, caller) = (dir.canonicalize()?, rustix::process::geteuid().as_raw());
+        let owner = dir.metadata()?.uid();
+        ensure!(owner == caller || owner == 0, "it belongs to user {owner}");
+        Ok(dir)
     };
     make().with_context(|| {
         format!("cannot keep a pool in {} (choose a directory of your own)", dir.display())

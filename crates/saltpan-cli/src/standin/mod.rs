@@ -21,6 +21,11 @@ pub use self::layout::StandIns;
 pub use self::up::{UpArgs, up};
 use crate::words::count;
 
+/// OpenMP is left alone: its threads have no such buffers, and their number changes how sums round.
+const THREADS_VARIABLE: &str = "OPENBLAS_NUM_THREADS";
+/// Each thread of OpenBLAS fills a buffer of up to 32 MiB, which cannot spill.
+const BYTES_PER_THREAD: u64 = 128 << 20;
+
 pub fn down(dir: &Path) -> Result<()> {
     let mut pool = StandIns::open(dir)?;
     let _lock = pool.lock()?;
@@ -51,10 +56,17 @@ pub fn exec(dir: &Path, id: NodeId, command: &[OsString]) -> Result<()> {
     if node.cgroup.is_some() {
         let _ = rustix::thread::disable_transparent_huge_pages(true);
     }
-    let environment = [
+    let mut environment = vec![
         ("SALTPAN_POOL", dir.into()),
         ("SALTPAN_NODE", id.to_string().into()),
         ("SALTPAN_SOCKET", node.socket.into()),
     ];
+    // OpenBLAS starts a thread for each processor of the whole machine.
+    let threads = (node.memory.0 / BYTES_PER_THREAD).max(1) as usize;
+    let processors = std::thread::available_parallelism().map_or(1, usize::from);
+    let is_set = |name| std::env::var_os(name).is_some();
+    if threads < processors && !is_set(THREADS_VARIABLE) && !is_set("OMP_NUM_THREADS") {
+        environment.push((THREADS_VARIABLE, threads.to_string().into()));
+    }
     crate::preload::exec(command, &environment)
 }

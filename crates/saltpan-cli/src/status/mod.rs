@@ -31,13 +31,12 @@ pub fn print(target: &Target, json: bool) -> Result<()> {
         std::thread::sleep(ASK_EVERY);
         report = gather(stand_ins.as_ref())?;
     }
-    let mut out = io::BufWriter::new(io::stdout());
     if json {
-        writeln!(out, "{}", serde_json::to_string_pretty(&report)?)?;
+        writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&report)?)?;
     } else {
-        text::write(&mut out, &report)?;
+        text::print(&report)?;
     }
-    Ok(out.flush()?)
+    Ok(())
 }
 
 /// The line stays the same for as long as the node's process does. Unlike `status` it asks no other

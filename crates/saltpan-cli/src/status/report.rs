@@ -6,9 +6,7 @@ use saltpan_node::{Config, Presence};
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::job::JobProcesses;
 use saltpan_proto::share::{Limit, Payer};
-use saltpan_proto::status::{
-    Counters, DirectoryStatus, NodeReport, NodeStatus, PoolStatus, ProgramStatus,
-};
+use saltpan_proto::status::{Counters, DirectoryStatus, NodeStatus, PoolStatus, ProgramStatus};
 use saltpan_proto::{NodeId, TxnId, VOTERS};
 use serde::{Serialize, Serializer};
 
@@ -45,32 +43,18 @@ pub struct Report {
     pub is_ahead_of_the_pool: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, strum::Display, strum::IntoStaticStr)]
+#[serde(into = "&str")]
+#[strum(serialize_all = "lowercase")]
 pub enum Health {
     Healthy,
     /// Nothing is wrong with the pool, but it is turning a user down.
+    #[strum(serialize = "user at limit")]
     UserAtLimit,
     Degraded,
+    #[strum(serialize = "data lost")]
     DataLost,
     Unavailable,
-}
-
-impl Health {
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Healthy => "healthy",
-            Self::UserAtLimit => "user at limit",
-            Self::Degraded => "degraded",
-            Self::DataLost => "data lost",
-            Self::Unavailable => "unavailable",
-        }
-    }
-}
-
-impl Serialize for Health {
-    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
-        out.serialize_str(self.name())
-    }
 }
 
 #[derive(Clone, Serialize)]
@@ -114,38 +98,26 @@ fn totals_or_nulls<S: Serializer>(
 impl Node {
     fn new(NodeStatus { id, state, address, domain, report }: NodeStatus) -> Self {
         let answering = report.is_some();
-        let NodeReport {
-            pid,
-            dir,
-            voter,
-            leader,
-            mut counters,
-            at_limit,
-            programs,
-            processes,
-            ages_ms,
-            written_by,
-        } = report.unwrap_or_default();
+        let mut report = report.unwrap_or_default();
         for name in PROMISED_COUNTERS {
-            counters.entry(name.into()).or_default();
+            report.counters.entry(name.into()).or_default();
         }
-        let (pid, dir) = (answering.then_some(pid), answering.then_some(dir));
         Self {
             id,
             state,
-            pid,
-            dir,
-            voter,
-            leader,
+            pid: answering.then_some(report.pid),
+            dir: answering.then_some(report.dir),
+            voter: report.voter,
+            leader: report.leader,
             answering,
             address,
             domain,
-            at_limit,
-            programs,
-            processes,
-            ages_ms,
-            written_by,
-            counters,
+            at_limit: report.at_limit,
+            programs: report.programs,
+            processes: report.processes,
+            ages_ms: report.ages_ms,
+            written_by: report.written_by,
+            counters: report.counters,
         }
     }
 

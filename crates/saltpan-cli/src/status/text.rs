@@ -22,19 +22,20 @@ impl Report {
             )
         });
         let (nodes, voters) = (count(self.nodes.len(), "node"), count(self.voters(), "voter"));
-        format!("{}: {up} of {nodes} up, {voters}{stored}", self.health.name())
+        format!("{}: {up} of {nodes} up, {voters}{stored}", self.health)
     }
 }
 
-pub fn write(out: &mut impl Write, report: &Report) -> io::Result<()> {
+pub fn print(report: &Report) -> io::Result<()> {
+    let mut out = io::stdout();
     writeln!(out, "{}", report.summary())?;
     report.problems.iter().try_for_each(|problem| writeln!(out, "  ! {problem}"))?;
     report.notes.iter().try_for_each(|note| writeln!(out, "  note: {note}"))?;
     writeln!(out)?;
     let headings =
         [">NODE", "STATE", "ROLE", ">PID", ">MEMORY", ">PEAK", ">FLASH", ">SENT", "ADDRESS"];
-    table::write(out, &headings, report.nodes.iter().map(node_row))?;
-    report.directory.iter().try_for_each(|directory| write_ranges(out, directory))
+    table::print(&headings, report.nodes.iter().map(node_row))?;
+    report.directory.iter().try_for_each(print_ranges)
 }
 
 fn node_row(node: &Node) -> Vec<String> {
@@ -55,34 +56,25 @@ fn node_row(node: &Node) -> Vec<String> {
     ]
 }
 
-fn write_ranges(out: &mut impl Write, directory: &DirectoryStatus) -> io::Result<()> {
-    if !directory.lost.is_empty() {
-        writeln!(out)?;
-        let rows = directory.lost.iter().map(|(array, bytes)| {
-            vec![array.clone(), format!("{bytes:?}"), Size(bytes.end - bytes.start).to_string()]
-        });
-        table::write(out, &["LOST FROM", "BYTES", ">SIZE"], rows)?;
+fn print_ranges(directory: &DirectoryStatus) -> io::Result<()> {
+    let lost = directory.lost.iter().map(|(array, bytes)| {
+        vec![array.clone(), format!("{bytes:?}"), Size(bytes.end - bytes.start).to_string()]
+    });
+    print_if_any(&["LOST FROM", "BYTES", ">SIZE"], lost.collect())?;
+    let row = |(array, bytes): &(String, u64)| vec![array.clone(), Size(*bytes).to_string()];
+    let exposed = directory.under_protected.iter().map(row);
+    print_if_any(&["UNDER-PROTECTED", ">SIZE"], exposed.collect())?;
+    let old = directory.old_versions.iter().map(|old| {
+        let flash = Size(old.flash_bytes).to_string();
+        vec![old.array.clone(), old.version.to_string(), flash, old.held_by.clone()]
+    });
+    print_if_any(&["OLD VERSION OF", ">VERSION", ">FLASH", "HELD BY"], old.collect())
+}
+
+fn print_if_any(headings: &[&str], rows: Vec<Vec<String>>) -> io::Result<()> {
+    if rows.is_empty() {
+        return Ok(());
     }
-    if !directory.under_protected.is_empty() {
-        writeln!(out)?;
-        let row = |(array, bytes): &(String, u64)| vec![array.clone(), Size(*bytes).to_string()];
-        table::write(
-            out,
-            &["UNDER-PROTECTED", ">SIZE"],
-            directory.under_protected.iter().map(row),
-        )?;
-    }
-    if !directory.old_versions.is_empty() {
-        writeln!(out)?;
-        let rows = directory.old_versions.iter().map(|old| {
-            vec![
-                old.array.clone(),
-                old.version.to_string(),
-                Size(old.flash_bytes).to_string(),
-                old.held_by.clone(),
-            ]
-        });
-        table::write(out, &["OLD VERSION OF", ">VERSION", ">FLASH", "HELD BY"], rows)?;
-    }
-    Ok(())
+    writeln!(io::stdout())?;
+    table::print(headings, rows)
 }

@@ -237,15 +237,16 @@ impl Backing {
         match diagnosis {
             Diagnosis::TooManyRows { rows, stride_bytes } => format!(
                 "this program is slow because it walks across {rows} rows of {name}, {} apart, and the \
-                 {} that it needs of them at once do not fit in the node's memory; put the last axis \
-                 in the innermost loop, take fewer rows at a time, or use a larger node",
+                 {} that it needs of them at once do not fit in the node's memory; take more of the \
+                 last axis in the innermost loop or fewer rows at a time, or use a larger node",
                 Size(stride_bytes),
                 Size(rows * PAGE_BYTES),
             ),
-            Diagnosis::NodeIsFull { times } => format!(
-                "this program is slow because it has fetched {name} {times} times over: the node has \
-                 no room for the pages that it comes back to; run fewer programs or threads on the \
-                 node, or use a larger one"
+            Diagnosis::NodeIsFull { bytes } => format!(
+                "this program is slow because it has fetched {} of {name} again: the node has no room \
+                 for the pages that it comes back to; finish with a smaller part of the array before \
+                 going on, run fewer programs on the node, or use a larger one",
+                Size(bytes),
             ),
             Diagnosis::Random { pages } => format!(
                 "this program is slow because it has waited for {pages} pages of {name} one at a time, \

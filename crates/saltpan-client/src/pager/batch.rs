@@ -24,7 +24,7 @@ pub(super) enum Contents {
     Loading,
     Zeros,
     /// A block in a slot of the node's cache.
-    Lent(u32),
+    Cached(u32),
     /// A block in a workspace slot, which its stores share. Once the program can write it, also what
     /// the node has for it.
     Own(Arc<Slot>, Option<Baseline>),
@@ -62,8 +62,8 @@ impl Batch {
         !matches!(self.contents, Contents::Queued | Contents::Loading)
     }
 
-    pub(super) fn lent_slot(&self) -> Option<u32> {
-        if let Contents::Lent(slot) = self.contents { Some(slot) } else { None }
+    pub(super) fn cache_slot(&self) -> Option<u32> {
+        if let Contents::Cached(slot) = self.contents { Some(slot) } else { None }
     }
 
     /// The runs that the node has, as it counts them.
@@ -84,7 +84,7 @@ impl Batch {
             return Ok(());
         } else if self.is_block && !backing.is_writable() {
             let block = self.runs[0].start / BLOCK_BYTES;
-            (Call::Borrow { range, block, ahead }, None)
+            (Call::Pin { range, block, ahead }, None)
         } else {
             let slot = backing.link().memory.take_slot()?;
             let call = match self.is_block {
@@ -108,7 +108,7 @@ impl Batch {
         self.contents = match (reply, slot) {
             (Reply::Declined, _) => return Ok(false),
             (Reply::Zeros, None) => Contents::Zeros,
-            (Reply::Lent { slot }, None) => Contents::Lent(slot),
+            (Reply::Pinned { slot }, None) => Contents::Cached(slot),
             (Reply::Done, Some(slot)) if self.is_block => Contents::Own(slot.into(), None),
             (Reply::Done, Some(slot)) if self.is_wanted => Contents::Gathered(slot),
             (Reply::Done, Some(mut slot)) => {
@@ -176,7 +176,7 @@ impl Batch {
     /// Where a prepared block goes, and what is mapped there.
     pub(super) fn source<'a>(&'a self, backing: &'a Backing) -> Shown<'a> {
         let slot = match &self.contents {
-            Contents::Lent(slot) => Some(backing.link().memory.cache_slot(*slot)),
+            Contents::Cached(slot) => Some(backing.link().memory.cache_slot(*slot)),
             Contents::Own(slot, _) => Some(slot.source()),
             _ => None,
         };
@@ -184,10 +184,10 @@ impl Batch {
         (backing.addresses(&self.runs[0]), slot.map(|(file, start)| (file, start + in_slot)))
     }
 
-    /// Puts a copy in the place of a lent block, and says whether that worked.
-    pub(super) fn copy_lent(&mut self, backing: &Backing, lent: u32) -> bool {
+    /// Puts a copy in the place of a cached block, and says whether that worked.
+    pub(super) fn copy_cached(&mut self, backing: &Backing, cached: u32) -> bool {
         let memory = &backing.link().memory;
-        let (cache, start) = memory.cache_slot(lent);
+        let (cache, start) = memory.cache_slot(cached);
         let (Ok(cache), Ok(mut slot)) = (cache.get(), memory.take_slot()) else { return false };
         // SAFETY: no call or view has the slot yet.
         if rustix::io::pread(cache, unsafe { slot.bytes() }, start) != Ok(BLOCK_BYTES as usize) {

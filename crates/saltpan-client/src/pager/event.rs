@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::mpsc::SyncSender;
 
-use saltpan_paging::BatchId;
+use saltpan_paging::{BatchId, Forecast};
 use saltpan_proto::local::Reply;
 
 use crate::Result;
@@ -44,6 +44,10 @@ pub(super) enum Event {
     Unpin {
         view: u64,
         pin: u64,
+    },
+    Forecast {
+        view: u64,
+        forecast: Forecast,
     },
     Freeze {
         view: u64,

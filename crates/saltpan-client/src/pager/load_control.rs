@@ -1,12 +1,14 @@
-//! Load control: when threads push out each other's pages, they take turns. Pure.
+//! Load control: when there is no room for the windows of all threads, they take turns. Pure.
 //!
-//! Otherwise each would fetch a page for every element, where a few at a time need each page once.
+//! Otherwise each would get a few pages at a time, and push out those of the others.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 /// A thread that has not needed a page for this long is done, or waits for another thread.
 const QUIET: Duration = Duration::from_millis(50);
+/// If no thread that has a turn needs a page for this long, they may all be waiting for one that has none.
+const IDLE: Duration = Duration::from_millis(3);
 /// Long enough to repay the fetching of a thread's pages anew.
 const TURN: Duration = Duration::from_secs(1);
 
@@ -16,7 +18,6 @@ struct Turn {
     stalled_at: Instant,
 }
 
-/// Only threads that have lost a page too soon take part. The others are never held back.
 #[derive(Default)]
 pub(super) struct LoadControl {
     running: Vec<Turn>,
@@ -24,11 +25,10 @@ pub(super) struct LoadControl {
 }
 
 impl LoadControl {
-    /// Takes in a fault, and whether it was on a page that the same thread had only just had.
-    pub(super) fn handle_fault(&mut self, thread: u32, refault: bool, now: Instant) {
+    pub(super) fn handle_fault(&mut self, thread: u32, now: Instant) {
         if let Some(turn) = self.running.iter_mut().find(|turn| turn.thread == thread) {
             turn.stalled_at = now;
-        } else if refault && !self.holds_back(thread) {
+        } else if !self.holds_back(thread) {
             self.queue.push_back(thread);
         }
     }
@@ -48,6 +48,8 @@ impl LoadControl {
             }
             now - turn.stalled_at < QUIET && !(contended && now - turn.since > TURN)
         });
+        let is_idle = self.running.iter().all(|turn| now - turn.stalled_at >= IDLE);
+        let most_threads = most_threads.max(self.running.len() + usize::from(is_idle));
         while self.running.len() < most_threads
             && let Some(thread) = self.queue.pop_front()
         {
@@ -70,18 +72,18 @@ mod tests {
     fn thrashing_threads_take_turns_and_none_starves() {
         let (mut turns, start) = (LoadControl::default(), Instant::now());
         let held_back = |turns: &LoadControl| [1, 2, 3, 4].map(|thread| turns.holds_back(thread));
-        for (thread, refault) in [(1, true), (2, true), (3, true), (4, false)] {
-            turns.handle_fault(thread, refault, start);
-        }
+        (1..=4).for_each(|thread| turns.handle_fault(thread, start));
         assert!(turns.poll(1, |_| true, start));
-        assert_eq!(held_back(&turns), [false, true, true, false]);
+        assert_eq!(held_back(&turns), [false, true, true, true]);
 
         // The first goes quiet, perhaps waiting for a lock that the second holds.
-        assert!(turns.poll(1, |thread| thread != 1, start + QUIET));
-        assert_eq!(held_back(&turns), [false, false, true, false]);
+        assert!(turns.poll(1, |thread| thread != 1, start + IDLE));
+        assert_eq!(held_back(&turns), [false, false, true, true]);
 
         // The second never does, and its turn runs out.
-        assert!(turns.poll(1, |_| true, start + TURN));
-        assert!(!turns.poll(1, |_| true, start + 2 * TURN));
+        assert!(turns.poll(1, |thread| thread != 1, start + TURN));
+        assert_eq!(held_back(&turns), [false, false, true, true]);
+        assert!(turns.poll(1, |thread| thread != 1, start + 2 * TURN));
+        assert!(!turns.poll(1, |_| true, start + 4 * TURN));
     }
 }

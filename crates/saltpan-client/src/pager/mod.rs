@@ -21,6 +21,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 
+use saltpan_paging::Forecast;
+
 use self::event::Event;
 pub(crate) use self::stalls::Stalls;
 use crate::link::Link;
@@ -105,6 +107,10 @@ impl Paged {
 
     pub(crate) fn unpin(&self, pin: u64) {
         let _ = self.events.send(Event::Unpin { view: self.view, pin });
+    }
+
+    pub(crate) fn forecast(&self, forecast: Forecast) {
+        let _ = self.events.send(Event::Forecast { view: self.view, forecast });
     }
 
     /// The answer comes when the node has all that was written so far. The view stays writable.

@@ -31,7 +31,7 @@ pub(super) struct Usage {
     pub(super) blocks: u64,
     pub(super) pieces: u64,
     /// The blocks that are in the node's cache, or will be.
-    pub(super) borrowed: u64,
+    pub(super) cached: u64,
 }
 
 pub(super) struct PagedView {
@@ -47,8 +47,9 @@ pub(super) struct PagedView {
     vacated: BTreeSet<u64>,
     /// The offsets that stay mapped, by the number of their pin.
     pub(super) pins: BTreeMap<u64, Range<u64>>,
-    /// The batches that a checkpoint or an end call has yet to look at, and who waits for that.
-    unsaved: BTreeSet<BatchId>,
+    /// The batches that a checkpoint or an end call has yet to look at, and who waits for that. They
+    /// go by offset, since only bytes that are stored in order share an entry of the map.
+    unsaved: BTreeSet<(u64, BatchId)>,
     savers: Vec<SyncSender<Result<()>>>,
     /// Its transaction has ended.
     pub(super) has_ended: bool,
@@ -112,7 +113,7 @@ impl PagedView {
         let batch = self.batches.get_mut(&id).expect("a batch stays until it is answered");
         match reply.and_then(|reply| batch.handle_loaded(&self.backing, reply, slot)) {
             Ok(true) => {
-                self.usage.borrowed += batch.lent_slot().map_or(0, |_| BLOCK_BYTES);
+                self.usage.cached += batch.cache_slot().map_or(0, |_| BLOCK_BYTES);
                 self.ready.extend(batch.is_wanted.then_some(id));
                 Ok(())
             }
@@ -126,9 +127,9 @@ impl PagedView {
             *if batch.is_block { &mut self.usage.blocks } else { &mut self.usage.pieces } -=
                 batch.bytes();
         }
-        self.usage.borrowed -= batch.lent_slot().map_or(0, |_| BLOCK_BYTES);
+        self.usage.cached -= batch.cache_slot().map_or(0, |_| BLOCK_BYTES);
         self.ready.remove(&id);
-        self.unsaved.remove(&id);
+        self.unsaved.remove(&(batch.runs[0].start, id));
         batch
     }
 
@@ -150,9 +151,9 @@ impl PagedView {
         self.bare.extend(ids.iter().filter(|id| self.batches[id].is_block));
         self.with_batches(ids, |backing, batches| {
             batches.iter_mut().for_each(|batch| batch.is_shown = true);
-            let (mut blocks, mut pieces): (Vec<_>, Vec<_>) =
+            let (mut blocks, pieces): (Vec<_>, Vec<_>) =
                 batches.iter_mut().partition(|it| it.is_block);
-            parallel::for_each(&mut pieces, usize::MAX / 2, |batch| batch.show_pieces(backing));
+            pieces.into_iter().for_each(|batch| batch.show_pieces(backing));
             let scans = if backing.is_writable() { SCANS_OF_THREAD } else { usize::MAX / 2 };
             parallel::for_each(&mut blocks, scans, |block| block.prepare_block(backing));
             blocks.sort_unstable_by_key(|block| block.runs[0].start);
@@ -191,7 +192,7 @@ impl PagedView {
         self.depopulate(&blocks);
         self.hide_around(blocks, policy);
         store_blocks(&mut self.backing, &mut victims, false);
-        give_back(self.backing.link(), victims.iter());
+        unpin_cached(self.backing.link(), victims.iter());
 
         // Dropping a piece's pages leaves their page tables behind, which in a large view would add up.
         self.vacated.extend(pieces.iter().map(|piece| piece.start / BLOCK_BYTES));
@@ -261,7 +262,7 @@ impl PagedView {
     pub(super) fn save(&mut self, saved: SyncSender<Result<()>>) {
         self.savers.push(saved);
         let changed = self.batches.iter().filter(|(_, batch)| batch.may_differ());
-        self.unsaved.extend(changed.map(|(&id, _)| id));
+        self.unsaved.extend(changed.map(|(&id, batch)| (batch.runs[0].start, id)));
     }
 
     /// Goes on with that, with at most `most_stores` under way, and answers those who wait once it is
@@ -277,7 +278,7 @@ impl PagedView {
             let (mut next, mut bytes) =
                 (Vec::new(), (most_stores - self.backing.stores()) as u64 * BLOCK_BYTES);
             while bytes > 0
-                && let Some(id) = self.unsaved.pop_first()
+                && let Some((_, id)) = self.unsaved.pop_first()
             {
                 bytes = bytes.saturating_sub(self.batches[&id].bytes());
                 next.push(id);
@@ -293,17 +294,17 @@ impl PagedView {
         }
     }
 
-    /// For a node that is gone: copies the lent blocks that must stay, and returns the others.
-    pub(super) fn copy_lent(&mut self, is_resident: bool) -> Vec<BatchId> {
-        let lent = self
+    /// For a node that is gone: copies the cached blocks that must stay, and returns the others.
+    pub(super) fn copy_cached(&mut self, is_resident: bool) -> Vec<BatchId> {
+        let cached = self
             .batches
             .iter()
-            .filter_map(|(&id, it)| Some((id, it.lent_slot()?, self.is_pinned(it))));
+            .filter_map(|(&id, it)| Some((id, it.cache_slot()?, self.is_pinned(it))));
         let mut lost = Vec::new();
-        for (id, slot, is_pinned) in lent.collect::<Vec<_>>() {
+        for (id, slot, is_pinned) in cached.collect::<Vec<_>>() {
             let batch = self.batches.get_mut(&id).expect("it is held");
-            match (is_resident || is_pinned) && batch.copy_lent(&self.backing, slot) {
-                true => self.usage.borrowed -= BLOCK_BYTES,
+            match (is_resident || is_pinned) && batch.copy_cached(&self.backing, slot) {
+                true => self.usage.cached -= BLOCK_BYTES,
                 false => lost.push(id),
             }
         }
@@ -318,7 +319,7 @@ impl PagedView {
         self.depopulate(&mapped);
         let Backing { span, range, .. } = self.backing;
         drop(span);
-        give_back(&range.txn.link, self.batches.values());
+        unpin_cached(&range.txn.link, self.batches.values());
     }
 }
 
@@ -341,19 +342,19 @@ fn store_blocks(backing: &mut Backing, batches: &mut [Batch], is_writing: bool) 
     }
 }
 
-fn give_back<'a>(link: &crate::link::Link, batches: impl Iterator<Item = &'a Batch> + Clone) {
-    let lent = |is_shown| {
+fn unpin_cached<'a>(link: &crate::link::Link, batches: impl Iterator<Item = &'a Batch> + Clone) {
+    let cached = |is_shown| {
         batches
             .clone()
             .filter(|it| it.is_shown == is_shown)
-            .filter_map(Batch::lent_slot)
+            .filter_map(Batch::cache_slot)
             .collect::<Vec<_>>()
     };
-    let (used, unused) = (lent(true), lent(false));
+    let (used, unused) = (cached(true), cached(false));
     if !used.is_empty() {
-        link.tell(&ToNode::GiveBack { slots: used });
+        link.tell(&ToNode::Unpin { slots: used });
     }
     if !unused.is_empty() {
-        link.tell(&ToNode::GiveBackUnused { slots: unused });
+        link.tell(&ToNode::UnpinUnused { slots: unused });
     }
 }

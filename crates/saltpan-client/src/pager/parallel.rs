@@ -8,6 +8,8 @@ use std::sync::{LazyLock, Mutex};
 use crate::lock;
 
 const MOST_THREADS: usize = 16;
+pub(super) static PROCESSORS: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 
 /// Does `work` on each item, with a thread for every `items_of_thread` of them.
 pub(super) fn for_each<T: Send>(
@@ -15,8 +17,6 @@ pub(super) fn for_each<T: Send>(
     items_of_thread: usize,
     work: impl Fn(&mut T) + Sync,
 ) {
-    static PROCESSORS: LazyLock<usize> =
-        LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
     if items.len() < 2 * items_of_thread {
         return items.iter_mut().for_each(work);
     }

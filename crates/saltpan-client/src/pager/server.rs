@@ -8,6 +8,7 @@ use std::sync::mpsc::{Receiver, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
 use saltpan_paging::{Access, Action, BatchId, Policy, Runs, ViewId};
+use saltpan_proto::PAGE_BYTES;
 use saltpan_proto::local::{Reply, ToNode};
 
 use super::allowance::Allowance;
@@ -16,6 +17,7 @@ use super::batch::Contents;
 use super::event::Event;
 use super::load_control::LoadControl;
 use super::paged_view::PagedView;
+use super::parallel;
 use super::stalls::Stalls;
 use super::threads::{SpuriousFault, Threads};
 use super::waiter::{Waiter, Who};
@@ -26,6 +28,8 @@ use crate::{BLOCK_BYTES, Error, Result, background};
 
 /// How soon to look again when only time can make room.
 const RECHECK: Duration = Duration::from_micros(500);
+/// About the time of one read of a page from another node, and as long again.
+const BUSY_POLL: Duration = Duration::from_micros(600);
 /// How many batches of pieces are shown between two looks at the events.
 const SHOWN_AT_ONCE: usize = 4;
 /// More threads than this are quicker to fill their own page tables than the pager is.
@@ -50,6 +54,7 @@ pub(super) struct Server {
     load_control: LoadControl,
     /// A slow program is told why, once.
     has_warned: bool,
+    polls_until: Option<Instant>,
 }
 
 impl Server {
@@ -71,13 +76,16 @@ impl Server {
             threads,
             load_control,
             has_warned: false,
+            polls_until: None,
         }
     }
 
     pub(super) fn run(mut self, inbox: &Receiver<Event>) {
         let mut pause = None;
         loop {
-            let first = pause.map_or_else(|| inbox.recv().ok(), |it| inbox.recv_timeout(it).ok());
+            let sleep =
+                || pause.map_or_else(|| inbox.recv().ok(), |it| inbox.recv_timeout(it).ok());
+            let first = self.poll_busily(inbox, pause).or_else(sleep);
             for event in first.into_iter().chain(inbox.try_iter()) {
                 if matches!(event, Event::Stop) {
                     return self.link.close();
@@ -86,6 +94,21 @@ impl Server {
             }
             pause = self.step();
         }
+    }
+
+    /// Waking the link's thread and then this one takes about as long as flash does. So after a lone
+    /// read of a page, this thread watches for the answer itself, and then for the next fault.
+    fn poll_busily(&self, inbox: &Receiver<Event>, pause: Option<Duration>) -> Option<Event> {
+        let until = self.polls_until.filter(|_| pause.is_none() && self.loads.len() <= 1)?;
+        while Instant::now() < until {
+            if !self.loads.is_empty() {
+                self.link.poll();
+            }
+            if let Ok(event) = inbox.try_recv() {
+                return Some(event);
+            }
+        }
+        None
     }
 
     fn handle(&mut self, event: Event) {
@@ -112,6 +135,7 @@ impl Server {
                     it.view != view || !matches!(it.who, Who::Pin(own, _) if own == pin)
                 });
             }
+            Event::Forecast { view, forecast } => self.policy.handle_forecast(view, forecast),
             Event::Freeze { view, flushed } => {
                 self.policy.handle_end(view);
                 self.view(view).freeze();
@@ -162,7 +186,7 @@ impl Server {
             return fault.pass_on();
         }
         // Unmapping takes a lock that mapping needs too, and many threads would wait for it. A large
-        // node loses little by lending a view that fits until the program has done with it.
+        // node loses little by keeping a view that fits mapped until the program has done with it.
         if self.threads.len() > FEW_THREADS
             && self.allowance.is_large()
             && !view.has_ended
@@ -170,10 +194,9 @@ impl Server {
         {
             self.policy.handle_reuse(id);
         }
-        let is_refault = self.policy.is_refault(id, offset);
-        self.stalls.count_fault(is_refault);
+        self.stalls.count_fault(self.policy.is_refault(id, offset));
         self.threads.handle_fault(fault.thread, (id, offset));
-        self.load_control.handle_fault(fault.thread, is_refault, Instant::now());
+        self.load_control.handle_fault(fault.thread, Instant::now());
         self.waiters.push(Waiter::new(id, offset..offset + 1, Who::Thread(fault)));
     }
 
@@ -210,8 +233,8 @@ impl Server {
                     self.handle_failure((id, batch), &runs, error);
                 }
             }
-            (None, Ok(Reply::Lent { slot })) => {
-                self.link.tell(&ToNode::GiveBackUnused { slots: vec![slot] })
+            (None, Ok(Reply::Pinned { slot })) => {
+                self.link.tell(&ToNode::UnpinUnused { slots: vec![slot] })
             }
             (None, _) => {}
         }
@@ -415,6 +438,9 @@ impl Server {
                 if has_room || is_urgent { continue } else { break }
             }
             free_bytes = free_bytes.saturating_sub(it.bytes() + slot_bytes);
+            let is_lone_page = self.loads.is_empty() && it.bytes() == PAGE_BYTES;
+            self.polls_until =
+                (is_lone_page && *parallel::PROCESSORS > 2).then(|| Instant::now() + BUSY_POLL);
             match view.load(batch, !is_urgent) {
                 Ok(()) if view.batches[&batch].has_arrived() => {}
                 Ok(()) => drop(self.loads.insert(batch, slot_bytes)),
@@ -477,8 +503,8 @@ impl Server {
 
     /// Lets go of a dead node's cache. Small views and pins keep copies; the rest is lost with it.
     fn release_cache(&mut self) {
-        for (&id, view) in self.views.iter_mut().filter(|(_, view)| view.usage.borrowed > 0) {
-            let lost = view.copy_lent(self.policy.is_resident(id));
+        for (&id, view) in self.views.iter_mut().filter(|(_, view)| view.usage.cached > 0) {
+            let lost = view.copy_cached(self.policy.is_resident(id));
             lost.iter().for_each(|&batch| self.policy.handle_failure(id, batch));
             view.evict(&lost, &self.policy);
         }

@@ -11,12 +11,11 @@ use std::time::Duration;
 use saltpan_proto::Size;
 use saltpan_proto::local::{Call, HeapClaim, Reply, ToNode};
 
-use super::LARGE_BYTES;
 use super::heap::{self, Reservation};
 use crate::fork::{self, PerProcess};
 use crate::interrupt::{WaitLimit, running_time};
 use crate::link::Link;
-use crate::{Error, Pool, Result, lock, view};
+use crate::{BLOCK_BYTES, Error, Pool, Result, lock, view};
 
 /// A fixed limit on the process's private memory, in place of the node's word: a size, or `all`.
 const LIMIT_VARIABLE: &str = "SALTPAN_HEAP";
@@ -131,7 +130,7 @@ fn release_unused(link: &Link) {
         && std::ptr::eq(claim.link.as_ptr(), link)
     {
         let needed = std::mem::take(&mut claim.peak_bytes).max(heap::committed_bytes());
-        if needed + LARGE_BYTES <= claim.claimed_bytes {
+        if needed + BLOCK_BYTES as usize <= claim.claimed_bytes {
             claim.lower(needed);
         }
     }

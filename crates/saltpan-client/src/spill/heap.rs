@@ -7,12 +7,13 @@ use std::ffi::c_void;
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 
-use saltpan_proto::PAGE_BYTES;
+use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 
 use crate::fork::PerProcess;
 use crate::{lock, mapping};
 
 const PAGE: usize = PAGE_BYTES as usize;
+const BLOCK: usize = BLOCK_BYTES as usize;
 
 #[derive(Default)]
 struct Heap {
@@ -20,6 +21,8 @@ struct Heap {
     allocations: BTreeMap<usize, usize>,
     /// Those that had pages missing when they were last looked at.
     unfilled: BTreeSet<usize>,
+    /// The sum of the sizes that are less than a block.
+    small_bytes: usize,
     /// Of allocations that are being made.
     reserved_bytes: usize,
     /// The last measurement, unless an allocation has changed since: resident and missing bytes.
@@ -52,6 +55,7 @@ pub(super) fn insert(address: *mut c_void, bytes: usize) {
     let mut heap = heap();
     heap.allocations.insert(address.addr(), bytes);
     heap.unfilled.insert(address.addr());
+    heap.small_bytes += if bytes < BLOCK { bytes } else { 0 };
     heap.measured = None;
 }
 
@@ -59,12 +63,19 @@ pub(super) fn remove(address: *mut c_void) -> Option<usize> {
     let mut heap = heap();
     let bytes = heap.allocations.remove(&address.addr())?;
     heap.unfilled.remove(&address.addr());
+    heap.small_bytes -= if bytes < BLOCK { bytes } else { 0 };
     (heap.measured, heap.has_freed) = (None, true);
     Some(bytes)
 }
 
+/// How many allocations there are. Those of less than a block count in part.
 pub(super) fn count() -> usize {
-    heap().allocations.len()
+    heap().allocations.values().map(|&bytes| bytes.min(BLOCK)).sum::<usize>() / BLOCK
+}
+
+/// Whether the slack covers an allocation. A loop's small temporaries come and go too fast to spill.
+pub(super) fn is_negligible(bytes: usize) -> bool {
+    bytes < BLOCK && heap().small_bytes < 8 * BLOCK
 }
 
 pub(super) fn size_of(address: *mut c_void) -> Option<usize> {

@@ -20,7 +20,7 @@ unsafe extern "C" fn allocate(request: &Request) -> *mut c_void {
 }
 
 extern "C" fn size_of(address: *mut c_void) -> usize {
-    super::find(address).map_or(0, |(bytes, _)| bytes)
+    super::size_of(address).unwrap_or(0)
 }
 
 extern "C" fn free(address: *mut c_void) {

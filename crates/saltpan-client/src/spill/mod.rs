@@ -15,7 +15,7 @@ use saltpan_proto::PAGE_BYTES;
 pub use saltpan_proto::preload::LARGE_BYTES;
 
 use crate::view::pins::{pin, unpin};
-use crate::{Pool, Result, View, interposer, mapping, preload};
+use crate::{Pool, Result, interposer, mapping, preload};
 use saltpan_proto::preload::Client;
 
 type Address = *mut c_void;
@@ -43,7 +43,11 @@ pub fn allocate(
 ) -> Address {
     preload::on_heap(|| {
         let growth = bytes.saturating_sub(heap::size_of(old).unwrap_or(0));
-        let (reservation, spill_to) = claim::reserve(growth, may_spill);
+        let (reservation, spill_to) = if heap::is_negligible(bytes) {
+            (None, None)
+        } else {
+            claim::reserve(growth, may_spill)
+        };
         // Room to grow costs a spill nothing, and each move copies all of it.
         let spill_bytes = if old.is_null() { bytes } else { bytes.saturating_mul(2) };
         // With no node to spill to, the program does what it would without saltpan.
@@ -62,9 +66,9 @@ pub fn allocate(
     })
 }
 
-/// The size of the spill that starts at an address, and the view that holds it.
-pub fn find(address: Address) -> Option<(usize, View)> {
-    is_page(address).then(|| spills::find(address.addr()))?
+/// The size of the spill that starts at an address.
+pub fn size_of(address: Address) -> Option<usize> {
+    is_page(address).then(|| spills::size_of(address.addr()))?
 }
 
 /// Frees the spill that starts at an address, and says whether there was one.

@@ -2,13 +2,14 @@
 //!
 //! A spill has a view to itself, so that freeing it drops its bytes before they are written. But each
 //! view costs every fork two calls to the node. So once there are many, small ones share views.
+//! Those of less than a block always do, or they would stay in memory.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Mutex;
 
 use rangemap::RangeSet;
-use saltpan_proto::PAGE_BYTES;
+use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 
 use crate::{Pool, View, fork, lock, mapping};
 
@@ -39,8 +40,8 @@ fn with_spills<T>(work: impl FnOnce(&mut Spills) -> T) -> T {
 
 /// The address of at least `bytes` zeros, which start on a page.
 pub(super) fn allocate(pool: &Pool, bytes: usize) -> Option<usize> {
-    let is_shared =
-        bytes <= MOST_SHARING_BYTES && with_spills(|it| it.allocations.len()) >= MOST_UNSHARED;
+    let is_shared = bytes < BLOCK_BYTES as usize
+        || bytes <= MOST_SHARING_BYTES && with_spills(|it| it.allocations.len()) >= MOST_UNSHARED;
     if !is_shared {
         let view = pool.spill(bytes as u64).ok()?;
         let address = addresses(&view).start;
@@ -62,9 +63,9 @@ pub(super) fn allocate(pool: &Pool, bytes: usize) -> Option<usize> {
     Some(used.start)
 }
 
-/// The size and the view of the spill that starts at an address.
-pub(super) fn find(address: usize) -> Option<(usize, View)> {
-    with_spills(|spills| spills.allocations.get(&address).cloned())
+/// The size of the spill that starts at an address.
+pub(super) fn size_of(address: usize) -> Option<usize> {
+    with_spills(|spills| Some(spills.allocations.get(&address)?.0))
 }
 
 /// Says whether a spill started at this address.

@@ -175,6 +175,11 @@ pub fn system_calls_work() -> bool {
     crate::preload::is_loaded() || has_kernel_faults()
 }
 
+/// Likewise for the C library's streams, which the preloaded library serves even if it is loaded late.
+pub fn stdio_works() -> bool {
+    crate::interposer::interface().is_some() || has_kernel_faults()
+}
+
 /// Whether this process has a view that is too large to be a copy, or a spill.
 pub fn has_paged_views() -> bool {
     Trap::get().is_ok_and(|trap| !lock(&trap.routes).is_empty())

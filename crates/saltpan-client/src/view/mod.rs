@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
-use saltpan_paging::RESIDENT_BLOCKS;
+use saltpan_paging::{Forecast, RESIDENT_BLOCKS};
 use saltpan_proto::local::BlockGrid;
 
 pub(crate) use self::inherit::paged_bytes;
@@ -100,6 +100,11 @@ impl View {
         )
     }
 
+    /// The view that has a byte at this address, unless that is a tiny one in ordinary memory.
+    pub fn at(address: usize) -> Option<Self> {
+        inherit::view_before(address).filter(|view| address < view.0.address + view.len())
+    }
+
     /// The first byte. It is aligned for the array's elements.
     pub fn as_ptr(&self) -> *mut u8 {
         mapping::pointer(self.0.address).cast()
@@ -136,6 +141,15 @@ impl View {
             WaitLimit::interruptible(None).receive(&answer)??;
         }
         Ok(span)
+    }
+
+    /// Announces runs that are about to be touched in this order, so that many are fetched at once.
+    pub fn forecast(&self, starts: impl Iterator<Item = u64>, run_bytes: u64) {
+        if let Ok(Backing::Paged(paged)) = self.backing() {
+            let BlockGrid { lead, len } = self.0.grid;
+            let starts = starts.filter(|&start| start < len).map(|start| lead + start);
+            paged.forecast(Forecast::new(starts, run_bytes.min(len)));
+        }
     }
 
     /// Whether anyone but the transaction has it.

@@ -95,8 +95,8 @@ pub struct State {
     pub fetched_bytes: u64,
     pub stored_bytes: u64,
     pub unused_blocks: usize,
-    pub lent_now: usize,
-    pub lent_peak: usize,
+    pub pinned_now: usize,
+    pub pinned_peak: usize,
     pub connections: usize,
     pub transactions: usize,
     room: u32,
@@ -214,7 +214,7 @@ impl Connection {
     }
 
     fn handle(&mut self, message: ToNode, socket: &UnixStream, state: &mut State) {
-        if let ToNode::GiveBackUnused { slots } = &message {
+        if let ToNode::UnpinUnused { slots } = &message {
             state.unused_blocks += slots.len();
         }
         match message {
@@ -225,8 +225,8 @@ impl Connection {
                 let reply = self.answer(call, state);
                 send(socket, &ToProgram::Reply { id, reply });
             }
-            ToNode::GiveBack { slots } | ToNode::GiveBackUnused { slots } => {
-                state.lent_now -= slots.len();
+            ToNode::Unpin { slots } | ToNode::UnpinUnused { slots } => {
+                state.pinned_now -= slots.len();
                 slots.iter().for_each(|&slot| scribble(&self.cache, slot));
                 self.free_slots.extend(slots);
             }
@@ -254,20 +254,20 @@ impl Connection {
                 return Ok(self.begin(txn, zeros, vec![open(&all)], state));
             }
             Call::Inherit { .. } => return Err(Error::Unavailable("not scripted".into())),
-            Call::Borrow { .. } | Call::Gather { .. } if state.cut_off => {
+            Call::Pin { .. } | Call::Gather { .. } if state.cut_off => {
                 return Err(Error::Unavailable("cut off".into()));
             }
-            Call::Borrow { ahead: true, .. } if state.declines => return Ok(Reply::Declined),
-            Call::Borrow { range, block, .. } => {
+            Call::Pin { ahead: true, .. } if state.declines => return Ok(Reply::Declined),
+            Call::Pin { range, block, .. } => {
                 let txn = &self.txns[&range.txn];
                 let selection = &txn.ranges[range.range as usize];
                 let run = selection.span_of(BlockGrid::of(selection).packed(block));
                 let slot = *self.free_slots.last().unwrap();
                 fetch(txn, run.clone(), (&self.cache, place(slot, run.start)), state)?;
                 self.free_slots.pop();
-                state.lent_now += 1;
-                state.lent_peak = state.lent_peak.max(state.lent_now);
-                return Ok(Reply::Lent { slot });
+                state.pinned_now += 1;
+                state.pinned_peak = state.pinned_peak.max(state.pinned_now);
+                return Ok(Reply::Pinned { slot });
             }
             Call::Load { range, packed, slot } => {
                 let txn = &self.txns[&range.txn];
@@ -349,16 +349,7 @@ fn open(intent: &Intent) -> Opened {
     let (Intent::Read(index) | Intent::Write(index) | Intent::Update(index)) = intent else {
         unimplemented!("appends are tested against real nodes")
     };
-    let (name, dtype, attrs) = ("field".into(), "u1".into(), String::new());
-    let spec = ArraySpec {
-        name,
-        shape: vec![1 << 46],
-        dtype,
-        item_bytes: 1,
-        scratch: false,
-        attrs,
-        fill: Default::default(),
-    };
+    let spec = ArraySpec::of_bytes("field", &[1 << 46]);
     let (selection, shape) = index.resolve(&spec.shape, 1).unwrap();
     let access = Access { owner: 0, group: 0, mode: 0o666 };
     Opened {

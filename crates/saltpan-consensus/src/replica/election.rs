@@ -23,8 +23,6 @@ const ASK_AFTER_TICKS: u64 = 40;
 /// With no leader for this long, the log that it has been waiting for may be gone for good.
 const START_OVER_AFTER_TICKS: u64 = 80;
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
-/// A leader that gave way has the longest log, and would often win the lead straight back.
-const STAND_BACK_TICKS: u64 = 80;
 
 /// Why a replica stopped.
 pub(crate) enum Exit {
@@ -42,18 +40,18 @@ pub(super) struct Election {
     leaderless_ticks: u64,
     /// It is asking the leader whether it is still in the voter set.
     is_asking: bool,
-    /// The tick at which it last gave up the lead for being slow.
-    pub gave_way_at: Option<u64>,
+    /// The term at the last tick.
+    term: u64,
 }
 
 impl Election {
-    /// Ticks Raft. A replica with writes under way does not stand.
+    /// Ticks Raft.
     pub fn tick(
         &mut self,
         cx: &Context,
         raft: &mut RaftNode,
         state: &StateMachine,
-        is_flash_idle: bool,
+        may_stand: bool,
     ) -> Result<(), Exit> {
         if raft.leads() {
             self.leaderless_ticks = 0;
@@ -69,8 +67,12 @@ impl Election {
             let spread = MAX_ELECTION_TICKS - MIN_ELECTION_TICKS;
             self.timeout_ticks = MIN_ELECTION_TICKS + cx.shared.host.random() as usize % spread;
         }
-        let stands_back = self.gave_way_at.is_some_and(|then| cx.ticks - then < STAND_BACK_TICKS);
-        if raft.has_caught_up() && is_flash_idle && !stands_back {
+        // It has refused its vote to a candidate with a shorter log, who will probably lose.
+        let is_new_term = std::mem::replace(&mut self.term, raft.term()) < raft.term();
+        if is_new_term && raft.leader().is_none() && raft.raw.raft.vote == INVALID_ID {
+            self.stand_soon(cx, raft, state.voter_set.all_voters(), 1);
+        }
+        if raft.has_caught_up() && may_stand {
             // Raft draws its own timeout from the thread's generator, which no seed can replay.
             raft.raw.raft.set_randomized_election_timeout(self.timeout_ticks);
             raft.raw.tick();

@@ -7,6 +7,7 @@
 mod context;
 mod election;
 mod fair_queue;
+mod hand_over;
 mod leader;
 mod log;
 mod queries;
@@ -32,6 +33,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use self::context::{Context, Event, TICK};
 use self::election::Election;
 pub(crate) use self::election::Exit;
+use self::hand_over::HandOver;
 use self::leader::Leadership;
 use self::queries::{Queries, Question};
 use self::raft_node::RaftNode;
@@ -48,7 +50,7 @@ use crate::wire::{Activity, Call, Freshness};
 
 /// A long backlog is worked off over several turns, so that heartbeats get through.
 const MAX_APPLIED_BYTES_PER_TURN: usize = 256 << 10;
-const APPLYING_PER_TURN: Duration = Duration::from_millis(10);
+const APPLYING_PER_TURN: Duration = Duration::from_millis(2);
 
 struct Replica {
     cx: Context,
@@ -57,6 +59,7 @@ struct Replica {
     writer: Writer,
     transport: Transport,
     election: Election,
+    hand_over: HandOver,
     queries: Queries,
     snapshots: Snapshots,
     status: StatusPublisher,
@@ -79,6 +82,7 @@ pub(crate) async fn run(
         writer: Writer::new(store, Durable { term: hard_state.term, commit: hard_state.commit }),
         transport: Transport::new(&cx),
         election: Election::default(),
+        hand_over: HandOver::default(),
         queries: Queries::default(),
         snapshots: Snapshots::default(),
         status: StatusPublisher::new(&cx),
@@ -215,17 +219,19 @@ impl Replica {
         }
         self.writer.tick();
         self.status.tick(&self.cx, &self.raft);
-        let successor = self.raft.successor(&self.state.voter_set);
-        self.election.tick(&self.cx, &mut self.raft, &self.state, self.writer.is_idle())?;
+        let successors = self.raft.successors(&self.state.voter_set);
+        let may_stand = self.writer.is_idle() && !self.hand_over.stands_back(&self.cx);
+        self.election.tick(&self.cx, &mut self.raft, &self.state, may_stand)?;
         // It has not heard from a quorum. They may still hear it, and need not wait for a timeout.
-        if let Some(successor) = successor.filter(|_| !self.raft.leads()) {
-            self.transport.urge_to_stand(&self.cx, &self.raft, successor);
+        if !successors.is_empty() && !self.raft.leads() {
+            self.hand_over.start(&self.raft, successors);
         }
         self.review_leadership();
         let Self { cx, raft, state, transport, .. } = self;
         if let Some(leader) = &mut self.leadership {
-            leader.tick(cx, raft, state, transport, &mut self.election.gave_way_at);
+            leader.tick(cx, raft, state, transport, &mut self.hand_over);
         }
+        self.hand_over.tick(cx, raft, transport);
         self.queries.tick(cx, raft.activity() == Activity::Leaderless);
         self.snapshots.tick(cx, raft);
         self.review_leadership();
@@ -253,11 +259,13 @@ impl Replica {
         self.raft.note_match_indexes(&self.state.voter_set);
         self.drive_raft();
         self.apply_some()?;
+        if let Some(leader) = &mut self.leadership {
+            leader.watermarks.release(&self.cx, &self.raft, &self.state);
+        }
         // Applying makes room for more proposals, and may have made Raft send. The first entry of a
         // term lets questions be confirmed.
         self.drive_raft();
         let Self { cx, raft, state, writer, leadership, .. } = self;
-        leadership.iter_mut().for_each(|leader| leader.watermarks.release(cx, raft, state));
         let scheduler = leadership.as_ref().and_then(|leader| leader.scheduler.as_ref());
         self.queries.answer_some(cx, raft.activity() == Activity::Leaderless, |query| {
             let mut answer = state.directory.query(query);
@@ -288,6 +296,7 @@ impl Replica {
             }
             if let Some(leader) = &mut self.leadership {
                 leader.confirm_lead(&self.cx, &mut self.raft);
+                leader.announce_commit(&mut self.raft, &self.state);
             }
             if !self.raft.raw.has_ready() {
                 return;

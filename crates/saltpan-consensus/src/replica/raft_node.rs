@@ -106,10 +106,12 @@ impl RaftNode {
         self.progress(node).map_or(0, |progress| progress.matched)
     }
 
-    /// If this node leads, the other voter with the longest log.
-    pub fn successor(&self, voter_set: &VoterSet) -> Option<NodeId> {
+    /// If this node leads, the other voters, in order of the length of their logs.
+    pub fn successors(&self, voter_set: &VoterSet) -> Vec<NodeId> {
         let is_other = |node: &NodeId| self.leads() && raft_id(*node) != self.raw.raft.id;
-        voter_set.voters.iter().copied().filter(is_other).max_by_key(|&node| self.match_index(node))
+        let mut others = Vec::from_iter(voter_set.voters.iter().copied().filter(is_other));
+        others.sort_by_key(|&node| self.match_index(node));
+        others
     }
 
     pub fn has_caught_up(&self) -> bool {

@@ -15,6 +15,9 @@ use crate::position::Position;
 use crate::voter_set::{node_of, raft_id};
 use crate::wire::{Call, Envelope};
 
+/// Three heartbeats.
+const SILENCE_TICKS: u64 = 6;
+
 /// Messages for one node.
 pub(super) struct Outgoing {
     pub address: String,
@@ -31,6 +34,8 @@ pub(super) struct Transport {
 struct Peer {
     run: u64,
     heard_at_tick: u64,
+    /// When it was last heard again after a silence.
+    resumed_at_tick: Option<u64>,
 }
 
 impl Transport {
@@ -40,6 +45,11 @@ impl Transport {
 
     pub fn heard_at_tick(&self, node: NodeId) -> u64 {
         self.peers.get(&node).map_or(0, |peer| peer.heard_at_tick)
+    }
+
+    /// How many replicas have been heard again since this tick, after a silence.
+    pub fn resumed_since(&self, tick: u64) -> usize {
+        self.peers.values().filter(|peer| peer.resumed_at_tick > Some(tick)).count()
     }
 
     /// Gives Raft the messages that are safe, and no entries unless it `has_room` for them. A
@@ -57,7 +67,11 @@ impl Transport {
             return None;
         }
         let from = raft_id(envelope.from.node);
-        let peer = Peer { run: envelope.from_run, heard_at_tick: cx.ticks };
+        let resumed_at_tick = self.peers.get(&envelope.from.node).and_then(|known| {
+            let was_silent = cx.ticks - known.heard_at_tick > SILENCE_TICKS;
+            if was_silent { Some(cx.ticks) } else { known.resumed_at_tick }
+        });
+        let peer = Peer { run: envelope.from_run, heard_at_tick: cx.ticks, resumed_at_tick };
         if self.peers.insert(envelope.from.node, peer).is_none_or(|known| known.run != peer.run) {
             forget_progress(raft, from);
         }

@@ -48,6 +48,8 @@ pub(crate) struct Array {
     overlaid_bytes: u64,
     pub last_write: Version,
     pub last_append: Version,
+    /// When it was made, or last got a name, attributes or permissions.
+    pub last_catalog_change: Version,
     /// The date of its last write, or else of its making.
     pub modified_s: u64,
     /// For a batch's staging array, the array that its bytes are meant for. No user can open it.
@@ -77,6 +79,7 @@ impl Array {
             access,
             last_write: Version(0),
             last_append: Version(0),
+            last_catalog_change: version,
             modified_s: 0,
             target: None,
             hidden: VecDeque::new(),

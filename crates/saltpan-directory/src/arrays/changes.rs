@@ -1,4 +1,4 @@
-//! Where a large map has changed lately, so that a node can keep the pages that are still right.
+//! Where a map has changed lately, so that a node can keep the pages that are still right.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::index::spans::hull;
 
-const MAX_SPANS: usize = 1024;
+/// A map keeps twice as many as it has entries, up to this. For more, it is quicker to fetch it anew.
+const MAX_SPANS: usize = 128 << 10;
 /// A version that changes more places has its last ones merged.
 const MAX_SPANS_PER_VERSION: usize = 16;
 
@@ -21,7 +22,7 @@ pub(super) struct ChangeLog {
 }
 
 impl ChangeLog {
-    pub fn note(&mut self, version: Version, bytes: &Range<u64>) {
+    pub fn note(&mut self, version: Version, bytes: &Range<u64>, entries: usize) {
         let is_full = |(at, _): &(Version, _)| *at == version;
         let is_full = self.spans.iter().nth_back(MAX_SPANS_PER_VERSION - 1).is_some_and(is_full);
         match self.spans.back_mut() {
@@ -30,7 +31,7 @@ impl ChangeLog {
             }
             _ => self.spans.push_back((version, bytes.clone())),
         }
-        if self.spans.len() > MAX_SPANS {
+        while self.spans.len() > MAX_SPANS.min(2 * entries) {
             self.forgotten = self.spans.pop_front().map_or(version, |(at, _)| at);
         }
     }
@@ -42,10 +43,11 @@ impl ChangeLog {
 
     /// Spans that hold every byte that has been mapped anew since `version`. `None` unless this very
     /// map changed then: a directory that was rebuilt has lost some versions that nodes have seen.
-    pub fn since(&self, version: Version) -> Option<Vec<Range<u64>>> {
+    /// Also if they are more than `most`.
+    pub fn since(&self, version: Version, most: usize) -> Option<Vec<Range<u64>>> {
         let first = self.spans.partition_point(|&(at, _)| at <= version);
         let last_seen = first.checked_sub(1).map_or(self.forgotten, |last| self.spans[last].0);
         let later = self.spans.range(first..).map(|(_, bytes)| bytes.clone());
-        (last_seen == version).then(|| later.collect())
+        (last_seen == version && later.len() <= most).then(|| later.collect())
     }
 }

@@ -1,31 +1,33 @@
 //! The newest version of an array's map.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use saltpan_proto::{Grid, Piece, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
-use super::segment::{Segment, is_fragment, within};
+use super::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES, within};
 use super::tiles::{self, LiveTiles, TileSegment};
 use crate::budget::{RETIRE_STEPS, StepBudget, TILE_STEPS};
 use crate::footprint::ENTRIES_PER_TILE;
 use crate::index::leaves::{Keyed, Leaves};
 use crate::index::spans::{hull, intersection, length};
 
-/// Compaction works on one aligned window at a time.
-pub(crate) const WINDOW_BYTES: u64 = 4 << 20;
 /// One compaction takes on no more than this many segments, so that its record is quick to apply.
 pub(crate) const MAX_COMPACTED_SEGMENTS: usize = 32 << 10;
 /// Runs of tiles that are merged into one are no entries of its record, so there may be more.
 const MAX_MERGED_RUNS: u64 = 128 << 10;
+/// A search in the map costs about as much as a look at this many neighbours.
+const MISSES_BEFORE_SKIP: usize = 3;
 /// A window with this many fragments is worth compacting.
-const FRAGMENTED: u32 = 32;
+const FRAGMENTED: u64 = 32 * FRAGMENT_WEIGHT;
 
 /// A window in which fragments start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Fragmentation {
-    pub fragments: u32,
+    /// Of those fragments together.
+    pub weight: u64,
     /// The last commit that added a fragment.
     pub touched: Version,
     /// How many commits have added one since it was last compacted.
@@ -112,17 +114,26 @@ impl LiveMap {
         self.tiles_under(&self.grid.tile_of_run(&run), budget)
     }
 
-    /// The whole segments that share a byte with `tile`, each with how many.
+    /// The whole segments that share a byte with `tile`, each with how many. Where many lie between two
+    /// of its runs, it skips to the next run.
     fn segments_under(&self, tile: &Tile, budget: &StepBudget) -> Vec<(&Segment, u64)> {
-        let near = self.segments.from(tile.span.start + 1);
-        let mut near =
-            near.take_while(|it| it.start < tile.span.end && budget.try_spend(2)).peekable();
-        let Some((mask, _)) = near.peek().map(|_| self.grid.selection(tile)) else {
-            return Vec::new();
-        };
-        let shared =
-            |it: &Segment| length(&mask.packed_within(intersection(&it.bytes(), &tile.span)));
-        near.map(|it| (it, shared(it))).filter(|&(_, shared)| shared > 0).collect()
+        let (mut near, mut found, mut misses) =
+            (self.segments.from(tile.span.start + 1), Vec::new(), 0);
+        let mask = LazyCell::new(|| self.grid.selection(tile).0);
+        while let Some(it) =
+            near.next().filter(|it| it.start < tile.span.end && budget.try_spend(2))
+        {
+            let shared = length(&mask.packed_within(intersection(&it.bytes(), &tile.span)));
+            misses = if shared > 0 { 0 } else { misses + 1 };
+            if shared > 0 {
+                found.push((it, shared));
+            } else if misses == MISSES_BEFORE_SKIP {
+                let rest = it.bytes().end.min(tile.span.end)..tile.span.end;
+                let Some((_, run)) = mask.first_run_within(rest) else { break };
+                (near, misses) = (self.segments.from(run.start + 1), 0);
+            }
+        }
+        found
     }
 
     /// How many of these bytes are stored, in runs or in tiles.
@@ -146,7 +157,7 @@ impl LiveMap {
 
     /// Adds a segment where there is none.
     pub fn insert(&mut self, segment: Segment) {
-        self.count(segment.start, segment.len, segment.born, segment.written);
+        self.count(segment.start, segment.len, segment.weight(), segment.born);
         self.segments.insert(segment);
     }
 
@@ -155,21 +166,21 @@ impl LiveMap {
         if let Some(run) = segment.as_run() {
             return self.insert(run);
         }
-        self.count(segment.tile.span.start, segment.len, segment.born, segment.written);
+        self.count(segment.tile.span.start, segment.len, segment.weight(), segment.born);
         self.tiles.insert(&self.grid, segment);
     }
 
-    fn count(&mut self, start: u64, len: u64, born: Version, written: Version) {
+    fn count(&mut self, start: u64, len: u64, weight: u64, born: Version) {
         self.bytes += len;
-        if is_fragment(len, born, written) {
+        if weight > 0 {
             let number = start / WINDOW_BYTES;
             let window = self.windows.entry(number).or_default();
-            window.fragments += 1;
+            window.weight += weight;
             if born > window.touched {
                 window.touched = born;
                 window.commits = window.commits.saturating_add(1);
             }
-            if window.fragments == FRAGMENTED {
+            if window.weight >= FRAGMENTED {
                 self.fragmented.insert(number);
             }
         }
@@ -254,7 +265,7 @@ impl LiveMap {
         for part in rest {
             self.insert_tile(TileSegment::new(&self.grid, part, born, written));
         }
-        self.uncount(whole.tile.span.start, len, is_fragment(len, born, written));
+        self.uncount(whole.tile.span.start, len, whole.weight());
         TileSegment::new(&self.grid, inside, born, written)
     }
 
@@ -272,7 +283,7 @@ impl LiveMap {
             for rest in [0..bytes.start, bytes.end..u64::MAX] {
                 whole.clip(&rest).into_iter().for_each(|rest| self.insert(rest));
             }
-            self.uncount(whole.start, whole.len, whole.is_fragment());
+            self.uncount(whole.start, whole.len, whole.weight());
         }
         taken
     }
@@ -283,9 +294,7 @@ impl LiveMap {
         let first = first.map(Segment::key).filter(|&first| first <= bytes.end);
         let taken = first.map(|first| self.segments.split_off(first..=bytes.end));
         let taken = taken.unwrap_or_default();
-        taken
-            .iter()
-            .for_each(|segment| self.uncount(segment.start, segment.len, segment.is_fragment()));
+        taken.iter().for_each(|it| self.uncount(it.start, it.len, it.weight()));
         taken
     }
 
@@ -295,14 +304,17 @@ impl LiveMap {
         (all.segments, all.tiles.all)
     }
 
-    fn uncount(&mut self, start: u64, len: u64, is_fragment: bool) {
+    fn uncount(&mut self, start: u64, len: u64, weight: u64) {
         self.bytes -= len;
         let number = start / WINDOW_BYTES;
-        if is_fragment && let Some(window) = self.windows.get_mut(&number) {
-            window.fragments -= 1;
-            if window.fragments + 1 == FRAGMENTED {
+        if weight > 0
+            && let Some(window) = self.windows.get_mut(&number)
+        {
+            window.weight -= weight;
+            if window.weight < FRAGMENTED {
                 self.fragmented.remove(&number);
-            } else if window.fragments == 0 {
+            }
+            if window.weight == 0 {
                 self.windows.remove(&number);
             }
         }
@@ -321,7 +333,7 @@ impl LiveMap {
     }
 
     pub fn fragmented_window(&self, number: u64) -> Option<Fragmentation> {
-        self.windows.get(&number).copied().filter(|window| window.fragments >= FRAGMENTED)
+        self.windows.get(&number).copied().filter(|window| window.weight >= FRAGMENTED)
     }
 
     /// From the first fragment of a window to its last, or as far as one remap may go. Large
@@ -331,9 +343,9 @@ impl LiveMap {
         self.segments
             .from(window.start + 1)
             .take_while(|segment| segment.start < window.end)
-            .skip_while(|segment| segment.start < window.start || !segment.is_fragment())
+            .skip_while(|segment| segment.start < window.start || segment.weight() == 0)
             .take(MAX_COMPACTED_SEGMENTS)
-            .filter(|segment| segment.is_fragment())
+            .filter(|segment| segment.weight() > 0)
             .map(Segment::bytes)
             .reduce(|span, bytes| hull(&span, &bytes))
     }
@@ -344,7 +356,7 @@ impl LiveMap {
         let window = number * WINDOW_BYTES..(number + 1) * WINDOW_BYTES;
         let starting = tiles::near(&self.tiles.all, &window, window.start);
         let starting = starting.take_while(|_| budget.try_spend(2)).flatten();
-        let small = starting.filter(|it| is_fragment(it.len, it.born, it.written));
+        let small = starting.filter(|it| it.weight() > 0);
         let small = small.take(MAX_COMPACTED_SEGMENTS).map(|it| it.tile.span.clone());
         let mut span = intersection(&small.reduce(|a, b| hull(&a, &b))?, &window);
         let tiles = self.tiles_within(&span, budget);

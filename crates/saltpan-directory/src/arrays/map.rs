@@ -190,13 +190,8 @@ impl VersionedMap {
         self.retired.insert_tile(segment, edit.version);
     }
 
-    /// A map of one page is as quickly fetched again, so only larger ones keep a log.
     fn note_changed(&mut self, version: Version, bytes: &Range<u64>) {
-        if self.live.entries() > PAGE_PIECES {
-            self.changes.note(version, bytes);
-        } else {
-            self.changes.forget(version);
-        }
+        self.changes.note(version, bytes, self.live.entries());
     }
 
     /// Notes that what readers see may have changed anywhere.
@@ -204,9 +199,9 @@ impl VersionedMap {
         self.changes.forget(version);
     }
 
-    /// See [`ChangeLog::since`].
-    pub fn changed_since(&self, version: Version) -> Option<Vec<Range<u64>>> {
-        self.changes.since(version)
+    /// See [`ChangeLog::since`]. A map of one page is as quickly sent again.
+    pub fn changed_since(&self, version: Version, most: usize) -> Option<Vec<Range<u64>>> {
+        (self.live.entries() > PAGE_PIECES).then(|| self.changes.since(version, most))?
     }
 
     fn note_retired(&mut self, uncharged_bytes: u64, version: Version) {

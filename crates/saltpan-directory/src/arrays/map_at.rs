@@ -29,7 +29,7 @@ impl MapAt<'_> {
     }
 
     /// The start of `bytes`, which is not empty, without the descriptors of its series.
-    pub fn page(&self, mut covers: Range<u64>, tiles_from: Option<u64>) -> MapPage {
+    pub fn page(&self, mut covers: Range<u64>, tiles_from: Option<u64>, as_of: Version) -> MapPage {
         let [below, above] = self.layers().map(|((_, map), from)| {
             let pieces;
             (covers, pieces) = map.page(from, covers.clone());
@@ -45,7 +45,7 @@ impl MapAt<'_> {
             overlay.extend(above.drain(..).map(|piece| grid.tile_of_run(&piece)));
         }
         let pieces = lay_over(&below, above, &covers);
-        MapPage { covers, pieces, tiles, overlay, more_tiles, grid, series: Vec::new() }
+        MapPage { covers, pieces, tiles, overlay, more_tiles, as_of, grid, series: Vec::new() }
     }
 }
 

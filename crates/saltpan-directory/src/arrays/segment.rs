@@ -9,8 +9,12 @@ use crate::index::leaves::{Keyed, Leaves};
 use crate::index::spans::{intersection, length};
 use crate::series::Reference;
 
+/// Compaction works on one aligned window at a time.
+pub(crate) const WINDOW_BYTES: u64 = 4 << 20;
 /// A written run shorter than this is a fragment.
 const FRAGMENT_BYTES: u64 = 64 << 10;
+/// What a fragment weighs that lies within a window's length.
+pub(crate) const FRAGMENT_WEIGHT: u64 = 128;
 
 /// A run of an array's bytes that lies in one series.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,14 +62,18 @@ impl Segment {
         Reference::run(self.series, self.offset, self.len)
     }
 
-    pub(super) fn is_fragment(&self) -> bool {
-        is_fragment(self.len, self.born, self.written)
+    pub(super) fn weight(&self) -> u64 {
+        weight(&self.bytes(), self.len, self.born, self.written)
     }
 }
 
+/// How much an entry counts towards compacting the window where it starts: nothing unless it is a
+/// fragment. To be rid of a thin tile takes a rewrite of its whole span, so a long one counts for less.
 /// What compaction made is never a fragment, so compaction comes to an end.
-pub(super) fn is_fragment(len: u64, born: Version, written: Version) -> bool {
-    born == written && len < FRAGMENT_BYTES
+pub(super) fn weight(span: &Range<u64>, len: u64, born: Version, written: Version) -> u64 {
+    let is_fragment = born == written && len < FRAGMENT_BYTES;
+    let windows = length(span).div_ceil(WINDOW_BYTES).max(1);
+    if is_fragment { FRAGMENT_WEIGHT.div_ceil(windows) } else { 0 }
 }
 
 /// Those of some disjoint segments that lie within `bytes`, ascending and clipped.

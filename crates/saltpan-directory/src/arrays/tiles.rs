@@ -6,7 +6,7 @@ use std::ops::Range;
 use saltpan_proto::{Grid, SeriesId, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
-use super::segment::Segment;
+use super::segment::{Segment, weight};
 use crate::budget::StepBudget;
 use crate::index::leaves::{Keyed, Leaves};
 use crate::index::regions::{MAX_INDEXED_AXES, RegionIndex};
@@ -60,6 +60,10 @@ impl TileSegment {
             born,
             written,
         })
+    }
+
+    pub(super) fn weight(&self) -> u64 {
+        weight(&self.tile.span, self.len, self.born, self.written)
     }
 
     pub fn is_seen_by(&self, version: Version) -> bool {

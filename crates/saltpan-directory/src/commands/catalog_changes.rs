@@ -30,8 +30,8 @@ impl Directory {
             }
             CatalogChange::Create { spec, mode } => self.create(user, spec, mode, fresh_id),
             CatalogChange::Delete { name } => self.delete(user, &name),
-            CatalogChange::Rename { names, unwritten_since } => {
-                self.rename(user, names, unwritten_since)
+            CatalogChange::Rename { names, replacing, unchanged_since } => {
+                self.rename(user, names, &replacing, unchanged_since)
             }
             CatalogChange::SetAttrs { name, attrs, replacing } => {
                 self.set_attrs(user, &name, attrs, replacing)
@@ -44,7 +44,7 @@ impl Directory {
                     mode: mode.unwrap_or(array.access.mode),
                 };
                 check_handover(user, array.access, access)?;
-                self.arrays.update(array.id, |array| array.access = access);
+                self.edit_entry(array.id, |array| array.access = access);
                 Ok(())
             }
             CatalogChange::CreateSnapshot { name, prefix } => self.snapshot(user, name, &prefix),
@@ -78,6 +78,7 @@ impl Directory {
         }
         let group = user.gids.first().copied().unwrap_or(user.uid);
         self.catalog.names.insert(spec.name.clone(), id);
+        self.catalog.touch(&spec.name, self.version);
         self.arrays.insert(Array::new(
             id,
             spec,
@@ -96,6 +97,7 @@ impl Directory {
     pub(crate) fn remove(&mut self, name: &str) {
         let Some(id) = self.catalog.names.remove(name) else { return };
         let version = self.version;
+        self.catalog.touch(name, version);
         self.arrays.update(id, |array| {
             array.map.clear(version);
             array.overlay.clear(version);
@@ -110,25 +112,32 @@ impl Directory {
         &mut self,
         user: &User,
         names: Vec<(String, String)>,
-        unwritten_since: Option<Version>,
+        replacing: &[String],
+        unchanged_since: Option<Version>,
     ) -> Result<()> {
+        let replacing = BTreeSet::from_iter(replacing);
+        for name in &replacing {
+            let array = self.names().owned(user, name)?;
+            let changed = array.last_write.max(array.last_catalog_change);
+            if unchanged_since.is_some_and(|since| changed > since) {
+                return Err(Error::Refused(format!(
+                    "{name:?} was changed or written meanwhile; run it again"
+                )));
+            }
+        }
         let sources: BTreeSet<_> = names.iter().map(|(from, _)| from).collect();
         let mut targets = BTreeMap::new();
         for (from, to) in &names {
             check_name(to)?;
             let id = self.names().owned(user, from)?.id;
-            let stays_taken = self.catalog.names.contains_key(to) && !sources.contains(to);
+            let is_vacated = sources.contains(to) || replacing.contains(to);
+            let stays_taken = self.catalog.names.contains_key(to) && !is_vacated;
             if stays_taken || targets.insert(to, id).is_some() {
                 return Err(taken(to));
             }
-            if let Some((since, replaced)) = unwritten_since.zip(self.names().named(to).ok())
-                && (replaced.last_write > since || replaced.is_being_published())
-            {
-                return Err(Error::Refused(format!("{to:?} was written meanwhile; run it again")));
-            }
         }
-        if sources.len() != names.len() {
-            return Err(Error::BadValue("an array is renamed twice; name each once".into()));
+        if sources.len() != names.len() || !sources.is_disjoint(&replacing) {
+            return Err(Error::BadValue("an array is named twice; name each once".into()));
         }
         self.shares().check_catalog_room(
             user,
@@ -136,15 +145,26 @@ impl Directory {
             sources.iter().map(|from| weight_of_text(from)).sum(),
             targets.keys().map(|to| weight_of_text(to)).sum(),
         )?;
-        self.catalog.last_rename = self.version;
+        replacing.into_iter().for_each(|name| self.remove(name));
         for from in sources {
             self.catalog.names.remove(from);
+            self.catalog.touch(from, self.version);
         }
         for (to, id) in targets {
             self.catalog.names.insert(to.clone(), id);
-            self.arrays.update(id, |array| array.spec.name.clone_from(to));
+            self.catalog.touch(to, self.version);
+            self.edit_entry(id, |array| array.spec.name.clone_from(to));
         }
         Ok(())
+    }
+
+    /// Changes an array's name, attributes or permissions, and notes when.
+    fn edit_entry(&mut self, id: ArrayId, edit: impl FnOnce(&mut Array)) {
+        let version = self.version;
+        self.arrays.update(id, |array| {
+            edit(array);
+            array.last_catalog_change = version;
+        });
     }
 
     fn set_attrs(
@@ -165,7 +185,8 @@ impl Directory {
         let id = array.id;
         let (old_bytes, new_bytes) = (weight_of_text(&array.attrs), weight_of_text(&spec.attrs));
         self.shares().check_catalog_room(user, array.access.owner, old_bytes, new_bytes)?;
-        self.arrays.update(id, |array| array.attrs = spec.attrs);
+        self.edit_entry(id, |array| array.attrs = spec.attrs);
+        self.catalog.touch(name, self.version);
         Ok(())
     }
 

@@ -95,7 +95,7 @@ impl Directory {
                 in_place.extend(write.pieces.iter().map(|piece| &piece.bytes));
                 array.spec.bytes()
             };
-            new.check_pieces(&write.pieces, limit, array.spec.scratch)?;
+            new.check_pieces(&write.pieces, limit, array)?;
             if write.appended_rows.is_some() && !write.tiles.is_empty() {
                 return Err(malformed("an append has tiles"));
             }
@@ -160,8 +160,8 @@ impl Directory {
     pub(crate) fn list(&mut self, all: Vec<Series>, new: &NewSeries) -> Vec<SeriesId> {
         let ids = all.iter().map(|series| series.id).collect();
         for series in all {
-            let scratch = new.is_scratch(series.id);
-            self.series.insert(series, scratch, self.version);
+            let (scratch, owner) = (new.is_scratch(series.id), new.owner(series.id));
+            self.series.insert(series, scratch, owner, self.version);
         }
         ids
     }

@@ -37,10 +37,12 @@ impl Directory {
         let names = match &change {
             CatalogChange::Delete { name } | CatalogChange::Reflink { name, .. } => vec![name],
             CatalogChange::Truncate { lengths } => lengths.iter().map(|(name, _)| name).collect(),
+            CatalogChange::Rename { replacing, .. } => replacing.iter().collect(),
             _ => Vec::new(),
         };
         let arrays = Vec::from_iter(names.into_iter().flat_map(|name| self.names().named(name)));
-        let edits_map = !matches!(change, CatalogChange::Delete { .. });
+        let edits_map =
+            !matches!(change, CatalogChange::Delete { .. } | CatalogChange::Rename { .. });
         if arrays.iter().any(|array| array.is_being_published()) {
             return Ok(Applied::Busy);
         } else if let Some(array) = arrays.iter().find(|array| edits_map && array.has_overlay()) {

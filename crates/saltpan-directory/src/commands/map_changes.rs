@@ -59,6 +59,7 @@ impl Directory {
     }
 
     /// Series never change and their bytes are reference counted, so two maps can name the same ones.
+    /// A series is charged to one owner, so no other user may share it.
     pub(crate) fn reflink(
         &mut self,
         user: &User,
@@ -71,6 +72,11 @@ impl Directory {
             (self.at(source, version)?, self.names().owned(user, name)?);
         source.check_may_read(user)?;
         source.check_may_read_past(user, version, epoch)?;
+        if !source.access.may_manage(user) {
+            return Err(Error::PermissionDenied(
+                "only its owner may share an array's bytes; copy them".into(),
+            ));
+        }
         let kind = |Array { spec, .. }: &Array| {
             (
                 spec.shape.get(1..).map(<[_]>::to_vec),

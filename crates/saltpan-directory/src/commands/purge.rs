@@ -10,12 +10,17 @@ use crate::footprint::weight_of_snapshot;
 
 impl Directory {
     /// Removes the array `name` from other users' snapshots, and closes to them every version before
-    /// this one. Deleted arrays that had the name are purged too: they are the usual reason.
+    /// this one. Deleted arrays that had the name are purged too: they are the usual reason. So are those
+    /// that a snapshot has under this name, which may have been renamed since.
     pub(crate) fn purge(&mut self, user: &User, name: &str) -> Result<()> {
         check_name(name)?;
         let deleted =
             self.arrays.old().filter(|array| array.spec.name == name && array.target.is_none());
-        let found: Vec<&Array> = self.names().named(name).into_iter().chain(deleted).collect();
+        let listed = self.catalog.snapshots.values().flat_map(|snapshot| &snapshot.arrays);
+        let listed = listed.filter(|array| array.spec.name == name);
+        let found: Vec<&Array> = (self.names().named(name).into_iter().chain(deleted))
+            .chain(listed.filter_map(|array| self.arrays.get(array.id)))
+            .collect();
         let Some(any) = found.first() else { return self.names().named(name).map(drop) };
         let managed = found.iter().filter(|array| array.access.may_manage(user));
         let ids: BTreeSet<ArrayId> = managed.map(|array| array.id).collect();

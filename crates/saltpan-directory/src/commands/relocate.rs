@@ -81,7 +81,7 @@ impl Directory {
         }
         let read_at = array.last_shown_by(read_at);
         let mut new = self.protection().check_new_series(txn, &series)?;
-        new.check_pieces(&pieces, array.spec.bytes(), array.spec.scratch)?;
+        new.check_pieces(&pieces, array.spec.bytes(), array)?;
         new.check_tiles(&tiles, array, budget)?;
         array.map.charge_for_remap(&pieces, budget)?;
         let grid = array.map.live.grid();

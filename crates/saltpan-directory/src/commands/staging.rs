@@ -12,8 +12,7 @@ use crate::batches::{Batch, Staging};
 use crate::budget::{StepBudget, TILE_STEPS, steps_to_list};
 use crate::commands::overlays::{entries_on_top, holes_as_zeros};
 use crate::footprint::{weight_of, weight_of_array};
-use crate::outcomes::Attempt;
-use crate::outcomes::TxnState;
+use crate::outcomes::{Attempt, TxnState};
 use crate::rules::protection::NewSeries;
 use crate::series::malformed;
 

@@ -16,6 +16,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 const MAX_LEAF: usize = 64;
 const GROWTH: usize = 4;
+const STRIDE: usize = 8;
 
 /// An item that knows its place in the order.
 pub(crate) trait Keyed: Clone {
@@ -42,9 +43,8 @@ impl<T: Keyed> Leaves<T> {
 
     /// The items from `key` on, in order.
     pub fn from(&self, key: T::Key) -> impl Iterator<Item = &T> {
-        let first = self
-            .leaf(key)
-            .map_or(&[][..], |leaf| &leaf[leaf.partition_point(|item| item.key() < key)..]);
+        let first =
+            self.leaf(key).map_or(&[][..], |leaf| &leaf[count_before(leaf, |it| it < key)..]);
         let later = std::iter::once(key)
             .flat_map(|key| self.leaves.range((Excluded(key), Unbounded)))
             .flat_map(|(_, leaf)| leaf.iter());
@@ -54,18 +54,18 @@ impl<T: Keyed> Leaves<T> {
     /// The last item that is not after `key`.
     pub fn up_to(&self, key: T::Key) -> Option<&T> {
         let mut leaves = self.leaves.range(..=key).rev();
-        leaves.find_map(|(_, leaf)| leaf[..leaf.partition_point(|item| item.key() <= key)].last())
+        leaves.find_map(|(_, leaf)| leaf[..count_before(leaf, |it| it <= key)].last())
     }
 
     pub fn get(&self, key: T::Key) -> Option<&T> {
         let leaf = self.leaf(key)?;
-        Some(&leaf[leaf.binary_search_by_key(&key, T::key).ok()?])
+        Some(&leaf[search(leaf, key).ok()?])
     }
 
     /// The caller must not change the item's key.
     pub fn get_mut(&mut self, key: T::Key) -> Option<&mut T> {
         let (_, leaf) = self.leaves.range_mut(..=key).next_back()?;
-        let at = leaf.binary_search_by_key(&key, T::key).ok()?;
+        let at = search(leaf, key).ok()?;
         Some(&mut Arc::make_mut(leaf)[at])
     }
 
@@ -78,7 +78,7 @@ impl<T: Keyed> Leaves<T> {
         }
         let Some((_, leaf)) = self.leaves.range_mut(..=key).next_back() else { return };
         let leaf = Arc::make_mut(leaf);
-        let at = match leaf.binary_search_by_key(&key, T::key) {
+        let at = match search(leaf, key) {
             Ok(at) => return leaf[at] = item,
             Err(at) => at,
         };
@@ -96,7 +96,7 @@ impl<T: Keyed> Leaves<T> {
 
     pub fn remove(&mut self, key: T::Key) -> Option<T> {
         let (&filed, leaf) = self.leaves.range_mut(..=key).next_back()?;
-        let at = leaf.binary_search_by_key(&key, T::key).ok()?;
+        let at = search(leaf, key).ok()?;
         let leaf = Arc::make_mut(leaf);
         let item = leaf.remove(at);
         self.len -= 1;
@@ -139,6 +139,20 @@ impl<T: Keyed> Leaves<T> {
     fn leaf(&self, key: T::Key) -> Option<&[T]> {
         self.leaves.range(..=key).next_back().map(|(_, leaf)| leaf.as_slice())
     }
+}
+
+/// How many items have keys that are `before`. A leaf is seldom in the processor's cache, and a binary
+/// search would wait for each read in turn. This makes two rounds of reads, each all at once.
+fn count_before<T: Keyed>(leaf: &[T], before: impl Fn(T::Key) -> bool) -> usize {
+    let lasts = leaf.iter().skip(STRIDE - 1).step_by(STRIDE);
+    let start = STRIDE * lasts.filter(|item| before(item.key())).count();
+    start + leaf[start..].iter().take(STRIDE - 1).filter(|item| before(item.key())).count()
+}
+
+/// Like `binary_search`.
+fn search<T: Keyed>(leaf: &[T], key: T::Key) -> Result<usize, usize> {
+    let at = count_before(leaf, |it| it < key);
+    if leaf.get(at).is_some_and(|item| item.key() == key) { Ok(at) } else { Err(at) }
 }
 
 impl<T: Keyed> Default for Leaves<T> {

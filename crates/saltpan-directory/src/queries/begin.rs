@@ -15,8 +15,11 @@ use crate::budget::{ANSWERING, RANGE_STEPS, StepBudget};
 /// The most first pages in one answer. Nodes fetch the others when they need them.
 const MAX_FIRST_PAGES: usize = 256;
 
-/// The most arrays for which one begin is told where their maps have changed.
+/// The most arrays for which one answer says where their maps have changed.
 const MAX_CHANGED_MAPS: usize = 16;
+/// A range that is this short is told of only so many changes. Its own page costs less than more.
+const SHORT_RANGE_BYTES: u64 = 16 << 20;
+const MAX_CHANGES_FOR_SHORT_RANGE: usize = 1024;
 
 /// A page comes with the descriptors of series that have at most this many extents,
 const MAX_SHORT_SERIES: u32 = 128;
@@ -28,6 +31,8 @@ const MAX_EXTENTS_IN_PAGE: u32 = 8192;
 struct FirstPages {
     given: Vec<(ArrayId, Version, Range<u64>)>,
     pieces: usize,
+    /// The maps, each at a version, whose changes it has.
+    changed: Vec<(ArrayId, Version)>,
 }
 
 impl FirstPages {
@@ -103,18 +108,21 @@ impl Directory {
             let span = opened.selection.span();
             let cached = cached.filter(|_| id == array.id && reads);
             let older = cached.filter(|&cached| cached < map_version);
-            let has_changes = |begun: &Begun| begun.map_changes.iter().any(|it| it.array == id);
+            let is_short = span.end - span.start <= SHORT_RANGE_BYTES;
+            let most = if is_short { MAX_CHANGES_FOR_SHORT_RANGE } else { usize::MAX };
             if let Some(from) = older
-                && begun.map_changes.len() < MAX_CHANGED_MAPS
-                && !has_changes(&begun)
-                && let Some(spans) = array.map.changed_since(from)
+                && pages.changed.len() < MAX_CHANGED_MAPS
+                && !pages.changed.contains(&(id, map_version))
+                && let Some(spans) = array.map.changed_since(from, most)
             {
-                budget.spend(4 * spans.len() as u64)?;
+                budget.spend(spans.len() as u64 / 2)?;
+                pages.changed.push((id, map_version));
                 begun.map_changes.push(MapChanges { array: id, from, to: map_version, spans });
             }
-            // What is updated has often just changed, and others wait while its lock is held.
-            let is_cached =
-                cached == Some(map_version) || (has_changes(&begun) && !declared.intent.writes());
+            // A short range's page is cheap. Others wait while an update fetches its own.
+            let has_changes = older.is_some() && pages.changed.contains(&(id, map_version));
+            let is_cached = cached == Some(map_version)
+                || (has_changes && !is_short && !declared.intent.writes());
             let needs_map = reads && !is_cached && pages.wants(id, map_version, span.start);
             let page = needs_map.then(|| self.page(&map, span.clone(), None));
             if let Some(MapPage { covers, pieces, tiles, overlay, more_tiles, .. }) = &page {
@@ -181,7 +189,7 @@ impl Directory {
     }
 
     fn page(&self, map: &MapAt, bytes: Range<u64>, tiles_from: Option<u64>) -> MapPage {
-        let page = map.page(bytes, tiles_from);
+        let page = map.page(bytes, tiles_from, self.version);
         let tiles = page.tiles.iter().chain(&page.overlay).map(|it| it.source);
         let sources = page.pieces.iter().map(|it| it.source).chain(tiles);
         let ids: BTreeSet<_> = sources.filter_map(Source::series).collect();

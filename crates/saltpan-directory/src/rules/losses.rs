@@ -62,13 +62,16 @@ impl<'a> Losses<'a> {
             }
             selection.runs_of(packed).next()
         };
-        if first_lost(NodeState::serves).is_none() {
-            return budget.check();
+        if first_lost(NodeState::serves).is_none() && !budget.is_spent() {
+            return Ok(());
         }
         let name = array.spec.name.clone();
         Err(match first_lost(|state| state.serves() || state == NodeState::Joining) {
             Some(bytes) => Error::RangeLost { array: name, bytes },
-            None if budget.is_spent() => return budget.check(),
+            // Only unreadable series cost any steps, so the caller's ranges are not to blame.
+            None if budget.is_spent() => Error::Unavailable(format!(
+                "too many of the nodes that hold parts of array {name:?} are away; try again"
+            )),
             None => Error::Unavailable(format!(
                 "the nodes that hold part of array {name:?} are still joining; try again"
             )),

@@ -6,8 +6,7 @@ use saltpan_proto::{
     ArrayInfo, ArrayListing, Error, Page, Result, SnapshotSummary, User, Version, check_name,
 };
 
-use crate::arrays::Array;
-use crate::arrays::Arrays;
+use crate::arrays::{Array, Arrays};
 use crate::catalog::Catalog;
 
 /// A page ends with the item that takes it past this.
@@ -70,7 +69,7 @@ impl<'a> Names<'a> {
         };
         let Some(name) = snapshot else {
             let arrays = self.under_after(prefix, after).map(|array| array.info(*with_attrs));
-            return Ok(page(arrays, text_bytes, self.catalog.last_rename));
+            return Ok(page(arrays, text_bytes, self.catalog.stamp(prefix)));
         };
         check_name(name)?;
         let snapshot = self.catalog.snapshots.get(name).ok_or_else(|| {

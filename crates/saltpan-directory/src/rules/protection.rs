@@ -13,22 +13,21 @@ use crate::index::spans::length;
 use crate::nodes::Nodes;
 use crate::outcomes::Attempt;
 use crate::rules::verdicts::lists;
-use crate::series::SeriesTable;
-use crate::series::{check_shape, malformed};
+use crate::series::{SeriesTable, check_shape, malformed};
 
-/// A record's new series, each with its size and whether only scratch arrays use it.
-pub(crate) struct NewSeries(BTreeMap<SeriesId, (u64, bool)>);
+/// A record's new series, each with its size, whether only scratch arrays use it, and their owner.
+pub(crate) struct NewSeries(BTreeMap<SeriesId, (u64, bool, u32)>);
 
 impl NewSeries {
     /// Checks that `pieces` ascend, end by `limit`, and lie inside new series.
-    pub fn check_pieces(&mut self, pieces: &[Piece], limit: u64, scratch: bool) -> Result<()> {
+    pub fn check_pieces(&mut self, pieces: &[Piece], limit: u64, array: &Array) -> Result<()> {
         let mut floor = 0;
         for Piece { bytes, source } in pieces {
             if bytes.is_empty() || bytes.start < floor || bytes.end > limit {
                 return Err(malformed("its pieces are out of order or out of bounds"));
             }
             floor = bytes.end;
-            self.check_source(*source, length(bytes), scratch)?;
+            self.check_source(*source, length(bytes), array)?;
         }
         Ok(())
     }
@@ -46,16 +45,19 @@ impl NewSeries {
             if !grid.is_valid(tile, array.spec.bytes()) || grid.as_run(tile).is_some() {
                 return Err(malformed("a tile is out of shape or out of bounds"));
             }
-            self.check_source(tile.source, grid.source_len(tile), array.spec.scratch)?;
+            self.check_source(tile.source, grid.source_len(tile), array)?;
         }
         Ok(())
     }
 
-    fn check_source(&mut self, source: Source, len: u64, scratch: bool) -> Result<()> {
+    fn check_source(&mut self, source: Source, len: u64, array: &Array) -> Result<()> {
         if let Source::Series { id, offset } = source {
             let end = offset.saturating_add(len);
             match self.0.get_mut(&id) {
-                Some((len, only_scratch)) if end <= *len => *only_scratch &= scratch,
+                Some((len, only_scratch, owner)) if end <= *len => {
+                    (*only_scratch, *owner) =
+                        (*only_scratch && array.spec.scratch, array.access.owner);
+                }
                 None if id == SeriesId::ZEROS && end <= SeriesId::ZEROS_BYTES => {}
                 _ => return Err(malformed("a piece lies outside its series")),
             }
@@ -65,11 +67,15 @@ impl NewSeries {
 
     /// Lets pieces lie in a series that the same transaction has staged already.
     pub fn allow(&mut self, series: &Series) {
-        self.0.entry(series.id).or_insert((series.bytes(), true));
+        self.0.entry(series.id).or_insert((series.bytes(), true, 0));
     }
 
     pub fn is_scratch(&self, id: SeriesId) -> bool {
-        self.0.get(&id).is_some_and(|&(_, scratch)| scratch)
+        self.0.get(&id).is_some_and(|&(_, scratch, _)| scratch)
+    }
+
+    pub fn owner(&self, id: SeriesId) -> u32 {
+        self.0.get(&id).map_or(0, |&(.., owner)| owner)
     }
 }
 
@@ -90,7 +96,7 @@ impl Protection<'_> {
             if holders.any(|holder| holder.placed_by != txn) {
                 return Err(malformed("a shard was placed by another transaction"));
             }
-            let is_repeated = new.insert(series.id, (series.bytes(), true)).is_some();
+            let is_repeated = new.insert(series.id, (series.bytes(), true, 0)).is_some();
             if is_repeated || series.id == SeriesId::ZEROS || self.series.get(series.id).is_some() {
                 return Err(malformed("the id of a series is in use"));
             }

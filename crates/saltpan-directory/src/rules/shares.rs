@@ -10,8 +10,7 @@ use saltpan_proto::share::{FLASH_FACTOR, Limit, USERS_FLASH_PERCENT, is_within_s
 use saltpan_proto::status::UserStatus;
 use saltpan_proto::{Error, Piece, Result, Series, Size, Source, User};
 
-use crate::arrays::Arrays;
-use crate::arrays::{Array, Epoch};
+use crate::arrays::{Array, Arrays, Epoch};
 use crate::budget::StepBudget;
 use crate::catalog::Catalog;
 use crate::footprint::{ENTRY_BYTES, weight_of};
@@ -273,7 +272,8 @@ impl Shares<'_> {
             UserStatus {
                 stored_bytes,
                 old_version_bytes: total.data_bytes - stored_bytes
-                    + usage.of(uid, Account::Batches).data_bytes,
+                    + usage.of(uid, Account::Batches).data_bytes
+                    + self.stranded_bytes(uid),
                 quota_bytes: self.quota(uid),
                 directory_bytes: total.memory_bytes,
                 at_limit: self.limits_reached(uid),
@@ -330,8 +330,9 @@ impl Shares<'_> {
     /// and compression are taken to be the same for all users.
     fn has_flash(self, uid: u32, per_mille: u64) -> bool {
         let (usage, total_bytes) = (&self.arrays.usage, self.series.all_held_bytes());
-        let held = u128::from(total_bytes) * u128::from(usage.total_of(uid).data_bytes)
-            / u128::from(usage.data_bytes().max(1));
+        let own_bytes = usage.total_of(uid).data_bytes + self.stranded_bytes(uid);
+        let all_bytes = usage.data_bytes() + self.series.stranded().values().sum::<u64>();
+        let held = u128::from(total_bytes) * u128::from(own_bytes) / u128::from(all_bytes.max(1));
         let added_bytes = held as u64 / 1000 * per_mille;
         let (held_bytes, total_bytes) = (held as u64 + added_bytes, total_bytes + added_bytes);
         held_bytes == 0
@@ -364,7 +365,13 @@ impl Shares<'_> {
     /// Pins come and go as programs run, so they have a limit of their own.
     fn quota_used_bytes(self, uid: u32) -> u64 {
         let usage = &self.arrays.usage;
-        usage.of(uid, Account::Arrays).data_bytes + usage.of(uid, Account::Snapshots).data_bytes
+        usage.of(uid, Account::Arrays).data_bytes
+            + usage.of(uid, Account::Snapshots).data_bytes
+            + self.stranded_bytes(uid)
+    }
+
+    fn stranded_bytes(self, uid: u32) -> u64 {
+        self.series.stranded().get(&uid).copied().unwrap_or(0)
     }
 
     /// How many entries lie wholly under the pieces of a write and under its tiles.

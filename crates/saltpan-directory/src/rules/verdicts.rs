@@ -6,8 +6,7 @@ use saltpan_proto::{Extent, Holder, NodeId, SeriesKey, ShardKey, TxnId};
 
 use crate::nodes::Nodes;
 use crate::outcomes::Outcomes;
-use crate::series::Record;
-use crate::series::SeriesTable;
+use crate::series::{Record, SeriesTable};
 
 const HOLDINGS_PAGE: usize = 4096;
 

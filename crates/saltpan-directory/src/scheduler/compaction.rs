@@ -10,7 +10,7 @@ use saltpan_proto::{ArrayId, ExtentId, SeriesId, Source, Version};
 
 use super::assignments::Target;
 use crate::Directory;
-use crate::arrays::{Array, MAX_COMPACTED_SEGMENTS, Segment, WINDOW_BYTES};
+use crate::arrays::{Array, FRAGMENT_WEIGHT, MAX_COMPACTED_SEGMENTS, Segment, WINDOW_BYTES};
 use crate::budget::{StepBudget, TILE_STEPS};
 use crate::index::spans::length;
 use crate::series::Record;
@@ -18,7 +18,7 @@ use crate::series::Record;
 /// A window that this many commits have fragmented is compacted without waiting for quiet.
 const BUSY_COMMITS: u32 = 512;
 /// So is one with this many fragments: they take a third as much memory as its bytes take flash.
-const COSTLY_FRAGMENTS: u32 = 8192;
+const COSTLY_FRAGMENTS: u64 = 8192;
 const MAX_LOOKED_AT_PER_POLL: usize = 128;
 
 /// Goes round the directory's sets of candidates, a few at each poll.
@@ -84,7 +84,7 @@ pub(super) fn is_window_due(
     window.is_some_and(|window| {
         window.touched <= quiet
             || window.commits >= BUSY_COMMITS
-            || window.fragments >= COSTLY_FRAGMENTS
+            || window.weight >= COSTLY_FRAGMENTS * FRAGMENT_WEIGHT
     })
 }
 

@@ -14,6 +14,8 @@ use crate::Directory;
 const LEASE: Duration = Duration::from_secs(4);
 /// A node that has been silent for this long is probed.
 const OVERDUE: Duration = Duration::from_millis(750);
+/// A node that was only paused or cut off finds its views' versions still there for this long.
+const PINS_OUTLAST_LEASE: Duration = Duration::from_secs(60);
 const PROPOSE_AGAIN: Duration = Duration::from_millis(500);
 /// A node finds what does not fit by asking for verdicts.
 const MAX_QUEUED_GARBAGE: usize = 32_768;
@@ -32,6 +34,8 @@ struct NodeReport {
 pub(super) struct Leases {
     leases: BTreeMap<NodeId, NodeReport>,
     membership: Version,
+    /// The last pins of each node whose lease ended in silence, and until when they are kept.
+    lapsed: BTreeMap<NodeId, (Duration, Vec<(Pin, u32)>)>,
     /// Before when nothing more is to be proposed about a node.
     quiet_until: BTreeMap<NodeId, Duration>,
 }
@@ -43,7 +47,12 @@ impl Leases {
         if std::mem::replace(&mut self.membership, membership.changed) == membership.changed {
             return;
         }
-        self.leases.retain(|&node, lease| directory.nodes.is_alive(node, lease.incarnation));
+        let has_ended =
+            |&node: &_, it: &mut NodeReport| !directory.nodes.is_alive(node, it.incarnation);
+        for (node, lease) in self.leases.extract_if(.., has_ended) {
+            let report = lease.report.filter(|_| !lease.is_unreachable);
+            self.lapsed.extend(report.map(|it| (node, (now + PINS_OUTLAST_LEASE, it.pins))));
+        }
         for (&node, member) in &membership.members {
             if directory.nodes.is_alive(node, member.incarnation) {
                 let lease = NodeReport {
@@ -62,6 +71,7 @@ impl Leases {
         let is_latest =
             lease.report.as_ref().is_none_or(|last| heartbeat.sequence >= last.sequence);
         if is_latest {
+            self.lapsed.remove(&heartbeat.node);
             (lease.heard, lease.is_unreachable, lease.report) = (now, false, Some(heartbeat));
         }
         is_latest
@@ -81,6 +91,11 @@ impl Leases {
 
     /// The leases and drains that should end.
     pub fn poll(&mut self, now: Duration, directory: &Directory) -> Vec<Maintenance> {
+        let is_tight = || {
+            directory.shares().is_flash_tight()
+                || directory.footprint_bytes() > directory.nodes.room_bytes / 2
+        };
+        self.lapsed.retain(|_, (until, _)| now < *until && !is_tight());
         let mut maintenance = Vec::new();
         for (&node, record) in &directory.nodes.records {
             let (lease, incarnation) =
@@ -120,7 +135,10 @@ impl Leases {
         for lease in self.leases.values() {
             horizon = horizon.min(lease.report.as_ref()?.horizon);
         }
-        let pins = self.pins().map(|(_, pin, _)| pin).filter(|&pin| {
+        // The pool pays for those, since their programs may be dead and their job restarted.
+        let lapsed =
+            self.lapsed.values().flat_map(|it| &it.1).map(|&(pin, _)| Pin { uid: 0, ..pin });
+        let pins = self.pins().map(|(_, pin, _)| pin).chain(lapsed).filter(|&pin| {
             pin.version < horizon && directory.arrays.has_changed_since(pin, directory.version())
         });
         Some((horizon, pins.filter(|_| !Bug::EarlyCollection.is_planted()).collect()))

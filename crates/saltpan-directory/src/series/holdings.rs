@@ -4,15 +4,15 @@
 //! their nodes. That was a third of what a small commit cost.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use itertools::Itertools;
 use saltpan_proto::{NodeId, Series, SeriesId};
+use smallvec::{SmallVec, smallvec};
 
 use crate::index::sets::set_member;
 
-/// Ascending.
-type Copyset = Arc<[NodeId]>;
+/// Ascending. Held inline, so that a search follows no pointer.
+type Copyset = SmallVec<[NodeId; 8]>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Held {
@@ -30,11 +30,12 @@ pub(crate) struct Holdings {
 impl Holdings {
     /// Adds or removes a series.
     pub fn count(&mut self, series: &Series, add: bool) {
-        let mut bytes_by_set = vec![0; series.sets().len()];
+        let mut bytes_by_set: SmallVec<[i64; 4]> = smallvec![0; series.sets().len()];
         series.extents().for_each(|it| bytes_by_set[it.set_number] += it.shard_bytes() as i64);
         for (set, bytes) in series.sets().iter().zip(bytes_by_set) {
-            let (copyset, bytes) =
-                (set.nodes().sorted().collect::<Copyset>(), if add { bytes } else { -bytes });
+            let (mut copyset, bytes) =
+                (Copyset::from_iter(set.nodes()), if add { bytes } else { -bytes });
+            copyset.sort_unstable();
             let ids = self.series.entry(copyset.clone()).or_default();
             set_member(ids, series.id, add);
             let comes_or_goes = ids.len() == usize::from(add);

@@ -60,6 +60,8 @@ struct Indexes {
     holdings: Holdings,
     health: Health,
     wasteful: BTreeSet<SeriesId>,
+    /// By owner. See [`Record::stranded_bytes`].
+    stranded: BTreeMap<u32, u64>,
     extents: u64,
     memory_bytes: u64,
 }
@@ -73,6 +75,15 @@ impl Indexes {
         self.extents = self.extents.wrapping_add_signed(sign * series.extents().count() as i64);
         self.memory_bytes =
             self.memory_bytes.wrapping_add_signed(sign * weight_of_series(series) as i64);
+        self.count_stranded(record, add);
+    }
+
+    fn count_stranded(&mut self, record: &Record, add: bool) {
+        if let bytes @ 1.. = record.stranded_bytes() {
+            let sum = self.stranded.entry(record.owner).or_default();
+            *sum = if add { *sum + bytes } else { *sum - bytes };
+            self.stranded.retain(|_, sum| *sum > 0);
+        }
     }
 }
 
@@ -126,6 +137,11 @@ impl SeriesTable {
         &self.indexes.wasteful
     }
 
+    /// The dead bytes that each owner pays for.
+    pub fn stranded(&self) -> &BTreeMap<u32, u64> {
+        &self.indexes.stranded
+    }
+
     pub fn held_bytes(&self, node: NodeId) -> u64 {
         self.indexes.holdings.bytes(node)
     }
@@ -160,8 +176,8 @@ impl SeriesTable {
 
     /// Adds a series that [`refer`](Self::refer) will be told about.
     /// [`remove_if_unused`](Self::remove_if_unused) must follow in the same command.
-    pub fn insert(&mut self, series: Series, scratch: bool, version: Version) {
-        let record = Record::new(series, scratch, version);
+    pub fn insert(&mut self, series: Series, scratch: bool, owner: u32, version: Version) {
+        let record = Record::new(series, scratch, owner, version);
         self.indexes.count(&record, &self.liveness, true);
         self.records.insert((record.series.id, Arc::new(record)));
     }
@@ -218,8 +234,10 @@ impl SeriesTable {
         if is_damaged {
             health.count_uses(id, &record.uses, true);
         }
+        self.indexes.count_stranded(record, false);
         record.live_bytes += reference.len;
         record.kept.add(&record.series, reference, 1);
+        self.indexes.count_stranded(record, true);
         record.review_waste(&reference.offsets, now);
         set_member(&mut self.indexes.wasteful, id, !record.wasteful.is_empty());
         charge
@@ -240,7 +258,9 @@ impl SeriesTable {
     pub fn retire(&mut self, id: SeriesId, len: u64, now: Version) -> u64 {
         let Some((_, record)) = self.records.get_mut(id) else { return 0 };
         let record = Arc::make_mut(record);
+        self.indexes.count_stranded(record, false);
         (record.live_bytes, record.touched) = (record.live_bytes - len, now);
+        self.indexes.count_stranded(record, true);
         if record.live_bytes == 0 { charge_for_series(&record.series) } else { 0 }
     }
 
@@ -250,7 +270,9 @@ impl SeriesTable {
         let id = reference.series;
         let Some((_, record)) = self.records.get_mut(id) else { return 0 };
         let record = Arc::make_mut(record);
+        self.indexes.count_stranded(record, false);
         let steps = steps_to_scan(record.kept.add(&record.series, reference, -1));
+        self.indexes.count_stranded(record, true);
         let steps_to_free = steps + SERIES_STEPS + steps_to_scan(record.series.count().into());
         if record.kept.total() == 0 {
             self.remove_if_unused(id);

@@ -20,6 +20,8 @@ pub(crate) struct Record {
     pub series: Arc<Series>,
     /// Only scratch arrays use it.
     pub scratch: bool,
+    /// Of the array that it was written for.
+    pub owner: u32,
     /// The extents that have two holders in one failure domain, and so are less safe than they look.
     pub sharing_domain: BTreeSet<u32>,
     /// For each array that it was written for, a span that holds all the bytes mapped to it.
@@ -41,10 +43,11 @@ pub(crate) struct Record {
 }
 
 impl Record {
-    pub(super) fn new(series: Series, scratch: bool, version: Version) -> Self {
+    pub(super) fn new(series: Series, scratch: bool, owner: u32, version: Version) -> Self {
         let mut record = Self {
             series: series.into(),
             scratch,
+            owner,
             sharing_domain: BTreeSet::new(),
             uses: Vec::with_capacity(1),
             born: version,
@@ -90,6 +93,17 @@ impl Record {
     pub fn is_worth_rewriting(&self, number: u32, quiet: Version) -> bool {
         self.live_bytes == self.kept.total()
             && self.wasteful.get(&number).is_some_and(|&it| it <= quiet)
+    }
+
+    /// The dead bytes that its owner pays for. Compaction keeps a series about half full, but cannot
+    /// move an old version, of which one byte may keep a whole extent.
+    pub(super) fn stranded_bytes(&self) -> u64 {
+        let kept_bytes = self.kept.total();
+        if self.live_bytes == kept_bytes {
+            0
+        } else {
+            self.plain_bytes.saturating_sub(2 * kept_bytes)
+        }
     }
 
     /// Extents with equal keys make up a *step*: they need the same repair, and get it together.

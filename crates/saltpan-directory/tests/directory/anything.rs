@@ -134,7 +134,12 @@ fn catalog_changes(source: ArrayId, version: Version) -> Vec<CatalogChange> {
     vec![
         CatalogChange::Create { spec: spec("c", &[3, 0, 2]), mode: 0o600 },
         CatalogChange::Delete { name: "a".into() },
-        CatalogChange::Rename { names: swapped, unwritten_since: Some(Version(99)) },
+        CatalogChange::Rename { names: swapped, replacing: vec![], unchanged_since: None },
+        CatalogChange::Rename {
+            names: vec![("a".into(), "b".into())],
+            replacing: vec!["b".into()],
+            unchanged_since: Some(Version(99)),
+        },
         CatalogChange::Truncate { lengths: vec![("a".into(), 30), ("b".into(), 7)] },
         CatalogChange::Reflink { source, version, name: "a".into(), bytes: 3..70 },
         CatalogChange::CreateSnapshot { name: "s".into(), prefix: String::new() },

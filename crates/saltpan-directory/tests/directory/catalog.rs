@@ -28,7 +28,8 @@ fn renames_happen_together_or_not_at_all() {
     let mut pool = Pool::new(3);
     ["a", "a/x", "a-b", "b"].into_iter().for_each(|name| _ = pool.create(spec(name, &[1])));
     let rename = |pairs: [(&str, &str); 2]| CatalogChange::Rename {
-        unwritten_since: None,
+        replacing: vec![],
+        unchanged_since: None,
         names: pairs.map(|(from, to)| (from.into(), to.into())).into(),
     };
     let taken = pool.catalog(1, rename([("a", "c"), ("a/x", "b")]));
@@ -36,6 +37,36 @@ fn renames_happen_together_or_not_at_all() {
     assert_eq!(names(&pool, "a"), ["a", "a/x"]);
     pool.catalog(1, rename([("a", "b"), ("b", "a/y")])).unwrap();
     assert_eq!(names(&pool, ""), ["a-b", "a/x", "a/y", "b"]);
+}
+
+#[test]
+fn a_rename_deletes_what_it_replaces_if_that_is_the_callers_and_is_unchanged() {
+    let mut pool = Pool::new(3);
+    let [old, _] = ["a", "copy"].map(|name| pool.create(spec(name, &[10])));
+    let replace = |replacing: &str, since| CatalogChange::Rename {
+        names: vec![("copy".into(), "a".into())],
+        replacing: vec!["a".into(), replacing.into()],
+        unchanged_since: Some(since),
+    };
+    let since = pool.version();
+    pool.write(old, 0..1);
+    assert!(matches!(pool.catalog(1, replace("a", since)), Err(Error::Refused(_))));
+    let since = pool.version();
+    pool.catalog(
+        1,
+        CatalogChange::SetAttrs { name: "a".into(), attrs: "{}".into(), replacing: None },
+    )
+    .unwrap();
+    assert!(matches!(pool.catalog(1, replace("a", since)), Err(Error::Refused(_))));
+
+    pool.catalog(2, CatalogChange::Create { spec: spec("theirs", &[1]), mode: 0o666 }).unwrap();
+    let since = pool.version();
+    assert!(matches!(pool.catalog(1, replace("theirs", since)), Err(Error::PermissionDenied(_))));
+    assert!(matches!(pool.catalog(1, replace("copy", since)), Err(Error::BadValue(_))));
+    assert_eq!(names(&pool, ""), ["a", "copy", "theirs"]);
+    pool.catalog(1, replace("a", since)).unwrap();
+    assert_eq!(names(&pool, ""), ["a", "theirs"]);
+    assert!(matches!(pool.begin(old, index(0..1), None), Err(Error::NotFound(_))));
 }
 
 #[test]
@@ -102,7 +133,8 @@ fn status_calls_a_snapshots_old_version_by_the_name_that_it_has_there() {
     pool.catalog(1, CatalogChange::CreateSnapshot { name: "s".into(), prefix: "ocean".into() })
         .unwrap();
     let names = [("ocean/temp".into(), "hidden".into())].into();
-    pool.catalog(1, CatalogChange::Rename { names, unwritten_since: None }).unwrap();
+    pool.catalog(1, CatalogChange::Rename { names, replacing: vec![], unchanged_since: None })
+        .unwrap();
     pool.catalog(1, CatalogChange::Delete { name: "hidden".into() }).unwrap();
     assert_eq!(pool.status().old_versions[0].array, "ocean/temp");
 }

@@ -84,10 +84,31 @@ fn hazard_3_a_new_leader_collects_only_once_every_node_with_a_lease_has_reported
     let heartbeat = leader.heartbeat(0);
     assert!(leader.log.len() == 1 && !leader.send(heartbeat).hurry, "a long reader causes no work");
 
-    // A dead node does not pin flash for ever, and if it wakes it gets an error.
+    // A dead node does not pin flash for ever, and if it wakes after a minute it gets an error.
     leader.silent.insert(3);
-    leader.run_ms(4500);
+    leader.run_ms(63_000);
+    assert_eq!(leader.pool.state(3), NodeState::Down);
+    assert!(leader.pool.map(array, pin.version, 0..100).is_ok());
+    leader.run_ms(1500);
     assert!(orders(&read).iter().all(|order| leader.deleted.contains(order)));
+    assert!(leader.pool.map(array, pin.version, 0..100).is_err());
+}
+
+#[test]
+fn the_pins_of_a_node_whose_process_is_gone_end_with_its_lease() {
+    let mut pool = Pool::new(4);
+    let array = pool.create(spec("a", &[100]));
+    pool.write(array, 0..100);
+    let pin = Pin { array, version: pool.version(), uid: 1 };
+    pool.write(array, 0..100);
+    let mut leader = Leader::new(pool);
+    leader.pins.push((3, pin));
+    leader.run_ms(1000);
+    assert!(leader.pool.map(array, pin.version, 0..100).is_ok());
+    leader.silent.insert(3);
+    leader.run_ms(1000);
+    leader.scheduler.handle_unreachable(leader.now, NodeId(3));
+    leader.run_ms(500);
     assert!(leader.pool.map(array, pin.version, 0..100).is_err());
 }
 

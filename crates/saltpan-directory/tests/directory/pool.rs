@@ -20,16 +20,7 @@ pub fn update(array: ArrayId, bytes: Range<u64>) -> Declared {
 }
 
 pub fn spec(name: &str, shape: &[u64]) -> ArraySpec {
-    let (name, shape, dtype) = (name.into(), shape.into(), "u1".into());
-    ArraySpec {
-        name,
-        shape,
-        dtype,
-        item_bytes: 1,
-        scratch: false,
-        attrs: "{}".into(),
-        fill: Default::default(),
-    }
+    ArraySpec::of_bytes(name, shape)
 }
 
 pub fn piece(bytes: Range<u64>, extent: &Extent, offset: u64) -> Piece {

@@ -88,6 +88,38 @@ fn an_old_version_is_charged_to_whoever_keeps_it_and_not_to_its_owner() {
 }
 
 #[test]
+fn a_byte_that_keeps_a_whole_extent_costs_that_extent_and_only_its_owner_can_share_it() {
+    let mut pool = Pool::new(3);
+    let source = public(&mut pool, MIB);
+    pool.catalog(0, CatalogChange::SetQuota { uid: 1, bytes: Some(MIB + MIB / 2) }).unwrap();
+    let version = pool.version();
+    let mut link = |uid: u32| {
+        let name = uid.to_string();
+        pool.catalog(uid, CatalogChange::Create { spec: spec(&name, &[MIB]), mode: 0o600 })
+            .unwrap();
+        pool.catalog(uid, CatalogChange::Reflink { source, version, name, bytes: 0..1 })
+    };
+    assert!(matches!(link(7), Err(Error::PermissionDenied(_))));
+    link(1).unwrap();
+    pool.catalog(1, snapshot("kept", "1")).unwrap();
+    for name in ["1", "public"] {
+        pool.catalog(1, CatalogChange::Delete { name: name.into() }).unwrap();
+        pool.collect(&[]);
+    }
+    pool.restore();
+    assert_eq!(pool.status().users[&1].old_version_bytes, MIB - 1);
+    let array = pool.create(spec("next", &[MIB]));
+    let txn = pool.lock(0, &[update(array, 0..MIB)]);
+    let extent = pool.extent(txn, MIB, 1, &[0, 1, 2]);
+    let commit = Command::Commit(pool.record(txn, array, 0, &extent));
+    assert!(matches!(pool.apply(commit), Err(Error::NoSpace(_))));
+
+    pool.catalog(1, CatalogChange::DeleteSnapshot { name: "kept".into() }).unwrap();
+    pool.collect(&[]);
+    assert_eq!(pool.status().users[&1].old_version_bytes, 0);
+}
+
+#[test]
 fn a_reader_that_keeps_too_much_cannot_pile_up_versions_of_anothers_array() {
     let mut pool = Pool::new(3);
     let array = public(&mut pool, 100 * MIB);

@@ -49,7 +49,7 @@ fn page(
     while let Some(from) = page.more_tiles {
         let more = ask(page.covers.clone(), Some(from))?;
         assert!(more.tiles.len() <= 2048);
-        page.extend(more);
+        page.extend(more)?;
         answers += 1;
     }
     Ok((page, answers))
@@ -305,6 +305,20 @@ fn thousands_of_columns_come_in_several_answers_and_are_merged_once_they_leave_n
 }
 
 #[test]
+fn a_few_thin_tiles_do_not_have_a_long_array_rewritten() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[1024, 1 << 20]));
+    for columns in (0..500).map(|at| at..at + 1).chain(std::iter::once(500..1 << 20)) {
+        let index = Index(vec![Axis::ALL, Axis::range(columns.start, columns.end)]);
+        write_tile(&mut pool, array, &index, 0..1024 * columns.count() as u64, false);
+    }
+    let mut leader = Leader::new(pool);
+    leader.working = false;
+    leader.run_ms(60_000);
+    assert_eq!(leader.tasks, []);
+}
+
+#[test]
 fn a_page_that_comes_in_several_answers_misses_no_tile_that_is_cut_into_runs_meanwhile() {
     let mut pool = Pool::new(3);
     let array = pool.create(spec("a", &[2, 3000]));
@@ -323,7 +337,7 @@ fn a_page_that_comes_in_several_answers_misses_no_tile_that_is_cut_into_runs_mea
     };
     let mut page = ask(&pool, None);
     write_tile(&mut pool, array, &Index(vec![Axis::At(0), Axis::range(2900, 2910)]), 0..10, false);
-    page.extend(ask(&pool, page.more_tiles));
+    page.extend(ask(&pool, page.more_tiles)).unwrap();
     let mut places = vec![None; 6000];
     paint(page, 0, &mut places);
     assert!(Ok(places) == before);
@@ -463,4 +477,44 @@ proptest! {
             seen.push((map_version, Ok(now)));
         }
     }
+}
+
+#[test]
+fn a_page_does_not_go_on_with_the_answer_of_a_voter_that_is_behind() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[3, 3000]));
+    for column in 0..3000 {
+        write_tile(&mut pool, array, &Index(vec![Axis::ALL, Axis::At(column)]), 0..3, false);
+    }
+    let (version, behind) = (pool.version(), pool.directory.clone());
+    let before = read(&pool, array, version, 0..9000).unwrap();
+    let ask = |directory: &saltpan_directory::Directory, tiles_from| match directory
+        .query(&Query::Map { array, version, bytes: 0..9000, tiles_from })
+    {
+        Ok(Answer::Map(page)) => page,
+        other => panic!("{other:?}"),
+    };
+    // Its lower part now starts after the first answer's end, and the whole tile started before it.
+    write_tile(&mut pool, array, &Index(vec![Axis::range(1, 3), Axis::At(100)]), 0..2, false);
+    let mut page = ask(&pool.directory, None);
+    assert!(page.extend(ask(&behind, page.more_tiles)).is_err());
+    while page.more_tiles.is_some() {
+        page.extend(ask(&pool.directory, page.more_tiles)).unwrap();
+    }
+    let mut places = vec![None; 9000];
+    paint(page, 0, &mut places);
+    assert!(places == before);
+}
+
+#[test]
+fn losses_that_are_too_many_to_look_through_are_not_blamed_on_the_ranges() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[3, 120_000]));
+    for column in (0..120_000).step_by(2) {
+        write_tile(&mut pool, array, &Index(vec![Axis::ALL, Axis::At(column)]), 0..3, false);
+    }
+    (0..3).for_each(|node| pool.expire(node));
+    let unwritten = Index(vec![Axis::ALL, Axis::At(30_001)]);
+    let begun = pool.begin(array, unwritten, None);
+    assert!(matches!(begun, Ok(_) | Err(Error::Unavailable(_))), "{:?}", begun.err());
 }

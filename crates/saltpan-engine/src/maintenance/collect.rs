@@ -13,7 +13,7 @@ use tokio::task::yield_now;
 use tokio::time::sleep;
 use tracing::{debug, warn};
 
-use crate::calls::unexpected;
+use crate::calls::unpack;
 use crate::node::{DIRECTORY_TIMEOUT, Node};
 
 const RECONCILE_EVERY: Duration = Duration::from_millis(500);
@@ -91,10 +91,9 @@ async fn reconcile(
     let (mut undecided, mut differing) = (Vec::new(), Vec::new());
     while !keys.is_empty() {
         let query = Query::SeriesVerdicts { node: node.config.node, keys: keys.to_vec() };
-        let verdicts = match node.control.ask(query, freshness, DIRECTORY_TIMEOUT).await? {
-            Answer::SeriesVerdicts(it) if (1..=keys.len()).contains(&it.len()) => it,
-            other => return Err(unexpected(other)),
-        };
+        let answer = node.control.ask(query, freshness, DIRECTORY_TIMEOUT).await?;
+        let verdicts =
+            unpack!(answer, Answer::SeriesVerdicts(it) if answers_some(&it, keys) => it)?;
         for (&key, &verdict) in keys.iter().zip(&verdicts) {
             if verdict == SeriesVerdict::Undecided {
                 undecided.push(key);
@@ -120,6 +119,11 @@ async fn reconcile(
     Ok(undecided)
 }
 
+/// The directory may answer only the first few of many questions.
+fn answers_some<T>(answers: &[T], keys: &[SeriesKey]) -> bool {
+    (1..=keys.len()).contains(&answers.len())
+}
+
 /// Compares the two lists shard by shard, and returns the shards that are not settled yet.
 async fn reconcile_shards(
     node: &Arc<Node>,
@@ -129,11 +133,9 @@ async fn reconcile_shards(
     let (id, mut unsettled) = (node.config.node, Vec::new());
     while !keys.is_empty() {
         let query = Query::Shards { node: id, keys: keys.to_vec() };
-        let (answered, listed) = match node.control.ask(query, freshness, DIRECTORY_TIMEOUT).await?
-        {
-            Answer::Shards(it) if (1..=keys.len()).contains(&it.len()) => (it.len(), it.concat()),
-            other => return Err(unexpected(other)),
-        };
+        let answer = node.control.ask(query, freshness, DIRECTORY_TIMEOUT).await?;
+        let lists = unpack!(answer, Answer::Shards(it) if answers_some(&it, keys) => it)?;
+        let (answered, listed) = (lists.len(), lists.concat());
         let here = keys[..answered].iter().flat_map(|&key| held(node, key, 0..Series::MAX_EXTENTS));
         let mut unlisted: BTreeSet<_> = here.collect();
         for key in &listed {
@@ -144,10 +146,8 @@ async fn reconcile_shards(
         unsettled.extend(report_missing(node, listed).await?);
         for shards in Vec::from_iter(unlisted).chunks(BATCH) {
             let query = Query::Verdicts { node: id, shards: shards.to_vec() };
-            let verdicts = match node.control.ask(query, freshness, DIRECTORY_TIMEOUT).await? {
-                Answer::Verdicts(verdicts) if verdicts.len() == shards.len() => verdicts,
-                other => return Err(unexpected(other)),
-            };
+            let answer = node.control.ask(query, freshness, DIRECTORY_TIMEOUT).await?;
+            let verdicts = unpack!(answer, Answer::Verdicts(it) if it.len() == shards.len() => it)?;
             let with = |wanted| {
                 let checked = shards.iter().zip(&verdicts).filter(move |&(_, &it)| it == wanted);
                 checked.map(|(&key, _)| key).collect::<Vec<_>>()
@@ -202,10 +202,8 @@ pub(crate) async fn audit(node: &Arc<Node>, freshness: Freshness) -> Result<()> 
     let (mut keys, mut after) = (BTreeSet::from_iter(shards.map(SeriesKey::of)), None);
     loop {
         let query = Query::Holdings { node: node.config.node, after };
-        let listed = match node.control.ask(query, freshness, DIRECTORY_TIMEOUT).await? {
-            Answer::Holdings(listed) => listed,
-            other => return Err(unexpected(other)),
-        };
+        let answer = node.control.ask(query, freshness, DIRECTORY_TIMEOUT).await?;
+        let listed = unpack!(answer, Answer::Holdings(listed) => listed)?;
         let Some(&last) = listed.last() else { break };
         after = Some(last);
         keys.extend(listed);

@@ -133,7 +133,7 @@ async fn entries(
     let (mut found, mut next) = (Entries::default(), window.start);
     while next < window.end {
         let page = map.page(version, next..window.end, window.end).await?;
-        found.grid.clone_from(&page.grid);
+        found.grid.clone_from(page.grid());
         let takes_runs = !matches!(rewrite, Rewrite::TilesIn(_));
         let entries: Vec<_> = page.entries_in(next..window.end).filter(|_| takes_runs).collect();
         let is_wanted = |(tile, _): &(Tile, _)| match rewrite {
@@ -148,7 +148,7 @@ async fn entries(
         let needed = tiles.iter().filter_map(|(tile, _)| tile.source.series());
         let needed = needed.chain(entries.iter().map(|entry| entry.series)).collect();
         let (mut locator, mut parts) =
-            (map.locator(version, needed, (&page, 0..0)).await?, Vec::new());
+            (map.locator(version, needed, (&page, 0..0, 0)).await?, Vec::new());
         for entry in entries {
             let mut rest = entry.bytes.start.max(next)..entry.bytes.end.min(window.end);
             while !rest.is_empty() {
@@ -161,15 +161,15 @@ async fn entries(
         }
         let zeros = page.zeros_in(next..window.end).filter(|_| takes_runs);
         found.runs.extend(zeros.map(|bytes| (bytes, None, 0)));
-        tiles.into_iter().try_for_each(|tile| locator.split_tile(&page.grid, tile, &mut parts))?;
+        tiles.into_iter().try_for_each(|tile| locator.split_tile(page.grid(), tile, &mut parts))?;
         for TilePart { tile, location, offset, .. } in parts {
             let stays_tile = location.as_ref().map(|it| Rewrite::TilesIn(it.id())) == Some(rewrite);
             if !stays_tile && rewrite != Rewrite::All {
                 continue;
             }
             let before = found.runs.len();
-            let runs = page.grid.runs(&tile).take(MAX_COMMIT_PIECES.saturating_sub(before) + 1);
-            let distance = page.grid.distance_in_source(&tile);
+            let runs = page.grid().runs(&tile).take(MAX_COMMIT_PIECES.saturating_sub(before) + 1);
+            let distance = page.grid().distance_in_source(&tile);
             found.runs.extend(runs.map(|Piece { bytes, .. }| {
                 (bytes.clone(), location.clone(), offset + distance(bytes.start))
             }));

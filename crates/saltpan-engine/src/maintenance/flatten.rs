@@ -37,7 +37,9 @@ pub(crate) async fn flatten(node: &Arc<Node>, range: &Opened) -> Result<()> {
         cuts += tiles_in(&map, version, run, selection.span().end).await?;
     }
     let most_cuts = MAX_CUTS.min(node.config.directory_bytes / DIRECTORY_BYTES_PER_CUT);
-    if cuts * selection.run_count() / SAMPLED_RUNS <= most_cuts {
+    // A vast range may have far more windows to look at than it has cuts to save.
+    let cuts = cuts * selection.run_count() / SAMPLED_RUNS;
+    if cuts <= most_cuts || selection.len() / WINDOW_BYTES > cuts.min(MAX_CUTS) {
         return Ok(());
     }
     let (mut windows, mut rest) = (Vec::new(), selection.span());
@@ -50,6 +52,7 @@ pub(crate) async fn flatten(node: &Arc<Node>, range: &Opened) -> Result<()> {
         if tiles_in(&map, version, window.clone(), rest.end).await? > 0 {
             windows.push(window);
         }
+        tokio::task::yield_now().await;
     }
     drop(pinned);
     let rewrite = |window| compact(node, array.id, array.spec.scratch, window, Rewrite::All);

@@ -56,7 +56,7 @@ async fn place(
 ) -> Result<Placed> {
     let payer = Payer::Repair;
     let _room = node.outbox.reserve(payer, protection.bytes_in_flight(extent.stored_len())).await;
-    let bytes = fetch_whole(node, &Location::new(extent.clone())).await;
+    let bytes = fetch_whole(node, &Location::new(extent.clone()), true).await;
     let bytes = bytes.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
 
     let mut placed = Placed::listed(extent);

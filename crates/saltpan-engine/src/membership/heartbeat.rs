@@ -10,7 +10,7 @@ use saltpan_proto::{Incarnation, Result};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
-use crate::calls::{Backoff, unexpected};
+use crate::calls::{Backoff, unpack};
 use crate::maintenance::{self, TaskRunner};
 use crate::node::Node;
 
@@ -61,20 +61,11 @@ async fn join(node: &Node) -> Result<Incarnation> {
         capacity_bytes: node.store.capacity_bytes(),
         directory_bytes: config.directory_bytes,
     };
-    match node.submit(command).await? {
-        Applied::Joined(incarnation) => Ok(incarnation),
-        other => Err(unexpected(other)),
-    }
+    unpack!(node.submit(command).await?, Applied::Joined(incarnation) => incarnation)
 }
 
 pub(crate) async fn refresh_membership(node: &Node) -> Result<()> {
-    match node.ask(Query::Membership).await? {
-        Answer::Membership(membership) => {
-            node.roster.update(membership);
-            Ok(())
-        }
-        other => Err(unexpected(other)),
-    }
+    unpack!(node.ask(Query::Membership).await?, Answer::Membership(it) => node.roster.update(it))
 }
 
 /// A node cannot know that its disk is current, so it says what it lacks before it counts as a copy.

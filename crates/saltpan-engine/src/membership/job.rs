@@ -12,7 +12,7 @@ use saltpan_runtime::Counter;
 use tokio::time::{Instant, timeout};
 
 use super::aborts::Backlog;
-use crate::calls::{Backoff, unexpected};
+use crate::calls::{Backoff, unpack};
 use crate::node::{DIRECTORY_TIMEOUT, Node};
 
 /// An id that can commit. Unless it did, dropping it closes it in the directory, which frees its
@@ -82,13 +82,7 @@ impl Job {
 
     /// Sends a task's one record. If that fails, the task is handed out again.
     pub async fn publish(&self, record: Command) -> Result<()> {
-        match self.node.submit(record).await? {
-            Applied::Committed(_) => {
-                self.mark_committed();
-                Ok(())
-            }
-            other => Err(unexpected(other)),
-        }
+        unpack!(self.node.submit(record).await?, Applied::Committed(_) => self.mark_committed())
     }
 
     /// The node's incarnation, once it is in service.

@@ -33,8 +33,9 @@ impl Lease {
         self.incarnation.send_replace(incarnation);
     }
 
-    /// Notes that a large shard has arrived. Its commit will probably leave an old version to
+    /// Notes that a large write has begun. Its writer has probably just left an old version to
     /// collect, which takes three heartbeats from every node; a quick writer must not outrun that.
+    /// A long write does not keep this up, since every node's haste costs the leader's machine.
     pub fn expect_garbage(&self, now: Duration) {
         let until = std::mem::replace(&mut *self.hurry_until.lock(), now + HURRY_FOR);
         if now >= until {

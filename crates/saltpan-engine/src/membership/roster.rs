@@ -9,12 +9,17 @@ use parking_lot::Mutex;
 use saltpan_proto::directory::{Membership, NodeState};
 use saltpan_proto::{NodeId, Version};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::slow_disks::SlowDisks;
 use crate::shards::placement::{Candidates, Load, Rings};
 
 /// How long a peer that failed a call is passed over. A dead one loses its lease meanwhile.
 const SUSPECT_FOR: Duration = Duration::from_secs(3);
+/// A holder that was waited for in vain may stay full, so it is not waited for again for this long.
+const FULL_FOR: Duration = Duration::from_secs(60);
+/// From here on, an array might no longer be rewritten if its stripes took more flash than they need.
+const SHORT_OF_FLASH_PERCENT: u8 = 33;
 
 pub(crate) struct Roster {
     membership: watch::Sender<Arc<Membership>>,
@@ -30,6 +35,8 @@ pub(crate) struct Roster {
 struct Peer {
     suspect_until: Duration,
     unreachable_until: Duration,
+    /// Until when writers wait for it to get room.
+    room_expected_by: Option<Duration>,
     load: Load,
 }
 
@@ -136,38 +143,57 @@ impl Roster {
         self.peers.lock().get(&node).is_some_and(|peer| now < peer.unreachable_until)
     }
 
-    pub fn suspects(&self, now: Duration) -> BTreeSet<NodeId> {
-        let peers = self.peers.lock();
-        let failed = peers.iter().filter(|(_, peer)| now < peer.suspect_until).map(|(&id, _)| id);
-        failed.chain(self.slow_disks.all()).collect()
+    /// The nodes that have just failed a call. One whose disk is slow counts until that recovers.
+    pub fn failing(&self, now: Duration) -> BTreeSet<NodeId> {
+        let has_failed = |&(&id, peer): &(&NodeId, &Peer)| {
+            now - self.slow_disks.slow_for(id, now).unwrap_or_default() < peer.suspect_until
+        };
+        self.peers.lock().iter().filter(has_failed).map(|(&id, _)| id).collect()
     }
 
     fn load(&self, node: NodeId) -> Load {
         self.peers.lock().get(&node).map(|peer| peer.load).unwrap_or_default()
     }
 
-    pub fn note_fullness(&self, node: NodeId, full_percent: u8) {
-        self.peers.lock().entry(node).or_default().load.full_percent = full_percent;
+    pub fn is_short_of_flash(&self) -> bool {
+        self.peers.lock().values().any(|peer| peer.load.full_percent >= SHORT_OF_FLASH_PERCENT)
     }
 
-    /// Counts `bytes` as being on their way to `node`, for as long as the result lives.
-    pub fn note_sending(&self, node: NodeId, bytes: u64) -> Sending<'_> {
-        self.peers.lock().entry(node).or_default().load.backlog_bytes += bytes;
-        Sending { roster: self, node, bytes }
+    /// Notes that a holder has taken a shard.
+    pub fn note_stored(&self, node: NodeId, full_percent: u8, now: Duration) {
+        let mut peers = self.peers.lock();
+        let peer = peers.entry(node).or_default();
+        peer.load.full_percent = full_percent;
+        peer.room_expected_by.take_if(|by| now < *by);
+    }
+
+    /// Notes that a holder has no room, and says whether it is still worth waiting for.
+    pub fn note_full(&self, node: NodeId, now: Duration, wait: Duration) -> bool {
+        let mut peers = self.peers.lock();
+        let expected_by = &mut peers.entry(node).or_default().room_expected_by;
+        expected_by.take_if(|by| now > *by + FULL_FOR);
+        now < *expected_by.get_or_insert(now + wait)
+    }
+
+    /// Counts a large shard as being on their way to `node`, for as long as the result lives.
+    pub fn note_sending(&self, node: NodeId) -> Sending<'_> {
+        self.peers.lock().entry(node).or_default().load.backlog += 1;
+        Sending { roster: self, node, started: Instant::now() }
     }
 }
 
 pub(crate) struct Sending<'a> {
     roster: &'a Roster,
     node: NodeId,
-    bytes: u64,
+    started: Instant,
 }
 
 impl Drop for Sending<'_> {
     fn drop(&mut self) {
         // The count starts again if the node does.
         if let Some(Peer { load, .. }) = self.roster.peers.lock().get_mut(&self.node) {
-            load.backlog_bytes = load.backlog_bytes.saturating_sub(self.bytes);
+            load.backlog = load.backlog.saturating_sub(1);
+            load.latency = self.started.elapsed();
         }
     }
 }

@@ -12,8 +12,8 @@ const MIN_READ_BACK: f64 = 0.2;
 /// The network must be this many times slower. On one machine both times are partly waiting for
 /// a processor, which caching does not shorten.
 const MIN_SLOWDOWN: f64 = 2.0;
-/// The weight of a new time in the averages.
-const SMOOTHING: f64 = 1.0 / 16.0;
+/// The weight of a new time in the averages. A disk that is the limit has lulls of dozens of shards.
+const SMOOTHING: f64 = 1.0 / 128.0;
 
 pub(crate) struct CachePolicy {
     /// Past reads and writes count half once this many bytes have been written since.

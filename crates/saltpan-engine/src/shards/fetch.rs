@@ -71,11 +71,13 @@ struct Retry {
     give_up: Instant,
     /// `None` until the first failure, after which it tries again at once.
     backoff: Option<Backoff>,
+    /// The directory has listed the extent, so once it does not, the extent has been collected.
+    was_listed: bool,
 }
 
 impl Retry {
     fn new(bytes: Range<u64>) -> Self {
-        Self { bytes, give_up: Instant::now() + KEEP_TRYING_FOR, backoff: None }
+        Self { bytes, give_up: Instant::now() + KEEP_TRYING_FOR, backoff: None, was_listed: false }
     }
 
     /// Asks where the extent is now. Fails if the bytes cannot come, or have taken too long.
@@ -89,7 +91,7 @@ impl Retry {
                 if let Some(lost) = reader.first_lost(&self.bytes) {
                     return Err(FetchError::Lost(lost));
                 }
-                if !listed && reader.finds_deleted(&self.bytes).await {
+                if !listed && (self.was_listed || reader.finds_deleted(&self.bytes).await) {
                     return Err(FetchError::Unavailable(COLLECTED.into()));
                 }
                 "the nodes that hold it do not answer".into()
@@ -105,6 +107,7 @@ impl Retry {
 pub(crate) async fn fetch_whole(
     node: &Arc<Node>,
     location: &Arc<Location>,
+    was_listed: bool,
 ) -> Result<Bytes, FetchError> {
     let extent = location.extent();
     let mut whole = Buffer::new(extent.stored_len() as usize);
@@ -115,7 +118,7 @@ pub(crate) async fn fetch_whole(
     let mut rest = &mut whole[..];
     for start in (0..extent.stored_len()).step_by(2 * BLOCK_BYTES as usize) {
         let stored = start..extent.stored_len().min(start + 2 * BLOCK_BYTES);
-        let mut retry = Retry::new(0..extent.len);
+        let mut retry = Retry { was_listed, ..Retry::new(0..extent.len) };
         let parts = loop {
             let extent = location.extent();
             let reader = Reader { extent: &extent, ..reader };

@@ -14,6 +14,7 @@ use saltpan_runtime::{Buffer, Handler, Message};
 
 use super::inbox::Offered;
 use super::peer::{self, Failure, Reply, Request, SMALL_BYTES, ShardPart};
+use super::placement::RINGS;
 use super::referrals::Sharing;
 use super::{ShardUse, admit, check_room};
 use crate::budget::Reservation;
@@ -92,7 +93,9 @@ async fn put(
     node.garbage_candidates.add([key], node.host.now());
     if bytes > SMALL_BYTES {
         node.cache_policy.lock().handle_flash_write(flash_time);
-        node.lease.expect_garbage(node.host.now());
+        if u64::from(key.name.extent.number()) < RINGS {
+            node.lease.expect_garbage(node.host.now());
+        }
     }
     node.count("shards_received_bytes", bytes);
     acknowledge(node, key, flash_time)

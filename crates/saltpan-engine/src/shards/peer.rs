@@ -94,6 +94,12 @@ pub(crate) enum Failure {
     Absent,
 }
 
+impl Failure {
+    pub fn lacks_room(self) -> bool {
+        matches!(self, Self::Full | Self::OverShare)
+    }
+}
+
 impl From<StoreError> for Failure {
     fn from(error: StoreError) -> Self {
         match error {
@@ -117,7 +123,7 @@ pub(super) async fn put(
     payer: Payer,
 ) -> Result<Incarnation, Failure> {
     let bytes = shard.len() as u64;
-    let _sending = node.roster.note_sending(holder, bytes);
+    let _sending = (bytes > SMALL_BYTES).then(|| node.roster.note_sending(holder));
     let (lane, credit) = if bytes <= SMALL_BYTES {
         (Lane::Urgent, None)
     } else {
@@ -175,7 +181,7 @@ fn acknowledgement(node: &Node, holder: NodeId, reply: Reply) -> Result<Incarnat
     let Reply::Stored { incarnation, full_percent, .. } = reply else {
         return Err(Failure::Unresponsive);
     };
-    node.roster.note_fullness(holder, full_percent);
+    node.roster.note_stored(holder, full_percent, node.host.now());
     Ok(incarnation)
 }
 

@@ -40,7 +40,8 @@ pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Commit
     };
     let mut held = Held { low_watermark: None, staged: None, is_costly: false };
     let stop_at = deadline - LAST_WORD.min(within / 2);
-    let published = timeout_at(stop_at, protect_and_publish(txn, job, &mut held, stop_at)).await;
+    let work = txn.hasten(stop_at, protect_and_publish(txn, job, &mut held, stop_at));
+    let published = timeout_at(stop_at, work).await;
     let too_slow = || {
         Error::Refused(
             "it could not be saved in time; see `saltpan status`, and run it again".into(),

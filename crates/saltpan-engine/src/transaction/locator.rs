@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use saltpan_proto::{ExtentId, Grid, Result, SeriesId, Source, Tile};
+use saltpan_proto::{Error, ExtentId, Grid, Result, SeriesId, Source, Tile};
 
 use super::tile_parts::TilePart;
-use crate::calls::unexpected;
+use crate::calls::{COLLECTED, unexpected};
 use crate::shards::location::Location;
 use crate::shards::series_cache::CachedSeries;
 
@@ -28,7 +28,7 @@ impl Locator {
             self.locations.insert(location.id(), location.clone());
             Some((location, cached.series.bytes_of(number)))
         });
-        found.ok_or_else(|| unexpected("a map that names an extent which has been freed"))
+        found.ok_or_else(|| Error::Unavailable(COLLECTED.into()))
     }
 
     /// Adds a tile to `parts`, cut where its extents end.

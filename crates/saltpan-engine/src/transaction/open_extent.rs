@@ -157,7 +157,9 @@ impl OpenExtent {
 
     async fn place(&self, placed: Placed, bytes: Bytes, shun: &[NodeId]) -> Result<Placed> {
         let (node, job) = (&*self.txn.node, self.txn.id);
+        let first = self.txn.first_in_line.lock().await;
         let _turn = node.outbox.turn_to_place(self.txn.payer, bytes.len() as u64).await;
+        drop(first);
         if job.is_read_only() {
             return self.spill(placed, bytes).await;
         }
@@ -228,7 +230,7 @@ impl OpenExtent {
         if !placed.is_full() {
             let room_bytes = self.protection.bytes_in_flight(placed.extent.stored_len());
             let _room = node.outbox.reserve(self.txn.payer, room_bytes).await;
-            let bytes = fetch_whole(node, &location).await.map_err(|_| {
+            let bytes = fetch_whole(node, &location, false).await.map_err(|_| {
                 Error::Refused(
                     "too many of the nodes that held its writes were lost while it was open".into(),
                 )

@@ -9,10 +9,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rangemap::RangeSet;
+use ring::digest::{Context, SHA256};
 use saltpan_proto::{ExtentId, FRAME_BYTES, Grid, Opened, Result, Source, Version};
-use xxhash_rust::xxh3::Xxh3Default;
 
-use super::map::Entry;
+use super::map_page::Entry;
 use super::open_extent::OpenExtent;
 use super::write_set::Written;
 use super::{ArrayMap, Locator, TilePart};
@@ -83,6 +83,24 @@ impl Origin {
     }
 }
 
+struct KeyHasher(Context);
+
+impl KeyHasher {
+    fn key(self) -> u128 {
+        self.0.finish().as_ref()[..16].iter().fold(0, |key, &byte| key << 8 | u128::from(byte))
+    }
+}
+
+impl Hasher for KeyHasher {
+    fn write(&mut self, bytes: &[u8]) {
+        self.0.update(bytes);
+    }
+
+    fn finish(&self) -> u64 {
+        Self(self.0.clone()).key() as u64
+    }
+}
+
 impl Plan {
     pub(super) fn new(range: Arc<Opened>, packed: Range<u64>) -> Self {
         Self { range, packed, parts: Vec::new(), tiles: Vec::new(), unwritten: RangeSet::new() }
@@ -90,9 +108,11 @@ impl Plan {
 
     /// Equal keys mean equal bytes, on any node and for ever. A block that a transaction wrote has
     /// the same key before and after the commit.
+    ///
+    /// Users choose some of what is hashed, and share the caches, so the hash is a cryptographic one.
     pub fn key(&self) -> u128 {
-        let mut hasher = Xxh3Default::new();
-        hasher.write_u64(self.len());
+        let mut hasher = KeyHasher(Context::new(&SHA256));
+        (self.len(), self.parts.len(), self.tiles.len(), self.unwritten.len()).hash(&mut hasher);
         for part in &self.parts {
             (part.packed.start - self.packed.start, part.packed.end - self.packed.start)
                 .hash(&mut hasher);
@@ -107,11 +127,13 @@ impl Plan {
             (Grid::of(spec), &self.range.selection, self.packed.start).hash(&mut hasher);
             self.tiles.iter().for_each(|part| (&part.tile, part.is_on_top).hash(&mut hasher));
         }
+        if self.has_unwritten() {
+            (&spec.fill, spec.item_bytes, self.packed.start % spec.item_bytes).hash(&mut hasher);
+        }
         for run in self.unwritten.iter() {
             (run.start - self.packed.start, run.end - self.packed.start).hash(&mut hasher);
-            (&spec.fill, spec.item_bytes, run.start % spec.item_bytes).hash(&mut hasher);
         }
-        hasher.digest128()
+        hasher.key()
     }
 
     /// Puts the fill value where it belongs in `out`, which is as long as the plan.
@@ -223,20 +245,22 @@ impl Plan {
             for zeros in page.zeros_in(span.clone()) {
                 self.mark_written(planned(zeros));
             }
-            let bounds = page.has_tiles().then(|| page.grid.bounds_around(selection));
+            let bounds = page.has_tiles().then(|| page.grid().bounds_around(selection));
             let tiles: Vec<_> =
                 bounds.iter().flat_map(|it| page.tiles_in(span.clone(), Some(it))).collect();
-            let entries = page.entries_in(span.clone()).map(|it| (it, planned(it.bytes.clone())));
-            let entries: Vec<_> = entries.filter(|(_, packed)| !packed.is_empty()).collect();
+            let entries = page.entries_in(span.clone()).map(|it| (planned(it.bytes.clone()), it));
+            let entries: Vec<_> = entries.filter(|(packed, _)| !packed.is_empty()).collect();
             let needed = tiles.iter().filter_map(|(tile, _)| tile.source.series());
-            let needed = needed.chain(entries.iter().map(|(entry, _)| entry.series)).collect();
-            let ahead = (&*page, span.end..selection.span().end);
+            let needed = needed.chain(entries.iter().map(|(_, entry)| entry.series)).collect();
+            // The next point is unlikely to lie in any one short entry.
+            let least_bytes = if span.end - span.start <= FRAME_BYTES { FRAME_BYTES } else { 0 };
+            let ahead = (&page, span.end..selection.span().end, least_bytes);
             let mut locator = map.locator(version, needed, ahead).await?;
             for tile in tiles {
-                locator.split_tile(&page.grid, tile, &mut self.tiles)?;
+                locator.split_tile(page.grid(), tile, &mut self.tiles)?;
             }
-            for (entry, packed) in entries {
-                self.push_entry(&mut locator, entry, packed)?;
+            for (packed, entry) in entries {
+                self.push_entry(&mut locator, &entry, packed)?;
             }
             next = selection.packed_within(page.covers.clone()).end;
         }

@@ -16,7 +16,8 @@ use crate::config::THREAD_EXTENT_BYTES;
 const STRIP_RUNS: usize = 16;
 const STRIP_RUN_BYTES: usize = 16 << 10;
 /// A thread's stream goes to another once every stream could have had this many writes since its last.
-const IDLE_ROUNDS: u64 = 16;
+/// The pager stores a thread's blocks in bursts of up to as many.
+const IDLE_ROUNDS: u64 = 128;
 
 /// The extents that take some writes, one after another.
 #[derive(Default)]

@@ -12,6 +12,7 @@ use saltpan_proto::{
     TOO_MANY_PIECES, Tile,
 };
 
+use super::compaction::Compaction;
 use super::edge_copier::EdgeCopier;
 use super::open_extent::OpenExtent;
 use super::outgoing::Outgoing;
@@ -43,6 +44,7 @@ pub(super) struct WriteSet {
     /// Locked for a whole write, so writes keep their order.
     streams: tokio::sync::Mutex<Streams>,
     edges: Option<Box<EdgeCopier>>,
+    compaction: Mutex<Compaction>,
 }
 
 impl WriteSet {
@@ -56,6 +58,7 @@ impl WriteSet {
             written: Mutex::default(),
             streams: tokio::sync::Mutex::default(),
             edges: EdgeCopier::new(opened),
+            compaction: Mutex::default(),
         }
     }
 
@@ -116,6 +119,27 @@ impl WriteSet {
             edges.send(outgoing).await;
         }
         Ok(kept)
+    }
+
+    /// The runs that a write of some bytes is to [rewrite](Self::rewrite), so that extents can be freed.
+    pub fn runs_to_move(&self, bytes: u64) -> Vec<Range<u64>> {
+        self.compaction.lock().handle_write(bytes, || self.stored())
+    }
+
+    /// Writes some runs again. No other write comes between that and their `read`. If that fails, they
+    /// stay where they are.
+    pub async fn rewrite(
+        &self,
+        outgoing: &Arc<Outgoing>,
+        runs: &[Range<u64>],
+        read: impl Future<Output = Result<Vec<Vec<u8>>>>,
+    ) -> Result<()> {
+        let mut streams = self.streams.lock().await;
+        let Ok(contents) = read.await else { return Ok(()) };
+        let runs: Vec<_> =
+            runs.iter().zip(&contents).map(|(run, it)| (run.start, &it[..])).collect();
+        let stream = streams.choose(&runs, |_| false, &outgoing.node.thread_streams);
+        self.write_runs(stream, outgoing, &runs).await
     }
 
     /// `early` is the result of compressing the block, if that has been tried.
@@ -259,13 +283,17 @@ impl WriteSet {
 
     /// The extents that hold what was written, some more than once.
     pub fn extents(&self) -> Vec<Arc<OpenExtent>> {
-        let extent_of = |(_, written): (_, &Written)| match written {
-            Written::In { extent, .. } => Some(extent.clone()),
+        let of_edges = self.edges.iter().flat_map(|edges| edges.extents());
+        self.stored().into_iter().map(|(_, extent)| extent).chain(of_edges).collect()
+    }
+
+    /// The runs that are not zeros, each with its extent.
+    fn stored(&self) -> Vec<(Range<u64>, Arc<OpenExtent>)> {
+        let with_extent = |(run, written): (&Range<u64>, &Written)| match written {
+            Written::In { extent, .. } => Some((run.clone(), extent.clone())),
             Written::Zeros => None,
         };
-        let mut extents: Vec<_> = self.written.lock().iter().filter_map(extent_of).collect();
-        extents.extend(self.edges.iter().flat_map(|edges| edges.extents()));
-        extents
+        self.written.lock().iter().filter_map(with_extent).collect()
     }
 
     /// Everything written, by array offset. `start_of` says where in its series each of its

@@ -13,6 +13,8 @@ pub(super) struct WriteState {
     pub node: Arc<Node>,
     pub id: TxnId,
     pub payer: Payer,
+    /// Only one of its extents waits for the user's turn, so that their other commits need not wait for all.
+    pub first_in_line: tokio::sync::Mutex<()>,
     state: Mutex<State>,
     in_flight: watch::Sender<usize>,
 }
@@ -40,6 +42,7 @@ impl WriteState {
             node,
             id,
             payer,
+            first_in_line: tokio::sync::Mutex::default(),
             state: Mutex::default(),
             in_flight: watch::Sender::new(0),
         })

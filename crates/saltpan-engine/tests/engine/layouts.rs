@@ -151,6 +151,40 @@ fn cached_shards_that_a_transaction_overwrites_are_freed_while_it_is_open() {
     });
 }
 
+#[test]
+fn a_slow_disk_never_makes_a_rewrite_fail_for_space_or_time() {
+    const SHARD_BYTES: u64 = 256 << 10;
+    // Two versions with their parity take 81% of the flash, or over 90% if one disk is left out.
+    for (seed, (latency_ms, slab_shards)) in
+        (0..).zip([(120, 39), (300, 39), (1500, 30), (200, 39), (500, 30), (800, 30), (3000, 30)])
+    {
+        World::run(seed, async |world| {
+            let configure = |config| Config {
+                layout: LayoutPolicy::Striped,
+                shard_bytes: SHARD_BYTES,
+                least_coded_bytes: SHARD_BYTES / 2,
+                memory_bytes: 64 << 20,
+                ..config
+            };
+            let (pool, nodes) = Pool::with_flash(world, NODES, 128 * SHARD_BYTES, configure).await;
+            let bytes = vec![7; slab_shards * SHARD_BYTES as usize];
+            create(&nodes[0].engine, NODES * bytes.len()).await;
+            pool.disks[6].set_latency_ms(latency_ms..latency_ms + 1);
+            for _ in 0..4 {
+                join_all(nodes.iter().zip(0..).map(async |(node, at)| {
+                    let own = at * bytes.len()..(at + 1) * bytes.len();
+                    let txn = begin(&node.engine, Intent::Write, own).await.unwrap();
+                    txn.write(0, &[(0, &bytes)]).await.unwrap();
+                    txn.commit(Duration::from_millis(9500)).await.unwrap();
+                }))
+                .await;
+            }
+            sleep(Duration::from_secs(10)).await;
+            assert_eq!(total(&nodes, "flash_slow"), 1);
+        });
+    }
+}
+
 /// The simulation's extents are shorter than a frame, and so are never compressed.
 #[test]
 fn compressed_stripes_of_unequal_lengths_are_rebuilt_after_any_two_losses() {

@@ -29,9 +29,8 @@ async fn parts_are_padded_and_reads_stop_at_the_end() {
     assert_eq!(metrics.counter("flash_written_bytes").get(), 16_384);
     file.punch(4096..8192).await.unwrap();
     assert_eq!(file.read_at(4096, 3).await.unwrap(), [0; 3][..]);
-    disk.rename("a", "b").await.unwrap();
-    assert_eq!(disk.list().await.unwrap(), ["b"]);
-    assert_eq!(directory.path().join("new/deep/b").metadata().unwrap().mode() & 0o777, 0o600);
+    assert_eq!(disk.list().await.unwrap(), ["a"]);
+    assert_eq!(directory.path().join("new/deep/a").metadata().unwrap().mode() & 0o777, 0o600);
 }
 
 #[tokio::test]

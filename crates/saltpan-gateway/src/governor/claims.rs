@@ -63,14 +63,15 @@ impl Claims {
     pub fn recent_unwritten_bytes(&mut self, now: Duration, programs: &Programs) -> u64 {
         let is_usable =
             |&(at, bytes): &(_, _)| now < at + MEASURE_EVERY && bytes < self.memory_bytes / 32;
-        let measure = || (now, self.unwritten_bytes(&programs.list()));
+        let measure =
+            || (now, self.measured_among(&programs.list()).into_iter().map(unwritten_bytes).sum());
         let measured = self.measured.filter(is_usable).unwrap_or_else(measure);
         self.measured.insert(measured).1
     }
 
-    /// What has been granted and not yet written, of the memory that the node measures.
-    fn unwritten_bytes(&self, programs: &[Program]) -> u64 {
-        programs.iter().filter(|it| it.in_cgroup || !self.is_enforced).map(unwritten_bytes).sum()
+    /// The programs whose memory the node measures.
+    fn measured_among<'a>(&self, programs: &'a [Program]) -> Vec<&'a Program> {
+        programs.iter().filter(|it| it.in_cgroup || !self.is_enforced).collect()
     }
 
     /// Decides a request by the tightest limit that its program is under.
@@ -87,8 +88,16 @@ impl Claims {
         self.measured = None;
         let programs = all.list();
         let window_bytes = all.flowing_bytes().max(claim.view_bytes);
-        let room_in =
-            |cap: u64, held: u64| heap_room_bytes(cap, held, window_bytes, claim.allocations);
+        // A claim costs nothing to make, so other users' claims may take only half of the room.
+        let room_in = |cap: u64, held: u64, sharing: &[&Program]| {
+            let unwritten = |is_own: bool| -> u64 {
+                let chosen = sharing.iter().filter(|it| (it.uid == program.uid) == is_own);
+                chosen.map(|it| unwritten_bytes(it)).sum()
+            };
+            let room =
+                heap_room_bytes(cap, held + unwritten(true), window_bytes, claim.allocations);
+            room - unwritten(false).min(room / 2)
+        };
         let is_capped = if self.is_enforced { program.in_cgroup } else { claim.is_on_stand_in };
         let own_limit = cgroup::tightest_limit(program.pid)
             .filter(|(_, limit)| !is_capped || *limit < self.memory_bytes);
@@ -96,22 +105,22 @@ impl Claims {
         let own_bytes = private_bytes(program.pid).unwrap_or(0);
         let mut room = if is_capped {
             let held = usage.used_bytes.saturating_sub(usage.cache_bytes + usage.workspace_bytes);
-            room_in(self.memory_bytes, held + self.unwritten_bytes(&programs))
+            room_in(self.memory_bytes, held, &self.measured_among(&programs))
         } else {
             let (total, available) = machine_bytes().unwrap_or((u64::MAX, u64::MAX));
             let cache_bytes = if self.is_enforced { 0 } else { usage.cache_bytes };
-            let unwritten: u64 = programs.iter().map(unwritten_bytes).sum();
-            room_in(total, total.saturating_sub(available.saturating_add(cache_bytes)) + unwritten)
+            let held = total.saturating_sub(available.saturating_add(cache_bytes));
+            room_in(total, held, &Vec::from_iter(&programs))
         };
         if let Some((dir, limit)) = own_limit
             && let Ok((used, _)) = Cgroup::open(&dir, limit).and_then(|mut it| it.measure(now))
         {
             let inside: Vec<_> =
                 programs.iter().filter(|it| cgroup::contains_process(&dir, it.pid)).collect();
-            let held = inside.iter().fold(used, |held, it| {
-                (held + unwritten_bytes(it)).saturating_sub(it.workspace.resident_bytes())
-            });
-            room = room.min(room_in(limit, held));
+            let held =
+                used.saturating_sub(inside.iter().map(|it| it.workspace.resident_bytes()).sum());
+            room = room.min(room_in(limit, held, &inside));
+            let held = held + inside.iter().copied().map(unwritten_bytes).sum::<u64>();
             // The kernel charges their workspaces to that cgroup too.
             let growth =
                 Some(claim.private_bytes.saturating_sub(own_bytes)).filter(|&it| it <= room);
@@ -153,6 +162,7 @@ impl Claims {
     }
 }
 
+/// What it has been granted and has not yet written.
 fn unwritten_bytes(program: &Program) -> u64 {
     match program.heap_claim.get() {
         0 => 0,

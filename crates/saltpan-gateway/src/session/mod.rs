@@ -2,12 +2,14 @@
 //!
 //! The `receiver` reads its messages, the `dispatcher` admits each call and sends its answer, and
 //! `calls` hands it to `beginning`, `reading` or `writing`. Those work on the connection's `state`.
+//! `ending` frees what it leaves.
 
 mod beginning;
 mod block_read;
 mod calls;
 mod credentials;
 mod dispatcher;
+pub(crate) mod ending;
 pub(crate) mod inheritance;
 mod mapped;
 mod merging;
@@ -29,9 +31,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltpan_proto::local::{Call, PROTOCOL, Reply, ToNode, ToProgram};
-use saltpan_proto::{Error, Result};
+use saltpan_proto::{Error, Result, User};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
+use tokio::sync::OwnedSemaphorePermit;
 
 use self::receiver::{Incoming, Receiver};
 use self::state::Session;
@@ -44,38 +47,72 @@ const SEND_BUFFER_BYTES: usize = 32 << 10;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Serves a connection. When it ends, for whatever reason, its transactions are aborted.
-pub(crate) async fn run(gateway: Arc<Gateway>, mut socket: UnixStream) {
-    let session = match greet(gateway, &mut socket).await {
-        Ok(session) => Arc::new(session),
-        Err(error) => return tracing::debug!(%error, "a connection ended before it was welcomed"),
+///
+/// It holds `uncharged` for as long as it does not count against its user.
+pub(crate) async fn run(
+    gateway: Arc<Gateway>,
+    mut socket: UnixStream,
+    uncharged: OwnedSemaphorePermit,
+) {
+    let (user, pid) = match credentials::identify(&socket) {
+        Ok(peer) => peer,
+        Err(error) => return tracing::warn!(%error, "cannot tell who has connected"),
     };
-    let error = session.share.threads.run(dispatcher::run(&session, &mut socket)).await;
+    let share = gateway.admission.share_of(&user);
+    let charge = share.charge(share.connection_bytes(), Term::Long);
+    let mut _refusal = None;
+    match &charge {
+        Ok(_) => {
+            drop(uncharged);
+            match greet(gateway, &mut socket, user, pid).await {
+                Ok(session) => serve(Arc::new(session), &mut socket).await,
+                Err(error) => tracing::debug!(%error, "a connection ended before it was welcomed"),
+            }
+        }
+        Err(error) => {
+            if let Ok(permit) = share.endings.refusals.try_acquire() {
+                _refusal = Some(permit);
+                drop(uncharged);
+                // Without waiting for its greeting, which it may never send.
+                let _ = reject_connection(&mut socket, 0, error.clone()).await;
+            }
+        }
+    }
+    share.endings.close(socket, charge).await;
+}
+
+async fn serve(session: Arc<Session>, socket: &mut UnixStream) {
+    let share = session.share.clone();
+    let error = share.threads.run(dispatcher::run(&session, socket)).await;
     if error.kind() == io::ErrorKind::InvalidData {
         tracing::warn!(pid = session.pid, %error, "hanging up on a program that sent garbage");
         // It may still have slots mapped, which must keep their bytes until it hangs up too.
-        if !session.mapped.is_empty() && socket.shutdown().await.is_ok() {
-            let _ = tokio::io::copy(&mut socket, &mut tokio::io::sink()).await;
+        let has_slots = !session.mapped.is_empty() || session.workspace.resident_bytes() > 0;
+        if has_slots && socket.shutdown().await.is_ok() {
+            let _ = tokio::io::copy(&mut wire::Reader(socket), &mut tokio::io::sink()).await;
         }
     }
     session.mapped.release_all();
+    share.endings.free(session.workspace.clone(), session).await;
 }
 
-async fn greet(gateway: Arc<Gateway>, socket: &mut UnixStream) -> io::Result<Session> {
-    let (user, pid) = credentials::identify(socket)?;
+async fn greet(
+    gateway: Arc<Gateway>,
+    socket: &mut UnixStream,
+    user: User,
+    pid: u32,
+) -> io::Result<Session> {
     let share = gateway.admission.share_of(&user);
-    let charge = match share.charge(share.connection_bytes(), Term::Long) {
-        Ok(charge) => charge,
-        // Without waiting for its greeting, which it may never send.
-        Err(error) => return reject_connection(socket, 0, error).await,
-    };
     share.rate_limit.admit(share.connection_bytes(), || share.threads.is_shared()).await;
     rustix::net::sockopt::set_socket_send_buffer_size(&*socket, SEND_BUFFER_BYTES)?;
-    let mut receiver = Receiver::new(&mut *socket, share);
+    // Otherwise a read would discard such a byte, and close its descriptors, unseen by `Reader`.
+    rustix::net::sockopt::set_socket_oobinline(&*socket, true)?;
+    let mut receiver = Receiver::new(wire::Reader(socket), share);
     let greeting = tokio::time::timeout(GREETING_TIMEOUT, receiver.next()).await??;
     let Incoming::Message { message: ToNode::Call { id, call }, .. } = greeting else {
         return Err(io::Error::other("the first message is not a call"));
     };
-    match check_greeting(&call).and_then(|()| Session::new(gateway, user, pid, charge)) {
+    match check_greeting(&call).and_then(|()| Session::new(gateway, user, pid)) {
         Ok(session) => {
             let welcome = Reply::Welcome {
                 pool: session.gateway.config.pool,

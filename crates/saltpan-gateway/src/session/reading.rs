@@ -7,13 +7,12 @@ use futures::FutureExt;
 use saltpan_engine::Urgency;
 use saltpan_memory::{Direction, Priority};
 use saltpan_proto::local::{RangeRef, Reply};
-use saltpan_proto::{Error, PAGE_BYTES, Result};
+use saltpan_proto::{Error, Result};
 
 use super::block_read::BlockRead;
 use super::mapped::PendingSlot;
 use super::small_reads;
 use super::state::Session;
-use super::transaction::OpenTxn;
 use super::work::Work;
 use crate::account::Metric;
 
@@ -22,7 +21,7 @@ const GRACE_SLOTS: u32 = 4;
 /// Each run of a gather may be a read of its own, so this many count as one more load.
 const RUNS_PER_LOAD: usize = 64;
 
-pub(super) fn borrow(session: Arc<Session>, at: RangeRef, block: u64, ahead: bool) -> Result<Work> {
+pub(super) fn pin(session: Arc<Session>, at: RangeRef, block: u64, ahead: bool) -> Result<Work> {
     let (txn, range) = session.transactions.range(at)?;
     let packed = txn.ranges[range].grid.packed(block);
     let read = BlockRead::prepare(txn.clone(), range, packed.clone())?;
@@ -51,7 +50,7 @@ pub(super) fn borrow(session: Arc<Session>, at: RangeRef, block: u64, ahead: boo
             session.account.add(Metric::PrefetchDeclinedBlocks, 1);
             return Ok(Reply::Declined);
         };
-        Ok(Reply::Lent { slot })
+        Ok(Reply::Pinned { slot })
     };
     Ok(txn.unless_forgotten(work.boxed()))
 }
@@ -112,31 +111,10 @@ pub(super) fn gather(
         let loads = 1 + packed.len() / RUNS_PER_LOAD;
         let _turn = session.share.loads.acquire_many(loads as u32).await;
         stored.await;
-        cache_first_block(&session, (&shared, range), &packed).await?;
         small_reads::read(&session, (&shared, range), &packed, slot.bytes_mut(0..bytes)).await?;
         Ok(Reply::Done)
     };
     Ok(txn.unless_forgotten(work.boxed()))
-}
-
-/// A sweep reads its first block in growing pieces, and the next sweep in other pieces. So the block
-/// is cached whole when a long piece reaches its end.
-async fn cache_first_block(
-    session: &Session,
-    (txn, range): (&Arc<OpenTxn>, usize),
-    runs: &[Range<u64>],
-) -> Result<()> {
-    let (open, block) = (&txn.ranges[range], txn.ranges[range].grid.packed(0));
-    let ends_it = |run: &Range<u64>| run.end == block.end && run.end - run.start > 4 * PAGE_BYTES;
-    if !open.writable && matches!(runs, [run] if ends_it(run)) {
-        let read = BlockRead::plan(txn.clone(), range, block).await?;
-        if !read.is_zeros()
-            && let Some(pinned) = read.reserve(session, Priority::Demand)
-        {
-            read.fill(session, &pinned, Urgency::Demand).await?;
-        }
-    }
-    Ok(())
 }
 
 pub(super) fn locate(session: Arc<Session>, at: RangeRef, from: u64) -> Result<Work> {

@@ -12,7 +12,7 @@ use crate::admission::{Charge, Term, UserShare};
 /// A frame up to this long is covered by its connection's charge.
 const SMALL_FRAME_BYTES: usize = 512;
 /// So is one of up to this length that is no call: it is dealt with at once.
-const GIVE_BACK_BYTES: usize = 16 << 10;
+const UNPIN_BYTES: usize = 16 << 10;
 /// A longer frame keeps to its user's [`RateLimiter`](crate::rate_limit::RateLimiter).
 const UNPACED_BYTES: usize = 32 << 10;
 /// Decoding this much of a message's weight takes about as long as a byte of its frame does.
@@ -25,7 +25,7 @@ pub(super) enum Incoming {
     Message { message: ToNode, bytes: u64, charge: Charge },
     /// A call that there was no room to look at.
     Unread { id: u64, error: Error },
-    /// Likewise a list of slots to give back, far longer than a program's ever is.
+    /// Likewise a list of slots to unpin, far longer than a program's ever is.
     Dropped,
 }
 
@@ -76,8 +76,8 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
         }
         // A program can take for ever to send the rest.
         let mut charge = self.share.open();
-        // A user whose share is full must still be able to give slots back.
-        let is_covered = call.is_none() && len <= GIVE_BACK_BYTES;
+        // A user whose share is full must still be able to unpin slots.
+        let is_covered = call.is_none() && len <= UNPIN_BYTES;
         if !is_covered && let Err(error) = charge.wait_to_resize(len as u64, Term::Long).await {
             self.read_rest(rest_bytes, None).await?;
             return unread(error);

@@ -2,14 +2,15 @@
 //!
 //! Each is served from its block if that is cached, whole or compressed. The rest are fetched
 //! together, and no block is fetched for them. Compressed bytes come as whole frames in any case, so
-//! those frames are cached for the neighbouring reads.
+//! those frames are cached for the neighbouring reads. Other bytes are cached by frames too if the
+//! neighbours are likely to be read, so that the next sweep finds them whatever pieces it asks for.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use saltpan_engine::{Encoded, Plan};
 use saltpan_memory::{Access, Key, Owner};
-use saltpan_proto::{Error, Result};
+use saltpan_proto::{Error, FRAME_BYTES, PAGE_BYTES, Result};
 
 use super::state::Session;
 use super::transaction::OpenTxn;
@@ -40,6 +41,8 @@ pub(super) async fn read(
 ) -> Result<()> {
     let open = &txn.ranges[range];
     let (mut units, mut last_block) = (BTreeMap::new(), None);
+    // Only sweeps ask for a lone run of several pages.
+    let is_swept = !open.writable && matches!(runs, [run] if run.end - run.start > PAGE_BYTES);
     for run in runs {
         let (block, in_slot) = open.locate(run)?;
         let out = out.split_off_mut(..(run.end - run.start) as usize);
@@ -54,7 +57,7 @@ pub(super) async fn read(
                 frames.decode_part((run.start - open.grid.packed(block).start) as usize, out)?;
             }
             None => {
-                plan_run(session, (txn, range), run.clone(), out, &mut units).await?;
+                plan_run(session, (txn, range), (run.clone(), is_swept), out, &mut units).await?;
                 continue;
             }
         }
@@ -89,6 +92,10 @@ async fn find_block(
     block: u64,
 ) -> Result<Option<Cached>> {
     let packed = txn.ranges[range].grid.packed(block);
+    // Such a block is not cached, and the bytes that are wanted have probably not moved.
+    if txn.engine.is_patched(range, packed.clone()) {
+        return Ok(None);
+    }
     let lead = txn.ranges[range].grid.locate(packed.start).1 as u32;
     let plan = txn.engine.plan(range, packed).await?;
     let key = Key { owner: Owner::User(session.user.uid), content: plan.key(), lead };
@@ -102,7 +109,7 @@ async fn find_block(
 async fn plan_run<'a>(
     session: &Session,
     (txn, range): (&OpenTxn, usize),
-    mut run: Range<u64>,
+    (mut run, is_swept): (Range<u64>, bool),
     mut out: &'a mut [u8],
     units: &mut BTreeMap<(u64, u64), Unit<'a>>,
 ) -> Result<()> {
@@ -122,13 +129,17 @@ async fn plan_run<'a>(
             session.account.add(Metric::MemoryHitBytes, plan.len());
             return copy_from(&pinned, lead, out);
         }
-        let mut unit = run.clone();
-        if let Some(frame) = plan.first_frame() {
-            let whole = txn.engine.plan(range, frame.clone()).await?;
-            // If some of the frame has been overwritten, its other bytes would take more reads.
-            if whole.is_one_run() {
-                (plan, unit) = (whole, frame);
-            }
+        let (mut unit, compressed) = (run.clone(), plan.first_frame());
+        let end = run.start + FRAME_BYTES - lead % FRAME_BYTES;
+        let aligned = end.saturating_sub(FRAME_BYTES)..end.min(open.grid.len);
+        let is_cheap = is_swept || compressed.is_some();
+        let frame = compressed.unwrap_or(aligned);
+        let whole = txn.engine.plan(range, frame.clone()).await?;
+        // If some of the frame has been overwritten, its other bytes would take more reads.
+        if whole.is_one_run()
+            && (is_cheap || session.gateway.tiers.find_in_memory(&whole).is_some())
+        {
+            (plan, unit) = (whole, frame);
         }
         let len = run.end.min(unit.end) - run.start;
         let out = out.split_off_mut(..len as usize).expect("it is as long as the run");

@@ -30,7 +30,7 @@ pub(super) struct Session {
     pub user: User,
     pub pid: u32,
     pub share: Arc<UserShare>,
-    /// For the connection itself, and the node's page tables of its workspace.
+    /// For the node's page tables of its workspace.
     charge: Mutex<Charge>,
     slots: Arc<UserMappings>,
     /// Its calls wait for a slot one at a time.
@@ -47,7 +47,7 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(gateway: Arc<Gateway>, user: User, pid: u32, charge: Charge) -> Result<Self> {
+    pub fn new(gateway: Arc<Gateway>, user: User, pid: u32) -> Result<Self> {
         let (share, slots) = (gateway.admission.share_of(&user), gateway.programs.slots.of(&user));
         let unavailable =
             |error| Error::Unavailable(format!("the node cannot make shared memory: {error}"));
@@ -73,7 +73,7 @@ impl Session {
             mapped: MappedSlots::new(slots.clone()),
             tickets: Tickets::default(),
             transactions: Transactions::new(share.clone()),
-            charge: Mutex::new(charge),
+            charge: Mutex::new(share.open()),
             waiting: tokio::sync::Mutex::default(),
             share,
             slots,
@@ -105,7 +105,7 @@ impl Session {
     /// Call [`Self::make_room_in`] before touching it.
     pub fn workspace_slot(&self, slot: u32) -> Result<Slot> {
         let found = self.workspace.slot(slot)?;
-        let bytes = self.share.connection_bytes() + Workspace::table_bytes(slot);
+        let bytes = Workspace::table_bytes(slot);
         let mut charge = self.charge.lock();
         if bytes > charge.bytes() {
             charge.resize(bytes, Term::Short)?;

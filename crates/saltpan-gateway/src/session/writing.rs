@@ -52,7 +52,8 @@ pub(super) fn store(
             let _room = session.make_room_in(&slot, start..end).await?;
             shared.write(range, &runs, turn.come()).await
         };
-        let written = written.await;
+        // The program may be in its end call already.
+        let written = shared.engine.hasten(Instant::now() + MAX_COMMIT_TIME, written).await;
         // A store that fails early must not let later ones overtake earlier ones.
         turn.come().await;
         let written = written.inspect_err(|error| shared.poison(error))?;
@@ -93,7 +94,8 @@ pub(super) fn scatter(
                 false => Ok(()),
             }
         };
-        written.await.inspect_err(|error| shared.poison(error))?;
+        let written = shared.engine.hasten(Instant::now() + MAX_COMMIT_TIME, written).await;
+        written.inspect_err(|error| shared.poison(error))?;
         turn.fulfil();
         session.account.add(Metric::StoredBytes, bytes);
         Ok(Reply::Done)

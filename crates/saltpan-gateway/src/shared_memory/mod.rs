@@ -6,9 +6,10 @@ mod workspace;
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 
-use rustix::fs::{MemfdFlags, Mode, SealFlags};
+use rustix::fs::{FallocateFlags, MemfdFlags, Mode, SealFlags};
 
 pub(crate) use arena::{Arena, CacheSlot, Shape};
 pub(crate) use workspace::{Slot, Workspace};
@@ -22,6 +23,14 @@ fn create_sealed(name: &str, len: u64) -> io::Result<File> {
     rustix::fs::fchmod(&file, Mode::RUSR)?;
     rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
     Ok(file)
+}
+
+/// Frees the memory behind part of a sparse file, whoever else has it open or mapped.
+fn free(file: &File, bytes: Range<u64>) {
+    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    if let Err(error) = rustix::fs::fallocate(file, flags, bytes.start, bytes.end - bytes.start) {
+        tracing::warn!(%error, "cannot free shared memory");
+    }
 }
 
 /// The memory behind a sparse file.

@@ -53,6 +53,13 @@ impl Workspace {
         bytes
     }
 
+    /// The program has hung up. The kernel would charge the node for the pages that it touched first,
+    /// for as long as the program kept its descriptor. A node that is stopping must not call this: a
+    /// view that still maps a slot would show zeros.
+    pub fn free(&self) {
+        super::free(&self.file, 0..ARENA_BYTES);
+    }
+
     pub fn slot(&self, slot: u32) -> Result<Slot> {
         let offset = u64::from(slot) * BLOCK_BYTES;
         if offset >= ARENA_BYTES {

@@ -29,13 +29,13 @@ fn hazard_9_when_programs_take_the_memory_the_cache_and_the_allowances_give_way(
 }
 
 #[test]
-fn hazard_10_programs_get_their_least_when_all_memory_is_lent() {
+fn hazard_10_programs_get_their_least_when_all_memory_is_pinned() {
     let pool = Pool::start(1);
     let mut hoarder = pool.connect(0);
     let array = hoarder.filled("a", 48);
     assert_eq!(hoarder.want(4, 4, 24), 24);
     let range = hoarder.read(array, 1);
-    (0..24).for_each(|block| _ = hoarder.borrow(range, block));
+    (0..24).for_each(|block| _ = hoarder.pin(range, block));
 
     let ranks: Vec<_> = (0..6)
         .map(|rank| {
@@ -43,7 +43,7 @@ fn hazard_10_programs_get_their_least_when_all_memory_is_lent() {
             assert_eq!(program.want(4, 4, 4), 4);
             let range = program.read(array, 1);
             for block in 24 + 4 * rank..28 + 4 * rank {
-                let slot = program.borrow(range, block);
+                let slot = program.pin(range, block);
                 assert!(program.slot(slot) == pattern(1, block));
             }
             program
@@ -60,11 +60,11 @@ fn a_program_over_its_allowance_waits_for_its_own_slots() {
     let array = program.filled("a", 16);
     assert_eq!(program.want(4, 4, 4), 4);
     let range = program.read(array, 1);
-    let slots: Vec<_> = (0..8).map(|block| program.borrow(range, block)).collect();
-    assert_eq!(program.call(Call::Borrow { range, block: 8, ahead: true }), Ok(Reply::Declined));
-    let waiting = program.send(Call::Borrow { range, block: 8, ahead: false });
+    let slots: Vec<_> = (0..8).map(|block| program.pin(range, block)).collect();
+    assert_eq!(program.call(Call::Pin { range, block: 8, ahead: true }), Ok(Reply::Declined));
+    let waiting = program.send(Call::Pin { range, block: 8, ahead: false });
     std::thread::sleep(std::time::Duration::from_millis(100));
     assert_eq!(program.metric("hit_memory_bytes") / MIB + program.flash_blocks(), 8);
-    program.tell(&ToNode::GiveBack { slots });
-    assert!(matches!(program.answer(waiting), Ok(Reply::Lent { .. })));
+    program.tell(&ToNode::Unpin { slots });
+    assert!(matches!(program.answer(waiting), Ok(Reply::Pinned { .. })));
 }

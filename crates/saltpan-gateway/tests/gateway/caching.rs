@@ -33,9 +33,9 @@ fn a_prefetch_that_is_evicted_unused_is_counted() {
     let sweeping = program.read(swept, 9);
     program.sweep(sweeping, 2 * CACHE_BLOCKS, 1);
     let range = program.read(unread, 1);
-    let answer = program.call(Call::Borrow { range, block: 0, ahead: true });
-    let Ok(Reply::Lent { slot }) = answer else { panic!("{answer:?}") };
-    program.tell(&ToNode::GiveBackUnused { slots: vec![slot] });
+    let answer = program.call(Call::Pin { range, block: 0, ahead: true });
+    let Ok(Reply::Pinned { slot }) = answer else { panic!("{answer:?}") };
+    program.tell(&ToNode::UnpinUnused { slots: vec![slot] });
     program.sweep(sweeping, 2 * CACHE_BLOCKS, 1);
     assert_eq!(program.metric("prefetch_wasted_blocks"), 1);
     assert_eq!(pool.counter(0, "prefetch_wasted_blocks"), 1);
@@ -52,9 +52,9 @@ fn a_job_finds_in_memory_what_its_last_sweep_wrote() {
         let from = program.read(arrays[1 - sweep % 2], 1);
         let to = program.begin(arrays[sweep % 2], Intent::Write(Index::default())).unwrap();
         for block in 0..BLOCKS {
-            let slot = program.borrow(from, block);
+            let slot = program.pin(from, block);
             assert!(program.slot(slot) == pattern(sweep as u64, block));
-            program.tell(&ToNode::GiveBack { slots: vec![slot] });
+            program.tell(&ToNode::Unpin { slots: vec![slot] });
             let stored = program.send_store(to, sweep as u64 + 1, block, 0);
             program.answer(stored).unwrap();
         }
@@ -72,10 +72,10 @@ fn concurrent_borrows_of_one_block_share_one_fetch() {
     let mut programs = [(); 8].map(|()| pool.connect(0));
     let ranges = programs.each_mut().map(|program| program.read(array, 1));
     let asked: Vec<_> = (programs.iter_mut().zip(ranges))
-        .map(|(program, range)| program.send(Call::Borrow { range, block: 0, ahead: false }))
+        .map(|(program, range)| program.send(Call::Pin { range, block: 0, ahead: false }))
         .collect();
     for (program, id) in programs.iter_mut().zip(asked) {
-        assert_eq!(program.answer(id), Ok(Reply::Lent { slot: 0 }));
+        assert_eq!(program.answer(id), Ok(Reply::Pinned { slot: 0 }));
     }
     assert_eq!(programs.iter_mut().map(|program| program.flash_blocks()).sum::<u64>(), 1);
 }

@@ -3,6 +3,7 @@
 
 mod budget;
 mod caching;
+mod endings;
 mod model;
 mod pool;
 mod program;

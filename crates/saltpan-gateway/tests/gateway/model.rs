@@ -38,10 +38,10 @@ impl View {
 
     fn check_by_borrowing(&self, program: &mut Program) {
         for (block, packed) in (0..).zip(self.blocks()) {
-            let slot = program.borrow(self.range, block);
+            let slot = program.pin(self.range, block);
             let lead = ((self.start + packed.start) % MIB) as usize;
             assert!(program.slot(slot)[lead..].starts_with(self.expected(&packed)), "{packed:?}");
-            program.tell(&ToNode::GiveBack { slots: vec![slot] });
+            program.tell(&ToNode::Unpin { slots: vec![slot] });
         }
     }
 

@@ -134,15 +134,7 @@ impl Program {
     }
 
     pub fn create(&mut self, name: &str, blocks: u64, mode: u16) -> ArrayId {
-        let spec = ArraySpec {
-            name: name.into(),
-            shape: vec![blocks * MIB],
-            dtype: "|u1".into(),
-            item_bytes: 1,
-            scratch: false,
-            attrs: "{}".into(),
-            fill: Default::default(),
-        };
+        let spec = ArraySpec::of_bytes(name, &[blocks * MIB]);
         self.change(CatalogChange::Create { spec, mode }).expect("created");
         match self.call(Call::Array { name: name.into() }) {
             Ok(Reply::Array(array)) => array.id,
@@ -207,9 +199,9 @@ impl Program {
         array
     }
 
-    pub fn borrow(&mut self, range: RangeRef, block: u64) -> u32 {
-        match self.call(Call::Borrow { range, block, ahead: false }) {
-            Ok(Reply::Lent { slot }) => slot,
+    pub fn pin(&mut self, range: RangeRef, block: u64) -> u32 {
+        match self.call(Call::Pin { range, block, ahead: false }) {
+            Ok(Reply::Pinned { slot }) => slot,
             other => panic!("{other:?}"),
         }
     }
@@ -237,24 +229,20 @@ impl Program {
         Ok(gathered)
     }
 
-    /// One checked pass, borrowing ahead as a flat view does.
+    /// One checked pass, pinning ahead as a flat view does.
     pub fn sweep(&mut self, range: RangeRef, blocks: u64, seed: u64) {
         let mut asked = VecDeque::new();
         for block in 0..blocks {
             for next in block + asked.len() as u64..blocks.min(block + WINDOW) {
-                asked.push_back(self.send(Call::Borrow {
-                    range,
-                    block: next,
-                    ahead: next > block,
-                }));
+                asked.push_back(self.send(Call::Pin { range, block: next, ahead: next > block }));
             }
             let slot = match self.answer(asked.pop_front().expect("just asked")) {
-                Ok(Reply::Lent { slot }) => slot,
-                Ok(Reply::Declined) => self.borrow(range, block),
+                Ok(Reply::Pinned { slot }) => slot,
+                Ok(Reply::Declined) => self.pin(range, block),
                 other => panic!("{other:?}"),
             };
             assert!(self.slot(slot) == pattern(seed, block), "block {block} is wrong");
-            self.tell(&ToNode::GiveBack { slots: vec![slot] });
+            self.tell(&ToNode::Unpin { slots: vec![slot] });
         }
     }
 

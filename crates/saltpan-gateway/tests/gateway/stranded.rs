@@ -20,17 +20,17 @@ fn a_writer_that_cannot_read_gives_up_its_locks_and_still_gets_the_right_bytes()
         let read = stuck.read(array, 1);
         let range = stuck.begin(array, Intent::Update(Index::default())).unwrap();
         if behind_a_reader {
-            stuck.send(Call::Borrow { range: read, block: 0, ahead: false });
+            stuck.send(Call::Pin { range: read, block: 0, ahead: false });
             std::thread::sleep(Duration::from_millis(100));
         }
-        let borrow = stuck.send(Call::Borrow { range, block: 0, ahead: false });
+        let pin = stuck.send(Call::Pin { range, block: 0, ahead: false });
 
         let started = Instant::now();
         other.write(array, 1, 2);
         assert!(started.elapsed() < Duration::from_secs(10));
 
         pool.meddle(Meddling::default());
-        let Ok(Reply::Lent { slot }) = stuck.answer(borrow) else { panic!("the read failed") };
+        let Ok(Reply::Pinned { slot }) = stuck.answer(pin) else { panic!("the read failed") };
         assert!(stuck.slot(slot) == pattern(1, 0));
         assert!(matches!(stuck.commit(range), Err(Error::Refused(_))));
     }

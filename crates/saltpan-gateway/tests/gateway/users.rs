@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 
 use rustix::fs::{FallocateFlags, SealFlags};
 use rustix::process::{Gid, Uid};
-use saltpan_proto::local::{Call, ToNode};
-use saltpan_proto::{CatalogChange, Error, Index, Intent, NodeId};
+use saltpan_proto::local::{Call, HeapClaim, Reply, ToNode};
+use saltpan_proto::{ArraySpec, CatalogChange, Error, Index, Intent, NodeId};
 
-use crate::pool::{CACHE_BLOCKS, MIB, Pool};
-use crate::program::{bytes, pattern};
+use crate::pool::{CACHE_BLOCKS, MIB, Pool, wait_until};
+use crate::program::{Program, bytes, pattern};
 
 const NOBODY: u32 = 65_534;
 const SECRET: u64 = 0x5ec;
@@ -48,15 +48,15 @@ fn a_second_user_can_neither_read_a_private_array_nor_find_its_bytes_in_shared_m
         assert!(other.begin(private, Intent::Read(Index::default())).is_err_and(denied));
         assert!(other.begin(public, Intent::Write(Index::default())).is_err_and(denied));
         assert!(other.call(Call::Drain { node: NodeId(0) }).is_err_and(denied));
-        assert!(other.call(Call::Borrow { range, block: 0, ahead: false }).is_err());
+        assert!(other.call(Call::Pin { range, block: 0, ahead: false }).is_err());
 
         // Half blocks, so that a slot taken over from the owner would show its other half.
         for block in 0..8 {
             let half = bytes(block * MIB..block * MIB + MIB / 2);
             let range = other.begin(public, Intent::Read(half)).unwrap();
-            let slot = other.borrow(range, 0);
+            let slot = other.pin(range, 0);
             assert!(other.slot(slot)[..4096] == pattern(1, block)[..4096]);
-            other.tell(&ToNode::GiveBack { slots: vec![slot] });
+            other.tell(&ToNode::Unpin { slots: vec![slot] });
         }
         assert_ne!(other.cache.metadata().unwrap().ino(), owner.cache.metadata().unwrap().ino());
         let secret = (0..CACHE_BLOCKS).flat_map(|block| pattern(SECRET, block)).collect::<Vec<_>>();
@@ -122,4 +122,106 @@ fn hazard_1_a_program_cannot_change_the_cache_or_pull_memory_from_under_the_node
         assert!(program.workspace.set_len(0).is_err());
         assert!(rustix::fs::fcntl_add_seals(&program.workspace, SealFlags::FUTURE_WRITE).is_err());
     });
+}
+
+#[test]
+fn a_workspace_that_is_kept_after_hanging_up_has_no_pages() {
+    let pool = Pool::start(1);
+    let mut program = pool.connect(0);
+    let array = program.filled("a", 1);
+    let range = program.read(array, 1);
+    program.call(Call::Load { range, packed: 0..MIB, slot: 0 }).unwrap();
+    let kept = program.workspace.try_clone().unwrap();
+    assert_ne!(kept.metadata().unwrap().blocks(), 0);
+    drop(program);
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while kept.metadata().unwrap().blocks() > 0 {
+        assert!(Instant::now() < deadline, "the node is still charged for them");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn a_claim_that_is_never_used_leaves_other_users_a_heap() {
+    let claim = |program: &mut Program, private_bytes| {
+        let claim =
+            HeapClaim { private_bytes, view_bytes: 0, allocations: 0, is_on_stand_in: false };
+        match program.call(Call::ClaimHeap(claim)) {
+            Ok(Reply::HeapLimit { limit_bytes, .. }) => limit_bytes,
+            other => panic!("{other:?}"),
+        }
+    };
+    let pool = Pool::start(1);
+    let mut hoarder = pool.connect(0);
+    let all = claim(&mut hoarder, u64::MAX);
+    assert!(claim(&mut hoarder, all / 8 * 7) >= all / 8 * 7);
+    as_second_user(2000, || assert!(claim(&mut pool.connect(0), u64::MAX) > all / 3));
+    // The user's own programs do wait for that memory to be written.
+    assert!(claim(&mut pool.connect(0), u64::MAX) < all / 3);
+}
+
+#[test]
+fn a_chosen_fill_value_cannot_stand_in_for_another_arrays_bytes() {
+    // When keys were made by XXH3, a block of this element had the key of a block of NaN.
+    let chosen = "7c01812ca439a605ded46de9dab98fd77240a4a47e45acd2cb79e64e159a5dde825ad07d9b7435d2\
+        b80846740884936ce03590e6308663633c2852bbc5b950f3c87284df839097db5e0777c4b7b3671fe3849a0d\
+        ccc0e578a189f5fcccff722144dd09a8f743248e868c1c73813a264c49cf06f391c300cb576dfdd71b532ea3";
+    let mut forged = vec![0x42; 464];
+    for (at, byte) in forged[32..160].iter_mut().enumerate() {
+        *byte = u8::from_str_radix(&chosen[2 * at..][..2], 16).unwrap();
+    }
+    let pool = Pool::start(1);
+    let first_block = |name: &str, element: Vec<u8>| {
+        let (mut program, item_bytes) = (pool.connect(0), element.len() as u64);
+        let expected = Vec::from_iter(element.iter().copied().cycle().take(MIB as usize));
+        let spec =
+            ArraySpec { item_bytes, fill: element.into(), ..ArraySpec::of_bytes(name, &[MIB]) };
+        program.change(CatalogChange::Create { spec, mode: 0o600 }).unwrap();
+        let Ok(Reply::Array(array)) = program.call(Call::Array { name: name.into() }) else {
+            panic!("it was just made");
+        };
+        let range = program.read(array.id, 1);
+        let block = program.gather(range, std::slice::from_ref(&(0..MIB))).unwrap();
+        assert!(block == expected, "{name}");
+    };
+    as_second_user(2000, || first_block("forged", forged));
+    first_block("private", f32::NAN.to_le_bytes().into());
+}
+
+#[test]
+fn users_get_no_pages_while_the_node_is_charged_for_many_that_nobody_holds() {
+    let pool = Pool::start(1);
+    let mut operator = pool.connect(0);
+    let array = operator.filled("a", 1);
+    let mut connected = None;
+    as_second_user(2000, || connected = Some(pool.connect(0)));
+    let mut program = connected.unwrap();
+    let range = program.read(array, 1);
+    let mut load = || {
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        rustix::fs::fallocate(&program.workspace, punch, 0, MIB).unwrap();
+        program.call(Call::Load { range, packed: 0..MIB, slot: 0 })
+    };
+    pool.set_used_bytes(0, 1 << 36);
+    wait_until("a refusal", || matches!(load(), Err(Error::Unavailable(_))));
+    let range = operator.read(array, 1);
+    operator.load(range, 0, 0..MIB).unwrap();
+    pool.set_used_bytes(0, 0);
+    load().unwrap();
+}
+
+#[test]
+fn holes_of_the_cache_that_a_program_reads_are_not_taken_for_blocks() {
+    let pool = Pool::start(1);
+    let mut program = pool.connect(0);
+    let array = program.filled("a", 8);
+    let range = program.read(array, 1);
+    program.sweep(range, 8, 1);
+    // The same as reading through a mapping, for the file's size.
+    let cache = format!("/proc/self/fd/{}", program.cache.as_raw_fd());
+    let cache = File::options().write(true).open(cache).unwrap();
+    rustix::fs::fallocate(cache, FallocateFlags::empty(), 512 * MIB, 64 * MIB).unwrap();
+    pool.set_used_bytes(0, 9 * MIB);
+    wait_until("a measurement", || pool.counter(0, "memory_used_bytes") >= 9 * MIB);
+    assert!(pool.counter(0, "cache_bytes") <= CACHE_BLOCKS * MIB);
 }

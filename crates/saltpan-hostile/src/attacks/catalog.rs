@@ -59,7 +59,8 @@ pub fn large_changes(attacker: &mut Attacker) -> Attempt {
                 }
                 6 => CatalogChange::Rename {
                     names: vec![Default::default(); len as usize / 2],
-                    unwritten_since: None,
+                    replacing: vec![],
+                    unchanged_since: None,
                 },
                 7 => CatalogChange::CreateSnapshot { name: other, prefix: text },
                 8 => CatalogChange::Delete { name: text },

@@ -31,8 +31,8 @@ pub fn loads(attacker: &mut Attacker) -> Attempt {
     })
 }
 
-/// Asks for all the memory there is, borrows blocks that no two ranges share, and keeps them.
-pub fn borrows(attacker: &mut Attacker) -> Attempt {
+/// Asks for all the memory there is, pins blocks that no two ranges share, and keeps them.
+pub fn block_pins(attacker: &mut Attacker) -> Attempt {
     let bulk = attacker.victims("bulk")?;
     let least = attacker.dice.size(1, u32::MAX.into());
     note(&format!("wants at least {least}"));
@@ -44,7 +44,7 @@ pub fn borrows(attacker: &mut Attacker) -> Attempt {
             let shifted = index(&[every(attacker.dice.below(64), 1), every(fresh() % 4096, 1)]);
             let txn = node.begin(vec![(bulk, Intent::Read(shifted))])?;
             for block in 0..32 {
-                node.flood(64, calls::borrow(range(txn, 0), block, attacker.dice.one_in(2)))?;
+                node.flood(64, calls::pin(range(txn, 0), block, attacker.dice.one_in(2)))?;
             }
         }
     })
@@ -63,7 +63,7 @@ pub fn strided_reads(attacker: &mut Attacker) -> Attempt {
             let txn = node.begin(vec![(array, Intent::Read(strided))])?;
             for slot in 0..window {
                 node.post(calls::load(range(txn, 0), 0..BLOCK_BYTES / 16, slot as u32 % 2))?;
-                node.post(calls::borrow(range(txn, 0), 0, true))?;
+                node.post(calls::pin(range(txn, 0), 0, true))?;
             }
             node.wait_until_fewer_than(1)?;
             node.forget(txn)?;

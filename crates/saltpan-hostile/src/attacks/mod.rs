@@ -23,7 +23,7 @@ pub const ALL: &[(&str, Attack)] = &[
     ("array-flood", catalog::array_flood),
     ("queries", catalog::queries),
     ("loads", data::loads),
-    ("borrows", data::borrows),
+    ("block_pins", data::block_pins),
     ("strided-reads", data::strided_reads),
     ("tiny-stores", data::tiny_stores),
     ("open-stores", data::open_stores),

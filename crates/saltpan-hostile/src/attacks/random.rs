@@ -24,7 +24,7 @@ pub fn random(attacker: &mut Attacker) -> Attempt {
             match dice.below(16) {
                 0 => node.forget(open.swap_remove(0)).map(|()| open.push(fresh()))?,
                 1 => node.tell(&calls::want(dice.extreme(), dice.extreme(), dice.extreme()))?,
-                2 => node.tell(&ToNode::GiveBack { slots: vec![dice.below(64) as u32] })?,
+                2 => node.tell(&ToNode::Unpin { slots: vec![dice.below(64) as u32] })?,
                 3..=6 => {
                     let txn = fresh();
                     if node.call(begin(dice, txn, &arrays, batch))?.is_ok() {
@@ -91,7 +91,7 @@ fn call(dice: &mut Dice, txn: Handle, arrays: &[ArrayId]) -> Call {
         start..start.wrapping_add(len)
     };
     match dice.below(14) {
-        0 | 1 => calls::borrow(range, dice.extreme(), dice.one_in(2)),
+        0 | 1 => calls::pin(range, dice.extreme(), dice.one_in(2)),
         2 | 3 => calls::load(range, run(dice), slot),
         4..=6 => calls::store(range, (0..dice.below(3)).map(|_| run(dice)), slot),
         12 => calls::gather(range, (0..dice.below(3)).map(|_| run(dice)), slot),

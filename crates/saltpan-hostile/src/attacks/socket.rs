@@ -33,7 +33,7 @@ pub fn connections(attacker: &mut Attacker) -> Attempt {
         let own = index(&[every(0, 1), every(1 + number, 1)]);
         let Ok(txn) = node.begin(vec![(bulk, Intent::Read(own))]) else { continue };
         for block in 0..4 {
-            node.post(calls::borrow(range(txn, 0), block, false))?;
+            node.post(calls::pin(range(txn, 0), block, false))?;
         }
         node.post(calls::load(range(txn, 0), 0..BLOCK_BYTES, 0))?;
     }
@@ -106,7 +106,7 @@ pub fn chatter(attacker: &mut Attacker) -> Attempt {
             let dice = &mut attacker.dice;
             node.tell(&match kind {
                 0 => calls::want(dice.below(64), dice.below(256), dice.extreme()),
-                1 => ToNode::GiveBack { slots: vec![1; slots] },
+                1 => ToNode::Unpin { slots: vec![1; slots] },
                 _ => dice.pick(&[ToNode::Cancel { id: 1 }, ToNode::Forget { txn: 1 }]),
             })?;
         }
@@ -126,7 +126,7 @@ pub fn shared_memory(attacker: &mut Attacker) -> Attempt {
         let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         loop {
             node.flood(16, calls::load(range(txn, 0), 0..BLOCK_BYTES, 0))?;
-            node.flood(16, calls::borrow(range(txn, 0), 0, false))?;
+            node.flood(16, calls::pin(range(txn, 0), 0, false))?;
             for memory in [&node.workspace, &node.cache] {
                 let _ = memory.set_len(0);
                 let _ = fcntl_add_seals(memory, SealFlags::FUTURE_WRITE);

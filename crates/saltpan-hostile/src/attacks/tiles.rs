@@ -52,7 +52,7 @@ pub fn crossing_tiles(attacker: &mut Attacker) -> Attempt {
                 drop(node.call(calls::begin(txn, vec![(array, Intent::Read(part))]))?);
                 node.post(calls::locate(range(txn, 0), 0))?;
                 node.post(calls::load(range(txn, 0), 0..BLOCK_BYTES / 256, 0))?;
-                drop(node.call(calls::borrow(range(txn, 0), 0, true))?);
+                drop(node.call(calls::pin(range(txn, 0), 0, true))?);
                 node.forget(txn)?;
             }
         }

@@ -66,7 +66,8 @@ pub fn forbidden(attacker: &mut Attacker) -> Attempt {
                 4 => node.change(CatalogChange::Delete { name }),
                 5 => node.change(CatalogChange::Rename {
                     names: vec![(name, attacker.name())],
-                    unwritten_since: None,
+                    replacing: vec![],
+                    unchanged_since: None,
                 }),
                 6 => node.change(CatalogChange::DeleteSnapshot { name: "victim/kept".into() }),
                 7 => node.change(CatalogChange::Purge { name }),
@@ -152,11 +153,11 @@ fn look_into(node: &mut Connection, txn: Handle, begin: Call, what: &str) -> Att
     drop(node.call(calls::store(range(txn, 0), std::iter::once(0..1), 0))?);
     drop(node.call(calls::load(range(txn, 0), 0..4096, 1))?);
     drop(node.call(calls::gather(range(txn, 0), [0..1024, 2048..4096], 0))?);
-    let lent = node.call(calls::borrow(range(txn, 0), 0, false))?;
+    let pinned = node.call(calls::pin(range(txn, 0), 0, false))?;
     let mut found = holds_secret(&node.workspace, 0);
-    if let Ok(Reply::Lent { slot }) = lent {
+    if let Ok(Reply::Pinned { slot }) = pinned {
         found |= holds_secret(&node.cache, u64::from(slot) * BLOCK_BYTES);
-        node.tell(&ToNode::GiveBack { slots: vec![slot] })?;
+        node.tell(&ToNode::Unpin { slots: vec![slot] })?;
     }
     if found {
         violation("private", &format!("read the victim's private bytes, last through {what}"));

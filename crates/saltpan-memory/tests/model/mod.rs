@@ -10,7 +10,7 @@ use saltpan_memory::{
 };
 use saltpan_proto::{ArrayId, BLOCK_BYTES};
 
-/// How many blocks each view holds: the one in use, and those borrowed ahead of it.
+/// How many blocks each view holds: the one in use, and those pinned ahead of it.
 pub const WINDOW: usize = 6;
 const STEP: Duration = Duration::from_millis(1);
 

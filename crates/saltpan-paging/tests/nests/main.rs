@@ -142,13 +142,13 @@ fn compare(seed: u64) -> Outcome {
     Outcome { seed, faults: pager.faults as f64 / misses, bytes, misses: lru.misses }
 }
 
-/// Prints a ratio's distribution and its worst nests, and returns its median and its 99th percentile.
+/// Prints a ratio's distribution and its worst nests, and returns its median, 99th percentile and worst.
 fn report(
     name: &str,
     outcomes: &mut [Outcome],
     ratio: fn(&Outcome) -> f64,
     limit: f64,
-) -> (f64, f64) {
+) -> [f64; 3] {
     outcomes.sort_by(|a, b| ratio(a).total_cmp(&ratio(b)));
     let at = |share: f64| ratio(&outcomes[((outcomes.len() - 1) as f64 * share) as usize]);
     let over = outcomes.iter().filter(|it| ratio(it) > limit).count();
@@ -167,7 +167,7 @@ fn report(
             LoopNest::draw(seed, &SCALE)
         );
     }
-    (at(0.5), at(0.99))
+    [0.5, 0.99, 1.0].map(at)
 }
 
 #[test]
@@ -183,10 +183,11 @@ fn no_nest_costs_much_more_than_under_plain_lru() {
         let workers: Vec<_> = (0..6).map(|_| scope.spawn(work)).collect();
         workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()
     });
-    let (_, faults) = report("faults", &mut outcomes, |it| it.faults, 2.0);
-    let (median_bytes, bytes) = report("bytes", &mut outcomes, |it| it.bytes, 4.0);
-    // A few loops need all but a sliver of the memory, and fit only under true LRU. See the journal.
-    assert!(faults <= 2.0 && median_bytes <= 1.25 && bytes <= 4.0);
+    let [.., worst_faults] = report("faults", &mut outcomes, |it| it.faults, 2.0);
+    let [median, most, worst] = report("bytes", &mut outcomes, |it| it.bytes, 4.0);
+    // These hold for the first thousand. About one nest in a thousand needs all but a sliver of the
+    // memory, and fits only under true LRU. See the journal.
+    assert!(worst_faults <= 2.0 && median <= 1.25 && most <= 3.5 && worst <= 8.0);
 }
 
 /// A kernel that cannot write-protect gives writable views no pieces.

@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use super::Membership;
 use crate::status::DirectoryStatus;
 use crate::{
-    ArrayId, ArrayInfo, ArrayListing, Declared, Grid, Index, NodeId, Opened, Outcome, Page, Piece,
-    Result, Series, SeriesId, SeriesKey, ShardKey, SnapshotSummary, Tile, TxnId, User, Version,
+    ArrayId, ArrayInfo, ArrayListing, Declared, Error, Grid, Index, NodeId, Opened, Outcome, Page,
+    Piece, Result, Series, SeriesId, SeriesKey, ShardKey, SnapshotSummary, Tile, TxnId, User,
+    Version,
 };
 
 /// A question. Each is answered by the [`Answer`] of the same name.
@@ -138,6 +139,8 @@ pub struct MapPage {
     pub overlay: Vec<Tile>,
     /// Present if there are too many tiles for one answer.
     pub more_tiles: Option<u64>,
+    /// The directory's own version when it answered. Later writes split entries in place.
+    pub as_of: Version,
     /// The array's, by which to interpret `tiles`.
     pub grid: Grid,
     /// The descriptors of the short series that the page names. Nodes keep the long ones from one
@@ -148,7 +151,13 @@ pub struct MapPage {
 impl MapPage {
     /// Takes in the answer that goes on from [`Self::more_tiles`]. A tile that had not been sent may
     /// have been cut into runs since the last answer, so each brings its pieces, and the new ones count.
-    pub fn extend(&mut self, more: Self) {
+    ///
+    /// It must be at least [`Self::as_of`]: an older one may have a tile whole, and so take it for sent.
+    pub fn extend(&mut self, more: Self) -> Result<(), Error> {
+        if more.as_of < self.as_of {
+            return Err(Error::Unavailable("a voter that lags answered; try again".into()));
+        }
+        self.as_of = more.as_of;
         let mut pieces = Vec::from_iter(self.pieces.iter().filter_map(|it| it.clip(&more.covers)));
         let known = pieces.clone();
         for piece in more.pieces {
@@ -165,6 +174,7 @@ impl MapPage {
         self.tiles.extend(more.tiles);
         self.overlay.extend(more.overlay);
         self.series.extend(more.series);
+        Ok(())
     }
 }
 

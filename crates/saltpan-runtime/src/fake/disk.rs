@@ -248,16 +248,6 @@ impl Mount {
         })
         .await
     }
-
-    async fn relink(&self, from: &str, to: Option<&str>) -> io::Result<()> {
-        let (from, to) = (from.to_owned(), to.map(str::to_owned));
-        self.perform(move |state| {
-            let inode = *state.medium.names.get(&from).ok_or(Errno::NOENT)?;
-            state.medium.relink(Relink { remove: Some(from), add: to.map(|to| (to, inode)) });
-            Ok(())
-        })
-        .await
-    }
 }
 
 #[async_trait]
@@ -277,12 +267,14 @@ impl Disk for Mount {
         self.perform(|state| Ok(state.medium.names.keys().cloned().collect())).await
     }
 
-    async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.relink(from, Some(to)).await
-    }
-
     async fn remove(&self, name: &str) -> io::Result<()> {
-        self.relink(name, None).await
+        let name = name.to_owned();
+        self.perform(move |state| {
+            state.medium.names.get(&name).ok_or(Errno::NOENT)?;
+            state.medium.relink(Relink(name, None));
+            Ok(())
+        })
+        .await
     }
 
     async fn sync(&self) -> io::Result<()> {

@@ -107,18 +107,13 @@ impl Inode {
     }
 }
 
-/// An atomic change to the list of files.
-pub(super) struct Relink {
-    pub remove: Option<String>,
-    pub add: Option<(String, InodeId)>,
-}
+/// An atomic change to the list of files: a name, and what it now stands for.
+pub(super) struct Relink(pub String, pub Option<InodeId>);
 
 impl Relink {
     fn apply(&self, names: &mut BTreeMap<String, InodeId>) {
-        if let Some(name) = &self.remove {
-            names.remove(name);
-        }
-        names.extend(self.add.clone());
+        names.remove(&self.0);
+        names.extend(self.1.map(|inode| (self.0.clone(), inode)));
     }
 }
 
@@ -139,7 +134,7 @@ impl Medium {
         }
         let inode = self.tick;
         self.inodes.insert(inode, Inode::default());
-        self.relink(Relink { remove: None, add: Some((name, inode)) });
+        self.relink(Relink(name, Some(inode)));
         inode
     }
 
@@ -152,11 +147,11 @@ impl Medium {
     /// Gives a name to a new file, or to none, durably. Those who have the old one open keep it.
     pub fn replace(&mut self, name: &str, contents: Option<Contents>) {
         self.tick += 1;
-        let add = contents.map(|contents| {
+        let inode = contents.map(|contents| {
             self.inodes.insert(self.tick, Inode::holding(contents));
-            (name.to_owned(), self.tick)
+            self.tick
         });
-        let relink = Relink { remove: Some(name.to_owned()), add };
+        let relink = Relink(name.to_owned(), inode);
         relink.apply(&mut self.durable_names);
         self.relink(relink);
     }

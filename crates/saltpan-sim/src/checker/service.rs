@@ -103,6 +103,7 @@ pub fn check_delays(history: &History) -> Result<(), Violation> {
         }
     }
     let Stall { length, node, since } = longest_stall(history);
+    tracing::info!(target: "sim", "the longest stall: node {node}, {length:.3?} from {since:.3?}");
     if length > BOUND {
         return Promise::Progress.broken(format!(
             "node {node} was well, but could not commit for {length:.3?} from {since:.3?}"

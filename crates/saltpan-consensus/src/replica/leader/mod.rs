@@ -21,6 +21,7 @@ use self::slow_leader::SlowLeaderDetector;
 use self::voter_monitor::VoterMonitor;
 use self::watermark_flush::WatermarkFlush;
 use super::context::Context;
+use super::hand_over::HandOver;
 use super::queries::{Queries, Question};
 use super::raft_node::RaftNode;
 use super::state_machine::{CommandOutcome, StateMachine};
@@ -42,6 +43,8 @@ pub(super) struct Leadership {
     unconfirmed: Round,
     confirming: Round,
     rounds: u64,
+    /// The last commit index that was sent in messages of its own.
+    announced: u64,
     prober: Prober,
     voters: VoterMonitor,
     slowness: SlowLeaderDetector,
@@ -182,6 +185,21 @@ impl Leadership {
         }
     }
 
+    /// Followers learn of a commit with the next entries. If there are none they are told at once,
+    /// but after the callers. A slow entry is announced first, so that all apply it at the same time.
+    pub fn announce_commit(&mut self, raft: &mut RaftNode, state: &StateMachine) {
+        let committed = raft.committed();
+        raft.raw.skip_bcast_commit(committed >= self.pipeline.last_slow);
+        if committed == raft.last().index
+            && committed > self.pipeline.last_slow
+            && state.applied.index == committed
+            && self.watermarks.holds_nothing()
+            && std::mem::replace(&mut self.announced, committed) < committed
+        {
+            raft.raw.raft.bcast_append();
+        }
+    }
+
     pub fn handle_confirmed(
         &mut self,
         cx: &Context,
@@ -197,16 +215,15 @@ impl Leadership {
         }
     }
 
-    /// `gave_way_at` is the tick at which this node last gave up the lead for being slow.
     pub fn tick(
         &mut self,
         cx: &Context,
         raft: &mut RaftNode,
         state: &StateMachine,
         transport: &Transport,
-        gave_way_at: &mut Option<u64>,
+        hand_over: &mut HandOver,
     ) {
-        self.slowness.tick(cx, raft, &state.voter_set, transport, gave_way_at);
+        self.slowness.tick(cx, raft, &state.voter_set, transport, hand_over);
         if !raft.leads() {
             return;
         }

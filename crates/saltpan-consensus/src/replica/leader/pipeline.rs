@@ -17,6 +17,8 @@ use crate::wire::{Record, Submission};
 
 /// Raft takes or declines a batch whole, so one that is large is not made larger.
 const MAX_BATCH_BYTES: usize = 1 << 20;
+/// An entry with a larger allowance, or one of the leader's own, may take long to apply.
+const MAX_QUICK_STEPS: u64 = 16 << 10;
 
 #[derive(Default)]
 pub(in crate::replica) struct Pipeline {
@@ -30,6 +32,8 @@ pub(in crate::replica) struct Pipeline {
     proposed: VecDeque<(u64, Waiter)>,
     /// The date that the log has been told, which it is at most once a second.
     logged_unix_s: u64,
+    /// The last entry that may take long to apply.
+    pub last_slow: u64,
 }
 
 /// What the leader must do once an entry has been applied.
@@ -130,7 +134,13 @@ impl Pipeline {
         };
         if raft.raw.raft.step(proposal).is_ok() {
             self.logged_unix_s = unix_s;
-            return self.proposed.extend(waiters);
+            for (index, waiter) in waiters {
+                if waiter.charge.is_none_or(|charge| charge.allowance > MAX_QUICK_STEPS) {
+                    self.last_slow = index;
+                }
+                self.proposed.push_back((index, waiter));
+            }
+            return;
         }
         // Too much is uncommitted, or the lead is being handed over.
         for (_, waiter) in waiters {

@@ -3,13 +3,18 @@
 //! A leader whose own flash or own link is slow makes every commit slow, yet Raft keeps it for as
 //! long as its heartbeats get through. So it watches itself, and gives way.
 
+use saltpan_proto::VOTERS;
+
 use crate::replica::context::Context;
+use crate::replica::hand_over::HandOver;
 use crate::replica::raft_node::RaftNode;
 use crate::replica::transport::Transport;
 use crate::voter_set::{VoterSet, raft_id};
 
-/// How long its flash may lack an entry that a quorum of the others has synced.
-const MAX_FLASH_LAG_TICKS: u64 = 16;
+/// Its flash is late while it has lacked an entry for this long that a quorum of the others has synced.
+const LATE_FLASH_TICKS: u64 = 4;
+/// By how much the time that it is late may outgrow the time that it is not.
+const MAX_LATENESS_TICKS: u64 = 12;
 /// A round of confirmation touches no flash, so one that takes longer was held up on the way.
 const SLOW_ROUND_TICKS: u64 = 6;
 /// How long all rounds may be slow.
@@ -28,11 +33,13 @@ const SLOW_LINK: &str = "its messages are slow";
 pub(super) struct SlowLeaderDetector {
     /// A committed entry that is not on its flash, and since when.
     awaited: Option<(u64, u64)>,
+    lateness_ticks: u64,
     round_began: Option<u64>,
     last_round_ended: u64,
     /// When the first of an unbroken run of slow rounds began.
     slow_since: Option<u64>,
     has_been_quick: bool,
+    first_tick: Option<u64>,
     giving_way_since: Option<u64>,
 }
 
@@ -60,21 +67,24 @@ impl SlowLeaderDetector {
     fn complaint(&mut self, now: u64, committed: u64, persisted: u64) -> Option<&'static str> {
         let awaited = self.awaited.filter(|&(index, _)| index > persisted);
         self.awaited = awaited.or((committed > persisted).then_some((committed, now)));
-        if self.awaited.is_some_and(|(_, since)| now - since > MAX_FLASH_LAG_TICKS) {
+        let is_late = self.awaited.is_some_and(|(_, since)| now - since > LATE_FLASH_TICKS);
+        self.lateness_ticks =
+            self.lateness_ticks.saturating_add_signed(if is_late { 1 } else { -1 });
+        if self.lateness_ticks > MAX_LATENESS_TICKS {
             return Some("its flash is slower than the other voters'");
         }
         let slow_since = self.slow_since.or(self.round_began);
         slow_since.filter(|since| now - since > MAX_SLOW_LINK_TICKS).map(|_| SLOW_LINK)
     }
 
-    /// Hands the lead over if this node is slow. `gave_way_at` is the tick at which it last did.
+    /// Hands the lead over if this node is slow.
     pub fn tick(
         &mut self,
         cx: &Context,
         raft: &mut RaftNode,
         voter_set: &VoterSet,
         transport: &Transport,
-        gave_way_at: &mut Option<u64>,
+        hand_over: &mut HandOver,
     ) {
         let now = cx.ticks;
         if let Some(since) = self.giving_way_since {
@@ -83,16 +93,41 @@ impl SlowLeaderDetector {
             }
             return;
         }
+        // A round waits only for the quickest followers, but a caller's link may be any. When more of
+        // theirs falter than the pool may lose nodes, the fault is at this end.
+        let settled_at = *self.first_tick.get_or_insert(now) + 2 * SLOW_ROUND_TICKS;
+        let faltered =
+            transport.resumed_since(now.saturating_sub(MAX_SLOW_LINK_TICKS).max(settled_at));
         let complaint = self.complaint(now, raft.committed(), raft.persisted());
-        if let (Some(why), Some(successor)) = (complaint, raft.successor(voter_set))
-            && (self.has_been_quick || gave_way_at.is_none_or(|then| now - then > RESPITE_TICKS))
+        let is_rested = hand_over.gave_way_at.is_none_or(|then| now - then > RESPITE_TICKS);
+        let complaint = complaint.or((is_rested && faltered > VOTERS / 2).then_some(SLOW_LINK));
+        if let Some(why) = complaint.filter(|_| self.has_been_quick || is_rested)
+            && let successors = raft.successors(voter_set)
+            && let Some(&successor) = successors.last()
         {
             tracing::warn!(node = %cx.node(), "the leader gives way, because {why}");
-            (self.giving_way_since, *gave_way_at) = (Some(now), Some(now));
+            (self.giving_way_since, hand_over.gave_way_at) = (Some(now), Some(now));
             raft.raw.transfer_leader(raft_id(successor));
             if why == SLOW_LINK {
-                transport.urge_to_stand(cx, raft, successor);
+                hand_over.start(raft, successors);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flash_that_is_late_again_and_again_is_slow_and_flash_that_is_just_behind_is_not() {
+        let complains = |write_ticks: u64| {
+            let mut detector = SlowLeaderDetector::default();
+            (0..40).any(|now| {
+                let persisted = now / write_ticks;
+                detector.complaint(now, persisted + 1, persisted).is_some()
+            })
+        };
+        assert!(complains(14) && !complains(8));
     }
 }

@@ -44,6 +44,10 @@ impl WatermarkFlush {
         self.held.push_back(Held { index, since_tick, responder, reply });
     }
 
+    pub fn holds_nothing(&self) -> bool {
+        self.held.is_empty()
+    }
+
     /// Asks the panel to save the newest commit, if two voters lack the entry `index`. At most once
     /// a tick.
     pub fn request(&mut self, cx: &Context, raft: &RaftNode, state: &StateMachine, index: u64) {

@@ -7,16 +7,19 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use saltpan_proto::directory::{Membership, NodeState};
 use saltpan_proto::{Layout, NodeId, TOLERATED_LOSSES};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// More rings spread a dead node's repair wider; fewer make a triple loss less likely to matter.
-const RINGS: u64 = 4;
+pub(super) const RINGS: u64 = 4;
 /// A writer that must leave its own copysets stays with another for this many placements, because
 /// the directory keeps a list of each set that it uses.
 const PLACEMENTS_PER_VISIT: u64 = 64;
+/// A copyset with one late shard is passed over only if it was this many times slower than another.
+const SLOWDOWN: u32 = 4;
 /// A holder lags if its backlog is this many percent of the mean of its set.
 const LAG_PERCENT: u64 = 150;
 /// A narrower stripe takes more flash, so none is made once a holder is this full.
@@ -50,8 +53,10 @@ impl Protection {
 /// How busy and how full a holder is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Load {
-    /// Shard bytes that this node is sending it. They pile up at a slow link, disk or processor alike.
-    pub backlog_bytes: u64,
+    /// The large shards that this node is sending it. They pile up at a slow link, disk or processor alike.
+    pub backlog: u64,
+    /// How long its last one took.
+    pub latency: Duration,
     pub full_percent: u8,
 }
 
@@ -145,10 +150,15 @@ impl Candidates<'_> {
         let mut sets =
             (0..RINGS).map(|ring| self.fill_from_ring(kept, anchor, (self.turn + ring) % RINGS));
         let in_turn = sets.next()??;
-        // Taking them in turn spreads the data evenly, so only a large difference counts.
-        let backlog = |set: &[NodeId]| self.worst(set, |load| load.backlog_bytes);
-        let least = sets.flatten().min_by_key(|set| backlog(set));
-        let home = least.filter(|set| backlog(&in_turn) / 2 > backlog(set)).unwrap_or(in_turn);
+        // Taking them in turn spreads the data evenly, so only a large difference counts. Latency
+        // alone never does, since it is not measured again while a set is passed over.
+        let backlog = |set: &[NodeId]| self.worst(set, |load| load.backlog);
+        let latency = |set: &[NodeId]| self.worst(set, |load| load.latency);
+        let least = sets.flatten().min_by_key(|set| backlog(set)).filter(|set| {
+            let is_far_quicker = latency(&in_turn) > SLOWDOWN * latency(set);
+            backlog(&in_turn) > 2 * backlog(set) + u64::from(!is_far_quicker)
+        });
+        let home = least.unwrap_or(in_turn);
 
         // A lone writer would fill its own copysets while the rest of the pool stood empty.
         let members = self.rings.members();
@@ -167,13 +177,12 @@ impl Candidates<'_> {
     /// The position of a holder that a new stripe had better go without. Every stripe waits for its
     /// slowest holder, and in a small pool no other copyset avoids that one. A stripe of 5+2 sends
     /// only 3% more than one of 6+2.
-    pub fn laggard(&self, set: &[NodeId], shard_bytes: u64) -> Option<usize> {
-        let backlogs = set.iter().map(|&id| (self.load)(id).backlog_bytes).enumerate().skip(1);
-        let all_bytes: u64 = backlogs.clone().map(|(_, bytes)| bytes).sum();
-        let (position, bytes) = backlogs.max_by_key(|&(_, bytes)| bytes)?;
+    pub fn laggard(&self, set: &[NodeId]) -> Option<usize> {
+        let backlogs = set.iter().map(|&id| (self.load)(id).backlog).enumerate().skip(1);
+        let all: u64 = backlogs.clone().map(|(_, shards)| shards).sum();
+        let (position, shards) = backlogs.max_by_key(|&(_, shards)| shards)?;
         let is_unavoidable = self.rings.members().len() < 2 * set.len();
-        let lags = bytes >= 4 * shard_bytes
-            && bytes * (set.len() as u64 - 1) * 100 > all_bytes * LAG_PERCENT;
+        let lags = shards >= 4 && shards * (set.len() as u64 - 1) * 100 > all * LAG_PERCENT;
         let has_room = self.worst(set, |load| load.full_percent) < NARROW_BELOW_PERCENT;
         (is_unavoidable && lags && has_room).then_some(position)
     }
@@ -311,14 +320,13 @@ mod tests {
 
     #[test]
     fn a_holder_that_lags_is_avoided_by_another_copyset_or_else_left_out() {
-        let load =
-            |id: NodeId| Load { backlog_bytes: if id.0 == 3 { 9 } else { 2 }, full_percent: 5 };
+        let load = |id: NodeId| Load { backlog: if id.0 == 3 { 9 } else { 2 }, ..Load::default() };
         let (small, large) = (pool(8, 8, &[]), pool(64, 64, &[]));
         for turn in 0..RINGS {
             let candidates = Candidates { load: &load, turn, ..among(&small) };
             let set = candidates.fill(&[None; 8], NodeId(0)).unwrap();
-            assert_eq!(candidates.laggard(&set, 1).map(|at| set[at]), Some(NodeId(3)));
-            assert_eq!(among(&small).laggard(&set, 1), None);
+            assert_eq!(candidates.laggard(&set).map(|at| set[at]), Some(NodeId(3)));
+            assert_eq!(among(&small).laggard(&set), None);
             let candidates = Candidates { load: &load, turn, ..among(&large) };
             let set = |writer| candidates.fill(&[None; 8], NodeId(writer)).unwrap();
             assert!((4..64).all(|writer| !set(writer).contains(&NodeId(3))));
@@ -329,7 +337,7 @@ mod tests {
     fn a_writer_whose_own_node_is_filling_up_goes_elsewhere() {
         let membership = pool(16, 16, &[]);
         let load =
-            |id: NodeId| Load { backlog_bytes: 0, full_percent: if id.0 == 3 { 60 } else { 5 } };
+            |id: NodeId| Load { full_percent: if id.0 == 3 { 60 } else { 5 }, ..Load::default() };
         let candidates = Candidates { load: &load, ..among(&membership) };
         let local = (0..100)
             .map(|visit| Candidates { turn: visit * PLACEMENTS_PER_VISIT, ..candidates })

@@ -2,7 +2,10 @@
 //!
 //!     cargo test --release -p saltpan-engine --lib study -- --nocapture
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::ops::Range;
+use std::time::Duration;
 
 use itertools::Itertools;
 use saltpan_proto::NodeId;
@@ -46,6 +49,46 @@ impl Study {
         let shards =
             writes.flat_map(|(node, random)| self.place(&[None; WIDTH], node, random)).counts();
         *shards.values().max().unwrap() as f64 * f64::from(self.nodes) / (4000 * WIDTH) as f64
+    }
+
+    /// A storm in which each node keeps three stripes in flight, and each domain is a machine whose link
+    /// takes one shard at a time, in `shard_us`. Gives the busiest node over the mean, and the seconds.
+    fn timed_storm(&self, domains: u32, shard_us: impl Fn(u32) -> u64) -> (f64, f64) {
+        const STRIPES: u64 = 66;
+        let (membership, rings, nodes) = (&self.membership, &self.rings, self.nodes as usize);
+        let (mut turns, mut shards) = (vec![0; nodes], vec![0; nodes]);
+        let mut free_at = vec![0; domains as usize];
+        let mut arrivals = vec![Vec::<(NodeId, Range<u64>)>::new(); nodes];
+        let mut loads = vec![vec![Load::default(); nodes]; nodes];
+        let mut starts: BinaryHeap<_> = (0..3 * nodes).map(|at| Reverse((0, at % nodes))).collect();
+        while let Some(Reverse((now, writer))) = starts.pop() {
+            if turns[writer] == STRIPES {
+                continue;
+            }
+            for (holder, sent) in arrivals[writer].extract_if(.., |(_, sent)| sent.end <= now) {
+                let load = &mut loads[writer][holder.0 as usize];
+                load.backlog -= 1;
+                load.latency = Duration::from_micros(sent.end - sent.start);
+            }
+            let load = &|id: NodeId| loads[writer][id.0 as usize];
+            let (avoid, turn) = (&BTreeSet::new(), turns[writer]);
+            let candidates = Candidates { membership, rings, avoid, load, turn };
+            let mut landed = now;
+            for holder in candidates.fill(&[None; WIDTH], NodeId(writer as u32)).unwrap() {
+                shards[holder.0 as usize] += 1;
+                if holder.0 as usize != writer {
+                    let link = &mut free_at[(holder.0 % domains) as usize];
+                    *link = now.max(*link) + shard_us(holder.0 % domains);
+                    arrivals[writer].push((holder, now..*link));
+                    loads[writer][holder.0 as usize].backlog += 1;
+                    landed = landed.max(*link);
+                }
+            }
+            turns[writer] += 1;
+            starts.push(Reverse((landed, writer)));
+        }
+        let busiest = f64::from(*shards.iter().max().unwrap()) / (STRIPES as f64 * WIDTH as f64);
+        (busiest, *free_at.iter().max().unwrap() as f64 / 1e6)
     }
 
     fn copysets(&self, widths: &[usize]) -> BTreeSet<Vec<NodeId>> {
@@ -114,4 +157,21 @@ fn a_storm_is_spread_over_racks_too() {
         busiest
     });
     assert!(figures.iter().all(|&busiest| busiest <= 1.25), "{figures:?}");
+}
+
+#[test]
+fn a_storm_goes_round_a_slow_machine_but_not_round_small_differences() {
+    let study = Study::new(512, 85, &[]);
+    let within =
+        |percent: u64| move |domain: u32| 3500 + 35 * (u64::from(domain) * 37 % 85) * percent / 85;
+    let figures = [0, 20, 50, 100].map(|percent| study.timed_storm(85, within(percent)));
+    let slow = [3, 10]
+        .map(|times| study.timed_storm(85, |domain| if domain == 7 { 3500 * times } else { 3500 }));
+    println!(
+        "busiest/mean and seconds, if machines differ by up to 0, 20, 50, 100%: {figures:.2?}"
+    );
+    println!("if one is 3 or 10 times slower: {slow:.2?}");
+    assert!(figures.iter().all(|&(busiest, _)| busiest <= 1.15));
+    // Taking the copysets strictly in turn, these would be 29 and 97.
+    assert!(slow.iter().all(|&(_, seconds)| seconds < 20.0));
 }

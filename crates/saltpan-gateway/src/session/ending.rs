@@ -1,0 +1,106 @@
+//! Ends connections. Nothing that a program can make slow is done on a data thread, and nothing that
+//! it can keep alive outlives its charge.
+//!
+//! A program can make freeing its workspace wait behind its own writes, and closing its socket wait
+//! for a descriptor that it has put in there. What it has not read stays the node's in the kernel.
+
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::io::Errno;
+use rustix::net::Shutdown;
+use tokio::net::UnixStream;
+use tokio::sync::Semaphore;
+
+use crate::shared_memory::Workspace;
+
+/// For each kind of work that a user can make slow.
+const THREADS_PER_USER: usize = 4;
+/// How many refusals a user may leave unread. Further connections are closed without one.
+const UNREAD_REFUSALS: usize = 256;
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+const INTERRUPT_EVERY_NS: libc::c_long = 200_000;
+
+/// What the ends of one user's connections may hold.
+pub(crate) struct Endings {
+    freeing: Semaphore,
+    /// Apart from `freeing`, which can be held up for ever: sockets that have no charge wait here.
+    closing: Semaphore,
+    pub refusals: Semaphore,
+}
+
+impl Endings {
+    pub fn new() -> Self {
+        Self {
+            freeing: Semaphore::new(THREADS_PER_USER),
+            closing: Semaphore::new(THREADS_PER_USER),
+            refusals: Semaphore::new(UNREAD_REFUSALS),
+        }
+    }
+
+    /// Frees the workspace of a program that has hung up, and then the `session` that has it.
+    pub(super) async fn free(&self, workspace: Arc<Workspace>, session: impl Send) {
+        let last = workspace.clone();
+        on_thread(&self.freeing, move || workspace.free()).await;
+        drop(session);
+        // The program may have filled it again, and the last to close it frees that.
+        on_thread(&self.freeing, move || drop(last)).await;
+    }
+
+    /// Hangs up, and keeps the `charge` until the kernel holds nothing of the node's. A program that has
+    /// read everything sees the end only after that, so it has room to connect again.
+    pub(super) async fn close(&self, socket: UnixStream, charge: impl Send) {
+        let _ = rustix::net::shutdown(&socket, Shutdown::Read);
+        // What it has sent may hold its own end open, so that goes first.
+        let sent = Arc::new(socket);
+        let socket = sent.clone();
+        on_thread(&self.closing, move || without_lingering(|| discard_input(&sent))).await;
+        let mut pause = Duration::from_millis(1);
+        while has_unread_output(&socket) {
+            let _ = rustix::net::shutdown(&socket, Shutdown::Both);
+            tokio::time::sleep(pause).await;
+            pause = LONGEST_PAUSE.min(pause * 2);
+        }
+        drop(charge);
+        on_thread(&self.closing, move || without_lingering(|| drop(socket))).await;
+    }
+}
+
+async fn on_thread(threads: &Semaphore, work: impl FnOnce() + Send + 'static) {
+    let _thread = threads.acquire().await;
+    let _ = tokio::task::spawn_blocking(work).await;
+}
+
+fn discard_input(socket: &UnixStream) {
+    while matches!(rustix::io::read(socket, &mut [0; 4096]), Ok(1..) | Err(Errno::INTR)) {}
+}
+
+/// False once the program has read everything, or closed its end.
+fn has_unread_output(socket: &UnixStream) -> bool {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: this request, which sockets call SIOCOUTQ, writes one int.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) == 0 && bytes > 0 }
+}
+
+/// Reading or closing a socket closes the descriptors that are in it. One with `SO_LINGER` then waits for as
+/// long as its sender chose, or until a signal comes. So a timer keeps sending this thread one.
+fn without_lingering(work: impl FnOnce()) {
+    extern "C" fn do_nothing(_: libc::c_int) {}
+    let every = libc::timespec { tv_sec: 0, tv_nsec: INTERRUPT_EVERY_NS };
+    let times = libc::itimerspec { it_interval: every, it_value: every };
+    // SAFETY: the handler does nothing, zeros are a valid `sigevent`, and the timer is used only
+    // between its creation and its deletion.
+    unsafe {
+        libc::signal(libc::SIGURG, do_nothing as *const () as libc::sighandler_t);
+        let (mut event, mut timer) = (std::mem::zeroed::<libc::sigevent>(), std::ptr::null_mut());
+        event.sigev_notify = libc::SIGEV_THREAD_ID;
+        event.sigev_signo = libc::SIGURG;
+        event.sigev_notify_thread_id = rustix::thread::gettid().as_raw_pid();
+        if libc::timer_create(libc::CLOCK_MONOTONIC, &raw mut event, &raw mut timer) == 0 {
+            libc::timer_settime(timer, 0, &raw const times, std::ptr::null_mut());
+            work();
+            libc::timer_delete(timer);
+        }
+    }
+}
