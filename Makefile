@@ -19,11 +19,11 @@ NEED_ROOT := $(if $(filter 0,$(shell id -u)),,-- --skip users::)
 # Cargo would otherwise take make's two jobs for its own limit.
 APART := MAKEFLAGS= MFLAGS=
 
-.PHONY: build-tests test test-rust test-python test-hostile test-mpi test-planted lint lint-rust lint-python lint-deploy format demo docs install wheel packages
+.PHONY: build-tests test test-rust test-python test-regressions test-hostile test-mpi test-planted lint lint-rust lint-python lint-deploy format demo docs install wheel packages
 
 test: packages
 	$(MAKE) -j$(SUITES_AT_ONCE) --keep-going --output-sync=target test-rust test-python test-planted
-	$(MAKE) --old-file=install test-hostile
+	$(MAKE) --old-file=install --keep-going test-regressions test-hostile
 
 build-tests:
 	$(APART) cargo test --locked --workspace --no-run
@@ -32,7 +32,11 @@ test-rust:
 	$(APART) cargo test --locked --workspace --no-fail-fast $(NEED_ROOT)
 
 test-python: install
-	$(APART) $(BIN)/pytest -n $(WORKERS) --dist worksteal --durations 10 $(TIMED_TESTS:%=--ignore %)
+	$(APART) $(BIN)/pytest -n $(WORKERS) --dist worksteal --durations 10 --ignore tests/regressions $(TIMED_TESTS:%=--ignore %)
+
+# Many of these spin a node or fill its flash, so they do not run beside the others.
+test-regressions: install
+	$(APART) $(BIN)/pytest -n $(WORKERS) --dist worksteal --durations 10 tests/regressions
 
 # These time a victim's commits, which other tests on the same disk would delay, so they run alone.
 test-hostile: install

@@ -17,6 +17,21 @@ from standins import NOBODY, StandIns, running
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """A test that is marked `open_bug(ID)` is expected to fail, but for its control cases.
+
+    `cases=` names parts of the ids of the cases that fail, if others pass too. `strict=True` is for
+    a failure that is certain.
+    """
+    for item in items:
+        case = item.name.partition("[")[2]
+        for mark in item.iter_markers("open_bug"):
+            fails = any(part in case for part in mark.kwargs.get("cases", [""]))
+            if fails and "control" not in case:
+                strict = mark.kwargs.get("strict", False)
+                item.add_marker(pytest.mark.xfail(reason=f"bug {mark.args[0]}", strict=strict))
+
+
 @pytest.fixture
 def start_pool() -> Iterator[Callable[..., StandIns]]:
     """Starts pools for one test, which may harm them: `start_pool(8, "--flash", "1GiB")`."""

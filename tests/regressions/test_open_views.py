@@ -1,0 +1,182 @@
+"""Programs whose open views or spilled arrays meet a limit, a pause or another library."""
+
+import signal
+import sys
+import time
+
+import numpy as np
+import pytest
+
+from mpi_jobs import MPICH
+from regressions.support import ends_within
+from standins import MIB, noise
+
+# ---- Dead bytes of an open transaction
+
+
+@pytest.mark.parametrize(
+    ("array", "flash"),
+    [
+        ("pool.create('a', SHAPE, 'u8').update()", "1200MiB"),
+        ("nullcontext(np.empty(SHAPE, 'u8'))", "2400MiB"),  # Temporaries may take half.
+    ],
+    ids=["update", "spilled"],
+)
+@pytest.mark.parametrize("step", [512, 0], ids=["shrinking", "control"])
+@pytest.mark.open_bug("K2")
+def test_passes_over_a_shrinking_part_of_an_array_take_bounded_flash(
+    start_pool, unprivileged, array, flash, step
+):
+    """As in an elimination, each pass leaves one more page of every row alone. That page keeps its
+    whole extent, so flash grows by the array with every pass, and the program dies of SIGBUS with
+    room for four of it."""
+    stand_ins = start_pool(3, "--flash", flash)
+    code = f"""
+        from contextlib import nullcontext
+        SHAPE, dice = (1024, 32768), np.random.default_rng(0)
+        with {array} as y:
+            for row in y:
+                row[:] = dice.integers(1 << 63, size=len(row))
+            before = y[:, -1].copy()
+            for k in range(12):
+                y[:, {step} * k :] += 1
+            assert (y[:, -1] == before + 12).all()
+    """
+    ends_within(stand_ins.start(0, code, uid=unprivileged), 200)
+
+
+# ---- A transaction of many separate pages
+
+_ONE_COLUMN = """
+    a = pool.create("a", (int(sys.argv[1]), 2048), "f4")
+    try:
+        with a.update() as y:
+            y[:, 0] = 1
+    except (saltpan.Error, ValueError) as error:
+        print(repr(error))
+    else:
+        assert (a[::1000, :2] == [1, 0]).all()
+"""
+
+
+@pytest.mark.open_bug("K3")
+def test_setting_a_column_of_300000_rows_ends(start_pool, second_user):
+    """After about 260,000 rows the user's share of the node's memory is full, and the transaction
+    is doomed. The program is not told: it goes on at one page in 8 s, for two days, and holds its
+    lock meanwhile."""
+    ends_within(start_pool(8).start(0, _ONE_COLUMN, 300_000, uid=second_user), 120)
+
+
+@pytest.mark.parametrize("rows", [270_000, 100_000], ids=["270000", "control"])
+@pytest.mark.open_bug("K3")
+def test_setting_a_long_column_commits(start_pool, rows):
+    """An operator has a larger share, and does all the work. Its end call then raises
+    ValueError."""
+    assert ends_within(start_pool(8).start(0, _ONE_COLUMN, rows), 200) == ""
+
+
+# ---- A short silence of a reader's own node
+
+
+@pytest.mark.parametrize("pause_s", [5, 0], ids=["5 s", "control"])
+@pytest.mark.parametrize("intent", ["read", "update"])
+@pytest.mark.open_bug("K4")
+def test_a_pause_of_its_node_does_not_kill_a_program(start_pool, intent, pause_s):
+    """The node's lease ends after 2.5 s, and the bytes under its open views are collected at once.
+    No data was lost and the pool is healthy again, but the program dies of SIGBUS."""
+    stand_ins = start_pool(5)
+    node = (stand_ins.leader() + 1) % 5
+    array = stand_ins.connect((node + 1) % 5).create("a", 300 * MIB, "u1")
+    array[:] = noise(0, 300 * MIB)
+    code = f"""
+        try:
+            with pool.open("a").{intent}() as x:
+                if x.flags.writeable:
+                    x += 1
+                input("open\\n")
+                print(x.sum(dtype="u8"))
+        except saltpan.Refused:  # An update has lost its lock, and is told so.
+            pass
+    """
+    program = stand_ins.start(node, code)
+    program.hear()
+    if intent == "read":
+        array[:] = 1  # The next sweep of another job.
+    time.sleep(1)
+    stand_ins.signal(signal.SIGSTOP, node)
+    time.sleep(pause_s)
+    stand_ins.signal(signal.SIGCONT, node)
+    stand_ins.wait_for_health()
+    time.sleep(5)
+    program.tell()
+    expected = (noise(0, 300 * MIB) + np.uint8(intent == "update")).sum(dtype="u8")
+    assert ends_within(program, 150) == str(expected)
+
+
+# ---- MPI that the wrappers do not see
+
+_EXCHANGE = """
+import ctypes, os
+import numpy as np
+from mpi4py import MPI
+import saltpan
+
+world, count, long = MPI.COMM_WORLD, 1 << 19, MPI.LONG.handle
+mpi = ctypes.CDLL(os.environ["MPI4PY_LIBMPI"])
+pool = saltpan.connect(os.environ["SALTPAN_POOL"], node=world.rank)
+array = pool.create(f"rank/{world.rank}", (16, count), "i8")
+array[:] = world.rank + 1
+ring = world.Create_cart([world.size], periods=[True])
+with array.update() as x:
+    words = [x[2].ctypes.data, count, long, x[10].ctypes.data, count, long, ring.handle]
+    assert mpi.MPI_Neighbor_alltoall(*map(ctypes.c_ssize_t, words)) == 0
+if (array[10] != (world.rank - 1) % world.size + 1).any():
+    print("committed a halo that never arrived", flush=True)
+"""
+
+
+@pytest.mark.parametrize("preload", [False, True], ids=["without exec", "control"])
+@pytest.mark.open_bug("K5")
+def test_mpi_called_through_ctypes_is_right_or_stops(stand_ins, public_dir, preload):
+    """MPI_Neighbor_alltoall returns success, no halo has arrived, and the commit goes through."""
+    job = MPICH.run(
+        stand_ins, public_dir, sys.executable, "-c", _EXCHANGE, preload=preload, timeout=60
+    )
+    assert "never arrived" not in job.stdout
+    assert job.returncode == 0 or "saltpan" in job.stdout
+
+
+# ---- A heap that has filled the node
+
+
+@pytest.mark.parametrize("first", ["arrays", "imports"], ids=["arrays first", "control"])
+@pytest.mark.open_bug("K12")
+def test_a_program_whose_arrays_spill_may_import_afterwards(start_pool, first):
+    """The arrays that came first were given 160 MiB of heap, which cannot be spilled later, so the
+    kernel kills the program at its import. In the other order it runs."""
+    steps = {
+        "arrays": "arrays = [np.ones(20 << 20, 'u1') for _ in range(12)]",
+        "imports": "import xarray, scipy.stats, sklearn.cluster",
+    }
+    code = "\n".join(sorted(steps.values(), key=lambda step: step != steps[first]))
+    ends_within(start_pool(3).start(0, code), 120)
+
+
+# ---- The fallback without userfaultfd
+
+
+@pytest.mark.open_bug("CL11")
+def test_a_signal_handler_that_is_installed_under_an_open_view_kills_nothing(
+    stand_ins, monkeypatch
+):
+    """The next access to the view is taken for a crash."""
+    monkeypatch.setenv("SALTPAN_FAULTS", "signal")
+    code = """
+        import faulthandler
+        a = pool.create("a", 64 << 20, "u1")
+        a[:] = 1
+        with a.read() as x:
+            faulthandler.enable()
+            print(x.sum())
+    """
+    assert stand_ins.run(0, code) == str(64 << 20)

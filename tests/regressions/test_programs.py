@@ -1,0 +1,639 @@
+"""What ordinary programs meet on views and spilled memory. Each test asserts a promise.
+
+A case whose id is `control` differs from its neighbours only in the cause, and passes.
+"""
+
+import ctypes
+import os
+import signal
+import subprocess
+import textwrap
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from standins import COMMAND, MIB, noise
+
+C_PRELUDE = r"""
+#define _GNU_SOURCE
+#include <aio.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <saltpan.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#define CHECK(call) if (call) { fprintf(stderr, "%s\n", saltpan_last_error()); exit(1); }
+static saltpan_pool *pool;
+
+static void connect_without_privilege(void) {
+    if (geteuid() == 0 && (setgid(65534) || setuid(65534))) exit(1);
+    prctl(PR_SET_DUMPABLE, 1);
+    setvbuf(stdout, NULL, _IONBF, 0);
+    CHECK(saltpan_connect(&pool));
+}
+
+static void *view_of(const char *name, saltpan_range *range, saltpan_txn **txn) {
+    saltpan_array *array;
+    void *data;
+    CHECK(saltpan_open(pool, name, &array));
+    *range = saltpan_read(array, 0, SALTPAN_END);
+    CHECK(saltpan_begin(pool, range, 1, NULL, txn));
+    CHECK(saltpan_view(*txn, 0, &data, NULL));
+    return data;
+}
+"""
+
+
+def finish(program, seconds=60):
+    """What a program printed, if it succeeds in time."""
+    try:
+        program.wait(seconds)
+    except subprocess.TimeoutExpired:
+        os.killpg(program.pid, signal.SIGKILL)
+        program.wait()
+        pytest.fail(f"it hung for {seconds} s:\n{program.stdout.read()}\n{program.stderr.read()}")
+    printed, errors = program.stdout.read(), program.stderr.read()
+    errors = errors if len(errors) < 900 else f"{errors[:400]}\n...\n{errors[-400:]}"
+    assert program.returncode == 0, f"it ended with {program.returncode}:\n{printed}\n{errors}"
+    return printed.strip()
+
+
+@pytest.fixture
+def run_c(stand_ins, public_dir):
+    """Compiles a C program, and runs it under `saltpan exec` on node 0."""
+
+    def run(source, *args, seconds=20, **env):
+        program = public_dir / "program"
+        program.with_suffix(".c").write_text(C_PRELUDE + textwrap.dedent(source))
+        flags = stand_ins.command("flags").stdout.split()
+        build = ["cc", "-O1", "-w", program.with_suffix(".c"), *flags, "-pthread", "-o", program]
+        subprocess.run(build, check=True)
+        with subprocess.Popen(
+            [COMMAND, "exec", "--node", "0", "--", program, *map(str, args)],
+            env=stand_ins.env | env,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+            start_new_session=True,
+        ) as running:
+            return finish(running, seconds)
+
+    return run
+
+
+# Fork.
+
+
+@pytest.mark.parametrize("heap", ["0", "all"], ids=["spilled", "control"])
+@pytest.mark.open_bug("CL4")
+def test_a_forked_child_sees_what_another_thread_stored_before_the_fork(run_c, heap):
+    """Spills are copied some time before the fork, and ordinary memory at it. So the child finds
+    zeros in records that the counter beside them says were written."""
+    source = r"""
+        static volatile long *records, written;
+        static void *keep_records(void *unused) {
+            for (long at = 0; at < 1 << 20; at++) {
+                records[at] = at + 1;
+                written = at + 1;
+                for (volatile int spin = 0; spin < 5000; spin++) {}
+            }
+            return NULL;
+        }
+        int main(void) {
+            connect_without_privilege();
+            records = calloc(1 << 20, sizeof *records);
+            pthread_t thread;
+            pthread_create(&thread, NULL, keep_records, NULL);
+            for (int forks = 0; forks < 10; forks++) {
+                usleep(50000);
+                if (fork() == 0) {
+                    long wrong = 0;
+                    for (long at = 0; at < written; at++) wrong += records[at] != at + 1;
+                    printf("%ld\n", wrong);
+                    _exit(0);
+                }
+                wait(NULL);
+            }
+            _exit(0);
+        }
+    """
+    assert run_c(source, SALTPAN_HEAP=heap).split() == ["0"] * 10
+
+
+@pytest.mark.parametrize("heap", ["0", "all"], ids=["spilled", "control"])
+@pytest.mark.open_bug("CL4")
+def test_a_forked_child_has_what_another_thread_allocated_before_the_fork(run_c, heap):
+    """A spill that is made while a fork is being prepared is fenced off in the child, with no
+    warning, and the child dies of SIGSEGV when it touches it."""
+    source = r"""
+        static char *volatile newest;
+        static void *allocate(void *unused) {
+            for (;;) {
+                char *old = newest;
+                newest = calloc(1, 2 << 20);
+                free(old);
+            }
+        }
+        int main(void) {
+            connect_without_privilege();
+            newest = calloc(1, 2 << 20);
+            pthread_t thread;
+            pthread_create(&thread, NULL, allocate, NULL);
+            for (int forks = 0, status; forks < 20; forks++) {
+                usleep(20000);
+                if (fork() == 0) _exit(newest[4096]);
+                wait(&status);
+                printf("%d\n", status);
+            }
+            _exit(0);
+        }
+    """
+    assert run_c(source, SALTPAN_HEAP=heap).split() == ["0"] * 20
+
+
+@pytest.mark.parametrize("tidy", ["pass", "del y, row"], ids=["view_kept", "control"])
+@pytest.mark.open_bug("CL5")
+def test_a_failed_write_does_not_cost_forked_workers_the_other_views(
+    start_pool, unprivileged, tidy
+):
+    """While the view of a transaction that ran out of room is still referenced, every fork fences
+    off all views and spills of the connection. The workers die, and `multiprocessing` hangs."""
+    stand_ins = start_pool(1, "--flash", "256MiB")
+    code = f"""
+        import multiprocessing
+        good = pool.create("good", (16, 1 << 17), "f8")
+        good[:] = 1
+        try:
+            with pool.create("too-large", (400, 1 << 17), "f8").write() as y:
+                for row in y:
+                    row[:] = np.random.random(len(row))
+        except saltpan.NoSpace:
+            print("no space")
+        {tidy}
+        def total(at):
+            return x[at].sum()
+        with good.read() as x, multiprocessing.get_context("fork").Pool(2) as workers:
+            print(int(sum(workers.map(total, range(16)))))
+    """
+    printed = finish(stand_ins.start(0, code, uid=unprivileged), 40)
+    assert printed.splitlines() == ["no space", str(16 << 17)]
+
+
+# A transaction that cannot commit.
+
+WRITE_TWICE = """
+    array = pool.create("a", (300, 1 << 17), "f8")
+    try:
+        with array.write() as y:
+            for row in y:
+                row[:] = np.random.random(len(row))
+            print("written")
+            input()
+            {again}
+        print("committed")
+    except saltpan.Refused as error:
+        print(type(error).__name__)
+"""
+
+
+@pytest.mark.parametrize("again", ["y *= 2", "pass"], ids=["second_pass", "control"])
+@pytest.mark.open_bug("CL2")
+def test_a_writer_that_runs_out_of_room_gets_no_space(start_pool, unprivileged, again):
+    """The pager throws away the blocks that the node turns down, and the program dies of SIGBUS
+    when it comes back to one. Nothing was lost, and `except NoSpace` never runs."""
+    stand_ins = start_pool(1, "--flash", "256MiB")
+    program = stand_ins.start(0, WRITE_TWICE.format(again=again), uid=unprivileged)
+    assert program.hear() == "written"
+    program.tell()
+    assert finish(program) == "NoSpace"
+
+
+@pytest.mark.parametrize("again", ["y *= 2", "pass"], ids=["second_pass", "control"])
+@pytest.mark.open_bug("K4")
+def test_a_writer_whose_node_was_paused_gets_refused(start_pool, unprivileged, again):
+    """The node loses its lease, and the open transaction's extents are collected. The program dies
+    of SIGBUS half a minute after it comes back to its own writes, and cannot run it again."""
+    stand_ins = start_pool(5)
+    program = stand_ins.start(0, WRITE_TWICE.format(again=again), uid=unprivileged)
+    assert program.hear() == "written"
+    stand_ins.signal(signal.SIGSTOP, 0)
+    time.sleep(6)
+    stand_ins.signal(signal.SIGCONT, 0)
+    time.sleep(20)
+    program.tell()
+    assert finish(program, 90) in ("Refused", "committed")
+
+
+@pytest.fixture
+def at_one_gigabit(start_pool, second_user):
+    """Three healthy nodes of 4 GiB, which share 1 Gbit/s in a network namespace of their own."""
+
+    def start():  # Only this thread and its children enter the namespace.
+        assert ctypes.CDLL(None).unshare(0x40000000) == 0
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        limit = "tc qdisc add dev lo root tbf rate 1gbit burst 1mb latency 50ms"
+        subprocess.run(limit.split(), check=True)
+        return start_pool(3, memory="4GiB")
+
+    with ThreadPoolExecutor(1) as thread:
+        return thread.submit(start).result()
+
+
+STEPS = """
+    fields = [pool.create(name, (400, 1 << 17), "f8") for name in "uv"]
+    def run(steps):
+        try:
+            with pool.transaction(*[field.write() for field in fields]) as views:
+                for step in range(steps):
+                    for view in views:
+                        for row in view:
+                            row += np.random.random(len(row))
+        except (saltpan.Refused, saltpan.Unavailable) as error:
+            return repr(error)
+        return "committed"
+"""
+
+
+@pytest.mark.parametrize("steps", [3, 1], ids=["three_passes", "control"])
+@pytest.mark.open_bug("CL1")
+def test_a_transaction_that_goes_over_its_views_again_commits_on_a_healthy_pool(
+    at_one_gigabit, second_user, steps
+):
+    """Views that the program comes back to keep up to 512 MiB each, all of it unsent until the end
+    call. If that takes over 8 s to send, the commit fails, and so does every new attempt."""
+    code = f"""{STEPS}
+    for attempt in range(3):
+        print(outcome := run({steps}))
+        if outcome == "committed":
+            break
+        time.sleep(5)
+    """
+    outcomes = finish(at_one_gigabit.start(0, code, uid=second_user), 240).splitlines()
+    assert outcomes[-1] == "committed", outcomes
+
+
+@pytest.mark.parametrize("pause", [0, 3], ids=["at_once", "control"])
+@pytest.mark.open_bug("CL6")
+def test_a_transaction_may_be_run_again_as_soon_as_its_end_call_has_failed(
+    start_pool, unprivileged, pause
+):
+    """An end call whose stores failed returns before the locks are freed. The next begin of the
+    same range may find them held by its own thread, and raise `Deadlock`."""
+    stand_ins = start_pool(3, "--flash", "128MiB", memory="1GiB")
+    code = f"""
+        from concurrent.futures import ThreadPoolExecutor
+        def run(name):
+            array = pool.create(str(name), (20, 1 << 17), "f8")
+            for attempt in range({2 if pause else 8}):
+                try:
+                    with array.write() as y:
+                        for row in y:
+                            row[:] = np.random.random(len(row))
+                except (saltpan.Refused, saltpan.Unavailable):
+                    time.sleep({pause})
+                with array.update(0):
+                    pass
+        with ThreadPoolExecutor(16) as threads:
+            list(threads.map(run, range(16)))
+        print("done")
+    """
+    assert finish(stand_ins.start(0, code, uid=unprivileged), 180) == "done"
+
+
+@pytest.mark.open_bug("CL6")
+def test_a_range_is_free_once_an_end_call_has_run_out_of_time(at_one_gigabit, second_user):
+    """The same without a race: the node's abort first waits for the stores under way."""
+    code = f"""{STEPS}
+    run(3)
+    with fields[0].update(0):
+        print("free")
+    """
+    assert finish(at_one_gigabit.start(0, code, uid=second_user), 120) == "free"
+
+
+# Flash.
+
+
+@pytest.mark.parametrize("step", [512, 0], ids=["shrinking", "control"])
+@pytest.mark.parametrize("what", ["temporary", "view"])
+@pytest.mark.open_bug("K2")
+def test_200_mib_that_are_rewritten_in_place_fit_in_2_gib_of_flash(
+    start_pool, unprivileged, what, step
+):
+    """Each pass leaves one page of each row in the extents of the pass before, so none is freed.
+    After five passes they take 900 MiB, and the program dies of SIGBUS."""
+    stand_ins = start_pool(1, "--flash", "2GiB")
+    code = f"""
+        import contextlib
+        shape = 400, 1 << 16
+        if {what == "view"}:
+            scope = pool.create("matrix", shape, "f8").write()
+        else:
+            scope = contextlib.nullcontext(np.empty(shape))
+        with scope as matrix:
+            for row in matrix:
+                row[:] = np.random.random(len(row))
+            for done in range(14):  # As in Gaussian elimination.
+                for row in matrix:
+                    row[done * {step} :] *= 1.001
+        print("done")
+    """
+    assert finish(stand_ins.start(0, code, uid=unprivileged), 120) == "done"
+
+
+# Memory.
+
+
+@pytest.mark.parametrize("written", [np.s_[:, 1:], np.s_[:]], ids=["tile", "control"])
+@pytest.mark.open_bug("SEC5")
+def test_a_read_with_a_step_gets_nobody_killed(start_pool, unprivileged, written):
+    """For bytes that were written as a tile, the node lists every selected element of each block in
+    32 bytes. One thread's `array[:, ::2]` gets the program or the node killed for memory."""
+    stand_ins = start_pool(3)
+    stand_ins.connect(1).create("a", (16, 4 << 20), "u1", mode=0o644)[written] = 1
+    code = """
+        for _ in range(3):
+            total = pool.open("a")[:, 1::2].sum()
+            with pool.open("a").read(np.s_[:, 2::2]) as x:
+                total += x.sum()
+        print(total)
+    """
+    assert int(finish(stand_ins.start(0, code, uid=unprivileged))) == 16 * ((4 << 20) - 1)
+    assert all(node["pid"] for node in stand_ins.status()["nodes"])
+
+
+@pytest.mark.parametrize("kept", [1, 0], ids=["one_old_array_kept", "control"])
+@pytest.mark.open_bug("CL10")
+def test_arrays_made_after_the_nodes_restart_work(start_pool, unprivileged, all_spilled, kept):
+    """New small spills are carved from a shared view of the dead node, for as long as one old array
+    lies in it. Making a new array then kills the program, though it touches no old one."""
+    stand_ins = start_pool(1)
+    code = f"""
+        old = [np.ones(1 << 18) for _ in range(150)]
+        print("made")
+        input()
+        del old[: len(old) - {kept}]
+        new = [np.ones(1 << 18) for _ in range(150)]
+        print(int(sum(array.sum() for array in new)))
+    """
+    program = stand_ins.start(0, code, uid=unprivileged)
+    assert program.hear() == "made"
+    stand_ins.kill(0)
+    stand_ins.up()
+    program.tell()
+    assert int(finish(program)) == 150 << 18
+
+
+@pytest.mark.parametrize("heap", ["0", "all"], ids=["spilled", "control"])
+@pytest.mark.open_bug("CL10")
+def test_a_program_may_drop_pages_of_what_it_has_allocated(run_c, heap):
+    """After `MADV_DONTNEED` the pager believes that the page is still there, and wakes the thread
+    without filling it. The thread faults again, for ever."""
+    source = r"""
+        int main(void) {
+            connect_without_privilege();
+            volatile char *buffer = aligned_alloc(4096, 64 << 20);
+            buffer[40 << 20] = 1;
+            int has_failed = madvise((char *)buffer + (40 << 20), 4096, MADV_DONTNEED);
+            printf("%d\n", buffer[40 << 20] == (has_failed != 0));
+        }
+    """
+    assert run_c(source, SALTPAN_HEAP=heap) == "1"
+
+
+# Signals.
+
+
+@pytest.mark.parametrize("place", ["in_a_call", "control"])
+@pytest.mark.open_bug("CL8")
+def test_a_signal_handler_may_read_a_view_while_its_thread_waits_in_a_call(run_c, pool, place):
+    """A waiting thread holds the right to read the node's socket. Its handler faults, and the
+    page's answer is never read: the program hangs for ever, and so do all its other faults."""
+    pool.create("a", 64 * MIB, "u1", mode=0o644)[:] = 7
+    source = r"""
+        static volatile char *x;
+        static volatile int seen;
+        static void checkpoint(int signal) { seen = x[40 << 20]; }
+        int main(int count, char **arguments) {
+            connect_without_privilege();
+            saltpan_range range;
+            saltpan_txn *txn;
+            x = view_of("a", &range, &txn);
+            signal(SIGALRM, checkpoint);
+            alarm(1);
+            if (strcmp(arguments[1], "control") == 0) sleep(3);
+            else saltpan_wait_for_change(pool, &range, saltpan_version(txn), 3, NULL);
+            printf("%d\n", seen);
+        }
+    """
+    assert run_c(source, place) == "7"
+
+
+@pytest.mark.parametrize("faults", ["signal", "user"], ids=["signal", "control"])
+@pytest.mark.open_bug("CL11")
+def test_a_thread_that_blocks_all_signals_may_use_a_view(run_c, pool, faults):
+    """Where userfaultfd is forbidden, such a thread's first fault kills the program with SIGSEGV
+    and no message. Workers are often started so, to leave signals to one thread."""
+    pool.create("a", 64 * MIB, "u1", mode=0o644)[:] = 7
+    source = r"""
+        static void *work(void *x) { printf("%d\n", ((char *)x)[40 << 20]); return NULL; }
+        int main(void) {
+            connect_without_privilege();
+            saltpan_range range;
+            saltpan_txn *txn;
+            sigset_t all;
+            pthread_t thread;
+            sigfillset(&all);
+            pthread_sigmask(SIG_BLOCK, &all, NULL);
+            pthread_create(&thread, NULL, work, view_of("a", &range, &txn));
+            pthread_join(thread, NULL);
+        }
+    """
+    assert run_c(source, SALTPAN_FAULTS=faults) == "7"
+
+
+@pytest.mark.parametrize("faults", ["signal", "user"], ids=["signal", "control"])
+@pytest.mark.open_bug("CL11")
+def test_a_crash_reporter_may_be_installed_once_an_array_has_spilled(
+    stand_ins, unprivileged, faults
+):
+    """Where userfaultfd is forbidden, a later handler for SIGSEGV takes the faults of spills and
+    open views for crashes. The program cannot know that an array has spilled."""
+    code = f"""
+        import faulthandler
+        os.environ["SALTPAN_FAULTS"] = {faults!r}
+        array = np.zeros(400 << 20, "u1")
+        faulthandler.enable()
+        array[::4096] = 1
+        print(array.sum())
+    """
+    assert int(finish(stand_ins.start(0, code, uid=unprivileged))) == 400 << 8
+
+
+@pytest.mark.parametrize("second", ["saltpan.connect()", "pool"], ids=["two", "control"])
+@pytest.mark.open_bug("CL11")
+def test_two_connections_of_one_program_share_its_mappings(start_pool, unprivileged, second):
+    """Each connection's pager takes up to two thirds of `vm.max_map_count`. Where userfaultfd is
+    forbidden, one column read through each of two connections kills the program."""
+    with open("/proc/sys/vm/max_map_count") as limit:
+        if int(limit.read()) > 70_000:
+            pytest.skip("this needs the default vm.max_map_count")
+    stand_ins = start_pool(1, memory="2GiB")
+    stand_ins.connect().create("a", (20_000, 4096), "f4", mode=0o644)[:] = 1
+    code = f"""
+        os.environ["SALTPAN_FAULTS"] = "signal"
+        with pool.open("a").read() as x, {second}.open("a").read() as y:
+            print(int(x[:, 0].sum() + y[:, 0].sum()))
+    """
+    assert int(finish(stand_ins.start(0, code, uid=unprivileged))) == 40_000
+
+
+# System calls that the preloaded library does not stand in front of.
+
+
+@pytest.mark.parametrize("heap", ["0", "all"], ids=["spilled", "control"])
+@pytest.mark.open_bug("CL10")
+def test_aio_reads_a_whole_file_into_what_malloc_gave(run_c, public_dir, heap):
+    """The C library's own threads hand the buffer to the kernel. The read stops at the first page
+    that is not in memory, and reports success with a short count, as at the end of a file."""
+    (public_dir / "input").write_bytes(noise(1, 32 * MIB))
+    (public_dir / "input").chmod(0o644)
+    source = r"""
+        int main(int count, char **arguments) {
+            connect_without_privilege();
+            char *buffer = malloc(32 << 20);
+            buffer[0] = 0;
+            struct aiocb read = {.aio_fildes = open(arguments[1], O_RDONLY), .aio_buf = buffer,
+                                 .aio_nbytes = 32 << 20};
+            const struct aiocb *all[] = {&read};
+            aio_read(&read);
+            aio_suspend(all, 1, NULL);
+            printf("%d %zd\n", aio_error(&read), aio_return(&read));
+        }
+    """
+    assert run_c(source, public_dir / "input", SALTPAN_HEAP=heap) == f"0 {32 * MIB}"
+
+
+@pytest.mark.parametrize("heap", ["", "all"], ids=["spilled", "control"])
+@pytest.mark.open_bug("CL10")
+def test_a_thread_may_wait_on_a_condition_in_what_malloc_gave(run_c, heap):
+    """The page of the condition is evicted under the waiter. After Ctrl-Z and `fg`, the kernel
+    restarts its wait, which fails with EFAULT, and the C library aborts."""
+    source = r"""
+        static struct { pthread_mutex_t lock; pthread_cond_t filled; int is_filled; long data[]; } *job;
+        static void *wait_for_it(void *unused) {
+            pthread_mutex_lock(&job->lock);
+            while (!job->is_filled) pthread_cond_wait(&job->filled, &job->lock);
+            pthread_mutex_unlock(&job->lock);
+            return NULL;
+        }
+        int main(int count, char **arguments) {
+            connect_without_privilege();
+            long items = atol(arguments[1]), me = getpid();
+            job = calloc(1, sizeof *job + items * sizeof(long));
+            pthread_t thread;
+            pthread_create(&thread, NULL, wait_for_it, NULL);
+            usleep(200000);
+            for (long at = 0; at < items; at++) job->data[at] = at;
+            char stop_and_go_on[99];
+            sprintf(stop_and_go_on, "kill -STOP %ld; sleep 0.3; kill -CONT %ld; sleep 0.3", me, me);
+            system(stop_and_go_on);
+            pthread_mutex_lock(&job->lock);
+            job->is_filled = 1;
+            pthread_cond_signal(&job->filled);
+            pthread_mutex_unlock(&job->lock);
+            pthread_join(thread, NULL);
+            puts("done");
+        }
+    """
+    assert run_c(source, (4 if heap else 40) << 20, SALTPAN_HEAP=heap, seconds=60) == "done"
+
+
+# The bindings.
+
+
+@pytest.mark.parametrize("failed_before", [1, 0], ids=["second_failure", "control"])
+@pytest.mark.open_bug("CL12")
+def test_a_call_that_fails_at_exit_returns_its_status(run_c, failed_before):
+    """The thread's last error has been destroyed before `atexit` handlers and C++ destructors run,
+    so recording another panics, and the program aborts with its streams unflushed."""
+    source = r"""
+        static void tidy(void) { printf("%d\n", saltpan_delete(pool, "work") == SALTPAN_NOT_FOUND); }
+        int main(int count, char **arguments) {
+            connect_without_privilege();
+            saltpan_array *array;
+            if (atoi(arguments[1])) saltpan_open(pool, "checkpoint", &array);
+            atexit(tidy);
+        }
+    """
+    assert run_c(source, failed_before) == "1"
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize("kind", [np.int32, int], ids=["int32", "control"])
+@pytest.mark.open_bug("CL9")
+def test_a_copy_call_writes_at_the_element_that_it_names(pool, kind):
+    """`start * itemsize` is worked out in the type of `start`. With an `np.int32` it wraps at 4
+    GiB, and the values are committed over other elements."""
+    array, start = pool.create("a", 10**9, "f8"), 600_000_000
+    with array.update().copying() as transaction:
+        transaction.write_from([1.0], start=kind(start))
+    assert (array[start], array[start - (1 << 29)]) == (1, 0)
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning", "ignore::UserWarning")
+@pytest.mark.parametrize(
+    "value",
+    [np.int64(3_000_000_000), np.float64("nan"), np.float64(1e20), np.ma.masked, 3_000_000_000],
+    ids=["int64", "nan", "1e20", "masked", "control"],
+)
+@pytest.mark.open_bug("CL9")
+def test_a_scalar_that_numpy_would_not_assign_is_not_committed(pool, value):
+    """`counts[0] = mask.sum()` commits a wrapped number, and `counts[0] = x.mean()` commits garbage
+    for a NaN, where the same line on an ndarray raises."""
+    with pytest.raises(Exception) as in_numpy:  # noqa: PT011
+        np.zeros(3, "i4")[0] = value
+    counts = pool.create("counts", 3, "i4")
+    with pytest.raises(in_numpy.type):
+        counts[0] = value
+
+
+@pytest.mark.parametrize("interrupt", [True, False], ids=["ctrl_c", "control"])
+@pytest.mark.open_bug("CL9")
+def test_a_transaction_that_ctrl_c_met_in_its_end_call_says_if_it_committed(start_pool, interrupt):
+    """The interruption is raised as the end call returns, before its result is recorded. The commit
+    has happened, but `committed_version` is None, and `repr` says "not committed"."""
+    stand_ins = start_pool(3)
+    code = """
+        array = pool.create("a", 3, "i8")
+        transaction = array.update()
+        try:
+            with transaction as y:
+                y += 1
+                print("open")
+                input()
+                print("ending")
+        except KeyboardInterrupt:
+            pass
+        print(array[0] == 1, transaction.committed_version is not None)
+    """
+    program = stand_ins.start(0, code)
+    assert program.hear() == "open"
+    stand_ins.signal(signal.SIGSTOP, 0)
+    program.tell()
+    assert program.hear() == "ending"
+    time.sleep(0.5)
+    if interrupt:
+        program.send_signal(signal.SIGINT)
+    stand_ins.signal(signal.SIGCONT, 0)
+    assert finish(program) in ("True True", "False False")

@@ -1,0 +1,115 @@
+"""Requests that were refused although the pool had room for them."""
+
+import contextlib
+import time
+
+import numpy as np
+import pytest
+
+import saltpan
+from regressions.support import as_user, machines
+from standins import MIB, noise, wait_until
+from test_ordinary_requests import Mix, connect_all
+
+# ---- A slow disk
+
+
+@pytest.mark.parametrize("delay_ms", [750, 0], ids=["slow", "control"])
+@pytest.mark.open_bug("K9")
+def test_one_slow_disk_does_not_make_a_pool_that_is_40_percent_full_refuse_a_rewrite(delay_ms):
+    """Stripes narrow to go round the slow node, which stays 39% full while the other seven run
+    out."""
+    with machines(8, "128MiB") as cluster:
+        cluster.start(*cluster.nodes)
+        wait_until(cluster.is_protected, "the pool to start")
+        with as_user():
+            pool = saltpan.connect(cluster.dir, node=0)
+        array = pool.create("field", (8 * 38, MIB), "u1")
+
+        def sweep(number):
+            with array.write() as y:
+                for row, block in enumerate(y):
+                    block[:] = noise([number, row], MIB)
+
+        sweep(0)
+        slow = max(node["id"] for node in cluster.status(0)["nodes"] if not node["voter"])
+        cluster.turn(slow, "delay_ms", delay_ms)
+        if delay_ms:
+            pool.create("other", 24 * MIB, "u1")[:] = noise(1, 24 * MIB)
+            pool.delete("other")
+            is_named = lambda: cluster.status(0)["nodes"][slow].get("flash_slow")  # noqa: E731
+            wait_until(is_named, "the disk to be named", 30)
+        sweep(1)
+        assert np.array_equal(array[5], noise([1, 5], MIB))
+
+
+@pytest.mark.open_bug("K11")
+def test_the_mix_of_requests_with_its_first_numbers(start_pool):
+    """Seed 8 as it was before 9b4c788. Two versions would fill 76% of the pool, but a part of a
+    batch raises NoSpace: its open batch stops the compaction that frees 10% within four seconds
+    afterwards."""
+    stand_ins, dice = start_pool(8, "--flash", 128 * MIB), np.random.default_rng(8)
+    pools = connect_all(stand_ins)
+    filler = pools[0].create("filler", (86, 6 * MIB), "u1")
+    for row in range(len(filler)):
+        filler[row] = noise(row, 6 * MIB)
+    mix = Mix(pools, dice, 48 * MIB)
+    for _ in range(24):
+        dice.choice([mix.slabs, mix.tiles, mix.tiles, mix.steps, mix.appends, mix.update])()
+        mix.read()
+
+
+# ---- Appends
+
+
+@pytest.mark.open_bug("K11")
+def test_days_that_are_appended_one_by_one_do_not_fill_the_directory(start_pool):
+    """Each day keeps a series of 800 bytes for ever, however well it compresses. On nodes of 64 MiB
+    day 13,657 raises NoSpace, with 53 MiB of flash in use."""
+    stand_ins = start_pool(3, memory="64MiB")
+    with as_user():
+        pool = stand_ins.connect()
+    array, day = pool.create("sst", (0, 256, 512), "f4"), np.ones((256, 512), "f4")
+    for _ in range(15_000):
+        with array.append(1).copying() as transaction:
+            transaction.write_from(day.reshape(-1))
+
+
+@pytest.mark.parametrize("order", [-1, 1], ids=["backwards", "control"])
+@pytest.mark.open_bug("K11")
+def test_a_sweep_commits_in_either_direction(start_pool, order):
+    """Backwards, each MiB is an entry of the map. On nodes of 64 MiB, 40 GiB of ones
+    raise NoSpace at the end call."""
+    stand_ins = start_pool(3, memory="64MiB")
+    with as_user():
+        pool = stand_ins.connect()
+    array, row = pool.create("a", (40 << 10, MIB), "u1"), np.ones(MIB, "u1")
+    with array.write().copying() as transaction:
+        for number in range(len(array))[::order]:
+            transaction.write_from(row, start=number * MIB)
+
+
+# ---- Old versions that another user keeps
+
+
+@pytest.mark.open_bug("K10")
+def test_a_reader_with_a_small_quota_cannot_stop_an_owner_from_rewriting(start_pool, second_user):
+    """With a quota of 1 MiB it keeps four versions of 150 MiB, by two views and two batches, which
+    `purge` cannot reach. The owner stores 20% of the pool, and is told that it has reached its own
+    share."""
+    stand_ins, size = start_pool(8, "--flash", "128MiB"), 150 * MIB
+    stand_ins.command("quota", second_user, "1MiB")
+    with as_user(second_user - 1):
+        owner = stand_ins.connect()
+    with as_user(second_user):
+        reader = stand_ins.connect()
+    array = owner.create("a", size, "u1")
+    array.chmod(0o644)
+    with contextlib.ExitStack() as held:
+        for sweep in range(6):
+            array[:] = noise(sweep, size)
+            time.sleep(2)
+            for keep in (lambda: reader.open("a").read(), reader.batch):
+                with contextlib.suppress(saltpan.NoSpace):
+                    held.enter_context(keep())
+                    break
