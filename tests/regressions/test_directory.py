@@ -307,7 +307,6 @@ def test_restoring_a_snapshot_stops_nobody(start_pool, second_user, columns):
 # What `update` holds
 
 
-@pytest.mark.open_bug("DIR8")
 def test_transactions_that_update_all_that_they_depend_on_are_serializable(pool):
     """An `update` range locks only the rows that exist at its begin, and the commit does not look
     at the length again. So a row that is computed from `a[-1:]` can land after another's, as in no
@@ -325,6 +324,66 @@ def test_transactions_that_update_all_that_they_depend_on_are_serializable(pool)
             wait([appending], 2)
     appending.result()
     assert totals[:].tolist() in ([0, 1, 100], [0, 100, 101], [0, 100])
+
+
+def _grow(pool, name):
+    with pool.open(name).append(1) as row:
+        row[:] = 100
+
+
+def test_two_appends_that_each_depend_on_the_others_array_do_not_both_commit(pool):
+    """Each appends the other array's length. Both are empty, so there is no row to lock."""
+    a, b = (pool.create(name, 0, "i8") for name in "ab")
+    with pytest.raises(saltpan.Refused, match="from 0 to 1 rows"):  # noqa: PT012
+        with pool.transaction(a.update(), b.append(1)) as (seen, row):
+            row[:] = len(seen)
+            with pool.transaction(b.update(), a.append(1)) as (other_seen, other_row):
+                other_row[:] = len(other_seen)
+    assert (len(a), len(b)) == (1, 0)
+
+
+def test_a_total_of_an_array_that_has_grown_since_is_refused(pool):
+    a, total = pool.create("a", 3, "i8"), pool.create("total", 1, "i8")
+    with pytest.raises(saltpan.Refused):  # noqa: PT012
+        with pool.transaction(a.update(), total.update()) as (rows, sum):
+            _grow(pool, "a")
+            sum[:] = rows.sum() + 1
+    assert total[0] == 0
+
+
+@pytest.mark.parametrize("in_one_part", [True, False])
+def test_a_batch_is_refused_if_its_last_row_is_no_longer_the_last(pool, in_one_part):
+    totals = pool.create("totals", 1, "i8")
+    with pytest.raises(saltpan.Refused), pool.batch() as batch:  # noqa: PT012
+        if in_one_part:
+            with pool.transaction(totals.update(-1), totals.append(1), batch=batch) as (last, row):
+                row[:] = last + 1
+        else:
+            with pool.transaction(totals.update(), batch=batch) as (rows,):
+                rows += 1
+            with pool.transaction(totals.append(1), batch=batch) as (row,):
+                row[:] = 2
+        _grow(pool, "totals")
+    assert totals[:].tolist() == [0, 100]
+
+
+@pytest.mark.parametrize("in_batch", [False, True])
+@pytest.mark.parametrize("index", [np.s_[...], np.s_[0:], np.s_[:2], np.s_[:9]], ids=str)
+def test_an_update_in_place_commits_beside_an_append(pool, index, in_batch):
+    a = pool.create("a", 2, "i8")
+    with pool.batch() if in_batch else contextlib.nullcontext() as batch:
+        with pool.transaction(a.update(index), batch=batch) as (y,):
+            y += 1
+            _grow(pool, "a")
+    assert a[:].tolist() == [1, 1, 100]
+
+
+def test_an_update_with_a_start_and_a_stop_does_not_depend_on_the_length(pool):
+    a = pool.create("a", 2, "i8")
+    with pool.transaction(a.update(np.s_[1:2]), a.append(1)) as (last, row):
+        _grow(pool, "a")
+        row[:] = last + 1
+    assert a[:].tolist() == [0, 0, 100, 1]
 
 
 # Purging
@@ -371,7 +430,6 @@ def test_purging_a_name_takes_back_an_array_that_was_replaced(stand_ins, pool, s
 
 
 @pytest.mark.parametrize("target", ["a", "other"], ids=["same_array", "control_another_array"])
-@pytest.mark.open_bug("DIR9")
 def test_a_look_for_a_change_finds_a_commit_that_has_returned(pool, target):
     """While any batch is being published to an array, the directory says that none of it has
     changed. `wait_for_change(timeout=0)` takes that for the answer, although the commit returned

@@ -70,7 +70,6 @@ _LAGGING_VOTERS = """
 
 
 @pytest.mark.parametrize("lags", [True, False], ids=["lagging voters", "control"])
-@pytest.mark.open_bug("P4")
 def test_a_map_of_thousands_of_tiles_reads_right_while_voters_lag(lags):
     """A page's first answer comes from the leader, which has split some tiles, and the next
     from a voter that has not. The later parts of those tiles are in neither, and read as zeros.

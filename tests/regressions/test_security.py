@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import re
 import resource
 import shutil
 import stat
@@ -22,6 +23,8 @@ import standins
 from standins import COMMAND, MIB, Program, noise, wait_until
 
 VICTIM = 65533
+_LOCAL_RS = Path(standins.__file__).parent.parent / "crates/saltpan-proto/src/local.rs"
+PROTOCOL = int(re.search(r"PROTOCOL: u32 = (\d+)", _LOCAL_RS.read_text())[1])
 
 # The interpreter may live where only root can look, so the user changes after the imports.
 _CONSOLE = r"""
@@ -39,7 +42,7 @@ def frame(*numbers):
     body = b"".join(map(varint, numbers))
     return struct.pack("<I", len(body)) + body
 
-HELLO, BEGIN, SPILL, LOAD = 0, 5, 7, 9
+HELLO, BEGIN, SPILL, LOAD, PROTOCOL = 0, 5, 7, 9, {protocol}
 
 class Raw:
     "A connection that speaks proto/local.rs by itself."
@@ -47,7 +50,7 @@ class Raw:
         self.socket = socket.socket(socket.AF_UNIX)
         self.socket.settimeout(15)
         self.socket.connect(path)
-        self.post(HELLO, 2)
+        self.post(HELLO, PROTOCOL)
         _, (self.cache, self.workspace), _, _ = socket.recv_fds(self.socket, 4096, 2)
     def post(self, *call):
         self.socket.sendall(frame(0, 1, *call))
@@ -86,7 +89,13 @@ class User:
 
     def __init__(self, uid, dir, node, socket, imports, umask):
         source = _CONSOLE.format(
-            uid=uid, dir=dir, node=node, socket=socket, imports=imports, umask=umask
+            uid=uid,
+            dir=dir,
+            node=node,
+            socket=socket,
+            imports=imports,
+            umask=umask,
+            protocol=PROTOCOL,
         )
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
         self.program = Program([sys.executable, "-u", "-c", source], **pipes)
@@ -160,7 +169,7 @@ SEND_LINGERING_SOCKETS = """
         kept.append(node := socket.socket(socket.AF_UNIX))
         node.connect(path)
         # The node has these to read first, and meanwhile its copy becomes the last one.
-        node.sendall(frame(0, 1, HELLO, 2) + frame(1, 0) * 20_000)
+        node.sendall(frame(0, 1, HELLO, PROTOCOL) + frame(1, 0) * 20_000)
         try:
             socket.send_fds(node, [frame(1, 0)], [tcp.fileno()])
         except OSError:
@@ -256,7 +265,7 @@ def test_unread_welcomes_do_not_keep_others_from_connecting(public_dir, as_user,
             kept = [socket.socket(socket.AF_UNIX) for _ in range({hoarded})]
             for each in kept:
                 each.connect("{dir}/run/node-0.sock")
-                each.sendall(frame(0, 1, HELLO, 2))
+                each.sendall(frame(0, 1, HELLO, PROTOCOL))
                 each.shutdown(socket.SHUT_WR)
                 (hung_up := select.poll()).register(each, select.POLLRDHUP)
                 hung_up.poll(50)
@@ -453,7 +462,6 @@ def colliding_fill(fill, item_bytes, length):
     return ours[32:48] + struct.pack("<4Q", *first) + ours[80:112]
 
 
-@pytest.mark.open_bug("SEC11")
 def test_another_users_fill_value_does_not_show_in_an_array(stand_ins, as_user):
     """The node's copies are shared by all users under an unkeyed XXH3 of the plan, which has the
     fill value in it. So a user can choose one that makes a private array's unwritten NaNs read as
@@ -516,7 +524,6 @@ def test_fill_values_are_not_taken_for_frames_of_the_directorys_log(start_pool, 
 
 
 @pytest.mark.parametrize("is_forged", [False, True], ids=["control", "forged"])
-@pytest.mark.open_bug("SEC11")
 def test_another_user_cannot_make_a_writer_raise_deadlock(stand_ins, as_user, is_forged):
     """A lock's owner is an invertible hash of a pid and of a number that the program chooses. So a
     user can hold and await their own array in the names of another's threads, and close a false

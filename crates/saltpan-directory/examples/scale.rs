@@ -146,7 +146,14 @@ impl Bench {
             extents.chunk_by(|a, b| a.id.series() == b.id.series()).map(Series::of).collect();
         let (pieces, incarnations) = (Piece::joined(pieces), incarnations.into_iter().collect());
         let writes = vec![ArrayWrite { array: FIELD, appended_rows: None, pieces, tiles: vec![] }];
-        Command::Commit(Commit { txn, user: operator(), writes, series, incarnations })
+        Command::Commit(Commit {
+            txn,
+            user: operator(),
+            writes,
+            series,
+            incarnations,
+            lengths: vec![],
+        })
     }
 
     /// Every rank overwrites its slab. The time is that of decoding and applying their records.

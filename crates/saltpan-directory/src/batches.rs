@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use saltpan_proto::directory::LockOwner;
+use saltpan_proto::directory::{LockOwner, SeenLength};
 use saltpan_proto::{ArrayId, Error, Incarnation, NodeId, Result, Tile, TxnId, User, Version};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,8 @@ pub(crate) struct Batch {
     pub outlines: BTreeMap<ArrayId, Outline>,
     /// The bytes of its user's own arrays that it will replace, which its quota allows for.
     pub replaced_bytes: u64,
+    /// For each array, the least length that an `update` range of its records depends on.
+    pub lengths: BTreeMap<ArrayId, SeenLength>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +76,14 @@ impl Batch {
             moved: 0,
             outlines: BTreeMap::new(),
             replaced_bytes: 0,
+            lengths: BTreeMap::new(),
         }
+    }
+
+    pub fn depend_on(&mut self, seen: SeenLength) {
+        let kept = self.lengths.entry(seen.array).or_insert(seen);
+        kept.rows = kept.rows.min(seen.rows);
+        kept.is_from_end |= seen.is_from_end;
     }
 }
 

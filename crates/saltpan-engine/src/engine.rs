@@ -264,7 +264,7 @@ impl Engine {
             // A voter that lags may not have heard of the array yet.
             let at_least = since.max(self.0.pins.newest_known());
             match self.0.control.watch(query.clone(), at_least, WITHIN).await {
-                Ok(Answer::Pending) => {}
+                Ok(Answer::Pending | Answer::Publishing) => {}
                 Ok(Answer::Changed(version)) => return Ok(version),
                 Ok(other) => return Err(unexpected(other)),
                 Err(error @ Error::Unavailable(_)) => return Err(error),
@@ -275,6 +275,7 @@ impl Engine {
     }
 
     /// As [`Engine::wait_for_change`], but only for the commits that have returned by now.
+    /// It waits for a batch that is being published to the array.
     pub async fn find_change(
         &self,
         user: &User,
@@ -282,10 +283,15 @@ impl Engine {
         index: Index,
         since: Version,
     ) -> Result<Option<Version>> {
-        match self.0.ask(Query::Changed { user: user.clone(), array, index, since }).await? {
-            Answer::Pending => Ok(None),
-            Answer::Changed(version) => Ok(Some(version)),
-            other => Err(unexpected(other)),
+        const LOOK_EVERY: Duration = Duration::from_millis(5);
+        let query = Query::Changed { user: user.clone(), array, index, since };
+        loop {
+            match self.0.ask(query.clone()).await? {
+                Answer::Pending => return Ok(None),
+                Answer::Changed(version) => return Ok(Some(version)),
+                Answer::Publishing => tokio::time::sleep(LOOK_EVERY).await,
+                other => return Err(unexpected(other)),
+            }
         }
     }
 

@@ -84,6 +84,7 @@ async fn find_landing(node: Node, txn: TxnId) -> Option<Committed> {
         writes: Vec::new(),
         series: Vec::new(),
         incarnations: Vec::new(),
+        lengths: Vec::new(),
     };
     match node.control.submit(Command::Commit(repeat), Duration::from_secs(8)).await {
         Ok(Ok(Applied::Committed(committed))) => Some(committed),

@@ -1,8 +1,9 @@
 //! Publishing a transaction. Everything is checked before anything is changed.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use saltpan_proto::directory::{ArrayWrite, Commit};
+use saltpan_proto::directory::{ArrayWrite, Commit, SeenLength};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{
     ArrayId, Error, Grid, Piece, Result, Selection, Series, SeriesId, Source, Tile, TxnId, Version,
@@ -28,6 +29,9 @@ impl Directory {
         budget.spend(steps_to_list(&commit.series))?;
         let mut new = self.protection().check_new_series(commit.txn, &commit.series)?;
         self.check_record(&commit, &mut new, budget)?;
+        let changes = commit.writes.iter().filter(|write| !write.is_empty());
+        let changes = changes.map(|write| (write.array, write.appended_rows.is_some()));
+        self.check_lengths(&commit.lengths, changes)?;
         match self.shares().check_flash_room(&commit) {
             Err(_) if self.shares().should_await_collection(&commit) => {
                 return Ok(Attempt::Crowded);
@@ -70,6 +74,39 @@ impl Directory {
         by_array(commit.writes.iter())
             .iter()
             .try_for_each(|(&id, writes)| self.check_writes(commit, id, writes, new, budget))
+    }
+
+    /// Checks that a transaction's `update` ranges still mean the rows that it saw. `changes` are the
+    /// arrays that it changes, each with whether by an append.
+    ///
+    /// One that appends nothing may rewrite the rows of an array that has grown behind them: that is
+    /// the same as if it had come before the append. See journal/bug-DIR8-update-and-append.md.
+    pub(crate) fn check_lengths<'a>(
+        &self,
+        lengths: impl IntoIterator<Item = &'a SeenLength>,
+        changes: impl Iterator<Item = (ArrayId, bool)> + Clone,
+    ) -> Result<()> {
+        let mut changed = None;
+        for seen in lengths {
+            let Some(array) = self.arrays.get(seen.array) else { continue };
+            let rows = array.spec.rows();
+            if rows == seen.rows {
+                continue;
+            }
+            let (arrays, appends) = changed.get_or_insert_with(|| {
+                let arrays = BTreeSet::from_iter(changes.clone().map(|(array, _)| array));
+                (arrays, changes.clone().any(|(_, appends)| appends))
+            });
+            let goes_first =
+                rows > seen.rows && !seen.is_from_end && !*appends && arrays.contains(&array.id);
+            if !goes_first && !arrays.is_empty() {
+                return Err(Error::Refused(format!(
+                    "array {:?} has gone from {} to {rows} rows, so its update range now means other rows; run it again, or give that range a start and a stop",
+                    array.spec.name, seen.rows
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn check_writes(

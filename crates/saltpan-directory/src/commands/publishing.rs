@@ -101,6 +101,13 @@ impl Directory {
             *data_bytes += staging.growth_bytes;
             *memory_bytes += staged.map.unparked_memory_bytes();
         }
+        let changes = batch.staging.iter().filter(|staging| {
+            self.arrays.get(staging.id).is_some_and(|staged| match staging.appends {
+                true => staged.spec.rows() > 0,
+                false => staged.map.live.entries() > 0,
+            })
+        });
+        self.check_lengths(batch.lengths.values(), changes.map(|it| (it.target, it.appends)))?;
         // The batch's own user has been paying all along.
         for (&owner, &(data_bytes, memory_bytes)) in
             growth.iter().filter(|it| *it.0 != batch.user.uid)

@@ -113,10 +113,13 @@ impl Directory {
         };
 
         self.unmap(&cuts);
-        let Commit { txn, user, series, .. } = commit;
+        let Commit { txn, user, series, lengths, .. } = commit;
         if self.batches.get(id).is_none() {
             let owner = self.locks.get(txn).map(|request| request.asked.owner);
             self.batches.insert(id, Batch::new(user.clone(), owner.unwrap_or_default(), None));
+        }
+        if let Some(batch) = self.batches.get_mut(id) {
+            lengths.into_iter().for_each(|seen| batch.depend_on(seen));
         }
         let ids = self.list(series, &new);
         let appended_at = self.write_staged(id, &user, writes, continues_append);

@@ -78,7 +78,9 @@ impl Directory {
         array.check_may_read(user)?;
         let (selection, _) = index.resolve(&array.spec.shape, array.spec.item_bytes)?;
         if array.is_being_published() {
-            return Ok(Answer::Pending);
+            // The batch is replacing the entries that would tell where the array was written.
+            let may_have_changed = array.last_write > since;
+            return Ok(if may_have_changed { Answer::Publishing } else { Answer::Pending });
         }
         let (budget, shown) = (StepBudget::full(ANSWERING), array.last_shown_by(since));
         let changed = array.last_append > since

@@ -39,6 +39,13 @@ fn seen(pool: &Pool, arrays: [ArrayId; 2], at: Option<Version>) -> [usize; 2] {
 }
 
 #[test]
+fn an_earlier_commit_is_not_denied_while_a_batch_is_published() {
+    let (pool, [array, _], _) = half_published();
+    let query = Query::Changed { user: user(1), array, index: index(0..1), since: Version(0) };
+    assert_eq!(pool.directory.query(&query), Ok(Answer::Publishing));
+}
+
+#[test]
 fn readers_notice_nothing_until_the_last_entry_whatever_is_collected_meanwhile() {
     let (mut pool, arrays, batch) = half_published();
     let (since, mut entries) = (pool.version(), 0);

@@ -139,8 +139,14 @@ impl Model {
                     pieces,
                     tiles: vec![],
                 }];
-                let commit =
-                    Commit { txn, user: user(1), writes, series: vec![], incarnations: vec![] };
+                let commit = Commit {
+                    txn,
+                    user: user(1),
+                    writes,
+                    series: vec![],
+                    incarnations: vec![],
+                    lengths: vec![],
+                };
                 self.pool.must(Command::Commit(commit));
                 self.wrote(bytes, None);
             }

@@ -178,7 +178,7 @@ impl Protocol {
         let pieces = vec![Piece { bytes, source: Source::Series { id: series, offset: 0 } }];
         let writes = vec![ArrayWrite { array: ARRAY, appended_rows: None, pieces, tiles: vec![] }];
         let (series, incarnations) = (vec![Series::of(&extents)], world.pool.incarnations());
-        Some(Commit { txn, user: user(1), writes, series, incarnations })
+        Some(Commit { txn, user: user(1), writes, series, incarnations, lengths: vec![] })
     }
 
     fn send(&self, world: &mut World, at: usize) -> Option<()> {

@@ -263,6 +263,7 @@ impl Pool {
             writes,
             series: vec![series_of(extent)],
             incarnations: self.incarnations(),
+            lengths: vec![],
         }
     }
 
@@ -332,6 +333,7 @@ impl Pool {
             writes: vec![write],
             series: vec![series],
             incarnations: self.incarnations(),
+            lengths: vec![],
         }
     }
 
@@ -440,7 +442,7 @@ impl Pool {
 
     pub fn changed(&self, array: ArrayId, bytes: Range<u64>, since: Version) -> bool {
         let query = Query::Changed { user: user(1), array, index: index(bytes), since };
-        self.directory.query(&query).expect("the array exists") != Answer::Pending
+        matches!(self.directory.query(&query).expect("the array exists"), Answer::Changed(_))
     }
 
     pub fn series(&self, id: SeriesId) -> Series {

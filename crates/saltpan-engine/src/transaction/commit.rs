@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use saltpan_proto::directory::{Applied, ArrayWrite, Command, Commit, Pin, Stage};
+use saltpan_proto::directory::{Applied, ArrayWrite, Command, Commit, Pin, SeenLength, Stage};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::share::Limit;
 use saltpan_proto::{
@@ -310,5 +310,16 @@ fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
     let named: BTreeSet<_> = sources.filter_map(Source::series).collect();
     series.retain(|id, _| named.contains(id));
     let series = series.into_values().collect();
-    Ok(Commit { txn: txn.id, user: txn.user.clone(), writes, series, incarnations })
+    let (user, lengths) = (txn.user.clone(), seen_lengths(txn));
+    Ok(Commit { txn: txn.id, user, writes, series, incarnations, lengths })
+}
+
+fn seen_lengths(txn: &Transaction) -> Vec<SeenLength> {
+    let seen = txn.ranges.iter().filter_map(|range| {
+        let (Intent::Update(index), array) = (&range.intent, &range.opened.array) else {
+            return None;
+        };
+        SeenLength::of(array.id, &array.spec.shape, index)
+    });
+    seen.collect()
 }

@@ -17,11 +17,12 @@ pub(super) fn weight_in_pieces(series: &Series) -> usize {
 /// Each record weighs about `most` pieces. Where the cuts fall does not depend on the extents' holders,
 /// so the records that are left can be made again after a holder has been replaced.
 pub(super) fn split(whole: Commit, most: usize) -> Vec<Stage> {
-    let Commit { txn, user, writes, series, incarnations } = whole;
+    let Commit { txn, user, writes, series, incarnations, lengths } = whole;
     let mut unsent: BTreeMap<_, _> = series.into_iter().map(|it| (it.id, it)).collect();
     let empty = |number, continues_append| {
         let (writes, series, incarnations) = (Vec::new(), Vec::new(), incarnations.clone());
-        let commit = Commit { txn, user: user.clone(), writes, series, incarnations };
+        let commit =
+            Commit { txn, user: user.clone(), writes, series, incarnations, lengths: Vec::new() };
         Stage { commit, batch: txn, number, continues_append }
     };
     let (mut full, mut record, mut weight) = (Vec::new(), empty(0, false), 0);
@@ -51,6 +52,7 @@ pub(super) fn split(whole: Commit, most: usize) -> Vec<Stage> {
         }
         record.commit.writes.push(taken);
     }
+    record.commit.lengths = lengths;
     full.push(record);
     full
 }

@@ -1,6 +1,7 @@
 //! The calls that begin a transaction.
 
-use std::sync::Arc;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::{FutureExt, future};
@@ -8,7 +9,6 @@ use saltpan_engine::{BeginRequest, Transaction};
 use saltpan_proto::directory::LockOwner;
 use saltpan_proto::local::{Handle, Hints, Reply};
 use saltpan_proto::{Declared, Intent, Result, TxnId, Version, check_ranges};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::range::{OpenRange, RangeUse};
 use super::state::Session;
@@ -34,7 +34,7 @@ pub(super) fn begin(
     let uses: Vec<_> = ranges.iter().map(use_of).collect();
     let read = BeginRequest {
         user: session.user.clone(),
-        owner: lock_owner(session.pid, session.attachment.number, thread),
+        owner: lock_owner(session.user.uid, session.pid, session.attachment.number, thread),
         ranges: ranges.into_iter().map(|(declared, _)| declared).collect(),
         at,
         batch,
@@ -54,7 +54,7 @@ pub(super) fn begin(
 
 pub(super) fn begin_batch(session: Arc<Session>, handle: Handle, thread: u64) -> Result<Work> {
     let reservation = session.transactions.reserve(handle, 0)?;
-    let owner = lock_owner(session.pid, session.attachment.number, thread);
+    let owner = lock_owner(session.user.uid, session.pid, session.attachment.number, thread);
     let forgotten = reservation.forgotten.clone();
     let work = async move {
         let batch = session.gateway.engine.begin_batch(&session.user, owner).await?;
@@ -111,9 +111,13 @@ fn open(
 ///
 /// The kernel gives a pid of 0 for every program outside the node's pid namespace. Those can be
 /// told apart only by their connections.
-fn lock_owner(pid: u32, connection: u64, thread: u64) -> LockOwner {
+///
+/// A program chooses `thread`, so the hash has a secret key. It covers the user, since a connection
+/// can outlive its pid, which another user's program may then get.
+fn lock_owner(uid: u32, pid: u32, connection: u64, thread: u64) -> LockOwner {
+    static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
     let program = if pid == 0 { !connection } else { pid.into() };
-    LockOwner { pid, thread: xxh3_64_with_seed(&thread.to_le_bytes(), program) }
+    LockOwner { pid, thread: KEY.hash_one((uid, program, thread)) }
 }
 
 #[cfg(test)]
@@ -122,10 +126,15 @@ mod tests {
 
     #[test]
     fn equal_thread_numbers_are_one_owner_only_within_one_program() {
-        let owner = |pid, connection| lock_owner(pid, connection, 1).thread;
+        let owner = |pid, connection| lock_owner(1, pid, connection, 1).thread;
         assert_eq!(owner(7, 0), owner(7, 1));
         assert_ne!(owner(7, 0), owner(8, 0));
         assert_ne!(owner(0, 0), owner(0, 1));
         assert_ne!(owner(0, 7), owner(7, 0));
+    }
+
+    #[test]
+    fn a_user_who_has_kept_a_connection_does_not_own_the_locks_of_its_pids_next_program() {
+        assert_ne!(lock_owner(1, 7, 0, 1), lock_owner(2, 7, 1, 1));
     }
 }

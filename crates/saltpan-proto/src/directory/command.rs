@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Pin;
 use crate::{
-    ArrayId, CatalogChange, Committed, Declared, Extent, Grid, Incarnation, NodeId, Outcome, Piece,
-    Series, ShardKey, Source, Tile, TxnId, User, Version,
+    ArrayId, Axis, CatalogChange, Committed, Declared, Extent, Grid, Incarnation, Index, NodeId,
+    Outcome, Piece, Series, ShardKey, Source, Tile, TxnId, User, Version,
 };
 
 /// One entry of the directory's log.
@@ -132,6 +132,32 @@ pub struct Commit {
     pub series: Vec<Series>,
     /// The incarnation in which each holder acknowledged its shards.
     pub incarnations: Vec<(NodeId, Incarnation)>,
+    /// The lengths that its `update` ranges depend on. Locks hold only the rows that exist.
+    pub lengths: Vec<SeenLength>,
+}
+
+/// An array had `rows` when an index whose meaning depends on that was resolved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeenLength {
+    pub array: ArrayId,
+    pub rows: u64,
+    /// The index counts from the end, so that in a longer array it would start at another row.
+    pub is_from_end: bool,
+}
+
+impl SeenLength {
+    /// `None` if `index` would mean the same however many rows were appended.
+    pub fn of(array: ArrayId, shape: &[u64], index: &Index) -> Option<Self> {
+        let rows = *shape.first()?;
+        let (is_from_end, is_open) = match index.0.first().copied().unwrap_or(Axis::ALL) {
+            Axis::At(at) => (at < 0, false),
+            Axis::Slice { start, stop, .. } => (
+                start.is_some_and(|start| start < 0),
+                stop.is_none_or(|stop| !u64::try_from(stop).is_ok_and(|stop| stop <= rows)),
+            ),
+        };
+        (is_from_end || is_open).then_some(Self { array, rows, is_from_end })
+    }
 }
 
 /// A record whose writes are to be kept safe, but not yet shown.
@@ -178,6 +204,11 @@ impl ArrayWrite {
             Some(piece) => self.pieces.push(piece),
             None => self.tiles.push(tile),
         }
+    }
+
+    /// Whether it leaves its array as it is.
+    pub fn is_empty(&self) -> bool {
+        self.pieces.is_empty() && self.tiles.is_empty() && self.appended_rows.unwrap_or(0) == 0
     }
 
     /// Where each of its pieces and tiles comes from.

@@ -9,7 +9,8 @@ mod membership;
 mod query;
 
 pub use command::{
-    Applied, ArrayWrite, Command, Commit, LockOwner, LockRequest, Maintenance, Remap, Stage,
+    Applied, ArrayWrite, Command, Commit, LockOwner, LockRequest, Maintenance, Remap, SeenLength,
+    Stage,
 };
 pub use heartbeat::{Heartbeat, HeartbeatReply, Pin, Rewrite, SLOW_FLASH_LATENCY, Task};
 pub use membership::{Member, Membership, NodeState};

@@ -73,6 +73,9 @@ pub enum Answer {
     Verdicts(Vec<Verdict>),
     Membership(Membership),
     Status(DirectoryStatus),
+    /// Whether the range has changed cannot be told until a batch has been published. It is held as
+    /// `Pending` is.
+    Publishing,
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if

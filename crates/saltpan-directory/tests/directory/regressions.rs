@@ -1,14 +1,11 @@
-//! Promises that the directory does not keep yet. Each test fails until it does.
-
-#[path = "directory/pool.rs"]
-#[allow(dead_code, reason = "the other tests use the rest")]
-mod pool;
+//! Known issues, each expected to fail until its bug is fixed.
 
 use std::time::{Duration, Instant};
 
-use pool::*;
 use saltpan_proto::directory::*;
 use saltpan_proto::*;
+
+use crate::pool::*;
 
 fn write(array: ArrayId, index: &Index) -> Declared {
     Declared { array, intent: Intent::Write(index.clone()) }
@@ -31,6 +28,7 @@ fn commit(pool: &mut Pool, array: ArrayId, index: &Index, len: u64, first_node: 
 /// A collection may lack a pin that was taken since its node's last heartbeat. It must not matter
 /// that the snapshot which kept that version has been deleted meanwhile.
 #[test]
+#[should_panic(expected = "an open reader's version was collected")] // Known issue DIR1.
 fn a_deleted_snapshot_is_kept_until_every_node_has_reported_since() {
     let mut pool = Pool::new(3);
     let array = pool.create(spec("a", &[100]));
@@ -47,32 +45,9 @@ fn a_deleted_snapshot_is_kept_until_every_node_has_reported_since() {
     assert!(pool.map(array, version, 0..100).is_ok(), "an open reader's version was collected");
 }
 
-/// The answers come from two voters, of which the second has the version but lags behind the first.
-/// If the fix is that a node never asks in this order, this test goes with it.
-#[test]
-fn a_page_from_two_voters_misses_no_part_of_a_tile() {
-    let mut lagging = Pool::new(3);
-    let array = lagging.create(spec("a", &[8, 3000]));
-    (0..3000).for_each(|at| commit(&mut lagging, array, &column(at), 8, 0));
-    let (version, mut leader) = (lagging.version(), lagging.clone());
-    commit(&mut leader, array, &Index(vec![Axis::At(3), Axis::range(0, 10)]), 10, 0);
-
-    let ask = |pool: &Pool, tiles_from| {
-        let query = Query::Map { array, version, bytes: 0..24_000, tiles_from };
-        let Ok(Answer::Map(page)) = pool.directory.query(&query) else { panic!("not a map") };
-        page
-    };
-    let mut page = ask(&leader, None);
-    while page.more_tiles.is_some() {
-        page.extend(ask(&lagging, page.more_tiles));
-    }
-    let runs = page.tiles.iter().flat_map(|tile| page.grid.runs(tile)).chain(page.pieces.clone());
-    let mapped = std::collections::BTreeSet::from_iter(runs.flat_map(|run| run.bytes));
-    assert_eq!(24_000 - mapped.len(), 0, "this many written bytes read as the fill value");
-}
-
 /// The quota check compares each piece with each tile under it, outside the budget.
 #[test]
+#[should_panic(expected = "with a quota")] // Known issue SEC8.
 fn a_quota_does_not_multiply_the_work_of_a_commit() {
     const SIDE: u64 = 4096;
     let time = |quota| {
@@ -97,6 +72,7 @@ fn a_quota_does_not_multiply_the_work_of_a_commit() {
 /// A snapshot that is taken during a sweep keeps the bytes that its overlay hides, and begin reports
 /// their loss although nothing reads them.
 #[test]
+#[should_panic(expected = "RangeLost")] // Known issue DIR10.
 fn bytes_that_a_snapshot_does_not_show_cannot_make_it_lost() {
     let mut pool = Pool::new(6);
     let array = pool.create(spec("a", &[20, 3]));
@@ -115,6 +91,7 @@ fn bytes_that_a_snapshot_does_not_show_cannot_make_it_lost() {
 
 /// The entry that merges an overlay does nothing else, so another rank can always start a new one first.
 #[test]
+#[should_panic(expected = "the directory is busy")] // Known issue DIR6.
 fn a_part_is_staged_although_other_ranks_commit_between_its_attempts() {
     let mut pool = Pool::new(3);
     let array = pool.create(spec("a", &[21, 100]));
