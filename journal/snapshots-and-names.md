@@ -13,4 +13,4 @@ so a rename in between gave a state that had never existed: with two arrays bein
 | **A stamp for each prefix** | |
 
 The catalog keeps, for each of 4,096 hashes of prefixes, the version at which a name or attributes under it last changed. A snapshot stands if the stamp
-is the same before the listing and after the begin. That costs two round trips. Under a prefix that changes without pause for a minute, it raises `Unavailable`.
+is the same before the listing and after the begin. That costs two round trips. Under a prefix that changes without pause, it [falls back on a named snapshot](bug-DS1-torn-listings.md).

@@ -61,7 +61,7 @@ Putting the user into the key would have ended the sharing of hot blocks. The ot
 
 The clean cure is directories with owners, so that a stranger cannot make the name. It would refuse `results/bob` beside `results/alice`, which programs do today, so it is for a release that may break them.
 Nor can a reader tell which of two owners is the stranger: ids and dates can be arranged by renaming. So reading such a mix gives a warning that names both, and two arrays for one variable are an error.
-A writer does know who it is, and refuses an array whose owner cannot read the rest of the dataset. **A stranger's attributes still take effect, after the warning.**
+A writer does know who it is, and refuses an array whose owner cannot read the rest of the dataset. A stranger's attributes still took effect after the warning, until [trust between owners](bug-SEC6-strangers-arrays.md) decided what a dataset is.
 
 ### Pages that outlive their file
 

@@ -59,5 +59,5 @@ granted every connection its least. `gateway/slots.rs` now counts what is really
 ## Listings
 
 Pages are 256 KiB, or one array. A listing that is put together from pages could show half of an atomic rename, so each page
-carries the version of the last rename, and the client starts again if it changed. It does so twice at most, or a user who renames
-without pause could keep everybody from listing. The lists in `status` stay cut short at 1,000 entries; its totals for each user are exact.
+carries the version of the last rename, and the client starts again if it changed. A user who renames
+without pause must not keep everybody from listing, so it then [asks only for the changes](bug-DS1-torn-listings.md). The lists in `status` stay cut short at 1,000 entries; its totals for each user are exact.

@@ -198,8 +198,11 @@ def test_a_strangers_array_in_a_dataset_gets_no_secret_and_changes_nothing_silen
         with pytest.warns(match="mixes"):
             xr.open_dataset("d/t", engine="saltpan", pool=own)
         other("pool.create('d/t', 1, 'f8', mode=0o644, dims=['x'])")
-        with pytest.warns(match="mixes"), pytest.raises(ValueError, match="the same variable"):
-            xr.open_dataset("d/t", engine="saltpan", pool=own)
+        with pytest.warns(match="mixes"):
+            assert xr.load_dataset("d/t", engine="saltpan", pool=own).identical(one)
+        own.create("e", 1), own.create("e/e", 1)
+        with pytest.raises(ValueError, match="the same variable"):
+            xr.open_dataset("e", engine="saltpan", pool=own)
 
 
 @pytest.mark.parametrize("mode", [None, "a", "w"])

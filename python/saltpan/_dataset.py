@@ -7,11 +7,10 @@ attributes hold the rest, so that there is no extra object to list, rename or de
 from __future__ import annotations
 
 import contextlib
-import itertools
 import math
 import os
-import warnings
-from collections.abc import Container, Iterable, Mapping
+from collections import Counter
+from collections.abc import Collection, Container, Iterable, Mapping
 from dataclasses import asdict, dataclass, field, replace
 from functools import cached_property
 from typing import Any
@@ -19,7 +18,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from saltpan import _encoding
+from saltpan import _encoding, _owners
 from saltpan.array import DIMENSIONS_KEY, LAYOUT_KEY, Array
 from saltpan.errors import NotFound, PermissionDenied
 
@@ -57,6 +56,8 @@ class Variable:
     scratch: bool = False
     layout: Mapping[str, Any] = field(default_factory=dict)
     """If it is a stored array, what that says of its place in the dataset."""
+    joins: list[int] = field(default_factory=list)
+    """If it is new, the colleagues whose dataset it is added to. See `_owners`."""
 
     @property
     def group(self) -> str:
@@ -135,16 +136,20 @@ class Dataset:
                 dims.append(name if is_own else dim)
             variable.dims = variable.dims and tuple(dims)
 
-    def stored_attrs(self, position: int, first_position: int = 0) -> dict[str, Any]:
-        """The attributes for the array that is to hold a variable."""
+    def stored_attrs(
+        self, position: int, first_position: int = 0, home: str = ""
+    ) -> dict[str, Any]:
+        """The attributes for the array that is to hold a variable of the dataset `home`."""
         variable = self.variables[position]
         # The first variable also speaks for groups that have none of their own.
         paths = self.groups if position == 0 else self.groups.keys() & {variable.group}
         layout = variable.layout or {
             "format": 1,
             "position": first_position + position,
+            "home": home,
             "group": variable.group,
             "groups": {path: asdict(self.groups[path]) for path in paths},
+            **({"joins": variable.joins} if variable.joins else {}),
         }
         dims = {} if variable.dims is None else {DIMENSIONS_KEY: variable.dims}
         return {**variable.attrs, **dims, LAYOUT_KEY: {**layout, "storage": variable.storage}}
@@ -191,11 +196,18 @@ def _join(group: str, name: str) -> str:
     return f"{group}/{name}" if group else name
 
 
-def from_arrays(name: str, arrays: Iterable[Array]) -> Dataset:
-    """The dataset made of these arrays, which are called `name` or lie under it."""
+def from_arrays(
+    name: str, arrays: Iterable[Array], owners: Collection[int] | None = None
+) -> Dataset:
+    """The dataset made of these arrays, which are called `name` or lie under it.
+
+    It has only those of `owners`. By default it leaves out those of strangers, with a warning.
+    """
     variables: list[Variable] = []
-    _warn_of_strangers(name, arrays := list(arrays))
-    for array in arrays:
+    name, arrays = name.strip("/"), list(arrays)
+    if owners is None:
+        owners = _owners.of_dataset(arrays)
+    for array in (each for each in arrays if each.owner in owners):
         attrs = array.attrs.copy()
         attrs.pop(DIMENSIONS_KEY, None)
         if "_FillValue" in attrs and array.dtype.kind in "iuf":
@@ -214,7 +226,7 @@ def from_arrays(name: str, arrays: Iterable[Array]) -> Dataset:
         raise ValueError(f"the array {name!r} and one under it would be the same variable")
     variables.sort(key=lambda each: each.layout.get("position", math.inf))
     groups, own_groups = {"": Group()}, dict[str, Group]()
-    for variable in variables:
+    for variable in (*variables, *_natives_last(variables)):
         carried = _rebased_groups(variable.layout, variable.group)
         groups |= carried
         own_groups |= {at: carried[at] for at in carried.keys() & {variable.group}}
@@ -225,24 +237,19 @@ def from_arrays(name: str, arrays: Iterable[Array]) -> Dataset:
     )
 
 
-def _warn_of_strangers(name: str, arrays: list[Array]) -> None:
-    """Anyone can add an array to a dataset, and it can change how the others are decoded."""
-    kinds = {(it.owner, it.group, it.mode): it for it in (each._describe() for each in arrays)}
-    for own, other in itertools.permutations(kinds.values(), 2):
-        if not _lets(own, other, 0o2):
-            warnings.warn(
-                f"{name!r} mixes the arrays of users who cannot write each other's: "
-                f"{own.name!r} of uid {own.owner}, and {other.name!r} of uid {other.owner}. "
-                "Either can affect how the other is read.",
-                stacklevel=3,
-            )
-            return
+def _natives_last(variables: list[Variable]) -> list[Variable]:
+    """One that was moved in from another dataset still carries that one's groups.
 
+    A native lies where it was written, or, in a dataset that was moved, comes from where most do.
+    """
+    homes = Counter(each.layout.get("home") for each in variables)
 
-def _lets(array: Any, other: Any, bit: int) -> bool:
-    """Whether the owner of `other` has a permission on `array`, as far as their groups show."""
-    granted = array.mode >> 3 if array.group == other.group else array.mode
-    return other.owner in (0, array.owner) or bool(granted & bit)
+    def rank(variable: Variable) -> tuple[bool, int]:
+        home, group = variable.layout.get("home"), variable.layout.get("group")
+        place = f"{home}/{group}".rstrip("/")
+        return variable.data.name.rpartition("/")[0] == place, homes[home]
+
+    return sorted(variables, key=rank) if len(homes) > 1 else []
 
 
 def reopen(array: Array, root: str) -> Array:
@@ -255,8 +262,8 @@ def reopen(array: Array, root: str) -> Array:
     if live._id != array._id:
         raise NotFound(f"array {array.name!r} was replaced by another; write again")
     if (info := array._describe()).owner != os.geteuid():
-        for each in (it._describe() for it in array.pool.snapshot(root).values()):
-            if not _lets(each, info, 0o4):
+        for each in _owners.without_strangers(array.pool, array.pool._arrays(root)):
+            if not _owners.lets(each, info, _owners.READ):
                 raise PermissionDenied(
                     f"{array.name!r} belongs to uid {info.owner}, who cannot read {each.name!r}; "
                     "use another name, or open that to them with `saltpan chmod`"

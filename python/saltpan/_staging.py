@@ -12,13 +12,14 @@ import math
 import operator
 import os
 import secrets
+import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import BrokenExecutor
 from typing import Any
 
 from numpy.typing import NDArray
 
-from saltpan import _native
+from saltpan import _native, _owners
 from saltpan._dataset import Dataset, reopen
 from saltpan._indexing import slabs
 from saltpan.array import Array
@@ -40,6 +41,7 @@ RESUMABLE_PREFIX = f"{STAGING_PREFIX}/import-"
 """The directory keeps these lockfiles for a day."""
 _DEAD_BUILDER_S = 12
 """By then the pool has freed the locks of a builder that died with its node."""
+_POLL_S = 0.02
 
 
 class Stage:
@@ -50,12 +52,16 @@ class Stage:
         self._whole = group_of or name
         self.root = f"{lockfile}/new"
         self._copied_at: int | None = None
+        self.found: list[_native.ArrayInfo] = []
+        """The dataset's arrays when the work began. Later owners give no permissions."""
 
     def create(self, dataset: Dataset, first_position: int = 0) -> list[Array]:
         """An empty array for each variable."""
         if not dataset.variables:
             raise ValueError("the dataset has no variables")
-        mode = 0o600 if self.pool.list(self._whole) else None  # Until it is published.
+        if not all(isinstance(each.data, Array) for each in dataset.variables):
+            _owners.check_heir(self.pool, self.found)
+        mode = 0o600 if self.found else None  # Until it is published.
         return [
             self.pool.create(
                 f"{self.root}/{variable.path}",
@@ -63,7 +69,7 @@ class Stage:
                 variable.dtype,
                 scratch=variable.scratch,
                 fill_value=variable.fill_value,
-                attrs=dataset.stored_attrs(position, first_position),
+                attrs=dataset.stored_attrs(position, first_position, self._name),
                 mode=mode,
             )
             for position, variable in enumerate(dataset.variables)
@@ -99,8 +105,11 @@ class Stage:
         self.pool.rename(names, replacing, self._copied_at)
 
     def _copy_access(self, names: dict[str, str], under: str) -> None:
-        present = {info.name: info for info in self.pool._arrays(under, with_attrs=False)}
-        whole = self.pool._arrays(self._whole, with_attrs=False)
+        whole = _owners.without_strangers(self.pool, self.pool._arrays(self._whole))
+        owners = {os.geteuid(), *(it.owner for it in self.found)}
+        whole = [it for it in whole if it.owner in owners]
+        present = {it.name: it for it in whole if f"{it.name}/".startswith(f"{under}/")}
+        present = present or {it.name: it for it in whole}
         for hidden, name in names.items() if present else ():
             models = [present[name]] if name in present else [*present.values()]
             # Another's array speaks for a dataset only if the rest is theirs too.
@@ -138,10 +147,14 @@ class Stage:
 
     def clear(self) -> None:
         """Delete the arrays under the lockfile, in the order of their names."""
-        for name in self.pool.list(self.lockfile):
-            if name != self.lockfile:
-                with contextlib.suppress(NotFound):
-                    self.pool.delete(name)
+        for info in self.pool._connection().list_staged(f"{self.lockfile}/"):
+            with contextlib.suppress(NotFound, PermissionDenied):  # Anyone can put one there.
+                self.pool.delete(info.name)
+
+    def arrays(self) -> list[Array]:
+        """Those that this user has made for the dataset."""
+        listed = self.pool._connection().list_staged(f"{self.root}/")
+        return [self.open(info.name) for info in listed if info.owner == os.geteuid()]
 
 
 @contextlib.contextmanager
@@ -154,7 +167,7 @@ def stage(pool: Pool, name: str, key: str | None = None, group_of: str = "") -> 
     """
     if not name:
         raise ValueError('a dataset needs a name, such as "ocean"')
-    lockfile = RESUMABLE_PREFIX + key if key else f"{STAGING_PREFIX}/{secrets.token_hex(8)}"
+    lockfile = resumable_lockfile(pool, key) if key else f"{STAGING_PREFIX}/{secrets.token_hex(8)}"
     built = Stage(pool, lockfile, name, group_of)
     with contextlib.ExitStack() as stack:
         try:
@@ -166,6 +179,7 @@ def stage(pool: Pool, name: str, key: str | None = None, group_of: str = "") -> 
         try:
             built.open(lockfile)
             remove_abandoned(pool)
+            built.found = pool._arrays(built._whole, with_attrs=False)
             yield built
         except (BrokenExecutor, KeyboardInterrupt, Unavailable):
             is_kept = bool(key)
@@ -176,7 +190,15 @@ def stage(pool: Pool, name: str, key: str | None = None, group_of: str = "") -> 
                     _remove(pool, built.lockfile)
 
 
-def append_lock(pool: Pool, name: str) -> contextlib.AbstractContextManager[None]:
+def resumable_lockfile(pool: Pool, key: str) -> str:
+    """The one that this user has for a key, or else a free name. Others can guess the key."""
+    name = RESUMABLE_PREFIX + key
+    listed = _starting_with(pool, name)
+    own = ("/".join(it.name.split("/")[:2]) for it in listed if it.owner == os.geteuid())
+    return next(own, f"{name}-{secrets.token_hex(8)}" if listed else name)
+
+
+def append_lock(pool: Pool, name: str) -> contextlib.AbstractContextManager[Transaction[Any]]:
     """Make the appends to a dataset take turns, so that each sees what the last one left.
 
     A lock on the dataset's own arrays would not do: they may be empty, or be replaced.
@@ -184,20 +206,66 @@ def append_lock(pool: Pool, name: str) -> contextlib.AbstractContextManager[None
     return _dataset_lock(pool, "append", name)
 
 
-def publish_lock(pool: Pool, name: str) -> contextlib.AbstractContextManager[None]:
+def publish_lock(pool: Pool, name: str) -> contextlib.AbstractContextManager[Transaction[Any]]:
     """Held briefly: from looking at a dataset's names and attributes until they are changed."""
     return _dataset_lock(pool, "publish", name)
 
 
 @contextlib.contextmanager
-def _dataset_lock(pool: Pool, kind: str, name: str) -> Iterator[None]:
-    lockfile = f"{STAGING_PREFIX}/{kind}-{hashlib.sha256(name.encode()).hexdigest()[:32]}"
-    with _holding_lockfile(pool, lockfile, 0o666, None):
-        try:
-            yield
-        finally:
-            with contextlib.suppress(Error):
-                pool.delete(lockfile)
+def _dataset_lock(pool: Pool, kind: str, name: str) -> Iterator[Transaction[Any]]:
+    """Lock every lockfile that a user who may write the dataset has made for it.
+
+    A stranger can take any fixed name, so there may be several. Each holder lists them again once
+    it has its locks. So of two holders, the later would see a lockfile of the earlier.
+    """
+    start = f"{STAGING_PREFIX}/{kind}-{hashlib.sha256(name.encode()).hexdigest()[:32]}"
+    while True:
+        with contextlib.ExitStack() as stack:
+            if not (lockfiles := _writers_lockfiles(pool, start, name)):
+                _make_lockfile(pool, start, name)
+                continue
+            try:
+                lock = pool.transaction(*(Array(pool, it).update() for it in lockfiles))
+                stack.enter_context(locked(lock))
+            except NotFound:
+                continue
+            except PermissionDenied:  # Its holder, or else the directory, will delete it.
+                time.sleep(_POLL_S)
+                continue
+            held, now = lockfiles, _writers_lockfiles(pool, start, name)
+            if {it.id for it in now} != {it.id for it in held}:
+                continue
+            try:
+                yield lock
+            finally:
+                for each in held:
+                    with contextlib.suppress(Error):
+                        pool.delete(each.name)
+            return
+
+
+def _writers_lockfiles(pool: Pool, start: str, dataset: str) -> list[_native.ArrayInfo]:
+    listed = _starting_with(pool, start)
+    found = [it for it in listed if it.shape == [1] and it.name.count("/") == 1]
+    if all(it.owner == os.geteuid() for it in found):
+        return found
+    arrays = _owners.without_strangers(pool, pool._arrays(dataset))
+    return [it for it in found if _owners.may_write(pool, it, arrays)]
+
+
+def _make_lockfile(pool: Pool, start: str, dataset: str) -> None:
+    """Its group shows that its maker may write the dataset, and it is open to that group alone."""
+    arrays = _owners.without_strangers(pool, pool._arrays(dataset))
+    groups = sorted({it.group for it in arrays if _owners.is_shared(it)})
+    name = f"{start}-{secrets.token_hex(8)}" if _starting_with(pool, start) else start
+    with contextlib.suppress(AlreadyExists, NotFound, PermissionDenied):
+        pool.create(name, 1, "u1", mode=0o600)
+        if groups and not _owners.is_operator(pool):
+            pool._change("SetAccess", name=name, owner=None, group=groups[0], mode=0o660)
+
+
+def _starting_with(pool: Pool, start: str) -> list[_native.ArrayInfo]:
+    return [it for it in pool._connection().list_staged(start[:-1]) if it.name.startswith(start)]
 
 
 def append_once(pool: Pool, name: str, token: str, append: Callable[[], object]) -> None:
@@ -242,13 +310,14 @@ def check_free(pool: Pool, name: str) -> None:
 
 def remove_abandoned(pool: Pool) -> None:
     """Delete this user's leftovers now, not in a few seconds, since a retry needs their flash."""
-    names = {"/".join(name.split("/")[:2]) for name in pool.list(STAGING_PREFIX)}
-    for name in names - {STAGING_PREFIX}:  # Anyone can make an array of that very name.
-        with contextlib.suppress(Deadlock, NotFound, PermissionDenied, Unavailable):
-            lockfile = pool.open(name)
-            if not name.startswith(RESUMABLE_PREFIX):
-                with locked(lockfile.update(timeout=0)):
-                    _remove(pool, lockfile._live_name())
+    for info in pool._connection().list_staged(f"{STAGING_PREFIX}/"):
+        is_lockfile = info.name.count("/") == 1 and not info.name.startswith(RESUMABLE_PREFIX)
+        if is_lockfile and info.owner == os.geteuid():
+            with (
+                contextlib.suppress(Deadlock, NotFound, PermissionDenied, Unavailable),
+                locked((lockfile := Array(pool, info)).update(timeout=0)),
+            ):
+                _remove(pool, lockfile._live_name())
 
 
 def is_held(pool: Pool, lockfile: str) -> bool:

@@ -19,7 +19,7 @@ from typing import Any
 import numpy as np
 from numpy.lib import format as npy
 
-from saltpan import _staging
+from saltpan import _backups, _owners, _staging
 from saltpan._indexing import slabs
 from saltpan.array import Array
 from saltpan.errors import AlreadyExists, NotFound, PermissionDenied
@@ -47,7 +47,8 @@ def truncate(pool: Pool, name: str, length: int, *, along: str | None = None) ->
         pool.open(name).truncate(length)
         return [name]
     with _staging.append_lock(pool, name.rstrip("/")):
-        dims = {each: pool.open(each).dims or () for each in pool.list(name)}
+        listed = _owners.without_strangers(pool, pool._arrays(name))
+        dims = {each.name: pool.open(each.name).dims or () for each in listed}
         names = [each for each in dims if along in dims[each]]
         if not names:
             raise NotFound(f"no array under {name!r} has the dimension {along!r}")
@@ -76,6 +77,9 @@ def restore_snapshot(pool: Pool, snapshot: str, prefix: str = "", *, to: str = "
         The names of the restored arrays.
     """
     olds = pool.open_snapshot(snapshot).under(prefix.rstrip("/"))
+    if not _owners.is_operator(pool):  # A copy would be the caller's own, and so be trusted.
+        _owners.warn_of(strangers := _owners.strangers(pool, [old._describe() for old in olds]))
+        olds = [old for old in olds if old.owner not in {each.owner for each in strangers}]
     infos = [old._describe() for old in olds]
     names = _new_names(pool, infos, prefix, to, overwrite=not to)
     with _restoring(pool, infos, names) as arrays:
@@ -97,6 +101,9 @@ def back_up(
     Each becomes a `.npy` file. A manifest has their names, attributes, fill values, permissions and
     checksums. Scratch arrays are left out. The folder appears once it is synced, and only its owner
     can read it. Returns the arrays' names.
+
+    Another user's array that cannot be saved, or is vast and hardly written, does not stop the
+    rest: the folder appears without it, and then `OSError` names it.
     """
     path, name = Path(path), name.rstrip("/")
     if path.exists():
@@ -105,13 +112,15 @@ def back_up(
         arrays = [each for each in fixed.under(name) if not each.scratch]
         (hidden := path.with_name(f".{path.name}.{os.getpid()}.partial")).mkdir(0o700)
         try:
-            entries = [_save(each, hidden / f"{n}.npy", jobs) for n, each in enumerate(arrays)]
+            entries, left_out = _backups.save_all(arrays, partial(_save, jobs=jobs), hidden)
             (hidden / _MANIFEST).write_text(json.dumps({"format": 1, "arrays": entries}, indent=1))
             for each in (*hidden.iterdir(), hidden):
                 _sync(each)
             _sync(hidden.rename(path).parent)
         finally:
             shutil.rmtree(hidden, ignore_errors=True)
+    if left_out:
+        raise OSError(f"{str(path)!r} has all but {_backups.describe(left_out)}")
     return [each.name for each in arrays]
 
 
@@ -129,16 +138,18 @@ def restore_backup(
     They get their old owners if the caller is an operator. With `overwrite` they replace arrays.
     The other arguments are those of `restore_snapshot`.
     """
-    manifest = json.loads(Path(path, _MANIFEST).read_text())
+    with open(Path(path, _MANIFEST), "rb") as listing:
+        manifest, author = json.load(listing), os.fstat(listing.fileno()).st_uid
     start = f"{prefix.rstrip('/')}/".lstrip("/")
     entries = [each for each in manifest["arrays"] if f"{each['name']}/".startswith(start)]
     if manifest["format"] != 1 or not entries:
         raise NotFound(f"{os.fspath(path)} is no backup of this release that has {prefix!r}")
     infos: Any = [SimpleNamespace(**each, scratch=False) for each in entries]
     names = _new_names(pool, infos, prefix, to, overwrite=overwrite)
+    _backups.check_author(pool, author, infos, names)
     with _restoring(pool, infos, names) as arrays:
         for info, array in zip(infos, arrays, strict=True):
-            with open(Path(path, info.file), "rb") as file:
+            with _backups.open_file(Path(path), info.file, author) as file:
                 load = partial(_load_slab, array, file, info.offset)
                 if _checksum_slabs(array, load, jobs) != info.checksum:
                     raise OSError(f"{file.name}, the backup of {info.name!r}, is damaged")
@@ -148,7 +159,7 @@ def restore_backup(
 def _new_names(
     pool: Pool, infos: Sequence[Any], prefix: str, to: str, *, overwrite: bool
 ) -> list[str]:
-    prefix, to = prefix.rstrip("/"), to.rstrip("/")
+    prefix, to = prefix.strip("/"), to.rstrip("/")
     names = [each.name for each in infos]
     if to:
         names = [to + name[len(prefix) :] if prefix else f"{to}/{name}" for name in names]
@@ -179,7 +190,8 @@ def _restoring(pool: Pool, infos: Sequence[Any], names: Sequence[str]) -> Iterat
             _staging.copy_access(pool, array.name, [model if is_trusted else info])
         pool.rename({array.name: name for array, name in zip(arrays, names, strict=True)}, present)
     groups = {name.rpartition("/")[0] for name in present} - {""}
-    if newer := sorted({each for group in groups for each in pool.list(group)} - set(names)):
+    beside = (_owners.without_strangers(pool, pool._arrays(group)) for group in groups)
+    if newer := sorted({each.name for listed in beside for each in listed} - set(names)):
         advice = "they may no longer fit the restored coordinates"
         warnings.warn(f"{', '.join(newer[:10])} stayed as they were; {advice}", stacklevel=4)
 
@@ -215,8 +227,8 @@ def _save(array: Array, path: Path, jobs: int) -> dict[str, Any]:
             npy.open_memmap(path, "w+", array.dtype, array.shape).offset,
             array._describe(),
         )
-    except OSError as error:
-        raise OSError(f"cannot make a file for {array!r} ({error}); back up by prefix") from None
+    except (ArithmeticError, OSError) as error:
+        raise _backups.NoFileError(f"cannot make a file for {array!r} ({error})") from None
 
     def save(slab: Slab, start: int) -> int:
         data = array[(*slab, ...)].reshape(-1).view("u1")

@@ -4,23 +4,26 @@ from __future__ import annotations
 
 import builtins
 import contextlib
+import itertools
 import json
 import operator
 import os
+import secrets
 import time
+import warnings
 import weakref
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any, Literal, SupportsIndex
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from saltpan import _encoding, _html, _native
+from saltpan import _encoding, _html, _native, _owners
 from saltpan._client import Client
 from saltpan.account import Account
 from saltpan.array import DIMENSIONS_KEY, Array, Pin, checked_mode
 from saltpan.batch import Batch, id_of
-from saltpan.errors import Error, NotFound, OutcomeUnknown, Unavailable
+from saltpan.errors import Error, NoSpace, NotFound, OutcomeUnknown, PermissionDenied, Unavailable
 from saltpan.snapshot import Snapshot
 from saltpan.transaction import Transaction
 
@@ -28,6 +31,11 @@ STAGING_PREFIX = ".staging"
 """Where datasets are built until they are complete. `Pool.list` leaves out what is there."""
 
 _SNAPSHOT_TIMEOUT_S = 60
+_SNAPSHOT_ATTEMPTS = 8
+_PASSING_PREFIX = ".passing"
+"""Of the named snapshots that last only until their version is pinned."""
+_PASSING_S = 600
+"""One that is older was left by a program that died."""
 
 _connected: weakref.WeakValueDictionary[str, Pool] = weakref.WeakValueDictionary()
 """A connection of this process to each pool, by id, for unpickled arrays to share."""
@@ -137,8 +145,12 @@ class Pool(Client):
         self._change("Rename", names=pairs, replacing=olds, unchanged_since=unchanged_since)
 
     def move(self, source: str, target: str) -> None:
-        """Rename an array, or a dataset: all the arrays under `source`, in one atomic change."""
-        self._connection().move_arrays(_checked_name(source), _checked_name(target))
+        """Rename an array, or a dataset: all the arrays under `source`, in one atomic change.
+
+        Arrays that strangers have put among your own stay, with a warning.
+        """
+        if left := self._connection().move_arrays(_checked_name(source), _checked_name(target)):
+            warnings.warn(f"{left[0]!r} is another user's, and stays", stacklevel=2)
 
     def chmod(self, name: str, mode: int) -> None:
         """Change who may read and write an array."""
@@ -198,24 +210,83 @@ class Pool(Client):
 
     def snapshot(self, prefix: str = "") -> Snapshot:
         """Fix the arrays under `prefix` at their newest version, while the result is kept."""
+        return self._snapshot(prefix, None)
+
+    def _snapshot(self, prefix: str, owners: Collection[int] | None) -> Snapshot:
         connection, deadline = self._connection(), time.monotonic() + _SNAPSHOT_TIMEOUT_S
         stamp = connection.stamp(prefix)
-        while True:
-            listed = self._arrays(prefix)
-            ranges = [Array(self, info)._nothing() for info in listed]
-            transaction = None
+        for attempt in itertools.count(1):
+            listed, fixed = _owners.only(owners, self._arrays(prefix)), None
             with contextlib.suppress(NotFound):  # One was deleted, which the stamp will show.
-                transaction = connection.begin(ranges, None, None) if listed else None
+                fixed = self._pin_readable(prefix, listed)
             before, stamp = stamp, connection.stamp(prefix)
             if stamp == before:
-                if transaction is None:
-                    raise NotFound(f"there are no arrays under {prefix!r}; see `saltpan ls`")
-                pin = Pin(transaction.version, transaction)
-                return Snapshot(self, None, pin, transaction.describe(listed))
+                break
+            if attempt % _SNAPSHOT_ATTEMPTS == 0:
+                with contextlib.suppress(NoSpace):
+                    fixed = self._snapshot_through_log(prefix, owners)
+                    break
             if time.monotonic() > deadline:
-                raise Unavailable(
-                    f"names or attributes under {prefix!r} keep changing; use `create_snapshot`"
-                )
+                raise Unavailable(f"names or attributes under {prefix!r} keep changing; try later")
+        if fixed is None:
+            raise NotFound(f"there are no arrays under {prefix!r}; see `saltpan ls`")
+        return fixed
+
+    def _pin(self, listed: Sequence[_native.ArrayInfo], at: int | None = None) -> Snapshot | None:
+        if not listed:
+            return None
+        ranges = [Array(self, info)._nothing() for info in listed]
+        transaction = self._connection().begin(ranges, at, None)
+        pin = Pin(transaction.version, transaction)
+        return Snapshot(self, None, pin, transaction.describe([*listed]))
+
+    def _pin_readable(
+        self, prefix: str, listed: Sequence[_native.ArrayInfo], at: int | None = None
+    ) -> Snapshot | None:
+        """Strangers' arrays that are closed, or too many, do not keep a user from their own."""
+        try:
+            return self._pin(listed, at)
+        except (PermissionDenied, ValueError):
+            strangers = _owners.strangers(self, listed)
+            if not (prefix.strip("/") and strangers) or _owners.is_operator(self):
+                raise
+        _owners.warn_of(strangers)
+        return self._pin(_owners.without_strangers(self, listed), at)
+
+    def _snapshot_through_log(self, prefix: str, owners: Collection[int] | None) -> Snapshot | None:
+        """A named snapshot is made in one log entry, so no other change can hold it up."""
+        start = f"{_PASSING_PREFIX}/{os.geteuid()}/"
+        for old in self.list_snapshots():
+            with contextlib.suppress(NotFound, PermissionDenied, ValueError):
+                if old.startswith(start) and int(old.split("/")[2]) < time.time() - _PASSING_S:
+                    self.delete_snapshot(old)
+        name = f"{start}{int(time.time())}/{secrets.token_hex(8)}"
+        try:
+            self._change("CreateSnapshot", name=name, prefix=prefix.rstrip("/"))
+            version, listed = self._connection().open_snapshot(name)
+            fixed = self._pin_readable(prefix, _owners.only(owners, listed), version)
+        except OutcomeUnknown as error:
+            raise Unavailable(f"contact was lost while {prefix!r} was opened; try again") from error
+        except NotFound:
+            listed, fixed = [], None
+        finally:
+            with contextlib.suppress(Error):
+                self.delete_snapshot(name)
+        if not _owners.is_operator(self):
+            self._check_readable(prefix, owners, listed)
+        return fixed
+
+    def _check_readable(
+        self, prefix: str, owners: Collection[int] | None, readable: Sequence[_native.ArrayInfo]
+    ) -> None:
+        """A named snapshot lacks what its maker may not read, where a nameless one raises."""
+        known = {info.id for info in readable}
+        rest = [it for it in self._arrays(prefix, with_attrs=False) if it.id not in known]
+        infos = _owners.only(owners, [*readable, *rest])
+        for info in _owners.without_strangers(self, infos) if prefix.strip("/") else infos:
+            if info.id not in known:
+                with contextlib.suppress(NotFound):
+                    self._pin([info])
 
     def create_snapshot(self, name: str, prefix: str = "") -> Snapshot:
         """Keep the newest version of the arrays under `prefix` until the snapshot is deleted."""

@@ -203,7 +203,6 @@ def test_purge_reaches_an_array_that_was_replaced(stand_ins, pool, second_user):
 
 
 @pytest.mark.parametrize("how", ["import", "restore a deleted array"])
-@pytest.mark.open_bug("SEC2")
 def test_a_strangers_array_gives_him_no_right_to_a_private_dataset(
     stand_ins, pool, second_user, tmp_path, monkeypatch, how
 ):
@@ -426,7 +425,6 @@ def test_the_outcome_of_a_dataset_write_is_that_of_the_whole_write(
     assert is_saved == ("d/v" in elsewhere)
 
 
-@pytest.mark.open_bug("SEC10")
 def test_a_stranger_cannot_keep_a_private_dataset_from_growing(stand_ins, pool, second_user):
     """Anyone can make and lock the append's lockfile, whose name is a hash of the dataset's."""
     write_dataset(rows(0, 2), "d", pool=pool)
@@ -731,7 +729,6 @@ def after_the_next_listing(pool, monkeypatch, action):
     monkeypatch.setattr(pool, "_arrays", list_and_act)
 
 
-@pytest.mark.open_bug("DS1")
 def test_a_dataset_that_is_opened_beside_appends_has_all_its_variables(stand_ins, pool):
     """An array that is renamed between the listing and the begin is silently left out."""
     write_dataset(columns(1).assign(mask=("x", [1, 1, 0, 1])), "d", pool=pool)
@@ -749,7 +746,6 @@ def test_a_dataset_that_is_opened_beside_appends_has_all_its_variables(stand_ins
 
 
 @pytest.mark.parametrize("how", ["backup", "export"])
-@pytest.mark.open_bug("DS1")
 def test_a_copy_that_is_made_beside_a_replacement_has_all_the_variables(
     stand_ins, pool, monkeypatch, tmp_path, how
 ):
@@ -763,7 +759,6 @@ def test_a_copy_that_is_made_beside_a_replacement_has_all_the_variables(
     assert sorted(save(pool, "d", tmp_path / "out")) == ["d/mask", "d/v"]
 
 
-@pytest.mark.open_bug("DS1")
 def test_a_nameless_snapshot_has_the_names_and_attributes_of_its_version(
     stand_ins, pool, monkeypatch
 ):
@@ -782,7 +777,6 @@ def test_a_nameless_snapshot_has_the_names_and_attributes_of_its_version(
     assert seen in [(0, "degC", False), (283, "K", True)]
 
 
-@pytest.mark.open_bug("DS1")
 def test_a_snapshot_of_everything_never_shows_half_a_move(stand_ins, pool):
     """A listing of several pages is tried three times, and then its mixed pages stand."""
     for number in range(12):

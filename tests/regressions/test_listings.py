@@ -10,7 +10,6 @@ import saltpan
 # ---- A listing in several pages
 
 
-@pytest.mark.open_bug("DS1")
 def test_a_dataset_that_is_renamed_is_seen_whole_or_not_at_all(stand_ins, pool, unprivileged):
     """While anybody renames anything often enough, the third attempt at a listing stands though it
     is torn. A snapshot, and so an xarray dataset, then has 61, 122 or 183 of its 200 variables,
@@ -30,3 +29,60 @@ def test_a_dataset_that_is_renamed_is_seen_whole_or_not_at_all(stand_ins, pool, 
     while time.monotonic() < deadline:
         with contextlib.suppress(saltpan.NotFound, saltpan.Unavailable), pool.snapshot("d") as seen:
             assert len(seen) == 200
+
+
+MOVER = """
+    here, there = sys.argv[1:3]
+    pool.list(here) or pool.create(here, 1, "u1")
+    print("ready")
+    while True:
+        pool.move(here, there), pool.move(there, here)
+"""
+
+
+def test_a_listing_never_shows_half_a_move(stand_ins, pool):
+    """`move`, `rm -r` and `ls` list too, with no snapshot to check what they got."""
+    for number in range(12):
+        pool.create(f"a/{number}", 1, attrs={"history": "x" * 60_000})
+    stand_ins.start(1, MOVER, "a", "b").hear()
+    for _ in range(100):
+        names = [info.name for info in pool._arrays("")]
+        assert (len(names), len({name[0] for name in names})) == (12, 1)
+
+
+@pytest.mark.parametrize("prefix", ["", "d"])
+def test_renames_that_share_a_stamp_starve_no_listing(stand_ins, pool, monkeypatch, prefix):
+    """Every name shares the stamp of "", and anyone can find or make one that shares another's."""
+    for number in range(8):
+        pool.create(f"d/v{number}", 1, attrs={"history": "x" * 200_000})[0] = number
+    other, arrays = stand_ins.connect(1), pool._arrays
+    other.create("d/x", 1)
+
+    def list_and_rename(*args, **options):
+        listed = arrays(*args, **options)
+        other.rename({"d/x": "d/y"}), other.rename({"d/y": "d/x"})
+        return listed
+
+    monkeypatch.setattr(pool, "_arrays", list_and_rename)
+    with pool.snapshot(prefix) as fixed:
+        assert pool.list_snapshots() == []
+        other.open("d/v7")[0] = 0
+        other.delete("d/v6")
+        assert [fixed[f"d/v{number}"][0] for number in range(8)] == [*range(8)]
+        assert len(fixed) == 9
+
+
+def test_a_snapshot_under_changing_names_does_not_skip_what_is_closed(stand_ins, pool, second_user):
+    pool.create("d/open", 1, mode=0o644), pool.create("d/closed", 1, mode=0o600)
+    code = """
+        import contextlib
+        arrays = pool._arrays
+        def list_and_change(*args, **options):
+            listed = arrays(*args, **options)
+            pool.create("d/x", 1), pool.delete("d/x")
+            return listed
+        pool._arrays = list_and_change
+        with contextlib.suppress(saltpan.PermissionDenied):
+            print(*pool._snapshot_through_log("d", None))
+    """
+    assert stand_ins.run(1, code, uid=second_user) == ""

@@ -556,7 +556,6 @@ def test_another_user_cannot_make_a_writer_raise_deadlock(stand_ins, as_user, is
 DATASET = "xr.Dataset({'temp': ('time', np.arange(4.0))})"
 
 
-@pytest.mark.open_bug("SEC2")
 def test_a_name_taken_while_a_dataset_is_written_does_not_open_it_to_the_taker(stand_ins, as_user):
     """A new dataset takes its mode from whatever lies under its name when it is published, whoever
     owns that. So under umask 077 it comes out as 666, and the other user leaves no trace."""
@@ -578,7 +577,6 @@ def test_a_name_taken_while_a_dataset_is_written_does_not_open_it_to_the_taker(s
 
 
 @pytest.mark.parametrize("planted", ["x", "temp"])
-@pytest.mark.open_bug("SEC2")
 def test_adding_variables_does_not_hand_them_to_another_user(stand_ins, as_user, planted):
     """With mode="a", an array that another user has put under the name either gives the new
     variables its mode, or, if it has the variable's name, receives the values."""
@@ -590,7 +588,6 @@ def test_adding_variables_does_not_hand_them_to_another_user(stand_ins, as_user,
 
 
 @pytest.mark.parametrize("source", ["snapshot", "backup"])
-@pytest.mark.open_bug("SEC2")
 def test_an_operators_restore_does_not_give_private_bytes_to_whoever_took_the_name(
     stand_ins, as_user, public_dir, source
 ):
@@ -644,7 +641,6 @@ def test_purge_reaches_an_array_that_was_replaced(stand_ins, as_user, how):
     ],
     ids=["coordinate", "bounds"],
 )
-@pytest.mark.open_bug("SEC6")
 def test_another_users_array_does_not_change_the_values_of_a_dataset(stand_ins, as_user, planted):
     """`open_dataset` takes in every array under the name, whoever owns it. So a user who may not
     write a dataset can give it a coordinate, or have its numbers decoded as dates."""
@@ -660,7 +656,6 @@ def test_another_users_array_does_not_change_the_values_of_a_dataset(stand_ins, 
 
 
 @pytest.mark.parametrize("call", ["open", "rewrite"])
-@pytest.mark.open_bug("SEC6")
 def test_another_users_array_does_not_lock_an_owner_out_of_a_dataset(stand_ins, as_user, call):
     """One unreadable array under a dataset's name keeps its owner from opening, exporting,
     replacing or moving it, and only an operator can delete that array."""
@@ -673,7 +668,6 @@ def test_another_users_array_does_not_lock_an_owner_out_of_a_dataset(stand_ins, 
 
 
 @pytest.mark.parametrize("mode", [0o600, 0o666], ids=["closed", "held"])
-@pytest.mark.open_bug("SEC10")
 def test_a_user_who_may_not_write_a_dataset_cannot_stop_its_appends(stand_ins, as_user, mode):
     """Appends take turns on `.staging/append-HASH`, which anyone can make first and keep locked."""
     victim, hostile = as_user(stand_ins, VICTIM, imports=XARRAY), as_user(stand_ins, node=1)
@@ -692,7 +686,6 @@ POISONED = (
 )
 
 
-@pytest.mark.open_bug("SEC10")
 def test_one_users_staged_array_does_not_stop_everyones_imports(stand_ins, as_user):
     """Every import, dataset write and restore first opens all users' lockfiles. One with a dtype
     that Python's parser chokes on makes them all raise `RecursionError`, for a day."""
@@ -703,7 +696,6 @@ def test_one_users_staged_array_does_not_stop_everyones_imports(stand_ins, as_us
 
 @pytest.mark.parametrize("name", ["staging", ".staging"], ids=["control", "planted"])
 @pytest.mark.parametrize("uid", [VICTIM, 0], ids=["same-user", "operator"])
-@pytest.mark.open_bug("SEC10")
 def test_a_dataset_write_does_not_delete_those_that_are_under_way(stand_ins, as_user, uid, name):
     """`remove_abandoned` takes an array called `.staging`, which anyone can make, for a free
     lockfile, and deletes everything under it that its caller may: for an operator, every user's
@@ -736,7 +728,6 @@ UNUSUAL_ARRAYS = {
 
 
 @pytest.mark.parametrize("kind", UNUSUAL_ARRAYS)
-@pytest.mark.open_bug("SEC12")
 def test_one_users_array_does_not_stop_the_backup_of_all(
     stand_ins, pool, as_user, public_dir, kind
 ):
@@ -753,7 +744,6 @@ def test_one_users_array_does_not_stop_the_backup_of_all(
         stand_ins.command("rm", "theirs", check=False)
 
 
-@pytest.mark.open_bug("SEC12")
 def test_a_user_cannot_stop_the_runbooks_backup_by_taking_its_snapshots_name(
     stand_ins, pool, as_user, public_dir
 ):

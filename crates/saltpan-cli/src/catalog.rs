@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, anyhow, ensure};
 use clap::Subcommand;
 use saltpan_client::Pool;
-use saltpan_proto::{ArrayInfo, CatalogChange, STAGING_PREFIX, Size, check_name};
+use saltpan_proto::{ArrayInfo, CatalogChange, Error, STAGING_PREFIX, Size, check_name};
 
 use crate::accounts::{group_id, group_name, user_id, user_name};
 use crate::table;
@@ -105,7 +105,12 @@ pub fn run(target: &Target, command: CatalogCommand) -> Result<()> {
         CatalogCommand::Ls { prefix, summarize } => {
             return list(&pool, prefix.unwrap_or_default().trim_end_matches('/'), summarize);
         }
-        CatalogCommand::Mv { from, to } => return Ok(pool.move_arrays(&from, &to)?),
+        CatalogCommand::Mv { from, to } => {
+            for name in pool.move_arrays(&from, &to)? {
+                eprintln!("saltpan: warning: {name:?} is another user's, and stays");
+            }
+            return Ok(());
+        }
         CatalogCommand::Quota { user: Some(user), limit: Some(limit) } => {
             let size = (limit != "none")
                 .then(|| limit.parse::<Size>())
@@ -115,7 +120,7 @@ pub fn run(target: &Target, command: CatalogCommand) -> Result<()> {
         }
         CatalogCommand::Quota { .. } => return list_quotas(&pool),
         CatalogCommand::Rm { recursive, names } => {
-            resolve(&pool, &names, recursive)?.map(|name| CatalogChange::Delete { name }).collect()
+            return delete(&pool, resolve(&pool, &names, recursive)?);
         }
         CatalogCommand::Chmod { mode, names } => resolve(&pool, &names, false)?
             .map(|name| CatalogChange::SetAccess {
@@ -145,6 +150,18 @@ pub fn run(target: &Target, command: CatalogCommand) -> Result<()> {
         }
     };
     Ok(changes.into_iter().try_for_each(|change| pool.change(change))?)
+}
+
+/// Goes on past other users' arrays, since anyone can put one among a dataset's.
+fn delete(pool: &Pool, names: impl Iterator<Item = String>) -> Result<()> {
+    let mut result = Ok(());
+    for name in names {
+        match pool.change(CatalogChange::Delete { name }) {
+            denied @ Err(Error::PermissionDenied(_)) => result = result.and(denied),
+            deleted => deleted?,
+        }
+    }
+    Ok(result?)
 }
 
 /// Looks every name up first, so that one mistyped name leaves all the arrays as they are.

@@ -1,13 +1,28 @@
 //! Whole listings, put together from the pages in which a node gives them.
 
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
 use saltpan_proto::local::{Call, Reply};
-use saltpan_proto::{ArrayListing, SnapshotSummary};
+use saltpan_proto::{ArrayListing, Page, STAGING_PREFIX, SnapshotSummary};
 
 use crate::wire::unpack;
-use crate::{ArrayInfo, Error, Pool, Result, Version};
+use crate::{ArrayId, ArrayInfo, Error, Pool, Result, Version};
 
-/// How often a listing starts again because of a change between two of its pages.
-const ATTEMPTS: usize = 3;
+/// A listing that is still torn after this long, and after as many passes, is given up.
+const TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_PASSES: usize = 4;
+
+/// One walk through the pages of a listing.
+#[derive(Default)]
+struct Pass {
+    arrays: Vec<ArrayInfo>,
+    /// That of its first page.
+    stamp: Option<Version>,
+    is_torn: bool,
+    /// The name and the owner of an array that had changed since the pass before.
+    changed: Option<(String, u32)>,
+}
 
 impl Pool {
     /// The arrays under a prefix, all of them for `""`, with their attributes left empty.
@@ -22,12 +37,28 @@ impl Pool {
         Ok(self.arrays(listing)?.1)
     }
 
+    /// The staged arrays whose names are longer than `start`, and begin with it. They are not of one
+    /// version, so nobody can hold this up. An array that keeps its name throughout is among them.
+    pub fn list_staged(&self, start: &str) -> Result<Vec<ArrayInfo>> {
+        let mut listing = ArrayListing { prefix: STAGING_PREFIX.into(), ..ArrayListing::default() };
+        let mut arrays = Vec::<ArrayInfo>::new();
+        loop {
+            listing.after = Some(arrays.last().map_or(start, |last| &last.spec.name).into());
+            let page = self.page(&listing)?;
+            let expected = arrays.len() + page.items.len();
+            arrays.extend(page.items.into_iter().take_while(|it| it.spec.name.starts_with(start)));
+            if page.is_last || arrays.len() < expected {
+                return Ok(arrays);
+            }
+        }
+    }
+
     /// A number that changes whenever an array under `prefix` is made, deleted or renamed, or gets new
-    /// attributes. If it is the same before a listing and after a begin, the listing is of that version.
+    /// attributes or permissions. If it is the same before a listing and after a begin, the listing is
+    /// of that version.
     pub fn stamp(&self, prefix: &str) -> Result<Version> {
         let (prefix, after) = (prefix.into(), Some(char::MAX.into()));
-        let listing = ArrayListing { prefix, after, ..ArrayListing::default() };
-        unpack!(self.call(Call::Arrays(listing))?, Reply::Arrays(page) => page.stamp)
+        Ok(self.page(&ArrayListing { prefix, after, ..ArrayListing::default() })?.stamp)
     }
 
     /// The version at which to begin to read a named snapshot, and its arrays as they were then.
@@ -50,27 +81,53 @@ impl Pool {
         }
     }
 
-    /// Arrays that are renamed together should appear together. But a user who renames without
-    /// pause must not keep everybody from listing, so the last attempt stands.
-    fn arrays(&self, mut listing: ArrayListing) -> Result<(Version, Vec<ArrayInfo>)> {
-        let (mut arrays, mut first_stamp, mut attempt) = (Vec::<ArrayInfo>::new(), None, 1);
-        loop {
-            listing.after = arrays.last().map(|last| last.spec.name.clone());
-            let page =
-                unpack!(self.call(Call::Arrays(listing.clone()))?, Reply::Arrays(page) => page)?;
-            if *first_stamp.get_or_insert(page.stamp) != page.stamp {
-                if attempt < ATTEMPTS {
-                    (arrays, first_stamp, attempt) = (Vec::new(), None, attempt + 1);
-                    continue;
-                } else if let Some(name) = &listing.snapshot {
-                    let why = format!("snapshot {name:?} keeps being replaced; open it later");
-                    return Err(Error::Unavailable(why));
-                }
-            }
-            arrays.extend(page.items);
-            if page.is_last {
-                return Ok((page.stamp, arrays));
+    /// The names, attributes and permissions of one version. After a torn pass, the next asks only
+    /// for what has changed. That usually fits one page, which no change can tear.
+    fn arrays(&self, listing: ArrayListing) -> Result<(Version, Vec<ArrayInfo>)> {
+        let (started, mut pass) = (Instant::now(), Pass::default());
+        for passes in 1.. {
+            pass = self.pass_after(pass, listing.clone())?;
+            if let Some(stamp) = pass.stamp.filter(|_| !pass.is_torn) {
+                return Ok((stamp, pass.arrays));
+            } else if passes >= MIN_PASSES && started.elapsed() > TIMEOUT {
+                break;
             }
         }
+        if let Some(name) = listing.snapshot {
+            let why = format!("snapshot {name:?} keeps being replaced; open it later");
+            return Err(Error::Unavailable(why));
+        }
+        let example = pass.changed.map(|(name, uid)| format!(", such as {name:.80} of user {uid}"));
+        Err(Error::Unavailable(format!(
+            "too many arrays keep changing to be listed{}; list a longer prefix",
+            example.unwrap_or_default()
+        )))
+    }
+
+    fn pass_after(&self, earlier: Pass, mut listing: ArrayListing) -> Result<Pass> {
+        listing.changed_after = earlier.stamp;
+        let mut known: HashMap<ArrayId, _> =
+            earlier.arrays.into_iter().map(|array| (array.id, array)).collect();
+        let mut pass = Pass::default();
+        loop {
+            let mut page = self.page(&listing)?;
+            pass.is_torn |= *pass.stamp.get_or_insert(page.stamp) != page.stamp;
+            let first = page.items.first().map(|it| (it.spec.name.clone(), it.access.owner));
+            pass.changed = pass.changed.or(first);
+            for id in &page.unchanged {
+                let Some(array) = known.remove(id) else { return Ok(Pass::default()) };
+                page.items.push(array);
+            }
+            page.items.sort_by(|a, b| a.spec.name.cmp(&b.spec.name));
+            listing.after = page.items.last().map(|last| last.spec.name.clone());
+            pass.arrays.extend(page.items);
+            if page.is_last {
+                return Ok(pass);
+            }
+        }
+    }
+
+    fn page(&self, listing: &ArrayListing) -> Result<Page<ArrayInfo>> {
+        unpack!(self.call(Call::Arrays(listing.clone()))?, Reply::Arrays(page) => page)
     }
 }

@@ -125,11 +125,29 @@ impl Pool {
     }
 
     /// Renames the array `from` and all those under it at once. There must be none at or under `to`.
-    pub fn move_arrays(&self, from: &str, to: &str) -> Result<()> {
+    ///
+    /// Strangers' arrays among the caller's own cannot be moved, and stay. Returns their names.
+    pub fn move_arrays(&self, from: &str, to: &str) -> Result<Vec<String>> {
         let (from, to) = (from.trim_end_matches('/'), to.trim_end_matches('/'));
         saltpan_proto::check_name(from).and(saltpan_proto::check_name(to))?;
+        match self.move_listed(self.list(from)?, from, to) {
+            Err(denied @ Error::PermissionDenied(_)) => {
+                let uid = rustix::process::geteuid().as_raw();
+                let (own, others): (Vec<_>, Vec<_>) =
+                    self.list_with_attrs(from)?.into_iter().partition(|it| it.access.owner == uid);
+                if own.is_empty() || !others.iter().all(|other| is_stranger(other, &own)) {
+                    return Err(denied);
+                }
+                self.move_listed(own, from, to)?;
+                Ok(others.into_iter().map(|it| it.spec.name).collect())
+            }
+            moved => moved.map(|()| Vec::new()),
+        }
+    }
+
+    fn move_listed(&self, arrays: Vec<ArrayInfo>, from: &str, to: &str) -> Result<()> {
         let renamed = |it: ArrayInfo| (it.spec.name.clone(), it.spec.name.replacen(from, to, 1));
-        let names: Vec<_> = self.list(from)?.into_iter().map(renamed).collect();
+        let names: Vec<_> = arrays.into_iter().map(renamed).collect();
         if names.is_empty() {
             let problem = format!("there is no array at or under {from:?}; see `saltpan ls`");
             return Err(Error::NotFound(problem));
@@ -313,6 +331,15 @@ pub fn default_mode() -> u16 {
     let status = String::from_utf8_lossy(&status);
     let umask = status.lines().find_map(|line| line.strip_prefix("Umask:"));
     0o666 & !umask.and_then(|octal| u16::from_str_radix(octal.trim(), 8).ok()).unwrap_or(0o077)
+}
+
+/// Whether `other` is surely no part of the dataset that `own` are in: see python/saltpan/_owners.py.
+fn is_stranger(other: &ArrayInfo, own: &[ArrayInfo]) -> bool {
+    let is_shared = |it: &ArrayInfo| {
+        let write_bit = if it.access.group == other.access.group { 0o020 } else { 0o002 };
+        it.access.mode & write_bit != 0 || it.spec.attrs.contains("\"joins\": [")
+    };
+    other.access.owner != 0 && !own.iter().any(is_shared)
 }
 
 fn thread_id() -> u64 {

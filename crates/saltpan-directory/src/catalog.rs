@@ -6,7 +6,7 @@ use saltpan_proto::{ArrayId, SnapshotInfo, Version};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Prefixes share this many stamps, by hash. Sharing one only makes a listing start again.
+/// Prefixes share this many stamps, by hash. Sharing one only makes a listing look for changes.
 const STAMPS: u64 = 4096;
 /// A longer prefix has the stamp of its first parts.
 const STAMPED_PARTS: usize = 8;
@@ -23,12 +23,12 @@ pub(crate) struct Catalog {
 }
 
 impl Catalog {
-    /// Notes that an array has got or lost this name, or has new attributes.
+    /// Notes that an array has got or lost this name, or has new attributes or permissions.
     pub fn touch(&mut self, name: &str, version: Version) {
         self.stamps.extend(stamp_keys(name).map(|key| (key, version)));
     }
 
-    /// No name or attributes under `prefix` have changed after this version.
+    /// No name, attributes or permissions under `prefix` have changed after this version.
     pub fn stamp(&self, prefix: &str) -> Version {
         let key = stamp_keys(prefix.trim_end_matches('/')).last();
         key.and_then(|key| self.stamps.get(&key).copied()).unwrap_or_default()

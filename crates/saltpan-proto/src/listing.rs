@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Version;
+use crate::{ArrayId, Version};
 
 /// Asks for a page of arrays, in the order of their names.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,13 +15,17 @@ pub struct ArrayListing {
     pub with_attrs: bool,
     /// The last name of the page before.
     pub after: Option<String>,
+    /// The stamp of an earlier listing. Arrays that it had as they are now come as ids alone.
+    pub changed_after: Option<Version>,
 }
 
 /// A part of a listing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page<T> {
-    /// Empty only in a last page.
+    /// Empty only in a last page, or beside `unchanged`.
     pub items: Vec<T>,
+    /// The arrays whose name, attributes and permissions are no newer than `changed_after`.
+    pub unchanged: Vec<ArrayId>,
     /// Whether the listing ends here.
     pub is_last: bool,
     /// For a snapshot's arrays, its version. For the newest arrays, it changes whenever a name or

@@ -42,6 +42,11 @@ impl Connection {
     }
 
     #[getter]
+    fn socket(&self) -> PathBuf {
+        self.pool.socket().into()
+    }
+
+    #[getter]
     fn memory_bytes(&self) -> u64 {
         self.pool.memory_bytes()
     }
@@ -58,7 +63,7 @@ impl Connection {
         waiting(py, || self.pool.change_with_id(change)).map(|id| id.to_string())
     }
 
-    fn move_arrays(&self, py: Python<'_>, from: &str, to: &str) -> PyResult<()> {
+    fn move_arrays(&self, py: Python<'_>, from: &str, to: &str) -> PyResult<Vec<String>> {
         waiting(py, || self.pool.move_arrays(from, to))
     }
 
@@ -69,6 +74,10 @@ impl Connection {
     fn list(&self, py: Python<'_>, prefix: &str, with_attrs: bool) -> PyResult<Vec<ArrayInfo>> {
         let list = if with_attrs { Pool::list_with_attrs } else { Pool::list };
         Ok(waiting(py, || list(&self.pool, prefix))?.into_iter().map(Into::into).collect())
+    }
+
+    fn list_staged(&self, py: Python<'_>, start: &str) -> PyResult<Vec<ArrayInfo>> {
+        Ok(waiting(py, || self.pool.list_staged(start))?.into_iter().map(Into::into).collect())
     }
 
     fn stamp(&self, py: Python<'_>, prefix: &str) -> PyResult<u64> {

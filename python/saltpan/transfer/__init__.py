@@ -12,7 +12,7 @@ from concurrent.futures import Executor
 from pathlib import Path
 from typing import Any
 
-from saltpan import _dataset, _staging
+from saltpan import _dataset, _owners, _staging
 from saltpan.pool import Pool
 from saltpan.transfer import _formats, _splitting
 from saltpan.transfer._copying import copy_variables
@@ -126,7 +126,7 @@ def export_dataset(
         raise PermissionError(f"you cannot write in {str(path.parent)!r}; pick another directory")
     with pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot) as fixed:
         arrays = fixed.under(name)
-        whole = _dataset.from_arrays(name, arrays)
+        whole = _dataset.from_arrays(name, arrays, owners := _owners.of_dataset(arrays))
         files = {path: whole} if split is None else _splitting.split(whole, path, *split)
         old = [*filter(Path.exists, files), *(_splitting.earlier_parts(path) if split else ())]
         is_zarr = path.suffix == ".zarr"
@@ -144,7 +144,7 @@ def export_dataset(
                 with _formats.writing(folder / file.name, dataset, is_zarr=is_zarr) as targets:
                     copy_variables(pool, dataset.variables, targets, jobs, progress)
                 _splitting.mark_exported(folder / file.name)
-    return [array.name for array in arrays]
+    return [array.name for array in arrays if array.owner in owners]
 
 
 def _existing(path: str | os.PathLike[str]) -> Path:

@@ -102,11 +102,9 @@ class Join:
 
     def help(self, executor: Executor | None) -> None:
         """Copy files for the leader, until none is left or it has ended."""
-        lockfile, deadline = (
-            _staging.RESUMABLE_PREFIX + self._key(),
-            time.monotonic() + _LEADER_WAIT_S,
-        )
-        while f"{lockfile}/done" not in self.pool:
+        find = partial(_staging.resumable_lockfile, self.pool, self._key())
+        deadline = time.monotonic() + _LEADER_WAIT_S
+        while f"{(lockfile := find())}/done" not in self.pool:
             if lockfile in self.pool and _staging.is_held(self.pool, lockfile):
                 deadline = time.monotonic() + 1
             elif time.monotonic() > deadline:
@@ -199,7 +197,7 @@ class Join:
             stage.open(f"{stage.lockfile}/tasks")[:].tolist(),
             stage.open(f"{stage.lockfile}/done"),
         )
-        staged = _dataset.from_arrays(stage.root, map(stage.open, self.pool.list(stage.root)))
+        staged = _dataset.from_arrays(stage.root, stage.arrays())
         left = np.flatnonzero(done[:] == 0).tolist()
         parts = [replace(self, paths=self.paths[cuts[n][0] : cuts[n + 1][0]]) for n in left]
         flags = [done.update(n, timeout=timeout) for n in left]

@@ -71,7 +71,7 @@ def write_dataset(
     connection, root, name = to_pool(pool), group_name(name, None), group_name(name, group)
 
     def plan() -> Writer:
-        store = SaltpanStore(connection, name, mode, append_dim, region)
+        store = SaltpanStore(connection, name, mode, append_dim, region, root)
         writer = Writer(connection, name, store.mode, root)
         store.add(dataset, encoding, writer, unlimited_dims)
         return writer
@@ -109,6 +109,6 @@ def write_datatree(
         raise ValueError(f"unexpected encoding group name(s) provided: {unknown}")
     writer = Writer(to_pool(pool), group_name(name, None), mode or "w-")
     for path, node in tree.subtree_with_keys:
-        store = SaltpanStore(writer.pool, group_name(name, path), mode)
+        store = SaltpanStore(writer.pool, group_name(name, path), mode, root=group_name(name, None))
         store.add(node.to_dataset(inherit=node is tree), (encoding or {}).get(node.path), writer)
     return writer.commit(compute=compute)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 import sys
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
 import xarray as xr
@@ -13,7 +13,7 @@ from xarray.backends import AbstractDataStore, BackendEntrypoint
 from xarray.backends.store import StoreBackendEntrypoint
 from xarray.core import indexing
 
-from saltpan import _dataset, _indexing
+from saltpan import _dataset, _indexing, _owners
 from saltpan.errors import NotFound
 from saltpan.pool import Pool, connect
 from saltpan.snapshot import Snapshot
@@ -53,7 +53,8 @@ class SaltpanBackendEntrypoint(BackendEntrypoint):
 
     That version is kept until the dataset, and all that was lazily derived from it, is dropped.
     Extra arguments to `xarray.open_dataset`, `open_datatree` and `open_groups`: `pool=`, a `Pool`
-    or a stand-in pool's directory; `snapshot=`, a `Snapshot` or the name of one; and `group=`.
+    or a stand-in pool's directory; `snapshot=`, a `Snapshot` or the name of one; `group=`; and
+    `owners=`, the uids whose arrays to take where users who are strangers have one name in common.
 
     Without `group=`, a dataset has every array under the name, and the variables and dimensions of
     a group have names such as `forecast/temp`. With it, a dataset has only that group's variables.
@@ -71,10 +72,11 @@ class SaltpanBackendEntrypoint(BackendEntrypoint):
         group: str | None = None,
         pool: Pool | str | os.PathLike[str] | None = None,
         snapshot: Snapshot | str | None = None,
+        owners: Collection[int] | None = None,
         **decoders: Any,
     ) -> xr.Dataset:
         """Called by `xarray.open_dataset`."""
-        dataset, snapshot = _open(filename_or_obj, group, pool, snapshot)
+        dataset, snapshot = _open(filename_or_obj, group, pool, snapshot, owners)
         variables = flat_variables(dataset) if group is None else _own_variables(dataset, "")
         _adapt_to_dask(variables.values(), snapshot)
         return _decode(variables, dataset.groups[""], drop_variables=drop_variables, **decoders)
@@ -87,10 +89,11 @@ class SaltpanBackendEntrypoint(BackendEntrypoint):
         group: str | None = None,
         pool: Pool | str | os.PathLike[str] | None = None,
         snapshot: Snapshot | str | None = None,
+        owners: Collection[int] | None = None,
         **decoders: Any,
     ) -> dict[str, xr.Dataset]:
         """Called by `xarray.open_groups`."""
-        dataset, snapshot = _open(filename_or_obj, group, pool, snapshot)
+        dataset, snapshot = _open(filename_or_obj, group, pool, snapshot, owners)
         opened = {}
         for path in dict.fromkeys([*dataset.groups, *(each.group for each in dataset.variables)]):
             variables = _own_variables(dataset, path)
@@ -151,12 +154,18 @@ def _open(
     group: str | None,
     pool: Pool | str | os.PathLike[str] | None,
     snapshot: Snapshot | str | None,
+    owners: Collection[int] | None,
 ) -> tuple[_dataset.Dataset, Snapshot]:
     name = group_name(name, None)
     if not isinstance(snapshot, Snapshot):
         pool = to_pool(pool)
-        snapshot = pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot)
-    dataset = _dataset.from_arrays(name, snapshot.under(name))
+        snapshot = (
+            pool._snapshot(name, owners) if snapshot is None else pool.open_snapshot(snapshot)
+        )
+    arrays, start = snapshot.under(name), f"{group_name(name, group)}/"
+    if owners is None and (inside := [each for each in arrays if each.name.startswith(start)]):
+        owners = _owners.of_dataset(inside if group else arrays)
+    dataset = _dataset.from_arrays(name, arrays, owners)
     if path := group_name("", group).lstrip("/"):
         dataset = dataset.subtree(path)
         if not (dataset.variables or dataset.groups):

@@ -15,7 +15,7 @@ from xarray import conventions
 from xarray.backends.common import NONE_VAR_NAME, WritableCFDataStore
 from xarray.coding import strings
 
-from saltpan import _dataset
+from saltpan import _dataset, _owners
 from saltpan.errors import NotFound
 from saltpan.pool import Pool
 from saltpan.xarray import _coding
@@ -45,6 +45,7 @@ class SaltpanStore(WritableCFDataStore):
         mode: Mode | None = None,
         append_dim: Hashable | None = None,
         region: Region | None = None,
+        root: str | None = None,
     ) -> None:
         mode = mode or ("a" if append_dim is not None else "w-" if region is None else "r+")
         if mode not in get_args(Mode):
@@ -54,6 +55,7 @@ class SaltpanStore(WritableCFDataStore):
         if region is not None and (mode in ("w", "w-") or append_dim is not None):
             raise ValueError("cannot set region together with append_dim, or mode 'w' or 'w-'")
         self.pool, self.name, self.mode = pool, name, mode
+        self._root = root or name
         self._append_dim, self._asked_region = append_dim, region
         self._region: dict[Hashable, slice] = {}
         self._stored: dict[Any, xr.Variable] = {}
@@ -118,7 +120,10 @@ class SaltpanStore(WritableCFDataStore):
             self._read_layout()
 
     def _read_layout(self) -> None:
-        self._layout = _dataset.from_arrays(self.name, self.pool.snapshot(self.name).values())
+        arrays = list(self.pool.snapshot(self.name).values())
+        whole = [] if self._root == self.name else self.pool._arrays(self._root)
+        owners = _owners.of_dataset(arrays, whole)
+        self._layout = _dataset.from_arrays(self.name, arrays, owners)
         self._stored = flat_variables(self._layout)
         for each in self._layout.variables:
             raw = self._stored[each.path]
@@ -264,6 +269,7 @@ class SaltpanStore(WritableCFDataStore):
 
     def _create(self, variables: Mapping[str, xr.Variable], asked: Any, plan: Writer) -> None:
         given = {name: _without_objects(each, name) for name, each in variables.items()}
+        joins = self._colleagues(given) if given else []
         for name, each in given.items():
             if each.dtype.kind in "SU" and variables[name].encoding.get("dtype") == "S1":
                 given[name] = _spelled_out(each.copy(deep=False), name)
@@ -289,7 +295,18 @@ class SaltpanStore(WritableCFDataStore):
             described = _dataset.Variable(
                 name, dims, variable.shape, raw.dtype, raw.attrs, Source(variable, codec), {}, fill
             )
+            described.joins = joins
             plan.create(self.name, described, first_position=len(self._stored))
+
+    def _colleagues(self, new: Iterable[str]) -> list[int]:
+        """The owners whose dataset new variables join. Raises if they may not be added."""
+        whole = self.pool._arrays(self._root)
+        if self.mode in ("a", "a-"):
+            _owners.check_free_of_strangers(self.pool, whole, {f"{self.name}/{n}" for n in new})
+            _owners.check_may_add(
+                self.pool, [each.data._describe() for each in self._layout.variables]
+            )
+        return _owners.colleagues(self.pool, whole)
 
     def _change(self, name: str, variable: xr.Variable, plan: Writer) -> None:
         source, index = self._fit(name, variable)
@@ -299,6 +316,8 @@ class SaltpanStore(WritableCFDataStore):
             plan.append(stored, source, source.variable.dims.index(self._append_dim))
         elif self.mode != "a-" or self._append_dim is None:
             _check_units(name, variable, self._stored[name])
+            if self.mode != "r+" and self._append_dim is None and not self._region:
+                _owners.check_recipient(self.pool, stored.data._describe())
             plan.overwrite(stored, source, index)
 
 

@@ -11,7 +11,7 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
-from saltpan import _dataset, _indexing, _staging
+from saltpan import _dataset, _indexing, _owners, _staging
 from saltpan.array import Array
 from saltpan.errors import NotFound, Refused
 from saltpan.pool import Pool
@@ -140,7 +140,7 @@ class Writer:
             stage.publish_new(new)
         elif self._mode == "w":
             with _staging.publish_lock(self.pool, self._name):
-                stage.publish(new, self.pool.list(self._name))
+                stage.publish(new, _owners.replaceable(self.pool, self._name, self._root))
         else:
             with self._merging_groups(new):
                 if new:

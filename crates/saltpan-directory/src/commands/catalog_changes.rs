@@ -45,6 +45,7 @@ impl Directory {
                 };
                 check_handover(user, array.access, access)?;
                 self.edit_entry(array.id, |array| array.access = access);
+                self.catalog.touch(&name, self.version);
                 Ok(())
             }
             CatalogChange::CreateSnapshot { name, prefix } => self.snapshot(user, name, &prefix),

@@ -1,9 +1,10 @@
-//! Finding arrays by name, and listing them. No page is much larger than one array's attributes may be.
+//! Finding arrays by name, and listing them. No page is over twice as large as one array's attributes may be.
 
 use std::ops::Bound;
 
 use saltpan_proto::{
-    ArrayInfo, ArrayListing, Error, Page, Result, SnapshotSummary, User, Version, check_name,
+    ArrayId, ArrayInfo, ArrayListing, Error, Page, Result, SnapshotSummary, User, Version,
+    check_name,
 };
 
 use crate::arrays::{Array, Arrays};
@@ -11,8 +12,12 @@ use crate::catalog::Catalog;
 
 /// A page ends with the item that takes it past this.
 const PAGE_BYTES: usize = 256 << 10;
+/// A page of changes is larger, since the listing is whole only once they fit one.
+const CHANGES_BYTES: usize = 1 << 20;
 /// What an item takes besides its text.
 const ITEM_BYTES: usize = 256;
+/// What an id is counted as, which also bounds the names that one page visits.
+const ID_BYTES: usize = 16;
 
 /// The parts of the directory that say what each array is called.
 #[derive(Clone, Copy)]
@@ -62,14 +67,18 @@ impl<'a> Names<'a> {
     }
 
     pub fn list_arrays(self, listing: &ArrayListing) -> Result<Page<ArrayInfo>> {
-        let ArrayListing { prefix, snapshot, with_attrs, after } = listing;
+        let ArrayListing { prefix, snapshot, with_attrs, after, changed_after } = listing;
         let after = after.as_deref().unwrap_or("");
         let text_bytes = |ArrayInfo { spec, .. }: &ArrayInfo| {
             spec.name.len() + spec.dtype.len() + spec.attrs.len()
         };
         let Some(name) = snapshot else {
-            let arrays = self.under_after(prefix, after).map(|array| array.info(*with_attrs));
-            return Ok(page(arrays, text_bytes, self.catalog.stamp(prefix)));
+            let arrays = self.under_after(prefix, after).map(|array| match changed_after {
+                Some(stamp) if array.last_catalog_change <= *stamp => Listed::Unchanged(array.id),
+                _ => Listed::Item(array.info(*with_attrs)),
+            });
+            let most_bytes = if changed_after.is_some() { CHANGES_BYTES } else { PAGE_BYTES };
+            return Ok(page(arrays, text_bytes, most_bytes, self.catalog.stamp(prefix)));
         };
         check_name(name)?;
         let snapshot = self.catalog.snapshots.get(name).ok_or_else(|| {
@@ -79,7 +88,8 @@ impl<'a> Names<'a> {
             return Err(Error::BadValue("a snapshot's arrays are listed whole".into()));
         }
         let first = snapshot.arrays.partition_point(|array| *array.spec.name <= *after);
-        Ok(page(snapshot.arrays[first..].iter().cloned(), text_bytes, snapshot.version))
+        let arrays = snapshot.arrays[first..].iter().cloned().map(Listed::Item);
+        Ok(page(arrays, text_bytes, PAGE_BYTES, snapshot.version))
     }
 
     pub fn list_snapshots(self, after: Option<&str>) -> Page<SnapshotSummary> {
@@ -94,22 +104,37 @@ impl<'a> Names<'a> {
                 arrays: snapshot.arrays.len() as u64,
             }
         });
-        page(summaries, |summary| summary.name.len(), Version(0))
+        page(summaries.map(Listed::Item), |summary| summary.name.len(), PAGE_BYTES, Version(0))
     }
 }
 
+enum Listed<T> {
+    Item(T),
+    Unchanged(ArrayId),
+}
+
 fn page<T>(
-    rest: impl Iterator<Item = T>,
+    rest: impl Iterator<Item = Listed<T>>,
     text_bytes: impl Fn(&T) -> usize,
+    most_bytes: usize,
     stamp: Version,
 ) -> Page<T> {
-    let (mut items, mut bytes) = (Vec::new(), 0);
-    for item in rest {
-        bytes += ITEM_BYTES + text_bytes(&item);
-        items.push(item);
-        if bytes >= PAGE_BYTES {
-            return Page { items, is_last: false, stamp };
+    let mut page = Page { items: Vec::new(), unchanged: Vec::new(), is_last: true, stamp };
+    let mut bytes = 0;
+    for listed in rest {
+        if bytes >= most_bytes {
+            return Page { is_last: false, ..page };
+        }
+        match listed {
+            Listed::Item(item) => {
+                bytes += ITEM_BYTES + text_bytes(&item);
+                page.items.push(item);
+            }
+            Listed::Unchanged(id) => {
+                bytes += ID_BYTES;
+                page.unchanged.push(id);
+            }
         }
     }
-    Page { items, is_last: true, stamp }
+    page
 }

@@ -200,7 +200,8 @@ fn listings_come_in_bounded_pages_that_miss_nothing() {
         loop {
             let (prefix, snapshot, after) =
                 (prefix.into(), snapshot.clone(), listed.last().cloned());
-            let listing = ArrayListing { prefix, snapshot, with_attrs: true, after };
+            let listing =
+                ArrayListing { prefix, snapshot, with_attrs: true, after, changed_after: None };
             let Ok(Answer::Arrays(page)) = pool.directory.query(&Query::Arrays(listing)) else {
                 panic!("no page")
             };

@@ -1,0 +1,22 @@
+# SEC6: a stranger's array changed a dataset's values, or locked its owner out
+
+**How it showed.** A planted coordinate made `sel(depth=0)` give another level, and a planted `bounds` made numbers into dates. One closed array made `open_dataset` and `mode="w"` raise.
+
+**Cause.** A dataset was whatever lay under its name.
+
+| Option | Why not |
+|---|---|
+| The directory refuses names under another's prefix | It refuses `results/bob` beside `results/alice`, and whoever comes first could close a prefix to all. |
+| The oldest array decides | A stranger can come first, while a dataset is still staged. |
+| Raise on every mix | Anyone could lock an owner out. |
+| **Start from the caller's own arrays** | |
+
+**Fix.** `_owners.py` follows trust from the caller's arrays, and never asks a stranger's. [security.md](../docs/security.md#whose-arrays-are-a-dataset) has the rule. A colleague's
+new variable may be closed to the group by their umask, so it records whose dataset it `joins`. A reader with no array there cannot tell two owners apart, since either can copy all that the other shows, and gets an error.
+
+A variable also records the `home` that it was written for, so that one which is moved in does not bring another dataset's attributes. In a dataset that was itself moved, the majority decides, and a tie is not resolved.
+
+**Tests.** `regressions/test_strangers.py`, and `test_another_users_array_does_not_*` in `regressions/test_security.py`.
+
+**Cost.** Two keys in a variable's layout, and a few more listings for each write. A stranger can still make *third* users pass `owners=`, until an operator moves the array. Users who cannot
+write each other's arrays no longer open them as one dataset without `owners=`. `mode="a"` refuses to add to a group that the caller may not write.

@@ -1,0 +1,94 @@
+"""Keeping one user from stopping the backup of others, or from steering an operator's restore."""
+
+import os
+import pwd
+import stat
+from collections import Counter
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import Any, BinaryIO
+
+from saltpan import _owners
+from saltpan.array import Array
+from saltpan.errors import NotFound, PermissionDenied, RangeLost
+from saltpan.pool import Pool
+
+# Unwritten bytes cost their owner nothing, and cost a backup as much time as any others.
+_UNWRITTEN_BYTES = 16 << 30
+_UNWRITTEN_FOR_A_BYTE = 16
+
+
+class NoFileError(OSError):
+    """The file system cannot hold an array."""
+
+
+def save_all(
+    arrays: Sequence[Array], save: Callable[[Array, Path], Any], folder: Path
+) -> tuple[list[Any], dict[str, str]]:
+    """What `save` returns for each array, and by name why other users' arrays were left out."""
+    infos = [each._describe() for each in arrays]
+    allowed_bytes = Counter(dict.fromkeys({each.owner for each in infos}, _UNWRITTEN_BYTES))
+    for info in infos:
+        allowed_bytes[info.owner] += info.written_bytes * _UNWRITTEN_FOR_A_BYTE
+    unwritten_bytes = [a.nbytes - it.written_bytes for a, it in zip(arrays, infos, strict=True)]
+    entries, left_out = {}, {}
+    for number in sorted(range(len(arrays)), key=unwritten_bytes.__getitem__):
+        info, file = infos[number], folder / f"{number}.npy"
+        is_needed = info.owner == os.geteuid() or len(arrays) == 1
+        allowed_bytes[info.owner] -= unwritten_bytes[number]
+        if allowed_bytes[info.owner] < 0 and not is_needed:
+            left_out[info.name] = "it is vast, and hardly written; back it up by its own name"
+            continue
+        try:
+            entries[number] = save(arrays[number], file)
+        except (NoFileError, NotFound, PermissionDenied, RangeLost, ValueError) as error:
+            if is_needed and not isinstance(error, NoFileError):
+                raise
+            file.unlink(missing_ok=True)
+            left_out[info.name] = str(error)
+    if left_out and not entries:
+        raise OSError(f"nothing was backed up, because of {describe(left_out)}")
+    return [entries[number] for number in sorted(entries)], left_out
+
+
+def describe(left_out: Mapping[str, str]) -> str:
+    """The first few arrays that were left out, each with the reason."""
+    shown = [f"{name!r} ({why:.200})" for name, why in [*left_out.items()][:5]]
+    return ", ".join(shown) + f", and {len(left_out) - 5} more" * (len(left_out) > 5)
+
+
+def check_author(pool: Pool, author: int, infos: Sequence[Any], names: Sequence[str]) -> None:
+    """An operator does with a manifest no more than the user who owns it could do."""
+    if author in {os.geteuid(), *_owners.operators(pool)} or not _owners.is_operator(pool):
+        return
+    groups = _groups_of(author)
+    for info, name in zip(infos, names, strict=True):
+        is_taken = name in pool and pool.open(name).owner != author
+        if is_taken or info.owner != author or info.group not in groups:
+            raise PermissionDenied(
+                f"this backup belongs to uid {author}, but {name!r}, or its group, is not theirs; "
+                "if you trust the folder, `chown -R` it to yourself"
+            )
+
+
+def open_file(folder: Path, name: str, author: int) -> BinaryIO:
+    """A file that a manifest names. It must lie beside it, and be its author's."""
+    if "/" not in name:
+        file = open(folder / name, "rb", opener=_without_waiting)  # noqa: SIM115
+        found = os.fstat(file.fileno())
+        if stat.S_ISREG(found.st_mode) and (author == os.geteuid() or found.st_uid == author):
+            return file
+        file.close()
+    raise OSError(f"{name!r} is not one of the files of the backup {str(folder)!r}")
+
+
+def _without_waiting(path: str, flags: int) -> int:
+    return os.open(path, flags | os.O_NONBLOCK)
+
+
+def _groups_of(uid: int) -> set[int]:
+    try:
+        user = pwd.getpwuid(uid)
+    except KeyError:
+        return {uid}
+    return set(os.getgrouplist(user.pw_name, user.pw_gid))

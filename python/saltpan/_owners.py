@@ -1,0 +1,188 @@
+"""Whose arrays under a name are the dataset, given that anyone can make an array under any name.
+
+An owner *trusts* the operators, whoever may write one of their arrays there, and the colleagues
+whose dataset they have added to, which their own arrays record under "joins". Trust passes on.
+Only what is trusted already is asked, so nothing that a stranger says or sets can let them in.
+
+A user with arrays under the name takes those that they trust; the others are *strangers*. Any other
+user cannot tell who came first, and so needs all the owners to trust each other.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import os
+import warnings
+from collections.abc import Collection, Container, Sequence
+from typing import Any
+
+from saltpan import _native
+from saltpan._client import Client
+from saltpan.array import LAYOUT_KEY, Array
+from saltpan.errors import PermissionDenied
+
+READ, WRITE = 0o4, 0o2
+
+Infos = Sequence[_native.ArrayInfo]
+
+
+def operators(pool: Client) -> set[int]:
+    """Root, and the user who runs the node."""
+    with contextlib.suppress(OSError):  # The node has stopped, which the next call will report.
+        return {0, os.stat(pool._connection().socket).st_uid}
+    return {0}
+
+
+def is_operator(pool: Client) -> bool:
+    """Whether the caller is one."""
+    return os.geteuid() in operators(pool)
+
+
+def lets(array: _native.ArrayInfo, other: _native.ArrayInfo, bit: int) -> bool:
+    """Whether the owner of `other` has a permission on `array`, as far as their groups show."""
+    granted = array.mode >> 3 if array.group == other.group else array.mode
+    return other.owner in (0, array.owner) or bool(granted & bit)
+
+
+def may_write(pool: Client, other: _native.ArrayInfo, dataset: Infos) -> bool:
+    """Whether the owner of `other` is the caller, an operator, or a writer of the dataset."""
+    is_known = other.owner in {os.geteuid(), *operators(pool)}
+    return is_known or any(lets(each, other, WRITE) for each in dataset)
+
+
+def is_shared(array: _native.ArrayInfo) -> bool:
+    """Whether a group of the caller's may write it."""
+    return bool(array.mode >> 3 & WRITE) and array.group in {os.getegid(), *os.getgroups()}
+
+
+def strangers(pool: Client, infos: Infos) -> list[_native.ArrayInfo]:
+    """The arrays that the caller does not trust. None, unless the caller has one among them."""
+    owners = {it.owner for it in infos}
+    if len(owners) == 1 or os.geteuid() not in owners:
+        return []
+    trusted = _trusted_by(os.geteuid(), infos, operators(pool))
+    return [it for it in infos if it.owner not in trusted]
+
+
+def without_strangers(pool: Client, infos: Infos) -> list[_native.ArrayInfo]:
+    """The others. Without their attributes, the infos do not show whom the caller has joined."""
+    owners = {it.owner for it in strangers(pool, infos)}
+    return [it for it in infos if it.owner not in owners]
+
+
+def only(owners: Container[int] | None, infos: Infos) -> list[_native.ArrayInfo]:
+    """Those of these owners, if any are named."""
+    return [it for it in infos if owners is None or it.owner in owners]
+
+
+def warn_of(left_out: Infos) -> None:
+    """Say that these arrays of strangers are not taken."""
+    if left_out:
+        warnings.warn(
+            f"this name mixes the arrays of several users; {left_out[0].name!r} of uid "
+            f"{left_out[0].owner}, who may not write yours, is left out ({len(left_out)} in all)",
+            stacklevel=4,
+        )
+
+
+def of_dataset(arrays: Sequence[Array], whole: Infos = ()) -> set[int]:
+    """The owners whose arrays make up a dataset, or a group of the dataset `whole`.
+
+    Raises `PermissionDenied` if that cannot be told.
+    """
+    if not arrays:
+        return set()
+    pool, infos = arrays[0].pool, [each._describe() for each in arrays]
+    owners = {it.owner for it in infos}
+    if any(it.owner == os.geteuid() for it in (*infos, *whole)):
+        left_out = {it.owner for it in strangers(pool, [*infos, *whole])}
+        warn_of([it for it in infos if it.owner in left_out])
+        return owners - left_out
+    for owner in owners if len(owners) > 1 else ():
+        if doubted := owners - _trusted_by(owner, infos, operators(pool)):
+            one, other = (
+                next(it for it in infos if it.owner == uid) for uid in (owner, min(doubted))
+            )
+            raise PermissionDenied(
+                f"uid {other.owner}, who has {other.name!r}, may not write {one.name!r} of uid "
+                f"{owner}, so they are not one dataset; ask an operator to move what does not "
+                "belong, or say whose arrays to open with `owners=[UID]`"
+            )
+    return owners
+
+
+def colleagues(pool: Client, dataset: Infos) -> list[int]:
+    """The other owners who share a dataset with the caller through a group."""
+    shared = filter(is_shared, without_strangers(pool, dataset))
+    return sorted({it.owner for it in shared} - {os.geteuid()})
+
+
+def replaceable(pool: Any, name: str, root: str) -> list[str]:
+    """The arrays that a new dataset or group `name` replaces. Only operators delete strangers'."""
+    whole = pool._arrays(root)
+    kept = whole if is_operator(pool) else without_strangers(pool, whole)
+    return [it.name for it in kept if f"{it.name}/".startswith(f"{name}/")]
+
+
+def check_free_of_strangers(pool: Client, dataset: Infos, names: Container[str]) -> None:
+    """Raises if a stranger has one of the names that new variables need."""
+    for each in strangers(pool, dataset):
+        if each.name in names:
+            raise PermissionDenied(
+                f"{each.name!r} belongs to uid {each.owner}, who may not write your arrays; "
+                "use another name, or ask an operator to delete it"
+            )
+
+
+def check_may_add(pool: Client, group: Infos) -> None:
+    """Raises if the caller's new variables would be a stranger's among these."""
+    if not group or is_operator(pool):
+        return
+    if not any(it.owner == os.geteuid() or is_shared(it) or it.mode & WRITE for it in group):
+        raise PermissionDenied(
+            f"{group[0].name!r} belongs to uid {group[0].owner}, and you may not write it; "
+            "add variables under a name of your own, or ask them for `saltpan chmod`"
+        )
+
+
+def check_recipient(pool: Client, array: _native.ArrayInfo) -> None:
+    """Raises if values that the umask keeps private would go to a user who is no colleague.
+
+    This is for writes that would also succeed under a free name, which anyone can take first.
+    """
+    is_private = not _native.default_mode() & READ
+    if is_private and array.owner not in {os.geteuid(), *operators(pool)} and not is_shared(array):
+        raise PermissionDenied(
+            f"{array.name!r} belongs to uid {array.owner}, and your umask keeps what you write "
+            "from others; use another name, or `umask 022` if it is meant for them"
+        )
+
+
+def check_heir(pool: Client, dataset: Infos) -> None:
+    """The same for an operator's new arrays, which go to the dataset's owner if it has but one."""
+    if len({it.owner for it in dataset}) == 1 and is_operator(pool):
+        check_recipient(pool, dataset[0])
+
+
+def _trusted_by(owner: int, infos: Infos, operator_ids: Collection[int]) -> set[int]:
+    members: dict[int, set[int]] = {}
+    by_owner: dict[int, list[_native.ArrayInfo]] = {}
+    for each in infos:
+        members.setdefault(each.group, set()).add(each.owner)
+        by_owner.setdefault(each.owner, []).append(each)
+    trusted, unasked = set[int](), {owner, *operator_ids}
+    while unasked:
+        trusted.add(uid := unasked.pop())
+        for each in by_owner.get(uid, ()):
+            unasked |= _joined(each)
+            unasked |= members[each.group] if each.mode >> 3 & WRITE else set()
+            unasked |= by_owner.keys() if each.mode & WRITE else set()
+        unasked -= trusted
+    return trusted
+
+
+def _joined(array: _native.ArrayInfo) -> set[int]:
+    with contextlib.suppress(Exception):  # Any program can write these attributes.
+        return set(map(int, json.loads(array.attrs)[LAYOUT_KEY]["joins"]))
+    return set()

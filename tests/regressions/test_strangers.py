@@ -1,0 +1,226 @@
+"""Anyone can make a name under any prefix. That gives no say in a dataset, a lock or a backup."""
+
+import contextlib
+import hashlib
+import json
+import os
+import warnings
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import saltpan
+from saltpan import _staging, housekeeping
+from saltpan.transfer import export_dataset, import_files
+from saltpan.xarray import write_dataset
+
+OWNER, COLLEAGUE, READER, STRANGER, PROJECT = 12001, 12002, 12003, 12004, 12100
+OCEAN = xr.Dataset({"temp": ("depth", [20.0, 15.0])})
+DATES = {"bounds": "temp", "units": "days since 2000-01-01"}
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*mixes")
+
+
+@pytest.fixture
+def be(stand_ins, pool, second_user, public_dir):
+    """Makes this process another user for a block. The first two share a group."""
+    # The interpreter may live where only root can look, so import all that is needed first.
+    write_dataset(OCEAN, "first", pool=pool)
+    export_dataset(pool, "first", public_dir / "in.nc")
+    import_files(pool, [public_dir / "in.nc"], "first/again", along="depth")
+    opened(pool, "first").load()
+    for name in pool.list():
+        pool.delete(name)
+
+    @contextlib.contextmanager
+    def user(uid, umask=0o022):
+        gid, groups, umask = os.getegid(), os.getgroups(), os.umask(umask)
+        os.setgroups([PROJECT] * (uid in (OWNER, COLLEAGUE))), os.setegid(uid), os.seteuid(uid)
+        try:
+            yield stand_ins.connect(1)
+        finally:
+            os.seteuid(0), os.setegid(gid), os.setgroups(groups), os.umask(umask)
+
+    return user
+
+
+def opened(pool, name="d", **options):
+    return xr.open_dataset(name, engine="saltpan", pool=pool, **options)
+
+
+def share(be):
+    with be(OWNER) as pool:
+        write_dataset(OCEAN, "d", pool=pool)
+        pool.chown("d/temp", group=PROJECT), pool.chmod("d/temp", 0o664)
+
+
+@pytest.mark.parametrize("mode", [0o600, 0o644, 0o666])
+def test_colleagues_share_a_dataset_and_a_stranger_changes_nothing_in_it(be, mode):
+    share(be)
+    with be(COLLEAGUE) as pool:
+        write_dataset(OCEAN.rename(temp="salt"), "d", mode="a", pool=pool)
+    for uid in (OWNER, COLLEAGUE, READER):
+        with be(uid) as pool, warnings.catch_warnings(action="error"):
+            assert sorted(opened(pool)) == ["salt", "temp"]
+    with be(STRANGER) as pool:
+        claim = {saltpan.array.LAYOUT_KEY: {"joins": [OWNER, COLLEAGUE]}}
+        pool.create("d/z", 0, attrs=DATES | claim, mode=mode)
+    for uid, owners in ((OWNER, None), (COLLEAGUE, None), (READER, [OWNER, COLLEAGUE])):
+        with be(uid) as pool:
+            found = opened(pool, **({"owners": owners} if owners else {}))
+            assert (sorted(found), found.temp.values.tolist()) == (["salt", "temp"], [20, 15])
+    with be(READER) as pool, pytest.raises(saltpan.PermissionDenied):
+        opened(pool)
+
+
+@pytest.mark.parametrize("mode", [0o600, 0o666])
+def test_a_stranger_keeps_an_owner_from_nothing(be, public_dir, mode):
+    (out := public_dir / "out").mkdir()
+    os.chown(out, OWNER, OWNER)
+    with be(OWNER) as pool:
+        write_dataset(OCEAN, "d", pool=pool)
+    with be(STRANGER) as pool:
+        pool.create("d/depth", 2, dims=["depth"], mode=mode)
+    with be(OWNER) as pool:
+        write_dataset(OCEAN, "d", mode="w", pool=pool)
+        write_dataset(OCEAN, "d", append_dim="depth", pool=pool)
+        import_files(pool, [public_dir / "in.nc"], "d", along="depth", append=True)
+        assert housekeeping.truncate(pool, "d", 3, along="depth") == ["d/temp"]
+        write_dataset(xr.Dataset({"new": 1}), "d", mode="a", pool=pool)
+        assert (pool.open("d/new").mode, pool.open("d/temp").mode) == (0o644, 0o644)
+        assert export_dataset(pool, "d", out / "d.nc") == ["d/new", "d/temp"]
+        assert "d/temp" in housekeeping.back_up(pool, "d", out / "backup")
+        pool.create_snapshot("s", "d")
+        assert housekeeping.restore_snapshot(pool, "s") == ["d/new", "d/temp"]
+        with pytest.warns(match="d/depth"):
+            pool.move("d", "e")
+        assert opened(pool, "e").temp.values.tolist() == [20, 15, 20]
+
+
+def test_a_variable_is_not_added_to_a_dataset_that_its_writer_may_not_write(be):
+    with be(OWNER) as pool:
+        write_dataset(OCEAN, "d", pool=pool)
+    with be(STRANGER) as pool, pytest.raises(saltpan.PermissionDenied):
+        write_dataset(OCEAN.rename(temp="salt"), "d", mode="a", pool=pool)
+
+
+def test_a_colleague_with_a_private_umask_writes_a_shared_dataset(be):
+    share(be)
+    with be(COLLEAGUE, 0o077) as pool:
+        write_dataset(OCEAN + 1, "d", mode="a", pool=pool)
+        write_dataset(OCEAN, "d", append_dim="depth", pool=pool)
+        assert opened(pool).temp.values.tolist() == [21, 16, 20, 15]
+
+
+@pytest.mark.parametrize("mode", ["a", "w"])
+@pytest.mark.parametrize("planted", ["d/x", "d/temp"])
+def test_an_operators_private_dataset_does_not_go_to_whoever_came_first(be, planted, mode):
+    with be(STRANGER) as pool:
+        pool.create(planted, 2, dims=["depth"], mode=0o666)
+    with be(0, 0o077) as pool, pytest.raises(saltpan.PermissionDenied):
+        write_dataset(OCEAN, "d", mode=mode, pool=pool)
+
+
+@pytest.mark.parametrize("mode", ["a", "w"])
+def test_an_operators_dataset_does_not_go_to_whoever_comes_meanwhile(stand_ins, pool, be, mode):
+    def plant(values):
+        stand_ins.run(1, "pool.create('d/x', 0, mode=0o666)", uid=STRANGER)
+        return values
+
+    slow = OCEAN.temp.chunk().data.map_blocks(plant, meta=np.empty(0))
+    write_dataset(xr.Dataset({"temp": ("depth", slow)}), "d", mode=mode, pool=pool)
+    assert pool.open("d/temp").owner == 0
+
+
+def test_colleagues_take_turns_although_a_stranger_has_the_locks_name(stand_ins, be):
+    share(be)
+    name = ".staging/append-" + hashlib.sha256(b"d").hexdigest()[:32]
+    hold = "with pool.create(sys.argv[1], 1, mode=0o666).update(): print('held'), input()"
+    stand_ins.start(1, hold, name, uid=STRANGER).hear()
+    code = """
+        from saltpan import _staging
+        os.setgroups([int(sys.argv[2])]), os.setgid(int(sys.argv[1])), os.setuid(int(sys.argv[1]))
+        pool = saltpan.connect()
+        for _ in range(15):
+            with _staging.append_lock(pool, "d"):
+                pool.open("d/temp")[0] = pool.open("d/temp")[0] + 1
+    """
+    users = [OWNER, OWNER, COLLEAGUE, COLLEAGUE]
+    for program in [stand_ins.start(n % 3, code, uid, PROJECT) for n, uid in enumerate(users)]:
+        program.finish()
+    assert stand_ins.connect().open("d/temp")[0] == 20 + 60
+
+
+def test_a_stranger_cannot_take_the_place_where_an_import_is_staged(be):
+    with be(STRANGER) as pool:
+        pool.create(f"{_staging.RESUMABLE_PREFIX}key", 1, mode=0o600)
+    with be(OWNER) as pool:
+        with contextlib.suppress(KeyboardInterrupt), _staging.stage(pool, "d", "key") as first:
+            raise KeyboardInterrupt
+        with _staging.stage(pool, "d", "key") as second:
+            assert second.lockfile == first.lockfile
+
+
+@pytest.mark.parametrize("size", [1 << 40, 1 << 60])
+def test_a_backup_says_what_it_left_out_and_restores_the_rest(pool, be, tmp_path, size):
+    pool.create("ours", 4, "u1")[:] = 7
+    with be(STRANGER) as theirs:
+        theirs.create("a-vast-one", size, "u1", fill_value=1)[0] = 2
+    with pytest.raises(OSError, match="all but 'a-vast-one'"):
+        housekeeping.back_up(pool, "", tmp_path / "backup")
+    assert housekeeping.restore_backup(pool, tmp_path / "backup", to="back") == ["back/ours"]
+
+
+def test_an_array_that_is_purged_during_a_backup_stops_no_other(pool, be, tmp_path, monkeypatch):
+    pool.create("ours", 4, "u1")[:] = 7
+    with be(STRANGER) as theirs:
+        theirs.create("theirs", 4, "u1")[:] = 1
+    pool.create_snapshot("s")
+    fixed = pool.open_snapshot("s")
+    monkeypatch.setattr(pool, "open_snapshot", lambda _: fixed)
+    with be(STRANGER) as theirs:
+        theirs.delete("theirs"), theirs.purge("theirs")
+    with contextlib.suppress(OSError):
+        housekeeping.back_up(pool, "", tmp_path / "backup", snapshot="s")
+    assert "back/ours" in housekeeping.restore_backup(pool, tmp_path / "backup", to="back")
+
+
+@pytest.mark.parametrize("edit", ["none", "name", "owner", "group", "file", "link"])
+def test_an_operator_restores_from_a_users_folder_only_what_is_that_users(pool, be, tmp_path, edit):
+    pool.create("precious", 4, "u1", mode=0o600)[:] = 7
+    pool.create("theirs", 4, "u1").chown(STRANGER, STRANGER)
+    housekeeping.back_up(pool, "theirs", folder := tmp_path / "backup")
+    for each in folder.iterdir():
+        os.chown(each, STRANGER, STRANGER)
+    (secret := tmp_path / "secret").write_bytes((folder / "0.npy").read_bytes())
+    (folder / "link").symlink_to(secret)
+    entries = json.loads((folder / "manifest.json").read_text())["arrays"]
+    entries[0] |= {
+        "name": {"name": "precious"},
+        "owner": {"owner": OWNER},
+        "group": {"group": PROJECT},
+        "file": {"file": str(secret)},
+        "link": {"file": "link"},
+    }.get(edit, {})
+    (folder / "manifest.json").write_text(json.dumps({"format": 1, "arrays": entries}))
+    refused = pytest.raises((OSError, saltpan.PermissionDenied))
+    with contextlib.nullcontext() if edit == "none" else refused:
+        housekeeping.restore_backup(pool, folder, overwrite=True)
+
+
+def test_a_prefix_with_a_slash_before_it_is_restored_under_the_right_name(pool):
+    pool.create("d/a", 1)
+    pool.create_snapshot("s", "d")
+    assert housekeeping.restore_snapshot(pool, "s", "/d", to="e") == ["e/a"]
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_a_variable_that_is_moved_into_a_dataset_brings_no_global_attributes(pool, is_renamed):
+    own = {"a": 1, "b": 2} if is_renamed else {"a": 1}
+    write_dataset(xr.Dataset(own, attrs={"title": "ours"}), "c" if is_renamed else "d", pool=pool)
+    if is_renamed:
+        pool.move("c", "d")
+    write_dataset(xr.Dataset({"x": 1, "y": 2, "z": 3}, attrs={"title": "theirs"}), "e", pool=pool)
+    pool.move("e/z", "d/z")
+    assert opened(pool).attrs == {"title": "ours"}
