@@ -119,16 +119,17 @@ impl Array {
         self.layers().iter().filter_map(|map| map.retired.next_death()).min()
     }
 
-    /// Adds a write without holes to the overlay, where that has nothing.
-    pub fn put_on_top(&mut self, edit: &mut Edit, write: &ArrayWrite) {
-        let (below, version) = (&self.map.live, edit.version);
-        let runs = write.pieces.iter().map(|piece| below.grid().tile_of_run(piece));
-        let under = |tile| below.under(&tile, &StepBudget::unlimited()).bytes;
-        self.overlaid_bytes += runs.chain(write.tiles.iter().cloned()).map(under).sum::<u64>();
-        Piece::joined(write.pieces.clone())
-            .iter()
-            .for_each(|it| self.overlay.put(edit, it, version));
-        write.tiles.iter().for_each(|tile| self.overlay.put_tile(edit, tile, version));
+    /// Adds writes without holes to the overlay, where that has nothing. They lie over `hidden_bytes`
+    /// of the map. If that is too few, the array counts as larger until they are merged.
+    pub fn put_on_top(&mut self, edit: &mut Edit, writes: &[ArrayWrite], hidden_bytes: u64) {
+        let version = edit.version;
+        self.overlaid_bytes += hidden_bytes;
+        for write in writes {
+            Piece::joined(write.pieces.clone())
+                .iter()
+                .for_each(|it| self.overlay.put(edit, it, version));
+            write.tiles.iter().for_each(|tile| self.overlay.put_tile(edit, tile, version));
+        }
         self.last_write = version;
         self.map.note_all_changed(version);
         self.open_epoch(version);

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use self::array::Pinners;
 pub(crate) use self::array::{Array, Epoch};
 use self::holds::Holds;
-pub(crate) use self::live::{LiveMap, MAX_COMPACTED_SEGMENTS, Split};
+pub(crate) use self::live::{LiveMap, MAX_COMPACTED_SEGMENTS, Split, Under};
 pub(crate) use self::map::{Edit, PAGE_PIECES, VersionedMap};
 pub(crate) use self::map_at::MapAt;
 pub(crate) use self::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES};

@@ -32,8 +32,8 @@ impl Directory {
         let changes = commit.writes.iter().filter(|write| !write.is_empty());
         let changes = changes.map(|write| (write.array, write.appended_rows.is_some()));
         self.check_lengths(&commit.lengths, changes)?;
-        match self.shares().check_flash_room(&commit) {
-            Err(_) if self.shares().should_await_collection(&commit) => {
+        match self.shares().check_flash_room(&commit, budget) {
+            Err(_) if !budget.is_spent() && self.shares().should_await_collection(&commit) => {
                 return Ok(Attempt::Crowded);
             }
             checked => checked?,
@@ -47,16 +47,20 @@ impl Directory {
             Layers::Overlaid(arrays) => arrays,
             Layers::AfterMerge(array) => return Ok(self.merge_overlay(array)),
         };
-        let (on_top, in_maps): (Vec<_>, Vec<_>) = (commit.writes.iter())
-            .partition(|write| write.appended_rows.is_none() && overlaid.contains(&write.array));
+        let (on_top, in_maps): (Vec<_>, Vec<_>) = (commit.writes.iter()).partition(|write| {
+            write.appended_rows.is_none() && overlaid.contains_key(&write.array)
+        });
         let cuts = self.prepare_cuts(in_maps.iter().copied(), &commit.user, budget)?;
-        let Some(cuts) = cuts.filter(|_| self.shares().has_room_to_commit(&commit)) else {
+        let Some(cuts) = cuts else { return Ok(Attempt::Crowded) };
+        if !self.shares().has_room_to_commit(&commit, budget)? {
             return Ok(Attempt::Crowded);
-        };
+        }
 
         self.unmap(&cuts);
         let ids = self.list(commit.series, &new);
-        on_top.into_iter().for_each(|write| self.write_overlay(write));
+        for (id, writes) in by_array(on_top.into_iter()) {
+            self.write_overlay(id, &writes, overlaid[&id]);
+        }
         let appended_at = in_maps.into_iter().filter_map(|write| self.write(write)).collect();
         ids.into_iter().for_each(|id| self.series.remove_if_unused(id));
         let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some());

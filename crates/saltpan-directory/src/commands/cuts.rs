@@ -11,7 +11,7 @@ use saltpan_proto::directory::ArrayWrite;
 use saltpan_proto::{ArrayId, Grid, Piece, Result, Source, Tile, User};
 
 use crate::Directory;
-use crate::arrays::{Edit, Split};
+use crate::arrays::{Edit, LiveMap, Split, Under};
 use crate::budget::{StepBudget, TILE_STEPS};
 
 /// The outline of what is written to each array, where tiles are involved.
@@ -51,6 +51,25 @@ pub(crate) fn outline(
 /// About what [`outline`] costs.
 pub(crate) fn steps_to_outline(grid: &Grid, tiles: usize) -> u64 {
     tiles as u64 * TILE_STEPS * grid.lengths().len() as u64
+}
+
+/// What lies under some writes to one array. It searches along their outline, since a search for each
+/// of a job's tiles would pass the same entries again and again. Once the budget is spent, it is too little.
+pub(crate) fn under_writes(live: &LiveMap, writes: &[&ArrayWrite], budget: &StepBudget) -> Under {
+    let tiles: Vec<_> = writes.iter().flat_map(|write| &write.tiles).cloned().collect();
+    let runs = writes.iter().flat_map(|write| &write.pieces).cloned();
+    let mut all = Under::default();
+    if budget.try_spend(steps_to_outline(live.grid(), tiles.len())) {
+        for part in outline(live.grid(), runs, tiles).iter().take_while(|_| budget.try_spend(1)) {
+            let Under { bytes, covered, cut } = live.under(part, budget);
+            all = Under {
+                bytes: all.bytes + bytes,
+                covered: all.covered + covered,
+                cut: all.cut + cut,
+            };
+        }
+    }
+    all
 }
 
 impl Directory {

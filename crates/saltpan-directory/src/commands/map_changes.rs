@@ -11,7 +11,8 @@ use saltpan_proto::{ArrayId, Error, Piece, Result, Source, User, Version};
 
 use crate::Directory;
 use crate::arrays::Array;
-use crate::budget::{SERIES_STEPS, StepBudget, TILE_STEPS};
+use crate::budget::{MERGE_STEPS, SERIES_STEPS, StepBudget, TILE_STEPS};
+use crate::commands::cuts::under_writes;
 use crate::footprint::weight_of;
 use crate::series::Reference;
 
@@ -132,8 +133,11 @@ impl Directory {
             return Err(Error::BadValue("too many arrays share these bytes; copy them".into()));
         }
         self.write_all(user, &[write], budget)?;
-        if has_overlay {
-            self.write_overlay(&on_top);
+        if let Some(target) = self.arrays.get(on_top.array).filter(|_| has_overlay) {
+            // It is too late to fail, so the count has a bound of its own.
+            let hidden =
+                under_writes(&target.map.live, &[&on_top], &StepBudget::of_steps(MERGE_STEPS));
+            self.write_overlay(on_top.array, &[&on_top], hidden.bytes);
         }
         Ok(())
     }

@@ -7,7 +7,7 @@
 //! Whatever would cut the overlay, or lie over it, waits for a merge. So there are never more than two
 //! layers: an array does not have an overlay and a batch's staging array at once.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use saltpan_proto::directory::{ArrayWrite, Commit};
 use saltpan_proto::{ArrayId, Grid, Piece, Result, SeriesId, Source, Tile, TxnId};
@@ -28,15 +28,15 @@ const MAX_OVERLAY_ENTRIES: usize = 48 << 10;
 
 /// Where a commit's writes go.
 pub(crate) enum Layers {
-    /// Into the overlays of these arrays, and into the maps of the others.
-    Overlaid(BTreeSet<ArrayId>),
+    /// Into the overlays of these arrays, where they hide this many bytes, and into the maps of the others.
+    Overlaid(BTreeMap<ArrayId, u64>),
     /// Nowhere, until this array's overlay has been merged.
     AfterMerge(ArrayId),
 }
 
 impl Directory {
     pub(crate) fn choose_layers(&self, commit: &Commit, budget: &StepBudget) -> Result<Layers> {
-        let mut overlaid = BTreeSet::new();
+        let mut overlaid = BTreeMap::new();
         for (id, writes) in by_array(commit.writes.iter().filter(|it| it.appended_rows.is_none())) {
             let array = self.arrays.existing(id)?;
             let (below, above) = (&array.map.live, &array.overlay.live);
@@ -51,14 +51,15 @@ impl Directory {
             }
             let boxes = outline(below.grid(), runs, tiles);
             let cuts_overlay = boxes.iter().any(|it| above.under(it, budget).bytes > 0);
-            let cuts: usize = boxes.iter().map(|it| below.under(it, budget).cut).sum();
+            let under = Vec::from_iter(boxes.iter().map(|it| below.under(it, budget)));
+            let cuts: usize = under.iter().map(|it| it.cut).sum();
             let is_crossing = cuts >= MANY_CUTS * boxes.len().max(1);
             let overlays = is_crossing && self.may_overlay(commit.txn, array, budget);
             budget.check()?;
             if cuts_overlay || (is_crossing && !overlays && array.has_overlay()) {
                 return Ok(Layers::AfterMerge(id));
             }
-            overlaid.extend(overlays.then_some(id));
+            overlaid.extend(overlays.then(|| (id, under.iter().map(|it| it.bytes).sum())));
         }
         Ok(Layers::Overlaid(overlaid))
     }
@@ -74,11 +75,12 @@ impl Directory {
             && !self.batches.stages_for(array.id)
     }
 
-    /// Maps a write that has been checked in its array's overlay, of which it must touch nothing.
-    pub(crate) fn write_overlay(&mut self, write: &ArrayWrite) {
-        let mut edit = Edit { array: write.array, version: self.version, series: &mut self.series };
-        self.arrays.update(write.array, |array| {
-            array.put_on_top(&mut edit, &holes_as_zeros(write, array.map.live.grid()));
+    /// Maps writes that have been checked in their array's overlay, of which they must touch nothing.
+    pub(crate) fn write_overlay(&mut self, id: ArrayId, writes: &[&ArrayWrite], hidden_bytes: u64) {
+        let mut edit = Edit { array: id, version: self.version, series: &mut self.series };
+        self.arrays.update(id, |array| {
+            let writes = writes.iter().map(|write| holes_as_zeros(write, array.map.live.grid()));
+            array.put_on_top(&mut edit, &Vec::from_iter(writes), hidden_bytes);
         });
     }
 

@@ -13,6 +13,7 @@ use saltpan_proto::{Error, Piece, Result, Series, Size, Source, User};
 use crate::arrays::{Array, Arrays, Epoch};
 use crate::budget::StepBudget;
 use crate::catalog::Catalog;
+use crate::commands::cuts::{by_array, under_writes};
 use crate::footprint::{ENTRY_BYTES, weight_of};
 use crate::index::spans::length;
 use crate::nodes::Nodes;
@@ -85,7 +86,7 @@ impl Shares<'_> {
     }
 
     /// A commit that replaces at least as many entries as it adds may use the reserve.
-    pub fn has_room_to_commit(self, commit: &Commit) -> bool {
+    pub fn has_room_to_commit(self, commit: &Commit, budget: &StepBudget) -> Result<bool> {
         let Commit { user, writes, series, .. } = commit;
         let pieces = || writes.iter().flat_map(|write| &write.pieces);
         let tiles = writes.iter().map(|write| write.tiles.len()).sum::<usize>();
@@ -94,8 +95,10 @@ impl Shares<'_> {
         let fits = |level| {
             arrays().all(|it| self.has_memory(it.access.owner, user.operator, added_bytes, level))
         };
-        let replaced = || writes.iter().map(|write| self.entries_replaced(write)).sum::<usize>();
-        fits(Level::Ordinary) || (fits(Level::Reserve) && replaced() >= pieces().count() + tiles)
+        let replaced = || self.entries_replaced(writes, budget);
+        let has_room = fits(Level::Ordinary)
+            || (fits(Level::Reserve) && replaced() >= pieces().count() + tiles);
+        budget.check().map(|()| has_room)
     }
 
     /// Whether an owner's share of the directory has room for as much again as they hold.
@@ -145,16 +148,18 @@ impl Shares<'_> {
     }
 
     /// A commit that does not add to an owner's stored bytes passes even when they are over a limit.
-    pub fn check_flash_room(self, commit: &Commit) -> Result<()> {
+    pub fn check_flash_room(self, commit: &Commit, budget: &StepBudget) -> Result<()> {
         let is_limited =
             |uid| self.quota(uid).is_some() || (!commit.user.operator && !self.has_flash(uid, 0));
         let mut growth: BTreeMap<u32, i128> = BTreeMap::new();
-        for write in &commit.writes {
-            let array = self.arrays.existing(write.array)?;
+        for (id, writes) in by_array(commit.writes.iter()) {
+            let array = self.arrays.existing(id)?;
             if is_limited(array.access.owner) {
-                *growth.entry(array.access.owner).or_default() += growth_bytes(array, write);
+                *growth.entry(array.access.owner).or_default() +=
+                    growth_bytes(array, writes, budget);
             }
         }
+        budget.check()?;
         let mut growing = growth.into_iter().filter(|&(_, added)| added > 0);
         growing.try_for_each(|(uid, added)| self.check_flash(&commit.user, uid, added as u64))
     }
@@ -374,33 +379,25 @@ impl Shares<'_> {
         self.series.stranded().get(&uid).copied().unwrap_or(0)
     }
 
-    /// How many entries lie wholly under the pieces of a write and under its tiles.
-    fn entries_replaced(self, write: &ArrayWrite) -> usize {
-        let array = self.arrays.get(write.array).filter(|_| write.appended_rows.is_none());
-        let covered = |piece: &Piece| array.map_or(0, |array| array.map.live.covered(&piece.bytes));
-        let under = |tile| {
-            array.map_or(0, |array| array.map.live.under(tile, &StepBudget::unlimited()).covered)
-        };
-        write.pieces.iter().map(covered).chain(write.tiles.iter().map(under)).sum()
+    /// How many entries lie wholly under some writes.
+    fn entries_replaced(self, writes: &[ArrayWrite], budget: &StepBudget) -> usize {
+        let in_place = by_array(writes.iter().filter(|write| write.appended_rows.is_none()));
+        let covered = in_place.iter().filter_map(|(&id, writes)| {
+            Some(under_writes(&self.arrays.get(id)?.map.live, writes, budget).covered)
+        });
+        covered.sum()
     }
 }
 
-/// How much a write adds to the array's written bytes.
-fn growth_bytes(array: &Array, write: &ArrayWrite) -> i128 {
-    let mut growth = 0;
-    for piece in &write.pieces {
-        if piece.source != Source::Hole {
-            growth += i128::from(length(&piece.bytes));
-        }
-        if write.appended_rows.is_none() {
-            growth -= i128::from(array.map.live.stored_within(&piece.bytes));
-        }
-    }
-    for tile in &write.tiles {
-        if tile.source != Source::Hole {
-            growth += i128::from(array.map.live.grid().len(tile));
-        }
-        growth -= i128::from(array.map.live.under(tile, &StepBudget::unlimited()).bytes);
-    }
-    growth
+/// How much these writes add to their array's written bytes.
+fn growth_bytes(array: &Array, mut writes: Vec<&ArrayWrite>, budget: &StepBudget) -> i128 {
+    let live = &array.map.live;
+    let runs = writes.iter().flat_map(|write| &write.pieces);
+    let runs = runs.map(|piece| (piece.source, length(&piece.bytes)));
+    let tiles = writes.iter().flat_map(|write| &write.tiles);
+    let all = runs.chain(tiles.map(|tile| (tile.source, live.grid().len(tile))));
+    let stored = all.filter(|&(source, _)| source != Source::Hole);
+    let added: i128 = stored.map(|(_, len)| i128::from(len)).sum();
+    writes.retain(|write| write.appended_rows.is_none());
+    added - i128::from(under_writes(live, &writes, budget).bytes)
 }

@@ -1,4 +1,4 @@
-//! Known issues, each expected to fail until its bug is fixed.
+//! Bugs of snapshots, quotas and overlays. The test of one that is still open is expected to fail.
 
 use std::time::{Duration, Instant};
 
@@ -45,9 +45,8 @@ fn a_deleted_snapshot_is_kept_until_every_node_has_reported_since() {
     assert!(pool.map(array, version, 0..100).is_ok(), "an open reader's version was collected");
 }
 
-/// The quota check compares each piece with each tile under it, outside the budget.
+/// The quota check once compared each piece with each tile under it, outside the budget.
 #[test]
-#[should_panic(expected = "with a quota")] // Known issue SEC8.
 fn a_quota_does_not_multiply_the_work_of_a_commit() {
     const SIDE: u64 = 4096;
     let time = |quota| {
