@@ -252,7 +252,6 @@ def _longest_gap_s(stand_ins, program):
 
 
 @pytest.mark.parametrize("quota", ["10GiB", "none"], ids=["with_a_quota", "control_without"])
-@pytest.mark.open_bug("SEC8")
 def test_the_commit_of_a_user_with_a_quota_stops_nobody(start_pool, second_user, quota):
     """To check a quota, every voter compares each written range with each entry under it, outside
     the entry's budget. 8,192 rows over 8,192 columns then stop every commit in the pool for many
@@ -276,7 +275,6 @@ def test_the_commit_of_a_user_with_a_quota_stops_nobody(start_pool, second_user,
 
 
 @pytest.mark.parametrize("columns", [6144, 256], ids=["many_columns", "control_few"])
-@pytest.mark.open_bug("SEC8")
 def test_restoring_a_snapshot_stops_nobody(start_pool, second_user, columns):
     """Restoring a version that has an overlay compares each of the overlay's tiles with each entry
     under it, outside the entry's budget. That stops every commit in the pool for many seconds."""

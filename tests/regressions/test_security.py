@@ -349,7 +349,6 @@ def test_a_read_with_steps_across_many_tiles_does_not_stop_the_node(start_pool, 
 
 
 @pytest.mark.parametrize("case", ["control", "quota", "overlay"])
-@pytest.mark.open_bug("SEC8")
 def test_one_commit_does_not_stall_the_directory_beyond_its_budget(start_pool, as_user, case):
     """`growth_bytes`, for a user with a quota, and `put_on_top` compare each of a commit's tiles
     with every run in its span, outside the entry's budget. All voters then stop for 8 to 20 s."""
@@ -759,7 +758,6 @@ def test_a_user_cannot_stop_the_runbooks_backup_by_taking_its_snapshots_name(
     assert any('"ours"' in each.read_text() for each in public_dir.rglob("manifest.json"))
 
 
-@pytest.mark.open_bug("SEC13")
 def test_ls_prints_no_control_characters_from_a_dtype(stand_ins, as_user):
     """Names are checked for control characters and dtypes are not. So any user can send escape
     sequences to an operator's terminal, and add rows of their own to the listing."""
@@ -773,7 +771,6 @@ def test_ls_prints_no_control_characters_from_a_dtype(stand_ins, as_user):
 
 
 @pytest.mark.parametrize("before", [999, 1000], ids=["control", "thousand"])
-@pytest.mark.open_bug("SEC13")
 def test_an_operator_can_find_and_break_any_lock(stand_ins, pool, as_user, before):
     """`locks` and `unlock` look only at the first 1,000 ranges of the pool's status. Behind those,
     a lock is not listed, and `unlock` says that the transaction holds none."""
@@ -785,6 +782,17 @@ def test_an_operator_can_find_and_break_any_lock(stand_ins, pool, as_user, befor
     """)
     listed = id in stand_ins.command("locks", "shared").stdout
     assert (listed, stand_ins.command("unlock", id, check=False).stderr) == (True, "")
+
+
+def test_every_lock_is_listed_once_however_many_pages_they_take(stand_ins, pool):
+    a = pool.create("a", 6000, "u1")
+    first, second = (
+        pool.transaction(*(a.write(2 * n) for n in numbers)).copying()
+        for numbers in (range(1500), range(1500, 3000))
+    )
+    with first, second:
+        listed = re.findall(r"(\d+)\.\.\d+", stand_ins.command("locks").stdout)
+    assert sorted(map(int, listed)) == list(range(0, 6000, 2))
 
 
 # Files in shared folders.

@@ -1,6 +1,6 @@
 //! `saltpan locks` and `saltpan unlock`.
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use saltpan_proto::{Outcome, TxnId};
 
 use crate::accounts::user_name;
@@ -10,13 +10,13 @@ use crate::target::Target;
 
 pub fn list(target: &Target, prefix: &str) -> Result<()> {
     let folder = format!("{}/", prefix.trim_end_matches('/'));
-    let status = target.connect()?.status()?;
-    let mut locks = status.directory.as_ref().map_err(|why| anyhow!("{why}"))?.locks.clone();
-    let report = Report::new(status, []);
-    locks.retain(|lock| prefix.is_empty() || format!("{}/", lock.array).starts_with(&folder));
+    let pool = target.connect()?;
+    let locks =
+        pool.locks(|lock| prefix.is_empty() || format!("{}/", lock.array).starts_with(&folder))?;
     if locks.is_empty() {
         return Ok(());
     }
+    let report = Report::new(pool.status()?, []);
     let rows = locks.into_iter().map(|lock| {
         let [job, command] = report.job_of(lock.txn.node, lock.pid);
         vec![
@@ -41,8 +41,7 @@ pub fn list(target: &Target, prefix: &str) -> Result<()> {
 pub fn unlock(target: &Target, id: TxnId) -> Result<()> {
     let pool = target.connect()?;
     // A mistyped id must not refuse some other transaction, or one that has yet to begin.
-    let locks = pool.status()?.directory.map_err(|why| anyhow!(why))?.locks;
-    let is_listed = locks.iter().any(|lock| lock.txn == id);
+    let is_listed = !pool.locks(|lock| lock.txn == id)?.is_empty();
     ensure!(is_listed, "transaction {id} holds no lock, and waits for none; see `saltpan locks`");
     match pool.outcome(id)? {
         Outcome::Refused => println!("transaction {id} is refused, and its locks are free"),

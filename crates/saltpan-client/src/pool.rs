@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use saltpan_proto::local::{BlockGrid, Call, Reply};
+use saltpan_proto::status::{LockCursor, LockStatus};
 
 use crate::fork::ProcessOwned;
 use crate::interrupt::WaitLimit;
@@ -182,6 +183,18 @@ impl Pool {
     /// The pool's health.
     pub fn status(&self) -> Result<PoolStatus> {
         unpack!(self.call(Call::Status)?, Reply::Status(status) => status)
+    }
+
+    /// The `wanted` ones of all the locks that are held or waited for. [`Self::status`] lists only the
+    /// first thousand.
+    pub fn locks(&self, wanted: impl Fn(&LockStatus) -> bool) -> Result<Vec<LockStatus>> {
+        let (mut locks, mut next) = (Vec::new(), Some(LockCursor::default()));
+        while let Some(from) = next {
+            let page = unpack!(self.call(Call::Locks { from })?, Reply::Locks(page) => page)?;
+            locks.extend(page.locks.into_iter().filter(&wanted));
+            next = page.next;
+        }
+        Ok(locks)
     }
 
     /// What this user's job of that name has cost, or else the totals of the latest ones. An operator

@@ -9,7 +9,7 @@ use saltpan_proto::directory::{Answer, Applied, Command, LockOwner, NodeState, Q
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::share::Limit;
 use saltpan_proto::share::Payer;
-use saltpan_proto::status::PoolStatus;
+use saltpan_proto::status::{LockCursor, LockPage, PoolStatus};
 use saltpan_proto::{
     ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Error, Index, Intent, NodeId,
     Outcome, Page, Result, SnapshotSummary, TxnId, User, Version, check_name, check_name_length,
@@ -298,6 +298,11 @@ impl Engine {
     /// The pool's health, with a fresh report from every node that answers.
     pub async fn status(&self) -> PoolStatus {
         status::gather(&self.0).await
+    }
+
+    /// A page of the locks that are held or waited for.
+    pub async fn locks(&self, from: LockCursor) -> Result<LockPage> {
+        unpack!(self.0.ask(Query::Locks { from }).await?, Answer::Locks(page) => page)
     }
 
     /// The records that the nodes have of `user`'s jobs, or for an operator of anyone's.

@@ -20,7 +20,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::job::JobRecord;
-use crate::status::{Counters, PoolStatus};
+use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
 use crate::{
     ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared, Index,
     NodeId, Opened, Outcome, Page, PoolId, Result, Selection, SnapshotSummary, TxnId, Version,
@@ -215,6 +215,8 @@ pub enum Call {
     Scatter { range: RangeRef, packed: Vec<Range<u64>>, slot: u32, leisure: bool },
     /// Asks for memory before a large allocation. Answers `HeapLimit`, once the cache has made way.
     ClaimHeap(HeapClaim),
+    /// A page of all the locks, of which `Status` has only the first. Answers `Locks`.
+    Locks { from: LockCursor },
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.
@@ -282,4 +284,5 @@ pub enum Reply {
         limit_bytes: u64,
         spare_bytes: u64,
     },
+    Locks(LockPage),
 }

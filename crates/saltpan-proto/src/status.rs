@@ -144,6 +144,18 @@ pub struct LockStatus {
     pub held: bool,
 }
 
+/// A place in the list of all locks: the version that logged a request, and one of its ranges.
+pub type LockCursor = (Version, u32);
+
+/// Some of the locks that are held or waited for, oldest first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockPage {
+    /// At most a thousand.
+    pub locks: Vec<LockStatus>,
+    /// Where the next page starts, if there is one.
+    pub next: Option<LockCursor>,
+}
+
 /// A superseded version that is kept.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OldVersion {

@@ -185,6 +185,10 @@ impl Locks {
         self.requests.values().map(|request| &**request)
     }
 
+    pub fn all_from(&self, ticket: Ticket) -> impl Iterator<Item = &Request> {
+        self.requests.range(ticket..).map(|(_, request)| &**request)
+    }
+
     pub fn of_node(&self, node: NodeId) -> impl Iterator<Item = TxnId> {
         let from =
             self.lookup.tickets.range(TxnId { node, incarnation: Incarnation(0), sequence: 0 }..);

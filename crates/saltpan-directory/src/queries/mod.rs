@@ -53,6 +53,7 @@ impl Directory {
                 shards.iter().map(|&key| self.verdicts().verdict(*node, key)).collect(),
             ),
             Query::Membership => Answer::Membership(self.membership().clone()),
+            Query::Locks { from } => Answer::Locks(self.lock_page(*from)),
             Query::Status => Answer::Status(self.status()),
         })
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use saltpan_proto::directory::Pin;
-use saltpan_proto::status::{DirectoryStatus, LockStatus, OldVersion};
+use saltpan_proto::status::{DirectoryStatus, LockCursor, LockPage, LockStatus, OldVersion};
 
 use crate::Directory;
 use crate::budget::{ANSWERING, StepBudget};
@@ -33,7 +33,7 @@ impl Directory {
             lost_bytes,
             lost,
             held_bytes: members.map(|&node| (node, self.series.held_bytes(node))).collect(),
-            locks: self.lock_statuses().take(MAX_LISTED).collect(),
+            locks: self.lock_page(LockCursor::default()).locks,
             old_versions: self.kept_by_snapshots().take(MAX_LISTED).collect(),
             users,
         }
@@ -88,17 +88,22 @@ impl Directory {
         (lost_bytes, lost)
     }
 
-    fn lock_statuses(&self) -> impl Iterator<Item = LockStatus> {
-        self.locks.all().flat_map(move |request| {
-            request.claims.iter().map(move |claim| LockStatus {
-                txn: request.asked.txn,
-                uid: request.asked.user.uid,
-                pid: request.asked.owner.pid,
-                array: self.arrays.name(claim.array),
-                bytes: claim.selection.span(),
-                held: request.granted.is_some(),
-            })
-        })
+    pub(crate) fn lock_page(&self, (ticket, place): LockCursor) -> LockPage {
+        let mut claims = self.locks.all_from(ticket).flat_map(|request| {
+            let first = if request.ticket == ticket { place } else { 0 };
+            let claims = request.claims.iter().skip(first as usize);
+            (first..u32::MAX).zip(claims).map(move |(place, claim)| (request, place, claim))
+        });
+        let locks = claims.by_ref().take(MAX_LISTED).map(|(request, _, claim)| LockStatus {
+            txn: request.asked.txn,
+            uid: request.asked.user.uid,
+            pid: request.asked.owner.pid,
+            array: self.arrays.name(claim.array),
+            bytes: claim.selection.span(),
+            held: request.granted.is_some(),
+        });
+        let locks = locks.collect();
+        LockPage { locks, next: claims.next().map(|(request, place, _)| (request.ticket, place)) }
     }
 
     fn kept_by_snapshots(&self) -> impl Iterator<Item = OldVersion> {

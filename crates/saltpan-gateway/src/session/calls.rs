@@ -28,6 +28,7 @@ pub(super) fn is_lookup(call: &Call) -> bool {
             | Call::Arrays(_)
             | Call::Snapshots { .. }
             | Call::Status
+            | Call::Locks { .. }
             | Call::Jobs { .. }
     )
 }
@@ -132,6 +133,7 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::Outcome { id } => engine.outcome(user, id).await.map(Reply::Outcome),
         Call::Account => Ok(Reply::Account(session.account.read())),
         Call::Status => Ok(Reply::Status(engine.status().await)),
+        Call::Locks { from } => engine.locks(from).await.map(Reply::Locks),
         Call::Jobs { name } => {
             name.iter().try_for_each(|name| saltpan_proto::check_name_length(name))?;
             Ok(Reply::Jobs(engine.jobs(user, name).await))

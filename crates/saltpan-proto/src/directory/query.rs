@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
-use crate::status::DirectoryStatus;
+use crate::status::{DirectoryStatus, LockCursor, LockPage};
 use crate::{
     ArrayId, ArrayInfo, ArrayListing, Declared, Error, Grid, Index, NodeId, Opened, Outcome, Page,
     Piece, Result, Series, SeriesId, SeriesKey, ShardKey, SnapshotSummary, Tile, TxnId, User,
@@ -50,6 +50,8 @@ pub enum Query {
     Membership,
     /// The pool's health.
     Status,
+    /// A page of the locks.
+    Locks { from: LockCursor },
 }
 
 /// The answer to a [`Query`].
@@ -76,6 +78,7 @@ pub enum Answer {
     /// Whether the range has changed cannot be told until a batch has been published. It is held as
     /// `Pending` is.
     Publishing,
+    Locks(LockPage),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if
