@@ -17,6 +17,7 @@ from saltpan import transfer
 from saltpan.pool import STAGING_PREFIX
 from saltpan.transfer._copying import tile_shape, with_long_runs
 from saltpan.xarray import write_dataset
+from saltpan.transfer import _replacing
 from standins import COMMAND, MIB, wait_until
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*(specification|Consolidated metadata)")
@@ -264,6 +265,7 @@ def test_an_export_that_is_interrupted_at_its_last_step_keeps_the_old_store(
             raise KeyboardInterrupt
         return replace(source, target)
 
+    monkeypatch.setattr(_replacing, "_rename_with", lambda *_: False)  # As on NFS.
     monkeypatch.setattr(Path, "replace", interrupted)
     with pytest.raises(KeyboardInterrupt):
         transfer.export_dataset(pool, "d", path, overwrite=True)

@@ -88,11 +88,11 @@ def _parser() -> argparse.ArgumentParser:
     backup.add_argument("dir", metavar="DIR", help="a new folder")
     backup.add_argument("--snapshot", help="copy this named snapshot, not the newest version")
     restore = commands.add_parser("restore", description="Bring arrays back, all at once.")
-    restore.add_argument("name", metavar="NAME", nargs="?", default="", help="only those under it")
+    restore.add_argument("name", metavar="NAME", nargs="?", default="/", help="only those under it")
     source = restore.add_mutually_exclusive_group(required=True)
     source.add_argument("--snapshot", help="from this snapshot, in place of the present arrays")
     source.add_argument("--backup", metavar="DIR", help="from what `saltpan backup` wrote")
-    restore.add_argument("--to", metavar="NEW", default="", help="under this name, not NAME")
+    restore.add_argument("--to", metavar="NEW", help="under this name, not NAME")
     restore.add_argument("--overwrite", action="store_true", help="let a backup replace arrays")
     for command in commands.choices.values():
         command.add_argument("--pool", metavar="DIR", help="the default is $SALTPAN_POOL")
@@ -239,7 +239,11 @@ def _run(args: argparse.Namespace) -> str:
 
 def main(argv: Sequence[str] | None = None) -> int:
     """Run the command, and return its exit status."""
-    args = _parser().parse_args(argv)
+    parser = _parser()
+    args = parser.parse_args(argv)
+    # A shell's unset variable must not stand for everything, or for the default.
+    for key in (key for key, value in vars(args).items() if value == ""):
+        parser.error(f"the {key!r} of this {args.command} is empty; is a variable unset?")
     # A scheduler ends a job with SIGTERM. Clean up as for Ctrl-C.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     # After an error, Zarr abandons its other reads, and asyncio would report each one.

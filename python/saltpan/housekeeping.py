@@ -41,6 +41,8 @@ def truncate(pool: Pool, name: str, length: int, *, along: str | None = None) ->
     For a dataset, `along` names the dimension, which must be the first of each array that has it.
     Returns the names of those arrays.
     """
+    if not name.strip("/"):
+        raise ValueError(f"name the array or the dataset to cut; {name!r} would be all of them")
     if along is None:
         if name not in pool and pool.list(name):
             raise ValueError(f"{name!r} is a dataset; name its dimension, as in `--along time`")
@@ -60,7 +62,7 @@ def truncate(pool: Pool, name: str, length: int, *, along: str | None = None) ->
     return names
 
 
-def restore_snapshot(pool: Pool, snapshot: str, prefix: str = "", *, to: str = "") -> list[str]:
+def restore_snapshot(pool: Pool, snapshot: str, prefix: str = "", *, to: str | None = None) -> list[str]:
     """Put a snapshot's arrays back, all at once, in place of those that have their names now.
 
     Your own share the snapshot's flash, so no data is copied. Arrays that it lacks stay, and so do
@@ -129,7 +131,7 @@ def restore_backup(
     path: str | os.PathLike[str],
     prefix: str = "",
     *,
-    to: str = "",
+    to: str | None = None,
     overwrite: bool = False,
     jobs: int = 4,
 ) -> list[str]:
@@ -157,9 +159,11 @@ def restore_backup(
 
 
 def _new_names(
-    pool: Pool, infos: Sequence[Any], prefix: str, to: str, *, overwrite: bool
+    pool: Pool, infos: Sequence[Any], prefix: str, to: str | None, *, overwrite: bool
 ) -> list[str]:
-    prefix, to = prefix.strip("/"), to.rstrip("/")
+    if to is not None and not to.strip("/"):
+        raise ValueError(f"{to!r} is no name to restore under; give one, or leave `--to` out")
+    prefix, to = prefix.strip("/"), to and to.rstrip("/")
     names = [each.name for each in infos]
     if to:
         names = [to + name[len(prefix) :] if prefix else f"{to}/{name}" for name in names]

@@ -843,7 +843,6 @@ def test_a_variable_that_is_added_during_an_append_has_the_datasets_length(pool)
     ],
     ids=["control", "truncate", "restore --to"],
 )
-@pytest.mark.open_bug("DS12")
 def test_an_empty_name_from_an_unset_variable_destroys_nothing(stand_ins, pool, command):
     """`truncate ""` cuts every dataset of the pool; `restore --to ""` replaces the live ones."""
     for name in ("alice/run", "bob/run"):
@@ -856,7 +855,6 @@ def test_an_empty_name_from_an_unset_variable_destroys_nothing(stand_ins, pool, 
 
 
 @pytest.mark.parametrize("target", ["results", "results.zarr", "results.nc"])
-@pytest.mark.open_bug("DS10")
 def test_an_export_never_replaces_a_folder_of_other_things(stand_ins, pool, tmp_path, target):
     """`--overwrite` deletes any folder of that name, with all that is in it."""
     write_dataset(rows(0, 2), "d", pool=pool)
@@ -866,7 +864,6 @@ def test_an_export_never_replaces_a_folder_of_other_things(stand_ins, pool, tmp_
     assert thesis.exists()
 
 
-@pytest.mark.open_bug("DS10")
 def test_an_export_never_replaces_a_special_file(stand_ins, pool, tmp_path):
     """A pipe or a device becomes a plain file. For root, so would `/dev/null`."""
     write_dataset(rows(0, 2), "d", pool=pool)
@@ -875,7 +872,6 @@ def test_an_export_never_replaces_a_special_file(stand_ins, pool, tmp_path):
     assert (tmp_path / "null").is_fifo()
 
 
-@pytest.mark.open_bug("DS10")
 def test_a_split_export_deletes_only_the_files_of_an_earlier_export(stand_ins, pool, tmp_path):
     """Whatever is numbered from 0, with any number of digits, is taken for an earlier export."""
     theirs = [tmp_path / f"run-{day:03}.nc" for day in range(6)]
@@ -887,7 +883,6 @@ def test_a_split_export_deletes_only_the_files_of_an_earlier_export(stand_ins, p
     assert [path.name for path in theirs if not path.exists()] == []
 
 
-@pytest.mark.open_bug("DS10")
 def test_an_export_without_overwrite_never_replaces_a_file(pool, tmp_path, monkeypatch):
     """It looks only at its start. What is saved under the name while it runs is destroyed."""
     write_dataset(rows(0, 2), "d", pool=pool)
@@ -907,7 +902,6 @@ def test_an_export_without_overwrite_never_replaces_a_file(pool, tmp_path, monke
 
 
 @pytest.mark.parametrize("command", ["backup:out", "export:out.nc", "export:out.zarr"])
-@pytest.mark.open_bug("DS11")
 def test_what_a_command_has_saved_is_synced_before_it_gets_its_name(
     stand_ins, pool, tmp_path, command
 ):

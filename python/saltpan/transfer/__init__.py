@@ -3,18 +3,17 @@
 Values are copied raw, in tiles, by a few threads, within a small share of the node's memory.
 """
 
-import contextlib
 import os
-import shutil
-import tempfile
-from collections.abc import Collection, Iterable, Iterator, Mapping
+import stat
+from collections.abc import Collection, Iterable, Mapping
 from concurrent.futures import Executor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from saltpan import _dataset, _owners, _staging
 from saltpan.pool import Pool
-from saltpan.transfer import _formats, _splitting
+from saltpan.transfer import _formats, _replacing, _splitting
 from saltpan.transfer._copying import copy_variables
 from saltpan.transfer._joining import Join
 
@@ -116,7 +115,7 @@ def export_dataset(
     """Write the arrays under `name`, at one version, to a Zarr store (`*.zarr`) or a netCDF-4 file.
 
     With `split`, such as `("time", 12)`, each 12 steps go to a file of their own, whose number is
-    put before the suffix: `ocean-0.nc`, `ocean-1.nc`. The files appear once all are complete, and
+    put before the suffix: `ocean-0.nc`, `ocean-1.nc`. The files appear once all are synced, and
     with `overwrite` replace all those of an earlier export. Returns the arrays' names.
     """
     path, name = Path(path), name.rstrip("/")
@@ -128,22 +127,14 @@ def export_dataset(
         arrays = fixed.under(name)
         whole = _dataset.from_arrays(name, arrays, owners := _owners.of_dataset(arrays))
         files = {path: whole} if split is None else _splitting.split(whole, path, *split)
-        old = [*filter(Path.exists, files), *(_splitting.earlier_parts(path) if split else ())]
-        is_zarr = path.suffix == ".zarr"
-        for folder in filter(Path.is_dir, old):
-            if not (is_zarr and _formats.is_store_or_empty(folder)):
-                raise IsADirectoryError(f"{str(folder)!r} is a folder; name a file in it")
-        for file in (each for each in old if each not in files):
-            if not _splitting.was_exported(file):
-                advice = "pick another path, or delete it yourself"
-                raise FileExistsError(f"{str(file)!r} would pass for one of the files; {advice}")
-        if old and not overwrite:
-            raise FileExistsError(f"{str(old[0])!r} exists; pick another path, or pass --overwrite")
-        with _replacing(path, set(old)) as folder:
+        find_old = partial(_find_old, path, files, is_split=bool(split), overwrite=overwrite)
+        with _replacing.replacing(path, find_old) as folder:
             for file, dataset in files.items():
-                with _formats.writing(folder / file.name, dataset, is_zarr=is_zarr) as targets:
+                built = folder / file.name
+                with _formats.writing(built, dataset, is_zarr=path.suffix == ".zarr") as targets:
                     copy_variables(pool, dataset.variables, targets, jobs, progress)
-                _splitting.mark_exported(folder / file.name)
+                if split:
+                    _splitting.mark_as_part(built)
     return [array.name for array in arrays if array.owner in owners]
 
 
@@ -153,30 +144,21 @@ def _existing(path: str | os.PathLike[str]) -> Path:
     return Path(path)
 
 
-@contextlib.contextmanager
-def _replacing(path: Path, old: Collection[Path]) -> Iterator[Path]:
-    """Give a hidden folder beside `path`. If the block succeeds, its files replace `old`."""
-    hidden = Path(tempfile.mkdtemp(prefix=f".{path.name}.", suffix=".partial", dir=path.parent))
-    moves: list[tuple[Path, Path]] = []
-    try:
-        (built := hidden / "new").mkdir()
-        yield built
-        files = sorted(built.iterdir())
-        for file in files if old else ():
-            model = path.with_name(file.name) if path.with_name(file.name) in old else min(old)
-            if model.is_dir() == file.is_dir():
-                with contextlib.suppress(PermissionError):
-                    os.chown(file, -1, model.stat().st_gid)
-                shutil.copymode(model, file)
-        # One file can be replaced in one step. A folder or a series has to make way first.
-        is_one_file = set(old) == {path} and path.is_file() and files[0].is_file()
-        moves += [(each, hidden / f"old-{each.name}") for each in old if not is_one_file]
-        moves += [(file, path.with_name(file.name)) for file in files]
-        for source, target in moves:
-            source.replace(target)
-        moves.clear()
-    finally:
-        for source, target in reversed(moves):
-            if target.exists() and not source.exists() and not is_one_file:
-                target.rename(source)
-        shutil.rmtree(hidden)
+def _find_old(path: Path, files: Collection[Path], *, is_split: bool, overwrite: bool) -> set[Path]:
+    """What an export to these files replaces. Raises if any of that is not its to replace."""
+    old = {*filter(os.path.lexists, files), *(_splitting.earlier_parts(path) if is_split else ())}
+    for each in sorted(old):
+        name, mode = repr(str(each)), each.lstat().st_mode
+        if stat.S_ISDIR(mode):
+            if not (path.suffix == ".zarr" and _formats.is_store_or_empty(each)):
+                raise IsADirectoryError(f"{name} is a folder; name a file in it")
+            if stray := _formats.stray_file(each):
+                raise FileExistsError(f"{str(stray)!r} is no part of the store; move it out first")
+        elif not stat.S_ISREG(mode):
+            raise FileExistsError(f"{name} is a link, a pipe or a device; name a plain file")
+        if each not in files and not _splitting.is_part(each):
+            advice = "pick another path, or delete it yourself"
+            raise FileExistsError(f"{name} would pass for one of the files; {advice}")
+        if not overwrite:
+            raise FileExistsError(f"{name} exists; pick another path, or pass --overwrite")
+    return old

@@ -2,7 +2,9 @@
 
 import contextlib
 import hashlib
+import json
 import os
+import re
 from collections.abc import Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 from importlib import import_module
@@ -13,6 +15,10 @@ import numpy as np
 
 from saltpan._dataset import Dataset
 from saltpan.transfer._coding import RAW_ATTRS
+
+ZARR_METADATA = ("zarr.json", ".zgroup", ".zarray", ".zattrs", ".zmetadata")
+ZARR_CHUNK = re.compile(r"(c|\d+)(\.\d+)*")
+"""The name of a chunk's file, or of a folder on the way to it."""
 
 
 @dataclass(frozen=True)
@@ -60,6 +66,25 @@ def is_store_or_empty(folder: Path) -> bool:
     """Whether a Zarr export may replace it."""
     names = set(os.listdir(folder))
     return not names or not names.isdisjoint(["zarr.json", ".zgroup", ".zarray"])
+
+
+def stray_file(folder: Path, *, is_in_array: bool = False) -> Path | None:
+    """A file in a store that is neither metadata nor a chunk, if there is one."""
+    is_in_array = is_in_array or _is_array(folder)
+    for entry in list(os.scandir(folder)):
+        is_chunk = is_in_array and bool(ZARR_CHUNK.fullmatch(entry.name))
+        if entry.is_dir(follow_symlinks=False):
+            if stray := stray_file(Path(entry), is_in_array=is_chunk):
+                return stray
+        elif not (is_chunk or entry.name in ZARR_METADATA):
+            return Path(entry)
+    return None
+
+
+def _is_array(folder: Path) -> bool:
+    with contextlib.suppress(FileNotFoundError, KeyError, TypeError, ValueError):
+        return bool(json.loads((folder / "zarr.json").read_bytes())["node_type"] == "array")
+    return (folder / ".zarray").exists()
 
 
 def writing(path: Path, dataset: Dataset, *, is_zarr: bool) -> Any:

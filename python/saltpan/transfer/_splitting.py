@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import re
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -45,24 +46,27 @@ def split(dataset: Dataset, path: Path, dim: str, steps: int) -> dict[Path, Data
 
 
 def earlier_parts(path: Path) -> list[Path]:
-    """The files of earlier exports to this path: those that are numbered from 0 without a gap."""
+    """What an earlier export to this path left, and what is numbered from 0 as that would be."""
     found: list[Path] = []
     for digits in range(1, 10):
         names = (path.with_stem(f"{path.stem}-{number:0{digits}}") for number in range(10**digits))
-        found += itertools.takewhile(Path.exists, names)
-    return found
+        found += itertools.takewhile(os.path.lexists, names)
+    # An export that was killed as it renamed them has left a gap.
+    pattern = re.compile(rf"{re.escape(path.stem)}-\d+{re.escape(path.suffix)}")
+    numbered = (each for each in path.parent.glob("*") if pattern.fullmatch(each.name))
+    return found + [each for each in numbered if is_part(each)]
 
 
-def mark_exported(file: Path) -> None:
+def mark_as_part(file: Path) -> None:
     """Lets a later export delete it, where the file system can keep that."""
     with contextlib.suppress(OSError):
-        os.setxattr(file, _MARK, b"")
+        os.setxattr(file, _MARK, os.fsencode(file.name))
 
 
-def was_exported(file: Path) -> bool:
-    """Whether it has that mark."""
+def is_part(file: Path) -> bool:
+    """Whether it has that mark, and still the name that it was given."""
     with contextlib.suppress(OSError):
-        return _MARK in os.listxattr(file)
+        return os.getxattr(file, _MARK, follow_symlinks=False) == os.fsencode(file.name)
     return False
 
 

@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import struct
+import threading
 import warnings
 from collections.abc import Collection, Iterator
 from pathlib import Path
@@ -10,6 +11,7 @@ from typing import Any
 
 import numpy as np
 import zarr
+from zarr.storage import LocalStore
 
 from saltpan._dataset import Dataset, Group, Variable
 from saltpan.array import DIMENSIONS_KEY
@@ -100,15 +102,45 @@ def _encode_fill(value: Any, dtype: np.dtype[Any]) -> Any:
     return value
 
 
+class _NewStore(LocalStore):
+    """After a write fails, Zarr goes on with the others in a thread of its own.
+
+    They would make the store's folders again while it is being removed.
+    """
+
+    def __init__(self, *args: Any, **options: Any) -> None:
+        super().__init__(*args, **options)
+        self._changed, self._writes, self._is_ended = threading.Condition(), 0, False
+
+    async def set(self, key: str, value: Any) -> None:
+        with self._changed:
+            if self._is_ended:
+                raise OSError("the export has ended")
+            self._writes += 1
+        try:
+            await super().set(key, value)
+        finally:
+            with self._changed:
+                self._writes -= 1
+                self._changed.notify_all()
+
+    def end_writes(self) -> None:
+        """Wait for those that have begun, and turn down the rest."""
+        with self._changed:
+            self._is_ended = True
+            self._changed.wait_for(lambda: not self._writes)
+
+
 @contextlib.contextmanager
 def writing(path: Path, dataset: Dataset) -> Iterator[list[Any]]:
     """A new store laid out for a dataset, in the format that it came from or else in format 3."""
     zarr_format = dataset.variables[0].storage.get("zarr_format", 3)
     dims = dataset.named_dims()
-    with zarr.config.set(_FRUGAL), warnings.catch_warnings():
+    with zarr.config.set(_FRUGAL), warnings.catch_warnings(), contextlib.ExitStack() as stack:
+        stack.callback((store := _NewStore(path)).end_writes)
         # Fixed-width strings and consolidated metadata: xarray writes and expects both.
         warnings.filterwarnings("ignore", message=".*(specification|Consolidated metadata)")
-        root = zarr.open_group(path, mode="w-", zarr_format=zarr_format)
+        root = zarr.open_group(store, mode="w-", zarr_format=zarr_format)
         for at, group in dataset.groups.items():
             (root.require_group(at) if at else root).attrs.update(_plain(group.attrs))
         owners: dict[str, Any] = {
