@@ -68,6 +68,7 @@ def test_a_missing_pool_is_named(public_dir, command):
 
 
 def test_a_new_pool_replaces_nothing(public_dir):
+    public_dir.chmod(0o755)  # One that all can write is refused whatever is in it.
     (public_dir / "key").write_text("someone's")
     assert "in the way" in refusal("up", "--pool", public_dir, "--nodes", 1)
     assert [path.read_text() for path in public_dir.iterdir()] == ["someone's"]

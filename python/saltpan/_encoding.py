@@ -1,6 +1,7 @@
 """How dtypes and attributes are written in the catalog, which does not interpret them. No I/O."""
 
 import ast
+import contextlib
 import json
 import math
 from collections.abc import Mapping
@@ -13,13 +14,40 @@ _TAG = "$numpy"
 
 
 def encode_dtype(dtype: np.dtype[Any]) -> str:
-    """The description that a .npy file would have: `<f4`, or a list of fields."""
+    """The description that a .npy file would have: `<f4`, or a list of fields; or else a dict."""
     if dtype.hasobject or dtype.itemsize == 0:
         raise TypeError(
             f"dtype {dtype} does not hold its values in a fixed number of bytes; "
             "use numbers, or strings of a set length such as 'U16'"
         )
+    if not has_descr(dtype):
+        return repr(_with_offsets(dtype))
     return dtype.str if dtype.names is None else repr(_literal(dtype.descr))
+
+
+def has_descr(dtype: np.dtype[Any]) -> bool:
+    """Whether a .npy file can describe it, which needs fields that follow each other."""
+    try:
+        _ = dtype.descr
+    except ValueError:
+        return False
+    return True
+
+
+def _with_offsets(dtype: np.dtype[Any]) -> Any:
+    """An argument for `np.dtype` that gives each field's place."""
+    if dtype.subdtype:
+        return _with_offsets(dtype.base), dtype.shape
+    if dtype.fields is None:
+        return dtype.str
+    fields = [dtype.fields[name] for name in dtype.names or ()]
+    return {
+        "names": [*map(str, dtype.names or ())],
+        "formats": [_with_offsets(field[0]) for field in fields],
+        "offsets": [field[1] for field in fields],
+        "titles": [_literal(field[2]) if len(field) > 2 else None for field in fields],
+        "itemsize": dtype.itemsize,
+    }
 
 
 def _literal(descr: Any) -> Any:
@@ -36,8 +64,8 @@ def _literal(descr: Any) -> Any:
 def decode_dtype(text: str, item_bytes: int) -> np.dtype[Any]:
     """The inverse of `encode_dtype`. What NumPy cannot safely take is shown as raw bytes."""
     try:
-        descr: Any = ast.literal_eval(text) if text.startswith("[") else text
-        dtype = npy.descr_to_dtype(descr)
+        descr: Any = ast.literal_eval(text) if text.startswith(("[", "{")) else text
+        dtype = np.dtype(descr) if text.startswith("{") else npy.descr_to_dtype(descr)
     except Exception:  # Any program can write this text, and NumPy fails on it in many ways.
         return np.dtype((np.void, item_bytes))
     # An object dtype would make pointers of its bytes.
@@ -54,6 +82,20 @@ def encode_fill(fill_value: Any, attrs: Mapping[str, Any], dtype: np.dtype[Any])
         return encode_element(attrs["_FillValue"], dtype).rstrip(b"\0")
     except (KeyError, TypeError, ValueError):
         return b""  # Files have all sorts in that attribute, and must still be imported.
+
+
+def missing_element(dtype: np.dtype[Any], attrs: Mapping[Any, Any]) -> Any:
+    """A raw value that xarray reads as missing, where the attribute `_FillValue` gives none."""
+    if "_FillValue" in attrs or dtype.kind not in "iuf":
+        return None
+    with contextlib.suppress(LookupError, TypeError, ValueError):
+        marks = np.ravel(attrs["missing_value"])
+        if (element := np.frombuffer(encode_element(marks[0], dtype), dtype)[0]) == marks[0]:
+            return element
+    if dtype.kind == "f":
+        return np.nan
+    has_nat = " since " in str(attrs.get("units")) or "timedelta" in str(attrs.get("dtype"))
+    return np.iinfo(np.int64).min if has_nat and dtype == np.int64 else None
 
 
 def encode_element(value: Any, dtype: np.dtype[Any]) -> bytes:

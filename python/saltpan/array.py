@@ -24,7 +24,7 @@ from saltpan._dask import moving_off_a_dead_node
 from saltpan.account import format_bytes
 from saltpan.attributes import Attributes, Edit
 from saltpan.errors import Error, NoSpace, NotFound, Refused, Unavailable
-from saltpan.transaction import Intent, Range, Transaction
+from saltpan.transaction import Intent, Range, Transaction, checked_scalar
 
 Pattern = Literal["sequential", "random"]
 
@@ -279,11 +279,9 @@ class Array:
         write = self.write(index)
         if np.ma.is_masked(values) and "_FillValue" in (attrs := self.attrs):
             values = np.ma.filled(values.astype(self.dtype), attrs["_FillValue"])
-        elif isinstance(values, np.generic):
-            values = np.array([values], self.dtype)[
-                0, ...
-            ]  # In a list, it is checked for overflow.
-        elif not isinstance(values, np.ndarray):
+        elif isinstance(values, np.generic | np.ndarray):
+            values = checked_scalar(values, self.dtype)
+        else:
             values = np.asarray(values, self.dtype)
         if values.nbytes <= _SMALL_WRITE_BYTES:
             # Nobody sees this transaction open, so its commit may take the lock: one log entry.

@@ -8,6 +8,7 @@ from typing import Any, Self
 from saltpan import _native
 from saltpan._client import Client
 from saltpan.errors import Unavailable
+from saltpan.transaction import CommitResult
 
 
 class Batch(_native.Scope):
@@ -28,19 +29,26 @@ class Batch(_native.Scope):
     may overwrite an earlier one, so a task can be run again.
 
     It can be pickled. A copy adds parts, and cannot end the batch.
-
-    Attributes:
-        committed_version: The first version that has its writes, once it has committed.
-        appended_at: The first row that it appended to each array, in the order of their first
-            appends. The `appended_at` of a part counts from there.
     """
 
     def __init__(self, pool: Client, begun: tuple[str, int] | None = None) -> None:
         self._pool = pool
         self._begun = begun
         self._open: tuple[_native.Transaction, int] | None = None
-        self.committed_version: int | None = None
-        self.appended_at: tuple[int, ...] = ()
+        self._result = CommitResult()
+
+    @property
+    def committed_version(self) -> int | None:
+        """The first version that has its writes, once it has committed."""
+        return self._result.version
+
+    @property
+    def appended_at(self) -> tuple[int, ...]:
+        """The first row that it appended to each array, in the order of their first appends.
+
+        The `appended_at` of a part counts from there.
+        """
+        return self._result.appended_at
 
     @property
     def id(self) -> str:
@@ -83,8 +91,7 @@ class Batch(_native.Scope):
             if commit:
                 raise Unavailable("a forked child cannot commit its parent's batch")
         elif commit:
-            self.committed_version, appended_at = native.commit()
-            self.appended_at = tuple(appended_at)
+            self._result.commit(native)
         else:
             native.abort()
         self._open = None

@@ -20,6 +20,7 @@ import numpy as np
 from numpy.lib import format as npy
 
 from saltpan import _backups, _owners, _staging
+from saltpan._encoding import has_descr
 from saltpan._indexing import slabs
 from saltpan.array import Array
 from saltpan.errors import AlreadyExists, NotFound, PermissionDenied
@@ -62,7 +63,9 @@ def truncate(pool: Pool, name: str, length: int, *, along: str | None = None) ->
     return names
 
 
-def restore_snapshot(pool: Pool, snapshot: str, prefix: str = "", *, to: str | None = None) -> list[str]:
+def restore_snapshot(
+    pool: Pool, snapshot: str, prefix: str = "", *, to: str | None = None
+) -> list[str]:
     """Put a snapshot's arrays back, all at once, in place of those that have their names now.
 
     Your own share the snapshot's flash, so no data is copied. Arrays that it lacks stay, and so do
@@ -115,7 +118,8 @@ def back_up(
         (hidden := path.with_name(f".{path.name}.{os.getpid()}.partial")).mkdir(0o700)
         try:
             entries, left_out = _backups.save_all(arrays, partial(_save, jobs=jobs), hidden)
-            (hidden / _MANIFEST).write_text(json.dumps({"format": 1, "arrays": entries}, indent=1))
+            manifest = {"format": 2, "checksum": _checksum_entries(entries), "arrays": entries}
+            (hidden / _MANIFEST).write_text(json.dumps(manifest, indent=1))
             for each in (*hidden.iterdir(), hidden):
                 _sync(each)
             _sync(hidden.rename(path).parent)
@@ -141,10 +145,10 @@ def restore_backup(
     The other arguments are those of `restore_snapshot`.
     """
     with open(Path(path, _MANIFEST), "rb") as listing:
-        manifest, author = json.load(listing), os.fstat(listing.fileno()).st_uid
+        manifest, author = _read_manifest(listing), os.fstat(listing.fileno()).st_uid
     start = f"{prefix.rstrip('/')}/".lstrip("/")
     entries = [each for each in manifest["arrays"] if f"{each['name']}/".startswith(start)]
-    if manifest["format"] != 1 or not entries:
+    if manifest["format"] not in (1, 2) or not entries:
         raise NotFound(f"{os.fspath(path)} is no backup of this release that has {prefix!r}")
     infos: Any = [SimpleNamespace(**each, scratch=False) for each in entries]
     names = _new_names(pool, infos, prefix, to, overwrite=overwrite)
@@ -156,6 +160,20 @@ def restore_backup(
                 if _checksum_slabs(array, load, jobs) != info.checksum:
                     raise OSError(f"{file.name}, the backup of {info.name!r}, is damaged")
     return names
+
+
+def _read_manifest(file: Any) -> Any:
+    """It says what the bytes mean, so it has a checksum of its own, from format 2 on."""
+    with contextlib.suppress(KeyError, TypeError, ValueError):
+        manifest = json.load(file)
+        is_unchecked = manifest["format"] == 1 and "checksum" not in manifest
+        if is_unchecked or manifest["checksum"] == _checksum_entries(manifest["arrays"]):
+            return manifest
+    raise OSError(f"{file.name}, the list of the backup's arrays, is damaged")
+
+
+def _checksum_entries(entries: Sequence[Any]) -> str:
+    return hashlib.sha256(json.dumps(entries, sort_keys=True).encode()).hexdigest()
 
 
 def _new_names(
@@ -226,9 +244,10 @@ def _reflink(old: Array, new: Array, elements: range, depth: int = 0) -> None:
 
 def _save(array: Array, path: Path, jobs: int) -> dict[str, Any]:
     """Returns its entry in the manifest. Zeros stay holes in the file."""
+    dtype = array.dtype if has_descr(array.dtype) else np.dtype((np.void, array.dtype.itemsize))
     try:
         offset, info = (
-            npy.open_memmap(path, "w+", array.dtype, array.shape).offset,
+            npy.open_memmap(path, "w+", dtype, array.shape).offset,
             array._describe(),
         )
     except (ArithmeticError, OSError) as error:

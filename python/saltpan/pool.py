@@ -183,7 +183,8 @@ class Pool(Client):
         All are seen at one version, and their locks are taken together. `timeout` is the seconds to
         wait for those before raising `Unavailable`; the shortest one given anywhere counts.
 
-        With `batch`, a `Batch` or its id, the transaction is a part of that batch.
+        With `batch`, a `Batch` or its id, the transaction is a part of that batch. So it is if
+        one of the `ranges` is.
         """
         for each in ranges:
             if not isinstance(each, Transaction):
@@ -195,7 +196,10 @@ class Pool(Client):
         timeouts = [timeout, *(each._timeout for each in ranges)]
         shortest = min((seconds for seconds in timeouts if seconds is not None), default=None)
         declared = [one for each in ranges for one in each._ranges]
-        return Transaction(self, declared, shortest, single=False, batch=id_of(batch, self))
+        batches = {id_of(batch, self), *(each._batch for each in ranges)} - {None}
+        if len(batches) > 1:
+            raise ValueError("a transaction can be a part of only one batch")
+        return Transaction(self, declared, shortest, single=False, batch=next(iter(batches), None))
 
     def batch(self) -> Batch:
         """One commit for the transactions of many processes. Give it to `with`."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import operator
 import os
 import weakref
 from collections.abc import Iterable, Sequence
@@ -85,17 +86,33 @@ def _protect_inherited_views() -> None:
 os.register_at_fork(after_in_child=_protect_inherited_views)
 
 
+class CommitResult:
+    """What an end call answered. It is kept even if Ctrl-C is raised as that call returns."""
+
+    def __init__(self) -> None:
+        self._answers: list[tuple[int, list[int]]] = []
+
+    def commit(self, native: _native.Transaction) -> None:
+        """Make the call. Signal handlers run between bytecodes, and none comes before the store."""
+        self._answers.extend(map(operator.call, [native.commit]))
+
+    @property
+    def version(self) -> int | None:
+        """That of the commit, if there was one."""
+        return self._answers[0][0] if self._answers else None
+
+    @property
+    def appended_at(self) -> tuple[int, ...]:
+        """The first row of each append."""
+        return tuple(self._answers[0][1]) if self._answers else ()
+
+
 class Transaction(_native.Scope, Generic[Views_co]):
     """Declared ranges, from `Array.read`, `write`, `update`, `append` or `Pool.transaction`.
 
     Nothing happens until it is given to `with`. Entering begins it and gives the flat views.
     Leaving commits it; an exception aborts it. It may be entered again, as a new transaction.
 
-    Attributes:
-        committed_version: The first version that has its writes, once it has committed.
-        appended_at: The first row of each of its appends, once it has committed.
-        staged_version: For a part of a `Batch`, in place of `committed_version`: the version at
-            which its end call staged it. Of two parts that overlap, the later one wins.
     """
 
     def __init__(
@@ -115,9 +132,25 @@ class Transaction(_native.Scope, Generic[Views_co]):
         self._may_defer_lock = False
         self._open: _Open | None = None
         self._begun: tuple[str, int, list[list[int]]] | None = None
-        self.committed_version: int | None = None
-        self.staged_version: int | None = None
-        self.appended_at: tuple[int, ...] = ()
+        self._result = CommitResult()
+
+    @property
+    def committed_version(self) -> int | None:
+        """The first version that has its writes, once it has committed."""
+        return None if self._batch else self._result.version
+
+    @property
+    def staged_version(self) -> int | None:
+        """For a part of a `Batch`, in place of `committed_version`: where its end call staged it.
+
+        Of two parts that overlap, the one with the later version wins.
+        """
+        return self._result.version if self._batch else None
+
+    @property
+    def appended_at(self) -> tuple[int, ...]:
+        """The first row of each of its appends, once it has committed."""
+        return self._result.appended_at
 
     @property
     def id(self) -> str | None:
@@ -164,12 +197,17 @@ class Transaction(_native.Scope, Generic[Views_co]):
             raise TypeError(f"cannot read {dtype} into an array of {out.dtype}")
         if not out.flags.c_contiguous:
             raise ValueError("read_into needs a contiguous array")
-        self._opened().native.read_into(range, start * dtype.itemsize, _as_bytes(out))
+        self._opened().native.read_into(
+            range, operator.index(start) * dtype.itemsize, _as_bytes(out)
+        )
 
     def write_from(self, values: Any, *, start: int = 0, range: int = 0) -> None:
         """Copy `values` into a range, beginning at its element `start`, counted in C order."""
-        data = np.ascontiguousarray(values, self._ranges[range].array.dtype)
-        self._opened().native.write_from(range, start * data.itemsize, _as_bytes(data))
+        dtype = self._ranges[range].array.dtype
+        data = np.ascontiguousarray(checked_scalar(values, dtype), dtype)
+        self._opened().native.write_from(
+            range, operator.index(start) * data.itemsize, _as_bytes(data)
+        )
 
     def __repr__(self) -> str:
         ranges = ", ".join(f"{each.intent} {each.array.name!r}" for each in self._ranges)
@@ -200,8 +238,7 @@ class Transaction(_native.Scope, Generic[Views_co]):
                 "a transaction is at one version, so it cannot mix arrays of a snapshot with "
                 "others; nest two transactions instead"
             )
-        self._begun, self.committed_version, self.appended_at = None, None, ()
-        self.staged_version = None
+        self._begun, self._result = None, CommitResult()
         connection = self._pool._connection()
         at = next(iter(versions), None)
         native = connection.begin(
@@ -247,10 +284,7 @@ class Transaction(_native.Scope, Generic[Views_co]):
             if commit and any(declared.intent != "read" for declared in self._ranges):
                 raise Unavailable("a forked child cannot commit its parent's transaction")
         elif commit:
-            version, appended_at = opened.native.commit()
-            self.committed_version = None if self._batch else version
-            self.staged_version = version if self._batch else None
-            self.appended_at = tuple(appended_at)
+            self._result.commit(opened.native)
         else:
             opened.native.abort()
 
@@ -270,6 +304,15 @@ class _Copying(_native.Scope, Generic[Views_co]):
             self._abandon()
             raise
         return self._transaction
+
+
+def checked_scalar(values: Any, dtype: np.dtype[Any]) -> Any:
+    """A cast lets a NumPy scalar wrap round, where assigning it to an element raises."""
+    if not (isinstance(values, np.generic) or values is np.ma.masked):
+        return values
+    element = np.zeros(1, dtype)
+    element[0] = values
+    return element[0, ...]
 
 
 def _as_bytes(array: NDArray[Any]) -> NDArray[np.uint8]:

@@ -528,7 +528,6 @@ def test_a_dask_task_that_was_given_up_cannot_overwrite_later_commits(stand_ins,
 
 
 @pytest.mark.parametrize("threads", [1, 4], ids=["control", "four threads"])
-@pytest.mark.open_bug("DS15")
 def test_files_are_imported_by_dask_workers_that_have_threads(stand_ins, pool, tmp_path, threads):
     """Files are opened, described and closed outside the lock that guards the netCDF library."""
     field = np.random.default_rng(0).random((200, 1, 64, 64), "f4")
@@ -562,7 +561,6 @@ def test_files_are_imported_by_dask_workers_that_have_threads(stand_ins, pool, t
 
 
 @pytest.mark.parametrize("positions", [[4], [0, 5]], ids=str)
-@pytest.mark.open_bug("DS13")
 def test_a_list_of_positions_beyond_the_end_raises(pool, positions):
     """They wrap round, and give another column's values. NumPy, netCDF4 and Zarr raise."""
     write_dataset(xr.Dataset({"v": (("y", "x"), np.arange(12).reshape(3, 4))}), "d", pool=pool)
@@ -572,7 +570,6 @@ def test_a_list_of_positions_beyond_the_end_raises(pool, positions):
 
 @pytest.mark.parametrize("coordinate", ["depth", "nav_lon"])
 @pytest.mark.parametrize("how", ["append", "add a variable"])
-@pytest.mark.open_bug("DS14")
 def test_a_write_with_other_coordinates_does_not_relabel_what_is_stored(pool, how, coordinate):
     """Only a dimension's own coordinate is compared. A scalar or a curvilinear one is replaced."""
 
@@ -588,7 +585,6 @@ def test_a_write_with_other_coordinates_does_not_relabel_what_is_stored(pool, ho
 
 
 @pytest.mark.parametrize("row", [2, 1], ids=["control", "equator"])
-@pytest.mark.open_bug("DS14")
 def test_a_region_at_the_label_zero_has_its_coordinate_checked(pool, tmp_path, row):
     """A stored label of 0 is taken for an unwritten one, and is replaced with the wrong one."""
     stored = xr.Dataset({"v": ("lat", [1.0, 2.0, 3.0])}, {"lat": [-10.0, 0.0, 10.0]})
@@ -598,7 +594,6 @@ def test_a_region_at_the_label_zero_has_its_coordinate_checked(pool, tmp_path, r
         write_dataset(stored.isel(lat=[0]), "d", region={"lat": slice(row, row + 1)}, pool=pool)
 
 
-@pytest.mark.open_bug("DS18")
 def test_a_resumed_import_notices_that_a_zarr_store_was_corrected(stand_ins, pool, tmp_path):
     """A store's size and date are those of its top folder, which a write to its chunks leaves."""
     paths = [tmp_path / f"{day:02}.zarr" for day in range(40)]
@@ -618,7 +613,6 @@ def test_a_resumed_import_notices_that_a_zarr_store_was_corrected(stand_ins, poo
 
 
 @pytest.mark.parametrize("lost_bytes", [2000, 400], ids=["control", "less than the padding"])
-@pytest.mark.open_bug("DS18")
 def test_a_classic_file_that_lacks_its_last_records_is_turned_down(pool, tmp_path, lost_bytes):
     """The least length leaves out the padding of records and header. The rest reads as zeros."""
     path = tmp_path / "in.nc"
@@ -631,7 +625,6 @@ def test_a_classic_file_that_lacks_its_last_records_is_turned_down(pool, tmp_pat
         import_dataset(pool, path, "d")
 
 
-@pytest.mark.open_bug("DS18")
 def test_a_variable_that_is_shorter_than_an_inner_unlimited_dimension_is_imported(pool, tmp_path):
     """The library packs its rows together if several are read at once. `ncdump` is right."""
     with netCDF4.Dataset(tmp_path / "in.nc", "w") as file:
@@ -648,7 +641,6 @@ def test_a_variable_that_is_shorter_than_an_inner_unlimited_dimension_is_importe
         assert pool.open("d/level")[:].tolist() == expected
 
 
-@pytest.mark.open_bug("DS18")
 def test_dropping_one_variable_by_its_name_drops_no_other(pool, tmp_path):
     """`drop="time_bnds"` is searched for substrings, so `time` is left out too."""
     dataset = rows(0, 2).assign_coords(time=[5, 6], time_bnds=("time", [4, 5]))
@@ -657,7 +649,6 @@ def test_dropping_one_variable_by_its_name_drops_no_other(pool, tmp_path):
         assert "d/time" in import_dataset(pool, tmp_path / "in.nc", "d", drop="time_bnds")
 
 
-@pytest.mark.open_bug("DS23")
 def test_a_part_of_a_batch_stays_one_when_it_is_joined_with_another_range(pool):
     """`pool.transaction` takes its arguments' ranges and timeouts, and forgets their batch."""
     a, b = pool.create("a", 1), pool.create("b", 1)
@@ -669,7 +660,6 @@ def test_a_part_of_a_batch_stays_one_when_it_is_joined_with_another_range(pool):
     assert a[0] == 0
 
 
-@pytest.mark.open_bug("DS14")
 def test_plain_numbers_are_not_appended_to_dates(pool):
     """The year 2021 is stored as that many days after the first date, and reads as 2025-07-14."""
     write_dataset(xr.Dataset(coords={"time": xr.date_range("2020", periods=1)}), "d", pool=pool)
@@ -678,7 +668,6 @@ def test_plain_numbers_are_not_appended_to_dates(pool):
 
 
 @pytest.mark.parametrize(("format", "file"), [(2, ".zarray"), (3, "zarr.json")])
-@pytest.mark.open_bug("DS18")
 def test_a_zarr_variable_is_never_left_out_in_silence(pool, tmp_path, format, file):
     """One without its own metadata is skipped, though the store lists it and xarray reads it."""
     dataset = xr.Dataset({"u": ("x", [1, 2]), "v": ("x", [3, 4])})
@@ -690,7 +679,6 @@ def test_a_zarr_variable_is_never_left_out_in_silence(pool, tmp_path, format, fi
 
 
 @pytest.mark.parametrize(("old", "new"), [("<f4", ">f4"), ("0.01", "0.03")], ids=["dtype", "attrs"])
-@pytest.mark.open_bug("DS21")
 def test_a_backup_with_a_flipped_bit_in_its_manifest_is_reported_damaged(pool, tmp_path, old, new):
     """The checksums cover the raw bytes, and nothing that says what they mean."""
     pool.create("d/v", 2, "f4", attrs={"scale_factor": 0.01})[:] = 2000
@@ -916,7 +904,6 @@ def test_what_a_command_has_saved_is_synced_before_it_gets_its_name(
     assert [bool(re.search(r"sync\w*\(", calls)) for calls in (before, after)] == [True, True]
 
 
-@pytest.mark.open_bug("DS17")
 def test_an_import_that_has_imported_nothing_does_not_succeed(stand_ins, pool, tmp_path):
     """Under srun, a task with files of its own waits 30 s for a leader, and then exits with 0."""
     command = [COMMAND, "import", *save_steps(tmp_path, 2), "member1", "--along=time"]

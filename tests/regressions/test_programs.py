@@ -581,7 +581,6 @@ def test_a_call_that_fails_at_exit_returns_its_status(run_c, failed_before):
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize("kind", [np.int32, int], ids=["int32", "control"])
-@pytest.mark.open_bug("CL9")
 def test_a_copy_call_writes_at_the_element_that_it_names(pool, kind):
     """`start * itemsize` is worked out in the type of `start`. With an `np.int32` it wraps at 4
     GiB, and the values are committed over other elements."""
@@ -597,7 +596,6 @@ def test_a_copy_call_writes_at_the_element_that_it_names(pool, kind):
     [np.int64(3_000_000_000), np.float64("nan"), np.float64(1e20), np.ma.masked, 3_000_000_000],
     ids=["int64", "nan", "1e20", "masked", "control"],
 )
-@pytest.mark.open_bug("CL9")
 def test_a_scalar_that_numpy_would_not_assign_is_not_committed(pool, value):
     """`counts[0] = mask.sum()` commits a wrapped number, and `counts[0] = x.mean()` commits garbage
     for a NaN, where the same line on an ndarray raises."""
@@ -609,7 +607,6 @@ def test_a_scalar_that_numpy_would_not_assign_is_not_committed(pool, value):
 
 
 @pytest.mark.parametrize("interrupt", [True, False], ids=["ctrl_c", "control"])
-@pytest.mark.open_bug("CL9")
 def test_a_transaction_that_ctrl_c_met_in_its_end_call_says_if_it_committed(start_pool, interrupt):
     """The interruption is raised as the end call returns, before its result is recorded. The commit
     has happened, but `committed_version` is None, and `repr` says "not committed"."""

@@ -310,7 +310,6 @@ def write_source(path: Path, format: str, value: float, steps: int = 400) -> Non
         *itertools.product(["zarr"], ["moved away", "control"]),
     ],
 )
-@pytest.mark.open_bug("REC3")
 def test_a_file_that_changes_during_its_import_is_imported_right_or_not_at_all(
     stand_ins, pool, public_dir, format, change
 ):

@@ -799,7 +799,6 @@ def test_every_lock_is_listed_once_however_many_pages_they_take(stand_ins, pool)
 
 
 @pytest.mark.parametrize("link", ["founding", "conf/node-0.new", "log/node-0.log"])
-@pytest.mark.open_bug("SEC9")
 def test_up_does_not_write_through_links_in_another_users_directory(public_dir, second_user, link):
     """The README's pool is /var/tmp/$USER-pool, which anyone can make first. `up` takes it as it
     is, and truncates or appends to whatever file its links name."""
@@ -823,7 +822,6 @@ def test_up_does_not_write_through_links_in_another_users_directory(public_dir, 
     assert (precious.read_text()[:40], stat.S_IMODE(precious.stat().st_mode)) == ("thesis", 0o600)
 
 
-@pytest.mark.open_bug("SEC9")
 def test_an_export_does_not_take_its_mode_from_another_users_file(
     stand_ins, pool, public_dir, second_user
 ):

@@ -37,12 +37,11 @@ def import_dataset(
     """
     name = name.rstrip("/")
     _staging.check_free(pool, name)
-    with (
-        _formats.Reader(drop, attrs or {}).open(_existing(path)) as dataset,
-        _staging.stage(pool, name) as stage,
-    ):
-        arrays = stage.create(dataset)
-        copy_variables(pool, dataset.variables, arrays, jobs, progress, is_to_pool=True)
+    reader, path = _formats.Reader(_names(drop), attrs or {}), _existing(path)
+    with _staging.stage(pool, name) as stage:
+        with reader.open(path) as dataset:
+            arrays = stage.create(dataset)
+            copy_variables(pool, dataset.variables, arrays, jobs, progress, is_to_pool=True)
         stage.publish_new(arrays)
     return [f"{name}/{variable.path}" for variable in dataset.variables]
 
@@ -91,7 +90,8 @@ def import_files(
         The names of the arrays that were made or lengthened; none for a helper.
     """
     files = [_existing(each).absolute() for each in paths]
-    reader, name = _formats.Reader(drop, attrs or {}), name.rstrip("/")
+    reader, name = _formats.Reader(_names(drop), attrs or {}), name.rstrip("/")
+    recode, lossy = _names(recode), _names(lossy)
     join = Join(pool, files, name, along, reader, append, recode, lossy, allow_repeats, jobs)
     if not join.paths:
         raise ValueError("name at least one file to import")
@@ -136,6 +136,11 @@ def export_dataset(
                 if split:
                     _splitting.mark_as_part(built)
     return [array.name for array in arrays if array.owner in owners]
+
+
+def _names(given: Collection[str]) -> tuple[str, ...]:
+    """A string is one name. With `in`, it would also hold every name that is a part of it."""
+    return (given,) if isinstance(given, str) else tuple(given)
 
 
 def _existing(path: str | os.PathLike[str]) -> Path:

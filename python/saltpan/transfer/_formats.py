@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 
 from saltpan._dataset import Dataset
+from saltpan._encoding import missing_element
 from saltpan.transfer._coding import RAW_ATTRS
 
 ZARR_METADATA = ("zarr.json", ".zgroup", ".zarray", ".zattrs", ".zmetadata")
@@ -30,7 +31,12 @@ class Reader:
 
     @contextlib.contextmanager
     def open(self, path: Path) -> Iterator[Dataset]:
-        """The dataset in a netCDF file, or in a Zarr store's directory."""
+        """The dataset in a netCDF file, or in a Zarr store's directory.
+
+        Leaving the block raises if that has changed, so nothing that was read may be published
+        in it. The libraries read what was cut off or moved away as zeros.
+        """
+        before = fingerprint(path)
         with _library(is_zarr=path.is_dir()).reading(path, self.drop) as dataset:
             variables = {each.path: each for each in dataset.variables}
             for name, changes in self.attrs.items():
@@ -42,7 +48,16 @@ class Reader:
                         dtype = variables[name].dtype
                         is_raw = key in (*RAW_ATTRS, "flag_values", "flag_masks")
                         variables[name].attrs[key] = np.array(value, dtype)[()] if is_raw else value
+            for each in dataset.variables:
+                each.fill_value = missing_element(each.dtype, each.attrs)
             yield dataset
+        check_unchanged(path, before)
+
+
+def check_unchanged(path: Path, before: str) -> None:
+    """Raises unless it still has the fingerprint `before`."""
+    if fingerprint(path) != before:
+        raise OSError(f"{str(path)!r} changed while it was read; import it again once it is whole")
 
 
 def fingerprint(path: Path) -> str:
@@ -59,6 +74,7 @@ def fingerprint(path: Path) -> str:
 def _files_under(path: Path) -> Iterator[Path]:
     for folder, folders, names in os.walk(path, followlinks=True):
         folders.sort()
+        yield Path(folder)  # Its ctime tells if it was away for a while.
         yield from (Path(folder, name) for name in sorted(names))
 
 

@@ -38,8 +38,10 @@ from saltpan.transfer._copying import (
     Tile,
     copy_variables,
     read_tile,
+    tile_shape,
+    tiles,
 )
-from saltpan.transfer._formats import Reader, fingerprint
+from saltpan.transfer._formats import Reader, check_unchanged, fingerprint
 from saltpan.transfer._planning import Summary
 
 _TASK_BYTES = (16 << 20, 128 << 20)
@@ -92,6 +94,8 @@ class Join:
                 for timeout in (0, None):  # What no helper has taken, then what they have left.
                     for _ in self._work(stage, timeout, mapper):
                         bar.update(int(done[:].sum()) - bar.n)
+            for path, file in zip(self.paths, files, strict=True):
+                check_unchanged(path, file.fingerprint)
             if not self.append:
                 stage.publish_new(arrays)
             elif start is None:
@@ -103,12 +107,18 @@ class Join:
     def help(self, executor: Executor | None) -> None:
         """Copy files for the leader, until none is left or it has ended."""
         find = partial(_staging.resumable_lockfile, self.pool, self._key())
-        deadline = time.monotonic() + _LEADER_WAIT_S
-        while f"{(lockfile := find())}/done" not in self.pool:
+        deadline, has_met = time.monotonic() + _LEADER_WAIT_S, False
+        while f"{(lockfile := find())}/done" not in self.pool or not has_met:
             if lockfile in self.pool and _staging.is_held(self.pool, lockfile):
-                deadline = time.monotonic() + 1
+                deadline, has_met = time.monotonic() + 1, True
             elif time.monotonic() > deadline:
-                return
+                if has_met or self._is_imported():
+                    return
+                raise RuntimeError(
+                    "nothing was imported: this task only helps, and no other task has run the "
+                    f"same command within {_LEADER_WAIT_S} s; with files of its own, pass "
+                    "`--no-helper`"
+                )
             time.sleep(0.2)
         try:
             mapper: MapFunction = map if executor is None else executor.map
@@ -117,6 +127,40 @@ class Join:
         except Error:
             if f"{lockfile}/done" in self.pool and self.pool.list(f"{lockfile}/new"):
                 raise  # Otherwise the leader has ended, and reports how.
+
+    def _is_imported(self) -> bool:
+        """Whether the dataset ends with the last file's values: the leader may have been quick."""
+        with contextlib.suppress(NotFound, SourceError), self.pool.snapshot(self.name) as snapshot:
+            stored = _dataset.from_arrays(self.name, snapshot.values())
+            for path in reversed(self.paths):
+                with self.reader.open(path) as file:
+                    joined = [
+                        v for v in file.variables if v.axis(self.dim) is not None and v.nbytes
+                    ]
+                    if joined:
+                        last = replace(self, paths=[path])
+                        return all(last._ends(stored, file, each) for each in joined)
+            return True
+        return False
+
+    def _ends(self, stored: Dataset, file: Dataset, given: _dataset.Variable) -> bool:
+        """Whether a file's variable is the end of the stored one."""
+        axis = given.axis(self.dim) or 0
+        kept = next((each for each in stored.variables if each.path == given.path), None)
+        if kept is None or kept.dims != given.dims:
+            return False
+        start = kept.shape[axis] - given.shape[axis]
+        if start < 0 or kept.with_length(axis, given.shape[axis]).shape != given.shape:
+            return False
+        values = _Concatenation(self, [file], given.path, axis, Coding.of(kept, stored))
+        shape = tile_shape(given.shape, given.dtype.itemsize, None, _TASK_BYTES[0] // 4)
+        for tile in tiles(given.shape, shape):
+            span = slice(tile[axis].start + start, tile[axis].stop + start)
+            found = kept.read((*tile[:axis], span, *tile[axis + 1 :]))
+            expected = np.asarray(values[tile], kept.dtype)
+            if not np.array_equal(found, expected, equal_nan=kept.dtype.kind in "fcmM"):
+                return False
+        return True
 
     def _key(self) -> str:
         """Equal for the same command. Every helper works it out, so it looks into no store."""

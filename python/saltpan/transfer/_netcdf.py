@@ -15,10 +15,10 @@ import netCDF4
 import numpy as np
 
 from saltpan._dataset import Dataset, Group, Variable
-from saltpan.transfer import _libnetcdf
+from saltpan.transfer import _classic, _libnetcdf
 from saltpan.transfer._copying import fixed_width
 
-_LIBRARY = threading.Lock()
+_LIBRARY = threading.RLock()
 """libnetcdf is not thread-safe. The pool's side of a copy still runs in parallel."""
 
 _MOST_MAPPED_BYTES = 32 << 20
@@ -91,36 +91,47 @@ class _Raw:
 def reading(path: Path, drop: Collection[str]) -> Iterator[Dataset]:
     """The dataset in a file."""
     with contextlib.ExitStack() as stack:
-        with warnings.catch_warnings(record=True, action="always") as skipped:
-            file = _open(path, stack)
-        if file.data_model.startswith("NETCDF3") and path.stat().st_size < _least_bytes(file):
-            raise OSError(f"{str(path)!r} is truncated: its header describes more; copy it again")
-        groups = {group.path.strip("/"): group for group in _walk(file)}
-        found = {
-            f"{at}/{name}".lstrip("/"): variable
-            for at, group in groups.items()
-            for name, variable in group.variables.items()
-        }
-        # netCDF4 leaves out a variable whose type it cannot read, and only warns of that.
-        unreadable = re.findall(r"variable '(.*)' has unsupported", "\n".join(map(str, skipped)))
-        problems = dict.fromkeys(unreadable, "has a type that netCDF4 cannot read")
-        problems |= {name: why for name, each in found.items() if (why := _problem(each))}
-        for name in problems.keys() - set(drop):
-            raise ValueError(f"{name!r} of {path} {problems[name]}; pass `--drop {name}`")
-        yield Dataset(
-            [_variable(name, each) for name, each in found.items() if name not in drop],
-            {at: _group(group) for at, group in groups.items()},
-        )
+        with _LIBRARY:
+            dataset = _describe(path, drop, stack)
+        yield dataset
 
 
-def _open(path: Path, stack: contextlib.ExitStack) -> Any:
+def _close(file: Any) -> None:
+    with _LIBRARY:
+        file.close()
+
+
+def _describe(path: Path, drop: Collection[str], stack: contextlib.ExitStack) -> Dataset:
+    with warnings.catch_warnings(record=True, action="always") as skipped:
+        stack.callback(_close, file := _open(path))
+    if file.data_model.startswith("NETCDF3") and _classic.is_truncated(path):
+        raise OSError(f"{str(path)!r} is truncated: its header describes more; copy it again")
+    groups = {group.path.strip("/"): group for group in _walk(file)}
+    found = {
+        f"{at}/{name}".lstrip("/"): variable
+        for at, group in groups.items()
+        for name, variable in group.variables.items()
+    }
+    # netCDF4 leaves out a variable whose type it cannot read, and only warns of that.
+    unreadable = re.findall(r"variable '(.*)' has unsupported", "\n".join(map(str, skipped)))
+    problems = dict.fromkeys(unreadable, "has a type that netCDF4 cannot read")
+    problems |= {name: why for name, each in found.items() if (why := _problem(each))}
+    for name in problems.keys() - set(drop):
+        raise ValueError(f"{name!r} of {path} {problems[name]}; pass `--drop {name}`")
+    return Dataset(
+        [_variable(name, each) for name, each in found.items() if name not in drop],
+        {at: _group(group) for at, group in groups.items()},
+    )
+
+
+def _open(path: Path) -> Any:
     """The library reads 4 MiB of a path to learn its format: most of a small file's cost."""
     try:
         with contextlib.suppress(OSError, ValueError), open(path, "rb") as raw:
             if raw.read(4) == b"\x89HDF" and path.stat().st_size <= _MOST_MAPPED_BYTES:
                 mapped = mmap.mmap(raw.fileno(), 0, prot=mmap.PROT_READ)
-                return stack.enter_context(netCDF4.Dataset(path.name, memory=mapped))
-        return stack.enter_context(netCDF4.Dataset(path))
+                return netCDF4.Dataset(path.name, memory=mapped)
+        return netCDF4.Dataset(path)
     except OSError as error:
         raise OSError(
             f"cannot open {str(path)!r} as netCDF ({error.strerror}); check that it is a whole "
@@ -181,36 +192,18 @@ def _variable(path: str, variable: Any) -> Variable:
     return Variable(path, variable.dimensions, variable.shape, dtype, attrs, data, storage)
 
 
-def _least_bytes(file: Any) -> int:
-    """How long a classic file must be. The library would read zeros past the end of a short one."""
-    word = 8 if file.data_model == "NETCDF3_64BIT_DATA" else 4
-    offset = 4 if file.data_model == "NETCDF3_CLASSIC" else 8
-    list_head = 4 + word
-
-    def counted(value: Any) -> int:
-        size = len(value) if isinstance(value, str | bytes) else int(np.asarray(value).nbytes)
-        return word + (size + 3) // 4 * 4
-
-    def attrs(owner: Any) -> int:
-        return list_head + sum(counted(key) + 4 + counted(v) for key, v in _attrs(owner).items())
-
-    total = 4 + word + 2 * list_head + attrs(file)
-    total += sum(counted(name) + word for name in file.dimensions)
-    for name, variable in file.variables.items():
-        total += counted(name) + word * (variable.ndim + 2) + attrs(variable) + 4 + offset
-        total += int(variable.size) * variable.dtype.itemsize
-    return total
-
-
 @contextlib.contextmanager
 def writing(path: Path, dataset: Dataset) -> Iterator[list[_Raw]]:
     """A new file laid out for a dataset, and where each variable's values go."""
-    with netCDF4.Dataset(path, "w", auto_complex=True) as file:
-        for at, group in dataset.groups.items():
-            _set_attrs(_group_at(file, at), group.attrs, group.storage)
-        dims = dataset.named_dims()
-        _create_dimensions(file, dataset, dims)
-        yield [_create(file, variable, dims[variable.path]) for variable in dataset.variables]
+    with contextlib.ExitStack() as stack:
+        with _LIBRARY:
+            stack.callback(_close, file := netCDF4.Dataset(path, "w", auto_complex=True))
+            for at, group in dataset.groups.items():
+                _set_attrs(_group_at(file, at), group.attrs, group.storage)
+            dims = dataset.named_dims()
+            _create_dimensions(file, dataset, dims)
+            targets = [_create(file, each, dims[each.path]) for each in dataset.variables]
+        yield targets
 
 
 def _group_at(file: Any, path: str) -> Any:

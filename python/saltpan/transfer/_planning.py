@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from saltpan._dataset import Dataset, Variable
+from saltpan._encoding import missing_element
 from saltpan._indexing import slabs
 from saltpan.transfer._coding import ATTRS, Coding, common_coding, common_time_units, same
 
@@ -187,7 +188,8 @@ def _recoded(
         key: value for key, value in variable.storage.items() if key not in ("fill_value", "enum")
     }
     attrs |= common.attrs
-    return replace(variable, dtype=common.dtype, attrs=attrs, storage=storage, fill_value=None)
+    fill = missing_element(common.dtype, attrs)
+    return replace(variable, dtype=common.dtype, attrs=attrs, storage=storage, fill_value=fill)
 
 
 def _checksum(variable: Variable) -> bytes:

@@ -2,6 +2,8 @@
 
 import base64
 import contextlib
+import json
+import os
 import struct
 import threading
 import warnings
@@ -17,6 +19,7 @@ from saltpan._dataset import Dataset, Group, Variable
 from saltpan.array import DIMENSIONS_KEY
 from saltpan.transfer._coding import same
 from saltpan.transfer._copying import fixed_width, tile_shape
+from saltpan.transfer._formats import ZARR_CHUNK, ZARR_METADATA
 
 _CHUNK_BYTES = 2 << 20
 _TYPES_KEY = "_nc_attribute_types"
@@ -38,6 +41,8 @@ def reading(path: Path, drop: Collection[str]) -> Iterator[Dataset]:
             members = sorted(root.members(max_depth=None)) if is_group else []
     except Exception as error:  # Broken metadata raises all sorts.
         raise OSError(f"cannot open {str(path)!r} as a Zarr store: {error}") from None
+    if is_group:
+        _check_whole(path, dict(members) | {"": root}, drop)
     members.append(("" if is_group else path.stem, root))
     members = [(at, node) for at, node in members if at not in drop]
     types = root.attrs.get(_TYPES_KEY, {})
@@ -47,6 +52,36 @@ def reading(path: Path, drop: Collection[str]) -> Iterator[Dataset]:
             [_variable(at, it, attrs[at]) for at, it in members if isinstance(it, zarr.Array)],
             {at: Group(attrs[at]) for at, it in members if isinstance(it, zarr.Group)},
         )
+
+
+def _check_whole(path: Path, members: dict[str, Any], drop: Collection[str]) -> None:
+    """Zarr passes over a variable that has lost its metadata, as if it were a stray folder."""
+    lost = [file.rpartition("/")[0] for file in _listed_files(path) if not (path / file).exists()]
+    for at in (at for at, node in members.items() if isinstance(node, zarr.Group)):
+        for folder in filter(Path.is_dir, (path / at).iterdir()):
+            name = folder.relative_to(path).as_posix()
+            if name not in members and _has_zarr_files(folder):
+                lost.append(name)
+    for name in lost:
+        if not any(f"{name}/".startswith(f"{each}/") for each in drop):
+            remedy = f", or pass `--drop {name}`" * bool(name)
+            raise OSError(f"{str(path / name)!r} has lost its metadata; copy it again{remedy}")
+
+
+def _listed_files(path: Path) -> list[str]:
+    """The metadata files that a store's consolidated metadata stands for."""
+    with contextlib.suppress(FileNotFoundError, KeyError, TypeError, ValueError):
+        if (path / "zarr.json").exists():
+            listed = json.loads((path / "zarr.json").read_bytes())["consolidated_metadata"]
+            return [f"{name}/zarr.json" for name in listed["metadata"]]
+        listed = json.loads((path / ".zmetadata").read_bytes())["metadata"]
+        return [name for name in listed if listed[name]]
+    return []
+
+
+def _has_zarr_files(folder: Path) -> bool:
+    names = (name for _, _, names in os.walk(folder) for name in names)
+    return any(name in ZARR_METADATA or ZARR_CHUNK.fullmatch(name) for name in names)
 
 
 def _typed(attrs: dict[str, Any], types: dict[str, str]) -> dict[str, Any]:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import os
 import sys
 from collections.abc import Collection, Iterable, Mapping
@@ -17,7 +18,7 @@ from saltpan import _dataset, _indexing, _owners
 from saltpan.errors import NotFound
 from saltpan.pool import Pool, connect
 from saltpan.snapshot import Snapshot
-from saltpan.xarray._lazy import LazyArray
+from saltpan.xarray._lazy import Bounded, LazyArray
 
 CHUNK_BYTES = 8 << 20
 """For `chunks={}`. Any chunks are right, because the pool has none of its own."""
@@ -46,6 +47,20 @@ class _Group(AbstractDataStore):
 
     def get_encoding(self) -> dict[str, Any]:
         return {"unlimited_dims": set(self._group.unlimited)}
+
+
+class _Token:
+    """Stands for a version in the names of Dask's tasks.
+
+    `open_groups` asks for it once for each group, in order, and adds nothing that tells them apart.
+    So it counts, or Dask would take their variables of one name for one.
+    """
+
+    def __init__(self, snapshot: Snapshot) -> None:
+        self._version, self._groups = (snapshot.pool.id, snapshot.version), itertools.count()
+
+    def __dask_tokenize__(self) -> tuple[object, ...]:
+        return *self._version, next(self._groups)
 
 
 class SaltpanBackendEntrypoint(BackendEntrypoint):
@@ -177,7 +192,10 @@ def _open(
 def _decode(
     variables: Mapping[str, xr.Variable], group: _dataset.Group, **options: Any
 ) -> xr.Dataset:
-    return StoreBackendEntrypoint().open_dataset(_Group(variables, group), **options)
+    decoded = StoreBackendEntrypoint().open_dataset(_Group(variables, group), **options)
+    for variable in (each for each in decoded.variables.values() if not each._in_memory):
+        variable._data = Bounded(variable._data)  # type: ignore[assignment]
+    return decoded
 
 
 def _adapt_to_dask(variables: Iterable[xr.Variable], snapshot: Snapshot) -> None:
@@ -189,7 +207,7 @@ def _adapt_to_dask(variables: Iterable[xr.Variable], snapshot: Snapshot) -> None
         return
     # Tasks are named after the arguments of `open_dataset` and a file's modification time. Without
     # the version among those, Dask takes two versions for one, and `new - old` is silently zero.
-    caller.f_locals["kwargs"]["saltpan_version"] = snapshot.pool.id, snapshot.version
+    caller.f_locals["kwargs"]["saltpan_version"] = _Token(snapshot)
     # It warns of chunks that cut across the preferred ones, which does no harm here.
     asked = caller.f_locals.get("chunks")
     for variable in variables:

@@ -7,7 +7,6 @@ they give is decoded again, as a reader would, and must equal what was given.
 
 from __future__ import annotations
 
-from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -197,16 +196,6 @@ class Codec:
 def is_time(variable: xr.Variable) -> bool:
     """Whether it holds dates or durations, and not numbers that stand for them."""
     return variable.dtype.kind in "mM" or contains_cftime_datetimes(variable)
-
-
-def fill_value(dtype: np.dtype[Any], attrs: Mapping[Any, Any]) -> Any:
-    """A raw value that xarray reads as missing, where the attribute `_FillValue` gives none."""
-    if "_FillValue" in attrs or dtype.kind not in "iuf":
-        return None
-    if "missing_value" in attrs:
-        return np.ravel(attrs["missing_value"])[0]
-    has_nat = " since " in str(attrs.get("units")) or "timedelta" in str(attrs.get("dtype"))
-    return np.iinfo(np.int64).min if has_nat and dtype == np.int64 else None
 
 
 def fixed_width(variable: xr.Variable, path: str) -> xr.Variable:

@@ -21,6 +21,24 @@ Positions = range | NDArray[np.integer[Any]]
 """Ascending, along one axis."""
 
 
+class Bounded(indexing.LazilyIndexedArray):
+    """xarray's lazy layers check no bounds, and each adds the length to a negative position."""
+
+    __slots__ = ()
+
+    def _updated_key(self, new_key: indexing.ExplicitIndexer) -> Any:
+        _check_bounds(new_key, self.shape)
+        return super()._updated_key(new_key)
+
+
+def _check_bounds(key: indexing.ExplicitIndexer, shape: Sequence[int]) -> None:
+    for part, length in zip(key.tuple, shape, strict=False):
+        if isinstance(part, int | np.ndarray) and np.size(part):
+            for end in (int(np.min(part)), int(np.max(part))):
+                if not -length <= end < length:
+                    raise IndexError(f"index {end} is out of bounds for a length of {length}")
+
+
 class LazyArray(BackendArray):
     """An array of a snapshot, which xarray indexes when it needs values."""
 
@@ -29,6 +47,7 @@ class LazyArray(BackendArray):
         self._array = array
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
+        _check_bounds(key, self.shape)
         support = indexing.IndexingSupport.OUTER
         return indexing.explicit_indexing_adapter(key, self.shape, support, self._read)
 

@@ -16,6 +16,7 @@ from xarray.backends.common import NONE_VAR_NAME, WritableCFDataStore
 from xarray.coding import strings
 
 from saltpan import _dataset, _owners
+from saltpan._encoding import missing_element
 from saltpan.errors import NotFound
 from saltpan.pool import Pool
 from saltpan.xarray import _coding
@@ -108,6 +109,7 @@ class SaltpanStore(WritableCFDataStore):
                 "write them whole with mode='a' first"
             )
         self._check_sizes(new, variables)
+        self._check_times(variables)
         self._create(new, check_encoding_set, plan)
         for name in variables.keys() - new.keys():
             self._change(name, variables[name], plan)
@@ -202,7 +204,7 @@ class SaltpanStore(WritableCFDataStore):
         """Whether changing a coordinate would put old or new values in the wrong places."""
         is_index, dims = name in dataset.indexes, set(dataset[name].dims)
         if self._region:
-            return is_index and not self._is_unwritten(name)
+            return is_index and not self._is_unwritten(name, dataset[name].variable)
         if self._append_dim is not None:
             return self._append_dim not in dims and (is_index or self.mode != "a-")
         given = {key for key, each in dataset.variables.items() if dims <= set(each.dims)}
@@ -210,13 +212,36 @@ class SaltpanStore(WritableCFDataStore):
         is_alone = given == {name} if is_index else dataset.data_vars.keys() <= {name}
         return not is_alone and not stored <= given
 
-    def _is_unwritten(self, dim: Hashable) -> bool:
+    def _is_unwritten(self, dim: Hashable, given: xr.Variable) -> bool:
         """Whether the region's writers are to fill in this coordinate too."""
         labels, fill = self._stored[dim].values, self.pool.open(f"{self.name}/{dim}").fill_value
         is_fill = (labels == fill) | (labels != labels)
-        # A lone zero at the start of rising labels is one of them.
-        is_label = labels.size > 1 and labels[0] == 0 and (labels[1:] > labels[:-1]).all()
-        return dim in self._region and bool(is_fill[self._region[dim]].all()) and not is_label
+        if dim not in self._region or not is_fill[self._region[dim]].all():
+            return False
+        if is_fill.sum() > 1 or labels.dtype.kind not in "iuf" or fill != 0:
+            return True
+        # A lone zero is a label, unless it is out of order and the given one is not.
+        source, index = self._fit(str(dim), given)
+        filled = labels.copy()
+        filled[index] = source.codec.encode(source.variable.values)
+        return _is_monotonic(filled) and not _is_monotonic(labels)
+
+    def _check_times(self, given: Mapping[str, xr.Variable]) -> None:
+        """Numbers without units would be taken for counts of the stored ones."""
+        for stored in (each for each in self._layout.variables if each.path in given):
+            # Bounds have the units of their coordinate.
+            parent = given.get((self._layout.bounded_by(stored) or stored).path)
+            variable, attrs = given[stored.path], self._stored[stored.path].attrs
+            has_units = any(it is not None and "units" in it.attrs for it in (variable, parent))
+            holds_times = " since " in str(attrs.get("units")) or "timedelta" in str(
+                attrs.get("dtype")
+            )
+            is_kept = self.mode == "a-" and self._append_dim not in (None, *variable.dims)
+            if holds_times and variable.dtype.kind in "iuf" and not (has_units or is_kept):
+                raise ValueError(
+                    f"{stored.path!r} holds times, in {attrs.get('units')!r}; "
+                    "give times, or numbers that have those `units`"
+                )
 
     def _holds(self, name: Any, variable: xr.Variable) -> bool:
         source, index = self._fit(name, variable)
@@ -291,7 +316,7 @@ class SaltpanStore(WritableCFDataStore):
             codec = Codec.between(variable, bounded[name], name, may_round=True)
             dims = tuple(map(str, variable.dims))
             fill = raw.encoding.get("fill_value") if name in asked else None
-            fill = _coding.fill_value(raw.dtype, bounded[name].attrs) if fill is None else fill
+            fill = missing_element(raw.dtype, bounded[name].attrs) if fill is None else fill
             described = _dataset.Variable(
                 name, dims, variable.shape, raw.dtype, raw.attrs, Source(variable, codec), {}, fill
             )
@@ -319,6 +344,10 @@ class SaltpanStore(WritableCFDataStore):
             if self.mode != "r+" and self._append_dim is None and not self._region:
                 _owners.check_recipient(self.pool, stored.data._describe())
             plan.overwrite(stored, source, index)
+
+
+def _is_monotonic(labels: Any) -> bool:
+    return bool((labels[1:] > labels[:-1]).all() or (labels[1:] < labels[:-1]).all())
 
 
 def _check_units(name: str, given: xr.Variable, stored: xr.Variable) -> None:

@@ -9,9 +9,9 @@
 //! founding           there only while the pool is being made, before any node has run
 //! ```
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,7 +19,11 @@ use saltpan_net::PoolKey;
 use saltpan_node::{Config, presence};
 use saltpan_proto::NodeId;
 
+use super::ownership;
+
 const FOUNDING: &str = "founding";
+/// Anyone may have a file of that name. Only one with this text lets `up` delete what is beside it.
+const FOUNDING_TEXT: &[u8] = b"saltpan is making a pool here, which has no data yet\n";
 const KEY: &str = "key";
 /// With their modes: every user may find the sockets, and nothing more.
 const SUBDIRECTORIES: [(&str, u32); 3] = [("conf", 0o755), ("run", 0o755), ("log", 0o700)];
@@ -32,7 +36,7 @@ pub struct StandIns {
 
 impl StandIns {
     pub fn exists(dir: &Path) -> bool {
-        config_path(dir, NodeId(0)).exists() && !dir.join(FOUNDING).exists()
+        config_path(dir, NodeId(0)).exists() && !is_unfinished(dir)
     }
 
     pub fn open(dir: &Path) -> Result<Self> {
@@ -59,17 +63,21 @@ impl StandIns {
     /// that is here is ever replaced, unless it is marked as an attempt that did not finish.
     pub fn found(dir: &Path, nodes: Vec<Config>, locks: &mut Vec<File>) -> Result<Self> {
         let marker = dir.join(FOUNDING);
-        for path in
-            [KEY, "conf", "node-0"].map(|name| dir.join(name)).iter().filter(|path| path.exists())
-        {
-            ensure!(
-                marker.exists(),
-                "{} is in the way; choose an empty directory for a new pool",
-                path.display()
-            );
-            if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+        let is_unfinished = is_unfinished(dir);
+        for path in [KEY, "conf", "node-0"].map(|name| dir.join(name)) {
+            let Ok(found) = path.symlink_metadata() else { continue };
+            ensure!(is_unfinished, in_the_way(&path));
+            if found.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
         }
-        File::create(&marker)?;
+        if !is_unfinished {
+            // An attempt that was killed just here has left an empty marker.
+            let is_blank = |found: fs::Metadata| found.is_file() && found.len() == 0;
+            ensure!(marker.symlink_metadata().ok().is_none_or(is_blank), in_the_way(&marker));
+            let mut file = File::create(&marker)?;
+            file.write_all(FOUNDING_TEXT)?;
+            file.sync_all()?;
+            File::open(dir)?.sync_all()?;
+        }
         let pool = Self { dir: dir.to_owned(), nodes };
         pool.make_subdirectories()?;
         PoolKey::generate().save(&dir.join(KEY))?;
@@ -160,19 +168,54 @@ pub fn node_config(dir: &Path, id: NodeId, like: &Config) -> Config {
 /// Makes the pool's directory if need be, so that other users can reach the sockets in it.
 pub fn make_dir(dir: &Path) -> Result<PathBuf> {
     let make = || {
-        if !dir.is_dir() {
-            fs::create_dir_all(dir)?;
-            fs::set_permissions(dir, Permissions::from_mode(0o755))?;
+        ownership::check_way_to(dir)?;
+        let (mut builder, dir) = (DirBuilder::new(), std::path::absolute(dir)?);
+        dir.parent().map_or(Ok(()), fs::create_dir_all)?;
+        match builder.mode(0o755).create(&dir) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            made => made.and_then(|()| fs::set_permissions(&dir, Permissions::from_mode(0o755)))?,
         }
-        // Its owner could read all that is put into the pool.
-        let (dir, caller) = (dir.canonicalize()?, rustix::process::geteuid().as_raw());
-        let owner = dir.metadata()?.uid();
-        ensure!(owner == caller || owner == 0, "it belongs to user {owner}");
-        Ok(dir)
+        anyhow::Ok(())
     };
-    make().with_context(|| {
-        format!("cannot keep a pool in {} (choose a directory of your own)", dir.display())
-    })
+    make().with_context(|| cannot_keep(dir))?;
+    own_dir(dir)
+}
+
+/// The pool's directory, if no other user can have put anything into it.
+///
+/// Whoever can may choose the key, and have the caller write through their links.
+pub fn own_dir(dir: &Path) -> Result<PathBuf> {
+    let check = || {
+        ownership::check_way_to(dir)?;
+        let dir = dir.canonicalize()?;
+        ownership::check_way_to(&dir)?;
+        ownership::check_closed(&dir)?;
+        for entry in fs::read_dir(&dir)? {
+            let name = entry?.file_name();
+            let is_subdirectory = SUBDIRECTORIES.iter().any(|(each, _)| name == *each);
+            let is_flash = name.as_encoded_bytes().starts_with(b"node-");
+            if is_subdirectory || is_flash || name == KEY || name == FOUNDING {
+                ownership::check_owner(&dir.join(name))?;
+            }
+        }
+        anyhow::Ok(dir)
+    };
+    check().with_context(|| cannot_keep(dir))
+}
+
+fn cannot_keep(dir: &Path) -> String {
+    format!("cannot keep a pool in {} (choose a directory of your own)", dir.display())
+}
+
+fn in_the_way(path: &Path) -> String {
+    format!("{} is in the way; choose an empty directory for a new pool", path.display())
+}
+
+fn is_unfinished(dir: &Path) -> bool {
+    let marker = dir.join(FOUNDING);
+    let may_be = |found: fs::Metadata| found.is_file() && found.len() == FOUNDING_TEXT.len() as u64;
+    marker.symlink_metadata().is_ok_and(may_be)
+        && fs::read(marker).is_ok_and(|text| text == FOUNDING_TEXT)
 }
 
 /// Commands lock the key, since any user could hold a lock on the directory. That is

@@ -4,6 +4,7 @@ mod cgroup;
 mod copies;
 mod launch;
 mod layout;
+mod ownership;
 mod ports;
 mod process;
 mod ready;

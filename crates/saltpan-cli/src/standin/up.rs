@@ -49,7 +49,7 @@ pub fn up(dir: &Path, args: &UpArgs) -> Result<()> {
     let template = args.applied_to(&Config::parse(DEFAULTS)?)?;
     let dir = match args.nodes {
         Some(_) => layout::make_dir(dir)?,
-        None => StandIns::open(dir)?.dir,
+        None => StandIns::open(dir).and_then(|_| layout::own_dir(dir))?,
     };
     let mut locks = layout::lock(&dir)?;
     let mut pool = match args.nodes {

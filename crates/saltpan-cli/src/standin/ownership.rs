@@ -1,0 +1,40 @@
+//! Whether another user can have prepared a directory, as anyone can in `/var/tmp`.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use rustix::process::geteuid;
+
+/// Refuses a link or a directory on the way to `path` that another user has put where anyone can.
+/// What has been set up elsewhere, such as a project's directory, is trusted.
+pub fn check_way_to(path: &Path) -> Result<()> {
+    for step in std::path::absolute(path)?.ancestors() {
+        let parent = step.parent().and_then(|parent| parent.metadata().ok());
+        if parent.is_some_and(|it| it.mode() & 0o002 != 0) && step.symlink_metadata().is_ok() {
+            check_owner(step)?;
+        }
+    }
+    Ok(())
+}
+
+/// Refuses a directory that another user can write.
+pub fn check_closed(dir: &Path) -> Result<()> {
+    check_owner(dir)?;
+    let found = dir.metadata()?;
+    // Where each user has a group of their own, the usual umask lets that group write.
+    let others = if found.gid() == found.uid() { 0o002 } else { 0o022 };
+    ensure!(found.mode() & others == 0, "other users can write in it; see `chmod go-w`");
+    Ok(())
+}
+
+/// Refuses what belongs neither to the caller nor to root. A link is not followed.
+pub fn check_owner(path: &Path) -> Result<()> {
+    let owner = path.symlink_metadata()?.uid();
+    ensure!(
+        owner == geteuid().as_raw() || owner == 0,
+        "{} belongs to user {owner}",
+        path.display()
+    );
+    Ok(())
+}
