@@ -331,7 +331,8 @@ def test_of_copies_of_a_pool_that_start_at_one_instant_one_runs(start_pool):
         copy.command("down")
 
 
-def test_files_that_root_left_behind_are_not_called_lost(second_user, public_dir):
+def test_files_that_root_left_behind_are_not_called_lost(second_user, public_dir, monkeypatch):
+    monkeypatch.setenv("SUDO_UID", str(second_user))  # Root touches no stranger's pool.
     home = Path(public_dir, "home")
     home.mkdir()
     os.chown(home, second_user, second_user)

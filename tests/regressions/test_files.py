@@ -3,6 +3,7 @@
 import errno
 import json
 import os
+import shutil
 import stat
 import subprocess
 import time
@@ -232,6 +233,17 @@ def test_up_refuses_a_folder_that_another_user_can_have_prepared(public_dir, sec
         os.lchown(link, second_user, -1)
         dir = link if how == "link" else dir
     assert "choose a directory of your own" in up(dir, *flags).stderr
+
+
+def test_down_stops_nothing_that_another_users_folder_leads_to(start_pool, public_dir, second_user):
+    ours, dir = start_pool(1), public_dir / "theirs"
+    shutil.copytree(ours.dir / "conf", dir / "conf")
+    (dir / "key").touch()
+    (dir / "run").symlink_to(ours.dir / "run")
+    os.chown(dir, second_user, -1)
+    down = subprocess.run([COMMAND, "--pool", dir, "down"], capture_output=True, text=True)
+    assert "belongs to user" in down.stderr
+    assert ours.connect(0).list() == []
 
 
 # Imports.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use saltpan_net::PoolKey;
 use saltpan_node::{Config, FlashDir, Inspection};
 
-use crate::standin::StandIns;
+use crate::standin::{StandIns, own_dir};
 use crate::table;
 use crate::target::Target;
 
@@ -47,6 +47,7 @@ pub fn rebuild(target: &Target, args: &RebuildArgs) -> Result<()> {
         Some(path) => vec![Config::load(path)?],
         None => {
             let pool = StandIns::open(target.dir()?)?;
+            own_dir(&pool.dir)?;
             ensure!(
                 pool.running().next().is_none(),
                 "nodes are running; stop them with `saltpan down` first"

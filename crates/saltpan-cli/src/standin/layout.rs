@@ -103,7 +103,7 @@ impl StandIns {
 
     /// Waits until no other command is changing the pool, and reads it again.
     pub fn lock(&mut self) -> Result<Vec<File>> {
-        let lock = lock(&self.dir)?;
+        let lock = lock(&own_dir(&self.dir)?)?;
         *self = Self::open(&self.dir)?;
         Ok(lock)
     }

@@ -18,7 +18,7 @@ use saltpan_node::presence;
 use saltpan_proto::NodeId;
 
 pub use self::cgroup::oom_kills;
-pub use self::layout::StandIns;
+pub use self::layout::{StandIns, own_dir};
 pub use self::up::{UpArgs, up};
 use crate::words::count;
 

@@ -31,10 +31,12 @@ pub fn check_closed(dir: &Path) -> Result<()> {
 /// Refuses what belongs neither to the caller nor to root. A link is not followed.
 pub fn check_owner(path: &Path) -> Result<()> {
     let owner = path.symlink_metadata()?.uid();
-    ensure!(
-        owner == geteuid().as_raw() || owner == 0,
-        "{} belongs to user {owner}",
-        path.display()
-    );
+    let is_trusted = owner == geteuid().as_raw() || owner == 0 || Some(owner) == sudo_user();
+    ensure!(is_trusted, "{} belongs to user {owner}", path.display());
     Ok(())
+}
+
+/// The user who has become root to run this command.
+fn sudo_user() -> Option<u32> {
+    std::env::var("SUDO_UID").ok().filter(|_| geteuid().is_root())?.parse().ok()
 }

@@ -1,0 +1,11 @@
+# CL13: Records with their fields out of order were refused
+
+**Seen.** `pool.create` raised for `records[["y", "x"]].dtype`.
+
+**Cause.** The description of a `.npy` file cannot express them.
+
+**Fix.** Such a dtype is written as a dict with offsets. A backup's file has it as raw bytes, and the manifest has the dtype.
+
+**Tests.** `test_files.py`: `records_may_have_their_fields_in_any_order`.
+
+**Cost.** Older clients show such an array as raw bytes.

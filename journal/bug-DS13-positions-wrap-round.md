@@ -1,0 +1,13 @@
+# DS13: Positions beyond the end wrapped round
+
+**Seen.** `v.isel(x=[4])` on a length of 4 read column 0, and `x=[-5]` read column 3.
+
+**Cause.** The backend took positions modulo the length. xarray's lazy layers check nothing, and each adds the length to a
+negative position.
+
+**Fix.** `Bounded`, the outermost lazy layer, checks each selection against the shape that it is applied to. The backend checks
+too.
+
+**Tests.** `test_datasets.py`: `a_list_of_positions_*`. `test_files.py`: `positions_outside_either_end_raise`.
+
+**Cost.** A minimum and a maximum of each list. It overrides a private method of xarray.

@@ -1,0 +1,15 @@
+# DS14: A write with other coordinates relabelled stored data
+
+**Seen.** Another scalar or curvilinear coordinate replaced the stored one. A region replaced a label of 0. The number 2021,
+appended to dates, read back as a day in 2025.
+
+**Cause.** Only indexes were compared; a 0 was taken for an unwritten label; numbers without units were stored as they were.
+
+**Fix.** Every coordinate that the write would leave in place is compared. A lone 0 is a label, unless it is out of order and the
+new label puts the whole coordinate in order. Numbers go into times only with their units.
+
+**Tests.** `test_datasets.py`: `a_write_with_other_coordinates_*`, `a_region_at_the_label_zero_*`, `plain_numbers_*`.
+`test_files.py`: `a_lone_zero_*`, `regions_fill_in_*`, `undecoded_times_*`.
+
+**Cost.** Regions cannot fill in the last of a coordinate's integer zeros if that 0 is in order, or the labels have no order.
+Write such a coordinate whole.

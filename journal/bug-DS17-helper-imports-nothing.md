@@ -1,0 +1,12 @@
+# DS17: A task with files of its own imported nothing, and succeeded
+
+**Seen.** Under `srun`, with one ensemble member for each task, all but the first waited 30 s and reported "helped".
+
+**Cause.** A helper took the lack of a leader for a leader that had finished.
+
+**Fix.** A helper that never saw the leader's lock compares its last file with the end of the dataset, value by value. Unless they
+are equal it fails, and names `--no-helper`.
+
+**Tests.** `test_datasets.py`: `an_import_that_has_imported_nothing_*`. `test_files.py`: `a_helper_that_met_no_leader_*`.
+
+**Cost.** A helper fails if its leader starts over 30 s later, though that import goes on. A late one reads one file.
