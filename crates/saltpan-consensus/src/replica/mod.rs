@@ -84,7 +84,7 @@ pub(crate) async fn run(
         election: Election::default(),
         hand_over: HandOver::default(),
         queries: Queries::default(),
-        snapshots: Snapshots::default(),
+        snapshots: Snapshots::new(hard_state.commit),
         status: StatusPublisher::new(&cx),
         leadership: None,
         cx,

@@ -36,6 +36,8 @@ const KEPT_LOG_BYTES_IN_TRANSFER: usize = 32 << 20;
 
 #[derive(Default)]
 pub(super) struct Snapshots {
+    /// The commit that the log had at the start. A snapshot from before it would not shorten the log.
+    replays_to: u64,
     /// The index of the one that is being encoded. The entries after it must stay in memory.
     making: Option<u64>,
     sending: usize,
@@ -55,6 +57,10 @@ fn position_of(snapshot: &Snapshot) -> Position {
 }
 
 impl Snapshots {
+    pub fn new(replays_to: u64) -> Self {
+        Self { replays_to, ..Self::default() }
+    }
+
     /// Starts on a snapshot if the store or another replica needs one, and frees the log's old entries.
     pub fn poll(
         &mut self,
@@ -63,7 +69,8 @@ impl Snapshots {
         state: &StateMachine,
         writer: &Writer,
     ) {
-        if self.making.is_none() && (writer.wants_snapshot() || self.needs_offer(raft)) {
+        let is_due = writer.wants_snapshot() && state.applied.index >= self.replays_to;
+        if self.making.is_none() && (is_due || self.needs_offer(raft)) {
             self.making = Some(state.applied.index);
             let (position, voter_set) = (state.applied, state.voter_set.clone());
             let directory = state.directory.freeze();

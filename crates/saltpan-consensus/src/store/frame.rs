@@ -1,5 +1,8 @@
 //! The unit in which this crate writes to flash: whole pages, checksummed, and bound to their pool,
 //! their generation and their place in the file.
+//!
+//! Anyone can compute a checksum. So a frame that lies where a user's bytes may once have lain has
+//! a MAC in place of each, under the replica's [`Secret`].
 
 use bytes::{Buf, BufMut, Bytes};
 use saltpan_proto::PoolId;
@@ -7,11 +10,17 @@ use saltpan_runtime::Buffer;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::StoreError;
+use super::secret::Secret;
 
 pub(crate) const PAGE_BYTES: usize = saltpan_proto::PAGE_BYTES as usize;
 pub(crate) const HEADER_BYTES: usize = 56;
 const MAGIC: u32 = u32::from_le_bytes(*b"SPDR");
-const FORMAT: u16 = 3;
+/// That of the log. A release that knows no MAC refuses the frames that hold its secret.
+const FORMAT: u16 = 4;
+/// That of watermarks, and of a log from before frames had a MAC.
+const PLAIN_FORMAT: u16 = 3;
+const HEADER_LABEL: &[u8] = b"header";
+const PAYLOAD_LABEL: &[u8] = b"payload";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -19,6 +28,7 @@ pub(crate) enum Kind {
     SnapshotPart = 2,
     Batch = 3,
     Watermark = 4,
+    Secret = 5,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,38 +45,57 @@ impl LogRecord {
         (HEADER_BYTES + self.payload.len()).next_multiple_of(PAGE_BYTES)
     }
 
+    /// With checksums alone.
     pub fn encode(&self, offset: u64, pool: PoolId) -> Bytes {
+        self.encode_with(offset, pool, None)
+    }
+
+    pub fn encode_with(&self, offset: u64, pool: PoolId, secret: Option<&Secret>) -> Bytes {
+        let is_plain = secret.is_none() && self.kind != Kind::Secret;
         let mut buffer = Buffer::new(self.size_bytes());
         let (header, rest) = buffer.split_at_mut(HEADER_BYTES);
         let (fields, checksum) = header.split_at_mut(HEADER_BYTES - 8);
         let mut cursor = &mut *fields;
         cursor.put_u32_le(MAGIC);
-        cursor.put_u16_le(FORMAT);
+        cursor.put_u16_le(if is_plain { PLAIN_FORMAT } else { FORMAT });
         cursor.put_u16_le(self.kind as u16);
         let length = self.payload.len() as u64;
-        for field in [pool.0, self.generation, offset, length, xxh3_64(&self.payload)] {
+        let payload_tag = tag(secret, PAYLOAD_LABEL, &self.payload);
+        for field in [pool.0, self.generation, offset, length, payload_tag] {
             cursor.put_u64_le(field);
         }
-        checksum.copy_from_slice(&xxh3_64(fields).to_le_bytes());
+        checksum.copy_from_slice(&tag(secret, HEADER_LABEL, fields).to_le_bytes());
         let (payload, padding) = rest.split_at_mut(self.payload.len());
         payload.copy_from_slice(&self.payload);
         padding.fill(0);
         buffer.freeze()
     }
 
-    /// The frame at `offset`, if one is there and intact.
+    /// The frame with checksums alone at `offset`, if one is there and intact.
     pub fn parse(file: &Bytes, offset: usize, pool: PoolId) -> Result<Option<Self>, StoreError> {
+        Self::parse_with(file, offset, pool, None)
+    }
+
+    /// The frame at `offset`, if one is there, intact, and was encoded with this `secret`.
+    pub fn parse_with(
+        file: &Bytes,
+        offset: usize,
+        pool: PoolId,
+        secret: Option<&Secret>,
+    ) -> Result<Option<Self>, StoreError> {
         let Some(header) = file.get(offset..offset + HEADER_BYTES) else { return Ok(None) };
         let (fields, mut checksum) = header.split_at(HEADER_BYTES - 8);
         let mut cursor = fields;
-        if cursor.get_u32_le() != MAGIC || checksum.get_u64_le() != xxh3_64(fields) {
+        if cursor.get_u32_le() != MAGIC
+            || checksum.get_u64_le() != tag(secret, HEADER_LABEL, fields)
+        {
             return Ok(None);
         }
         let (format, kind) = (cursor.get_u16_le(), cursor.get_u16_le());
-        let [owner, generation, place, length, payload_checksum] =
+        let [owner, generation, place, length, payload_tag] =
             std::array::from_fn(|_| cursor.get_u64_le());
         // Only a file's first frame speaks for the file: anything further in may be a user's bytes.
-        match (offset, format == FORMAT, owner == pool.0) {
+        match (offset, [PLAIN_FORMAT, FORMAT].contains(&format), owner == pool.0) {
             (_, true, true) => {}
             (0, false, _) => return Err(StoreError::Format(format)),
             (0, true, false) => return Err(StoreError::OtherPool(PoolId(owner))),
@@ -77,9 +106,14 @@ impl LogRecord {
             return Ok(None);
         }
         let payload = file.slice(start..start + length as usize);
-        let kinds = [Kind::SnapshotHead, Kind::SnapshotPart, Kind::Batch, Kind::Watermark];
+        let kinds =
+            [Kind::SnapshotHead, Kind::SnapshotPart, Kind::Batch, Kind::Watermark, Kind::Secret];
         let kind = kinds.into_iter().find(|&known| known as u16 == kind);
-        let kind = kind.filter(|_| xxh3_64(&payload) == payload_checksum);
+        let kind = kind.filter(|_| tag(secret, PAYLOAD_LABEL, &payload) == payload_tag);
         Ok(kind.map(|kind| Self { kind, generation, payload }))
     }
+}
+
+fn tag(secret: Option<&Secret>, label: &[u8], bytes: &[u8]) -> u64 {
+    secret.map_or_else(|| xxh3_64(bytes), |secret| secret.tag(label, bytes))
 }

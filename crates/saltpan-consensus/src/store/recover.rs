@@ -9,7 +9,8 @@ use saltpan_proto::{PoolId, codec};
 use saltpan_runtime::Disk;
 
 use super::frame::{Kind, LogRecord, PAGE_BYTES};
-use super::{Contents, FILES, RaftSnapshot, SnapshotHead, StoreError, read_if_present};
+use super::secret::{FRAMES_START, Secret, first_frames};
+use super::{Contents, FILES, RaftSnapshot, SnapshotHead, StoreError, read_if_present, read_start};
 
 /// What the files hold.
 #[derive(Debug, Default)]
@@ -18,29 +19,54 @@ pub(crate) struct Recovered {
     pub contents: Option<Contents>,
     /// Which file it is in.
     pub(super) file: usize,
-    /// No frame has a higher one.
+    /// No frame with a MAC has a higher one.
     pub(super) last_generation: u64,
+    pub(super) secret: Option<Secret>,
+    /// A file is in the format that had no MAC.
+    pub(super) has_plain_file: bool,
 }
 
-/// How far one file could be read, and how far it was once written: each a generation and an offset.
+/// Where a batch is, in the order of writing.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    /// Generations are counted anew from the first that has a MAC.
+    has_mac: bool,
+    generation: u64,
+    offset: usize,
+}
+
+/// How far one file could be read, and how far it was once written.
 #[derive(Default)]
 struct Scan {
     contents: Option<Contents>,
-    read_to: (u64, usize),
-    last_batch: (u64, usize),
-    last_generation: u64,
+    read_to: Place,
+    last_batch: Place,
 }
+
+/// Frames, each with its offset.
+type Frames = Vec<(usize, LogRecord)>;
 
 /// Changes nothing on the disk.
 pub(crate) async fn recover(disk: &dyn Disk, pool: PoolId) -> Result<Recovered, StoreError> {
-    let mut recovered = Recovered::default();
-    let (mut read_to, mut last_batch) = ((0, 0), (0, 0));
+    let secrets = read_secrets(disk, pool).await?;
+    let mut recovered = Recovered { secret: secrets.first().cloned(), ..Recovered::default() };
+    let (mut read_to, mut last_batch) = (Place::default(), Place::default());
     for (file, name) in FILES.into_iter().enumerate() {
-        let scan = scan(&read_if_present(disk, name).await?, pool)?;
-        recovered.last_generation = recovered.last_generation.max(scan.last_generation);
-        last_batch = last_batch.max(scan.last_batch);
-        if scan.contents.is_some() && scan.read_to > read_to {
-            (recovered.contents, recovered.file, read_to) = (scan.contents, file, scan.read_to);
+        let bytes = read_if_present(disk, name).await?;
+        let plain = plain_frames(&bytes, pool)?;
+        recovered.has_plain_file |= !plain.is_empty();
+        let mut scans = vec![scan(plain, false)];
+        for secret in &secrets {
+            let frames = find_frames(&bytes, pool, Some(secret))?;
+            let generations = frames.iter().map(|(_, frame)| frame.generation);
+            recovered.last_generation = generations.fold(recovered.last_generation, u64::max);
+            scans.push(scan(frames, true));
+        }
+        for scan in scans {
+            last_batch = last_batch.max(scan.last_batch);
+            if scan.contents.is_some() && scan.read_to > read_to {
+                (recovered.contents, recovered.file, read_to) = (scan.contents, file, scan.read_to);
+            }
         }
     }
     if last_batch > read_to {
@@ -52,40 +78,68 @@ pub(crate) async fn recover(disk: &dyn Disk, pool: PoolId) -> Result<Recovered, 
     Ok(recovered)
 }
 
-fn scan(file: &Bytes, pool: PoolId) -> Result<Scan, StoreError> {
+/// There is more than one only if a file was put back from an earlier log.
+async fn read_secrets(disk: &dyn Disk, pool: PoolId) -> Result<Vec<Secret>, StoreError> {
+    let mut secrets = Vec::new();
+    for name in FILES {
+        for secret in Secret::parse(&read_start(disk, name, FRAMES_START).await?, pool)? {
+            if !secrets.contains(&secret) {
+                secrets.push(secret);
+            }
+        }
+    }
+    Ok(secrets)
+}
+
+/// The frames of a file from before there was a MAC. Only its first pages can say that it is one,
+/// and of which generation.
+fn plain_frames(file: &Bytes, pool: PoolId) -> Result<Frames, StoreError> {
+    let first = first_frames(file, pool)?.filter(|frame| frame.kind != Kind::Secret);
+    let generations: Vec<u64> = first.map(|frame| frame.generation).collect();
+    if generations.is_empty() {
+        return Ok(Frames::new());
+    }
+    let mut frames = find_frames(file, pool, None)?;
+    frames.retain(|(_, frame)| generations.contains(&frame.generation));
+    Ok(frames)
+}
+
+fn find_frames(file: &Bytes, pool: PoolId, secret: Option<&Secret>) -> Result<Frames, StoreError> {
     let mut frames = Vec::new();
     let mut offset = 0;
     while offset < file.len() {
-        let frame = LogRecord::parse(file, offset, pool)?;
+        let frame = LogRecord::parse_with(file, offset, pool, secret)?;
         let size_bytes = frame.as_ref().map_or(PAGE_BYTES, LogRecord::size_bytes);
         frames.extend(frame.map(|frame| (offset, frame)));
         offset += size_bytes;
     }
+    Ok(frames)
+}
+
+fn scan(frames: Frames, has_mac: bool) -> Scan {
+    let place = |offset, frame: &LogRecord| Place { has_mac, generation: frame.generation, offset };
     let batches = frames.iter().filter(|(_, frame)| frame.kind == Kind::Batch);
-    let mut scan = Scan {
-        last_batch: batches.map(|(at, frame)| (frame.generation, *at)).max().unwrap_or_default(),
-        last_generation: frames.iter().map(|(_, frame)| frame.generation).max().unwrap_or_default(),
-        ..Scan::default()
-    };
+    let last_batch = batches.map(|(offset, frame)| place(*offset, frame)).max().unwrap_or_default();
+    let mut scan = Scan { last_batch, ..Scan::default() };
     let generation = frames.first().map_or(0, |(_, frame)| frame.generation);
-    let mut next_offset = 0;
+    let mut next_offset = if has_mac { FRAMES_START } else { 0 };
     let mut unbroken = frames.into_iter().take_while(|(offset, frame)| {
         let follows = *offset == next_offset && frame.generation == generation;
         next_offset = offset + frame.size_bytes();
         follows
     });
-    let Some(snapshot) = read_snapshot(&mut unbroken) else { return Ok(scan) };
+    let Some(snapshot) = read_snapshot(&mut unbroken) else { return scan };
     let mut contents = Contents::starting_at(snapshot);
     for (offset, frame) in unbroken {
         let batch = codec::decode(&frame.payload).ok().filter(|_| frame.kind == Kind::Batch);
         if !batch.is_some_and(|batch| contents.replay(batch)) {
             break;
         }
-        scan.read_to = (generation, offset);
+        scan.read_to = place(offset, &frame);
     }
     // A generation counts from its first batch, which holds the entries that followed its snapshot.
-    scan.contents = (scan.read_to.1 > 0).then_some(contents);
-    Ok(scan)
+    scan.contents = (scan.read_to.offset > 0).then_some(contents);
+    scan
 }
 
 fn read_snapshot(frames: &mut impl Iterator<Item = (usize, LogRecord)>) -> Option<RaftSnapshot> {
