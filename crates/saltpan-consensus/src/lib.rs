@@ -20,6 +20,7 @@ mod match_indexes;
 mod operator;
 mod pool_view;
 mod position;
+mod promise;
 mod reconfiguration;
 mod recovery_poll;
 mod replica;

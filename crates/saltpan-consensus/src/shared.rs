@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use crate::identity::{Claim, Sender, Sightings};
 use crate::inbox::Inbox;
 use crate::pool_view::PoolView;
+use crate::store::HUNG_AFTER;
 use crate::voter_set::VoterSet;
 use crate::wire::{Activity, Call, Leader, LogState, Reply, Report, Request, Response};
 use crate::{Config, Position};
@@ -64,6 +65,8 @@ pub(crate) struct Shared {
     pub leader_changed: Notify,
     pub relay_route: Mutex<Option<RelayRoute>>,
     pub replica: Mutex<ReplicaStatus>,
+    /// The highest term [promised](crate::promise) while no replica ran. Locked after `replica`.
+    pub promised_term: Mutex<u64>,
     pub served: Shares<Caller>,
     /// Wakes the supervisor: this node may have been added to the voter set.
     pub wake_supervisor: Notify,
@@ -92,6 +95,7 @@ impl Shared {
             leader_changed: Notify::new(),
             relay_route: Mutex::default(),
             replica: Mutex::default(),
+            promised_term: Mutex::default(),
             served: Shares::new(SERVED_KIB),
             wake_supervisor: Notify::new(),
             news: Notify::new(),
@@ -246,6 +250,17 @@ impl Shared {
     pub fn all_addresses(&self) -> BTreeSet<String> {
         let view = self.view.lock();
         view.addresses.values().chain(&self.config.seeds).cloned().collect()
+    }
+
+    /// Waits for work on this node's log. If its flash hangs, the log is no longer reported, since
+    /// others would wait for it to stand for election.
+    pub async fn await_flash<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
+        if let Ok(result) = tokio::time::timeout(HUNG_AFTER, &mut work).await {
+            return result;
+        }
+        self.replica.lock().log_state = LogState::default();
+        work.await
     }
 
     /// Records why this node's replica cannot run, and logs it if it is new.

@@ -11,6 +11,7 @@ use saltpan_runtime::Disk;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::admission;
+use crate::promise::Promise;
 use crate::recovery_poll::{Conditions, RecoveryPoll, Verdict};
 use crate::replica::{self, Exit};
 use crate::shared::{ReplicaStatus, Shared};
@@ -57,7 +58,7 @@ pub(crate) async fn supervise(
         if let Err(error) = served {
             give_up(&shared, error).await;
         }
-        opened = open(&shared, &*disk).await;
+        opened = shared.await_flash(open(&shared, &*disk)).await;
     }
 }
 
@@ -132,6 +133,7 @@ async fn retire(shared: &Shared, disk: &dyn Disk, store: Option<Store>) -> Resul
 /// where its id has been heard.
 async fn hold_recovery_poll(shared: &Shared) -> (Conditions, BTreeSet<String>) {
     let mut live_quorum_since = None;
+    let mut promise = Promise::default();
     let mut silent_since: BTreeMap<NodeId, Instant> = BTreeMap::new();
     loop {
         duplicates::check_old_address(shared).await;
@@ -142,7 +144,9 @@ async fn hold_recovery_poll(shared: &Shared) -> (Conditions, BTreeSet<String>) {
             Some(Verdict::Resume { conditions, silent }) => {
                 let since = |node| (node, earlier.get(&node).copied().unwrap_or_else(Instant::now));
                 silent_since = silent.iter().copied().map(since).collect();
-                if silent_since.values().all(|since| since.elapsed() >= GRACE_PERIOD) {
+                let is_binding = promise.binds(shared, &reports, conditions).await;
+                if is_binding && silent_since.values().all(|since| since.elapsed() >= GRACE_PERIOD)
+                {
                     return (
                         conditions,
                         reports.into_values().flat_map(|it| it.sightings).collect(),

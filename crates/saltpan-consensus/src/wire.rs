@@ -85,6 +85,10 @@ pub(crate) enum Call {
     },
     /// Save now the commit that comes with this: only three voters have it. Answered once synced.
     FlushWatermark,
+    /// From a recovery poll: unless you hear a leader, take nothing more from any of an earlier term.
+    Promise {
+        term: u64,
+    },
 }
 
 /// A command, encoded by its sender so that the leader decodes it only to apply it.

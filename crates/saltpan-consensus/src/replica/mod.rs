@@ -46,7 +46,7 @@ use crate::inbox::{Inbox, Queues, Responder, decline};
 use crate::recovery_poll::Conditions;
 use crate::shared::Shared;
 use crate::store::{Contents, Store, position_of, voter_set_in};
-use crate::wire::{Activity, Call, Freshness};
+use crate::wire::{Activity, Call, Freshness, LogState, Reply};
 
 /// A long backlog is worked off over several turns, so that heartbeats get through.
 const MAX_APPLIED_BYTES_PER_TURN: usize = 256 << 10;
@@ -97,11 +97,17 @@ pub(crate) async fn run(
     {
         let mut status = shared.replica.lock();
         (status.inbox, status.problem) = (Some(inbox), None);
+        replica.raft.advance_term(*shared.promised_term.lock());
     }
     let Err(exit) = replica.serve(queues, events).await;
     replica.status.withdraw(&replica.cx);
     replica.leadership = None;
-    Ok((exit, replica.writer.close().await))
+    if let Exit::Failed(error) = &exit {
+        // At once, since the write that `close` waits for may never end.
+        tracing::warn!(node = %shared.config.node, %error, "this node's replica stops");
+        shared.replica.lock().log_state = LogState::default();
+    }
+    Ok((exit, shared.await_flash(replica.writer.close()).await))
 }
 
 impl Replica {
@@ -154,6 +160,10 @@ impl Replica {
                     self.snapshots.handle_message(cx, message, responder);
                 }
                 self.review_leadership();
+            }
+            (Call::Promise { term }, _) => {
+                raft.advance_term(term);
+                let _ = responder.send(Reply::Received);
             }
             (Call::Chunk { snapshot, offset, bytes }, _) => {
                 let _ = responder.send(self.snapshots.handle_chunk(cx, snapshot, offset, &bytes));
@@ -217,7 +227,7 @@ impl Replica {
         if self.cx.shared.is_fenced() || self.cx.shared.sender().succeeds != succeeds {
             return Err(Exit::StartOver);
         }
-        self.writer.tick();
+        self.writer.tick().map_err(Exit::Failed)?;
         self.status.tick(&self.cx, &self.raft);
         let successors = self.raft.successors(&self.state.voter_set);
         let may_stand = self.writer.is_idle() && !self.hand_over.stands_back(&self.cx);

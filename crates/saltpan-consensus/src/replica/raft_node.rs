@@ -2,13 +2,14 @@
 
 use std::io;
 
-use raft::prelude::{Entry, RaftState, RawNode};
+use raft::prelude::{Entry, Message, MessageType, RaftState, RawNode};
 use raft::{INVALID_ID, Progress, StateRole};
 use saltpan_proto::NodeId;
 
 use super::log::MemoryLog;
 use crate::match_indexes::MatchIndexes;
 use crate::position::Position;
+use crate::promise::epoch_of;
 use crate::recovery_poll::Conditions;
 use crate::store::{HardState, RaftSnapshot};
 use crate::voter_set::{VoterSet, node_of, raft_id};
@@ -153,7 +154,58 @@ impl RaftNode {
         self.raw.advance_apply_to(index.min(self.persisted()));
     }
 
+    /// Moves on to a later term of its epoch, in which it gives no vote. One that hears a leader stays.
+    pub fn advance_term(&mut self, term: u64) {
+        let is_later = term > self.term() && epoch_of(term) == self.min_last.epoch();
+        if is_later && self.activity() == Activity::Leaderless {
+            let raft = &mut self.raw.raft;
+            let election_elapsed = raft.election_elapsed;
+            raft.become_follower(term, INVALID_ID);
+            (raft.vote, raft.election_elapsed) = (raft.id, election_elapsed);
+        }
+    }
+
+    /// Takes a message that is safe.
+    pub fn step(&mut self, message: Message) {
+        // The answer waits for this term to be on flash. So nobody stands in a term until a quorum
+        // has the one before, and a recovery poll hears of that though the candidate is silent.
+        if message.msg_type == MessageType::MsgRequestPreVote {
+            self.advance_term(message.term.saturating_sub(1));
+        }
+        // The only errors are for messages from nodes outside the voter set.
+        let _ = self.raw.step(message);
+    }
+
     pub fn step_down(&mut self) {
         self.raw.raft.become_follower(self.term(), INVALID_ID);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pre_vote_is_given_only_from_the_term_before_and_once_that_is_on_flash() {
+        let position = Position { term: 1, index: 1 };
+        let voter_set = VoterSet { voters: (0..5).map(NodeId).collect(), ..VoterSet::default() };
+        let snapshot = RaftSnapshot { position, voter_set, directory: Default::default() };
+        let stored = HardState { term: 1, commit: 1, ..HardState::default() };
+        let conditions = Conditions { term: 1, min_last: position };
+        let mut raft = RaftNode::new(NodeId(0), &snapshot, Vec::new(), stored, conditions).unwrap();
+        let (msg_type, from, to) = (MessageType::MsgRequestPreVote, 2, 1);
+        raft.step(Message {
+            msg_type,
+            from,
+            to,
+            term: 100,
+            log_term: 1,
+            index: 1,
+            ..Message::default()
+        });
+        let ready = raft.raw.ready();
+        assert_eq!(ready.hs().map(|hard_state| hard_state.term), Some(99));
+        assert!(ready.must_sync() && ready.messages().is_empty());
+        assert!(matches!(ready.persisted_messages(), [answer] if !answer.reject));
     }
 }

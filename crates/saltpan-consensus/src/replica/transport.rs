@@ -92,8 +92,7 @@ impl Transport {
             if message.msg_type == MessageType::MsgSnapshot {
                 return Some(message);
             }
-            // The only errors are for messages from nodes outside the voter set.
-            let _ = raft.raw.step(message);
+            raft.step(message);
         }
         None
     }

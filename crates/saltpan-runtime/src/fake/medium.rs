@@ -13,11 +13,11 @@ use crate::Buffer;
 pub(super) type InodeId = u64;
 
 /// Everything on a disk at one moment, as copying its directory would give.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct DiskImage(pub(super) BTreeMap<String, Contents>);
 
 /// One state of one file.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub(super) struct Contents {
     pub size: u64,
     /// Whole pages by offset. Absent ones read as zeros.
