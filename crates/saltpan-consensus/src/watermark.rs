@@ -24,7 +24,7 @@ const SAVE_COMMITS_EVERY: Duration = Duration::from_millis(500);
 /// Enough for a thousand members.
 const RESERVED_BYTES: u64 = 128 << 10;
 const MIN_PAUSE: Duration = Duration::from_millis(20);
-/// How long a commit may wait for non-voters.
+/// How long the leader waits for a non-voter to save a commit, before it asks again.
 pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 /// The newest intact record and its number; nothing and 0 if there is none.

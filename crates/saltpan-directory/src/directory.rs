@@ -65,6 +65,11 @@ impl Directory {
         &self.nodes.membership
     }
 
+    /// The version of the last change to a member, such as the end of its lease.
+    pub fn member_changed(&self, node: NodeId) -> Version {
+        self.nodes.records.get(&node).map_or(Version(0), |record| record.changed)
+    }
+
     /// About the most memory that it takes on a voter, with a snapshot.
     pub fn footprint_bytes(&self) -> u64 {
         self.shares().footprint_bytes()

@@ -237,14 +237,43 @@ fn hazard_2_a_power_cut_at_the_moment_of_the_acknowledgement_hides_no_commit() {
 }
 
 #[test]
-fn a_commit_waits_only_so_long_for_witnesses_that_do_not_answer() {
+fn a_commit_is_not_confirmed_until_a_fourth_node_has_recorded_it() {
     for_seeds(0..8, async |world| {
         let pool = Pool::up(world, 8).await;
         let (leader, voters) = (pool.leader().unwrap(), pool.voters());
         let followers = voters.iter().copied().filter(|&voter| voter != leader).collect();
         let frozen = [pool.choose(2, followers), pool.all_but(&voters)].concat();
         frozen.iter().for_each(|&node| pool.nodes[node].host.pause());
+        let acknowledged = pool.ledger.lock().acknowledged.len();
+        let in_flight = pool.ledger.lock().begun();
+        // Also once the leader has found the others to be down.
+        for _ in 0..10 {
+            pool.write(leader, seconds(3) / 2).await.unwrap_err();
+        }
+        let late = pool.ledger.lock().acknowledged[acknowledged..].to_vec();
+        assert!(late.iter().all(|name| in_flight.contains(name)), "{late:?} were acknowledged");
+        // One more record is enough.
+        pool.nodes[frozen[0]].host.resume();
         pool.write(leader, seconds(3) / 2).await.unwrap();
+    });
+}
+
+#[test]
+fn with_any_two_nodes_down_the_others_commit_also_after_earlier_losses() {
+    for_seeds(0..24, async |world| {
+        let size = 5 + world.rng().index(4);
+        let pool = Pool::up(world, size).await;
+        for lost in pool.choose(pool.rng.index(size - 4), pool.all()) {
+            pool.kill(lost);
+            sleep(seconds(10)).await;
+            pool.await_health(seconds(10)).await;
+        }
+        let from = if pool.rng.percent(70) { pool.voters() } else { pool.running() };
+        pool.choose(2, from).into_iter().for_each(|node| pool.kill(node));
+        for _ in 0..30 {
+            pool.write(pool.running()[0], seconds(2)).await.unwrap();
+            sleep(seconds(1) / 2).await;
+        }
     });
 }
 

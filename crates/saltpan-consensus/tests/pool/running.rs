@@ -352,6 +352,25 @@ fn a_voter_whose_flash_hangs_holds_only_so_much_of_the_log_and_catches_up_afterw
 }
 
 #[test]
+fn a_voter_whose_flash_hangs_keeps_to_its_memory_also_before_it_stops() {
+    for_seeds(0..2, async |world| {
+        let pool = Pool::up(world, 5).await;
+        let leader = pool.leader().unwrap();
+        let stuck = &pool.nodes[pool.all_but(&[leader])[0]];
+        let log_bytes = stuck.host.host().metrics().counter("directory_log_used_bytes");
+        stuck.disk.set_hung(true);
+        let mut most_bytes = 0;
+        for _ in 0..200 {
+            let write = async |agent: Agent| agent.write(200 << 10, seconds(5)).await;
+            pool.on(leader, write).await.unwrap();
+            sleep(Duration::from_millis(25)).await;
+            most_bytes = most_bytes.max(log_bytes.get());
+        }
+        assert!((8 << 20..20 << 20).contains(&most_bytes), "it held {most_bytes} bytes");
+    });
+}
+
+#[test]
 fn hazard_10_a_leader_whose_flash_stalls_hands_over() {
     for_seeds(0..4, async |world| {
         let pool = Pool::up(world, 5).await;

@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -15,6 +16,9 @@ use tokio::sync::oneshot;
 use super::medium::{Change, Contents, Inode, InodeId, Medium, Relink};
 use super::{DiskImage, FakeHost, SeededRng, World};
 use crate::{Buffer, Disk, File, Tampering};
+
+/// How often a call that hangs looks again.
+const RECHECK_HUNG: Duration = Duration::from_millis(100);
 
 /// One node's flash, which outlives its hosts. Clones share it.
 #[derive(Clone)]
@@ -29,6 +33,7 @@ struct State {
     latency_ms: Range<u64>,
     capacity_bytes: u64,
     full: bool,
+    hung: bool,
     failing_syncs: bool,
     failing_reads_percent: u64,
     garbled_reads_percent: u64,
@@ -42,6 +47,7 @@ impl FakeDisk {
             latency_ms: 0..3,
             capacity_bytes: 1 << 40,
             full: false,
+            hung: false,
             failing_syncs: false,
             failing_reads_percent: 0,
             garbled_reads_percent: 0,
@@ -146,6 +152,11 @@ impl FakeDisk {
         self.state.lock().latency_ms = latency_ms;
     }
 
+    /// While it hangs, no call ends.
+    pub fn set_hung(&self, hung: bool) {
+        self.state.lock().hung = hung;
+    }
+
     /// Sets the size of the file system.
     pub fn set_capacity_bytes(&self, capacity_bytes: u64) {
         self.state.lock().capacity_bytes = capacity_bytes;
@@ -226,6 +237,9 @@ impl Mount {
         self.disk.world.spawn(async move {
             if !latency.is_zero() {
                 tokio::time::sleep(latency).await;
+            }
+            while disk.state.lock().hung && !host.is_dead() {
+                tokio::time::sleep(RECHECK_HUNG).await;
             }
             if !host.is_dead() {
                 let _ = done.send(call(&mut disk.state.lock()));
