@@ -48,7 +48,8 @@ node. It resumes (`census.rs`) with the highest term and the newest voter's log 
    running non-voters answer, and most of the panel; and each silent node has had 3 s. With five voters there must also be one
    *witness*: a non-voter, or a voter that has been neither stopped nor frozen since it had a leader.
 4. If a voter is silent: nobody follows a leader, which might still commit what the node acknowledged
-   and forgot. The term is also raised by 16, past any election that the silent voter may be holding.
+   and forgot. The term is also raised by 16, past any election that the silent voter may be holding
+   ([why that is enough](bug-CON10-two-leaders-in-one-term.md)). Those who answer [move to that term first](bug-CON4-polls-that-bind.md), and the floor is taken after that.
 
 *Why that is safe with any two faulty voters.* A commit is on three. One of them is neither faulty nor,
 therefore, silent, so the floor is at least its log. Every voter in the next election has either never
@@ -63,8 +64,8 @@ be read but not written would set a floor that nobody could reach.
 ## The limits
 
 - With a *third* fault (two old disks, and the only other holder silent for more than 3 s), only rule 2
-  stands guard. Rule 3 makes it hear a witness that saved each acknowledged commit, unless half the
-  panel was out of reach at the time: the leader waits only 1 s for them. A pool of five has no witness after a power cut, and waits for all five
+  stands guard. Rule 3 makes it hear a witness that saved each acknowledged commit, since
+  [none is acknowledged without them](bug-K7-commit-on-three-nodes.md). A pool of five has no witness after a power cut, and waits for all five
   ([audit.md](audit.md) says why, and lists what is left). If the holder then restarts, the leader finds that its log has diverged and
   replaces it.
 - A founder whose disk is put back to before the pool had grown, and that is started while no other

@@ -121,11 +121,9 @@ def _frame_header(pool: int, generation: int, offset: int) -> bytes:
 
 
 @pytest.mark.parametrize("fill", ["like a frame", "harmless"])
-@pytest.mark.open_bug("SEC1")
 def test_no_fill_value_of_a_users_keeps_the_pool_from_restarting(start_pool, second_user, fill):
-    """Today recovery takes a user's bytes in the stale part of a log file for a frame. The voters
-    call their logs damaged, and `rebuild-directory` on one has no effect. "harmless" is the
-    control."""
+    """If recovery took a user's bytes in the stale part of a log file for a frame, the voters
+    would call their logs damaged. "harmless" is the control."""
     stand_ins = start_pool(5)
     stand_ins.wait_for_health()
     data = noise(2, MIB)
@@ -201,11 +199,9 @@ def test_a_rebuilt_directory_that_was_never_used_does_not_replace_a_later_one(
     _assert_holds(stand_ins, second, {"since": data})
 
 
-@pytest.mark.open_bug("CON7")
 def test_the_log_of_a_pool_that_is_often_restarted_stays_bounded(start_pool):
-    """Today each start carries the whole log over and counts from zero again, so it is never
-    compacted. It grows by 3 MB a round; after 22 rounds, voters of 256 MiB are killed as they
-    start."""
+    """Each start carries the whole log over. If that did not count towards a snapshot, it would
+    grow by 3 MB a round, until voters were killed as they started."""
     stand_ins = start_pool(3)
     stand_ins.connect().create("a", 1)
     for _ in range(10):

@@ -150,11 +150,9 @@ def test_a_pool_that_loses_two_nodes_at_a_power_cut_comes_back_or_says_how(size)
 # ---- A commit that only three voters have
 
 
-@pytest.mark.open_bug("K7")
 def test_a_commit_that_no_fourth_node_has_recorded_is_kept_or_not_acknowledged():
-    """Three of six nodes are silent, and the commit returns after 1 s all the same. After a power
-    cut, two old disks and a late third voter, all six are up, and read the value from before it
-    with no error."""
+    """Three of six nodes are silent. If the commit returns all the same, it must outlast a power
+    cut, two old disks and a late third voter."""
     with machines(6) as cluster:
         cluster.start(*cluster.nodes)
         wait_until(cluster.is_protected, "the pool to start")

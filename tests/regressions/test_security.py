@@ -483,11 +483,10 @@ def log_header(magic, pool_id, offset):
 
 
 @pytest.mark.parametrize("magic", [b"spdr", b"SPDR"], ids=["control", "forged"])
-@pytest.mark.open_bug("SEC1")
 def test_fill_values_are_not_taken_for_frames_of_the_directorys_log(start_pool, as_user, magic):
-    """The log's files are reused, and a start looks for frames on every page that is left in them,
-    by checksums that anyone can compute. Fill values that look like frames make every voter think
-    its log damaged, so that the pool never starts again, not even after `rebuild-directory`."""
+    """The log's files are reused, and a start looks for frames on every page that is left in them.
+    Fill values that passed for frames would make every voter think its log damaged, so that the
+    pool never started again."""
     stand_ins = start_pool(5)
     stand_ins.connect().create("saved", 4, "u1")[:] = 7
     hostile = as_user(stand_ins)

@@ -12,6 +12,8 @@ const MOST_COMPETING: usize = 9;
 pub const FIRST_CLONE_SEED: u64 = 500_000;
 /// Likewise, seeds below this lose no files.
 pub const FIRST_FILE_FAULT_SEED: u64 = 1_000_000;
+/// Likewise, seeds below this have no flash that hangs.
+pub const FIRST_HUNG_FLASH_SEED: u64 = 19_000_000;
 /// Likewise, seeds below this keep their programs.
 pub const FIRST_BATCH_SEED: u64 = 2_000_000;
 /// Seeds below this keep their stripes, for the same reason.
@@ -39,6 +41,8 @@ pub struct Scenario {
     pub has_clones: bool,
     /// Whether its faults are mostly files lost under running nodes, and reads that fail for a while.
     pub has_file_faults: bool,
+    /// Whether many of its faults are flash that hangs, also while other voters restart.
+    pub has_hung_flash: bool,
     /// Whether some transactions are parts of batches, and all but tiny ones are staged.
     pub has_batches: bool,
     /// Whether every node also rewrites a slab of its own, all at the same moments.
@@ -69,6 +73,7 @@ impl Scenario {
             has_rarities: seed % 10 == 1,
             has_clones: seed >= FIRST_CLONE_SEED && seed.is_multiple_of(10),
             has_file_faults: seed >= FIRST_FILE_FAULT_SEED && seed.is_multiple_of(2),
+            has_hung_flash: seed >= FIRST_HUNG_FLASH_SEED && seed % 4 == 3,
             has_batches: seed >= FIRST_BATCH_SEED,
             has_sweeps: false,
             episodes: 2 + rng.index(3),

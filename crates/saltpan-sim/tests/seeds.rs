@@ -5,8 +5,8 @@ use std::sync::OnceLock;
 
 use saltpan_proto::planted::Bug;
 use saltpan_sim::{
-    FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_FILE_FAULT_SEED, FIRST_LOCAL_LAYOUT_SEED, Promise,
-    Summary, run, run_all, run_with,
+    FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_FILE_FAULT_SEED, FIRST_HUNG_FLASH_SEED,
+    FIRST_LOCAL_LAYOUT_SEED, Promise, Summary, run, run_all, run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -69,6 +69,16 @@ fn every_promise_holds_when_files_vanish_and_reads_fail() {
     assert_all_pass(&summary);
     let counts = summary.counts();
     for path in ["nodes: flash_files_lost", "nodes: flash_read_errors", "faults: SlowDisk"] {
+        assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
+    }
+}
+
+#[test]
+fn every_promise_holds_when_flash_hangs() {
+    let summary = run_all((FIRST_HUNG_FLASH_SEED + 3..).step_by(4).take(24), threads(), run);
+    assert_all_pass(&summary);
+    let counts = summary.counts();
+    for path in ["faults: HangDisk", "faults: HangAndRestart"] {
         assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
     }
 }

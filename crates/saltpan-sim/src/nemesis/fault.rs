@@ -33,6 +33,8 @@ pub enum Fault {
     FillDisk,
     FailSyncs,
     SlowDisk,
+    /// No call to its disk ends.
+    HangDisk,
     JumpClock,
     /// Some or all of its files are deleted, replaced, truncated or overwritten while it runs.
     LoseFiles,
@@ -160,6 +162,7 @@ impl Strike<'_> {
                 // Calls that are under way keep their latency.
                 sleep(Duration::from_millis(slow.end)).await;
             }
+            Fault::HangDisk => self.during(|on| disk.set_hung(on)).await,
             Fault::LoseFiles => self.lose_files().await,
             Fault::BadReads => self.corrupt_reads().await,
             Fault::JumpClock => host.jump_clock(rng.millis(0..[10_000, 3_600_000][rng.index(2)])),

@@ -65,6 +65,9 @@ impl Nemesis {
                 self.black_out_and_clone().await?;
             }
             16..=18 if scenario.has_file_faults => self.corrupt_most_reads().await?,
+            16..=19 if scenario.has_hung_flash && scenario.nodes >= 7 => {
+                self.hang_and_restart().await
+            }
             3 => self.split().await,
             4 => self.storm().await,
             _ if scenario.tolerated_losses() == 0 => self.black_out().await,
@@ -97,6 +100,9 @@ impl Nemesis {
                 self.announce("Clone", format_args!("node {node}"));
                 return clone::strike(&self.cluster, &self.rng, node).await;
             }
+            if self.cluster.scenario.has_hung_flash && self.rng.percent(50) {
+                return self.strike(node, Fault::HangDisk, 2 * length).await;
+            }
             let is_of_files = self.cluster.scenario.has_file_faults && self.rng.percent(60);
             let faults: &[_] = if is_of_files { &Fault::OF_FILES } else { &Fault::ALL };
             self.strike(node, faults[self.rng.index(faults.len())], length).await
@@ -118,6 +124,36 @@ impl Nemesis {
         try_join_all(strikes).await?;
         // Status counts no lost byte as under-protected.
         health::await_nothing_lost(&self.cluster, &self.rng).await
+    }
+
+    /// One node's flash hangs, and another is dead or hangs too. Some voters restart before those
+    /// two are replaced. The others must commit again while both faults last.
+    async fn hang_and_restart(&self) {
+        /// For a write to count as hung, a recovery poll, and a second one if the first set its floor.
+        const RECOVERS_WITHIN: Duration = Duration::from_secs(30);
+        let Self { cluster, rng, .. } = self;
+        let (hung, other) = (self.aim.choose().await, self.aim.choose().await);
+        self.announce("HangAndRestart", format_args!("node {hung} hangs, {other} hangs or dies"));
+        cluster.excuse(Excuse::Outage);
+        cluster.disks[hung].set_hung(true);
+        if rng.percent(70) {
+            cluster.kill(other)
+        } else {
+            cluster.disks[other].set_hung(true)
+        }
+        sleep(rng.millis(0..2000)).await;
+        let voters = cluster.running().into_iter().filter(|node| node.control.role().voter);
+        let mut restarted = Vec::from_iter(voters.map(|node| node.number));
+        restarted.retain(|node| ![hung, other].contains(node) && rng.percent(50));
+        for node in restarted {
+            cluster.kill(node);
+            cluster.disks[node].cut_power();
+            cluster.start(node);
+        }
+        sleep(RECOVERS_WITHIN).await;
+        cluster.withdraw(|excuse| excuse == Excuse::Outage);
+        sleep(Duration::from_secs(12)).await;
+        cluster.disks.iter().for_each(|disk| disk.set_hung(false));
     }
 
     /// The two stay dead while the pool repairs itself, and while it is struck again.

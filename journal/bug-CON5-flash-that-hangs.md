@@ -1,0 +1,13 @@
+# CON5: a voter whose flash hung could stop the pool for good
+
+**How it showed.** One voter was dead, another's flash hung, and a third restarted. Six of eight nodes were sound, and nothing committed. Simulated: 8 of 8 seeds, in each of two forms.
+
+**Cause.** The hung voter answered heartbeats, so the leader kept its quorum, but could commit no admission. Or it reported entries that it had only in memory. They became the others' floor, and it never stood.
+
+**Fix.** A write that has not ended after 10 s counts as failed (`Writer::tick`). The replica stops, and its log is withdrawn from polls before the write is waited for. The same holds if flash hangs while
+a replica stops for another reason, or while its log is opened again (`Shared::await_flash`). A large snapshot counts as getting on with each part that is written.
+
+**Cost.** In that case the pool stands still for about 15 s. A voter whose flash stalls for over 10 s must be admitted again afterwards; if most voters' flash does, they hold a recovery poll.
+
+**Tests.** `a_voter_returns_although_one_is_dead_and_anothers_flash_hangs`; `a_voter_whose_flash_hangs_sets_no_floor_that_nobody_can_reach`. From seed 19,000,000 on, one simulated pool in four has flash that hangs, also
+beside a dead node and restarts (`every_promise_holds_when_flash_hangs`).
