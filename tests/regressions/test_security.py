@@ -494,7 +494,7 @@ def test_fill_values_are_not_taken_for_frames_of_the_directorys_log(start_pool, 
     # Where each fill value will lie in a Raft snapshot follows, within a page, from what is public.
     pool_id, count = int(hostile("pool.id"), 16), 250
     for n in range(count):
-        start = 4096 + 500 + 17 * count + int(4143.5 * n) + n % 8
+        start = 3 * 4096 + 500 + 17 * count + int(4143.5 * n) + n % 8
         places = (round((start + at) / 4096) * 4096 for at in range(0, 4088, 56))
         fill = bytes(n % 8) + b"".join(log_header(magic, pool_id, place) for place in places)
         hostile(f"pool.create('f/{n:04}', 0, 'V4096', fill_value=np.void({fill.ljust(4096)!r}))")
