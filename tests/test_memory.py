@@ -70,7 +70,8 @@ def test_prefetch_does_not_collapse_over_thirty_sweeps(start_pool, times_memory)
     assert flash_bytes(sweeps[29]) <= flash_bytes(sweeps[1]) + size / 20
     assert stand_ins.total("prefetch_wasted_blocks") <= stand_ins.total("prefetched_blocks") / 100
     # Nothing can foresee the first block, which may be all that is missing of an array that fits.
-    assert (stand_ins.total("prefetched_blocks") + 1) * MIB >= 0.8 * sum(map(flash_bytes, sweeps))
+    fetched = sum(map(flash_bytes, sweeps))
+    assert fetched <= MIB or stand_ins.total("prefetched_blocks") * MIB >= 0.8 * fetched
     assert stand_ins.total("oom_kills") == 0
 
 

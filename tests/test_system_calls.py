@@ -48,6 +48,19 @@ def test_a_view_larger_than_memory_goes_to_a_file_and_back(run, pool, public_dir
     assert np.array_equal(pool.open("b")[:], data)
 
 
+def test_a_stream_knows_its_place_after_a_large_write(run, pool, public_dir):
+    data = noise(0, 40 * MIB)
+    pool.create("a", len(data), "u1")[:] = data
+    run("""
+        with pool.open("a").read() as x, open("raw", "wb") as file:
+            for _ in range(2):
+                file.write(b"head")
+                x.tofile(file)
+            assert file.tell() == 2 * (4 + len(x))
+    """)
+    assert (public_dir / "raw").read_bytes() == 2 * (b"head" + data.tobytes())
+
+
 def test_every_kind_of_read_and_write_works_on_views(run, pool):
     data = noise(0, 24 * MIB + 3)
     pool.create("a", len(data), "u1")[:] = data

@@ -48,7 +48,7 @@ _PACKED = (("dtype", "i2"), ("scale_factor", 0.01), ("add_offset", 20.0), ("_Fil
 _SMALL = (("dtype", "u1"), ("scale_factor", np.float32(0.5)))
 _UNSIGNED = (("dtype", "i1"), ("_Unsigned", "true"), ("_FillValue", -1))
 _DAYS = (("units", "days since 2000-01-01"),)
-_DATES = ("2001-01-01", "2001-03-01"), ("2001-01-01T12", "NaT", "1800-01-01")
+_DATES = ("2001-01-01", "2001-03-01"), ("2001-01-01T12", "NaT", "1700-01-01")
 KINDS = [
     Kind("f8", (1.5, -0.0, np.nan, np.inf), (1e300,)),
     Kind("f4", (1.5, np.nan), (0.1, 1e300), tolerance=1e-8),

@@ -19,7 +19,7 @@ from typing import Any
 import numpy as np
 from numpy.lib import format as npy
 
-from saltpan import _backups, _owners, _staging
+from saltpan import _backups, _owners, _relabelling, _staging
 from saltpan._encoding import has_descr
 from saltpan._indexing import slabs
 from saltpan.array import Array
@@ -205,6 +205,7 @@ def _restoring(pool: Pool, infos: Sequence[Any], names: Sequence[str]) -> Iterat
             }
             arrays.append(Array(pool, pool._connection().create(json.dumps(spec), 0o600)))
         yield arrays
+        _relabelling.check(pool, dict(zip(names, arrays, strict=True)))
         for array, name, info in zip(arrays, names, infos, strict=True):
             # Anyone can take the name of an array that was deleted.
             model = present.get(name, info)

@@ -276,6 +276,102 @@ def test_unread_welcomes_do_not_keep_others_from_connecting(public_dir, as_user,
         as_operator("down")
 
 
+KEEP_PAGES = """
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    kept, (out, into) = [], os.pipe()
+    def take(descriptor, most, offset=None):
+        "Moves bytes into a socket that nobody reads, which keeps their pages if KEEPS."
+        count = os.splice(descriptor, into, min(most, 1 << 16), offset)
+        if not KEEPS:
+            return len(os.read(out, count))
+        if not kept or kept[-1][2] > 1 << 16:
+            kept.append([*socket.socketpair(), 0])
+        kept[-1][2] += os.splice(out, kept[-1][0].fileno(), count)
+        return count
+    node = Raw()
+    node.socket.setblocking(True)
+"""
+
+
+@pytest.mark.parametrize("keeps", [False, True], ids=["control", "spliced"])
+@pytest.mark.open_bug("SEC14")
+def test_answers_that_are_spliced_and_kept_do_not_kill_the_node(start_pool, as_user, keeps):
+    """The pages of an answer are charged to the node until they are freed, but count against the
+    user only until they have left the socket."""
+    stand_ins = capped(start_pool(1))
+    stand_ins.connect().create("a", 1, attrs={"text": "x" * 900_000})
+    hostile = as_user(stand_ins)
+    hostile(f"KEEPS = {keeps}")
+    assert hostile(KEEP_PAGES) == "None"
+    hostile("""
+        for _ in range(350):
+            node.post(2, 1, ord("a"))
+            left = 0
+            while left < 900_000:
+                (left,) = struct.unpack("<I", node.socket.recv(4, socket.MSG_WAITALL))
+                if left < 900_000:
+                    node.socket.recv(left, socket.MSG_WAITALL)
+            while left and (count := take(node.socket.fileno(), left)):
+                left -= count
+        None
+    """)
+    assert stand_ins.counters("oom_kills") == [0] and is_running(stand_ins)
+
+
+@pytest.mark.parametrize("keeps", [False, True], ids=["control", "spliced"])
+@pytest.mark.open_bug("SEC15")
+def test_a_workspace_that_is_spliced_and_kept_does_not_stop_others(start_pool, as_user, keeps):
+    """The node cannot tell who keeps such pages, so it gives no user but an operator any more."""
+    stand_ins = capped(start_pool(1))
+    stand_ins.connect().create("a", 8 * MIB, "u1", mode=0o644)[:] = 1
+    hostile = as_user(stand_ins)
+    hostile(f"KEEPS = {keeps}")
+    assert hostile(KEEP_PAGES) == "None"
+    hostile("""
+        node.call(SPILL, 1, 1 << 20)
+        for _ in range(120):
+            if not node.call(LOAD, 1, 0, 0, 1 << 20, 0):
+                break
+            for at in range(0, 1 << 20, 1 << 16):
+                take(node.workspace, 1 << 16, at)
+            mmap.mmap(node.workspace, 1 << 20).madvise(mmap.MADV_REMOVE)
+        time.sleep(1)
+    """)
+    assert as_user(stand_ins, VICTIM)("pool.open('a')[:].sum()") == str(8 * MIB)
+
+
+@pytest.mark.open_bug("SEC16")
+def test_many_mappings_of_one_users_cache_do_not_stall_others(start_pool, as_user):
+    """Freeing a block visits every mapping of it, on the thread of whoever needs the room."""
+    stand_ins = start_pool(1)
+    for name in "ab":
+        stand_ins.connect().create(name, 200 * MIB, "u1", mode=0o644)[:] = noise(1, 200 * MIB)
+    hostile, victim = as_user(stand_ins), as_user(stand_ins, VICTIM)
+    sweep = """
+        started = time.monotonic()
+        with pool.open({!r}).read(sweeps=2) as x:
+            x[::4096].sum()
+        del x
+        time.monotonic() - started
+    """
+    hostile("""
+        node, (mapped, done), (lives, end) = Raw(), os.pipe(), os.pipe()
+        c_mmap = ctypes.CDLL(None).mmap
+        for child in range(4):
+            if os.fork() == 0:
+                os.close(end)
+                for nth in range(60_000):
+                    c_mmap(None, ctypes.c_size_t(256 << 20), 1, 1, node.cache, ctypes.c_long(0))
+                os.write(done, b"x")
+                os._exit(len(os.read(lives, 1)))
+        [os.read(mapped, 1) for child in range(4)]
+    """)
+    hostile(sweep.format("a"))
+    beside = float(victim(sweep.format("b")))
+    alone = max(float(victim(sweep.format(name))) for name in "ab")
+    assert beside < 3 * alone + 3, (beside, alone)
+
+
 @pytest.mark.parametrize("call", ["read", "locate"])
 @pytest.mark.parametrize("written", ["slab", "tile"])
 @pytest.mark.open_bug("SEC5")

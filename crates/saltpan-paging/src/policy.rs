@@ -117,7 +117,9 @@ impl Policy {
         let flowing = (self.views.sum(|view| view.trail_bytes) + streaming)
             .max((windows * 5 / 2).min(keep_bytes));
         let kept = self.views.share(self.budget, room.bytes);
-        Want { flowing, most: (kept + streaming).min(kept.max(keep_bytes)).max(flowing) }
+        // Windows need next to no room beside views that are kept whole, and a node grants all or nothing.
+        let beside = streaming.min(self.views.sum(View::bytes).saturating_sub(kept) + kept / 8);
+        Want { flowing, most: (kept + beside).min(kept.max(keep_bytes)).max(flowing) }
     }
 
     /// Gives the program some bytes, and guesses nothing from that.

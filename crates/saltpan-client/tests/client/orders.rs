@@ -136,6 +136,10 @@ fn hazard_1_no_store_is_lost_between_pieces_and_blocks() {
                         assert_eq!(load(view, word), original(word).wrapping_add(count));
                         count += 1;
                         store(view, word, original(word).wrapping_add(count));
+                        // With too few cores, each step of each fault would wait for a whole time slice.
+                        if count % 50_000 == 0 {
+                            std::thread::yield_now();
+                        }
                     }
                     (word, count)
                 })

@@ -36,8 +36,7 @@ fn a_sweep_fetches_each_byte_once_through_a_small_window() {
 #[test]
 fn a_view_that_fits_stays_mapped_for_later_sweeps() {
     check(|| {
-        // Without the hint it asks for room once it refaults, and on a busy machine the answer is late.
-        for (sweeps, sweeps_with_faults) in [(30, 1), (1, 4)] {
+        for (sweeps, sweeps_with_faults) in [(30, 1), (1, 2)] {
             let (_node, pool) = Node::start(100);
             let range = declare(Intent::Read, 0..60 * MIB, Hints { sweeps, random: false });
             let txn = pool.begin(&[range], BeginOptions::default()).unwrap();

@@ -518,3 +518,16 @@ fn losses_that_are_too_many_to_look_through_are_not_blamed_on_the_ranges() {
     let begun = pool.begin(array, unwritten, None);
     assert!(matches!(begun, Ok(_) | Err(Error::Unavailable(_))), "{:?}", begun.err());
 }
+
+#[test]
+#[should_panic(expected = "bug DIR11")]
+fn bytes_among_very_many_lost_tiles_stay_readable() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[3, 120_000]));
+    for column in (0..120_000).step_by(2) {
+        write_tile(&mut pool, array, &Index(vec![Axis::ALL, Axis::At(column)]), 0..3, false);
+    }
+    (0..3).for_each(|node| pool.expire(node));
+    let begun = pool.begin(array, Index(vec![Axis::ALL, Axis::At(30_001)]), None);
+    assert!(begun.is_ok(), "bug DIR11: {:?}", begun.err());
+}

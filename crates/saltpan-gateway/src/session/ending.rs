@@ -101,6 +101,22 @@ fn without_lingering(work: impl FnOnce()) {
             libc::timer_settime(timer, 0, &raw const times, std::ptr::null_mut());
             work();
             libc::timer_delete(timer);
+        } else {
+            work();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+    #[test]
+    fn the_work_is_done_although_there_is_no_timer() {
+        let (limit, mut is_done) = (getrlimit(Resource::Sigpending), false);
+        setrlimit(Resource::Sigpending, Rlimit { current: Some(0), ..limit }).unwrap();
+        super::without_lingering(|| is_done = true);
+        setrlimit(Resource::Sigpending, limit).unwrap();
+        assert!(is_done);
     }
 }

@@ -3,7 +3,7 @@
 use std::io::{IoSlice, Read, Write};
 use std::mem::MaybeUninit;
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -158,4 +158,61 @@ fn a_connection_that_holds_its_own_end_ends_when_its_program_has_gone() {
     drop((socket, sent));
     witness.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
     assert_eq!(witness.read(&mut [0]).unwrap(), 0);
+}
+
+/// These need root.
+mod users {
+    use super::*;
+
+    /// This node's socket takes descriptors, as every one does before Linux 6.16.
+    #[test]
+    #[should_panic(expected = "bug SEC17")]
+    fn a_pipe_that_never_closes_keeps_nobody_from_connecting() {
+        let pool = start();
+        let connect = || UnixStream::connect(pool.socket(0)).unwrap();
+        // Dropping the first of these lets the pipes close.
+        let (_release, silent) = UnixStream::pair().unwrap();
+        drop(Vec::from_iter((0..ATTACKS).map(|_| send_stuck_pipe(&pool, &silent))));
+        for _ in 0..20 {
+            drop(Vec::from_iter((0..700).map(|_| connect())));
+            let mut victim = None;
+            crate::users::as_second_user(2000, || victim = Some(connect()));
+            let mut victim = victim.unwrap();
+            victim.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+            victim.write_all(&hello()).unwrap();
+            assert!(is_welcome(&victim) == Some(true), "bug SEC17: another user gets no welcome");
+        }
+    }
+}
+
+/// Sends the last reader of a pipe. Closing that waits for the pipe's lock, which is held by a splice
+/// until a byte comes from `silent`.
+fn send_stuck_pipe(pool: &Pool, silent: &UnixStream) -> Program {
+    let ((reader, writer), silent) = (
+        std::io::pipe().expect("the kernel allows it"),
+        silent.try_clone().expect("the kernel allows it"),
+    );
+    // The node stops reading from a program that does not read, so its close is the last.
+    let mut program = pool.connect(0);
+    let call = frame(&ToNode::Call { id: 1, call: Call::Account });
+    program.socket.write_all(&call.repeat(12_000)).expect("the kernel allows it");
+    let (descriptors, mut space) = ([reader.as_fd()], [MaybeUninit::uninit(); 64]);
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    control.push(SendAncillaryMessage::ScmRights(&descriptors));
+    rustix::net::sendmsg(&program.socket, &[IoSlice::new(&[2])], &mut control, SendFlags::empty())
+        .expect("the kernel allows it");
+    drop(reader);
+    let (started, thread) = std::sync::mpsc::channel();
+    let splicer = std::thread::spawn(move || {
+        let (_, none) = (started.send(rustix::thread::gettid().as_raw_pid()), std::ptr::null_mut());
+        // SAFETY: both descriptors are open, and there are no offsets.
+        unsafe { libc::splice(silent.as_raw_fd(), none, writer.as_raw_fd(), none, 1, 0) }
+    });
+    let call = format!("/proc/self/task/{}/syscall", thread.recv().expect("it has started"));
+    let splice = format!("{} ", libc::SYS_splice);
+    wait_until("the splice", || {
+        splicer.is_finished()
+            || std::fs::read_to_string(&call).is_ok_and(|it| it.starts_with(&splice))
+    });
+    program
 }

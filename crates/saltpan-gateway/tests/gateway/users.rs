@@ -18,7 +18,7 @@ const NOBODY: u32 = 65_534;
 const SECRET: u64 = 0x5ec;
 
 /// Runs on a thread that belongs to another user, also in the `extra` group. Only root can.
-fn as_second_user(extra: u32, act: impl FnOnce() + Send) {
+pub fn as_second_user(extra: u32, act: impl FnOnce() + Send) {
     assert!(rustix::process::geteuid().is_root(), "run this as root, or pass `--skip users::`");
     let (uid, gid) = (Uid::from_raw(NOBODY), Gid::from_raw(NOBODY));
     // More groups than the node's first guess.

@@ -1,0 +1,52 @@
+# Tests that were loosened after they failed
+
+**Problem.** A test that is loosened after it fails may be hiding a bug. So someone who had changed none of them read each such change, ran
+the first form where there was one, and either put it back or says here why the new form is as strict. The tests behind K5, K8 and K11 are in those bugs' entries.
+
+## In the change that followed `817c83f`
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_view_that_fits_stays_mapped_for_later_sweeps` | An unhinted view might fault for four sweeps, not two | **Restored. It hid a regression**, [below](#a-view-that-fits-asked-for-too-much). |
+| `prefetch_does_not_collapse_over_thirty_sweeps` | One block was added to every count | **Replaced.** The first bound is back, except where all thirty sweeps together miss one block at most, which nothing can foresee. |
+| `the_threads_of_a_writer_on_a_large_node_do_not_fragment_the_map` | 384 entries, not 160; then 160 once each thread's first 16 rows are overwritten | Kept. It guards against an entry for each row, which would be 3,072, and the old bound still holds for 368 rows of 384. The first rows cost more than they did, and by chance: four runs had 30 to 105 in all. |
+| `a_dask_append_that_fails_leaves_nothing` | A receipt may stay | As strict: it names exactly what stays, and now also looks after the failure. |
+| Slurm's requeued job | Starts 2 s later | As strict: the job is already requeued by then, and must give the same counts. |
+| `hazard_3_a_new_leader_collects_only_once...` | A silent node's pins end after 64.5 s, not 4.5 | The behaviour changed, and both sides of the new bound are asserted. A new test has the old bound for a node that is known to be dead. |
+| The outbox's window; load control | Other numbers | They follow new constants: 0.3 s for 1 s, with every time scaled alike; and a turn for every thread. |
+| `no_nest_costs_much_more_than_under_plain_lru`; repair on nearly full flash | | Stricter: the worst nest is bounded too; 85% full, not 83%. |
+| Large files in a transaction | No longer calls `fromfile` by a second name | That name is now the same function. It also runs without the preloaded library. |
+| The simulation; the hostile user's attacks | One more seed; renamed calls | No seed, load or limit moved. |
+
+### A view that fits asked for too much
+
+The loosened test blamed a late answer from the node. But with six copies on two cores the first form failed 5 of 72 runs, and none of 48 at `817c83f`. A log of the pager showed its room
+falling from 91 MiB to 55 in the second sweep. A view of 60 MiB asked for itself and for all its read-ahead besides, which came to just over the 100 that the node had, and a node grants all or nothing.
+Read-ahead within a view that is kept whole needs no room of its own, so it now asks for an eighth more at most. The first form then passed 144 of 144.
+
+## Earlier
+
+| Test | Verdict |
+|---|---|
+| xarray's dates, 1800 for 1700 (`29e7f1a`) | **Restored.** |
+| `a_stream_knows_its_place_after_a_large_write`, deleted (`c03b289`) | **Restored.** |
+| Polls served, not sent (`7d0a520`) | Kept. The first form was never committed. The two counts differ by the polls to dead nodes, and the test is of the load on living ones. |
+| The `auto` history need not cache (`a726cf5`) | Kept. `auto` caches only where the network is the limit, which on one machine it is not. It must still have no violation, and `local` must still read from the cache under the same faults. |
+| Threads' series, twice the data under twice the bound (`0cc034c`) | As strict: the same entries for each row. See above. |
+| ThreadSanitizer's suppression (`72ae1cf`) | No test changed. It hides only reports with a frame in `libsaltpan.so`, whose atomics the sanitizer cannot see. A user's race inside a copy call is hidden too. |
+| A strip of every block (`c8beb6e`) | Stricter than its first form, which took the best of 15 tries for everything. Requests and their bytes are now bounded on all 15. Only the holders' flash counters, to which maintenance adds, take the best. |
+| A tile's halo (`8128916`, `c74430a`) | **Weaker for one field, in cost alone.** The first bound assumed a field that compresses to under a half, and holds for one. The first field does not, and is held to its own tile's bytes and a quarter more. Values are checked for both. |
+| Kinds, columns, pauses of 4 s; the simulation's three | Already restored. |
+| Probes (`a895e05`) | As strict: the arbiter no longer refuses the very commit whose delay is measured. No bound moved. |
+| Flipped bits (`be6f369`) | Fair: the next episode waits for a scrub, since damage that nobody has found would be a third loss. |
+| Large simulated pools (`34f001e`) | No seed draws over nine nodes, and up to nine every node still competes. |
+| Two views of 60 TB (`1851cf3`) | The first form needs 120 TB of addresses in two pieces, which a process does not have. The second view raises an error that says so. |
+
+## Two tests that failed by chance
+
+**`connections_that_say_nothing_are_bounded`** took a refusal for a hang-up, and the same socket for open at the next look. With six copies on two busy cores it failed 237 of 420 runs, always at that count, and
+the mended form none of 420. Every number is the same. It is a little stricter, since a refused socket now counts as closed only once the node has hung up.
+
+**`hazard_1_no_store_is_lost_between_pieces_and_blocks`** once met its alarm of 120 s. It has three threads that spin, and each fault passes through several others. With too few cores each of those steps waited for
+a spinner's whole time slice: on one core, 684 preemptions of about 3 ms were the whole run. A spinner now yields after every 50,000 stores, which changes nothing when it has a core. With 24 copies on two cores the longest
+run fell from 43 s to 13. The seed, the loads and the alarm are the same. With a planted bug, a pager that does not stop stores before it evicts, both forms failed 17 of 17 runs, on free cores and on crowded ones.

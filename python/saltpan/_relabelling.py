@@ -1,0 +1,46 @@
+"""Keeps a restore from giving other coordinates to the newer variables that it leaves."""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from saltpan import _memory, _owners
+from saltpan._indexing import slabs
+from saltpan.array import Array
+from saltpan.errors import NotFound, PermissionDenied, RangeLost
+from saltpan.pool import Pool
+
+_MEANING = ("units", "calendar", "scale_factor", "add_offset")
+
+
+def check(pool: Pool, restored: Mapping[str, Array]) -> None:
+    """Raise if an array that stays has a coordinate that one of these would change."""
+    for group in {name.rpartition("/")[0] for name in restored} - {""}:
+        for info in _owners.without_strangers(pool, pool._arrays(group)):
+            if info.name in restored or info.name.rpartition("/")[0] != group:
+                continue
+            newer = Array(pool, info)
+            labels = {*(newer.dims or ()), *str(newer.attrs.get("coordinates", "")).split()}
+            for name in sorted({f"{group}/{label}" for label in labels} & restored.keys()):
+                if _differs(pool, name, restored[name]):
+                    raise ValueError(
+                        f"{info.name!r} is newer, and restoring {name!r} would relabel it; "
+                        "move it or delete it first, or restore under a new name with `--to`"
+                    )
+
+
+def _differs(pool: Pool, name: str, restored: Array) -> bool:
+    """One of another shape relabels nothing, since the dataset cannot then be opened."""
+    try:
+        present = pool.open(name)
+        if present.shape != restored.shape:
+            return False
+        old, new = present.attrs, restored.attrs
+        parts = slabs(present.shape, present.dtype.itemsize, _memory.SLAB_BYTES)
+        return (
+            present.dtype != restored.dtype
+            or any(not np.array_equal(old.get(key, ""), new.get(key, "")) for key in _MEANING)
+            or any(present[part].tobytes() != restored[part].tobytes() for part in parts)
+        )
+    except (NotFound, PermissionDenied, RangeLost):
+        return False  # A restore is the remedy for labels that are gone.
