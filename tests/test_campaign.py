@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -209,7 +210,8 @@ def test_a_campaign_that_is_killed_leaves_nothing_behind(public_dir):
     wait_until(lambda: not os.listdir(public_dir) and not processes(), "the clean-up")
 
 
-def test_the_demo(public_dir):
+def test_the_demo(public_dir, request):
+    request.addfinalizer(partial(os.umask, os.umask(0)))  # Its pool must be closed all the same.
     done = subprocess.run([COMMAND, "demo", f"--dir={public_dir}"], capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
     assert "resuming on 12 ranks" in done.stderr
