@@ -6,8 +6,8 @@
 and `ls`, `mv` and `rm -r` acted on it. And prefixes share stamps by a public hash, so anyone could keep a snapshot trying until it raised.
 
 **Fix.** After a torn pass, the next one asks only for what has changed since its stamp. Other arrays come as ids. That fits one page, which is of one version, if there are up to
-65,536 arrays, or 1 MiB of changes. A listing that is still torn after 10 s raises `Unavailable`, and names an array that changed. A nameless snapshot whose stamp has moved eight times
-makes a named one, which is one log entry, pins its version and deletes it.
+65,536 arrays, or 1 MiB of changes. A listing that is still torn after 10 s raises `Unavailable`, and names an array that changed. A nameless snapshot whose stamp has moved eight times,
+or whose listing stays torn, makes a named one, which is one log entry, pins its version and deletes it.
 
 **Tests.** `regressions/test_listings.py`, and those under "One version" in `regressions/test_datasets.py`.
 

@@ -262,7 +262,7 @@ def reopen(array: Array, root: str) -> Array:
     if live._id != array._id:
         raise NotFound(f"array {array.name!r} was replaced by another; write again")
     if (info := array._describe()).owner != os.geteuid():
-        for each in _owners.without_strangers(array.pool, array.pool._arrays(root)):
+        for each in _owners.members(array.pool, root):
             if not _owners.lets(each, info, _owners.READ):
                 raise PermissionDenied(
                     f"{array.name!r} belongs to uid {info.owner}, who cannot read {each.name!r}; "

@@ -14,13 +14,13 @@ import contextlib
 import json
 import os
 import warnings
-from collections.abc import Collection, Container, Sequence
+from collections.abc import Container, Sequence
 from typing import Any
 
 from saltpan import _native
 from saltpan._client import Client
 from saltpan.array import LAYOUT_KEY, Array
-from saltpan.errors import PermissionDenied
+from saltpan.errors import NotFound, PermissionDenied
 
 READ, WRITE = 0o4, 0o2
 
@@ -61,14 +61,19 @@ def strangers(pool: Client, infos: Infos) -> list[_native.ArrayInfo]:
     owners = {it.owner for it in infos}
     if len(owners) == 1 or os.geteuid() not in owners:
         return []
-    trusted = _trusted_by(os.geteuid(), infos, operators(pool))
+    trusted = _trusted_by(pool, os.geteuid(), infos)
     return [it for it in infos if it.owner not in trusted]
 
 
 def without_strangers(pool: Client, infos: Infos) -> list[_native.ArrayInfo]:
-    """The others. Without their attributes, the infos do not show whom the caller has joined."""
+    """The others."""
     owners = {it.owner for it in strangers(pool, infos)}
     return [it for it in infos if it.owner not in owners]
+
+
+def members(pool: Any, name: str) -> list[_native.ArrayInfo]:
+    """The arrays under a name but for strangers', whose attributes could hold a listing up."""
+    return without_strangers(pool, pool._arrays(name, with_attrs=False))
 
 
 def only(owners: Container[int] | None, infos: Infos) -> list[_native.ArrayInfo]:
@@ -100,7 +105,7 @@ def of_dataset(arrays: Sequence[Array], whole: Infos = ()) -> set[int]:
         warn_of([it for it in infos if it.owner in left_out])
         return owners - left_out
     for owner in owners if len(owners) > 1 else ():
-        if doubted := owners - _trusted_by(owner, infos, operators(pool)):
+        if doubted := owners - _trusted_by(pool, owner, infos):
             one, other = (
                 next(it for it in infos if it.owner == uid) for uid in (owner, min(doubted))
             )
@@ -120,7 +125,7 @@ def colleagues(pool: Client, dataset: Infos) -> list[int]:
 
 def replaceable(pool: Any, name: str, root: str) -> list[str]:
     """The arrays that a new dataset or group `name` replaces. Only operators delete strangers'."""
-    whole = pool._arrays(root)
+    whole = pool._arrays(root, with_attrs=False)
     kept = whole if is_operator(pool) else without_strangers(pool, whole)
     return [it.name for it in kept if f"{it.name}/".startswith(f"{name}/")]
 
@@ -165,24 +170,28 @@ def check_heir(pool: Client, dataset: Infos) -> None:
         check_recipient(pool, dataset[0])
 
 
-def _trusted_by(owner: int, infos: Infos, operator_ids: Collection[int]) -> set[int]:
-    members: dict[int, set[int]] = {}
+def _trusted_by(pool: Client, owner: int, infos: Infos) -> set[int]:
+    in_group: dict[int, set[int]] = {}
     by_owner: dict[int, list[_native.ArrayInfo]] = {}
     for each in infos:
-        members.setdefault(each.group, set()).add(each.owner)
+        in_group.setdefault(each.group, set()).add(each.owner)
         by_owner.setdefault(each.owner, []).append(each)
-    trusted, unasked = set[int](), {owner, *operator_ids}
+    trusted, unasked = set[int](), {owner, *operators(pool)}
     while unasked:
         trusted.add(uid := unasked.pop())
         for each in by_owner.get(uid, ()):
-            unasked |= _joined(each)
-            unasked |= members[each.group] if each.mode >> 3 & WRITE else set()
+            unasked |= _joined(pool, each)
+            unasked |= in_group[each.group] if each.mode >> 3 & WRITE else set()
             unasked |= by_owner.keys() if each.mode & WRITE else set()
         unasked -= trusted
     return trusted
 
 
-def _joined(array: _native.ArrayInfo) -> set[int]:
+def _joined(pool: Client, array: _native.ArrayInfo) -> set[int]:
+    if not array.attrs:  # It was listed without them.
+        with contextlib.suppress(NotFound):
+            now = pool._connection().open(array.name)
+            array = now if now.owner == array.owner else array
     with contextlib.suppress(Exception):  # Any program can write these attributes.
         return set(map(int, json.loads(array.attrs)[LAYOUT_KEY]["joins"]))
     return set()

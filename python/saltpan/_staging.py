@@ -105,7 +105,7 @@ class Stage:
         self.pool.rename(names, replacing, self._copied_at)
 
     def _copy_access(self, names: dict[str, str], under: str) -> None:
-        whole = _owners.without_strangers(self.pool, self.pool._arrays(self._whole))
+        whole = _owners.members(self.pool, self._whole)
         owners = {os.geteuid(), *(it.owner for it in self.found)}
         whole = [it for it in whole if it.owner in owners]
         present = {it.name: it for it in whole if f"{it.name}/".startswith(f"{under}/")}
@@ -249,13 +249,13 @@ def _writers_lockfiles(pool: Pool, start: str, dataset: str) -> list[_native.Arr
     found = [it for it in listed if it.shape == [1] and it.name.count("/") == 1]
     if all(it.owner == os.geteuid() for it in found):
         return found
-    arrays = _owners.without_strangers(pool, pool._arrays(dataset))
+    arrays = _owners.members(pool, dataset)
     return [it for it in found if _owners.may_write(pool, it, arrays)]
 
 
 def _make_lockfile(pool: Pool, start: str, dataset: str) -> None:
     """Its group shows that its maker may write the dataset, and it is open to that group alone."""
-    arrays = _owners.without_strangers(pool, pool._arrays(dataset))
+    arrays = _owners.members(pool, dataset)
     groups = sorted({it.group for it in arrays if _owners.is_shared(it)})
     name = f"{start}-{secrets.token_hex(8)}" if _starting_with(pool, start) else start
     with contextlib.suppress(AlreadyExists, NotFound, PermissionDenied):

@@ -50,7 +50,7 @@ def truncate(pool: Pool, name: str, length: int, *, along: str | None = None) ->
         pool.open(name).truncate(length)
         return [name]
     with _staging.append_lock(pool, name.rstrip("/")):
-        listed = _owners.without_strangers(pool, pool._arrays(name))
+        listed = _owners.members(pool, name)
         dims = {each.name: pool.open(each.name).dims or () for each in listed}
         names = [each for each in dims if along in dims[each]]
         if not names:
@@ -213,7 +213,7 @@ def _restoring(pool: Pool, infos: Sequence[Any], names: Sequence[str]) -> Iterat
             _staging.copy_access(pool, array.name, [model if is_trusted else info])
         pool.rename({array.name: name for array, name in zip(arrays, names, strict=True)}, present)
     groups = {name.rpartition("/")[0] for name in present} - {""}
-    beside = (_owners.without_strangers(pool, pool._arrays(group)) for group in groups)
+    beside = (_owners.members(pool, group) for group in groups)
     if newer := sorted({each.name for listed in beside for each in listed} - set(names)):
         advice = "they may no longer fit the restored coordinates"
         warnings.warn(f"{', '.join(newer[:10])} stayed as they were; {advice}", stacklevel=4)

@@ -32,6 +32,8 @@ STAGING_PREFIX = ".staging"
 
 _SNAPSHOT_TIMEOUT_S = 60
 _SNAPSHOT_ATTEMPTS = 8
+_TORN = "keep changing to be listed"
+"""In the error of crates/saltpan-client/src/listing.rs."""
 _PASSING_PREFIX = ".passing"
 """Of the named snapshots that last only until their version is pinned."""
 _PASSING_S = 600
@@ -220,13 +222,13 @@ class Pool(Client):
         connection, deadline = self._connection(), time.monotonic() + _SNAPSHOT_TIMEOUT_S
         stamp = connection.stamp(prefix)
         for attempt in itertools.count(1):
-            listed, fixed = _owners.only(owners, self._arrays(prefix)), None
+            listed, fixed = self._arrays_unless_torn(prefix), None
             with contextlib.suppress(NotFound):  # One was deleted, which the stamp will show.
-                fixed = self._pin_readable(prefix, listed)
+                fixed = self._pin_readable(prefix, _owners.only(owners, listed or ()))
             before, stamp = stamp, connection.stamp(prefix)
-            if stamp == before:
+            if stamp == before and listed is not None:
                 break
-            if attempt % _SNAPSHOT_ATTEMPTS == 0:
+            if listed is None or attempt % _SNAPSHOT_ATTEMPTS == 0:
                 with contextlib.suppress(NoSpace):
                     fixed = self._snapshot_through_log(prefix, owners)
                     break
@@ -235,6 +237,14 @@ class Pool(Client):
         if fixed is None:
             raise NotFound(f"there are no arrays under {prefix!r}; see `saltpan ls`")
         return fixed
+
+    def _arrays_unless_torn(self, prefix: str) -> Sequence[_native.ArrayInfo] | None:
+        try:
+            return self._arrays(prefix)
+        except Unavailable as error:
+            if _TORN not in str(error):
+                raise
+            return None
 
     def _pin(self, listed: Sequence[_native.ArrayInfo], at: int | None = None) -> Snapshot | None:
         if not listed:

@@ -98,6 +98,23 @@ def test_a_stranger_keeps_an_owner_from_nothing(be, public_dir, mode):
         assert opened(pool, "e").temp.values.tolist() == [20, 15, 20]
 
 
+def test_a_stranger_who_keeps_renaming_large_attributes_locks_no_owner_out(stand_ins, pool, be):
+    """They are more than a page of changes, so no listing that has them is ever whole."""
+    write_dataset(OCEAN, "d", pool=pool)
+    code = """
+        import threading
+        names = [pool.create(f"d/{n}", 1, attrs={"a": "x" * 900_000}).name for n in range(6)]
+        def rotate():
+            while True:
+                pool.rename(dict(zip(names, names[1:] + names[:1])))
+        for _ in range(4):
+            threading.Thread(target=rotate, daemon=True).start()
+        print("ready"), input()
+    """
+    stand_ins.start(1, code, uid=STRANGER).hear()
+    assert opened(pool).temp.values.tolist() == [20, 15]
+
+
 def test_a_variable_is_not_added_to_a_dataset_that_its_writer_may_not_write(be):
     with be(OWNER) as pool:
         write_dataset(OCEAN, "d", pool=pool)

@@ -123,7 +123,7 @@ class SaltpanStore(WritableCFDataStore):
 
     def _read_layout(self) -> None:
         arrays = list(self.pool.snapshot(self.name).values())
-        whole = [] if self._root == self.name else self.pool._arrays(self._root)
+        whole = [] if self._root == self.name else self.pool._arrays(self._root, with_attrs=False)
         owners = _owners.of_dataset(arrays, whole)
         self._layout = _dataset.from_arrays(self.name, arrays, owners)
         self._stored = flat_variables(self._layout)
@@ -325,7 +325,7 @@ class SaltpanStore(WritableCFDataStore):
 
     def _colleagues(self, new: Iterable[str]) -> list[int]:
         """The owners whose dataset new variables join. Raises if they may not be added."""
-        whole = self.pool._arrays(self._root)
+        whole = self.pool._arrays(self._root, with_attrs=False)
         if self.mode in ("a", "a-"):
             _owners.check_free_of_strangers(self.pool, whole, {f"{self.name}/{n}" for n in new})
             _owners.check_may_add(
