@@ -179,6 +179,19 @@ def test_a_stranger_cannot_take_the_place_where_an_import_is_staged(be):
             assert second.lockfile == first.lockfile
 
 
+def test_a_stranger_cannot_take_the_name_of_a_staged_variable(stand_ins, pool, second_user):
+    code = """
+        import contextlib
+        with contextlib.suppress(saltpan.PermissionDenied):
+            pool.create(sys.argv[1] + "/a", 1)
+        with contextlib.suppress(saltpan.PermissionDenied):
+            pool.rename({pool.create("b", 1).name: sys.argv[1] + "/b"})
+    """
+    with _staging.stage(pool, "d") as stage:
+        stand_ins.run(1, code, stage.root, uid=second_user)
+        assert pool.list(stage.root) == []
+
+
 @pytest.mark.parametrize("size", [1 << 40, 1 << 60])
 def test_a_backup_says_what_it_left_out_and_restores_the_rest(pool, be, tmp_path, size):
     pool.create("ours", 4, "u1")[:] = 7

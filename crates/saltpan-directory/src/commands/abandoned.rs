@@ -5,7 +5,7 @@
 
 use std::ops::Bound;
 
-use saltpan_proto::STAGING_PREFIX;
+use saltpan_proto::{Result, STAGING_PREFIX, User};
 
 use crate::Directory;
 
@@ -48,6 +48,16 @@ impl Directory {
         let idle = arrays.take_while(|array| !array.is_being_published()).take(MAX_DELETED);
         let names: Vec<_> = idle.map(|array| array.spec.name.clone()).collect();
         names.iter().for_each(|name| self.remove(name));
+    }
+
+    /// The names under a lockfile are its owner's, or a stranger could take one that a builder needs.
+    pub(crate) fn check_may_stage(&self, user: &User, name: &str) -> Result<()> {
+        match lockfile_of(name) {
+            Some(lockfile) if lockfile != name && self.catalog.names.contains_key(lockfile) => {
+                self.names().owned(user, lockfile).map(drop)
+            }
+            _ => Ok(()),
+        }
     }
 
     fn is_abandoned(&self, lockfile: &str) -> bool {

@@ -70,6 +70,7 @@ impl Directory {
         if self.catalog.names.contains_key(&spec.name) {
             return Err(taken(&spec.name));
         }
+        self.check_may_stage(user, &spec.name)?;
         if self.arrays.get(id).is_some() {
             return Err(Error::Unavailable(format!("array id {id} is in use; try again")));
         }
@@ -130,6 +131,7 @@ impl Directory {
         let mut targets = BTreeMap::new();
         for (from, to) in &names {
             check_name(to)?;
+            self.check_may_stage(user, to)?;
             let id = self.names().owned(user, from)?.id;
             let is_vacated = sources.contains(to) || replacing.contains(to);
             let stays_taken = self.catalog.names.contains_key(to) && !is_vacated;
