@@ -141,7 +141,6 @@ class _Holder(threading.Thread):
 
 
 @pytest.mark.parametrize("stranger", [True, False], ids=["behind_a_stranger", "control"])
-@pytest.mark.open_bug("DIR7")
 def test_two_batches_that_wait_for_each_other_raise_deadlock(stand_ins, stranger):
     """A part that queues behind another waiter is not looked at again when the lock that it wants
     passes to a batch. So the cycle is never found, and both batches and the stranger wait for
@@ -177,7 +176,6 @@ def test_two_batches_that_wait_for_each_other_raise_deadlock(stand_ins, stranger
 
 
 @pytest.mark.parametrize("part_first", [False, True], ids=["part_later", "control_part_first"])
-@pytest.mark.open_bug("DIR7")
 def test_a_cycle_through_the_thread_that_has_a_batch_open_raises_deadlock(stand_ins, part_first):
     """A staged part counts as its batch's thread's newest lock, so that thread's earlier wait is
     taken to have been given up. The cycle is never found, and both threads wait for ever."""

@@ -264,11 +264,12 @@ impl Directory {
             return Ok((request, waiter.blocker));
         }
         let blocker = self.locks.find_blocker(&request, budget)?;
-        // Its blocker may have become a batch's since it asked.
-        if blocker.and_then(|ticket| self.locks.by_ticket(ticket)).is_some_and(|it| it.is_staged) {
+        // A lock that it waits for may have become a batch's since it asked.
+        if blocker.is_some() && self.locks.holders_blocking(&request, budget).any(|it| it.is_staged)
+        {
             self.check_deadlock(&request, budget)?;
         }
-        Ok((request, blocker))
+        budget.check().map(|()| (request, blocker))
     }
 
     /// Grants a waiting request out of turn, unless a holder blocks it.

@@ -8,7 +8,7 @@ use saltpan_proto::{ArrayId, ArraySpec, Result, Selection, TxnId};
 
 use super::claim::keys_of_byte;
 use super::index::ClaimIndex;
-use super::{Claim, Locks, Request, Ticket};
+use super::{Claim, Locks, Owner, Request, Ticket, all_under};
 use crate::budget::{LOCKING, RANGE_STEPS, StepBudget};
 
 /// A thread that holds locks looks this hard for a right to pass the waiters ahead of it. If it
@@ -89,6 +89,27 @@ impl Locks {
         budget.check().map(|()| found)
     }
 
+    /// The waiters that will wait for a batch once it holds these `staged` locks, and that others may
+    /// wait for in turn. They may be anywhere in the queue.
+    pub(super) fn waiters_that_may_deadlock(&self, staged: &Request) -> BTreeSet<Ticket> {
+        let search = StepBudget::new(PASSING_STEPS, LOCKING);
+        let is_exposed = |ticket| {
+            self.by_ticket(ticket).is_some_and(|it| !staged.is_staged_for(it) && self.holds_any(it))
+        };
+        self.conflicts(&self.wanted, staged, is_exposed, &search).map(|it| it.ticket).collect()
+    }
+
+    /// The request that a thread waits for. It waits for one at a time, so one from before its latest
+    /// grant is being given up. The locks that its batch has been handed are no grant to it.
+    fn awaited_by(&self, owner: Owner, budget: &StepBudget) -> Option<Ticket> {
+        let awaited = self.latest_of(owner, false)?;
+        let later =
+            self.lookup.by_owner.range(((owner, true), awaited)..=*all_under((owner, true)).end());
+        let later = later.take_while(|_| budget.try_spend(1));
+        let mut later = later.filter_map(|&(_, ticket)| self.by_ticket(ticket));
+        later.all(|held| held.is_staged).then_some(awaited)
+    }
+
     /// Whether a request's thread or its batch holds locks.
     fn holds_any(&self, request: &Request) -> bool {
         self.latest_of(request.owner(), true).is_some()
@@ -105,7 +126,7 @@ impl Locks {
         budget: &StepBudget,
     ) -> bool {
         let (mut seen, mut stack) = (BTreeSet::from([waiter.ticket]), vec![waiter]);
-        let mut batches = BTreeSet::new();
+        let (mut batches, mut owners) = (BTreeSet::new(), BTreeSet::new());
         while let Some(waiter) = stack.pop() {
             for holder in self.holders_blocking(waiter, budget) {
                 if holder.owner() == asker.owner() || holder.is_staged_for(asker) {
@@ -118,9 +139,10 @@ impl Locks {
                     let parts = self.of_batch(batch, false).take_while(|_| budget.try_spend(4));
                     stack.extend(parts.filter(|part| seen.insert(part.ticket)));
                 }
-                // A thread waits for one request at a time: an earlier one is being given up.
-                let latest = |held| self.latest_of(holder.owner(), held);
-                let awaited = latest(false).filter(|&ticket| Some(ticket) > latest(true));
+                let awaited = owners
+                    .insert(holder.owner())
+                    .then(|| self.awaited_by(holder.owner(), budget))
+                    .flatten();
                 let unseen = awaited.filter(|&ticket| seen.insert(ticket));
                 stack.extend(unseen.and_then(|ticket| self.requests.get(&ticket)).map(|it| &**it));
                 budget.try_spend(4);

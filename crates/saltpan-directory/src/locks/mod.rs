@@ -284,6 +284,9 @@ impl Locks {
         let asked = LockRequest { txn: batch, owner, batch: Some(batch), ..request.asked.clone() };
         let staged = Request { asked, claims, is_staged: true, ..*request };
         self.release_ticket(staged.ticket);
+        for ticket in self.waiters_that_may_deadlock(&staged) {
+            self.make_due(ticket, |request| request.blocker = None);
+        }
         if !staged.claims.is_empty() {
             self.insert(staged);
         }
