@@ -38,6 +38,8 @@ pub(crate) struct ReplicaStatus {
     pub activity: Activity,
     /// See [`crate::wire::Report::is_uninterrupted`].
     pub is_uninterrupted: bool,
+    /// See [`Report::is_hung`].
+    pub is_hung: bool,
     pub role: Role,
     pub applied: u64,
     /// Why the replica cannot run, for the operator.
@@ -252,14 +254,13 @@ impl Shared {
         view.addresses.values().chain(&self.config.seeds).cloned().collect()
     }
 
-    /// Waits for work on this node's log. If its flash hangs, the log is no longer reported, since
-    /// others would wait for it to stand for election.
+    /// Waits for work on this node's log. If that takes too long, its flash [hangs](Report::is_hung).
     pub async fn await_flash<T>(&self, work: impl Future<Output = T>) -> T {
         let mut work = std::pin::pin!(work);
         if let Ok(result) = tokio::time::timeout(HUNG_AFTER, &mut work).await {
             return result;
         }
-        self.replica.lock().log_state = LogState::default();
+        self.replica.lock().is_hung = true;
         work.await
     }
 

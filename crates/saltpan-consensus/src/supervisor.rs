@@ -59,6 +59,7 @@ pub(crate) async fn supervise(
             give_up(&shared, error).await;
         }
         opened = shared.await_flash(open(&shared, &*disk)).await;
+        shared.replica.lock().is_hung = false;
     }
 }
 
@@ -187,5 +188,5 @@ async fn take_round(
 async fn poll_all(shared: &Shared, addresses: &BTreeSet<String>) -> BTreeMap<NodeId, Report> {
     let polls = addresses.iter().map(|address| timeout(POLL_TIMEOUT, shared.poll(address, true)));
     let reports = join_all(polls).await.into_iter().flatten().flatten();
-    reports.map(|report| (report.sender.node, report)).collect()
+    reports.filter(|report| !report.is_hung).map(|report| (report.sender.node, report)).collect()
 }

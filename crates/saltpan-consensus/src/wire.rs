@@ -181,6 +181,9 @@ pub(crate) struct Report {
     pub activity: Activity,
     /// It has been neither stopped nor frozen since it last followed a leader, or led.
     pub is_uninterrupted: bool,
+    /// Its flash hangs, so a recovery poll counts it as silent. Its log would set a floor that
+    /// nobody could reach, and yet may have the one copy of a commit.
+    pub is_hung: bool,
     /// Why it cannot take part, for the operator.
     pub problem: Option<String>,
     pub membership: Option<Membership>,

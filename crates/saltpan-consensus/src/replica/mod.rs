@@ -46,7 +46,7 @@ use crate::inbox::{Inbox, Queues, Responder, decline};
 use crate::recovery_poll::Conditions;
 use crate::shared::Shared;
 use crate::store::{Contents, Store, position_of, voter_set_in};
-use crate::wire::{Activity, Call, Freshness, LogState, Reply};
+use crate::wire::{Activity, Call, Freshness, Reply};
 
 /// A long backlog is worked off over several turns, so that heartbeats get through.
 const MAX_APPLIED_BYTES_PER_TURN: usize = 256 << 10;
@@ -102,11 +102,6 @@ pub(crate) async fn run(
     let Err(exit) = replica.serve(queues, events).await;
     replica.status.withdraw(&replica.cx);
     replica.leadership = None;
-    if let Exit::Failed(error) = &exit {
-        // At once, since the write that `close` waits for may never end.
-        tracing::warn!(node = %shared.config.node, %error, "this node's replica stops");
-        shared.replica.lock().log_state = LogState::default();
-    }
     Ok((exit, shared.await_flash(replica.writer.close()).await))
 }
 
@@ -227,7 +222,13 @@ impl Replica {
         if self.cx.shared.is_fenced() || self.cx.shared.sender().succeeds != succeeds {
             return Err(Exit::StartOver);
         }
-        self.writer.tick().map_err(Exit::Failed)?;
+        self.writer.tick();
+        // It would go on answering heartbeats, and keep a leader in place that can commit nothing.
+        if self.writer.is_hung() {
+            tracing::error!(node = %self.cx.node(), "a write to the directory's log hangs; check this node's flash");
+            self.cx.shared.replica.lock().is_hung = true;
+            return Err(Exit::StartOver);
+        }
         self.status.tick(&self.cx, &self.raft);
         let successors = self.raft.successors(&self.state.voter_set);
         let may_stand = self.writer.is_idle() && !self.hand_over.stands_back(&self.cx);

@@ -237,6 +237,29 @@ fn hazard_2_a_power_cut_at_the_moment_of_the_acknowledgement_hides_no_commit() {
 }
 
 #[test]
+fn a_voter_whose_flash_hangs_does_not_pass_for_one_with_an_empty_disk() {
+    for_seeds(0..8, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        pool.ledger.lock().is_closed = true;
+        sleep(seconds(1)).await;
+        let (leader, old) = (pool.leader().unwrap(), copy_disks(&pool));
+        let followers = pool.choose(4, pool.all_but(&[leader]));
+        let (holder, hung) = (followers[2], &pool.nodes[followers[2]].disk.clone());
+        pool.cut_power(&followers[..2]);
+        pool.write(leader, seconds(2)).await.unwrap();
+        pool.cut_power(&pool.all());
+        [leader, followers[3]].iter().for_each(|&node| pool.nodes[node].disk.roll_back(&old[node]));
+        pool.start(holder);
+        sleep(seconds(1)).await;
+        hung.set_hung(true);
+        pool.start_all(pool.all_but(&[holder])).await;
+        sleep(seconds(30)).await;
+        hung.set_hung(false);
+        pool.await_health(seconds(20)).await;
+    });
+}
+
+#[test]
 fn a_commit_is_not_confirmed_until_a_fourth_node_has_recorded_it() {
     for_seeds(0..8, async |world| {
         let pool = Pool::up(world, 8).await;
