@@ -46,10 +46,9 @@ def add_settings(stand_ins, settings):
 
 
 @pytest.mark.parametrize("silent_s", [0, 7], ids=["control", "silent"])
-@pytest.mark.open_bug("ST1")
 def test_drained_nodes_stay_drained_through_a_silence_and_can_be_switched_off(start_pool, silent_s):
-    """Today a drained node that is silent for 4 s joins again as `up`, with no restart, and takes
-    shards. Switching off the three that `drain` said could be switched off then loses data."""
+    """A drained node that is silent for 4 s joins again, with no restart. If it came back as `up`
+    and took shards, switching off the three that `drain` had released would lose data."""
     stand_ins = start_pool(8)
     for node in (5, 6, 7):
         assert "can be switched off" in stand_ins.command("drain", node).stdout
@@ -116,10 +115,9 @@ def test_a_drain_whose_copies_do_not_fit_one_of_the_others_ends_or_fails(start_p
 
 
 @pytest.mark.parametrize("wait_s", [15, 0], ids=["control", "at-once"])
-@pytest.mark.open_bug("ST6")
 def test_drained_nodes_can_be_switched_off_under_a_transaction_of_another_node(start_pool, wait_s):
-    """Today `drain` does not count the shards of open transactions, and returns before they have
-    been moved. The job, which ran on none of the drained nodes, loses all that it has written."""
+    """The directory does not list the shards of open transactions. If `drain` returned before they
+    had moved, the job, which ran on none of the drained nodes, would lose all that it wrote."""
     stand_ins = start_pool(8)
     stand_ins.connect().create("a", 960 * MIB, "u1")
     job = stand_ins.start(
@@ -169,11 +167,8 @@ def test_a_healthy_pool_with_enough_failure_domains_survives_the_loss_of_one(sta
         wait_until(is_healthy, "health", 120)
 
 
-@pytest.mark.open_bug("ST7")
 def test_status_is_not_healthy_while_bytes_of_a_snapshot_are_lost(start_pool):
-    """Today `status` looks for lost bytes only in the newest version. It says `healthy`, which the
-    runbook gives as the sign that old disks may be thrown away, while the snapshot cannot be
-    read."""
+    """The runbook gives `healthy` as the sign that old disks may be thrown away."""
     stand_ins = start_pool(8)
     pool = stand_ins.connect()
     array = pool.create("a", 16 * MIB, "i4")
@@ -189,6 +184,9 @@ def test_status_is_not_healthy_while_bytes_of_a_snapshot_are_lost(start_pool):
     with pytest.raises(saltpan.RangeLost):
         pool.open_snapshot("nightly")["a"][:]
     assert not comes_true(lambda: stand_ins.status()["health"] == "healthy", 10)
+    assert 'snapshot "nightly"' in stand_ins.command("status", check=False).stdout
+    pool.delete_snapshot("nightly")
+    stand_ins.wait_for_health()
 
 
 TIMED_WRITE = """
@@ -436,10 +434,9 @@ def test_repair_ends_soon_after_two_lost_nodes_are_replaced(start_pool, away_s):
 
 
 @pytest.mark.parametrize("switched_off", [False, True], ids=["control", "off"])
-@pytest.mark.open_bug("ST6")
 def test_switching_a_drained_node_off_does_not_refuse_an_open_update(start_pool, switched_off):
-    """Today the update looks for its scratch array on the drained node, and gives its locks up
-    after 1.5 s, half a second before it first asks where the bytes are now."""
+    """The update looks for its scratch array on the drained node. It must ask where the bytes are
+    now before it gives its locks up."""
     stand_ins = start_pool(8)
     with stand_ins.connect(7).create("a", (400, MIB), "u1", scratch=True).write() as y:
         y[:] = noise(0, MIB)

@@ -106,7 +106,10 @@ fn progress(report: &Report, id: NodeId, last_held_bytes: u64) -> Result<Progres
             _ => format!("{} left to move", Size(held_bytes)),
         },
         _ => {
-            format!("waiting for its open transactions ({})", count(locks, "lock"))
+            let locks = count(locks, "lock");
+            format!(
+                "waiting for its open transactions ({locks}), and for others' to move their writes"
+            )
         }
     };
     Ok(Progress::Waiting { held_bytes, what })

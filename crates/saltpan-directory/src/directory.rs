@@ -172,6 +172,7 @@ impl Directory {
                     Member { address, domain, incarnation, instance, state, capacity_bytes };
                 self.join(node, after, member, directory_bytes)
             }
+            Command::Rejoin { node, after, instance } => self.rejoin(node, after, instance),
             Command::Missing { node, shards } => {
                 self.lose_shards(node, &shards);
                 Ok(Applied::Done)

@@ -23,6 +23,7 @@ use crate::maintenance::garbage_candidates::GarbageCandidates;
 use crate::membership::aborts::Aborts;
 use crate::membership::ids::Ids;
 use crate::membership::lease::Lease;
+use crate::membership::open_writes::OpenWrites;
 use crate::membership::pins::Pins;
 use crate::membership::roster::Roster;
 use crate::outbox::Outbox;
@@ -55,6 +56,7 @@ pub(crate) struct Node {
     pub aborts: Aborts,
     pub roster: Roster,
     pub pins: Pins,
+    pub open_writes: OpenWrites,
     pub begins: BeginQueue,
     pub waiting: Waiting,
     pub recent_arrays: RecentArrays,
@@ -109,6 +111,7 @@ impl Node {
             aborts: Aborts::default(),
             roster: Roster::new(control.last_membership()),
             pins: Pins::default(),
+            open_writes: OpenWrites::default(),
             begins: BeginQueue::default(),
             waiting: Waiting::default(),
             recent_arrays: RecentArrays::default(),

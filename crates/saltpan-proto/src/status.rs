@@ -98,10 +98,12 @@ pub struct DirectoryStatus {
     pub under_protected_bytes: u64,
     /// How many of those each array has, in any version that is kept, the most first.
     pub under_protected: Vec<(String, u64)>,
-    /// Bytes of the newest versions that cannot be read.
+    /// Bytes that cannot be read: for each array, those of the kept version that has lost the most.
     pub lost_bytes: u64,
-    /// Which they are, by array name.
+    /// Those of the newest versions, by array name.
     pub lost: Vec<(String, Range<u64>)>,
+    /// The older versions that have lost bytes, and are still kept.
+    pub lost_versions: Vec<LostVersion>,
     /// The shard bytes that the directory lists on each node. A drain counts this down.
     pub held_bytes: BTreeMap<NodeId, u64>,
     /// Who holds or waits for which range.
@@ -167,4 +169,17 @@ pub struct OldVersion {
     pub held_by: String,
     /// The flash that only old versions use, and this one among them.
     pub flash_bytes: u64,
+}
+
+/// A superseded version that is kept, and cannot be read in full.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostVersion {
+    /// The array's name.
+    pub array: String,
+    /// The first version in which the array was so.
+    pub version: Version,
+    /// How many of its bytes cannot be read.
+    pub lost_bytes: u64,
+    /// Who keeps it, in words: snapshots, users' programs or batches, and processes.
+    pub held_by: Vec<String>,
 }

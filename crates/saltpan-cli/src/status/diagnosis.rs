@@ -62,9 +62,24 @@ impl Report {
             return;
         };
         if directory.lost_bytes > 0 {
+            let is_only_old = directory.lost.is_empty() && !directory.lost_versions.is_empty();
+            let cure =
+                if is_only_old { "let the old versions go" } else { "overwrite the lost ranges" };
             self.problems.push(format!(
-                "{} cannot be read: bring back a node that held them, or overwrite the lost ranges",
+                "{} cannot be read: bring back a node that held them, or {cure}",
                 Size(directory.lost_bytes)
+            ));
+        }
+        if let [first, others @ ..] = &directory.lost_versions[..] {
+            let more = match others.len() {
+                0 => String::new(),
+                more => format!(" (and {})", count(more, "more version")),
+            };
+            self.problems.push(format!(
+                "an old version of {:?} has lost bytes, and is kept by {}{more}: keep the old disks, \
+                 or delete the snapshots and end the programs",
+                first.array,
+                first.held_by.join(", ")
             ));
         }
         if let Some(repair) = self.repair {

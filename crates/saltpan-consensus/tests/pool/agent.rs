@@ -78,6 +78,7 @@ impl Agent {
                 horizon,
                 pins: Vec::new(),
                 open_writers: 0,
+                topped_up_for: Version(u64::MAX),
                 membership: self.control.last_membership().changed,
                 flash_latency: Duration::ZERO,
                 tasks_wanted: 0,

@@ -34,6 +34,12 @@ pub(crate) struct Epoch {
     pub last_access: Option<Access>,
 }
 
+impl Epoch {
+    pub fn has_ended(self) -> bool {
+        self.until != FOR_EVER
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Array {
     pub id: ArrayId,
@@ -325,7 +331,7 @@ impl Array {
         pins.chain(snapshots).filter_map(keep).collect()
     }
 
-    pub(super) fn pinners(&self) -> &Pinners {
+    pub fn pinners(&self) -> &Pinners {
         &self.pinners
     }
 

@@ -42,6 +42,24 @@ impl Directory {
         Ok(Applied::Joined(incarnation))
     }
 
+    pub(crate) fn rejoin(
+        &mut self,
+        node: NodeId,
+        after: Incarnation,
+        instance: u64,
+    ) -> Result<Applied> {
+        let known = self.nodes.membership.members.get(&node).filter(|it| it.instance == instance);
+        let Some((known, record)) = known.zip(self.nodes.records.get(&node)) else {
+            return Err(Error::Unavailable(format!(
+                "another process has joined as node {node}; read the membership and join again"
+            )));
+        };
+        let state =
+            if known.state == NodeState::Drained { known.state } else { NodeState::Joining };
+        let member = Member { incarnation: Incarnation(self.version.0), state, ..known.clone() };
+        self.join(node, after, member, record.directory_bytes)
+    }
+
     pub(crate) fn ready(&mut self, node: NodeId, incarnation: Incarnation) -> Result<()> {
         if !self.nodes.is_alive(node, incarnation) {
             return Err(Error::Unavailable(format!("node {node}'s lease has ended; join again")));

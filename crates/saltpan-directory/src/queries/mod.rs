@@ -1,6 +1,7 @@
 //! Answers to questions. None of them changes anything.
 
 pub(crate) mod begin;
+mod loss_report;
 pub(crate) mod status;
 
 use saltpan_proto::directory::{Answer, Query};

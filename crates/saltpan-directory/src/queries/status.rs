@@ -2,15 +2,12 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use saltpan_proto::directory::Pin;
 use saltpan_proto::status::{DirectoryStatus, LockCursor, LockPage, LockStatus, OldVersion};
 
+use super::loss_report::LossReport;
 use crate::Directory;
-use crate::budget::{ANSWERING, StepBudget};
-use crate::index::spans::length;
-use crate::rules::losses::with_runs_of;
 
 /// Where the lists are cut short.
 pub(crate) const MAX_LISTED: usize = 1000;
@@ -20,7 +17,7 @@ const MAX_SERIES_NAMED: usize = 32 << 10;
 impl Directory {
     pub(crate) fn status(&self) -> DirectoryStatus {
         let users = self.shares().user_statuses();
-        let (lost_bytes, lost) = self.lost();
+        let LossReport { lost_bytes, lost, lost_versions } = self.loss_report();
         let members = self.membership().members.keys();
         DirectoryStatus {
             version: self.version,
@@ -32,6 +29,7 @@ impl Directory {
             under_protected: self.under_protected(),
             lost_bytes,
             lost,
+            lost_versions,
             held_bytes: members.map(|&node| (node, self.series.held_bytes(node))).collect(),
             locks: self.lock_page(LockCursor::default()).locks,
             old_versions: self.kept_by_snapshots().take(MAX_LISTED).collect(),
@@ -53,39 +51,6 @@ impl Directory {
             .take(MAX_LISTED)
             .map(|(id, bytes)| (self.arrays.name(id), bytes))
             .collect()
-    }
-
-    fn lost(&self) -> (u64, Vec<(String, Range<u64>)>) {
-        let (mut lost_bytes, mut lost) = (0, Vec::<(String, Range<u64>)>::new());
-        // If the budget runs out, the loss is at least what has been counted.
-        let (budget, listing) = (StepBudget::full(ANSWERING), StepBudget::full(ANSWERING));
-        let damaged = self.series.health().unreadable.keys();
-        let damaged = damaged.filter_map(|&id| self.arrays.existing(id).ok());
-        for (array, map) in damaged.flat_map(|array| array.layers().map(|map| (array, map))) {
-            let serves = |node| self.series.liveness().serves(node);
-            let (runs, tiles) = self.losses().unreadable(
-                (array.id, map),
-                self.version,
-                0..u64::MAX,
-                serves,
-                &budget,
-            );
-            let (runs, grid) = (Vec::from_iter(runs), array.map.live.grid());
-            lost_bytes +=
-                runs.iter().map(length).chain(tiles.iter().map(|it| grid.len(it))).sum::<u64>();
-            for bytes in with_runs_of(runs.into_iter(), tiles, grid, &listing) {
-                let has_room = lost.len() < MAX_LISTED;
-                match lost.last_mut() {
-                    Some((name, run)) if run.end == bytes.start && *name == array.spec.name => {
-                        run.end = bytes.end;
-                    }
-                    _ if has_room => lost.push((array.spec.name.clone(), bytes)),
-                    _ => break,
-                }
-            }
-        }
-        lost.sort_by(|(a, _), (b, _)| a.cmp(b));
-        (lost_bytes, lost)
     }
 
     pub(crate) fn lock_page(&self, (ticket, place): LockCursor) -> LockPage {

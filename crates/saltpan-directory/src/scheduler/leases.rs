@@ -109,6 +109,7 @@ impl Leases {
                     Maintenance::Expire { node, incarnation }
                 } else if directory.is_emptied(node)
                     && lease.is_none_or(|lease| lease.report.as_ref().is_some_and(is_idle))
+                    && self.topped_up_for() >= record.drain
                 {
                     Maintenance::Drained { node, incarnation }
                 } else {
@@ -120,6 +121,11 @@ impl Leases {
             }
         }
         maintenance
+    }
+
+    /// The least [`Heartbeat::topped_up_for`]. Nothing until every node with a lease has reported.
+    fn topped_up_for(&self) -> Option<Version> {
+        self.leases.values().map(|lease| Some(lease.report.as_ref()?.topped_up_for)).min()?
     }
 
     /// Every pin that has been reported, with its node and process.

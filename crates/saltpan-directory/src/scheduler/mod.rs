@@ -214,5 +214,11 @@ impl Scheduler {
             directory.old_version(pin, || format!("process {pid} on node {node}"))
         });
         status.old_versions.extend(readers.take(MAX_LISTED));
+        if !status.lost_versions.is_empty() {
+            for (node, pin, pid) in self.leases.pins() {
+                let name = || format!("process {pid} on node {node}");
+                directory.name_keeper(&mut status.lost_versions, pin, name);
+            }
+        }
     }
 }

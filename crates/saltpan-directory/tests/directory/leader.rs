@@ -18,6 +18,8 @@ pub struct Leader {
     pub working: bool,
     pub pins: Vec<(u32, Pin)>,
     pub open_writers: u32,
+    /// The nodes whose open transactions have shards on a node that is draining.
+    pub topping_up: BTreeSet<u32>,
     pub log: Vec<Maintenance>,
     pub tasks: Vec<(u32, Task)>,
     pub deleted: Vec<(NodeId, Garbage)>,
@@ -36,6 +38,7 @@ impl Leader {
             working: true,
             pins: Vec::new(),
             open_writers: 0,
+            topping_up: BTreeSet::new(),
             log: Vec::new(),
             tasks: Vec::new(),
             deleted: Vec::new(),
@@ -60,6 +63,11 @@ impl Leader {
             pins: pins.map(|&(_, pin)| (pin, 42)).collect(),
             open_writers: self.open_writers,
             membership: self.pool.directory.membership().changed,
+            topped_up_for: if self.topping_up.contains(&node) {
+                Version(0)
+            } else {
+                self.pool.version()
+            },
             flash_latency: Duration::ZERO,
             tasks_wanted: 2,
             tasks_done: self.done.remove(&node).unwrap_or_default(),

@@ -146,3 +146,62 @@ fn a_drain_needs_an_operator_and_room() {
     pool.write(array, 0..1000 << 20);
     assert!(matches!(pool.drain(3), Err(Error::NoSpace(_))));
 }
+
+#[test]
+fn a_drain_waits_for_the_open_transactions_of_other_nodes() {
+    let mut leader = Leader::new(Pool::new(5));
+    leader.topping_up.insert(0);
+    leader.pool.drain(4).unwrap();
+    leader.run_ms(5000);
+    assert_eq!(leader.pool.state(4), NodeState::Draining);
+    leader.topping_up.clear();
+    leader.run_ms(200);
+    assert_eq!(leader.pool.state(4), NodeState::Drained);
+}
+
+#[test]
+fn a_drained_node_stays_drained_until_it_is_restarted() {
+    let mut leader = Leader::new(Pool::new(5));
+    leader.pool.drain(4).unwrap();
+    leader.run_ms(300);
+    let (pool, node) = (&mut leader.pool, NodeId(4));
+    pool.expire(4);
+    let (after, instance) =
+        (pool.incarnation(4), pool.directory.membership().members[&node].instance);
+    assert!(pool.apply(Command::Rejoin { node, after, instance: instance + 1 }).is_err());
+    let joined = pool.must(Command::Rejoin { node, after, instance });
+    assert_eq!(pool.must(Command::Rejoin { node, after, instance }), joined);
+    pool.must(Command::Ready { node, incarnation: pool.incarnation(4) });
+    assert_eq!(pool.state(4), NodeState::Drained);
+    pool.start(4);
+    assert_eq!(pool.state(4), NodeState::Up);
+}
+
+#[test]
+fn lost_bytes_of_old_versions_are_reported_with_their_keepers_until_those_let_go() {
+    let mut pool = Pool::new(6);
+    let array = pool.create(spec("a", &[100]));
+    pool.write_on(array, 0..100, 1, &[3, 4, 5]);
+    let (name, prefix) = (String::from("nightly"), String::new());
+    pool.catalog(1, CatalogChange::CreateSnapshot { name: name.clone(), prefix }).unwrap();
+    let pin = Pin { array, version: pool.version(), uid: 1 };
+    let mut leader = Leader::new(pool);
+    leader.pins = vec![(0, pin)];
+    (3..6).for_each(|node| leader.kill(node));
+    let keepers = |leader: &mut Leader| {
+        leader.run_ms(500);
+        let mut status = leader.pool.status();
+        leader.scheduler.annotate(&leader.pool.directory, &mut status);
+        let names = status.lost_versions.iter().map(|it| it.held_by.join(", "));
+        (status.lost_bytes, names.collect::<String>())
+    };
+    assert_eq!(keepers(&mut leader), (100, String::new()));
+    leader.pool.write(array, 0..100);
+    let reader = "a program of user 1, process 42 on node 0";
+    assert_eq!(keepers(&mut leader), (100, format!("snapshot \"nightly\", {reader}")));
+    leader.pool.catalog(1, CatalogChange::Delete { name: "a".into() }).unwrap();
+    leader.pool.catalog(1, CatalogChange::DeleteSnapshot { name }).unwrap();
+    assert_eq!(keepers(&mut leader), (100, reader.into()));
+    leader.pins.clear();
+    assert_eq!(keepers(&mut leader), (0, String::new()));
+}

@@ -52,14 +52,21 @@ async fn retry<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> T {
 async fn join(node: &Node) -> Result<Incarnation> {
     refresh_membership(node).await?;
     let config = &node.config;
-    let command = Command::Join {
-        node: config.node,
-        after: node.control.prepare_join().await,
-        instance: node.control.instance(),
-        address: config.address.clone(),
-        domain: config.domain.clone(),
-        capacity_bytes: node.store.capacity_bytes(),
-        directory_bytes: config.directory_bytes,
+    let (after, instance) = (node.control.prepare_join().await, node.control.instance());
+    let membership = node.roster.membership();
+    let command = if membership.members.get(&config.node).is_some_and(|it| it.instance == instance)
+    {
+        Command::Rejoin { node: config.node, after, instance }
+    } else {
+        Command::Join {
+            node: config.node,
+            after,
+            instance,
+            address: config.address.clone(),
+            domain: config.domain.clone(),
+            capacity_bytes: node.store.capacity_bytes(),
+            directory_bytes: config.directory_bytes,
+        }
     };
     unpack!(node.submit(command).await?, Applied::Joined(incarnation) => incarnation)
 }
@@ -85,6 +92,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
     for sequence in 1.. {
         let (horizon, pins) = node.pins.report();
         let tasks_done = tasks.done();
+        let membership = node.roster.membership();
         let heartbeat = Heartbeat {
             node: node.config.node,
             incarnation,
@@ -92,7 +100,8 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             horizon,
             pins,
             open_writers: node.lease.open_writers.load(Ordering::Relaxed),
-            membership: node.roster.membership().changed,
+            membership: membership.changed,
+            topped_up_for: node.open_writes.topped_up_for(&membership),
             flash_latency: node.store.latency(),
             tasks_wanted: tasks.wanted(),
             tasks_done: tasks_done.clone(),

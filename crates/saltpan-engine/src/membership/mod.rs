@@ -5,6 +5,7 @@ mod heartbeat;
 pub(crate) mod ids;
 mod job;
 pub(crate) mod lease;
+pub(crate) mod open_writes;
 pub(crate) mod pins;
 pub(crate) mod roster;
 mod slow_disks;

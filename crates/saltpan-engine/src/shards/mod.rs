@@ -38,5 +38,6 @@ pub use peer::Urgency;
 pub(crate) use placed::{Placed, has_lapsed, incarnations_of};
 pub(crate) use placement::Protection;
 pub(crate) use protect::{Protector, finish, planned_extent_bytes};
+pub(crate) use reader::refresh;
 pub(crate) use room::{ShardUse, admit, check_room};
 pub(crate) use stored::Stored;

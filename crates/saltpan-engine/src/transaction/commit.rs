@@ -32,6 +32,7 @@ const UNTIL_STOPPED: Duration = Duration::from_secs(60);
 
 pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Committed> {
     let deadline = Instant::now() + within;
+    let _committing = txn.outgoing.start_committing();
     if !txn.outgoing.end() {
         return Err(Error::BadValue("the transaction has already ended".into()));
     }

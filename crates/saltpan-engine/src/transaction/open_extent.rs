@@ -146,6 +146,7 @@ impl OpenExtent {
         drop(stage);
         let this = self.clone();
         self.txn.node.host.spawn(async move {
+            let _placement = this.txn.note_placement();
             let placed = this.place(Placed::nowhere(this.id, &stored), stored.bytes, &[]).await;
             *this.stage.lock() = match placed {
                 Ok(placed) => Stage::Placed(placed.clone(), Location::new(placed.extent)),
@@ -197,6 +198,11 @@ impl OpenExtent {
         self.located().map(|(placed, _)| placed)
     }
 
+    pub fn lies_on_any(&self, nodes: &[NodeId]) -> bool {
+        let Stage::Placed(placed, _) = &*self.stage.lock() else { return false };
+        placed.extent.shards().any(|(holder, _)| nodes.contains(&holder))
+    }
+
     fn located(&self) -> Option<(Placed, Arc<Location>)> {
         match &*self.stage.lock() {
             Stage::Placed(placed, location) => Some((placed.clone(), location.clone())),
@@ -226,7 +232,7 @@ impl OpenExtent {
         location: Arc<Location>,
         shun: &[NodeId],
     ) -> Result<()> {
-        let node = &self.txn.node;
+        let (node, _placement) = (&self.txn.node, self.txn.note_placement());
         if !placed.is_full() {
             let room_bytes = self.protection.bytes_in_flight(placed.extent.stored_len());
             let _room = node.outbox.reserve(self.txn.payer, room_bytes).await;

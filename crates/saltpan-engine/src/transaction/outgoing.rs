@@ -6,13 +6,15 @@ use std::sync::{Arc, Weak};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use saltpan_proto::directory::{Membership, NodeState};
 use saltpan_proto::share::Payer;
-use saltpan_proto::{Incarnation, NodeId, Result, ShardKey, TxnId};
+use saltpan_proto::{Incarnation, NodeId, Result, ShardKey, TxnId, Version};
 use tokio::sync::watch;
 use tokio::time::{Duration, timeout};
 
 use super::open_extent::OpenExtent;
 use super::write_state::WriteState;
+use crate::membership::open_writes::OpenWrite;
 use crate::node::Node;
 use crate::shards::has_lapsed;
 
@@ -54,6 +56,7 @@ impl Outgoing {
         let extent = open.await;
         let mut extents = self.extents.lock();
         if extents.is_empty() && !self.id.is_read_only() {
+            self.node.open_writes.insert(Arc::<Self>::downgrade(self));
             self.node.host.spawn(top_up(Arc::downgrade(self)));
         }
         if extents.len() == extents.capacity() {
@@ -99,6 +102,21 @@ impl Outgoing {
     }
 }
 
+impl OpenWrite for Outgoing {
+    fn topped_up_for(&self, membership: &Membership) -> Version {
+        // A drain outlasts an incarnation, so a node that is joining may have one under way.
+        let may_leave = |state| matches!(state, NodeState::Draining | NodeState::Joining);
+        let leaving = membership.members.iter().filter(|(_, member)| may_leave(member.state));
+        let leaving: Vec<_> = leaving.map(|(&id, _)| id).collect();
+        if leaving.is_empty() || !self.may_yet_commit() {
+            return membership.changed;
+        }
+        // In this order, since a placement ends only after its extent lists its holders.
+        let oldest = self.oldest_placement().unwrap_or(membership.changed);
+        if self.extents().iter().any(|it| it.lies_on_any(&leaving)) { Version(0) } else { oldest }
+    }
+}
+
 /// Keeps an open transaction's extents protected as holders leave, so that its end call stays short.
 async fn top_up(outgoing: Weak<Outgoing>) {
     let Some(mut membership) = outgoing.upgrade().map(|outgoing| outgoing.node.roster.subscribe())
@@ -119,7 +137,7 @@ async fn top_up(outgoing: Weak<Outgoing>) {
             let repaired =
                 outgoing.repair(&|id, incarnation| has_lapsed(&now, id, incarnation)).await;
             outgoing.topping_up.send_replace(false);
-            unchecked = changed || repaired.is_err();
+            unchecked = changed || repaired.is_err() || outgoing.topped_up_for(&now) < now.changed;
         }
     }
 }

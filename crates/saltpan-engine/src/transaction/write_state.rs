@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use saltpan_proto::share::Payer;
-use saltpan_proto::{Error, Result, TxnId};
+use saltpan_proto::{Error, Result, TxnId, Version};
 use tokio::sync::watch;
 
 use crate::node::Node;
@@ -25,6 +25,29 @@ struct State {
     /// A commit record has been sent, so only the directory may free the shards.
     proposed: bool,
     failure: Option<Error>,
+    /// How many end calls are under way.
+    committing: u32,
+    /// For each placement under way, the version of the membership when it began.
+    placing: Vec<Version>,
+}
+
+/// An end call that is under way.
+pub(super) struct Committing<'a>(&'a WriteState);
+
+impl Drop for Committing<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().committing -= 1;
+    }
+}
+
+/// A placement or a top-up, until its extent lists the holders that it has chosen.
+pub(super) struct Placement<'a>(&'a WriteState, Version);
+
+impl Drop for Placement<'_> {
+    fn drop(&mut self) {
+        let placing = &mut self.0.state.lock().placing;
+        placing.iter().position(|&it| it == self.1).map(|at| placing.swap_remove(at));
+    }
 }
 
 /// One extent on its way to its holders.
@@ -61,6 +84,29 @@ impl WriteState {
     /// Takes no more writes. True for the first caller only.
     pub fn end(&self) -> bool {
         !std::mem::replace(&mut self.state.lock().ended, true)
+    }
+
+    /// Must come before [`Self::end`].
+    pub fn start_committing(&self) -> Committing<'_> {
+        self.state.lock().committing += 1;
+        Committing(self)
+    }
+
+    pub fn may_yet_commit(&self) -> bool {
+        let state = self.state.lock();
+        state.failure.is_none() && (!state.ended || state.committing > 0)
+    }
+
+    /// Must come before any holder is chosen.
+    pub fn note_placement(&self) -> Placement<'_> {
+        let known = self.node.roster.membership().changed;
+        self.state.lock().placing.push(known);
+        Placement(self, known)
+    }
+
+    /// The oldest membership by which a placement under way may have chosen its holders.
+    pub fn oldest_placement(&self) -> Option<Version> {
+        self.state.lock().placing.iter().min().copied()
     }
 
     /// Dooms the transaction, because some of its bytes are nowhere.

@@ -73,6 +73,9 @@ pub enum Command {
     /// The node has these shards after all, as when its own disk is put back. Those that are still
     /// [`Wanted`](super::Verdict::Wanted) are listed.
     Found { node: NodeId, shards: Vec<ShardKey> },
+    /// `Join`, by the process that the directory already knows as this node. If the node is drained,
+    /// it stays so: only a restart or `Undrain` puts it back in service.
+    Rejoin { node: NodeId, after: Incarnation, instance: u64 },
 }
 
 /// Decisions that need a clock. The leader makes them and logs them, so the state machine has none.

@@ -39,6 +39,9 @@ pub struct Heartbeat {
     pub open_writers: u32,
     /// The [`Membership::changed`] that it knows.
     pub membership: Version,
+    /// Its open transactions have no shard, and will place none, on a node whose drain began by this
+    /// version. A drain waits for every node to say so.
+    pub topped_up_for: Version,
     /// How long its disk takes for a call.
     pub flash_latency: Duration,
     /// How many more tasks it would take now.

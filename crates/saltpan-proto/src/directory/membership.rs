@@ -16,7 +16,8 @@ pub enum NodeState {
     Up,
     /// It takes no new shards or transactions, and what it holds is moving away.
     Draining,
-    /// It holds nothing and may be switched off. It stays so when its lease ends.
+    /// It holds nothing and may be switched off. It stays so when its lease ends, and when the same
+    /// process joins again.
     Drained,
     /// Its lease has ended.
     Down,

@@ -1,0 +1,141 @@
+//! Which bytes cannot be read, in any version that is kept, and who keeps those versions.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use saltpan_proto::directory::Pin;
+use saltpan_proto::status::LostVersion;
+use saltpan_proto::{Grid, Tile, Version};
+
+use super::status::MAX_LISTED;
+use crate::Directory;
+use crate::arrays::Array;
+use crate::budget::{ANSWERING, StepBudget};
+use crate::index::spans::length;
+use crate::rules::losses::with_runs_of;
+use crate::usage::Account;
+
+/// How many of a version's keepers are named.
+const MAX_KEEPERS: usize = 16;
+
+/// See the fields of [`DirectoryStatus`](saltpan_proto::status::DirectoryStatus).
+#[derive(Default)]
+pub(super) struct LossReport {
+    pub lost_bytes: u64,
+    pub lost: Vec<(String, Range<u64>)>,
+    pub lost_versions: Vec<LostVersion>,
+}
+
+/// What one layer of an array's map has lost.
+type Unreadable = (Vec<Range<u64>>, Vec<Tile>);
+
+fn bytes_in(layers: &[Unreadable], grid: &Grid) -> u64 {
+    let runs = layers.iter().flat_map(|(runs, _)| runs).map(length);
+    runs.chain(layers.iter().flat_map(|(_, tiles)| tiles).map(|tile| grid.len(tile))).sum()
+}
+
+impl LossReport {
+    fn list(&mut self, name: &str, runs: impl Iterator<Item = Range<u64>>) {
+        for bytes in runs {
+            let has_room = self.lost.len() < MAX_LISTED;
+            match self.lost.last_mut() {
+                Some((last, run)) if run.end == bytes.start && last == name => run.end = bytes.end,
+                _ if has_room => self.lost.push((name.into(), bytes)),
+                _ => break,
+            }
+        }
+    }
+}
+
+impl Directory {
+    pub(super) fn loss_report(&self) -> LossReport {
+        let (mut report, damaged) = (LossReport::default(), &self.series.health().unreadable);
+        if damaged.is_empty() {
+            return report;
+        }
+        // If a budget runs out, the loss is at least what has been counted.
+        let [newest, older, listing] = [(); 3].map(|()| StepBudget::full(ANSWERING));
+        let snapshots = self.catalog.snapshots.values().map(|it| (it.version, &it.name[..]));
+        let snapshots = snapshots.collect();
+        for array in damaged.keys().filter_map(|&id| self.arrays.get(id)) {
+            let (grid, mut most_bytes) = (array.map.live.grid(), 0);
+            if !array.is_deleted() {
+                let layers = self.unreadable_at(array, self.version, &newest);
+                most_bytes = bytes_in(&layers, grid);
+                for (runs, tiles) in layers {
+                    report.list(
+                        &array.spec.name,
+                        with_runs_of(runs.into_iter(), tiles, grid, &listing),
+                    );
+                }
+            }
+            for (version, held_by) in keepers(array, &snapshots, &older) {
+                let lost_bytes = bytes_in(&self.unreadable_at(array, version, &older), grid);
+                most_bytes = most_bytes.max(lost_bytes);
+                if lost_bytes > 0 && report.lost_versions.len() < MAX_LISTED {
+                    let array = array.spec.name.clone();
+                    report.lost_versions.push(LostVersion { array, version, lost_bytes, held_by });
+                }
+            }
+            report.lost_bytes += most_bytes;
+        }
+        // A search of damaged series that was cut short must not pass for one that found nothing.
+        report.lost_bytes = report.lost_bytes.max((newest.is_spent() || older.is_spent()).into());
+        report.lost.sort_by(|(a, _), (b, _)| a.cmp(b));
+        report
+    }
+
+    fn unreadable_at(
+        &self,
+        array: &Array,
+        version: Version,
+        budget: &StepBudget,
+    ) -> [Unreadable; 2] {
+        array.layers().map(|map| {
+            let serves = |node| self.series.liveness().serves(node);
+            let (runs, tiles) =
+                self.losses().unreadable((array.id, map), version, 0..u64::MAX, serves, budget);
+            (runs.collect(), tiles)
+        })
+    }
+
+    /// Adds a reader to the keepers of the version that it pins, if that is among the `lost`.
+    pub(crate) fn name_keeper(
+        &self,
+        lost: &mut [LostVersion],
+        pin: Pin,
+        name: impl Fn() -> String,
+    ) {
+        let Some(array) = self.arrays.get(pin.array) else { return };
+        let from = array.epoch(pin.version).map(|epoch| epoch.from);
+        let found =
+            lost.iter_mut().find(|it| Some(it.version) == from && it.array == array.spec.name);
+        if let Some(lost) = found.filter(|it| it.held_by.len() < MAX_KEEPERS) {
+            lost.held_by.push(name());
+        }
+    }
+}
+
+/// The old versions of an array that are kept, each with its keepers. One that only waits to be
+/// collected has none.
+fn keepers(
+    array: &Array,
+    snapshots: &BTreeMap<Version, &str>,
+    budget: &StepBudget,
+) -> BTreeMap<Version, Vec<String>> {
+    let named = array.snapshots.keys().filter_map(|version| {
+        let epoch = array.epoch(*version).filter(|epoch| epoch.has_ended())?;
+        Some((epoch.from, format!("snapshot {:?}", snapshots.get(version).unwrap_or(&"?"))))
+    });
+    let readers = array.pinners().iter().filter_map(|&(from, (uid, account))| match account {
+        Account::Pins => Some((from, format!("a program of user {uid}"))),
+        Account::Batches => Some((from, format!("a batch of user {uid}"))),
+        Account::Arrays | Account::Snapshots => None,
+    });
+    let mut keepers = BTreeMap::<_, Vec<_>>::new();
+    for (version, keeper) in named.chain(readers).take_while(|_| budget.try_spend(16)) {
+        let names = keepers.entry(version).or_default();
+        names.extend((names.len() < MAX_KEEPERS).then_some(keeper));
+    }
+    keepers
+}

@@ -1,0 +1,33 @@
+//! What this node's open transactions have put on other nodes. The directory knows nothing of those
+//! shards, so a drain has to hear of them from here.
+
+use std::sync::Weak;
+
+use parking_lot::Mutex;
+use saltpan_proto::Version;
+use saltpan_proto::directory::Membership;
+
+/// A transaction that places shards.
+pub(crate) trait OpenWrite: Send + Sync {
+    /// It needs no node whose drain began by this version, which is at most that of `membership`.
+    fn topped_up_for(&self, membership: &Membership) -> Version;
+}
+
+#[derive(Default)]
+pub(crate) struct OpenWrites(Mutex<Vec<Weak<dyn OpenWrite>>>);
+
+impl OpenWrites {
+    /// Must come before its first placement.
+    pub fn insert(&self, write: Weak<dyn OpenWrite>) {
+        self.0.lock().push(write);
+    }
+
+    /// The least of all. Also forgets those that have gone.
+    pub fn topped_up_for(&self, membership: &Membership) -> Version {
+        let mut all = self.0.lock();
+        all.retain(|write| write.strong_count() > 0);
+        let writes: Vec<_> = all.iter().filter_map(Weak::upgrade).collect();
+        drop(all);
+        writes.iter().map(|it| it.topped_up_for(membership)).fold(membership.changed, Version::min)
+    }
+}
