@@ -67,12 +67,11 @@ def test_drained_nodes_stay_drained_through_a_silence_and_can_be_switched_off(st
     [(8, 600, [7], 0), (8, 600, [7], 25), (5, 168, [3, 4], 15)],
     ids=["control", "one-of-8-at-78-percent", "two-of-5-at-44-percent"],
 )
-@pytest.mark.open_bug("ST3")
 def test_a_pool_takes_writes_again_after_nodes_have_rebooted(
     start_pool, unprivileged, nodes, mib, rebooted, away_s
 ):
-    """Today repair cuts every stripe narrower to fit the others, which fills them, and nothing ever
-    widens it or moves it back. With all nodes up and `healthy`, every write raises NoSpace."""
+    """Repair cuts every stripe narrower to fit the others, which fills them. Unless that is undone,
+    every write raises NoSpace with all nodes up and `healthy`."""
     stand_ins = start_pool(nodes, "--flash", "128MiB")
     fill(stand_ins, "a", mib)
     stand_ins.connect().create("b", 2 * MIB, "u1", mode=0o666)
@@ -142,10 +141,8 @@ def test_drained_nodes_can_be_switched_off_under_a_transaction_of_another_node(s
 
 
 @pytest.mark.parametrize("written", ["after", "before"], ids=["control", "before"])
-@pytest.mark.open_bug("ST2")
 def test_a_healthy_pool_with_enough_failure_domains_survives_the_loss_of_one(start_pool, written):
-    """Today only writers keep shards apart. What was written before a pool had its racks (or its
-    third rack) is never moved, `status` says healthy, and the loss of one rack loses it."""
+    """What was written before a pool had its racks must be spread before `status` says healthy."""
     stand_ins = start_pool(15)
     if written == "before":
         data = fill(stand_ins, "a", 96)
@@ -260,10 +257,9 @@ def test_a_transaction_that_has_lost_its_shards_does_not_hold_up_its_nodes_other
 
 
 @pytest.mark.parametrize("domain", ["rack9", "rack0"], ids=["control", "same-rack"])
-@pytest.mark.open_bug("ST8")
 def test_rebalancing_comes_to_an_end_after_a_node_is_added_to_a_rack(start_pool, domain):
-    """Today it ignores domains. A shard that the new node may not take goes to a neighbour of its
-    old holder, and back, for ever: an idle pool rewrites its flash at full speed."""
+    """If it ignored domains, a shard that the new node may not take would go to a neighbour of its
+    old holder, and back, for ever."""
     stand_ins = start_pool(9)
     domains = [*(f"rack{node // 2}" for node in range(8)), domain]
     add_settings(stand_ins, {node: f'domain = "{it}"' for node, it in enumerate(domains)})
@@ -299,7 +295,6 @@ def test_damage_to_a_cached_shard_does_not_leave_the_pool_degraded(start_pool):
     assert healed, stand_ins.status()["problems"]
 
 
-@pytest.mark.open_bug("ST2")
 def test_data_is_spread_over_the_domains_that_a_pool_of_two_racks_grows_to(start_pool):
     """As above, with no setting changed: the pool only gets more machines, in domains of their
     own."""
@@ -322,10 +317,9 @@ def test_data_is_spread_over_the_domains_that_a_pool_of_two_racks_grows_to(start
         wait_until(is_healthy, "health", 120)
 
 
-@pytest.mark.open_bug("ST12")
 def test_jobs_go_on_when_the_only_node_of_a_third_domain_is_lost(start_pool):
-    """Today every extent then needs that one node. All commits of the other eight are refused until
-    it is back, and `drain` will not retire it. Without that node the same eight take commits."""
+    """Every extent has a copy on that one node. Without it the other eight must take commits, and
+    `drain` must retire it."""
     stand_ins = start_pool(8)
     add_settings(stand_ins, {node: f'domain = "rack{node // 4}"' for node in range(8)})
     array = stand_ins.connect().create("a", 1000, "u1")
@@ -337,6 +331,8 @@ def test_jobs_go_on_when_the_only_node_of_a_third_domain_is_lost(start_pool):
     time.sleep(15)
     print(stand_ins.command("drain", "--no-wait", 8, check=False).stderr)
     array[:] = 3
+    stand_ins.command("drain", 8)
+    wait_until(lambda: stand_ins.status()["health"] == "healthy", "health without that node")
 
 
 @pytest.mark.parametrize("has_snapshot", [False, True], ids=["control", "snapshot"])

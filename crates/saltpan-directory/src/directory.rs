@@ -2,7 +2,7 @@
 
 use saltpan_proto::directory::{Applied, Command, Maintenance, Member, Membership, NodeState};
 use saltpan_proto::{ArrayId, Error, Garbage, Incarnation, NodeId, Result, TxnId, Version};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::arrays::Arrays;
 use crate::batches::Batches;
@@ -20,6 +20,7 @@ use crate::series::SeriesTable;
 
 /// Everything that the pool agrees on. Its serde form is the snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Directory {
     pub(crate) version: Version,
     pub(crate) nodes: Nodes,
@@ -29,6 +30,21 @@ pub struct Directory {
     pub(crate) locks: Locks,
     pub(crate) batches: Batches,
     pub(crate) outcomes: Outcomes,
+}
+
+impl Serialize for Directory {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Directory {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut directory = Self::deserialize(deserializer)?;
+        // A snapshot has the failure domains only in the membership.
+        directory.series.set_liveness(directory.nodes.liveness());
+        Ok(directory)
+    }
 }
 
 /// A directory as it once was. It encodes as that directory did, and is good for nothing else.

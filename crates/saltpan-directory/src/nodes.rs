@@ -1,9 +1,9 @@
 //! What the directory knows of each node. `incarnations` and `drain` change it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use saltpan_proto::directory::{Member, Membership, NodeState};
-use saltpan_proto::{Extent, Incarnation, NodeId, TOLERATED_LOSSES, Version};
+use saltpan_proto::{Incarnation, NodeId, TOLERATED_LOSSES, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::series::Liveness;
@@ -66,15 +66,16 @@ impl Nodes {
         }
     }
 
-    /// A holder in the same failure domain as another, if the pool has domains enough to avoid that.
-    pub fn holder_sharing_domain(&self, extent: &Extent) -> Option<NodeId> {
-        let (members, mut taken) = (&self.membership.members, BTreeSet::new());
-        let mut holders = extent.shards().map(|(node, _)| node);
-        let sharing =
-            holders.find(|node| members.get(node).is_some_and(|it| !taken.insert(&it.domain)))?;
-        let staying = members.values().filter(|member| member.state != NodeState::Drained);
-        let domains: BTreeSet<_> = staying.map(|member| &member.domain).collect();
-        (domains.len() >= FULL_COPIES).then_some(sharing)
+    /// See [`Liveness::domains`]. Writers count the same members.
+    fn shared_domains(&self) -> BTreeMap<NodeId, NodeId> {
+        let mut domains = BTreeMap::<_, Vec<_>>::new();
+        for (&node, member) in &self.membership.members {
+            if member.state != NodeState::Drained {
+                domains.entry(&member.domain).or_default().push(node);
+            }
+        }
+        let shared = domains.values().filter(|it| it.len() > 1 && domains.len() >= FULL_COPIES);
+        shared.flat_map(|nodes| nodes.iter().map(|&node| (node, nodes[0]))).collect()
     }
 
     pub fn least_room_bytes(&self) -> u64 {
@@ -98,6 +99,7 @@ impl Nodes {
             serving: serving.map(|(&node, _)| node).collect(),
             leaving: leaving.map(|(&node, _)| node).collect(),
             spares: in_pool.clamp(1, FULL_COPIES) as i16 - 1,
+            domains: self.shared_domains(),
         }
     }
 }

@@ -44,6 +44,8 @@ pub struct Cluster {
     pub scenario: Scenario,
     pub network: FakeNetwork,
     pub disks: Vec<FakeDisk>,
+    /// The failure domain in which each node starts.
+    pub domains: Mutex<Vec<usize>>,
     processes: Mutex<Vec<Option<Process>>>,
     programs: Programs,
     /// Nodes whose disks were damaged while they were stopped.
@@ -90,6 +92,7 @@ impl Cluster {
             world: world.clone(),
             network: FakeNetwork::new(world),
             processes: Mutex::new(disks.iter().map(|_| None).collect()),
+            domains: Mutex::new((0..scenario.nodes).map(|it| it % scenario.domains).collect()),
             programs,
             disks,
             history: Mutex::new(History { nodes: scenario.nodes, ..History::default() }),
@@ -110,6 +113,12 @@ impl Cluster {
 
     pub fn numbers(&self) -> std::ops::Range<usize> {
         0..self.scenario.nodes
+    }
+
+    /// For each node, the failure domain that counts for it. With under three, that is the node itself.
+    pub fn effective_domains(&self) -> Vec<usize> {
+        let domains = self.domains.lock().clone();
+        if BTreeSet::from_iter(&domains).len() >= 3 { domains } else { self.numbers().collect() }
     }
 
     pub async fn found(&self) {
@@ -203,7 +212,7 @@ impl Cluster {
         saltpan_engine::Config {
             record_pieces: if self.scenario.has_batches { 64 } else { usual.record_pieces },
             least_tile_runs: 0,
-            domain: format!("rack-{}", number % self.scenario.domains),
+            domain: format!("rack-{}", self.domains.lock()[number]),
             layout: self.scenario.layout,
             data_shards: self.scenario.data_shards,
             shard_bytes: self.scenario.shard_bytes,

@@ -121,7 +121,7 @@ async fn find_missing_copy(cluster: &Cluster) -> Result<(), String> {
         let mut domains = BTreeSet::new();
         for (holder, key) in extent.shards() {
             if nodes[holder.0 as usize].store.verify(key).await == Ok(extent.shard_bytes()) {
-                domains.insert(holder.0 as usize % scenario.domains);
+                domains.insert(cluster.effective_domains()[holder.0 as usize]);
             }
         }
         let is_enough =

@@ -26,6 +26,6 @@ pub use batch::run_all;
 pub use report::{Promise, Report, Summary, Violation};
 pub use run::{run, run_with};
 pub use scenario::{
-    FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_FILE_FAULT_SEED, FIRST_HUNG_FLASH_SEED,
-    FIRST_LOCAL_LAYOUT_SEED,
+    FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED,
+    FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED,
 };

@@ -18,10 +18,13 @@ pub const FIRST_HUNG_FLASH_SEED: u64 = 19_000_000;
 pub const FIRST_BATCH_SEED: u64 = 2_000_000;
 /// Seeds below this keep their stripes, for the same reason.
 pub const FIRST_LOCAL_LAYOUT_SEED: u64 = 3_000_000;
+/// Seeds below this keep their failure domains.
+pub const FIRST_DOMAIN_SEED: u64 = 20_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub nodes: usize,
+    /// At the start.
     pub domains: usize,
     pub layout: LayoutPolicy,
     pub data_shards: u8,
@@ -47,6 +50,8 @@ pub struct Scenario {
     pub has_batches: bool,
     /// Whether every node also rewrites a slab of its own, all at the same moments.
     pub has_sweeps: bool,
+    /// Whether nodes move between failure domains, and whole domains lose their shards.
+    pub changes_domains: bool,
     pub episodes: usize,
     /// Whether it ends by destroying more than the pool can survive.
     pub ends_in_ruin: bool,
@@ -76,6 +81,7 @@ impl Scenario {
             has_hung_flash: seed >= FIRST_HUNG_FLASH_SEED && seed % 4 == 3,
             has_batches: seed >= FIRST_BATCH_SEED,
             has_sweeps: false,
+            changes_domains: seed >= FIRST_DOMAIN_SEED && seed.is_multiple_of(3) && nodes >= 5,
             episodes: 2 + rng.index(3),
             ends_in_ruin: rng.percent(10),
         };

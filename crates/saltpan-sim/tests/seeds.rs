@@ -5,8 +5,8 @@ use std::sync::OnceLock;
 
 use saltpan_proto::planted::Bug;
 use saltpan_sim::{
-    FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_FILE_FAULT_SEED, FIRST_HUNG_FLASH_SEED,
-    FIRST_LOCAL_LAYOUT_SEED, Promise, Summary, run, run_all, run_with,
+    FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED,
+    FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, Promise, Summary, run, run_all, run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -105,6 +105,14 @@ fn every_promise_holds_when_bytes_stay_where_they_were_written() {
     assert_all_pass(&summary);
     let counts = summary.counts();
     assert!(counts.get("nodes: shard_cache_read_bytes").is_some_and(|&count| count > 0));
+}
+
+#[test]
+fn every_promise_holds_when_failure_domains_change() {
+    let seeds = (FIRST_DOMAIN_SEED..).filter(|seed| seed.is_multiple_of(3));
+    let summary = run_all(seeds.take(20), threads(), run);
+    assert_all_pass(&summary);
+    assert!(summary.counts().get("faults: LoseDomains").is_some_and(|&count| count > 0));
 }
 
 #[test]

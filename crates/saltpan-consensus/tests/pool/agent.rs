@@ -78,6 +78,10 @@ impl Agent {
                 horizon,
                 pins: Vec::new(),
                 open_writers: 0,
+                coding: saltpan_proto::directory::Coding {
+                    most_data_shards: 1,
+                    least_coded_bytes: 1,
+                },
                 topped_up_for: Version(u64::MAX),
                 membership: self.control.last_membership().changed,
                 flash_latency: Duration::ZERO,

@@ -32,10 +32,15 @@ impl Directory {
         let mut domains: BTreeSet<_> = others.iter().map(|member| &member.domain).collect();
         let domains_left = domains.len();
         domains.extend(members.get(&node).map(|member| &member.domain));
+        // Retiring it takes no domain away that is up, and its copies have somewhere to go.
+        let is_lost_already = self.nodes.state(node) == Some(NodeState::Down)
+            && self.nodes.membership.has_lost_third_domain();
         let too_few = if others.len() < FULL_COPIES {
             Some((others.len(), "nodes"))
         } else {
-            (domains_left < FULL_COPIES.min(domains.len()) && domains.len() >= FULL_COPIES)
+            (domains_left < FULL_COPIES.min(domains.len())
+                && domains.len() >= FULL_COPIES
+                && !is_lost_already)
                 .then_some((domains_left, "failure domains"))
         };
         if let Some((count, what)) = too_few {

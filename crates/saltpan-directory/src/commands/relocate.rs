@@ -61,9 +61,7 @@ impl Directory {
         let (mut dropped, mut changes) = (Vec::new(), Vec::new());
         for (_, old, new) in moves {
             dropped.extend(old.shards().filter(|&(node, key)| !lists(&new, node, key)));
-            let shares_domain = record.sharing_domain.contains(&new.id.number())
-                && self.nodes.holder_sharing_domain(&new).is_some();
-            changes.push((new, shares_domain));
+            changes.push(new);
         }
         self.series.set_holders(changes, Some(self.version));
         dropped.into_iter().for_each(|(node, key)| self.series.free_shard(node, key));

@@ -18,12 +18,11 @@ impl Directory {
             if self.outcomes.state(key.placed_by) == TxnState::Undecided {
                 self.series.note_missing(node, key);
             }
-            if let Some((record, mut extent)) = self.series.extent(key.name.extent)
+            if let Some((_, mut extent)) = self.series.extent(key.name.extent)
                 && lists(&extent, node, key)
             {
                 extent.holders.iter_mut().for_each(|it| _ = it.take_if(|it| it.node == node));
-                let shares_domain = record.sharing_domain.contains(&extent.id.number());
-                changed.insert(extent.id, (extent, shares_domain));
+                changed.insert(extent.id, extent);
             }
         }
         self.set_holders(changed);
@@ -31,16 +30,12 @@ impl Directory {
 
     pub(crate) fn take_back(&mut self, node: NodeId, shards: &[ShardKey]) {
         // Repair may since have used this node's domain. The bytes come first.
-        let found =
-            shards.iter().filter_map(|&key| self.verdicts().with_found(node, key)).map(|extent| {
-                let shares_domain = self.nodes.holder_sharing_domain(&extent).is_some();
-                (extent.id, (extent, shares_domain))
-            });
-        self.set_holders(found.collect());
+        let found = shards.iter().filter_map(|&key| self.verdicts().with_found(node, key));
+        self.set_holders(found.map(|extent| (extent.id, extent)).collect());
     }
 
-    fn set_holders(&mut self, extents: BTreeMap<ExtentId, (Extent, bool)>) {
-        for (_, of_series) in &extents.into_values().chunk_by(|(extent, _)| extent.id.series()) {
+    fn set_holders(&mut self, extents: BTreeMap<ExtentId, Extent>) {
+        for (_, of_series) in &extents.into_values().chunk_by(|extent| extent.id.series()) {
             self.series.set_holders(of_series.collect(), None);
         }
     }

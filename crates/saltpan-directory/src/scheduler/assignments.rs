@@ -53,6 +53,10 @@ impl Assignments {
             && self.failures.get(&target).is_none_or(|&(_, until)| now >= until)
     }
 
+    pub fn is_out(&self, target: Target) -> bool {
+        self.workers.contains_key(&target)
+    }
+
     pub fn out_on(&self, node: NodeId) -> usize {
         self.out.range((node, 0)..=(node, u64::MAX)).count()
     }

@@ -1,4 +1,4 @@
-//! Hands out background work: repair first, then compaction and rebalancing.
+//! Hands out background work: repair first, then compaction, widening and rebalancing.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -8,7 +8,9 @@ use saltpan_proto::{NodeId, Version};
 
 use super::assignments::{Assignments, Target};
 use super::compaction::{self, Compaction};
+use super::leases::Leases;
 use super::rebalancing::Rebalancing;
+use super::recutting::Recutting;
 use super::repair::Repair;
 use crate::Directory;
 use crate::budget::{ANSWERING, StepBudget};
@@ -30,6 +32,7 @@ pub(super) struct Dispatcher {
     repair: Repair,
     compaction: Compaction,
     rebalancing: Rebalancing,
+    recutting: Recutting,
     membership: Version,
     /// The newest version at each recent survey: how versions are given an age.
     history: VecDeque<(Duration, Version)>,
@@ -42,12 +45,13 @@ impl Dispatcher {
             repair: Repair::default(),
             compaction: Compaction::default(),
             rebalancing: Rebalancing::default(),
+            recutting: Recutting::default(),
             membership: directory.membership().changed,
             history: VecDeque::new(),
         }
     }
 
-    pub fn poll(&mut self, now: Duration, directory: &Directory) {
+    pub fn poll(&mut self, now: Duration, directory: &Directory, leases: &Leases) {
         let membership = directory.membership().changed;
         let changed = std::mem::replace(&mut self.membership, membership) != membership;
         if changed || self.history.back().is_none_or(|&(last, _)| now >= last + SURVEY_EVERY) {
@@ -57,11 +61,13 @@ impl Dispatcher {
             }
             self.assignments.reclaim(now, directory);
             self.rebalancing.survey(directory);
+            self.recutting.survey(now, directory, &self.assignments, leases.narrowest_coding());
+            self.recutting.find_narrow(directory, self.version_aged(now, SETTLED));
         }
         if changed {
             self.assignments.forgive();
         }
-        self.repair.poll(now, directory, &self.assignments);
+        self.repair.poll(now, directory, &self.assignments, &self.recutting);
         if self.compaction.queue.is_empty() {
             let mut due = self.compaction.candidates(directory);
             due.retain(|&target| {
@@ -87,7 +93,7 @@ impl Dispatcher {
                 && arrays.get(id).is_some_and(|it| arrays.holds.open_count_of(it.access.owner) > 0)
         };
         match target {
-            Target::Move(id) => self.repair.due(now, directory, id).is_some(),
+            Target::Move(id) => self.repair.due(now, directory, &self.recutting, id).is_some(),
             Target::Defragment(id, number) => {
                 !is_held(id) && compaction::is_window_due(directory, id, number, quiet)
             }
@@ -152,11 +158,14 @@ impl Dispatcher {
         directory: &Directory,
         node: NodeId,
     ) -> Option<(Target, Task)> {
-        let repair = self.repair.next(now, directory, &self.assignments);
+        let repair = self.repair.next(now, directory, &self.assignments, &mut self.recutting);
         if repair.is_some() || self.assignments.out_on(node) >= MAX_UNURGENT_PER_NODE {
             return repair;
         }
-        self.next_compaction(now, directory).or_else(|| {
+        let compaction = self.next_compaction(now, directory);
+        let task =
+            compaction.or_else(|| self.recutting.next_widening(now, directory, &self.assignments));
+        task.or_else(|| {
             let settled = self.version_aged(now, SETTLED);
             self.rebalancing.next(now, directory, &self.assignments, node, settled)
         })

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use saltpan_proto::directory::{Heartbeat, Maintenance, Pin};
+use saltpan_proto::directory::{Coding, Heartbeat, Maintenance, Pin};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{Garbage, Incarnation, NodeId, Version};
 
@@ -126,6 +126,17 @@ impl Leases {
     /// The least [`Heartbeat::topped_up_for`]. Nothing until every node with a lease has reported.
     fn topped_up_for(&self) -> Option<Version> {
         self.leases.values().map(|lease| Some(lease.report.as_ref()?.topped_up_for)).min()?
+    }
+
+    /// The coding that is no wider than any node's. Nothing until every node with a lease has reported.
+    pub fn narrowest_coding(&self) -> Option<Coding> {
+        let codings = self.leases.values().map(|lease| Some(lease.report.as_ref()?.coding));
+        codings.reduce(|a, b| {
+            Some(Coding {
+                most_data_shards: a?.most_data_shards.min(b?.most_data_shards),
+                least_coded_bytes: a?.least_coded_bytes.max(b?.least_coded_bytes),
+            })
+        })?
     }
 
     /// Every pin that has been reported, with its node and process.

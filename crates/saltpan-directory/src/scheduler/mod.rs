@@ -7,6 +7,7 @@ mod dispatcher;
 mod leases;
 mod overtaking;
 mod rebalancing;
+mod recutting;
 mod repair;
 mod slow_disks;
 
@@ -152,7 +153,7 @@ impl Scheduler {
         let clock = self.advance(now, directory);
         let mut maintenance = self.leases.poll(clock, directory);
         maintenance.extend(self.overtaking.poll(clock, &directory.locks));
-        self.dispatcher.poll(clock, directory);
+        self.dispatcher.poll(clock, directory, &self.leases);
         self.awaits_reports = directory.arrays.awaits_horizon();
         maintenance.extend(self.collection(clock, directory));
         maintenance.extend(self.due_merges(clock, directory));

@@ -1,7 +1,8 @@
-//! Gives a node that came into service empty its share of the data that was there before it.
+//! Gives a node that came into service empty its share of the data that was there before it, and
+//! relieves a node that is nearly full.
 //!
-//! Shards move only to such a node, only from one that keeps its own share, and only if they are
-//! older than its arrival, so nothing moves back and forth. Newer data is spread by its writers.
+//! Shards move only to a node that is short of its share and may hold them, and only from one that
+//! keeps its own share, so nothing moves back and forth. Newer data is spread by its writers.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +17,8 @@ use crate::series::Record;
 
 /// A node has its share once it is this full, relative to the pool.
 const FAIR_SHARE: f64 = 0.85;
+/// A node that is this full gives shards to any that is short of its share.
+const NEARLY_FULL: f64 = 0.8;
 /// Less than this is not worth moving anything for.
 const MIN_SHORTFALL_BYTES: f64 = (1 << 20) as f64;
 const SOURCES_TRIED: usize = 4;
@@ -62,10 +65,12 @@ fn movable(
     is_free: impl Fn(ExtentId) -> bool,
 ) -> Vec<Extent> {
     let (series, liveness) = (&record.series, directory.series.liveness());
+    let is_beside = |holder| liveness.domain_of(holder) == liveness.domain_of(to);
     let suits = |set: &HolderSet| {
         liveness.spares_left(set) >= liveness.wanted_spares(false)
             && set.nodes().any(|holder| holder == from)
-            && set.nodes().all(|holder| holder != to)
+            && !liveness.shares_domain(set)
+            && set.nodes().all(|holder| holder == from || !is_beside(holder))
     };
     let suitable: Vec<_> = series.sets().iter().map(suits).collect();
     if !suitable.contains(&true) {
@@ -112,12 +117,13 @@ impl Rebalancing {
             return None;
         }
         for (source, source_due) in self.fullest_first(directory) {
+            let is_nearly_full = fill(directory, source, source_due) >= NEARLY_FULL;
             let after = self.cursors.remove(&source);
             let records = directory.series.held_by(source, after.unwrap_or_default().series());
             let last_of = |record: &Record| record.series.id.extent(u32::MAX);
             for record in records.filter(|it| Some(last_of(it)) > after).take(MAX_LOOKED_AT) {
                 let is_old = !record.scratch
-                    && record.born < arrived
+                    && (record.born < arrived || is_nearly_full)
                     && record.born <= settled
                     && record.live_bytes * 2 > record.kept.total();
                 if !is_old {

@@ -18,6 +18,10 @@ pub(crate) struct Liveness {
     pub leaving: BTreeSet<NodeId>,
     /// How many losses a pool of this size can promise to survive.
     pub spares: i16,
+    /// The members that share a failure domain, each with the first of that domain. Empty in a pool of
+    /// under three domains, where nodes count in their place.
+    #[serde(skip)]
+    pub domains: BTreeMap<NodeId, NodeId>,
 }
 
 impl Liveness {
@@ -44,9 +48,26 @@ impl Liveness {
         set.nodes().find(|node| self.leaving.contains(node))
     }
 
+    /// Names a node's failure domain.
+    pub fn domain_of(&self, node: NodeId) -> NodeId {
+        self.domains.get(&node).copied().unwrap_or(node)
+    }
+
+    /// The holders that are in the failure domain of an earlier one. With any of those, the loss of
+    /// two domains is the loss of three shards.
+    pub fn sharing_holders(&self, set: &HolderSet) -> impl Iterator<Item = NodeId> {
+        let mut taken = BTreeSet::new();
+        set.nodes().filter(move |node| self.domains.get(node).is_some_and(|it| !taken.insert(it)))
+    }
+
+    pub fn shares_domain(&self, set: &HolderSet) -> bool {
+        self.sharing_holders(set).next().is_some()
+    }
+
     pub fn differs(&self, other: &Self, node: NodeId) -> bool {
         self.serves(node) != other.serves(node)
             || self.leaving.contains(&node) != other.leaving.contains(&node)
+            || self.domain_of(node) != other.domain_of(node)
     }
 }
 
@@ -71,23 +92,26 @@ impl Health {
     /// Adds or removes what `record` contributes.
     pub fn count(&mut self, record: &Record, liveness: &Liveness, add: bool) {
         let (series, wanted) = (&record.series, liveness.wanted_spares(record.scratch));
-        let state = |set| (liveness.spares_left(set), liveness.leaving_holder(set).is_some());
-        let is_well = |(left, is_leaving): (i16, bool)| left >= wanted && !is_leaving;
-        if record.sharing_domain.is_empty() && series.sets().iter().map(state).all(is_well) {
+        let state = |set| {
+            let left = liveness.spares_left(set);
+            let is_short = left < wanted || (wanted > 0 && liveness.shares_domain(set));
+            (left, is_short, liveness.leaving_holder(set).is_some())
+        };
+        if series.sets().iter().map(state).all(|(_, is_short, is_leaving)| !is_short && !is_leaving)
+        {
             return;
         }
         let states: Vec<_> = series.sets().iter().map(state).collect();
         let beyond_repair = series.sets_beyond_repair(|node| liveness.serves(node));
         let (mut exposed_bytes, mut salvageable_bytes, mut steps) = (0, 0, BTreeSet::new());
         for extent in series.extents() {
-            let (left, is_leaving) = states[extent.set_number];
-            let is_short = left < wanted || record.sharing_domain.contains(&extent.number);
+            let (left, is_short, is_leaving) = states[extent.set_number];
             if let Some(present) = &beyond_repair[extent.set_number] {
                 let lost_bytes: u64 = extent.lost(present).map(|lost| length(&lost)).sum();
                 salvageable_bytes += extent.plain_len() - lost_bytes;
             } else if is_short || is_leaving {
                 exposed_bytes += if is_short { extent.plain_len() } else { 0 };
-                if steps.insert(record.step_key(&extent)) {
+                if steps.insert(Record::step_key(&extent)) {
                     let first = series.id.extent(extent.number);
                     set_member(&mut self.needing_repair, (left, first), add);
                 }

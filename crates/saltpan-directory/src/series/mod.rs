@@ -156,6 +156,11 @@ impl SeriesTable {
         self.indexes.holdings.of(node, first).filter_map(|id| self.get(id))
     }
 
+    /// Every series, in order, from `first` on.
+    pub fn all_from(&self, first: SeriesId) -> impl Iterator<Item = &Record> {
+        self.records.from(first).map(|(_, record)| &**record)
+    }
+
     /// The flash that `bytes` of a series take, compressed and with their spare shards.
     pub fn flash_bytes(&self, id: SeriesId, bytes: u64) -> u64 {
         let part = |it: &Record| {
@@ -295,23 +300,17 @@ impl SeriesTable {
             let holders = sets.sorted().dedup().flat_map(|set| &series.sets()[set].holders);
             self.freed.extend(garbage(id, holders, run[0]..run[0] + run.len() as u32));
         }
-        self.change(id, |record| {
-            Arc::make_mut(&mut record.series).free(&dead);
-            record.sharing_domain.retain(|number| dead.binary_search(number).is_err());
-        });
+        self.change(id, |record| Arc::make_mut(&mut record.series).free(&dead));
         steps_to_free
     }
 
-    /// Gives extents of one series the layouts and holders of these descriptors. Each comes with
-    /// whether two of those share a failure domain. The shards that they drop are not freed.
-    pub fn set_holders(&mut self, extents: Vec<(Extent, bool)>, moved: Option<Version>) {
-        let Some(id) = extents.first().map(|(extent, _)| extent.id.series()) else { return };
+    /// Gives extents of one series the layouts and holders of these descriptors. The shards that they
+    /// drop are not freed.
+    pub fn set_holders(&mut self, extents: Vec<Extent>, moved: Option<Version>) {
+        let Some(id) = extents.first().map(|extent| extent.id.series()) else { return };
         self.change(id, |record| {
-            for (extent, shares_domain) in &extents {
-                set_member(&mut record.sharing_domain, extent.id.number(), *shares_domain);
-            }
             let series = Arc::make_mut(&mut record.series);
-            series.set_holders(&Vec::from_iter(extents.into_iter().map(|(extent, _)| extent)));
+            series.set_holders(&extents);
             series.generation = series.generation.wrapping_add(1);
             record.moved = moved.unwrap_or(record.moved);
         });

@@ -22,8 +22,8 @@ pub(crate) struct Record {
     pub scratch: bool,
     /// Of the array that it was written for.
     pub owner: u32,
-    /// The extents that have two holders in one failure domain, and so are less safe than they look.
-    pub sharing_domain: BTreeSet<u32>,
+    /// Only keeps its place in snapshots. Which extents share a domain follows from the membership.
+    unused: BTreeSet<u32>,
     /// For each array that it was written for, a span that holds all the bytes mapped to it.
     pub uses: Vec<(ArrayId, Range<u64>)>,
     pub born: Version,
@@ -48,7 +48,7 @@ impl Record {
             series: series.into(),
             scratch,
             owner,
-            sharing_domain: BTreeSet::new(),
+            unused: BTreeSet::new(),
             uses: Vec::with_capacity(1),
             born: version,
             touched: version,
@@ -107,14 +107,13 @@ impl Record {
     }
 
     /// Extents with equal keys make up a *step*: they need the same repair, and get it together.
-    pub(super) fn step_key(&self, extent: &ExtentRef) -> (u32, usize, bool) {
-        let shares_domain = self.sharing_domain.contains(&extent.number);
-        (extent.number / STEP_EXTENTS, extent.set_number, shares_domain)
+    pub fn step_key(extent: &ExtentRef) -> (u32, usize) {
+        (extent.number / STEP_EXTENTS, extent.set_number)
     }
 
     /// An extent and the later ones of its step.
     pub fn step_from(&self, number: u32) -> impl Iterator<Item = Extent> {
-        let key_of = |number| self.series.get(number).map(|extent| self.step_key(&extent));
+        let key_of = |number| self.series.get(number).map(|extent| Self::step_key(&extent));
         let (key, window_end) = (key_of(number), (number + 1).next_multiple_of(STEP_EXTENTS));
         let alike = (number..window_end).filter(move |&number| key_of(number) == key);
         alike.filter_map(|number| self.series.descriptor(number))

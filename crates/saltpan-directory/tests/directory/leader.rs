@@ -68,6 +68,7 @@ impl Leader {
             } else {
                 self.pool.version()
             },
+            coding: Coding { most_data_shards: 6, least_coded_bytes: 512 << 10 },
             flash_latency: Duration::ZERO,
             tasks_wanted: 2,
             tasks_done: self.done.remove(&node).unwrap_or_default(),
@@ -120,6 +121,27 @@ impl Leader {
                 pool.begin(array, crate::pool::index(bytes), None).expect("no byte is lost");
                 let (remap, _) = pool.remap(array, pool.version(), &pieces);
                 pool.must(remap);
+            }
+            Task::Recut { mut extents, layout, vacate, shun } => {
+                let (txn, incarnations) = (pool.txn(node), pool.incarnations());
+                let members = &pool.directory.membership().members;
+                for extent in &mut extents {
+                    let is_cut_anew = std::mem::replace(&mut extent.layout, layout) != layout;
+                    extent.holders.resize(layout.width(), None);
+                    for holder in &mut extent.holders {
+                        holder.take_if(|it| is_cut_anew || vacate.contains(&it.node));
+                    }
+                    let mut taken: BTreeSet<_> =
+                        extent.shards().map(|(id, _)| &members[&id].domain).collect();
+                    let mut free = members.iter().filter(|(id, it)| {
+                        it.state == NodeState::Up && !shun.contains(id) && taken.insert(&it.domain)
+                    });
+                    for holder in extent.holders.iter_mut().filter(|it| it.is_none()) {
+                        let (&node, _) = free.next().expect("the layout fits");
+                        *holder = Some(Holder { node, placed_by: txn });
+                    }
+                }
+                pool.must(Command::Relocate { txn, extents, incarnations });
             }
             Task::Reprotect { mut extents, vacate, prefer, scratch } => {
                 let (txn, incarnations) = (pool.txn(node), pool.incarnations());

@@ -177,3 +177,95 @@ fn what_is_left_of_a_partly_lost_extent_is_protected_again() {
     (0..2).for_each(|node| leader.kill(node));
     assert_eq!(leader.pool.status().lost, [("a".into(), MIB..2 * MIB)]);
 }
+
+/// Restarts the first nodes, or starts them, each in its rack.
+fn put_in_racks(pool: &mut Pool, racks: &[u32]) {
+    for (node, rack) in (0..).zip(racks) {
+        let mut join = pool.join_command(node);
+        let Command::Join { domain, .. } = &mut join else { unreachable!() };
+        *domain = format!("rack {rack}");
+        pool.must(join);
+        pool.must(Command::Ready { node: NodeId(node), incarnation: pool.incarnation(node) });
+    }
+}
+
+/// Writes extents of 6 MiB, each on the first nodes.
+fn write_stripes(pool: &mut Pool, count: u64, data: u8) {
+    let array = pool.create(spec("a", &[count * 6 * MIB]));
+    let nodes = Vec::from_iter(0..u32::from(data) + 2);
+    for number in 0..count {
+        pool.write_on(array, number * 6 * MIB..(number + 1) * 6 * MIB, data, &nodes);
+    }
+}
+
+/// Runs until the moves have ended, and gives the MiB that each node then holds, of 1,024.
+fn settle(leader: &mut Leader) -> Vec<u64> {
+    leader.run_ms(120_000);
+    let tasks = leader.tasks.len();
+    leader.run_ms(60_000);
+    assert_eq!(leader.tasks.len(), tasks, "data is still moving");
+    leader.pool.status().held_bytes.values().map(|bytes| bytes / MIB).collect()
+}
+
+#[test]
+fn data_that_shares_a_domain_is_under_protected_until_it_is_spread() {
+    for racks in [
+        &[0, 0, 0, 1, 1, 1, 2, 2][..],
+        &[0, 0, 1, 2, 3, 4, 5, 6, 7],
+        &[0, 0, 0, 0, 1, 1, 1, 1, 2, 3],
+    ] {
+        let mut pool = Pool::new(8);
+        write_stripes(&mut pool, 20, 6);
+        put_in_racks(&mut pool, &[0, 0, 0, 0, 1, 1, 1, 1]);
+        assert_eq!(pool.status().under_protected_bytes, 0, "two racks count as nodes");
+        put_in_racks(&mut pool, racks);
+        pool.restore();
+        assert_eq!(pool.status().under_protected_bytes, 120 * MIB);
+        let mut leader = Leader::new(pool);
+        settle(&mut leader);
+        assert_eq!(leader.pool.status().under_protected_bytes, 0);
+        let lost = (0..).zip(racks).filter(|&(_, &rack)| rack < 2);
+        lost.for_each(|(node, _)| leader.kill(node));
+        assert_eq!(leader.pool.status().lost_bytes, 0);
+    }
+}
+
+#[test]
+fn a_commit_that_was_placed_before_its_writer_knew_the_domains_is_under_protected() {
+    let mut pool = Pool::default();
+    put_in_racks(&mut pool, &[0, 0, 1, 2]);
+    write_stripes(&mut pool, 1, 1);
+    assert_eq!(pool.status().under_protected_bytes, 6 * MIB);
+}
+
+#[test]
+fn spreading_leaves_users_room_and_rests_if_it_has_none() {
+    let mut pool = Pool::new(8);
+    write_stripes(&mut pool, 300, 6);
+    put_in_racks(&mut pool, &[0, 0, 0, 0, 1, 1, 1, 1, 2]);
+    let mut leader = Leader::new(pool);
+    let held_mib = settle(&mut leader);
+    assert!(held_mib.iter().all(|&mib| mib <= 871) && held_mib[8] > 860, "{held_mib:?}");
+    assert!(leader.pool.status().under_protected_bytes > 0);
+}
+
+#[test]
+fn narrow_stripes_are_widened_when_flash_is_short_and_not_before() {
+    for (stripes, is_widened) in [(50, false), (150, true), (170, true)] {
+        let mut pool = Pool::new(8);
+        write_stripes(&mut pool, stripes, 1);
+        let held_mib = settle(&mut Leader::new(pool));
+        assert!(held_mib.iter().all(|&mib| mib < 500), "{held_mib:?}");
+        assert_eq!(held_mib.iter().sum::<u64>() < stripes * 18, is_widened);
+    }
+}
+
+#[test]
+fn a_node_that_joins_a_rack_takes_only_shards_that_it_may_hold() {
+    let mut pool = Pool::default();
+    put_in_racks(&mut pool, &[0, 1, 2]);
+    write_stripes(&mut pool, 20, 1);
+    put_in_racks(&mut pool, &[0, 1, 2, 0]);
+    let held_mib = settle(&mut Leader::new(pool));
+    assert!(held_mib[1..3] == [120, 120] && held_mib[3] > 0, "{held_mib:?}");
+}

@@ -7,8 +7,10 @@ use saltpan_proto::directory::Task;
 use tokio::sync::Semaphore;
 use tracing::debug;
 
-use super::{compact, repair};
+use super::compact;
+use super::repair::{self, Goal};
 use crate::node::Node;
+use crate::shards::Protection;
 
 const AT_ONCE: u32 = 2;
 /// Moving a small extent is all waiting, so while those come, many are asked for.
@@ -31,7 +33,10 @@ struct State {
 }
 
 fn is_small(task: &Task) -> bool {
-    matches!(task, Task::Reprotect { extents, .. } if extents.iter().all(|it| it.len <= SMALL_BYTES))
+    let (Task::Reprotect { extents, .. } | Task::Recut { extents, .. }) = task else {
+        return false;
+    };
+    extents.iter().all(|it| it.len <= SMALL_BYTES)
 }
 
 impl TaskRunner {
@@ -88,7 +93,14 @@ impl TaskRunner {
 async fn run(node: &Arc<Node>, task: Task) {
     let result = match task {
         Task::Reprotect { extents, scratch, vacate, prefer } => {
-            repair::reprotect(node, extents, scratch, vacate, prefer).await
+            let (protection, vacate) = (Protection::of(scratch), Vec::from_iter(vacate));
+            let goal = Goal { protection, layout: None, shun: vacate.clone(), vacate, prefer };
+            repair::reprotect(node, extents, goal).await
+        }
+        Task::Recut { extents, layout, vacate, shun } => {
+            let (protection, layout) = (Protection::Saved, Some(layout));
+            let goal = Goal { protection, layout, vacate, shun, prefer: None };
+            repair::reprotect(node, extents, goal).await
         }
         Task::Compact { array, scratch, bytes, rewrite } => {
             compact::compact(node, array, scratch, bytes, rewrite).await

@@ -102,6 +102,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             open_writers: node.lease.open_writers.load(Ordering::Relaxed),
             membership: membership.changed,
             topped_up_for: node.open_writes.topped_up_for(&membership),
+            coding: node.config.coding(),
             flash_latency: node.store.latency(),
             tasks_wanted: tasks.wanted(),
             tasks_done: tasks_done.clone(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
-use crate::{ArrayId, Extent, ExtentId, Garbage, Incarnation, NodeId, Version};
+use crate::{ArrayId, Extent, ExtentId, Garbage, Incarnation, Layout, NodeId, Version};
 
 /// A disk that serves its calls sooner than this is never called slow.
 pub const SLOW_FLASH_LATENCY: Duration = Duration::from_millis(100);
@@ -20,6 +20,23 @@ pub struct Pin {
     pub version: Version,
     /// The user who reads it, and who pays for it once it is an old version.
     pub uid: u32,
+}
+
+/// How widely a node cuts extents, where there are holders enough.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coding {
+    /// The most data shards of any extent.
+    pub most_data_shards: u8,
+    /// A smaller extent is copied.
+    pub least_coded_bytes: u64,
+}
+
+impl Coding {
+    /// The most data shards that an extent of this stored size is worth cutting into.
+    pub fn data_shards_for(self, stored_len: u64) -> u8 {
+        let by_size = 2 * stored_len / self.least_coded_bytes.max(1);
+        by_size.min(self.most_data_shards.into()).max(1) as u8
+    }
 }
 
 /// Renews a node's lease.
@@ -42,6 +59,8 @@ pub struct Heartbeat {
     /// Its open transactions have no shard, and will place none, on a node whose drain began by this
     /// version. A drain waits for every node to say so.
     pub topped_up_for: Version,
+    /// How it cuts extents.
+    pub coding: Coding,
     /// How long its disk takes for a call.
     pub flash_latency: Duration,
     /// How many more tasks it would take now.
@@ -84,6 +103,9 @@ pub enum Task {
     },
     /// Rewrite the written bytes of this window of an array as few extents.
     Compact { array: ArrayId, scratch: bool, bytes: Range<u64>, rewrite: Rewrite },
+    /// Give these extents, which are of one series and on one set, exactly this layout, with each holder in a failure
+    /// domain of its own. Take their shards off `vacate`, and place none on `shun`. This is spreading and widening.
+    Recut { extents: Vec<Extent>, layout: Layout, vacate: Vec<NodeId>, shun: Vec<NodeId> },
 }
 
 /// Which entries of a window's map a compaction rewrites.

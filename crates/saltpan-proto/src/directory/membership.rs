@@ -1,10 +1,10 @@
 //! Who is in the pool.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, NodeId, Version};
+use crate::{Incarnation, NodeId, TOLERATED_LOSSES, Version};
 
 /// A node's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,4 +56,19 @@ pub struct Membership {
     pub members: BTreeMap<NodeId, Member>,
     /// The users' quotas, in bytes. Every node needs them, to bound what is not committed yet.
     pub quotas: BTreeMap<u32, u64>,
+}
+
+impl Membership {
+    /// Whether only two failure domains are up, for want of no more nodes than the pool promises to
+    /// carry on without.
+    pub fn has_lost_third_domain(&self) -> bool {
+        let staying = || self.members.values().filter(|it| it.state != NodeState::Drained);
+        let up = staying().filter(|it| it.state == NodeState::Up);
+        let domains: BTreeSet<_> = up.map(|it| &it.domain).collect();
+        let elsewhere: Vec<_> = staying().filter(|it| !domains.contains(&it.domain)).collect();
+        // One that is draining is not lost, and must keep its copies until a third domain can take them.
+        domains.len() == 2
+            && (1..=TOLERATED_LOSSES.into()).contains(&elsewhere.len())
+            && elsewhere.iter().all(|it| !it.state.serves())
+    }
 }

@@ -12,7 +12,7 @@ pub use command::{
     Applied, ArrayWrite, Command, Commit, LockOwner, LockRequest, Maintenance, Remap, SeenLength,
     Stage,
 };
-pub use heartbeat::{Heartbeat, HeartbeatReply, Pin, Rewrite, SLOW_FLASH_LATENCY, Task};
+pub use heartbeat::{Coding, Heartbeat, HeartbeatReply, Pin, Rewrite, SLOW_FLASH_LATENCY, Task};
 pub use membership::{Member, Membership, NodeState};
 pub use query::{
     Answer, BeginQuery, Begun, MapChanges, MapPage, PartSources, Query, SeriesVerdict, Verdict,

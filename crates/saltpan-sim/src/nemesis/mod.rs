@@ -3,8 +3,10 @@
 
 mod aim;
 mod clone;
+mod domains;
 mod fault;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,6 +59,10 @@ impl Nemesis {
             // So small a pool has no node to spare for a third copy, or no voter.
             self.cluster.excuse(Excuse::Outage);
         }
+        if scenario.changes_domains && self.rng.percent(50) {
+            return self.change_domains().await;
+        }
+        let domains = BTreeSet::from_iter(self.cluster.effective_domains()).len();
         match self.rng.index(20) {
             0..=2 => self.black_out().await,
             8..=10 if scenario.has_rarities => self.fill_all_disks().await,
@@ -72,7 +78,7 @@ impl Nemesis {
             4 => self.storm().await,
             _ if scenario.tolerated_losses() == 0 => self.black_out().await,
             5 if scenario.nodes >= 5 => self.cut_pair().await,
-            6..=7 if scenario.nodes >= 7 && scenario.domains == scenario.nodes => {
+            6..=7 if scenario.nodes >= 7 && domains == scenario.nodes => {
                 self.lose_two_for_good().await?;
                 self.strike_all_tolerated().await?;
             }
@@ -294,15 +300,20 @@ impl Nemesis {
         self.cluster.excuse(Excuse::Ruin);
         self.cluster.excuse(Excuse::Outage);
         for node in self.cluster.numbers().filter(|_| self.rng.percent(50)) {
-            let disk = &self.cluster.disks[node];
-            self.cluster.kill(node);
-            disk.files()
-                .iter()
-                .filter(|(file, _)| file.ends_with(".slab"))
-                .for_each(|(file, _)| disk.truncate(file, 0));
-            self.cluster.start(node);
+            self.destroy_shards(node);
         }
         sleep(Duration::from_secs(8)).await;
+    }
+
+    /// Restarts a node without its shards, but with its part of the directory.
+    fn destroy_shards(&self, node: usize) {
+        let disk = &self.cluster.disks[node];
+        self.cluster.kill(node);
+        disk.files()
+            .iter()
+            .filter(|(file, _)| file.ends_with(".slab"))
+            .for_each(|(file, _)| disk.truncate(file, 0));
+        self.cluster.start(node);
     }
 
     fn inflict_lasting_loss(&self, node: usize) {

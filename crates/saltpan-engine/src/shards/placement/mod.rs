@@ -116,8 +116,16 @@ pub(crate) struct Candidates<'a> {
 impl Candidates<'_> {
     /// The best layout that can be placed now, with at most `most_data` data shards.
     pub fn layout(&self, protection: Protection, most_data: u8) -> Option<Layout> {
-        let spare = self.spares_due(protection);
-        let (by_domain, mut domains) = (self.has_enough_domains(), BTreeSet::new());
+        self.layout_by(self.has_enough_domains(), protection, most_data)
+    }
+
+    /// Likewise, for holders that may share failure domains.
+    pub fn layout_sharing(&self, protection: Protection, most_data: u8) -> Option<Layout> {
+        self.layout_by(false, protection, most_data)
+    }
+
+    fn layout_by(&self, by_domain: bool, protection: Protection, most_data: u8) -> Option<Layout> {
+        let (spare, mut domains) = (self.spares_due(protection), BTreeSet::new());
         let apart = self
             .members()
             .filter(|&id| self.is_eligible(id) && domains.insert(self.domain(id, by_domain)));
@@ -172,6 +180,28 @@ impl Candidates<'_> {
         } else {
             home
         })
+    }
+
+    /// As [`Self::fill`], but each new holder need only be in a domain that has the fewest so far.
+    pub fn fill_sharing(&self, kept: &[Option<NodeId>], near: NodeId) -> Option<Vec<NodeId>> {
+        let mut chosen: Vec<_> = kept.iter().flatten().copied().collect();
+        let mut choose = || {
+            let beside = |&id: &NodeId| {
+                chosen.iter().filter(|&&it| self.domain(it, true) == self.domain(id, true)).count()
+            };
+            let ring = self.rings.around(self.turn % RINGS, near, kept.len());
+            let id = ring
+                .filter(|id| self.is_eligible(*id) && !chosen.contains(id))
+                .min_by_key(beside)?;
+            chosen.push(id);
+            Some(id)
+        };
+        kept.iter().map(|holder| holder.or_else(&mut choose)).collect()
+    }
+
+    /// How many failure domains these nodes are in, or how many they are if domains do not count.
+    pub fn count_domains(&self, nodes: impl Iterator<Item = NodeId>) -> usize {
+        self.domains_of(nodes).len()
     }
 
     /// The position of a holder that a new stripe had better go without. Every stripe waits for its

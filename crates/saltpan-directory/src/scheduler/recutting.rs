@@ -1,0 +1,223 @@
+//! Gives extents the layout that the pool's nodes allow. One with two holders in a failure domain is
+//! *spread*, and cut narrower if it must be. One that is narrower than it need be is *widened*, once
+//! flash is short.
+//!
+//! Both leave each holder in a domain of its own, and only spreading narrows, so the moves come to
+//! an end. Neither takes the flash that users need to go on writing.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use saltpan_proto::directory::{Coding, Task};
+use saltpan_proto::{ExtentId, ExtentRef, HolderSet, Layout, NodeId, SeriesId, Version};
+
+use super::assignments::{Assignments, Target};
+use crate::Directory;
+use crate::nodes::FULL_COPIES;
+use crate::series::{Liveness, Record};
+
+/// No node is filled beyond this, which is short of where users' writes are refused.
+const FILL_PERCENT: u64 = 85;
+/// A holder whose shard is replaced by a smaller one may go this far, until the old one is freed.
+const PASSING_FILL_PERCENT: u64 = 98;
+/// An extent is widened if a holder is this full. From here on, a rewrite may need the flash.
+const WIDEN_FROM_PERCENT: u64 = 33;
+/// Up to here, writers leave a slow holder out of a wide stripe on purpose.
+const WIDEN_BY_ONE_FROM_PERCENT: u64 = 60;
+/// Nothing is cut anew until the number of domains has been the same for this long.
+const STEADY_FOR: Duration = Duration::from_secs(10);
+/// More than any layout is wide.
+const MAX_DOMAINS_KEPT: usize = 32;
+const MAX_LOOKED_AT_PER_SURVEY: usize = 2048;
+
+#[derive(Debug, Default)]
+pub(super) struct Recutting {
+    /// The nodes that are up, as of the last survey.
+    flash: BTreeMap<NodeId, Flash>,
+    /// The domains with the most room, each with that of its roomiest node.
+    roomiest: Vec<(NodeId, u64)>,
+    /// How many domains are up, and since when.
+    domains: (usize, Duration),
+    is_steady: bool,
+    /// What each task that `flash` does not show yet may add to any one node.
+    due_bytes: BTreeMap<ExtentId, u64>,
+    /// The narrowest of the nodes' own.
+    coding: Option<Coding>,
+    cursor: SeriesId,
+    /// The first extents of steps to widen.
+    narrow: VecDeque<ExtentId>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Flash {
+    held_bytes: u64,
+    capacity_bytes: u64,
+}
+
+impl Flash {
+    fn room_bytes(self, percent: u64) -> u64 {
+        (self.capacity_bytes / 100 * percent).saturating_sub(self.held_bytes)
+    }
+}
+
+impl Recutting {
+    pub fn survey(
+        &mut self,
+        now: Duration,
+        directory: &Directory,
+        assignments: &Assignments,
+        coding: Option<Coding>,
+    ) {
+        let flash = directory.nodes.up().map(|(node, member)| {
+            let held_bytes = directory.series.held_bytes(node);
+            (node, Flash { held_bytes, capacity_bytes: member.capacity_bytes })
+        });
+        (self.flash, self.coding) = (flash.collect(), coding);
+        self.due_bytes.retain(|&id, _| assignments.is_out(Target::Move(id)));
+        let liveness = directory.series.liveness();
+        let rooms = self.flash.iter().map(|(&node, it)| (node, it.room_bytes(FILL_PERCENT)));
+        self.roomiest = by_domain(liveness, rooms);
+        if self.roomiest.len() != self.domains.0 {
+            self.domains = (self.roomiest.len(), now);
+        }
+        self.is_steady = now >= self.domains.1 + STEADY_FOR;
+        self.roomiest.truncate(MAX_DOMAINS_KEPT);
+    }
+
+    /// Looks through the next few series for extents to widen. None was written to after `settled`.
+    pub fn find_narrow(&mut self, directory: &Directory, settled: Version) {
+        let is_short_of_flash =
+            self.flash.values().any(|it| it.room_bytes(WIDEN_FROM_PERCENT) == 0);
+        if !self.narrow.is_empty() || !self.is_steady || !is_short_of_flash {
+            return;
+        }
+        let (liveness, mut looked_at) = (directory.series.liveness(), 0);
+        for record in directory.series.all_from(std::mem::take(&mut self.cursor)) {
+            if looked_at >= MAX_LOOKED_AT_PER_SURVEY {
+                self.cursor = record.series.id;
+                break;
+            }
+            looked_at += record.series.count() as usize;
+            if record.touched <= settled {
+                let mut steps = BTreeSet::new();
+                let narrow = record.series.extents().filter(|it| {
+                    self.wider(liveness, it).is_some() && steps.insert(Record::step_key(it))
+                });
+                let narrow: Vec<_> = narrow.map(|it| record.series.id.extent(it.number)).collect();
+                self.narrow.extend(narrow);
+            }
+        }
+    }
+
+    /// The widest layout, up to its own, in which an extent that shares a domain could be spread now.
+    pub fn spread(&self, liveness: &Liveness, extent: &ExtentRef) -> Option<Layout> {
+        let data = extent.set.layout.data;
+        let least = if self.is_steady { 1 } else { data };
+        liveness.shares_domain(extent.set).then(|| self.widest(liveness, extent, least, data))?
+    }
+
+    fn wider(&self, liveness: &Liveness, extent: &ExtentRef) -> Option<Layout> {
+        let (data, most) =
+            (extent.set.layout.data, self.coding?.data_shards_for(extent.stored_len()));
+        let layout = self.widest(liveness, extent, data.checked_add(1)?, most)?;
+        let is_by_one = data > 2 && layout.data == data + 1;
+        let percent = if is_by_one { WIDEN_BY_ONE_FROM_PERCENT } else { WIDEN_FROM_PERCENT };
+        let mut holders = extent.set.nodes().filter_map(|node| self.flash.get(&node));
+        holders.any(|it| it.room_bytes(percent) == 0).then_some(layout)
+    }
+
+    /// Leaves alone what is scratch, or waits for repair or a drain.
+    fn widest(
+        &self,
+        liveness: &Liveness,
+        extent: &ExtentRef,
+        least: u8,
+        most: u8,
+    ) -> Option<Layout> {
+        let (set, spare) = (extent.set, FULL_COPIES as u8 - 1);
+        let most = most.min(self.roomiest.len().saturating_sub(spare.into()) as u8);
+        if least > most || set.spares(|node| self.flash.contains_key(&node)) < spare.into() {
+            return None;
+        }
+        let mut layouts = (least..=most).rev().map(|data| Layout { data, spare });
+        layouts
+            .find(|&it| self.room_bytes(liveness, set, it) >= it.shard_bytes(extent.stored_len()))
+    }
+
+    /// How much each of as many domains as `layout` needs could take.
+    fn room_bytes(&self, liveness: &Liveness, set: &HolderSet, layout: Layout) -> u64 {
+        let keeps_shards = layout.data == set.layout.data;
+        let holders = set.nodes().map(|node| {
+            (node, if keeps_shards { u64::MAX } else { self.room_on(node, set, layout) })
+        });
+        let rooms = by_domain(liveness, holders.chain(self.roomiest.iter().copied()));
+        rooms.get(layout.width() - 1).map_or(0, |&(_, bytes)| bytes)
+    }
+
+    fn room_on(&self, node: NodeId, set: &HolderSet, layout: Layout) -> u64 {
+        let gains = layout.data > set.layout.data && set.nodes().any(|holder| holder == node);
+        let percent = if gains { PASSING_FILL_PERCENT } else { FILL_PERCENT };
+        self.flash.get(&node).map_or(0, |it| it.room_bytes(percent))
+    }
+
+    pub fn next_widening(
+        &mut self,
+        now: Duration,
+        directory: &Directory,
+        assignments: &Assignments,
+    ) -> Option<(Target, Task)> {
+        while let Some(id) = self.narrow.pop_front() {
+            let extent =
+                directory.series.get(id.series()).and_then(|it| it.series.get(id.number()));
+            if self.is_steady
+                && assignments.is_open(now, Target::Move(id))
+                && let Some(layout) =
+                    extent.and_then(|it| self.wider(directory.series.liveness(), &it))
+                && let Some(task) = self.plan(directory, id, layout)
+            {
+                return Some((Target::Move(id), task));
+            }
+        }
+        None
+    }
+
+    /// A task for as much of the step from `id` on as there is room for, beside the tasks that are out.
+    pub fn plan(&mut self, directory: &Directory, id: ExtentId, layout: Layout) -> Option<Task> {
+        let (record, liveness) = (directory.series.get(id.series())?, directory.series.liveness());
+        let set = record.series.get(id.number())?.set;
+        let (room_bytes, others_bytes) =
+            (self.room_bytes(liveness, set, layout), self.due_bytes.values().sum::<u64>());
+        let (mut extents, mut bytes) = (Vec::new(), 0);
+        for extent in record.step_from(id.number()) {
+            let worth = self.coding.map_or(1, |it| it.data_shards_for(extent.stored_len()));
+            let more = bytes + layout.shard_bytes(extent.stored_len());
+            if others_bytes + more > room_bytes {
+                break;
+            } else if layout.data <= worth.max(set.layout.data) {
+                bytes = more;
+                extents.push(extent);
+            }
+        }
+        extents.first()?;
+        *self.due_bytes.entry(id).or_default() += bytes;
+        let is_full = |&node: &NodeId| self.room_on(node, set, layout) < others_bytes + bytes;
+        let shun = self.flash.keys().copied().filter(is_full).collect();
+        Some(Task::Recut { extents, layout, vacate: liveness.sharing_holders(set).collect(), shun })
+    }
+}
+
+/// Each domain with the most room that any of these nodes in it has, the roomiest first.
+fn by_domain(
+    liveness: &Liveness,
+    rooms: impl Iterator<Item = (NodeId, u64)>,
+) -> Vec<(NodeId, u64)> {
+    let mut domains = BTreeMap::new();
+    for (node, bytes) in rooms {
+        let most = domains.entry(liveness.domain_of(node)).or_default();
+        *most = bytes.max(*most);
+    }
+    let mut domains = Vec::from_iter(domains);
+    domains.sort_by_key(|&(_, bytes)| Reverse(bytes));
+    domains
+}

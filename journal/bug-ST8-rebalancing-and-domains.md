@@ -1,0 +1,11 @@
+# ST8: rebalancing never ended once racks were uneven
+
+**How it showed.** After a node was added to one of four racks, an idle pool of 192 MiB moved 10 GiB in 50 s.
+
+**Cause.** The leader chose shards without regard to domains. The new node could not take them, so they went to the source's neighbour, and back.
+
+**Fix.** It chooses only shards whose other holders are all outside the new node's domain.
+
+**Tests.** `test_storage.py::rebalancing_comes_to_an_end_after_a_node_is_added_to_a_rack`, `directory::a_node_that_joins_a_rack_takes_only_shards_that_it_may_hold`.
+
+**Cost.** None.
