@@ -14,6 +14,7 @@ from numpy.testing import assert_array_equal
 
 import saltpan
 from saltpan import _staging, housekeeping
+from saltpan._revision import Revision
 from saltpan.pool import STAGING_PREFIX
 from saltpan.xarray import write_dataset
 from standins import MIB, NOBODY, noise, wait_until
@@ -92,14 +93,15 @@ def test_a_dead_imports_flash_is_shown_and_then_freed_by_itself(stand_ins, pool)
 def test_a_rewrite_never_loses_rows_that_were_appended_at_its_last_moment(pool, monkeypatch):
     one = xr.Dataset({"v": (("t", "x"), [[1]])})
     write_dataset(one, "d", pool=pool)
-    rename = pool.rename
+    commit = Revision.commit
 
-    def append_and_rename(*args):
-        with pool.open("d/v").append(1) as rows:
-            rows[:] = 2
-        rename(*args)
+    def append_and_commit(revision):
+        if "names" in revision._fields:
+            with pool.open("d/v").append(1) as rows:
+                rows[:] = 2
+        commit(revision)
 
-    monkeypatch.setattr(pool, "rename", append_and_rename)
+    monkeypatch.setattr(Revision, "commit", append_and_commit)
     with pytest.raises(saltpan.Unavailable, match="written meanwhile"):
         write_dataset(one, "d", append_dim="x", pool=pool)
     assert pool.open("d/v")[:].tolist() == [[1], [2]]

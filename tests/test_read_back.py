@@ -196,8 +196,8 @@ def test_a_dask_append_that_fails_leaves_nothing(pool, dims, compute):
     append(np.copy)
     whole = steps(np.arange(1, 5), [10, 20, 30, 40])
     xr.testing.assert_identical(xr.load_dataset("d", engine="saltpan", pool=pool), whole)
-    # A delayed append leaves its receipt, of one byte.
-    assert [pool.open(name).size for name in pool.list(STAGING_PREFIX)] == [1] * (not compute)
+    # A delayed append leaves its receipt, which is empty.
+    assert [pool.open(name).size for name in pool.list(STAGING_PREFIX)] == [0] * (not compute)
 
 
 def test_a_template_can_be_lengthened_and_filled_in(pool):

@@ -8,6 +8,7 @@ import xarray as xr
 
 import saltpan
 from saltpan import _staging, housekeeping
+from saltpan._revision import Revision
 from saltpan.transfer import import_dataset, import_files
 from saltpan.xarray import write_dataset
 
@@ -35,6 +36,19 @@ def restore_snapshot(pool, _):
 def restore_backup(pool, folder):
     housekeeping.back_up(pool, "d", folder / "backup")
     housekeeping.restore_backup(pool, folder / "backup", overwrite=True)
+
+
+def before_publishing(monkeypatch, action):
+    """Run `action` at the last moment: just before the commit that gives new arrays their names."""
+    commit = Revision.commit
+
+    def hooked(revision, *args):
+        if "names" in revision._fields:
+            monkeypatch.setattr(Revision, "commit", commit)
+            action()
+        return commit(revision, *args)
+
+    monkeypatch.setattr(Revision, "commit", hooked)
 
 
 def before(monkeypatch, owner, method, action):
@@ -85,7 +99,7 @@ def test_a_rewrite_never_loses_an_attribute(pool, v, tmp_path, monkeypatch, rewr
 @pytest.mark.parametrize("rewrite", [recode, append_along_x])
 def test_a_rewrite_never_undoes_a_chmod(pool, v, tmp_path, monkeypatch, rewrite):
     v.chmod(0o644)
-    before(monkeypatch, pool, "rename", lambda: v.chmod(0o600))
+    before_publishing(monkeypatch, lambda: v.chmod(0o600))
     with pytest.raises(saltpan.Unavailable, match="meanwhile"):
         rewrite(pool, tmp_path)
     assert pool.open("d/v").mode == 0o600
@@ -98,7 +112,7 @@ def test_a_rewrite_never_replaces_a_newer_array(pool, v, tmp_path, monkeypatch, 
         pool.move("other", "d/v")
 
     pool.create("other", 1)[:] = 7
-    before(monkeypatch, pool, "rename", put_the_other_in_its_place)
+    before_publishing(monkeypatch, put_the_other_in_its_place)
     with pytest.raises(saltpan.Unavailable, match="meanwhile"):
         rewrite(pool, tmp_path)
     assert pool.open("d/v")[:].tolist() == [7]
@@ -134,7 +148,7 @@ def test_two_datasets_that_overwrite_one_name_are_not_mixed(pool, monkeypatch):
 
     others = []
     with ThreadPoolExecutor() as threads:
-        before(monkeypatch, pool, "rename", start_another)
+        before_publishing(monkeypatch, start_another)
         write_dataset(ONE, "d", mode="w", pool=pool)
     others[0].result()
     assert pool.list("d") == ["d/b"]
@@ -196,18 +210,24 @@ def test_a_delayed_append_that_is_run_again_is_made_once(pool, along):
     assert pool.open("d/v").size == 2
 
 
-def test_an_append_that_died_is_done_again_only_if_nothing_has_grown(pool):
-    write_dataset(ONE, "d", pool=pool)
-
-    def die():
+@pytest.mark.parametrize("has_committed", [False, True])
+def test_an_append_that_died_is_done_again_only_if_it_had_not_committed(
+    pool, monkeypatch, has_committed
+):
+    def die(revision):
+        commit(revision) if has_committed else None
         raise KeyboardInterrupt
 
-    for _ in range(2):
-        with pytest.raises(KeyboardInterrupt):
-            _staging.append_once(pool, "d", "token", die)
-    write_dataset(ONE, "d", append_dim="t", pool=pool)
-    with pytest.raises(saltpan.Error, match="may have been"):
-        _staging.append_once(pool, "d", "token", die)
+    write_dataset(ONE, "d", pool=pool)
+    later = write_dataset(2 * ONE.chunk(), "d", append_dim="t", compute=False, pool=pool)
+    commit = Revision.commit
+    monkeypatch.setattr(Revision, "commit", die)
+    with pytest.raises(KeyboardInterrupt):
+        later.compute(scheduler="sync")
+    monkeypatch.undo()
+    write_dataset(3 * ONE, "d", append_dim="t", pool=pool)
+    later.compute()
+    assert pool.open("d/v")[:, 0].tolist() == ([1, 2, 3] if has_committed else [1, 3, 2])
 
 
 def test_a_restore_names_the_newer_arrays_that_it_leaves(pool):

@@ -1,9 +1,7 @@
 """The connection that a pool's arrays, transactions and batches share."""
 
 import json
-import operator
 import os
-from collections.abc import Mapping
 
 from saltpan import _forecast, _native
 from saltpan.errors import Error, Unavailable
@@ -40,11 +38,6 @@ class Client:
             return _native.Connection(self._dir, self._node).pool_id == self.id
         except Error:
             return False
-
-    def _truncate(self, lengths: Mapping[str, int]) -> None:
-        if not all(0 <= operator.index(rows) < 2**63 for rows in lengths.values()):
-            raise ValueError("a length cannot be negative, or 2**63 or more")
-        self._change("Truncate", lengths=[[name, int(rows)] for name, rows in lengths.items()])
 
     def _change(self, kind: str, **fields: object) -> str:
         """Make a `CatalogChange`, and return its id."""

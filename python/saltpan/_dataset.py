@@ -114,6 +114,11 @@ class Dataset:
             if isinstance(name := each.attrs.get(key), str)
         }
 
+    @cached_property
+    def _bare_groups(self) -> list[str]:
+        held = {each.group for each in self.variables}
+        return [path for path in self.groups if path not in held]
+
     def subtree(self, path: str) -> Dataset:
         """What lies in and under a group, by paths from there."""
         start = f"{path}/"
@@ -141,8 +146,9 @@ class Dataset:
     ) -> dict[str, Any]:
         """The attributes for the array that is to hold a variable of the dataset `home`."""
         variable = self.variables[position]
-        # The first variable also speaks for groups that have none of their own.
-        paths = self.groups if position == 0 else self.groups.keys() & {variable.group}
+        # Any variable may be deleted, so each also speaks for the groups that have none.
+        own = self.groups.keys() & {variable.group}
+        paths = self.groups if position == 0 else [*own, *self._bare_groups]
         layout = variable.layout or {
             "format": 1,
             "position": first_position + position,
@@ -281,14 +287,10 @@ def same_group(one: Group, other: Group) -> bool:
     return _encoding.encode_attrs(asdict(one)) == _encoding.encode_attrs(asdict(other))
 
 
-def set_group(array: Array, group: Group) -> None:
-    """Change what an array says of the group that it is in."""
-
-    def edit(attrs: dict[str, Any]) -> None:
-        layout = attrs.setdefault(LAYOUT_KEY, {"format": 1, "group": "", "groups": {}})
-        layout["groups"][layout["group"]] = asdict(group)
-
-    array._edit_attrs(edit)
+def put_group(attrs: dict[str, Any], group: Group) -> None:
+    """Change what an array's attributes say of the group that it is in."""
+    layout = attrs.setdefault(LAYOUT_KEY, {"format": 1, "group": "", "groups": {}})
+    layout["groups"][layout["group"]] = asdict(group)
 
 
 def _rebased_groups(layout: Mapping[str, Any], own_path: str) -> dict[str, Group]:

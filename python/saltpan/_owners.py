@@ -123,11 +123,11 @@ def colleagues(pool: Client, dataset: Infos) -> list[int]:
     return sorted({it.owner for it in shared} - {os.geteuid()})
 
 
-def replaceable(pool: Any, name: str, root: str) -> list[str]:
+def replaceable(pool: Any, name: str, root: str) -> list[_native.ArrayInfo]:
     """The arrays that a new dataset or group `name` replaces. Only operators delete strangers'."""
     whole = pool._arrays(root, with_attrs=False)
     kept = whole if is_operator(pool) else without_strangers(pool, whole)
-    return [it.name for it in kept if f"{it.name}/".startswith(f"{name}/")]
+    return [it for it in kept if f"{it.name}/".startswith(f"{name}/")]
 
 
 def check_free_of_strangers(pool: Client, dataset: Infos, names: Container[str]) -> None:

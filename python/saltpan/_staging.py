@@ -8,20 +8,20 @@ Locks die with their process, and the directory deletes what is under a lockfile
 import contextlib
 import functools
 import hashlib
-import math
 import operator
 import os
 import secrets
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import BrokenExecutor
 from typing import Any
 
 from numpy.typing import NDArray
 
 from saltpan import _native, _owners
-from saltpan._dataset import Dataset, reopen
+from saltpan._dataset import Dataset, Variable, reopen
 from saltpan._indexing import slabs
+from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import (
     AlreadyExists,
@@ -34,6 +34,7 @@ from saltpan.errors import (
     Unavailable,
 )
 from saltpan.pool import STAGING_PREFIX, Pool
+from saltpan.snapshot import Snapshot
 from saltpan.transaction import Transaction
 
 _COPIED_BYTES = 4 << 20
@@ -51,9 +52,10 @@ class Stage:
         self.pool, self.lockfile, self._name = pool, lockfile, name
         self._whole = group_of or name
         self.root = f"{lockfile}/new"
-        self._copied_at: int | None = None
         self.found: list[_native.ArrayInfo] = []
         """The dataset's arrays when the work began. Later owners give no permissions."""
+        self.revision = Revision(pool)
+        """The commit that publishes them."""
 
     def create(self, dataset: Dataset, first_position: int = 0) -> list[Array]:
         """An empty array for each variable."""
@@ -93,16 +95,24 @@ class Stage:
                     raise AlreadyExists(f"{info.name!r} was made meanwhile; pick another name")
             if self._whole != self._name:
                 self._copy_access(self._names(arrays), self._whole)
-            self.pool.rename(self._names(arrays))
+            self.revision.expect_no_others(self._name)
+            self._commit(arrays)
 
-    def publish(self, arrays: Sequence[Array], replacing: Iterable[str] = ()) -> None:
-        """Give arrays their names, in one change that also deletes those in `replacing`.
+    def publish(self, arrays: Sequence[Array], replacing: Iterable[_native.ArrayInfo] = ()) -> None:
+        """Commit the revision, which gives arrays their names and deletes those in `replacing`.
 
         Each gets the permissions of the array that had its name, or else those of its dataset.
         """
         names = self._names(arrays)
         self._copy_access(names, self._name if self.pool.list(self._name) else self._whole)
-        self.pool.rename(names, replacing, self._copied_at)
+        self.revision.replace(replacing)
+        self._commit(arrays)
+
+    def _commit(self, arrays: Sequence[Array]) -> None:
+        names = self._names(arrays)
+        for each in arrays:
+            self.revision.rename(each._id, each.name, names[each.name])
+        self.revision.commit()
 
     def _copy_access(self, names: dict[str, str], under: str) -> None:
         whole = _owners.members(self.pool, self._whole)
@@ -126,24 +136,25 @@ class Stage:
         self,
         pairs: Sequence[tuple[Array, Array]],
         convert: Callable[[Array, NDArray[Any]], NDArray[Any]] = lambda _, values: values,
-    ) -> Iterator[None]:
+    ) -> Iterator[list[_native.ArrayInfo]]:
         """Copy each stored array, given as a snapshot has it, to the start of a longer one.
 
-        The stored arrays stay locked during the block, which is to publish the longer ones. That is
+        The stored arrays stay locked during the block, which is given them to replace. That is
         refused if they change after the lock is taken. The longer ones have the snapshot's length
         and attributes, so a change to those before then is refused here.
         """
         live = [reopen(old, self._name) for old, _ in pairs]
         with locked(lock := self.pool.transaction(*(each.update() for each in live))):
-            self._copied_at = lock.version  # Appends take no lock, and locks go with their node.
-            for source, (old, new) in zip(live, pairs, strict=True):
-                now = source._describe()
+            infos = [each._describe() for each in live]
+            for source, now, (old, new) in zip(live, infos, pairs, strict=True):
+                # Appends take no lock, and locks go with their node.
+                self.revision.expect(now.id, now.name, entry=lock.version, bytes=lock.version)
                 if (tuple(now.shape), now.attrs) != (old.shape, old._describe().attrs):
                     raise Refused(f"{old.name!r} was changed or lengthened meanwhile; append again")
                 for slab in slabs(old.shape, old.dtype.itemsize, _COPIED_BYTES):
                     index = (*slab, *map(slice, old.shape[len(slab) :]))
                     new[index] = convert(old, source[index])
-            yield
+            yield infos
 
     def clear(self) -> None:
         """Delete the arrays under the lockfile, in the order of their names."""
@@ -158,7 +169,13 @@ class Stage:
 
 
 @contextlib.contextmanager
-def stage(pool: Pool, name: str, key: str | None = None, group_of: str = "") -> Iterator[Stage]:
+def stage(
+    pool: Pool,
+    name: str,
+    key: str | None = None,
+    group_of: str = "",
+    revision: Revision | None = None,
+) -> Iterator[Stage]:
     """A place to build arrays for the dataset `name`. What is left there is deleted afterwards.
 
     With a `key`, it has whatever an earlier attempt with that key left. It is then kept for a day
@@ -169,7 +186,8 @@ def stage(pool: Pool, name: str, key: str | None = None, group_of: str = "") -> 
         raise ValueError('a dataset needs a name, such as "ocean"')
     lockfile = resumable_lockfile(pool, key) if key else f"{STAGING_PREFIX}/{secrets.token_hex(8)}"
     built = Stage(pool, lockfile, name, group_of)
-    with contextlib.ExitStack() as stack:
+    built.revision = revision or built.revision
+    with built.revision, contextlib.ExitStack() as stack:
         try:
             stack.enter_context(_holding_lockfile(pool, built.lockfile, 0o600, _DEAD_BUILDER_S))
         except Unavailable as error:
@@ -181,9 +199,14 @@ def stage(pool: Pool, name: str, key: str | None = None, group_of: str = "") -> 
             remove_abandoned(pool)
             built.found = pool._arrays(built._whole, with_attrs=False)
             yield built
-        except (BrokenExecutor, KeyboardInterrupt, Unavailable):
+        except (BrokenExecutor, KeyboardInterrupt, OutcomeUnknown, Unavailable):
             is_kept = bool(key)
             raise
+        except NotFound as error:
+            if lockfile not in str(error):
+                raise
+            problem = "its node lost touch with the pool, which deleted the unfinished write"
+            raise Unavailable(f"{problem}; nothing was changed, so try again") from error
         finally:
             if not is_kept:
                 with contextlib.suppress(Error):  # What is left is removed as abandoned.
@@ -196,6 +219,11 @@ def resumable_lockfile(pool: Pool, key: str) -> str:
     listed = _starting_with(pool, name)
     own = ("/".join(it.name.split("/")[:2]) for it in listed if it.owner == os.geteuid())
     return next(own, f"{name}-{secrets.token_hex(8)}" if listed else name)
+
+
+def receipts(pool: Pool, start: str) -> list[str]:
+    """This user's receipts whose names begin so."""
+    return [it.name for it in _starting_with(pool, start) if it.owner == os.geteuid()]
 
 
 def append_lock(pool: Pool, name: str) -> contextlib.AbstractContextManager[Transaction[Any]]:
@@ -268,30 +296,40 @@ def _starting_with(pool: Pool, start: str) -> list[_native.ArrayInfo]:
     return [it for it in pool._connection().list_staged(start[:-1]) if it.name.startswith(start)]
 
 
-def append_once(pool: Pool, name: str, token: str, append: Callable[[], object]) -> None:
-    """Make an append that Dask may run again, as it does when the worker with its result dies.
+def expect_lengths(
+    revision: Revision,
+    pool: Pool,
+    name: str,
+    root: str,
+    seen: Iterable[Variable],
+    sizes: Mapping[str, int | None],
+) -> Snapshot | None:
+    """Make a commit depend on the lengths of dimensions, and return the dataset as it is now.
 
-    Call it under the dataset's `append_lock`. A receipt, kept for a day, says how far it has come.
+    `name` is the dataset `root`, or a group of it. The write was fitted to the variables in `seen`.
+    Others that have come since must have these `sizes`, and no dimension whose size is `None`:
+    the write lengthens that.
     """
-
-    def size() -> int:
-        return sum(math.prod(info.shape) for info in pool._arrays(name, with_attrs=False))
-
-    before = size()
-    with contextlib.suppress(AlreadyExists):
-        pool.create(RESUMABLE_PREFIX + token, 1, "u1", attrs={"size": before}, mode=0o600)
-    receipt = pool.open(RESUMABLE_PREFIX + token)
-    if receipt[0]:
-        return
-    if receipt.attrs["size"] != before:
-        raise Error(f"an attempt at this append died, and it may have been made; look at {name!r}")
-    try:
-        append()
-    except Exception as error:
-        if not isinstance(error, OutcomeUnknown) and size() == before:
-            pool.delete(receipt.name)
-        raise
-    receipt[0] = 1
+    known = {each.data._id: each.data for each in seen}
+    now = None
+    with contextlib.suppress(NotFound):
+        now = pool.snapshot(name)
+    revision.expect_no_others(name, None if now is None else now.version)
+    present = {} if now is None else {each._id: each for each in now.values()}
+    infos = [each._describe() for each in present.values()]
+    whole = [] if root == name else pool._arrays(root)
+    strangers = {each.id for each in _owners.strangers(pool, [*infos, *whole])} - known.keys()
+    present = {id: each for id, each in present.items() if id not in strangers}
+    for id, array in (present | known).items():
+        shared = [(axis, dim) for axis, dim in enumerate(array.dims or ()) if dim in sizes]
+        for axis, dim in shared:
+            wanted = array.shape[axis] if id in known else sizes[dim]
+            if id not in present or present[id].shape[axis] != wanted:
+                raise Refused(
+                    f"{array.name!r} was made, replaced or resized meanwhile; write again"
+                )
+            revision.expect(id, array.name, length=None if axis else array.version)
+    return now
 
 
 def append_rows(transaction: Transaction[Any], number: int, rows: Array) -> None:

@@ -21,6 +21,7 @@ from numpy.typing import DTypeLike, NDArray
 from saltpan import _encoding, _html, _indexing, _memory, _native
 from saltpan._client import Client
 from saltpan._dask import moving_off_a_dead_node
+from saltpan._revision import Revision
 from saltpan.account import format_bytes
 from saltpan.attributes import Attributes, Edit
 from saltpan.errors import Error, NoSpace, NotFound, Refused, Unavailable
@@ -151,7 +152,7 @@ class Array:
 
     def chmod(self, mode: int) -> None:
         """Change who may read and write it."""
-        self._client._change("SetAccess", name=self._live_name(), mode=checked_mode(mode))
+        self._set_access(mode=checked_mode(mode))
 
     def chown(self, owner: int | str | None = None, group: int | str | None = None) -> None:
         """Change its owner, which only an operator may do, or its group."""
@@ -160,7 +161,7 @@ class Array:
             gid = grp.getgrnam(group).gr_gid if isinstance(group, str) else group
         except KeyError as error:
             raise ValueError(f"no such user or group: {error}") from None
-        self._client._change("SetAccess", name=self._live_name(), owner=uid, group=gid)
+        self._set_access(owner=uid, group=gid)
 
     def read(
         self,
@@ -226,7 +227,9 @@ class Array:
 
         Raises `Unavailable` while a transaction holds a lock on any of the others.
         """
-        self._client._truncate({self._live_name(): rows})
+        revision = Revision(self._client)
+        revision.expect(self._id, self._live_name())
+        revision.commit({self.name: rows})
 
     def wait_for_change(
         self, index: Any = ..., *, since: int | None = None, timeout: float | None = None
@@ -392,20 +395,25 @@ class Array:
         """Tries again if someone else changed them in between, so that neither change is lost."""
         self._check_live()
         while True:
-            old = self._describe().attrs
-            values = _encoding.decode_attrs(old)
+            old, revision = self._describe(), Revision(self._client)
+            values = _encoding.decode_attrs(old.attrs)
             edit(values)
-            new = _encoding.encode_attrs(values)
+            revision.set_attrs(old, new := _encoding.encode_attrs(values))
             try:
-                self._client._change("SetAttrs", name=self.name, attrs=new, replacing=old)
+                revision.commit()
             except Unavailable:
-                if self._describe().attrs == old:
+                if self._describe().attrs == old.attrs:
                     raise
             else:
                 return _encoding.decode_attrs(new)
 
+    def _set_access(self, **access: int | None) -> None:
+        revision = Revision(self._client)
+        revision.set_access(self._id, self._live_name(), **access)
+        revision.commit()
+
     def _live_name(self) -> str:
-        """Its name, for a change that goes by name. Raises `NotFound` if another array has it."""
+        """Its name. Raises `NotFound` if another array has it."""
         self._check_live()
         self._describe()
         return self.name

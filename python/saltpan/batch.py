@@ -34,6 +34,7 @@ class Batch(_native.Scope):
     def __init__(self, pool: Client, begun: tuple[str, int] | None = None) -> None:
         self._pool = pool
         self._begun = begun
+        self._revision: str | None = None
         self._open: tuple[_native.Transaction, int] | None = None
         self._result = CommitResult()
 
@@ -91,7 +92,7 @@ class Batch(_native.Scope):
             if commit:
                 raise Unavailable("a forked child cannot commit its parent's batch")
         elif commit:
-            self._result.commit(native)
+            self._result.commit(native, self._revision)
         else:
             native.abort()
         self._open = None

@@ -189,14 +189,18 @@ def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
                     "jobs": 2,
                 }
             names = transfer.import_files(pool, files, args.name, **options)
+            for ending in (signal.SIGINT, signal.SIGTERM):  # It must not be run again now.
+                signal.signal(ending, signal.SIG_IGN)
         if args.helper:
             return "helped"
     elif len(files) > 1 or args.append:
         raise ValueError("say which dimension to join along, such as `--along time`")
     else:
         names = transfer.import_dataset(pool, files[0], args.name, **options)
-    size = format_bytes(sum(pool.open(name).nbytes for name in names))
-    return f"imported {_count(names)} ({size}) under {args.name.rstrip('/')}/"
+    size = ""
+    with contextlib.suppress(saltpan.Error):  # The import is done, whatever happens here.
+        size = f" ({format_bytes(sum(pool.open(name).nbytes for name in names))})"
+    return f"imported {_count(names)}{size} under {args.name.rstrip('/')}/"
 
 
 def _export(pool: saltpan.Pool, args: argparse.Namespace) -> str:

@@ -22,6 +22,7 @@ from numpy.lib import format as npy
 from saltpan import _backups, _owners, _relabelling, _staging
 from saltpan._encoding import has_descr
 from saltpan._indexing import slabs
+from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import AlreadyExists, NotFound, PermissionDenied
 from saltpan.pool import Pool
@@ -49,17 +50,21 @@ def truncate(pool: Pool, name: str, length: int, *, along: str | None = None) ->
             raise ValueError(f"{name!r} is a dataset; name its dimension, as in `--along time`")
         pool.open(name).truncate(length)
         return [name]
-    with _staging.append_lock(pool, name.rstrip("/")):
+    with Revision(pool) as revision, _staging.append_lock(pool, name.rstrip("/")) as lock:
         listed = _owners.members(pool, name)
-        dims = {each.name: pool.open(each.name).dims or () for each in listed}
+        arrays = {each.name: Array(pool, each) for each in listed}
+        dims = {each: array.dims or () for each, array in arrays.items()}
         names = [each for each in dims if along in dims[each]]
         if not names:
             raise NotFound(f"no array under {name!r} has the dimension {along!r}")
         for each in (each for each in names if along in dims[each][1:]):
             raise ValueError(f"{along!r} is not the first axis of {each!r}; write a selection anew")
-        if len({pool.open(each).shape for each in names if each.endswith(f"/{along}")}) > 1:
+        if len({arrays[each].shape for each in names if each.endswith(f"/{along}")}) > 1:
             raise ValueError(f"a group under {name!r} has a {along!r} of its own; cut each array")
-        pool._truncate(dict.fromkeys(names, length))
+        for array in arrays.values():
+            revision.expect(array._id, array.name)
+        revision.expect_no_others(name.rstrip("/"), lock.version)
+        revision.commit(dict.fromkeys(names, length))
     return names
 
 
@@ -87,7 +92,7 @@ def restore_snapshot(
         olds = [old for old in olds if old.owner not in {each.owner for each in strangers}]
     infos = [old._describe() for old in olds]
     names = _new_names(pool, infos, prefix, to, overwrite=not to)
-    with _restoring(pool, infos, names) as arrays:
+    with _restoring(pool, infos, names, overwrite=not to) as arrays:
         for old, new in zip(olds, arrays, strict=True):
             _reflink(old, new, range(old.size))
     return names
@@ -153,7 +158,7 @@ def restore_backup(
     infos: Any = [SimpleNamespace(**each, scratch=False) for each in entries]
     names = _new_names(pool, infos, prefix, to, overwrite=overwrite)
     _backups.check_author(pool, author, infos, names)
-    with _restoring(pool, infos, names) as arrays:
+    with _restoring(pool, infos, names, overwrite=overwrite) as arrays:
         for info, array in zip(infos, arrays, strict=True):
             with _backups.open_file(Path(path), info.file, author) as file:
                 load = partial(_load_slab, array, file, info.offset)
@@ -191,9 +196,10 @@ def _new_names(
 
 
 @contextlib.contextmanager
-def _restoring(pool: Pool, infos: Sequence[Any], names: Sequence[str]) -> Iterator[list[Array]]:
+def _restoring(
+    pool: Pool, infos: Sequence[Any], names: Sequence[str], *, overwrite: bool
+) -> Iterator[list[Array]]:
     """Give an empty array like each of `infos`. If the block succeeds, they take these names."""
-    present = {name: pool.open(name) for name in names if name in pool}
     with _staging.stage(pool, "restore") as stage:
         arrays = []
         for number, info in enumerate(infos):
@@ -205,16 +211,26 @@ def _restoring(pool: Pool, infos: Sequence[Any], names: Sequence[str]) -> Iterat
             }
             arrays.append(Array(pool, pool._connection().create(json.dumps(spec), 0o600)))
         yield arrays
+        with pool.open(stage.lockfile).read().copying() as look:
+            checked_at = look.version
         _relabelling.check(pool, dict(zip(names, arrays, strict=True)))
+        present = {
+            name: pool._connection().open(name) for name in names if overwrite and name in pool
+        }
         for array, name, info in zip(arrays, names, infos, strict=True):
             # Anyone can take the name of an array that was deleted.
             model = present.get(name, info)
             is_trusted = model.owner in (info.owner, os.geteuid())
             _staging.copy_access(pool, array.name, [model if is_trusted else info])
-        pool.rename({array.name: name for array, name in zip(arrays, names, strict=True)}, present)
-    groups = {name.rpartition("/")[0] for name in present} - {""}
-    beside = (_owners.members(pool, group) for group in groups)
-    if newer := sorted({each.name for listed in beside for each in listed} - set(names)):
+            stage.revision.rename(array._id, array.name, name)
+        groups = {name.rpartition("/")[0] for name in present} - {""}
+        beside = (_owners.members(pool, group) for group in groups)
+        newer = sorted({each.name for listed in beside for each in listed} - set(names))
+        for group in groups:
+            stage.revision.expect_no_others(group, checked_at)
+        stage.revision.replace(present.values())
+        stage.revision.commit()
+    if newer:
         advice = "they may no longer fit the restored coordinates"
         warnings.warn(f"{', '.join(newer[:10])} stayed as they were; {advice}", stacklevel=4)
 

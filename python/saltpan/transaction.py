@@ -92,9 +92,9 @@ class CommitResult:
     def __init__(self) -> None:
         self._answers: list[tuple[int, list[int]]] = []
 
-    def commit(self, native: _native.Transaction) -> None:
+    def commit(self, native: _native.Transaction, revision: str | None) -> None:
         """Make the call. Signal handlers run between bytecodes, and none comes before the store."""
-        self._answers.extend(map(operator.call, [native.commit]))
+        self._answers.extend(map(native.commit, [revision]))
 
     @property
     def version(self) -> int | None:
@@ -130,6 +130,7 @@ class Transaction(_native.Scope, Generic[Views_co]):
         self._single = single
         self._batch = batch
         self._may_defer_lock = False
+        self._revision: str | None = None
         self._open: _Open | None = None
         self._begun: tuple[str, int, list[list[int]]] | None = None
         self._result = CommitResult()
@@ -284,7 +285,7 @@ class Transaction(_native.Scope, Generic[Views_co]):
             if commit and any(declared.intent != "read" for declared in self._ranges):
                 raise Unavailable("a forked child cannot commit its parent's transaction")
         elif commit:
-            self._result.commit(opened.native)
+            self._result.commit(opened.native, self._revision)
         else:
             opened.native.abort()
 

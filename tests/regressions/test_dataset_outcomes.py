@@ -11,6 +11,7 @@ import pytest
 import xarray as xr
 
 import saltpan
+from saltpan._revision import Revision
 from saltpan.housekeeping import restore_snapshot, truncate
 from saltpan.transfer import import_files
 from saltpan.xarray import write_dataset
@@ -49,7 +50,6 @@ def lose_contact_during(stand_ins: StandIns, node: int, call: Callable[[], objec
 
 
 @pytest.mark.parametrize("job", ["write_dataset", "import_files", "restore_snapshot", "control"])
-@pytest.mark.open_bug("DS3")
 def test_outcome_says_committed_only_if_the_call_did_its_work(
     job, start_pool, monkeypatch, tmp_path
 ):
@@ -98,7 +98,6 @@ def test_outcome_says_committed_only_if_the_call_did_its_work(
 
 
 @pytest.mark.parametrize("extra", ["a new history attribute", "a new variable", "nothing"])
-@pytest.mark.open_bug("DS4")
 def test_an_append_that_raises_unavailable_has_changed_nothing(extra, start_pool, monkeypatch):
     """`write_dataset` commits the rows, and only then stores attributes and new variables.
 
@@ -130,7 +129,6 @@ def test_an_append_that_raises_unavailable_has_changed_nothing(extra, start_pool
 
 
 @pytest.mark.parametrize("dims", [("x", "time"), ("time", "x")], ids=["rewriting", "control"])
-@pytest.mark.open_bug("DS2")
 def test_a_write_that_waited_for_an_append_is_kept_or_turned_down(
     dims, stand_ins, pool, monkeypatch
 ):
@@ -148,18 +146,19 @@ def test_a_write_that_waited_for_an_append_is_kept_or_turned_down(
                 cell[...] = 7
             saved.append(7)
 
-    writer, rename, delete = threading.Thread(target=correct), pool.rename, pool.delete
+    writer, commit, delete = threading.Thread(target=correct), Revision.commit, pool.delete
 
-    def late_rename(*args, **options):
-        writer.start()
-        time.sleep(0.3)
-        return rename(*args, **options)
+    def late_commit(revision):
+        if "names" in revision._fields:
+            writer.start()
+            time.sleep(0.3)
+        return commit(revision)
 
     def late_delete(name):
         time.sleep(0.3)
         return delete(name)
 
-    monkeypatch.setattr(pool, "rename", late_rename)
+    monkeypatch.setattr(Revision, "commit", late_commit)
     monkeypatch.setattr(pool, "delete", late_delete)
     write_dataset(day(1).transpose(*dims), "run", append_dim="time", pool=pool)
     monkeypatch.undo()

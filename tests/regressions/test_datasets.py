@@ -80,7 +80,6 @@ def finishing(action, *args):
 # Appends that rewrite their arrays, and what happens beside them.
 
 
-@pytest.mark.open_bug("DS2")
 def test_no_confirmed_write_is_lost_beside_a_rewriting_append(stand_ins, pool, tmp_path):
     """A writer that waits for the old array's lock gets it after the rename, and commits."""
     write_dataset(columns(1), "d", pool=pool)
@@ -110,7 +109,6 @@ def test_no_confirmed_write_is_lost_beside_a_rewriting_append(stand_ins, pool, t
 
 
 @pytest.mark.parametrize("how", ["rewriting append", "restore --snapshot", "mode w"])
-@pytest.mark.open_bug("DS2")
 def test_a_write_that_begins_after_a_replacement_is_kept_or_turned_down(pool, monkeypatch, how):
     """The replaced array lives on under `.staging/`, and confirms writes, until it is deleted."""
     write_dataset(columns(1, 1), "d", pool=pool)
@@ -138,7 +136,6 @@ def test_a_write_that_begins_after_a_replacement_is_kept_or_turned_down(pool, mo
     assert not confirmed[0].result() or pool.open("d/v")[-1, 0] == 3
 
 
-@pytest.mark.open_bug("DS6")
 def test_an_attribute_that_is_saved_during_a_rewriting_append_stays(pool):
     """The longer copy gets the attributes that were read when the append was planned."""
     write_dataset(columns(2), "d", pool=pool)
@@ -147,7 +144,6 @@ def test_an_attribute_that_is_saved_during_a_rewriting_append_stays(pool):
     assert not saving.result() or pool.open("d/v").attrs.get("scale_factor") == 0.01
 
 
-@pytest.mark.open_bug("DS5")
 def test_a_rewriting_append_never_deletes_another_dataset_that_took_the_name(pool):
     """It replaces whatever has the name by then, if that was last written before it began."""
     write_dataset(columns(2, 1), "d", pool=pool)
@@ -164,7 +160,6 @@ def test_a_rewriting_append_never_deletes_another_dataset_that_took_the_name(poo
     assert any(row[:5] == [7] * 5 for row in everything.values()), everything
 
 
-@pytest.mark.open_bug("DS19")
 def test_a_rewriting_append_that_fails_changes_no_stored_variable(pool):
     """Variables that lack the dimension are committed first, and the longer arrays later."""
     write_dataset(columns(2).assign(steps=2), "d", pool=pool)
@@ -179,7 +174,6 @@ def test_a_rewriting_append_that_fails_changes_no_stored_variable(pool):
     assert pool.open("d/steps")[()] == pool.open("d/v").shape[1], append.exception()
 
 
-@pytest.mark.open_bug("SEC3")
 def test_purge_reaches_an_array_that_was_replaced(stand_ins, pool, second_user):
     """A replaced array is deleted under a name in `.staging/`, where `purge` does not look."""
     write_dataset(rows(41, 43), "d", pool=pool)
@@ -249,7 +243,6 @@ def rows(start, stop, **attrs):
     return xr.Dataset({"v": ("time", np.arange(start, stop))}, attrs=attrs)
 
 
-@pytest.mark.open_bug("DS8")
 def test_a_delayed_append_is_made_once_however_often_it_is_computed(pool):
     """Dask runs a task again when its result is lost, or is asked for again."""
     write_dataset(rows(0, 2), "d", pool=pool)
@@ -261,7 +254,6 @@ def test_a_delayed_append_is_made_once_however_often_it_is_computed(pool):
 
 
 @pytest.mark.parametrize("extra", ["another history", "a new variable"])
-@pytest.mark.open_bug("DS4")
 def test_an_append_that_raises_unavailable_has_changed_nothing(start_pool, monkeypatch, extra):
     """The rows are committed, and then attributes or new variables follow in further changes.
 
@@ -291,7 +283,6 @@ def test_an_append_that_raises_unavailable_has_changed_nothing(start_pool, monke
     assert elsewhere.open("d/v")[:].tolist() == [0, 1, 2, 3]
 
 
-@pytest.mark.open_bug("DS4")
 def test_an_append_that_is_denied_has_appended_nothing(stand_ins, pool, second_user):
     """The rows are committed before it turns out that the new `history` cannot be saved."""
     write_dataset(rows(0, 2, history="January").assign(mask=("x", [1, 0])), "d", pool=pool)
@@ -321,7 +312,6 @@ def save_steps(folder, count, time="time"):
 
 
 @pytest.mark.parametrize("time", ["time", "XTIME"], ids=["control", "XTIME"])
-@pytest.mark.open_bug("DS8")
 def test_a_time_that_comes_twice_is_turned_down_whatever_its_name(pool, tmp_path, time):
     """Times are only compared if some variable has the name of the dimension. WRF's do not."""
     paths = save_steps(tmp_path, 2, time)
@@ -331,7 +321,6 @@ def test_a_time_that_comes_twice_is_turned_down_whatever_its_name(pool, tmp_path
 
 
 @pytest.mark.parametrize("ending", ["SIGKILL", "SIGTERM"])
-@pytest.mark.open_bug("DS8")
 def test_an_appending_import_that_is_killed_and_run_again_appends_once(
     stand_ins, pool, tmp_path, ending
 ):
@@ -362,7 +351,6 @@ def test_an_appending_import_that_is_killed_and_run_again_appends_once(
     assert pool.open("d/v")[:].tolist() == [0, 1, 2]
 
 
-@pytest.mark.open_bug("DS9")
 def test_appends_take_turns_although_a_node_was_frozen(start_pool, tmp_path, monkeypatch):
     """An append that has lost its lock with its node's lease never notices, and commits."""
     stand_ins = start_pool(6)
@@ -387,7 +375,6 @@ def test_appends_take_turns_although_a_node_was_frozen(start_pool, tmp_path, mon
 
 
 @pytest.mark.parametrize("how", ["write_dataset", "import_dataset"])
-@pytest.mark.open_bug("DS3")
 def test_the_outcome_of_a_dataset_write_is_that_of_the_whole_write(
     start_pool, tmp_path, monkeypatch, how
 ):
@@ -481,7 +468,6 @@ def test_delayed_writes_that_are_computed_together_end(stand_ins, pool, kind, co
         client.gather(distributed.wait(client.compute(later), timeout=45).done)
 
 
-@pytest.mark.open_bug("DS8")
 def test_a_delayed_append_is_made_once_although_its_worker_dies(stand_ins, pool):
     """Dask computes a result again when the worker that kept it is lost."""
     write_dataset(rows(0, 2), "d", pool=pool)
@@ -496,7 +482,6 @@ def test_a_delayed_append_is_made_once_although_its_worker_dies(stand_ins, pool)
     assert pool.open("d/v")[:].tolist() == [0, 1, 2, 3]
 
 
-@pytest.mark.open_bug("DS20")
 def test_a_dask_task_that_was_given_up_cannot_overwrite_later_commits(stand_ins, pool, tmp_path):
     """A new variable's chunks are written outside any batch, so a late copy still commits."""
     first = tmp_path / "first"
@@ -691,7 +676,6 @@ def test_a_backup_with_a_flipped_bit_in_its_manifest_is_reported_damaged(pool, t
         assert opened(pool, "e").v.values.tolist() == [20, 20]
 
 
-@pytest.mark.open_bug("DS24")
 def test_deleting_a_variable_keeps_the_attributes_of_other_groups(pool, tmp_path):
     """Only the first variable carries those of a group that has no variables, such as the root."""
     forecast = xr.Dataset({"a": ("x", [1]), "b": ("x", [2])})
@@ -783,7 +767,6 @@ def test_a_snapshot_of_everything_never_shows_half_a_move(stand_ins, pool):
     assert counts <= {12}
 
 
-@pytest.mark.open_bug("DS19")
 def test_writers_that_add_variables_at_once_keep_each_others_attributes(pool):
     """Each saves the group's attributes as it read them at its start, with its own added."""
     write_dataset(rows(0, 2), "d", pool=pool)
@@ -804,7 +787,6 @@ def test_writers_that_add_variables_at_once_keep_each_others_attributes(pool):
     assert opened(pool).attrs.keys() == {"a_method", "b_method"}
 
 
-@pytest.mark.open_bug("DS19")
 def test_a_variable_that_is_added_during_an_append_has_the_datasets_length(pool):
     """Both succeed, and the dataset then has two lengths of time: `time` and `time_2`."""
     write_dataset(rows(0, 2), "d", pool=pool)

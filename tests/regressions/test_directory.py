@@ -386,7 +386,6 @@ def test_an_update_with_a_start_and_a_stop_does_not_depend_on_the_length(pool):
 
 
 @pytest.mark.parametrize("how", ["write_dataset", "restore", "control_in_place"])
-@pytest.mark.open_bug("SEC3")
 def test_purging_a_name_takes_back_an_array_that_was_replaced(stand_ins, pool, second_user, how):
     """An array that is replaced is renamed to `.staging/ID/old/N` and deleted there. `purge` looks
     for deleted arrays by their last name, so it succeeds, and the other user still reads the old

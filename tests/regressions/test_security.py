@@ -699,7 +699,6 @@ def test_an_operators_restore_does_not_give_private_bytes_to_whoever_took_the_na
 
 
 @pytest.mark.parametrize("how", ["deleted", "rewritten", "appended", "restored"])
-@pytest.mark.open_bug("SEC3")
 def test_purge_reaches_an_array_that_was_replaced(stand_ins, as_user, how):
     """An array that a write or a restore replaces is renamed to `.staging/ID/old/0` and deleted, so
     `purge` no longer finds it by its name. It succeeds, and others go on reading the old bytes.

@@ -2,15 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use clap::Subcommand;
 use saltpan_client::Pool;
-use saltpan_proto::{ArrayInfo, CatalogChange, Error, STAGING_PREFIX, Size, check_name};
+use saltpan_proto::{
+    AccessEdit, ArrayInfo, CatalogChange, Error, Expected, Revision, STAGING_PREFIX, Size,
+    check_name,
+};
 
 use crate::accounts::{group_id, group_name, user_id, user_name};
 use crate::table;
 use crate::target::Target;
 use crate::words::{count, date};
+
+/// So many of the longest names fit in one message.
+const ARRAYS_PER_CHANGE: usize = 8192;
 
 #[derive(Subcommand)]
 pub enum CatalogCommand {
@@ -122,21 +128,18 @@ pub fn run(target: &Target, command: CatalogCommand) -> Result<()> {
         CatalogCommand::Rm { recursive, names } => {
             return delete(&pool, resolve(&pool, &names, recursive)?);
         }
-        CatalogCommand::Chmod { mode, names } => resolve(&pool, &names, false)?
-            .map(|name| CatalogChange::SetAccess {
-                name,
-                owner: None,
-                group: None,
-                mode: Some(mode),
+        CatalogCommand::Chmod { mode, names } => {
+            revisions(&resolve(&pool, &names, false)?, |it, name| {
+                it.access.push(AccessEdit { name, owner: None, group: None, mode: Some(mode) });
             })
-            .collect(),
+        }
         CatalogCommand::Chown { owner, names } => {
             let (user, group) = owner.split_once(':').unwrap_or((&owner, ""));
             let owner = (!user.is_empty()).then(|| user_id(user)).transpose()?;
             let group = (!group.is_empty()).then(|| group_id(group)).transpose()?;
-            resolve(&pool, &names, false)?
-                .map(|name| CatalogChange::SetAccess { name, owner, group, mode: None })
-                .collect()
+            revisions(&resolve(&pool, &names, false)?, |it, name| {
+                it.access.push(AccessEdit { name, owner, group, mode: None });
+            })
         }
         CatalogCommand::Purge { names } => {
             names.into_iter().map(|name| CatalogChange::Purge { name }).collect()
@@ -149,32 +152,66 @@ pub fn run(target: &Target, command: CatalogCommand) -> Result<()> {
             vec![CatalogChange::DeleteSnapshot { name }]
         }
     };
-    Ok(changes.into_iter().try_for_each(|change| pool.change(change))?)
+    make_all(&pool, changes)
 }
 
-/// Goes on past other users' arrays, since anyone can put one among a dataset's.
-fn delete(pool: &Pool, names: impl Iterator<Item = String>) -> Result<()> {
-    let mut result = Ok(());
-    for name in names {
-        match pool.change(CatalogChange::Delete { name }) {
-            denied @ Err(Error::PermissionDenied(_)) => result = result.and(denied),
-            deleted => deleted?,
+fn make_all(pool: &Pool, changes: Vec<CatalogChange>) -> Result<()> {
+    let steps = changes.len();
+    for (done, change) in changes.into_iter().enumerate() {
+        match pool.change(change) {
+            Err(error) if done > 0 => {
+                bail!("{done} of {steps} steps are done. Of the next: {error}")
+            }
+            Err(error @ Error::OutcomeUnknown(_)) if steps > 1 => {
+                bail!("of the first of {steps} steps: {error}")
+            }
+            changed => changed?,
         }
     }
-    Ok(result?)
+    Ok(())
+}
+
+/// Edits these very arrays in one change, or in as few as their names fit in.
+fn revisions(arrays: &[ArrayInfo], edit: impl Fn(&mut Revision, String)) -> Vec<CatalogChange> {
+    let revise = |arrays: &[ArrayInfo]| {
+        let expected = arrays.iter().map(Expected::named).collect();
+        let mut revision = Revision { expected, ..Revision::default() };
+        arrays.iter().for_each(|array| edit(&mut revision, array.spec.name.clone()));
+        revision.into()
+    };
+    arrays.chunks(ARRAYS_PER_CHANGE).map(revise).collect()
+}
+
+/// Other users' arrays do not keep the caller's own, since anyone can put one among a dataset's.
+fn delete(pool: &Pool, arrays: Vec<ArrayInfo>) -> Result<()> {
+    let deleting = |arrays: &[ArrayInfo]| revisions(arrays, |it, name| it.deleted.push(name));
+    let uid = rustix::process::geteuid().as_raw();
+    let (own, others): (Vec<_>, Vec<_>) = arrays.into_iter().partition(|it| it.access.owner == uid);
+    // Only an operator may delete any of the others, so a denial comes with the first change.
+    let all = [&others[..], &own].concat();
+    match make_all(pool, deleting(&all)) {
+        Err(denied)
+            if !own.is_empty()
+                && matches!(denied.downcast_ref(), Some(Error::PermissionDenied(_))) =>
+        {
+            make_all(pool, deleting(&own))?;
+            bail!("deleted only your own arrays: {denied}")
+        }
+        deleted => deleted,
+    }
 }
 
 /// Looks every name up first, so that one mistyped name leaves all the arrays as they are.
-fn resolve(pool: &Pool, names: &[String], recursive: bool) -> Result<impl Iterator<Item = String>> {
-    let mut found = BTreeSet::new();
+fn resolve(pool: &Pool, names: &[String], recursive: bool) -> Result<Vec<ArrayInfo>> {
+    let mut found = BTreeMap::new();
     for name in names {
         let name = if recursive { name.trim_end_matches('/') } else { name };
         check_name(name)?;
         let arrays = if recursive { pool.list(name)? } else { vec![pool.open(name)?] };
         ensure!(!arrays.is_empty(), "there is no array at or under {name:?}; see `saltpan ls`");
-        found.extend(arrays.into_iter().map(|array| array.spec.name));
+        found.extend(arrays.into_iter().map(|array| (array.spec.name.clone(), array)));
     }
-    Ok(found.into_iter())
+    Ok(found.into_values().collect())
 }
 
 fn list(pool: &Pool, prefix: &str, summarize: bool) -> Result<()> {

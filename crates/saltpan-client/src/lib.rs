@@ -53,8 +53,8 @@ pub use saltpan_proto::local::Hints;
 pub use saltpan_proto::status::{self, Counters, PoolStatus};
 pub use saltpan_proto::{
     Access, ArrayId, ArrayInfo, ArraySpec, Axis, BLOCK_BYTES, CatalogChange, Committed, Declared,
-    Error, Index, Intent, NodeId, Opened, Outcome, PoolId, Result, Selection, SnapshotSummary,
-    TxnId, Version,
+    Error, Expected, Index, Intent, NodeId, Opened, Outcome, PoolId, Result, Revision, Selection,
+    SnapshotSummary, TxnId, Version,
 };
 pub use transaction::Transaction;
 pub use trap::{

@@ -14,8 +14,8 @@ use crate::session::Session;
 use crate::wire::{unexpected, unpack};
 use crate::{
     ArrayId, ArrayInfo, ArraySpec, Batch, CatalogChange, Committed, Counters, Declared, Error,
-    Hints, Index, Intent, NodeId, Outcome, PoolId, PoolStatus, Result, Transaction, TxnId, Version,
-    View, locate, lock, wire,
+    Expected, Hints, Index, Intent, NodeId, Outcome, PoolId, PoolStatus, Result, Revision,
+    Transaction, TxnId, Version, View, locate, lock, wire,
 };
 
 /// A running node answers well within this, if only to say that it has no quorum.
@@ -147,8 +147,8 @@ impl Pool {
     }
 
     fn move_listed(&self, arrays: Vec<ArrayInfo>, from: &str, to: &str) -> Result<()> {
-        let renamed = |it: ArrayInfo| (it.spec.name.clone(), it.spec.name.replacen(from, to, 1));
-        let names: Vec<_> = arrays.into_iter().map(renamed).collect();
+        let renamed = |it: &ArrayInfo| (it.spec.name.clone(), it.spec.name.replacen(from, to, 1));
+        let names: Vec<_> = arrays.iter().map(renamed).collect();
         if names.is_empty() {
             let problem = format!("there is no array at or under {from:?}; see `saltpan ls`");
             return Err(Error::NotFound(problem));
@@ -156,7 +156,9 @@ impl Pool {
             let problem = format!("{:?} exists; choose another name than {to:?}", spec.name);
             return Err(Error::AlreadyExists(problem));
         }
-        self.change(CatalogChange::Rename { names, replacing: Vec::new(), unchanged_since: None })
+        let expected = arrays.iter().map(Expected::named).collect();
+        let complete = vec![(from.into(), Version(0)), (to.into(), Version(0))];
+        self.change(Revision { expected, complete, names, ..Revision::default() }.into())
     }
 
     /// Changes the catalog. If the answer is lost, the error is [`Error::OutcomeUnknown`].

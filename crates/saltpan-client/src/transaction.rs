@@ -17,8 +17,8 @@ use crate::view::interleaved;
 use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::wire::unexpected;
 use crate::{
-    Committed, Declared, Error, Hints, Intent, NodeId, Opened, Result, TxnId, Version, View, copy,
-    lock,
+    Committed, Declared, Error, Hints, Intent, NodeId, Opened, Result, Revision, TxnId, Version,
+    View, copy, lock,
 };
 
 /// An end call is promised to take under 10 s. The rest is for a busy machine to wake the caller.
@@ -256,10 +256,15 @@ impl Transaction {
     /// [`Error::OutcomeUnknown`] leaves it open whether they were saved. Views that are kept stay
     /// readable, and can no longer be written.
     pub fn commit(&self) -> Result<Committed> {
+        self.commit_revised(None)
+    }
+
+    /// [`Self::commit`], with a revision that happens with it or refuses it.
+    pub fn commit_revised(&self, revision: Option<Revision>) -> Result<Committed> {
         let deadline = running_time() + END_LIMIT;
         let open = self.end()?.ok_or_else(ended)?;
         let txn = open.remote.handle;
-        if !open.writes() {
+        if !open.writes() && revision.is_none() {
             open.end_reading();
             return Ok(Committed { version: self.version, appended_at: Vec::new() });
         }
@@ -271,7 +276,11 @@ impl Transaction {
             return Err(as_refusal(error));
         }
         let within = deadline.saturating_duration_since(running_time() + ANSWER_MARGIN);
-        let (_, answer) = link.ask(Call::Commit { txn, within_ms: within.as_millis() as u64 });
+        let within_ms = within.as_millis() as u64;
+        let (_, answer) = link.ask(match revision {
+            Some(revision) => Call::CommitRevised { txn, within_ms, revision: revision.into() },
+            None => Call::Commit { txn, within_ms },
+        });
         match link.verdict(&answer, WaitLimit::until(deadline)) {
             Some(Ok(Reply::Committed(committed))) => Ok(committed),
             Some(Err(error)) => Err(error),

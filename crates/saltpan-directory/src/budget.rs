@@ -7,7 +7,7 @@
 use std::cell::Cell;
 
 use saltpan_proto::directory::{Command, Maintenance, Stage};
-use saltpan_proto::{Error, Result, Series, TOO_MANY_PIECES};
+use saltpan_proto::{CatalogChange, Error, Result, Revision, Series, TOO_MANY_PIECES};
 
 /// The most steps that one kind of work may take, and what to tell a caller who needs more.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +38,8 @@ pub(crate) const RETIRE_STEPS: u64 = 20;
 pub(crate) const TILE_STEPS: u64 = 40;
 /// To check a series and index it, besides its extents and holders.
 pub(crate) const SERIES_STEPS: u64 = 64;
+/// To look a name up, and to check or change what it stands for.
+pub(crate) const NAME_STEPS: u64 = 64;
 /// A log entry merges an overlay for about this long.
 pub(crate) const MERGE_STEPS: u64 = 2 << 20;
 /// A collection stops here, and the next one goes on.
@@ -55,6 +57,13 @@ pub(crate) fn steps_to_list(series: &[Series]) -> u64 {
     series.iter().map(steps).sum()
 }
 
+/// To check and apply a revision, apart from the attributes and other arrays that it finds.
+pub(crate) fn steps_to_revise(revision: &Revision) -> u64 {
+    let receipt_bytes = revision.receipt.as_ref().map_or(0, |it| it.attrs.len());
+    let names = revision.all_names().map(|name| NAME_STEPS + name.len() as u64 / 4);
+    names.sum::<u64>() + revision.expected.len() as u64 * NAME_STEPS / 4 + receipt_bytes as u64 / 64
+}
+
 /// The allowance with which a command is first logged: enough for most commands of its size.
 pub fn first_allowance(command: &Command) -> u64 {
     let record = |pieces: usize, series: &[Series]| {
@@ -64,6 +73,7 @@ pub fn first_allowance(command: &Command) -> u64 {
         Command::Lock(request) => request.ranges.len() as u64 * 3 * RANGE_STEPS,
         Command::Commit(commit)
         | Command::LockAndCommit { commit, .. }
+        | Command::CommitRevised { commit, .. }
         | Command::Stage(Stage { commit, .. }) => {
             let pieces = commit.writes.iter().map(|write| write.pieces.len() + 1).sum();
             let tiles = commit.writes.iter().map(|write| write.tiles.len() as u64).sum::<u64>();
@@ -74,11 +84,20 @@ pub fn first_allowance(command: &Command) -> u64 {
         Command::Catalog { change, .. } if change.touches_many_arrays() => LOCKING.steps,
         Command::Maintenance(Maintenance::ReviewWaiters { .. }) => 32 * BASE_STEPS,
         // A small batch takes one entry, and a large one a few hundredths of a second at a time.
-        Command::Publish { .. } => BASE_STEPS,
+        Command::Publish { .. } | Command::PublishRevised { .. } => BASE_STEPS,
         Command::Maintenance(Maintenance::FinishBatches { .. }) => 256 * BASE_STEPS,
         _ => 0,
     };
-    (BASE_STEPS + steps).min(PUBLISHING.steps)
+    let revising = match command {
+        Command::Catalog { change: CatalogChange::Revise { revision, .. }, .. } => {
+            steps_to_revise(revision)
+        }
+        Command::CommitRevised { revised, .. } | Command::PublishRevised { revised, .. } => {
+            steps_to_revise(&revised.revision)
+        }
+        _ => 0,
+    };
+    (BASE_STEPS + steps + 2 * revising).min(PUBLISHING.steps)
 }
 
 /// The allowance for a command that has run out of `last`.

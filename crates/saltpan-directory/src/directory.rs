@@ -160,6 +160,8 @@ impl Directory {
                 | Command::LockAndCommit { .. }
                 | Command::Stage(_)
                 | Command::Publish { .. }
+                | Command::CommitRevised { .. }
+                | Command::PublishRevised { .. }
                 | Command::Remap(_)
                 | Command::Catalog { .. }
         );
@@ -204,14 +206,20 @@ impl Directory {
                 self.decide_catalog_change(txn, &user, change, fresh_id, budget)
             }
             Command::Lock(request) => self.lock(request, budget),
-            Command::Commit(commit) => self.decide_commit(commit, budget),
+            Command::Commit(commit) => self.decide_commit(commit, None, budget),
+            Command::CommitRevised { commit, revised } => {
+                self.decide_commit(commit, Some(&revised), budget)
+            }
+            Command::PublishRevised { txn, revised } => {
+                self.ending_batch(txn, budget, |it| it.decide_publish(txn, Some(&revised), budget))
+            }
             Command::LockAndCommit { request, rows, commit } => {
                 self.lock_and_commit(request, rows, commit, budget)
             }
             Command::OpenBatch { txn, user, owner } => self.open_batch(txn, user, owner),
             Command::Stage(stage) => self.decide_stage(stage, budget),
             Command::Publish { txn } => {
-                self.ending_batch(txn, budget, |directory| directory.decide_publish(txn, budget))
+                self.ending_batch(txn, budget, |it| it.decide_publish(txn, None, budget))
             }
             Command::Refuse { txn } => self.ending_batch(txn, budget, |it| it.settle(txn)),
             Command::Close { txn } => self.ending_batch(txn, budget, |it| it.close(txn)),

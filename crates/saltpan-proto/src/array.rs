@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ArrayId, Error, Result, Version};
+use crate::{ArrayId, Error, Result, Revision, Version};
 
 const MAX_NAME_BYTES: usize = 512;
 pub(crate) const MAX_AXES: usize = 32;
-const MAX_ATTRS_BYTES: usize = 1 << 20;
+pub(crate) const MAX_ATTRS_BYTES: usize = 1 << 20;
 const MAX_DTYPE_BYTES: usize = 4096;
 const MAX_FILL_BYTES: u64 = 4096;
 /// The most that NumPy can describe. A larger element would keep Python programs from opening the
@@ -265,6 +265,14 @@ pub enum CatalogChange {
     Purge { name: String },
     /// Limits the written bytes of the arrays that a user owns. For operators.
     SetQuota { uid: u32, bytes: Option<u64> },
+    /// Makes a revision, and with it a `Truncate` to these `lengths`.
+    Revise { revision: Box<Revision>, lengths: Vec<(String, u64)> },
+}
+
+impl From<Revision> for CatalogChange {
+    fn from(revision: Revision) -> Self {
+        Self::Revise { revision: revision.into(), lengths: Vec::new() }
+    }
 }
 
 impl CatalogChange {
@@ -294,6 +302,9 @@ impl CatalogChange {
                 check_name(name).and(check_name_length(prefix))
             }
             Self::Truncate { lengths } => lengths.iter().try_for_each(|(name, _)| check_name(name)),
+            Self::Revise { revision, lengths } => {
+                revision.check().and(lengths.iter().try_for_each(|(name, _)| check_name(name)))
+            }
             Self::Delete { name }
             | Self::Reflink { name, .. }
             | Self::SetAttrs { name, .. }

@@ -23,7 +23,8 @@ use crate::job::JobRecord;
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
 use crate::{
     ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared, Index,
-    NodeId, Opened, Outcome, Page, PoolId, Result, Selection, SnapshotSummary, TxnId, Version,
+    NodeId, Opened, Outcome, Page, PoolId, Result, Revision, Selection, SnapshotSummary, TxnId,
+    Version,
 };
 
 /// The version of this protocol.
@@ -217,6 +218,8 @@ pub enum Call {
     ClaimHeap(HeapClaim),
     /// A page of all the locks, of which `Status` has only the first. Answers `Locks`.
     Locks { from: LockCursor },
+    /// `Commit`, with a revision in the same log entry. Not for a batch's part.
+    CommitRevised { txn: Handle, within_ms: u64, revision: Box<Revision> },
 }
 
 /// How much memory a process wants to be sure of. It replaces its connection's last claim.

@@ -143,6 +143,7 @@ impl Connection {
     }
 }
 
-fn bad_value(error: serde_json::Error) -> PyErr {
+/// For an argument that is not the JSON that it should be.
+pub fn bad_value(error: serde_json::Error) -> PyErr {
     PyValueError::new_err(format!("bad argument: {error}"))
 }

@@ -8,6 +8,7 @@ use saltpan_proto::{ArrayId, Axis, Declared, Index, Intent, Opened};
 
 use crate::call::{finishing, waiting};
 use crate::catalog::ArrayInfo;
+use crate::connection::bad_value;
 use crate::view::View;
 
 /// An integer, or a slice as `(start, stop, step)`.
@@ -134,9 +135,11 @@ impl Transaction {
         waiting(py, || self.inner.write_from(range, offset, bytes))
     }
 
-    /// Returns the commit's version, and the first row of each append.
-    fn commit(&self, py: Python<'_>) -> PyResult<(u64, Vec<u64>)> {
-        let committed = finishing(py, || self.inner.commit())?;
+    /// `revision` is a `Revision` in JSON. Returns the commit's version, and the first row of each append.
+    #[pyo3(signature = (revision=None))]
+    fn commit(&self, py: Python<'_>, revision: Option<&str>) -> PyResult<(u64, Vec<u64>)> {
+        let revision = revision.map(serde_json::from_str).transpose().map_err(bad_value)?;
+        let committed = finishing(py, || self.inner.commit_revised(revision))?;
         Ok((committed.version.0, committed.appended_at))
     }
 

@@ -17,7 +17,7 @@ use crate::cluster::{Cluster, Node, operator};
 use crate::health::{self, eventually};
 use crate::program::Program;
 use crate::script::Script;
-use crate::{Promise, Violation, arbiter};
+use crate::{Promise, Violation, arbiter, revisions};
 
 pub async fn run(cluster: &Arc<Cluster>) -> Result<(), Violation> {
     let rng = &cluster.world.rng();
@@ -26,6 +26,9 @@ pub async fn run(cluster: &Arc<Cluster>) -> Result<(), Violation> {
     eventually(Promise::Progress, async || find_unfinished(cluster)).await?;
     let count = cluster.history().transactions.len();
     join_all((0..40).map(|_| arbiter::ask(cluster, rng, rng.index(count)))).await;
+    if cluster.scenario.has_revisions {
+        eventually(Promise::Final, async || revisions::check(cluster, rng).await).await?;
+    }
     for array in Array::ALL {
         read_or_heal(cluster, rng, array).await?;
     }

@@ -17,6 +17,7 @@ mod history;
 mod nemesis;
 mod program;
 mod report;
+mod revisions;
 mod run;
 mod scenario;
 mod script;
@@ -27,5 +28,5 @@ pub use report::{Promise, Report, Summary, Violation};
 pub use run::{run, run_with};
 pub use scenario::{
     FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED,
-    FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED,
+    FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_REVISION_SEED,
 };

@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::arrays::{Array, Purpose, Slice, Tile};
 use crate::cluster::{Cluster, Node, operator};
 use crate::history::{Begun, Moment, Seen, Step, Txn};
+use crate::revisions;
 use crate::script::{Action, Ending, Script, draw_bytes, draw_part};
 
 /// What a node allows an end call, so as to answer its program within ten seconds.
@@ -277,7 +278,10 @@ impl Program {
         if !txn.id().is_read_only() {
             self.cluster.committing.send_replace(Some(txn.id()));
         }
-        let result = txn.commit(COMMIT_WITHIN).await;
+        let revision =
+            revisions::of(record.index, &self.cluster.history().transactions[record.index]);
+        let revision = revision.filter(|_| self.cluster.scenario.has_revisions);
+        let result = txn.commit_revised(revision, COMMIT_WITHIN).await;
         tracing::debug!(target: "sim", "{} ended with {result:?}", txn.id());
         record.note(|txn, now| txn.commit_returned = Some((now, result.clone())));
         result.map(drop)

@@ -20,6 +20,8 @@ pub const FIRST_BATCH_SEED: u64 = 2_000_000;
 pub const FIRST_LOCAL_LAYOUT_SEED: u64 = 3_000_000;
 /// Seeds below this keep their failure domains.
 pub const FIRST_DOMAIN_SEED: u64 = 20_000_000;
+/// Commits carry revisions on seeds from this one to twice as much. The others keep their programs.
+pub const FIRST_REVISION_SEED: u64 = 9_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -52,6 +54,8 @@ pub struct Scenario {
     pub has_sweeps: bool,
     /// Whether nodes move between failure domains, and whole domains lose their shards.
     pub changes_domains: bool,
+    /// Whether some commits carry a revision.
+    pub has_revisions: bool,
     pub episodes: usize,
     /// Whether it ends by destroying more than the pool can survive.
     pub ends_in_ruin: bool,
@@ -82,6 +86,7 @@ impl Scenario {
             has_batches: seed >= FIRST_BATCH_SEED,
             has_sweeps: false,
             changes_domains: seed >= FIRST_DOMAIN_SEED && seed.is_multiple_of(3) && nodes >= 5,
+            has_revisions: (FIRST_REVISION_SEED..2 * FIRST_REVISION_SEED).contains(&seed),
             episodes: 2 + rng.index(3),
             ends_in_ruin: rng.percent(10),
         };

@@ -9,8 +9,10 @@ is done, so an import that was killed resumes.
 import contextlib
 import hashlib
 import os
+import secrets
 import time
-from collections.abc import Callable, Collection, Iterable, Sequence
+import warnings
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, replace
 from functools import partial
@@ -74,15 +76,26 @@ class Join:
     def lead(self, executor: Executor | None, progress: bool) -> list[str]:
         """Do all that is left of it, and return the arrays' names."""
         mapper: MapFunction = map if executor is None else executor.map
+        key = self._key()
         with contextlib.ExitStack() as stack:
             if not self.append:
                 _staging.check_free(self.pool, self.name)
-            stage = stack.enter_context(_staging.stage(self.pool, self.name, self._key()))
+            receipts = stack.enter_context(self._acknowledging())
+            stage = stack.enter_context(_staging.stage(self.pool, self.name, key))
             files = self._summarize(mapper, progress)
             if self.append:
                 stack.enter_context(_staging.append_lock(self.pool, self.name))
                 stored = _dataset.from_arrays(self.name, self.pool.snapshot(self.name).values())
-                layout, start = self._plan_append(stored, files)
+                old = Summary.of(repr(self.name), stored, self.dim)
+                stem = f"{_staging.RESUMABLE_PREFIX}receipt-{key}-"
+                receipts += _staging.receipts(self.pool, stem)
+                if self._was_appended(receipts, old, files):
+                    return [
+                        f"{self.name}/{path}" for path in old.forms if path not in old.checksums
+                    ]
+                receipts.append(stem + secrets.token_hex(8))  # Others can guess the key.
+                stage.revision.leave_receipt(receipts[-1], start=old.length)
+                layout, start = self._plan_append(stored, old, files)
                 arrays = self._create(stage, layout, files, start or 0)
             else:
                 _planning.check(files, self.dim, append=False, allow_repeats=self.allow_repeats)
@@ -99,7 +112,7 @@ class Join:
             if not self.append:
                 stage.publish_new(arrays)
             elif start is None:
-                self._append_rows(layout, arrays)
+                self._append_rows(stage, stored, layout, arrays)
             else:
                 self._replace(stage, stored, layout, arrays)
         return [f"{self.name}/{each.path}" for each in layout.variables]
@@ -187,12 +200,33 @@ class Join:
             summaries.append(replace(summary, fingerprint=before))
         return summaries
 
-    def _plan_append(self, stored: Dataset, files: list[Summary]) -> tuple[Dataset, int | None]:
+    @contextlib.contextmanager
+    def _acknowledging(self) -> Iterator[list[str]]:
+        """An append's receipts go last of all, so that a run which is cut short leaves them."""
+        receipts: list[str] = []
+        yield receipts
+        with contextlib.suppress(Error, KeyboardInterrupt):  # It is too late to run it again.
+            for name in receipts:
+                self.pool.delete(name)
+
+    def _was_appended(self, receipts: Sequence[str], old: Summary, files: list[Summary]) -> bool:
+        """Whether a run that was cut short has committed these files, and they are still there."""
+        if not any(old.holds(files, self.pool.open(name).attrs["start"]) for name in receipts):
+            return False
+        warnings.warn(
+            f"a run that was cut short had appended these files to {self.name!r} already, so "
+            "nothing was added; another run would append them again",
+            stacklevel=1,
+        )
+        return True
+
+    def _plan_append(
+        self, stored: Dataset, old: Summary, files: list[Summary]
+    ) -> tuple[Dataset, int | None]:
         """The arrays to stage. If they are to replace the stored ones, also where the files start.
 
         An array can only grow in place along its first axis, and in the coding that it has.
         """
-        old = Summary.of(repr(self.name), stored, self.dim)
         _planning.check([old, *files], self.dim, append=True, allow_repeats=self.allow_repeats)
         stored = replace(
             stored, variables=[v for v in stored.variables if v.path not in old.checksums]
@@ -285,13 +319,27 @@ class Join:
                 self.pool, sources, targets, self.jobs, False, is_to_pool=True, most_tile_bytes=most
             )
 
-    def _append_rows(self, layout: Dataset, staged: Sequence[Array]) -> None:
+    def _append_rows(
+        self, stage: Stage, stored: Dataset, layout: Dataset, staged: Sequence[Array]
+    ) -> None:
         """In one commit. That takes a second copy, since only one transaction's rows stay whole."""
-        stored = [_dataset.reopen(each.data, self.name) for each in layout.variables]
-        ranges = [old.append(len(rows)) for old, rows in zip(stored, staged, strict=True)]
-        with self.pool.transaction(*ranges).copying() as transaction:
+        live = [_dataset.reopen(each.data, self.name) for each in layout.variables]
+        ranges = [old.append(len(rows)) for old, rows in zip(live, staged, strict=True)]
+        with stage.revision.carried_by(transaction := self.pool.transaction(*ranges)):
             for number, rows in enumerate(staged):
                 _staging.append_rows(transaction, number, rows)
+            with self._lengthening(stage, stored):
+                stage.revision.commit()
+
+    @contextlib.contextmanager
+    def _lengthening(self, stage: Stage, stored: Dataset) -> Iterator[None]:
+        """The block's commit holds only if the dimension is as the files were checked against."""
+        with _staging.publish_lock(self.pool, self.name):
+            sizes = {self.dim: None}
+            _staging.expect_lengths(
+                stage.revision, self.pool, self.name, self.name, stored.variables, sizes
+            )
+            yield
 
     def _replace(self, stage: Stage, stored: Dataset, layout: Dataset, longer: list[Array]) -> None:
         olds = {each.data.name: each for each in stored.variables}
@@ -304,8 +352,8 @@ class Join:
             )
 
         pairs = [(each.data, new) for each, new in zip(layout.variables, longer, strict=True)]
-        with stage.copying_in(pairs, convert):
-            stage.publish(longer, replacing=[old.name for old, _ in pairs])
+        with stage.copying_in(pairs, convert) as replaced, self._lengthening(stage, stored):
+            stage.publish(longer, replaced)
 
     def _convert(
         self, raw: NDArray[Any], source: object, path: str, ours: Coding, theirs: Coding

@@ -60,6 +60,16 @@ class Summary:
         summary.length = lengths.pop()
         return summary
 
+    def holds(self, files: Sequence["Summary"], start: int) -> bool:
+        """Whether it has as many steps as the files from `start` on, and their labels."""
+        stop = start + sum(each.length for each in files)
+        return stop <= self.length and all(
+            [*self.codings[path].labels(raw[start:stop])]
+            == [label for each in files for label in each.codings[path].labels(each.labels[path])]
+            for path, raw in self.labels.items()
+            if all(path in each.labels for each in files)
+        )
+
     def check_fits(self, first: "Summary", *, is_stored: bool) -> None:
         """Raises `ValueError` unless the two differ only in length and in how they are encoded."""
         for path in sorted(self.forms.keys() | first.forms.keys()):
@@ -118,7 +128,7 @@ def check(summaries: Sequence[Summary], dim: str, *, append: bool, allow_repeats
     times = [path for path in first.labels if first.codings[path].is_time]
     # A coordinate that is no time may be a mere counter, which starts again in each file.
     paths = [path for path in coordinates if path in times] or times + coordinates
-    if coordinates:
+    if paths:
         _check_labels(summaries, paths, append, allow_repeats)
 
 

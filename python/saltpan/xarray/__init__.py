@@ -8,17 +8,17 @@ from __future__ import annotations
 
 import contextlib
 import os
-import secrets
 from collections.abc import Hashable, Iterable, Mapping
 from typing import Any
 
 import xarray as xr
 
 from saltpan import _staging
+from saltpan._revision import Revision, once
 from saltpan.pool import Pool
 from saltpan.xarray._backend import SaltpanBackendEntrypoint, group_name, to_pool
 from saltpan.xarray._store import Mode, Region, SaltpanStore
-from saltpan.xarray._writer import Writer
+from saltpan.xarray._writer import Writer, new_receipt
 
 __all__ = ["SaltpanBackendEntrypoint", "SaltpanStore", "write_dataset", "write_datatree"]
 
@@ -43,8 +43,8 @@ def write_dataset(
     alignment, any number of writers may work at once, and `ValueError` is raised for values that
     would not read back as they were given, or whose coordinates are not the stored ones.
 
-    New variables appear together once they are complete, or not at all. So do the changes to
-    stored variables, appended rows included. Appends to one dataset take turns.
+    The write is one commit: new variables, attributes, and changes to stored variables, appended
+    rows included, appear together or not at all. Appends to one dataset take turns.
 
     Args:
         dataset: What to write.
@@ -76,21 +76,23 @@ def write_dataset(
         store.add(dataset, encoding, writer, unlimited_dims)
         return writer
 
-    def write(*, compute: bool) -> Any:
-        is_append = append_dim is not None
-        with _staging.append_lock(connection, name) if is_append else contextlib.nullcontext():
-            return plan().commit(compute=compute)
+    def write(*, compute: bool, receipt: str | None = None) -> Any:
+        with Revision(connection) as revision, contextlib.ExitStack() as stack:
+            if append_dim is not None:
+                stack.enter_context(_staging.append_lock(connection, name))
+            if receipt is not None:
+                revision.leave_receipt(receipt)
+            return plan().commit(revision, compute=compute)
 
-    def append_once(token: str) -> None:
-        with _staging.append_lock(connection, name):
-            _staging.append_once(connection, name, token, lambda: plan().commit(compute=True))
+    def append_once(receipt: str) -> None:
+        once(connection, receipt, lambda: write(compute=True, receipt=receipt))
 
     is_chunked = any(each.chunks for each in dataset.variables.values())
     if append_dim is not None and is_chunked and not (compute or template):
         from dask.delayed import delayed
 
         plan()  # Raises now what can be known now.
-        return delayed(append_once, pure=False)(secrets.token_hex(16))
+        return delayed(append_once, pure=False)(new_receipt())
     rest = write(compute=compute and not template)
     return None if template else rest
 
@@ -111,4 +113,4 @@ def write_datatree(
     for path, node in tree.subtree_with_keys:
         store = SaltpanStore(writer.pool, group_name(name, path), mode, root=group_name(name, None))
         store.add(node.to_dataset(inherit=node is tree), (encoding or {}).get(node.path), writer)
-    return writer.commit(compute=compute)
+    return writer.commit(Revision(writer.pool), compute=compute)

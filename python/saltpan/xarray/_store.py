@@ -17,7 +17,8 @@ from xarray.coding import strings
 
 from saltpan import _dataset, _owners
 from saltpan._encoding import missing_element
-from saltpan.errors import NotFound
+from saltpan._revision import Revision
+from saltpan.errors import Error, NotFound
 from saltpan.pool import Pool
 from saltpan.xarray import _coding
 from saltpan.xarray._backend import flat_variables
@@ -60,6 +61,7 @@ class SaltpanStore(WritableCFDataStore):
         self._append_dim, self._asked_region = append_dim, region
         self._region: dict[Hashable, slice] = {}
         self._stored: dict[Any, xr.Variable] = {}
+        self._is_outdated = False
         self._layout = _dataset.Dataset([], {"": _dataset.Group()})
         if mode == "r+" or append_dim is not None:
             self._read_layout()
@@ -100,6 +102,8 @@ class SaltpanStore(WritableCFDataStore):
         unlimited_dims: Any = None,
     ) -> None:
         """Called by xarray. With a writer other than the pool's own, it writes at once."""
+        if self._is_outdated:
+            self._read_layout()
         plan = writer if isinstance(writer, Writer) else Writer(self.pool, self.name, self.mode)
         variables = {_array_name(name): each for name, each in variables.items()}
         new = {name: each for name, each in variables.items() if name not in self._stored}
@@ -118,15 +122,17 @@ class SaltpanStore(WritableCFDataStore):
                 self.name, partial(_merged_group, attributes, unlimited_dims), self._layout
             )
         if plan is not writer:
-            plan.commit(compute=True)
-            self._read_layout()
+            plan.commit(Revision(self.pool), compute=True)
+            self._is_outdated = True
+            with contextlib.suppress(Error):  # It has been written, so this must not raise.
+                self._read_layout()
 
     def _read_layout(self) -> None:
         arrays = list(self.pool.snapshot(self.name).values())
         whole = [] if self._root == self.name else self.pool._arrays(self._root, with_attrs=False)
         owners = _owners.of_dataset(arrays, whole)
         self._layout = _dataset.from_arrays(self.name, arrays, owners)
-        self._stored = flat_variables(self._layout)
+        self._stored, self._is_outdated = flat_variables(self._layout), False
         for each in self._layout.variables:
             raw = self._stored[each.path]
             raw.attrs = self._layout.inherited_attrs(each) | raw.attrs

@@ -1,20 +1,25 @@
-"""Carrying out a write to a dataset in as few commits as can be."""
+"""Carrying out a write to a dataset in one commit."""
 
 from __future__ import annotations
 
 import contextlib
+import secrets
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any
 
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
-from saltpan import _dataset, _indexing, _owners, _staging
+from saltpan import _dataset, _encoding, _indexing, _owners, _staging
+from saltpan._dask import moving_off_a_dead_node
+from saltpan._revision import Revision, once
 from saltpan.array import Array
-from saltpan.errors import NotFound, Refused
+from saltpan.errors import AlreadyExists, Error, NotFound, OutcomeUnknown, Refused, Unavailable
 from saltpan.pool import Pool
+from saltpan.snapshot import Snapshot
 from saltpan.xarray._coding import Codec
 
 _SLAB_BYTES = 2 << 20
@@ -44,27 +49,47 @@ class Source:
 
 
 @dataclass(frozen=True)
-class _Target:
-    """An array as Dask writes to it: each chunk is encoded where it was computed."""
-
-    array: Array
-    codec: Codec
-    batch: str | None
-
-    def __setitem__(self, index: Any, values: Any) -> None:
-        write = self.array.pool.transaction(self.array.write(index), batch=self.batch)
-        self.array._assign(write, self.codec.encode(np.asarray(values)))
-
-
-@dataclass(frozen=True)
 class _Write:
     """Values, and their place in an array."""
 
     array: Array
     source: Source
     index: Slices = ()
+    seen_at: int = 0
+    """The version at which that place was found."""
     is_staged: bool = False
     """Whether the array is hidden until it is whole, and so needs no batch."""
+
+    def expect(self, revision: Revision) -> None:
+        """After a truncation, its place may be that of other times."""
+        name = self.array.name if self.is_staged else None
+        revision.expect(self.array._id, name, truncation=self.seen_at)
+
+
+@dataclass(frozen=True)
+class _Target:
+    """An array as Dask writes to it: each chunk is encoded where it was computed.
+
+    A task that Dask has given up may wake at any time. By then its batch has ended, its array has
+    lost its hidden name, or its `receipt` is there, and so it cannot commit.
+    """
+
+    array: Array
+    codec: Codec
+    fence: Revision
+    batch: str | None
+    receipt: str | None
+
+    def __setitem__(self, index: Any, values: Any) -> None:
+        pool, raw = self.array.pool, self.codec.encode(np.asarray(values))
+        write = pool.transaction(self.array.write(index), batch=self.batch)
+        if self.batch is None:
+            self.fence.attach(write)
+        if self.receipt is None:
+            self.array._assign(write, raw)
+            return
+        with _written_in_part(pool):
+            once(pool, self.receipt, partial(self.array._assign, write, raw))
 
 
 class Writer:
@@ -97,14 +122,15 @@ class Writer:
 
     def overwrite(self, stored: _dataset.Variable, source: Source, index: Slices) -> None:
         """Replace part of a stored variable."""
-        self._writes.append(_Write(_dataset.reopen(stored.data, self._root), source, index))
+        live = _dataset.reopen(stored.data, self._root)
+        self._writes.append(_Write(live, source, index, stored.data.version))
 
     def append(self, stored: _dataset.Variable, source: Source, axis: int) -> None:
         """Lengthen a stored variable."""
         self._appends.append((stored, source, axis))
 
-    def commit(self, *, compute: bool) -> Any:
-        """Write it all. If not `compute`, leaves the Dask arrays to the result."""
+    def commit(self, revision: Revision, *, compute: bool) -> Any:
+        """Write it all in one commit. If not `compute`, leaves the Dask arrays to the result."""
         # Only axis 0 can grow in place. For another, longer copies replace the stored arrays.
         is_rewrite = any(axis for _, _, axis in self._appends)
         # A Dask task cannot write into an append, so its rows are staged, and then copied.
@@ -115,76 +141,80 @@ class Writer:
         ]
         if self._mode == "w-":
             _staging.check_free(self.pool, self._name)
-        if not (staged or self._new.variables):
-            delayed = self._write_values({}, compute=compute)
-            with self._merging_groups([]):
-                pass
-        else:
-            with _staging.stage(self.pool, self._name, group_of=self._root) as stage:
+        with revision, contextlib.ExitStack() as stack:
+            stage, new, extended, replaced = None, [], {}, []
+            if staged or self._new.variables:
+                stage = stack.enter_context(
+                    _staging.stage(self.pool, self._name, group_of=self._root, revision=revision)
+                )
                 new = self._stage_new(stage)
                 extended = self._stage_appends(stage, staged, is_rewrite)
-                if is_rewrite:
-                    self._appends.clear()
-                    pairs = [(old.data, extended[old.path]) for old, _, _ in staged]
-                    with stage.copying_in(pairs):
-                        delayed = self._write_values({}, compute=compute)
-                        with self._merging_groups(new):
-                            stage.publish([*new, *extended.values()], [it.name for it, _ in pairs])
+            longer = {old.data._id: extended[old.path] for old, _, _ in staged if is_rewrite}
+            if stage and is_rewrite:
+                pairs = [(old.data, extended[old.path]) for old, _, _ in staged]
+                replaced = stack.enter_context(stage.copying_in(pairs))
+            rest = None if compute else _delay(self.pool, self._writes)
+            appends = [] if is_rewrite else self._appends
+            stack.enter_context(self._writing(revision, appends, extended, compute=compute))
+            if stage and self._mode == "w-":
+                stage.publish_new(new)
+                return rest
+            if new or self._appends or self._changes_groups:
+                lock = stack.enter_context(_staging.publish_lock(self.pool, self._name))
+                if self._mode == "w":
+                    revision.expect_no_others(self._name, lock.version)
+                    replaced = _owners.replaceable(self.pool, self._name, self._root)
                 else:
-                    delayed = self._write_values(extended, compute=compute)
-                    self._publish(stage, new)
-        return delayed
+                    self._fit_to_dataset(revision, new, longer)
+            if stage and (new or longer):
+                stage.publish([*new, *longer.values()], replaced)
+            else:
+                revision.commit()
+        return rest
 
-    def _publish(self, stage: _staging.Stage, new: Sequence[Array]) -> None:
-        if self._mode == "w-":
-            stage.publish_new(new)
-        elif self._mode == "w":
-            with _staging.publish_lock(self.pool, self._name):
-                stage.publish(new, _owners.replaceable(self.pool, self._name, self._root))
-        else:
-            with self._merging_groups(new):
-                if new:
-                    stage.publish(new)
+    def _fit_to_dataset(
+        self, revision: Revision, new: Sequence[Array], longer: Mapping[int, Array]
+    ) -> None:
+        """Make the commit depend on the dataset as it is now."""
+        sizes: dict[str, int | None] = {}
+        for each in self._new.variables:
+            sizes |= dict(zip(each.dims or (), each.shape, strict=False))
+        sizes |= {old.dims[axis]: None for old, _, axis in self._appends if old.dims}
+        now = _staging.expect_lengths(
+            revision, self.pool, self._name, self._root, self._compared, sizes
+        )
+        if now is not None and (new or self._changes_groups):
+            for name in self._merges:
+                self._merge_group(revision, now, name, new, longer)
 
-    @contextlib.contextmanager
-    def _merging_groups(self, new: Sequence[Array]) -> Iterator[None]:
-        """Merge into the groups as they are now, round a block that publishes the `new` arrays.
-
-        Others may have changed them since the write was planned, and each array has a whole copy.
-        """
-        if not (new or self._changes_groups):
-            yield
+    def _merge_group(
+        self,
+        revision: Revision,
+        now: Snapshot,
+        name: str,
+        new: Sequence[Array],
+        longer: Mapping[int, Array],
+    ) -> None:
+        """Others may have changed it since the write was planned. Each array has a whole copy."""
+        try:
+            stored = _dataset.from_arrays(name, now.under(name))
+        except NotFound:
             return
-        with _staging.publish_lock(self.pool, self._name):
-            self._check_compared()
-            outdated: dict[str, _dataset.Group] = {}
-            for name, merge in self._merges.items():
-                try:
-                    stored = _dataset.from_arrays(name, self.pool.snapshot(name).values())
-                except NotFound:
-                    continue
-                path, group = self._relative(name), merge(stored.groups[""])
-                if not _dataset.same_group(group, stored.groups[""]):
-                    outdated |= {each.data.name: group for each in _holders(stored)}
-                if not _dataset.same_group(group, self._new.groups[path]):
-                    for array, variable in zip(new, self._new.variables, strict=True):
-                        if variable.group == path:
-                            _dataset.set_group(array, group)
-            yield
-            for name, group in outdated.items():
-                _dataset.set_group(self.pool.open(name), group)
-
-    def _check_compared(self) -> None:
-        """New variables were fitted to the stored ones that share their dimensions."""
-        dims = {dim for each in self._new.variables for dim in each.dims or ()}
-        now = {info.id: info for info in self.pool._arrays(self._name, with_attrs=False)}
-        for old in self._compared:
-            info = now.get(old.data._id)
-            for axis in (axis for axis, dim in enumerate(old.dims or ()) if dim in dims):
-                if info is None or info.shape[axis] != old.shape[axis]:
-                    raise Refused(
-                        f"{old.data.name!r} was replaced or resized meanwhile; write again"
-                    )
+        path, group = self._relative(name), self._merges[name](stored.groups[""])
+        put_group = partial(_dataset.put_group, group=group)
+        is_outdated = not _dataset.same_group(group, stored.groups[""])
+        for holder in (each.data for each in _holders(stored)):
+            if not is_outdated:
+                revision.expect(holder._id, holder.name, entry=now.version)
+            elif holder._id in longer:
+                longer[holder._id]._edit_attrs(put_group)
+            else:
+                put_group(attrs := holder.attrs.copy())
+                revision.set_attrs(holder._describe(), _encoding.encode_attrs(attrs), now.version)
+        if not _dataset.same_group(group, self._new.groups[path]):
+            for array, variable in zip(new, self._new.variables, strict=True):
+                if variable.group == path:
+                    array._edit_attrs(put_group)
 
     def _relative(self, name: str) -> str:
         return name[len(self._name) :].lstrip("/")
@@ -213,47 +243,48 @@ class Writer:
             self._writes.append(_Write(arrays[old.path], source, index, is_staged=True))
         return arrays
 
-    def _write_values(self, staged_rows: Mapping[str, Array], *, compute: bool) -> Any:
-        """Whatever changes stored arrays does so in one commit, once Dask has done its part."""
-        chunked = [each for each in self._writes if each.source.is_chunked]
-        needs_batch = not all(each.is_staged for each in chunked)
-        if compute:
-            locks = (
-                _open_batch(self.pool, self._writes) if needs_batch else contextlib.nullcontext()
-            )
-            with locks as batch:
-                _store(chunked, batch, compute=True)
-                self._write_from_memory(staged_rows, batch)
-            return None
-        self._write_from_memory({}, None)
-        from dask.delayed import delayed
+    @contextlib.contextmanager
+    def _writing(
+        self,
+        revision: Revision,
+        appends: Sequence[tuple[_dataset.Variable, Source, int]],
+        staged_rows: Mapping[str, Array],
+        *,
+        compute: bool,
+    ) -> Iterator[None]:
+        """Write the values. The block is to commit those of stored arrays, with the revision.
 
-        def store_in_batch() -> None:
-            with _open_batch(pool, chunked) as batch:
-                _store(chunked, batch, compute=True)
-
-        # A batch ends in the process that opened it, so a delayed one is a single task.
-        pool = self.pool
-        if needs_batch:
-            return delayed(store_in_batch, pure=False)()
-        return delayed(_done)(_store(chunked, None, compute=False))
-
-    def _write_from_memory(self, staged_rows: Mapping[str, Array], batch: str | None) -> None:
-        """One transaction. Appended Dask arrays that are not staged leave their rows unwritten."""
+        Appended Dask arrays that are not staged leave their rows unwritten.
+        """
+        chunked = [each for each in self._writes if compute and each.source.is_chunked]
         eager = [each for each in self._writes if not each.source.is_chunked]
         ranges = [each.array.write(each.index) for each in eager]
-        for old, source, _ in self._appends:
+        for old, source, _ in appends:
+            revision.expect(old.data._id, old.data.name, length=old.data.version)
             ranges.append(_dataset.reopen(old.data, self._root).append(source.variable.shape[0]))
-        if not ranges:
-            return
-        with self.pool.transaction(*ranges, batch=batch).copying() as transaction:
-            for number, each in enumerate(eager):
-                transaction._write_all(each.source.slabs(), number)
-            for number, (old, source, _) in enumerate(self._appends, len(eager)):
-                if old.path in staged_rows:
-                    _staging.append_rows(transaction, number, staged_rows[old.path])
-                elif not source.is_chunked:
-                    transaction._write_all(source.slabs(), number)
+        for each in (each for each in (*chunked, *eager) if not each.is_staged):
+            each.expect(revision)
+        with contextlib.ExitStack() as stack:
+            batch = None
+            if not all(each.is_staged for each in chunked):
+                batch = stack.enter_context(_open_batch(self.pool, revision, [*chunked, *eager]))
+            _store(chunked, batch=batch)
+            if not ranges:
+                yield
+                return
+            transaction = self.pool.transaction(*ranges, batch=batch)
+            is_carrier = not batch and (appends or not all(each.is_staged for each in eager))
+            if is_carrier:
+                stack.enter_context(revision.carried_by(transaction))
+            with contextlib.nullcontext() if is_carrier else transaction.copying():
+                for number, each in enumerate(eager):
+                    transaction._write_all(each.source.slabs(), number)
+                for number, (old, source, _) in enumerate(appends, len(eager)):
+                    if old.path in staged_rows:
+                        _staging.append_rows(transaction, number, staged_rows[old.path])
+                    elif not source.is_chunked:
+                        transaction._write_all(source.slabs(), number)
+            yield
 
 
 def _holders(stored: _dataset.Dataset) -> list[_dataset.Variable]:
@@ -262,9 +293,9 @@ def _holders(stored: _dataset.Dataset) -> list[_dataset.Variable]:
 
 
 @contextlib.contextmanager
-def _open_batch(pool: Pool, writes: Sequence[_Write]) -> Iterator[str]:
+def _open_batch(pool: Pool, revision: Revision, writes: Sequence[_Write]) -> Iterator[str]:
     """A batch that locks all its regions at once, so that two such writes take turns."""
-    with pool.batch() as batch:
+    with revision.carried_by(batch := pool.batch()):
         regions = [each.array.write(each.index) for each in writes if not each.is_staged]
         # A region of more runs than one range may have is locked a chunk at a time instead.
         with contextlib.suppress(ValueError), pool.transaction(*regions, batch=batch).copying():
@@ -272,19 +303,60 @@ def _open_batch(pool: Pool, writes: Sequence[_Write]) -> Iterator[str]:
         yield batch.id
 
 
-def _store(chunked: Sequence[_Write], batch: str | None, *, compute: bool) -> Any:
+def _store(chunked: Sequence[_Write], batch: str | None = None, receipt: str | None = None) -> Any:
+    """With a `receipt`, it only returns the tasks."""
     if not chunked:
         return None
     import dask.array
 
+    targets: Any = []
+    for each in chunked:
+        each.expect(fence := Revision(each.array.pool))
+        if receipt:
+            fence.expect_absent(receipt)
+        own_batch = None if each.is_staged else batch
+        targets.append(_Target(each.array, each.source.codec, fence, own_batch, receipt))
     sources: Any = [each.source.variable.data for each in chunked]
-    targets: Any = [
-        _Target(each.array, each.source.codec, None if each.is_staged else batch)
-        for each in chunked
-    ]
     regions: Any = [each.index or None for each in chunked]
-    return dask.array.store(sources, targets, lock=False, regions=regions, compute=compute)
+    return dask.array.store(sources, targets, lock=False, regions=regions, compute=not receipt)
 
 
-def _done(*_: object) -> None:
-    """The task that waits for all the others."""
+def new_receipt() -> str:
+    """A name for the array that says, for a day, that a delayed write has been made."""
+    return _staging.RESUMABLE_PREFIX + secrets.token_hex(16)
+
+
+def _delay(pool: Pool, writes: Sequence[_Write]) -> Any:
+    """A `dask.delayed` that writes the Dask arrays once, after the new arrays have their names."""
+    from dask.delayed import delayed
+
+    chunked, receipt = [each for each in writes if each.source.is_chunked], new_receipt()
+    published = [replace(each, is_staged=False) for each in chunked]
+
+    def store_in_batch() -> None:
+        with Revision(pool) as revision, _open_batch(pool, revision, published) as batch:
+            _store(published, batch=batch)
+            for each in published:
+                each.expect(revision)
+            revision.leave_receipt(receipt)
+            revision.commit()
+
+    def finish(*_: object) -> None:
+        with _written_in_part(pool), contextlib.suppress(AlreadyExists):
+            if chunked:
+                pool.create(receipt, 0, "u1", mode=0o600)
+
+    # A batch ends in the process that opened it, so a delayed one is a single task.
+    if not all(each.is_staged for each in chunked):
+        return delayed(partial(once, pool, receipt, store_in_batch), pure=False)()
+    return delayed(finish, pure=False)(_store(published, receipt=receipt))
+
+
+@contextlib.contextmanager
+def _written_in_part(pool: Pool) -> Iterator[None]:
+    """The delayed chunks of new variables commit one by one, so none can speak for the others."""
+    try:
+        with moving_off_a_dead_node(pool):
+            yield
+    except (OutcomeUnknown, Refused, Unavailable) as error:
+        raise Error(f"some chunks may be written, so compute it again. Of one: {error}") from error

@@ -54,6 +54,7 @@ pub(crate) struct Array {
     overlaid_bytes: u64,
     pub last_write: Version,
     pub last_append: Version,
+    pub last_truncation: Version,
     /// When it was made, or last got a name, attributes or permissions.
     pub last_catalog_change: Version,
     /// The date of its last write, or else of its making.
@@ -85,6 +86,7 @@ impl Array {
             access,
             last_write: Version(0),
             last_append: Version(0),
+            last_truncation: Version(0),
             last_catalog_change: version,
             modified_s: 0,
             target: None,

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::{
-    Access, ArrayId, ArraySpec, CatalogChange, Error, Result, STAGING_PREFIX, SnapshotInfo, User,
-    Version, check_name,
+    Access, AccessEdit, ArrayId, ArraySpec, CatalogChange, Error, Result, STAGING_PREFIX,
+    SnapshotInfo, User, Version, check_name,
 };
 
 use crate::Directory;
@@ -28,7 +28,14 @@ impl Directory {
             CatalogChange::Reflink { source, version, name, bytes } => {
                 self.reflink(user, (source, version), &name, &bytes, budget)
             }
-            CatalogChange::Create { spec, mode } => self.create(user, spec, mode, fresh_id),
+            CatalogChange::Revise { revision, lengths } => {
+                self.revise(user, &revision, &lengths, fresh_id, budget)
+            }
+            CatalogChange::Create { spec, mode } => {
+                self.check_create(user, &spec, mode, fresh_id)?;
+                self.apply_create(user, spec, mode, fresh_id);
+                Ok(())
+            }
             CatalogChange::Delete { name } => self.delete(user, &name),
             CatalogChange::Rename { names, replacing, unchanged_since } => {
                 self.rename(user, names, &replacing, unchanged_since)
@@ -37,15 +44,9 @@ impl Directory {
                 self.set_attrs(user, &name, attrs, replacing)
             }
             CatalogChange::SetAccess { name, owner, group, mode } => {
-                let array = self.names().owned(user, &name)?;
-                let access = Access {
-                    owner: owner.unwrap_or(array.access.owner),
-                    group: group.unwrap_or(array.access.group),
-                    mode: mode.unwrap_or(array.access.mode),
-                };
-                check_handover(user, array.access, access)?;
-                self.edit_entry(array.id, |array| array.access = access);
-                self.catalog.touch(&name, self.version);
+                let (id, access) =
+                    self.edited_access(user, &AccessEdit { name, owner, group, mode })?;
+                self.set_access(id, access);
                 Ok(())
             }
             CatalogChange::CreateSnapshot { name, prefix } => self.snapshot(user, name, &prefix),
@@ -64,7 +65,32 @@ impl Directory {
         }
     }
 
-    fn create(&mut self, user: &User, spec: ArraySpec, mode: u16, id: ArrayId) -> Result<()> {
+    pub(crate) fn edited_access(
+        &self,
+        user: &User,
+        edit: &AccessEdit,
+    ) -> Result<(ArrayId, Access)> {
+        let array = self.names().owned(user, &edit.name)?;
+        let access = Access {
+            owner: edit.owner.unwrap_or(array.access.owner),
+            group: edit.group.unwrap_or(array.access.group),
+            mode: edit.mode.unwrap_or(array.access.mode),
+        };
+        check_handover(user, array.access, access).map(|()| (array.id, access))
+    }
+
+    pub(crate) fn set_access(&mut self, id: ArrayId, access: Access) {
+        self.catalog.touch(&self.arrays.name(id), self.version);
+        self.edit_entry(id, |array| array.access = access);
+    }
+
+    pub(crate) fn check_create(
+        &self,
+        user: &User,
+        spec: &ArraySpec,
+        mode: u16,
+        id: ArrayId,
+    ) -> Result<()> {
         spec.check()?;
         check_mode(mode)?;
         if self.catalog.names.contains_key(&spec.name) {
@@ -74,7 +100,10 @@ impl Directory {
         if self.arrays.get(id).is_some() {
             return Err(Error::Unavailable(format!("array id {id} is in use; try again")));
         }
-        self.shares().check_catalog_room(user, user.uid, 0, weight_of_array(&spec, &spec.attrs))?;
+        self.shares().check_catalog_room(user, user.uid, 0, weight_of_array(spec, &spec.attrs))
+    }
+
+    pub(crate) fn apply_create(&mut self, user: &User, spec: ArraySpec, mode: u16, id: ArrayId) {
         if user.operator {
             self.catalog.operators.insert(user.uid);
         }
@@ -87,7 +116,6 @@ impl Directory {
             Access { owner: user.uid, group, mode },
             self.version,
         ));
-        Ok(())
     }
 
     fn delete(&mut self, user: &User, name: &str) -> Result<()> {
@@ -117,8 +145,7 @@ impl Directory {
         replacing: &[String],
         unchanged_since: Option<Version>,
     ) -> Result<()> {
-        let replacing = BTreeSet::from_iter(replacing);
-        for name in &replacing {
+        for name in replacing {
             let array = self.names().owned(user, name)?;
             let changed = array.last_write.max(array.last_catalog_change);
             if unchanged_since.is_some_and(|since| changed > since) {
@@ -127,9 +154,23 @@ impl Directory {
                 )));
             }
         }
+        let targets = self.check_rename(user, &names, replacing)?;
+        self.apply_rename(&names, replacing, targets);
+        Ok(())
+    }
+
+    /// Returns the array that is to get each name.
+    pub(crate) fn check_rename<'a>(
+        &self,
+        user: &User,
+        names: &'a [(String, String)],
+        replacing: &[String],
+    ) -> Result<BTreeMap<&'a String, ArrayId>> {
+        let replacing = BTreeSet::from_iter(replacing);
+        replacing.iter().try_for_each(|name| self.names().owned(user, name).map(drop))?;
         let sources: BTreeSet<_> = names.iter().map(|(from, _)| from).collect();
         let mut targets = BTreeMap::new();
-        for (from, to) in &names {
+        for (from, to) in names {
             check_name(to)?;
             self.check_may_stage(user, to)?;
             let id = self.names().owned(user, from)?.id;
@@ -148,8 +189,17 @@ impl Directory {
             sources.iter().map(|from| weight_of_text(from)).sum(),
             targets.keys().map(|to| weight_of_text(to)).sum(),
         )?;
-        replacing.into_iter().for_each(|name| self.remove(name));
-        for from in sources {
+        Ok(targets)
+    }
+
+    pub(crate) fn apply_rename(
+        &mut self,
+        names: &[(String, String)],
+        replacing: &[String],
+        targets: BTreeMap<&String, ArrayId>,
+    ) {
+        replacing.iter().for_each(|name| self.remove(name));
+        for (from, _) in names {
             self.catalog.names.remove(from);
             self.catalog.touch(from, self.version);
         }
@@ -158,11 +208,10 @@ impl Directory {
             self.catalog.touch(to, self.version);
             self.edit_entry(id, |array| array.spec.name.clone_from(to));
         }
-        Ok(())
     }
 
     /// Changes an array's name, attributes or permissions, and notes when.
-    fn edit_entry(&mut self, id: ArrayId, edit: impl FnOnce(&mut Array)) {
+    pub(crate) fn edit_entry(&mut self, id: ArrayId, edit: impl FnOnce(&mut Array)) {
         let version = self.version;
         self.arrays.update(id, |array| {
             edit(array);
@@ -177,9 +226,7 @@ impl Directory {
         attrs: String,
         replacing: Option<String>,
     ) -> Result<()> {
-        let array = self.names().named(name)?;
-        let array =
-            if array.access.may_write(user) { array } else { self.names().owned(user, name)? };
+        let array = self.names().described_by(user, name)?;
         if replacing.is_some_and(|replacing| replacing != array.attrs) {
             return Err(Error::Refused(format!("the attributes of {name:?} changed meanwhile")));
         }
@@ -250,7 +297,7 @@ impl Directory {
     }
 }
 
-fn taken(name: &str) -> Error {
+pub(crate) fn taken(name: &str) -> Error {
     Error::AlreadyExists(format!("array {name:?} already exists; open it, or choose another name"))
 }
 

@@ -1,6 +1,6 @@
 //! The rule that each transaction is decided once, however often its commands are sent.
 
-use saltpan_proto::directory::{Answer, Applied, Commit};
+use saltpan_proto::directory::{Answer, Applied, Commit, Revised};
 use saltpan_proto::{ArrayId, CatalogChange, Committed, Error, Outcome, Result, TxnId, User};
 
 use crate::Directory;
@@ -8,10 +8,19 @@ use crate::budget::StepBudget;
 use crate::outcomes::{Attempt, TxnState};
 
 impl Directory {
-    pub(crate) fn decide_commit(&mut self, commit: Commit, budget: &StepBudget) -> Result<Applied> {
+    pub(crate) fn decide_commit(
+        &mut self,
+        commit: Commit,
+        revised: Option<&Revised>,
+        budget: &StepBudget,
+    ) -> Result<Applied> {
         let txn = commit.txn;
         let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some()).count();
-        let attempt = |directory: &mut Self| match directory.commit(commit, budget) {
+        let publish = |directory: &mut Self| match revised {
+            Some(revised) => directory.commit_revised(commit, revised, budget),
+            None => directory.commit(commit, budget),
+        };
+        let attempt = |directory: &mut Self| match publish(directory) {
             Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
             Err(_) if budget.is_spent() => Ok(Attempt::TooCostly),
             attempt => attempt,
@@ -36,14 +45,18 @@ impl Directory {
     ) -> Result<Applied> {
         let names = match &change {
             CatalogChange::Delete { name } | CatalogChange::Reflink { name, .. } => vec![name],
-            CatalogChange::Truncate { lengths } => lengths.iter().map(|(name, _)| name).collect(),
+            CatalogChange::Truncate { lengths } | CatalogChange::Revise { lengths, .. } => {
+                lengths.iter().map(|(name, _)| name).collect()
+            }
             CatalogChange::Rename { replacing, .. } => replacing.iter().collect(),
             _ => Vec::new(),
         };
         let arrays = Vec::from_iter(names.into_iter().flat_map(|name| self.names().named(name)));
         let edits_map =
             !matches!(change, CatalogChange::Delete { .. } | CatalogChange::Rename { .. });
-        if arrays.iter().any(|array| array.is_being_published()) {
+        if arrays.iter().any(|array| array.is_being_published())
+            || matches!(&change, CatalogChange::Revise { revision, .. } if self.must_await_batch(revision))
+        {
             return Ok(Applied::Busy);
         } else if let Some(array) = arrays.iter().find(|array| edits_map && array.has_overlay()) {
             self.merge_overlay(array.id);

@@ -98,7 +98,7 @@ impl Directory {
                 return Ok(later);
             }
         }
-        let applied = self.decide_commit(commit, budget);
+        let applied = self.decide_commit(commit, None, budget);
         self.locks.momentary = None;
         applied
     }

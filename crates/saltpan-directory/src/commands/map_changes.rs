@@ -52,6 +52,7 @@ impl Directory {
             self.arrays.update(write.array, |array| {
                 array.spec.shape[0] = rows;
                 (array.last_append, array.last_write) = (version, version);
+                array.last_truncation = version;
                 array.open_epoch(version);
             });
             self.locks.mark_stale(write.array);

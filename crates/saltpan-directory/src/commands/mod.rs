@@ -13,5 +13,6 @@ pub(crate) mod overlays;
 pub(crate) mod publishing;
 pub(crate) mod purge;
 pub(crate) mod relocate;
+pub(crate) mod revisions;
 pub(crate) mod shard_reports;
 pub(crate) mod staging;

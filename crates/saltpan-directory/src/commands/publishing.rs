@@ -9,14 +9,15 @@
 
 use std::collections::BTreeMap;
 
-use saltpan_proto::directory::Applied;
-use saltpan_proto::{Committed, Error, Piece, Result, TxnId};
+use saltpan_proto::directory::{Applied, Revised};
+use saltpan_proto::{Committed, Error, Piece, Result, TxnId, User};
 
 use crate::Directory;
 use crate::arrays::{Array, Edit, Split};
 use crate::batches::{Outline, Phase, Staging};
 use crate::budget::{PIECE_STEPS, RANGE_STEPS, RETIRE_STEPS, SERIES_STEPS, StepBudget, TILE_STEPS};
 use crate::commands::cuts::{outline, steps_to_outline};
+use crate::commands::revisions::Checked;
 use crate::outcomes::Attempt;
 use crate::series::Reference;
 
@@ -31,8 +32,13 @@ impl Directory {
         self.batches.users_with_unfinished()
     }
 
-    pub(crate) fn decide_publish(&mut self, txn: TxnId, budget: &StepBudget) -> Result<Applied> {
-        self.decide(txn, |directory| match directory.start_publishing(txn, budget) {
+    pub(crate) fn decide_publish(
+        &mut self,
+        txn: TxnId,
+        revised: Option<&Revised>,
+        budget: &StepBudget,
+    ) -> Result<Applied> {
+        self.decide(txn, |directory| match directory.start_publishing(txn, revised, budget) {
             Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
             attempt => attempt,
         })
@@ -54,7 +60,12 @@ impl Directory {
     }
 
     /// Once this has passed, the batch commits whatever becomes of its node.
-    fn start_publishing(&mut self, txn: TxnId, budget: &StepBudget) -> Result<Attempt> {
+    fn start_publishing(
+        &mut self,
+        txn: TxnId,
+        revised: Option<&Revised>,
+        budget: &StepBudget,
+    ) -> Result<Attempt> {
         match self.batches.phase(txn) {
             Some(Phase::Splitting) => return Ok(Attempt::Busy),
             Some(Phase::Open) => match self.split_for_batch(txn, budget) {
@@ -114,6 +125,12 @@ impl Directory {
         {
             self.shares().check_room_to_publish(&batch.user, owner, data_bytes, memory_bytes)?;
         }
+        if revised.is_some_and(|it| self.must_await_batch(&it.revision)) {
+            return Ok(Attempt::Busy);
+        }
+        let user = batch.user.clone();
+        let checked = revised.map(|it| self.check_revised(&user, &batch.staging, it, budget));
+        let checked = checked.transpose()?;
         let claims = self.locks.claims_to_stage(txn, txn, budget)?;
         budget.check()?;
 
@@ -122,7 +139,36 @@ impl Directory {
         self.locks.hand_to_batch(txn, (txn, owner), claims);
         staging.iter().for_each(|it| self.arrays.update(it.target, |it| it.hide_changes(version)));
         self.batches.set_phase(txn, Phase::Publishing);
+        if revised.is_some_and(|it| it.revision.has_edits()) {
+            self.publish(txn, &StepBudget::unlimited());
+        }
+        checked.into_iter().for_each(|checked| self.apply_revision(&user, checked));
         Ok(Attempt::Busy)
+    }
+
+    /// Names and attributes have no versions, so edits to them cannot be hidden until a later entry.
+    /// A batch that has any is published in one, and this pays for that.
+    fn check_revised<'a>(
+        &self,
+        user: &User,
+        stagings: &[Staging],
+        Revised { revision, fresh_id }: &'a Revised,
+        budget: &StepBudget,
+    ) -> Result<Checked<'a>> {
+        let written = stagings.iter().map(|it| it.target).collect();
+        let checked = self.check_revision(user, revision, *fresh_id, written, budget)?;
+        for staging in stagings.iter().filter(|_| revision.has_edits()) {
+            let staged = &self.arrays.existing(staging.id)?.map.live;
+            let (target, grid) = (&self.arrays.existing(staging.target)?.map.live, staged.grid());
+            let runs = staged.within(0..u64::MAX).map(|it| grid.tile_of_run(&it.piece()));
+            for tile in runs.chain(staged.tiles().iter().map(|it| it.tile.clone())) {
+                let under = (!staging.appends).then(|| target.under(&tile, budget));
+                let replaced = under.map_or(0, |it| it.covered + it.cut) as u64;
+                let counting = self.series.steps_to_count(&Reference::tile(grid, &tile));
+                budget.spend(MOVE_STEPS + 4 * TILE_STEPS + counting + replaced * RETIRE_STEPS)?;
+            }
+        }
+        Ok(checked)
     }
 
     /// Splits the entries that a batch would cut, from where it last stopped.

@@ -66,6 +66,12 @@ impl<'a> Names<'a> {
         Ok(array)
     }
 
+    /// An array whose attributes the user may change.
+    pub fn described_by(self, user: &User, name: &str) -> Result<&'a Array> {
+        let array = self.named(name)?;
+        if array.access.may_write(user) { Ok(array) } else { self.owned(user, name) }
+    }
+
     pub fn list_arrays(self, listing: &ArrayListing) -> Result<Page<ArrayInfo>> {
         let ArrayListing { prefix, snapshot, with_attrs, after, changed_after } = listing;
         let after = after.as_deref().unwrap_or("");

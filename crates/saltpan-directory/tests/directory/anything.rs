@@ -54,6 +54,8 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
     pool.stage(batch, staged, 0, 1, 50);
     let part = pool.lock_part(batch, 1, &[update(staged, 40..70)]);
     let of_part = pool.extent(part, 20, 1, &[1, 2, 3]);
+    let revised =
+        Box::new(Revised { revision: revision(array, pool.version()), fresh_id: ArrayId(98) });
     let mut commands = vec![
         cut_into_a_long_series(&mut pool, &column),
         Command::OpenBatch { txn: pool.txn(1), user: user(1), owner },
@@ -62,6 +64,8 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
         stage_command(txn, pool.record(txn, array, 10, &extent)),
         Command::Publish { txn: batch },
         Command::Publish { txn },
+        Command::PublishRevised { txn: batch, revised: revised.clone() },
+        Command::CommitRevised { commit: pool.append_record(array, 5), revised },
         pool.join_command(1),
         Command::Missing { node, shards: vec![key] },
         Command::Found { node, shards: vec![key] },
@@ -129,6 +133,19 @@ fn scene() -> (Pool, Vec<Command>, Vec<Query>) {
     (pool, commands, [queries, about_holdings(node, key).into()].concat())
 }
 
+fn revision(id: ArrayId, version: Version) -> Revision {
+    Revision {
+        expected: vec![Expected { id, length: Some(version), ..Expected::default() }],
+        complete: vec![("a".into(), version)],
+        absent: vec!["z".into()],
+        names: vec![("a".into(), "b".into())],
+        deleted: vec!["b".into()],
+        attrs: vec![AttrsEdit { name: "d".into(), at: 1, old: "}".into(), new: "é}".into() }],
+        access: vec![AccessEdit { name: "d".into(), owner: None, group: None, mode: Some(0o640) }],
+        receipt: Some(spec("r", &[0])),
+    }
+}
+
 fn catalog_changes(source: ArrayId, version: Version) -> Vec<CatalogChange> {
     let swapped = vec![("a".into(), "b".into()), ("b".into(), "a".into())];
     vec![
@@ -143,6 +160,10 @@ fn catalog_changes(source: ArrayId, version: Version) -> Vec<CatalogChange> {
         CatalogChange::Truncate { lengths: vec![("a".into(), 30), ("b".into(), 7)] },
         CatalogChange::Reflink { source, version, name: "a".into(), bytes: 3..70 },
         CatalogChange::CreateSnapshot { name: "s".into(), prefix: String::new() },
+        CatalogChange::Revise {
+            revision: revision(source, version).into(),
+            lengths: vec![("a".into(), 30)],
+        },
         CatalogChange::SetQuota { uid: 1, bytes: Some(100) },
     ]
 }

@@ -14,6 +14,7 @@ mod model_check;
 mod overlays;
 mod pool;
 mod regressions;
+mod revisions;
 mod series;
 mod shares;
 mod tasks;

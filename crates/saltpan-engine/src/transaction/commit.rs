@@ -4,12 +4,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use saltpan_proto::directory::{Applied, ArrayWrite, Command, Commit, Pin, SeenLength, Stage};
+use saltpan_proto::directory::{
+    Applied, ArrayWrite, Command, Commit, Pin, Revised, SeenLength, Stage,
+};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::share::Limit;
 use saltpan_proto::{
-    ArrayId, Committed, Error, ExtentId, Intent, MAX_COMMIT_PIECES, Outcome, Result, Series,
-    Source, TxnId, Version,
+    ArrayId, Committed, Error, ExtentId, Intent, MAX_COMMIT_PIECES, Outcome, Result, Revision,
+    Series, Source, TxnId, Version,
 };
 use saltpan_runtime::Counter;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -30,16 +32,25 @@ pub(super) const CROWDED_PAUSE: Duration = Duration::from_millis(400);
 /// Longer than an end call, whose own deadline cuts the wait for a record's answer short.
 const UNTIL_STOPPED: Duration = Duration::from_secs(60);
 
-pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Committed> {
+pub(super) async fn commit(
+    txn: &Transaction,
+    revision: Option<Revision>,
+    within: Duration,
+) -> Result<Committed> {
     let deadline = Instant::now() + within;
     let _committing = txn.outgoing.start_committing();
-    if !txn.outgoing.end() {
+    if let Some(Err(error)) = revision.as_ref().map(|it| check_revision(txn, it)) {
+        abort(txn).await;
+        return Err(error);
+    } else if !txn.outgoing.end() {
         return Err(Error::BadValue("the transaction has already ended".into()));
     }
     let Some(job) = &txn.job else {
         return Ok(Committed { version: txn.version, appended_at: Vec::new() });
     };
-    let mut held = Held { low_watermark: None, staged: None, is_costly: false };
+    let revised = revision
+        .map(|revision| Revised { revision, fresh_id: ArrayId(txn.node.host.random()) }.into());
+    let mut held = Held { low_watermark: None, staged: None, is_costly: false, revised };
     let stop_at = deadline - LAST_WORD.min(within / 2);
     let work = txn.hasten(stop_at, protect_and_publish(txn, job, &mut held, stop_at));
     let published = timeout_at(stop_at, work).await;
@@ -52,7 +63,7 @@ pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Commit
         Ok(committed) => committed,
         Err(error) => {
             txn.pins.lock().extend(held.staged.take());
-            give_up(txn, job, error, held.is_costly, deadline).await?
+            give_up(txn, job, error, &held, deadline).await?
         }
     };
     job.mark_committed();
@@ -66,6 +77,15 @@ pub(super) async fn commit(txn: &Transaction, within: Duration) -> Result<Commit
     Ok(committed)
 }
 
+fn check_revision(txn: &Transaction, revision: &Revision) -> Result<()> {
+    if txn.job.is_none() || txn.is_lock_deferred() || matches!(txn.role, Role::Part(..)) {
+        let problem =
+            "only a batch, or a writer that holds its locks and is no part, takes a revision";
+        return Err(Error::BadValue(problem.into()));
+    }
+    revision.check()
+}
+
 /// What keeps a transaction's extents from being collected while it ends.
 struct Held {
     /// A view that outlives the transaction goes on reading its extents, at the commit's version. This
@@ -75,6 +95,8 @@ struct Held {
     staged: Option<Pinned>,
     /// The directory has found its one record too costly, so it is staged in small ones.
     is_costly: bool,
+    /// Goes with the last record.
+    revised: Option<Box<Revised>>,
 }
 
 /// Pins the arrays that a transaction has written, or else their staging arrays in `batch`.
@@ -120,13 +142,13 @@ async fn protect_and_publish(
             ));
         }
         if unsent.is_empty() {
-            unsent = commands(txn, held.is_costly)?.into_iter().skip(staged_records).collect();
+            unsent = commands(txn, held)?.into_iter().skip(staged_records).collect();
         }
         let command = unsent.pop_front().ok_or_else(|| unexpected("too many staged records"))?;
         let vouched = match &command {
-            Command::Commit(commit) | Command::Stage(Stage { commit, .. }) => {
-                commit.incarnations.clone()
-            }
+            Command::Commit(commit)
+            | Command::CommitRevised { commit, .. }
+            | Command::Stage(Stage { commit, .. }) => commit.incarnations.clone(),
             _ => Vec::new(),
         };
         held.low_watermark.get_or_insert_with(|| txn.node.pins.low_watermark());
@@ -201,7 +223,7 @@ async fn give_up(
     txn: &Transaction,
     job: &Job,
     error: Error,
-    is_costly: bool,
+    held: &Held,
     deadline: Instant,
 ) -> Result<Committed> {
     txn.node.count("commits_failed", 1);
@@ -220,7 +242,7 @@ async fn give_up(
         _ if !txn.outgoing.was_proposed() => Err(refusal),
         // Sending a record that has landed again only fetches its result.
         Ok(Ok(Applied::Outcome(Outcome::Committed))) => {
-            let mut commands = commands(txn, is_costly)?;
+            let mut commands = commands(txn, held)?;
             let last = commands.pop().ok_or(Error::OutcomeUnknown(txn.id))?;
             match txn.node.control.submit(last, left()).await {
                 Ok(Ok(Applied::Committed(committed))) if !commands.is_empty() => {
@@ -235,8 +257,12 @@ async fn give_up(
 }
 
 /// What to log, in order. The last one commits.
-fn commands(txn: &Transaction, is_costly: bool) -> Result<Vec<Command>> {
-    let (config, publish) = (&txn.node.config, Command::Publish { txn: txn.id });
+fn commands(txn: &Transaction, held: &Held) -> Result<Vec<Command>> {
+    let (config, is_costly) = (&txn.node.config, held.is_costly);
+    let publish = match held.revised.clone() {
+        Some(revised) => Command::PublishRevised { txn: txn.id, revised },
+        None => Command::Publish { txn: txn.id },
+    };
     Ok(match txn.role {
         Role::Batch => vec![publish],
         Role::Part(batch, _) => {
@@ -254,7 +280,10 @@ fn commands(txn: &Transaction, is_costly: bool) -> Result<Vec<Command>> {
                 <= config.record_pieces
                 && !is_costly
             {
-                return Ok(vec![Command::Commit(commit)]);
+                return Ok(vec![match held.revised.clone() {
+                    Some(revised) => Command::CommitRevised { commit, revised },
+                    None => Command::Commit(commit),
+                }]);
             }
             let records =
                 split(commit, config.record_pieces.div_ceil(if is_costly { 64 } else { 8 }));

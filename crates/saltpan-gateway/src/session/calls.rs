@@ -38,7 +38,7 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
     let shared = session.clone();
     let timer = match call {
         Call::Begin { .. } | Call::BeginBatch { .. } => Some(&session.account.begins),
-        Call::Commit { .. } => Some(&session.account.ends),
+        Call::Commit { .. } | Call::CommitRevised { .. } => Some(&session.account.ends),
         _ => None,
     };
     let started = match call {
@@ -58,7 +58,10 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
         }
         Call::Clear { range } => writing::clear(&shared, range),
         Call::Commit { txn, within_ms } => {
-            writing::commit(&shared, txn, Duration::from_millis(within_ms))
+            writing::commit(&shared, txn, None, Duration::from_millis(within_ms))
+        }
+        Call::CommitRevised { txn, within_ms, revision } => {
+            writing::commit(&shared, txn, Some(*revision), Duration::from_millis(within_ms))
         }
         Call::Abort { txn } => writing::abort(&shared, txn),
         Call::WaitForChange { array, index, since, timeout_ms } => {

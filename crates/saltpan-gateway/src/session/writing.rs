@@ -9,7 +9,7 @@ use futures::{FutureExt, future};
 use saltpan_engine::WrittenBlock;
 use saltpan_memory::Direction;
 use saltpan_proto::local::{Handle, RangeRef, Reply};
-use saltpan_proto::{BLOCK_BYTES, Error, Result};
+use saltpan_proto::{BLOCK_BYTES, Error, Result, Revision};
 use tokio::time::{Instant, timeout};
 
 use super::block_read::BlockRead;
@@ -175,7 +175,12 @@ pub(super) fn clear(session: &Session, at: RangeRef) -> Result<Work> {
     Ok(txn.unless_forgotten(work.boxed()))
 }
 
-pub(super) fn commit(session: &Session, handle: Handle, within: Duration) -> Result<Work> {
+pub(super) fn commit(
+    session: &Session,
+    handle: Handle,
+    revision: Option<Revision>,
+    within: Duration,
+) -> Result<Work> {
     let txn = session.transactions.get(handle)?;
     txn.committing.store(true, Ordering::Relaxed);
     let (stored, within) = (after_stores(&txn), within.min(MAX_COMMIT_TIME));
@@ -186,7 +191,11 @@ pub(super) fn commit(session: &Session, handle: Handle, within: Duration) -> Res
             txn.poison(&Error::Refused("its bytes could not be written in time".into()));
         }
         let committed = match txn.poisoned().cloned() {
-            None => txn.engine.commit(deadline.saturating_duration_since(Instant::now())).await,
+            None => {
+                txn.engine
+                    .commit_revised(revision, deadline.saturating_duration_since(Instant::now()))
+                    .await
+            }
             Some(cause) => {
                 // Not waited for, since whatever held the stores up may hold this up too.
                 let txn = txn.clone();

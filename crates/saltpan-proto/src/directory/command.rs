@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::Pin;
 use crate::{
     ArrayId, Axis, CatalogChange, Committed, Declared, Extent, Grid, Incarnation, Index, NodeId,
-    Outcome, Piece, Series, ShardKey, Source, Tile, TxnId, User, Version,
+    Outcome, Piece, Revision, Series, ShardKey, Source, Tile, TxnId, User, Version,
 };
 
 /// One entry of the directory's log.
@@ -76,6 +76,19 @@ pub enum Command {
     /// `Join`, by the process that the directory already knows as this node. If the node is drained,
     /// it stays so: only a restart or `Undrain` puts it back in service.
     Rejoin { node: NodeId, after: Incarnation, instance: u64 },
+    /// `Commit` and a revision: both happen, or neither.
+    CommitRevised { commit: Commit, revised: Box<Revised> },
+    /// `Publish` and a revision: both happen, or neither. One that has edits is published in a single
+    /// entry, so it is refused if that would be too costly.
+    PublishRevised { txn: TxnId, revised: Box<Revised> },
+}
+
+/// The revision that comes with a commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revised {
+    pub revision: Revision,
+    /// The id of its receipt, if it has one.
+    pub fresh_id: ArrayId,
 }
 
 /// Decisions that need a clock. The leader makes them and logs them, so the state machine has none.

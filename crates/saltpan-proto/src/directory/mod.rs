@@ -9,8 +9,8 @@ mod membership;
 mod query;
 
 pub use command::{
-    Applied, ArrayWrite, Command, Commit, LockOwner, LockRequest, Maintenance, Remap, SeenLength,
-    Stage,
+    Applied, ArrayWrite, Command, Commit, LockOwner, LockRequest, Maintenance, Remap, Revised,
+    SeenLength, Stage,
 };
 pub use heartbeat::{Coding, Heartbeat, HeartbeatReply, Pin, Rewrite, SLOW_FLASH_LATENCY, Task};
 pub use membership::{Member, Membership, NodeState};

@@ -1,0 +1,11 @@
+# DS20: a Dask task that was given up overwrote later commits
+
+**How it showed.** A frozen worker woke after the write had returned, and stored its chunk again.
+
+**Cause.** A new variable's chunks were plain commits, by the array's id.
+
+**Fix.** Each carries a [revision](one-commit.md) that holds only while the array has its hidden name.
+
+**Tests.** In `tests/regressions/test_datasets.py`, `a_dask_task_that_was_given_up_cannot_overwrite_later_commits`.
+
+**Cost.** A name's length more in each chunk's commit.

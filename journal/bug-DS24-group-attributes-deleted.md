@@ -1,0 +1,11 @@
+# DS24: deleting a variable deleted other groups' attributes
+
+**How it showed.** The root's attributes went with the first variable of an imported tree.
+
+**Cause.** Only that variable carried the groups that have no variables.
+
+**Fix.** Every variable carries them. Datasets that were imported earlier stay as they are.
+
+**Tests.** In `tests/regressions/test_datasets.py`, `deleting_a_variable_keeps_the_attributes_of_other_groups`.
+
+**Cost.** A copy of those attributes in the directory for each variable.

@@ -1,0 +1,11 @@
+# DS33: a delayed write that was computed again reverted later commits
+
+**How it showed.** For a region, and for the chunks of new variables. Dask computes a result again when its worker is lost.
+
+**Cause.** Nothing recorded that it had been made.
+
+**Fix.** It leaves a receipt, and its [revision](one-commit.md) holds only while that is absent.
+
+**Tests.** In `tests/regressions/test_late_changes.py`, `a_delayed_write_that_is_computed_again_reverts_nothing`.
+
+**Cost.** See [one commit](one-commit.md#what-it-cost).

@@ -1,0 +1,11 @@
+# DS35: `rm`, `chmod` and `chown` stopped halfway, with an error that meant "unchanged"
+
+**How it showed.** A denial or a lost node left some of the named arrays changed.
+
+**Cause.** The command made a change for each array.
+
+**Fix.** It makes one [revision](one-commit.md) for up to 8,192 arrays, and says how far it came if there are more. `rm` says so if it deleted only the caller's own.
+
+**Tests.** In `tests/regressions/test_late_changes.py`, `a_command_that_is_denied_for_one_array_changes_none`.
+
+**Cost.** None.

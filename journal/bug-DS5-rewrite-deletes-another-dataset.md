@@ -1,0 +1,11 @@
+# DS5: a rewriting append deleted another dataset
+
+**How it showed.** A dataset that was moved to the name during a long append was deleted.
+
+**Cause.** Arrays were replaced by name.
+
+**Fix.** The [revision](one-commit.md) names them by id.
+
+**Tests.** In `tests/regressions/test_datasets.py`, `a_rewriting_append_never_deletes_another_dataset_that_took_the_name`.
+
+**Cost.** See [one commit](one-commit.md#what-it-cost).
