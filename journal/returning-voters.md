@@ -68,15 +68,13 @@ be read but not written would set a floor that nobody could reach.
   [none is acknowledged without them](bug-K7-commit-on-three-nodes.md). A pool of five has no witness after a power cut, and waits for all five
   ([audit.md](audit.md) says why, and lists what is left). If the holder then restarts, the leader finds that its log has diverged and
   replaces it.
-- A founder whose disk is put back to before the pool had grown, and that is started while no other
-  node runs, cannot tell that from the pool's first start.
-- After a `rebuild` in a pool of five, three old voters that return and cannot reach either of the other
-  two run the old directory, until one message gets through. With more nodes, rule 3 stops them.
+- Disks from before the pool grew, and machines that were given up in a rebuild, can start a second history if no other
+  node can reach them. [histories.md](histories.md) says when, and what happens when the two meet.
 - Three voters with two wiped disks, or one voter with a damaged disk, stop and ask for `rebuild`.
 
 ## Rebuild
 
-The survivor applies its whole log, ends every node's life, and becomes the one voter of a new
+Unless it [finds the old directory alive](histories.md), the survivor applies its log, ends every node's life, and becomes the one voter of a new
 *epoch*: terms and indexes jump to `epoch << 44`. So versions are never reused, any position of the new
 epoch outranks all of the old, and rule 2 needs no special case. Raft messages also name their epoch.
 Without that, an old voter would take the new term from a refused pre-vote, and three of them could

@@ -72,7 +72,6 @@ def _assert_holds(stand_ins: StandIns, node: int, arrays: dict[str, np.ndarray])
 
 
 @pytest.mark.parametrize("first", ["founder", "others"])
-@pytest.mark.open_bug("CON1")
 def test_saved_data_survives_the_founders_disk_going_back_to_before_the_pool_grew(
     start_pool, first
 ):
@@ -167,7 +166,6 @@ def test_no_fill_value_of_a_users_keeps_the_pool_from_restarting(start_pool, sec
 
 
 @pytest.mark.parametrize("unused_on", ["higher id", "lower id"])
-@pytest.mark.open_bug("CON3")
 def test_a_rebuilt_directory_that_was_never_used_does_not_replace_a_later_one(
     start_pool, unused_on
 ):

@@ -98,7 +98,6 @@ def differences(found: dict, saved: dict) -> dict[str, str]:
 
 
 @pytest.mark.parametrize("rebuilt_starts", ["last", "first"])
-@pytest.mark.open_bug("REC1")
 def test_a_rebuilt_node_that_starts_last_undoes_nothing_that_was_saved_since(rebuilt_starts):
     """The lost voters come back after all, and the pool resumes without the node that was rebuilt.
     When that starts, all go back to its copy and delete what was saved since. "first" is the
@@ -129,7 +128,6 @@ def test_a_rebuilt_node_that_starts_last_undoes_nothing_that_was_saved_since(reb
 
 
 @pytest.mark.parametrize("is_rebuilt", [True, False], ids=["rebuilt", "control"])
-@pytest.mark.open_bug("REC2")
 def test_rebuilding_one_stopped_node_does_not_take_a_healthy_pool_back(is_rebuilt):
     """With `--config`, the command asks no other node. A former voter that has been down for long
     is rebuilt and started, and the healthy pool goes back to its old copy, and deletes the rest."""
@@ -147,6 +145,41 @@ def test_rebuilding_one_stopped_node_does_not_take_a_healthy_pool_back(is_rebuil
         cluster.start(away)
         time.sleep(10)
         assert not differences(contents(cluster, via, saved), saved)
+
+
+def test_a_rebuild_is_refused_while_other_nodes_run():
+    with machines(3) as cluster:
+        cluster.kill(0)
+        refused = rebuild(cluster, 0, "--yes")
+        assert refused.returncode != 0
+        assert "nodes are running" in refused.stderr
+
+
+def test_nothing_from_before_a_rebuild_is_deleted_for_a_while():
+    def used_bytes() -> int:
+        return sum(node["flash_used_bytes"] for node in cluster.status(0)["nodes"])
+
+    with machines(3) as cluster:
+        store(cluster, 0, "a", noise(0, 8 * MIB))
+        cluster.stop()
+        for node in (1, 2):
+            shutil.rmtree(cluster.flash(node) / "directory")
+        assert rebuild(cluster, 0, "--yes").returncode == 0
+        cluster.start(*cluster.nodes)
+        wait_until(cluster.is_protected, "the rebuilt pool")
+        assert list(cluster.flash(0).glob("directory/directory-replaced-*"))
+        saltpan.connect(cluster.dir, node=0).delete("a")
+        time.sleep(3)
+        cluster.stop()
+        cluster.start(*cluster.nodes)  # Each compares its shards with the directory as it joins.
+        wait_until(cluster.is_protected, "the pool to restart")
+        assert used_bytes() >= 24 * MIB
+
+        cluster.stop()
+        for config in (cluster.dir / "conf").iterdir():
+            config.write_text(config.read_text() + "rebuild_hold_s = 0\n")
+        cluster.start(*cluster.nodes)
+        wait_until(lambda: cluster.is_protected() and used_bytes() == 0, "the shards to go")
 
 
 # ---- A copy of a whole pool
@@ -170,7 +203,6 @@ def copy_of(original: Cluster) -> Iterator[Cluster]:
 
 
 @pytest.mark.parametrize("left_out", [1, 0], ids=["all nodes but one", "control"])
-@pytest.mark.open_bug("REC4")
 def test_restarting_a_copy_of_a_pool_does_not_take_the_original_over(left_out):
     """The copy still has the original's address for the node that it lacks, and polls it at a
     restart. The news spreads: the original's nodes may exit with 17 or serve the copy's values, and

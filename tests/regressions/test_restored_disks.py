@@ -32,7 +32,6 @@ def rebuild_as_the_runbook_says(cluster: Cluster, survivors: list[int]) -> None:
 
 @pytest.mark.parametrize("first_nodes", [1, 3], ids=["one disk", "two disks"])
 @pytest.mark.parametrize("head_start_s", [6, 0], ids=["they boot first", "control"])
-@pytest.mark.open_bug("CON1")
 def test_disks_restored_to_before_the_pool_grew_destroy_nothing(first_nodes, head_start_s):
     """The restored voters resume their old, small directory. Its leader tells the sound voters that
     they are not in its voter set, or have diverged, and they delete their logs: every array is gone
@@ -81,7 +80,6 @@ def test_disks_restored_to_before_the_pool_grew_destroy_nothing(first_nodes, hea
         assert np.array_equal(read, data)
 
 
-@pytest.mark.open_bug("CON1")
 def test_sound_nodes_do_not_answer_from_a_restored_founders_old_directory():
     """All eight nodes are up, and each says that a committed array does not exist."""
     with machines(8) as cluster:
@@ -100,7 +98,6 @@ def test_sound_nodes_do_not_answer_from_a_restored_founders_old_directory():
         assert (read_once_available(cluster.dir, 7, "a") == 7).all()
 
 
-@pytest.mark.open_bug("CON1")
 def test_a_restored_founder_that_is_its_own_seed_does_not_run_a_second_pool():
     """No power cut. Node 0 says "healthy: 1 of 1 node up" for good, even after the others have
     reached it, and acknowledges commits that the other seven never see."""

@@ -1,14 +1,20 @@
 //! The two ways in which a directory starts without a quorum's word: `init` and `rebuild-directory`.
 
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use saltpan_net::PoolKey;
 use saltpan_node::{Config, FlashDir, Inspection};
 
 use crate::standin::{StandIns, own_dir};
 use crate::table;
 use crate::target::Target;
+
+const PEER_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct RebuildArgs {
@@ -81,8 +87,39 @@ pub fn rebuild(target: &Target, args: &RebuildArgs) -> Result<()> {
         "nothing was changed: to go on from node {}, giving up any commit that only lost voters had, add --yes",
         best.id
     );
+    if args.config.is_some() {
+        ensure_others_are_stopped(best, found)?;
+    }
     println!("node {}: {}.", best.id, saltpan_node::rebuild(best)?);
-    println!("Start all the nodes, then see `saltpan status` for lost ranges.");
+    println!(
+        "Start all the nodes, then see `saltpan status` for lost ranges. Node {} rebuilds the \
+         directory as it starts, unless it finds that the old one can go on.",
+        best.id
+    );
+    Ok(())
+}
+
+/// One that turns the key down runs too: this node may have missed a rotation.
+fn ensure_others_are_stopped(node: &Config, found: &Inspection) -> Result<()> {
+    let key = node.load_key()?;
+    let addresses: BTreeSet<_> = found.addresses.iter().chain(&node.seeds).collect();
+    let probes = join_all(addresses.into_iter().map(async |address| {
+        match tokio::time::timeout(PEER_WITHIN, saltpan_net::probe(address, &key)).await.ok()? {
+            Ok(()) => Some(address.clone()),
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                Some(format!("{address} (which does not take this node's key)"))
+            }
+            Err(_) => None,
+        }
+    }));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let running: Vec<_> = runtime.block_on(probes).into_iter().flatten().collect();
+    ensure!(
+        running.is_empty(),
+        "nothing was changed: nodes are running at {}. See `saltpan status` there: the pool may be \
+         well, and only this node cut off. If it is not, stop every node first",
+        running.join(", ")
+    );
     Ok(())
 }
 

@@ -57,6 +57,7 @@ impl Control {
         };
         // The voter set in its log may have an address that it has since left.
         shared.view.lock().learn_address(shared.config.node, &shared.config.address);
+        supervisor::read_notes(&shared, &*disk).await;
         network.serve(Service::Directory, shared.clone());
         host.spawn(supervisor::supervise(shared.clone(), disk.clone(), opened));
         host.spawn(watermark::keep(shared.clone(), disk, generation));
@@ -127,11 +128,14 @@ impl Control {
 
     /// Renews the node's lease with the leader.
     pub async fn heartbeat(&self, beat: Heartbeat, within: Duration) -> Result<HeartbeatReply> {
-        let request = self.shared.request(Call::Heartbeat(beat));
+        let (request, sent_at) = (self.shared.request(Call::Heartbeat(beat)), Instant::now());
         let Reply::Heartbeat(mut reply) = self.ask_leader(request, Duration::ZERO, within).await?
         else {
             return Err(mismatch());
         };
+        if reply.alive {
+            self.shared.histories.lock().renewed_at = Some(sent_at);
+        }
         reply.membership = reply.membership.map(|news| self.merge_membership(news, reply.alive));
         Ok(reply)
     }
@@ -161,6 +165,13 @@ impl Control {
     /// This node's part in keeping the directory.
     pub fn role(&self) -> Role {
         self.shared.replica.lock().role
+    }
+
+    /// If the directory has been rebuilt: the first incarnation since, and the date in seconds.
+    pub fn last_rebuild(&self) -> Option<(Incarnation, u64)> {
+        let view = self.shared.view.lock();
+        let unix_time_s = view.voter_set.lineage.rebuilt_at_s()?;
+        Some((Incarnation(view.committed.epoch_start()), unix_time_s))
     }
 
     /// The newest membership that this node has seen, also before its last restart.

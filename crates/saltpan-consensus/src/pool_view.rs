@@ -1,4 +1,4 @@
-//! What a node has heard about the directory. All of it is committed, so newer simply wins.
+//! What a node has heard about the directory. All of it is committed in one history, so newer wins.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,12 +7,14 @@ use saltpan_proto::directory::Membership;
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
+use crate::lineage::{History, Lineage};
 use crate::voter_set::VoterSet;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PoolView {
     /// The newest entry that is known to be committed.
     pub committed: Position,
+    /// Its lineage is that of `committed`, and may be newer than the rest of it.
     pub voter_set: VoterSet,
     pub membership: Membership,
     /// Where each node was last heard of.
@@ -20,12 +22,24 @@ pub(crate) struct PoolView {
 }
 
 impl PoolView {
+    pub fn history(&self) -> History<'_> {
+        History { lineage: &self.voter_set.lineage, committed: self.committed }
+    }
+
+    /// Goes over to another history, which is the same as this one up to the index `shared_to`.
+    pub fn change_history(&mut self, shared_to: u64, lineage: Lineage, committed: Position) {
+        (self.voter_set.lineage, self.committed) = (lineage, committed);
+        self.voter_set.since = self.voter_set.since.min(shared_to);
+    }
+
+    /// Its lineage must have been learnt first.
     pub fn learn_commit(&mut self, committed: Position) {
         self.committed = self.committed.max(committed);
     }
 
     /// Returns whether they were news.
     pub fn learn_voter_set(&mut self, voter_set: &VoterSet) -> bool {
+        self.voter_set.lineage.learn(&voter_set.lineage);
         if voter_set.since <= self.voter_set.since {
             return false;
         }
@@ -35,7 +49,8 @@ impl PoolView {
                 self.learn_address(node, address);
             }
         }
-        self.voter_set = voter_set.clone();
+        let lineage = std::mem::take(&mut self.voter_set.lineage);
+        self.voter_set = VoterSet { lineage, ..voter_set.clone() };
         true
     }
 

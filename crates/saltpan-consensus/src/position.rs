@@ -23,6 +23,16 @@ impl Position {
         self.term >> EPOCH_SHIFT
     }
 
+    /// Whether no log can have both: the later term is not at the later index.
+    pub(crate) fn contradicts(self, other: Self) -> bool {
+        self.term != other.term && self.term.cmp(&other.term) != self.index.cmp(&other.index)
+    }
+
+    /// The first index of its epoch.
+    pub(crate) fn epoch_start(self) -> u64 {
+        self.epoch() << EPOCH_SHIFT
+    }
+
     /// Where a directory that is rebuilt on `node` starts: beyond all that this epoch could reach.
     pub(crate) fn next_epoch(self, node: NodeId) -> Option<Self> {
         let rebuilds = (self.epoch() >> EPOCH_NODE_BITS) + 1;

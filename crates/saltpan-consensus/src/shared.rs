@@ -9,9 +9,11 @@ use saltpan_proto::{NodeId, Version};
 use saltpan_runtime::{Caller, Host, Lane, Message, Network, Service, Shares, Unreachable};
 use tokio::sync::Notify;
 
+use crate::histories::Histories;
 use crate::identity::{Claim, Sender, Sightings};
 use crate::inbox::Inbox;
 use crate::pool_view::PoolView;
+use crate::rebuild::Order;
 use crate::store::HUNG_AFTER;
 use crate::voter_set::VoterSet;
 use crate::wire::{Activity, Call, Leader, LogState, Reply, Report, Request, Response};
@@ -40,6 +42,8 @@ pub(crate) struct ReplicaStatus {
     pub is_uninterrupted: bool,
     /// See [`Report::is_hung`].
     pub is_hung: bool,
+    /// See [`crate::wire::Report::is_rebuilding`].
+    pub is_rebuilding: bool,
     pub role: Role,
     pub applied: u64,
     /// Why the replica cannot run, for the operator.
@@ -58,6 +62,12 @@ pub(crate) struct Shared {
     pub network: Arc<dyn Network>,
     pub config: Config,
     pub view: Mutex<PoolView>,
+    /// Locked after `view`, if both are.
+    pub histories: Mutex<Histories>,
+    /// Wakes the supervisor: this node has halted, or gone over to another history.
+    pub history_changed: Notify,
+    /// Until it has been carried out or dropped.
+    pub rebuild_order: Mutex<Option<Order>>,
     claim: Mutex<Claim>,
     /// Another process has this node's id, and this one must stop.
     pub claim_lost: Notify,
@@ -85,7 +95,12 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub fn new(host: Host, network: Arc<dyn Network>, config: Config, known: PoolView) -> Self {
+        let mut histories = Histories::default();
+        histories.count_members(&known);
         Self {
+            histories: Mutex::new(histories),
+            history_changed: Notify::new(),
+            rebuild_order: Mutex::default(),
             claim: Mutex::new(Claim::new(host.random())),
             claim_lost: Notify::new(),
             sightings: Mutex::default(),
@@ -153,23 +168,26 @@ impl Shared {
     }
 
     pub fn request(&self, call: Call) -> Message {
-        let (committed, voter_set_since) = {
-            let view = self.view.lock();
-            (view.committed, view.voter_set.since)
-        };
-        Message::new(&Request { committed, voter_set_since, call })
+        let voter_set_since = self.view.lock().voter_set.since;
+        Message::new(&Request { standing: self.standing(), voter_set_since, call })
     }
 
     pub fn poll_request(&self, membership: Option<Version>) -> Message {
         self.request(Call::Poll { sender: self.sender(), membership })
     }
 
-    /// Makes one call, and takes in the news that comes with its reply.
+    /// Makes one call, and takes in the news that comes with its reply. A node of another history
+    /// counts as silent.
     pub async fn call(&self, to: &str, lane: Lane, request: Message) -> Result<Reply, Unreachable> {
+        if self.is_halted() {
+            return Err(Unreachable::NotSent);
+        }
         let response = self.network.call(to, lane, Service::Directory, request).await?;
         let response: Response = response.decode().map_err(|_| Unreachable::Lost)?;
         self.relay_route.lock().take_if(|relay_route| relay_route.leader == to);
-        self.view.lock().learn_commit(response.committed);
+        if !self.accept(&response.standing) {
+            return Err(Unreachable::Lost);
+        }
         if let Some(voter_set) = &response.voter_set {
             self.learn_voter_set(voter_set);
         }
@@ -230,6 +248,9 @@ impl Shared {
 
     pub fn learn_membership(&self, membership: &Membership) {
         if self.view.lock().learn_membership(membership) {
+            let view = self.view.lock();
+            self.histories.lock().count_members(&view);
+            drop(view);
             // The directory may have an address that this node has left, or that of a duplicate.
             self.view.lock().learn_address(self.config.node, &self.config.address);
             if let Some(member) = membership.members.get(&self.config.node) {

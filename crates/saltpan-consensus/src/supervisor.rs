@@ -12,10 +12,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::admission;
 use crate::promise::Promise;
+use crate::rebuild::{self, Order};
 use crate::recovery_poll::{Conditions, RecoveryPoll, Verdict};
 use crate::replica::{self, Exit};
+use crate::rivals::HALTED;
 use crate::shared::{ReplicaStatus, Shared};
-use crate::store::{Contents, Store, StoreError, recover};
+use crate::store::{Aside, Contents, Store, StoreError, recover, set_aside};
 use crate::voter_set::list;
 use crate::wire::{LogState, Report};
 use crate::{Position, duplicates};
@@ -24,7 +26,11 @@ const RETRY_FLASH_AFTER: Duration = Duration::from_secs(1);
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a recovery poll waits for voters that could elect a leader, or for nodes that are still starting.
-const GRACE_PERIOD: Duration = Duration::from_secs(3);
+pub(crate) const GRACE_PERIOD: Duration = Duration::from_secs(3);
+/// How long a voter that hears hardly anyone waits for the announcement of a pool that has grown.
+const LISTEN_FOR: Duration = Duration::from_secs(1);
+/// While this file is there, the node takes no part in any directory.
+const HALTED_FILE: &str = "directory-halted";
 
 /// A log that is durable, and the store that goes on from it.
 pub(crate) struct Opened {
@@ -36,12 +42,29 @@ pub(crate) struct Opened {
 pub(crate) async fn open(shared: &Shared, disk: &dyn Disk) -> Result<Option<Opened>, StoreError> {
     let mut recovered = recover(disk, shared.config.pool).await?;
     let Some(contents) = recovered.contents.take() else { return Ok(None) };
-    shared.view.lock().learn_commit(contents.committed());
-    shared.learn_voter_set(&contents.committed_voter_set());
+    let is_own = !contents.is_forked_from(shared.view.lock().history());
+    if is_own {
+        shared.learn_voter_set(&contents.committed_voter_set());
+        shared.view.lock().learn_commit(contents.committed());
+    }
     // Others wait for the newest log to stand for election, so report none that cannot be written.
     let store = Store::create(disk, shared.config.pool, &recovered, &contents).await?;
-    shared.replica.lock().log_state = contents.log_state();
+    shared.replica.lock().log_state =
+        if is_own { contents.log_state() } else { LogState::default() };
     Ok(Some(Opened { store, contents }))
+}
+
+/// Reads what an earlier run, or the operator, has left beside the log.
+pub(crate) async fn read_notes(shared: &Shared, disk: &dyn Disk) {
+    if disk.list().await.is_ok_and(|files| files.iter().any(|file| file == HALTED_FILE)) {
+        shared.histories.lock().halted = Some(HALTED.into());
+    }
+    let order = Order::load(disk, shared.config.pool).await.unwrap_or_else(|error| {
+        tracing::error!(%error, "cannot read whether the directory is to be rebuilt");
+        None
+    });
+    shared.replica.lock().is_rebuilding = order.is_some();
+    *shared.rebuild_order.lock() = order;
 }
 
 /// Runs for as long as the node does, starting from what [`open`] gave.
@@ -52,6 +75,7 @@ pub(crate) async fn supervise(
 ) {
     loop {
         let served = match opened {
+            _ if shared.is_halted() => halt(&shared, &*disk).await,
             Ok(opened) => serve_once(&shared, &*disk, opened).await,
             Err(error) => Err(error),
         };
@@ -69,20 +93,41 @@ async fn serve_once(
     disk: &dyn Disk,
     opened: Option<Opened>,
 ) -> Result<(), StoreError> {
+    let order = *shared.rebuild_order.lock();
+    if let Some(order) = order {
+        drop(opened);
+        shared.replica.lock().is_rebuilding = true;
+        rebuild::settle(shared, disk, order).await?;
+        *shared.rebuild_order.lock() = None;
+        shared.replica.lock().is_rebuilding = false;
+        return Ok(());
+    }
     if opened.is_none() && !shared.view.lock().voter_set.contains(shared.config.node) {
-        shared.wake_supervisor.notified().await;
+        tokio::select! {
+            biased;
+            () = shared.history_changed.notified() => return Ok(()),
+            () = shared.wake_supervisor.notified() => {}
+        }
     }
     let committed = opened.as_ref().map_or(Position::default(), |log| log.contents.committed());
-    let (conditions, diverged, sightings) = tokio::select! {
+    let is_of_another_history = |log: &Opened| {
+        let view = shared.view.lock();
+        committed.epoch() != view.committed.epoch() || log.contents.is_forked_from(view.history())
+    };
+    let (conditions, diverged, is_resumed, sightings) = tokio::select! {
         biased;
+        () = shared.history_changed.notified() => return Ok(()),
         admission = admission(shared, committed) => {
             if !admission.is_in_voter_set {
-                return retire(shared, disk, opened.map(|opened| opened.store)).await;
+                let is_replaced =
+                    admission.diverged || opened.as_ref().is_some_and(is_of_another_history);
+                let why = if is_replaced { Aside::Replaced } else { Aside::Retired };
+                return retire(shared, disk, opened.map(|opened| opened.store), why).await;
             }
             let conditions = Conditions { term: admission.entry.term, min_last: admission.entry };
-            (conditions, admission.diverged, admission.sightings)
+            (conditions, admission.diverged, false, admission.sightings)
         }
-        (conditions, sightings) = hold_recovery_poll(shared) => (conditions, false, sightings),
+        (conditions, sightings) = hold_recovery_poll(shared) => (conditions, false, true, sightings),
     };
     // A duplicate that was still running may have voted since these conditions were set.
     if !duplicates::await_none(shared, sightings).await {
@@ -90,19 +135,27 @@ async fn serve_once(
     }
     let usable = !diverged && committed.epoch() == conditions.min_last.epoch();
     let Opened { store, contents } = match opened {
-        Some(opened) if usable => opened,
+        Some(opened) if usable && !is_of_another_history(&opened) => opened,
         _ => start_empty(shared, disk).await?,
     };
     tracing::info!(node = %shared.config.node, ?conditions, "taking part in the directory");
-    let (exit, store) = replica::run(shared, store, contents, conditions).await?;
+    let (exit, store) = replica::run(shared, store, contents, conditions, is_resumed).await?;
     match exit {
-        Exit::Removed => retire(shared, disk, Some(store)).await,
+        Exit::Removed => retire(shared, disk, Some(store), Aside::Retired).await,
         Exit::StartOver => Ok(()),
         Exit::Failed(error) => {
             give_up(shared, error.into()).await;
             Ok(store.salvage(disk).await?)
         }
     }
+}
+
+/// Makes the halt last through a restart, which may be out of the pool's reach. Then never returns.
+async fn halt(shared: &Shared, disk: &dyn Disk) -> Result<(), StoreError> {
+    *shared.replica.lock() = ReplicaStatus::default();
+    disk.open(HALTED_FILE).await?;
+    disk.sync().await?;
+    std::future::pending().await
 }
 
 /// Stops reporting the log, and gives the problem time to pass.
@@ -114,17 +167,27 @@ async fn give_up(shared: &Shared, error: StoreError) {
 
 async fn start_empty(shared: &Shared, disk: &dyn Disk) -> Result<Opened, StoreError> {
     shared.replica.lock().log_state = LogState::default();
+    set_aside(disk, shared.config.pool, Aside::Replaced).await?;
     let recovered = recover(disk, shared.config.pool).await?;
     let contents = Contents::empty();
     let store = Store::create(disk, shared.config.pool, &recovered, &contents).await?;
     Ok(Opened { store, contents })
 }
 
-/// Deletes the log, so that former voters can never get together on an old one.
-async fn retire(shared: &Shared, disk: &dyn Disk, store: Option<Store>) -> Result<(), StoreError> {
+/// Puts the log out of use, so that former voters can never get together on an old one.
+async fn retire(
+    shared: &Shared,
+    disk: &dyn Disk,
+    store: Option<Store>,
+    why: Aside,
+) -> Result<(), StoreError> {
     *shared.replica.lock() = ReplicaStatus::default();
     if let Some(store) = store {
         tracing::info!(node = %shared.config.node, "no longer keeping the directory");
+        match set_aside(disk, shared.config.pool, why).await {
+            Err(error) if why == Aside::Retired => tracing::warn!(%error, "no copy of it is kept"),
+            done => done?,
+        }
         store.remove(disk).await?;
     }
     Ok(())
@@ -133,8 +196,8 @@ async fn retire(shared: &Shared, disk: &dyn Disk, store: Option<Store>) -> Resul
 /// Returns once this node may vote without having been admitted, which may be never. Also says
 /// where its id has been heard.
 async fn hold_recovery_poll(shared: &Shared) -> (Conditions, BTreeSet<String>) {
-    let mut live_quorum_since = None;
     let mut promise = Promise::default();
+    let (mut live_quorum_since, started) = (None, Instant::now());
     let mut silent_since: BTreeMap<NodeId, Instant> = BTreeMap::new();
     loop {
         duplicates::check_old_address(shared).await;
@@ -146,16 +209,27 @@ async fn hold_recovery_poll(shared: &Shared) -> (Conditions, BTreeSet<String>) {
                 let since = |node| (node, earlier.get(&node).copied().unwrap_or_else(Instant::now));
                 silent_since = silent.iter().copied().map(since).collect();
                 let is_binding = promise.binds(shared, &reports, conditions).await;
-                if is_binding && silent_since.values().all(|since| since.elapsed() >= GRACE_PERIOD)
+                let is_alone = || {
+                    RecoveryPoll { view: &shared.view.lock(), reports: &reports }
+                        .may_predate_growth()
+                };
+                let has_listened = started.elapsed() >= LISTEN_FOR || !is_alone();
+                if is_binding
+                    && has_listened
+                    && silent_since.values().all(|since| since.elapsed() >= GRACE_PERIOD)
                 {
                     return (
                         conditions,
                         reports.into_values().flat_map(|it| it.sightings).collect(),
                     );
                 }
+                let whom = if silent.is_empty() {
+                    "other nodes".into()
+                } else {
+                    format!("nodes {}", list(silent))
+                };
                 shared.set_problem(format!(
-                    "the directory is restarting, and gives nodes {} a moment to answer",
-                    list(silent)
+                    "the directory is restarting, and gives {whom} a moment to answer"
                 ));
             }
             Some(Verdict::Wait(why)) => shared.set_problem(why),
@@ -173,20 +247,55 @@ async fn take_round(
 ) -> Option<Verdict> {
     let votes = || shared.view.lock().voter_set.votes(shared.config.node);
     let voters = shared.view.lock().voter_addresses();
-    *reports = poll_all(shared, &voters).await;
+    let Round { reports: of_voters, mut silent } = poll_all(shared, &voters).await;
+    *reports = of_voters;
     let is_live = RecoveryPoll { view: &shared.view.lock(), reports }.has_live_quorum();
     *live_quorum_since = is_live.then(|| live_quorum_since.unwrap_or_else(Instant::now));
     if !votes() || live_quorum_since.is_some_and(|since| since.elapsed() < GRACE_PERIOD) {
         return None;
     }
-    reports.extend(poll_all(shared, &(&shared.all_addresses() - &voters)).await);
+    let others = poll_all(shared, &(&shared.all_addresses() - &voters)).await;
+    reports.extend(others.reports);
+    silent.extend(others.silent);
+    silent.retain(|address| shared.config.seeds.contains(address));
     let (sender, view) = (shared.sender(), &*shared.view.lock());
     let may_vote = view.voter_set.votes(sender.node) && !sender.is_fenced(&view.membership);
-    may_vote.then(|| RecoveryPoll { view, reports }.verdict_for(&sender))
+    let poll = RecoveryPoll { view, reports };
+    may_vote.then(|| match poll.verdict_for(&sender) {
+        wait @ Verdict::Wait(_) => wait,
+        resume => other_history(shared, &poll, &silent).map_or(resume, Verdict::Wait),
+    })
 }
 
-async fn poll_all(shared: &Shared, addresses: &BTreeSet<String>) -> BTreeMap<NodeId, Report> {
+/// Why logs that are enough to resume from must not be, since that could start a second history.
+fn other_history(shared: &Shared, poll: &RecoveryPoll, silent_seeds: &[String]) -> Option<String> {
+    let histories = shared.histories.lock();
+    if histories.hears_successor() {
+        histories.problem()
+    } else if let Some((node, _)) = poll.reports.iter().find(|(_, report)| report.is_rebuilding) {
+        Some(format!("node {node} is finding out whether the directory must be rebuilt"))
+    } else {
+        poll.unknown_seeds(silent_seeds)
+    }
+}
+
+/// The answers to one poll of each of some addresses.
+#[derive(Default)]
+pub(crate) struct Round {
+    pub reports: BTreeMap<NodeId, Report>,
+    silent: Vec<String>,
+}
+
+pub(crate) async fn poll_all(shared: &Shared, addresses: &BTreeSet<String>) -> Round {
     let polls = addresses.iter().map(|address| timeout(POLL_TIMEOUT, shared.poll(address, true)));
-    let reports = join_all(polls).await.into_iter().flatten().flatten();
-    reports.filter(|report| !report.is_hung).map(|report| (report.sender.node, report)).collect()
+    let mut round = Round::default();
+    for (address, answer) in addresses.iter().zip(join_all(polls).await) {
+        match answer {
+            Ok(Ok(report)) if !report.is_hung => {
+                round.reports.insert(report.sender.node, report);
+            }
+            _ => round.silent.push(address.clone()),
+        }
+    }
+    round
 }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::Position;
 use crate::identity::{Rank, Sender};
 use crate::match_indexes::MatchIndexes;
+use crate::rivals::Standing;
 use crate::voter_set::VoterSet;
 
 pub(crate) const LEADER_POLL_HOLD: Duration = Duration::from_millis(300);
@@ -28,8 +29,7 @@ pub(crate) fn weight_kib(request: &Message, extra_kib: u64, share_kib: u64) -> u
 /// Every request and response carries news, so that it spreads without messages of its own.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Request {
-    /// The newest commit that the sender knows of.
-    pub committed: Position,
+    pub standing: Standing,
     /// The [`VoterSet::since`] that it knows.
     pub voter_set_since: u64,
     pub call: Call,
@@ -37,7 +37,7 @@ pub(crate) struct Request {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Response {
-    pub committed: Position,
+    pub standing: Standing,
     /// Only if they are newer than the caller's.
     pub voter_set: Option<VoterSet>,
     pub leader: Option<Leader>,
@@ -89,6 +89,8 @@ pub(crate) enum Call {
     Promise {
         term: u64,
     },
+    /// From the leader to a node that is down. It says nothing but the sender's standing.
+    Announce,
 }
 
 /// A command, encoded by its sender so that the leader decodes it only to apply it.
@@ -184,6 +186,8 @@ pub(crate) struct Report {
     /// Its flash hangs, so a recovery poll counts it as silent. Its log would set a floor that
     /// nobody could reach, and yet may have the one copy of a commit.
     pub is_hung: bool,
+    /// It is about to rebuild the directory, unless it finds the old one alive.
+    pub is_rebuilding: bool,
     /// Why it cannot take part, for the operator.
     pub problem: Option<String>,
     pub membership: Option<Membership>,

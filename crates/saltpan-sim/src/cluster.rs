@@ -197,7 +197,7 @@ impl Cluster {
         Node { number, host: fake.clone(), engine, control, store }
     }
 
-    fn consensus_config(&self, number: usize) -> saltpan_consensus::Config {
+    pub fn consensus_config(&self, number: usize) -> saltpan_consensus::Config {
         let seeds = self.numbers().filter(|&other| other != number).take(5).map(address).collect();
         saltpan_consensus::Config {
             pool: POOL,
@@ -218,6 +218,8 @@ impl Cluster {
             shard_bytes: self.scenario.shard_bytes,
             least_coded_bytes: self.scenario.least_coded_bytes,
             scrub_rest: SCRUB_REST,
+            // A simulation has no date, so a hold would never end.
+            rebuild_hold: Duration::ZERO,
             directory_bytes: 64 << 20,
             ..usual
         }
@@ -231,6 +233,13 @@ impl Cluster {
         for name in COUNTERS {
             self.history()
                 .count(format!("nodes: {name}"), host.host().metrics().counter(name).get());
+        }
+    }
+
+    pub fn cut_all_power(&self) {
+        for node in self.numbers() {
+            self.kill(node);
+            self.disks[node].cut_power();
         }
     }
 

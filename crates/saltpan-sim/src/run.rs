@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltpan_proto::{ArrayId, ArraySpec, CatalogChange, Error};
-use saltpan_runtime::fake::{SeededRng, World};
+use saltpan_runtime::fake::{DiskImage, SeededRng, World};
 
 use crate::arrays::Array;
 use crate::cluster::{Cluster, Node, Programs, operator};
 use crate::history::History;
-use crate::nemesis::Nemesis;
+use crate::nemesis::{Histories, Nemesis};
 use crate::scenario::Scenario;
 use crate::{Promise, Report, Violation, arbiter, checker, finale, health, program, tally};
 
@@ -56,9 +56,9 @@ async fn simulate(
     let programs: Programs = |cluster, node| Box::pin(program::start_all(cluster, node));
     let cluster = Stopping(Cluster::new(&world, scenario, programs));
     let ending = async {
-        set_up(&cluster.0, &rng).await?;
+        let first_images = set_up(&cluster.0, &rng).await?;
         world.spawn(arbiter::run(cluster.0.clone()));
-        Nemesis::new(&cluster.0).run().await?;
+        Nemesis::new(&cluster.0, first_images).run().await?;
         finale::run(&cluster.0).await
     };
     let ending = ending.await;
@@ -84,8 +84,13 @@ impl Drop for Stopping {
     }
 }
 
-async fn set_up(cluster: &Arc<Cluster>, rng: &SeededRng) -> Result<(), Violation> {
+/// Gives the images of disks that were taken before the pool had grown, if any.
+async fn set_up(cluster: &Arc<Cluster>, rng: &SeededRng) -> Result<Vec<DiskImage>, Violation> {
     cluster.found().await;
+    let first_images = match cluster.scenario.has_histories {
+        true => Histories { cluster, rng }.take_first_images().await,
+        false => Vec::new(),
+    };
     cluster.numbers().for_each(|node| cluster.start(node));
     health::await_protection(cluster, rng).await?;
     let mut ids = Vec::new();
@@ -98,7 +103,7 @@ async fn set_up(cluster: &Arc<Cluster>, rng: &SeededRng) -> Result<(), Violation
     }
     cluster.arrays.send_replace(Some(ids));
     cluster.history().load = cluster.world.now()..Duration::MAX;
-    Ok(())
+    Ok(first_images)
 }
 
 async fn create(node: Node, spec: ArraySpec) -> Result<ArrayId, Error> {

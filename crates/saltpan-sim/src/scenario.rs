@@ -22,6 +22,8 @@ pub const FIRST_LOCAL_LAYOUT_SEED: u64 = 3_000_000;
 pub const FIRST_DOMAIN_SEED: u64 = 20_000_000;
 /// Commits carry revisions on seeds from this one to twice as much. The others keep their programs.
 pub const FIRST_REVISION_SEED: u64 = 9_000_000;
+/// Seeds below this have no disk from before the pool grew, and no rebuild.
+pub const FIRST_HISTORY_SEED: u64 = 30_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -56,6 +58,8 @@ pub struct Scenario {
     pub changes_domains: bool,
     /// Whether some commits carry a revision.
     pub has_revisions: bool,
+    /// Whether disks go back to before the pool grew, and the directory is rebuilt.
+    pub has_histories: bool,
     pub episodes: usize,
     /// Whether it ends by destroying more than the pool can survive.
     pub ends_in_ruin: bool,
@@ -87,6 +91,7 @@ impl Scenario {
             has_sweeps: false,
             changes_domains: seed >= FIRST_DOMAIN_SEED && seed.is_multiple_of(3) && nodes >= 5,
             has_revisions: (FIRST_REVISION_SEED..2 * FIRST_REVISION_SEED).contains(&seed),
+            has_histories: seed >= FIRST_HISTORY_SEED && nodes >= 5,
             episodes: 2 + rng.index(3),
             ends_in_ruin: rng.percent(10),
         };
@@ -109,7 +114,7 @@ impl Scenario {
 
     /// The same kind of pool with this many nodes.
     pub fn grown_to(self, nodes: usize) -> Self {
-        Self { nodes, domains: nodes, ..self }
+        Self { nodes, domains: nodes, has_histories: self.has_histories && nodes >= 5, ..self }
     }
 
     /// Whether a node runs the programs that compete for locks. Their arrays are tiny, so more of

@@ -44,16 +44,21 @@ pub(crate) async fn call_leader(
     let mut maybe_logged = false;
     let reply = call_until_answered(shared, request, Route::AnyWay, hold, &mut maybe_logged);
     let reply = timeout(within, reply).await;
-    reply.map_err(|_| NoAnswer { maybe_logged, why: shared.diagnosis.lock().clone() })
+    reply.map_err(|_| {
+        let rival = shared.histories.lock().problem();
+        NoAnswer { maybe_logged, why: rival.unwrap_or_else(|| shared.diagnosis.lock().clone()) }
+    })
 }
 
-/// Asks the leader whether this node is in the voter set, until it answers.
+/// Asks the leader whether this node is in the voter set, until it answers. An answer from behind
+/// what was known to be committed before the question is none.
 pub(crate) async fn admission(shared: &Shared, committed: Position) -> Admission {
     loop {
+        let known = shared.view.lock().committed.index;
         let request = shared.request(Call::Admit { sender: shared.sender(), committed });
         match call_until_answered(shared, request, Route::Direct, Duration::ZERO, &mut false).await
         {
-            Reply::Admission(admission) => return admission,
+            Reply::Admission(admission) if admission.entry.index > known => return admission,
             _ => sleep(MAX_PAUSE).await,
         }
     }

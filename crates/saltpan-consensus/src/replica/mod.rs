@@ -26,7 +26,7 @@ use std::time::Duration;
 use raft::prelude::{Entry, Message, MessageType};
 use saltpan_directory::Scheduler;
 use saltpan_proto::directory::Answer;
-use saltpan_proto::{Incarnation, codec};
+use saltpan_proto::{Incarnation, VOTERS, codec};
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -43,6 +43,7 @@ use self::status::StatusPublisher;
 use self::transport::Transport;
 use self::writer::{Durable, Waiting, Writer};
 use crate::inbox::{Inbox, Queues, Responder, decline};
+use crate::lineage::History;
 use crate::recovery_poll::Conditions;
 use crate::shared::Shared;
 use crate::store::{Contents, Store, position_of, voter_set_in};
@@ -64,6 +65,8 @@ struct Replica {
     snapshots: Snapshots,
     status: StatusPublisher,
     leadership: Option<Leadership>,
+    /// It started on a recovery poll's word, and not a leader's.
+    is_resumed: bool,
 }
 
 /// Runs a replica until it must stop, and gives its store back.
@@ -72,6 +75,7 @@ pub(crate) async fn run(
     store: Store,
     Contents { snapshot, entries, hard_state }: Contents,
     conditions: Conditions,
+    is_resumed: bool,
 ) -> io::Result<(Exit, Store)> {
     let encoded = snapshot.directory.clone();
     let directory = shared.host.compute(move || codec::decode(&encoded)).await;
@@ -87,6 +91,7 @@ pub(crate) async fn run(
         snapshots: Snapshots::new(hard_state.commit),
         status: StatusPublisher::new(&cx),
         leadership: None,
+        is_resumed,
         cx,
     };
     drop(snapshot);
@@ -139,11 +144,26 @@ impl Replica {
             for (call, responder) in queues.take_turn() {
                 self.handle_call(call, responder);
             }
-            if self.cx.shared.view.lock().committed.epoch() > self.raft.min_last.epoch() {
+            if self.is_superseded() {
                 return Err(Exit::StartOver);
             }
             self.advance().map_err(Exit::Failed)?;
         }
+    }
+
+    /// Whether the node knows of a history that this log is not part of.
+    fn is_superseded(&self) -> bool {
+        let Self { cx, raft, state, .. } = self;
+        let view = cx.shared.view.lock();
+        let own = History { lineage: &state.voter_set.lineage, committed: state.applied };
+        // Raft deposes a leader that is merely late, but only through voters that it knows of.
+        let leads_old_log = raft.leads()
+            && view.committed.index > raft.last().index
+            && (view.committed.term <= raft.term() || state.voter_set.voters.len() < VOTERS);
+        view.committed.epoch() > raft.min_last.epoch()
+            || own.is_forked_from(view.history())
+            || leads_old_log
+            || cx.shared.is_halted()
     }
 
     fn handle_call(&mut self, call: Call, responder: Responder) {
@@ -294,6 +314,9 @@ impl Replica {
     /// Proposes what may be proposed, and carries out all that Raft then decides.
     fn drive_raft(&mut self) {
         if let Some(leader) = &mut self.leadership {
+            if self.is_resumed && leader.scheduler.is_some() {
+                leader::log_branch(&self.cx, &mut self.raft, &self.state.voter_set);
+            }
             leader.pipeline.propose(
                 self.cx.now(),
                 self.cx.shared.host.unix_time_s(),
@@ -360,18 +383,18 @@ impl Replica {
 
     fn handle_committed(&mut self, entries: Vec<Entry>) {
         let Some(last) = entries.last() else { return };
-        // Before any caller is answered, so that the answer carries the news.
-        self.cx.shared.view.lock().learn_commit(position_of(last));
-        if let Some(leader) = &mut self.leadership {
-            // The slowest voters never have these entries yet, but they should have the ones before.
-            leader.watermarks.request(&self.cx, &self.raft, &self.state, entries[0].index - 1);
-        }
         for voter_set in entries.iter().filter_map(voter_set_in) {
             self.cx.shared.learn_voter_set(&voter_set);
             // The one commit index worth a sync: without it, a restart would look for the old voters.
             if self.writer.durable.commit < voter_set.since {
                 self.writer.write_hard_state();
             }
+        }
+        // Before any caller is answered, so that the answer carries the news.
+        self.cx.shared.view.lock().learn_commit(position_of(last));
+        if let Some(leader) = &mut self.leadership {
+            // The slowest voters never have these entries yet, but they should have the ones before.
+            leader.watermarks.request(&self.cx, &self.raft, &self.state, entries[0].index - 1);
         }
         self.state.unapplied.extend(entries);
     }

@@ -206,8 +206,8 @@ impl Snapshots {
             std::mem::swap(state, &mut unused);
             raft.raw.mut_store().restart_at(snapshot.position);
             writer.install(snapshot);
-            cx.shared.view.lock().learn_commit(state.applied);
             cx.shared.learn_voter_set(&state.voter_set);
+            cx.shared.view.lock().learn_commit(state.applied);
         }
         // Freeing a large directory takes long enough to miss heartbeats.
         let host = cx.shared.host.clone();

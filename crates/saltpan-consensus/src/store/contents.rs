@@ -7,6 +7,7 @@ use saltpan_proto::codec;
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
+use crate::lineage::History;
 use crate::match_indexes::MatchIndexes;
 use crate::voter_set::VoterSet;
 use crate::wire::LogState;
@@ -114,6 +115,12 @@ impl Contents {
     pub fn committed_voter_set(&self) -> VoterSet {
         let newest = self.committed_entries().iter().rev().find_map(voter_set_in);
         newest.unwrap_or_else(|| self.snapshot.voter_set.clone())
+    }
+
+    /// Whether it has commits that `other` will never have, or the other way round.
+    pub fn is_forked_from(&self, other: History) -> bool {
+        let lineage = &self.committed_voter_set().lineage;
+        History { lineage, committed: self.committed() }.is_forked_from(other)
     }
 
     /// Adds a batch. Returns false, and changes nothing, if it cannot follow what is here.

@@ -51,6 +51,8 @@ pub struct Pool {
     pub network: FakeNetwork,
     pub nodes: Vec<Node>,
     pub ledger: Arc<Mutex<Ledger>>,
+    /// The first so many nodes are the seeds.
+    pub seeds: usize,
     /// Node K is in domain K % this.
     domains: usize,
 }
@@ -69,7 +71,15 @@ impl Pool {
             |_| Node { disk: FakeDisk::new(&world), host: world.boot(), agent: Arc::default() };
         let nodes: Vec<Node> = (0..size).map(node).collect();
         let (rng, network) = (world.rng(), FakeNetwork::new(&world));
-        let mut pool = Self { world, rng, network, nodes, ledger: Arc::default(), domains };
+        let mut pool = Self {
+            world,
+            rng,
+            network,
+            nodes,
+            ledger: Arc::default(),
+            seeds: size.min(VOTERS),
+            domains,
+        };
         let founder = &pool.nodes[0];
         saltpan_consensus::found(founder.disk.mount(&founder.host), &pool.config(0)).await.unwrap();
         pool.all().into_iter().for_each(|node| pool.start(node));
@@ -77,7 +87,7 @@ impl Pool {
     }
 
     pub fn config(&self, node: usize) -> Config {
-        let seeds = (0..self.nodes.len().min(VOTERS)).map(address).collect();
+        let seeds = (0..self.seeds).map(address).collect();
         Config { pool: PoolId(7), node: NodeId(node as u32), address: address(node), seeds }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{Answer, Command, Query, SeriesVerdict, Verdict};
-use saltpan_proto::{Garbage, Result, Series, SeriesKey, ShardKey};
+use saltpan_proto::{Garbage, Incarnation, Result, Series, SeriesKey, ShardKey};
 use tokio::task::yield_now;
 use tokio::time::sleep;
 use tracing::{debug, warn};
@@ -46,7 +46,19 @@ fn held(node: &Node, key: SeriesKey, numbers: Range<u32>) -> Vec<ShardKey> {
 }
 
 pub(super) fn delete(node: &Node, garbage: &[ShardKey]) {
-    garbage.iter().for_each(|&key| node.delete_shard(key));
+    let held_before = held_before(node);
+    let is_held =
+        |key: &ShardKey| !key.placed_by.is_read_only() && key.placed_by.incarnation < held_before;
+    garbage.iter().filter(|key| !is_held(key)).for_each(|&key| node.delete_shard(key));
+}
+
+/// A rebuild may have been a mistake, and the directory that it replaced lists other shards. So for a
+/// while, none is deleted that was placed before this incarnation. A later audit finds them again.
+fn held_before(node: &Node) -> Incarnation {
+    let is_recent = |&(_, at_s): &(_, u64)| {
+        node.host.unix_time_s().saturating_sub(at_s) < node.config.rebuild_hold.as_secs()
+    };
+    node.control.last_rebuild().filter(is_recent).map_or(Incarnation(0), |(first, _)| first)
 }
 
 pub(super) async fn reconcile_for_ever(node: Arc<Node>) {

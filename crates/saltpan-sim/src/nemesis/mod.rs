@@ -5,6 +5,7 @@ mod aim;
 mod clone;
 mod domains;
 mod fault;
+mod histories;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tokio::time::sleep;
 
 use self::aim::Aim;
 use self::fault::{Fault, Loss, Strike, draw_bad_conditions};
+pub use self::histories::Histories;
 use crate::cluster::{Cluster, address};
 use crate::history::Excuse;
 use crate::{Violation, health};
@@ -25,15 +27,17 @@ pub struct Nemesis {
     rng: SeededRng,
     /// For each node, its disk at the start of each episode.
     backups: Vec<Vec<DiskImage>>,
+    /// See [`Histories::take_first_images`].
+    first_images: Vec<DiskImage>,
     aim: Aim,
 }
 
 impl Nemesis {
-    pub fn new(cluster: &Arc<Cluster>) -> Self {
+    pub fn new(cluster: &Arc<Cluster>, first_images: Vec<DiskImage>) -> Self {
         let backups = cluster.numbers().map(|_| Vec::new()).collect();
         let rng = cluster.world.rng();
         let aim = Aim::new(cluster.clone(), rng.clone());
-        Self { cluster: cluster.clone(), rng, backups, aim }
+        Self { cluster: cluster.clone(), rng, backups, first_images, aim }
     }
 
     pub async fn run(mut self) -> Result<(), Violation> {
@@ -61,6 +65,10 @@ impl Nemesis {
         }
         if scenario.changes_domains && self.rng.percent(50) {
             return self.change_domains().await;
+        }
+        if scenario.has_histories && self.rng.percent(50) {
+            Histories { cluster: &self.cluster, rng: &self.rng }.strike(&self.first_images).await;
+            return Ok(());
         }
         let domains = BTreeSet::from_iter(self.cluster.effective_domains()).len();
         match self.rng.index(20) {
@@ -231,7 +239,7 @@ impl Nemesis {
         for _ in 0..[1, 1, 2][self.rng.index(3)] {
             self.aim.await_commit().await;
             self.announce("BlackOut", format_args!("{losers:?} come back wrong"));
-            self.cut_all_power();
+            self.cluster.cut_all_power();
             losers.drain(..).for_each(|node| self.inflict_lasting_loss(node));
             let spread_ms = [0, 1000, 12_000][self.rng.index(3)];
             let restart = async |node| {
@@ -249,7 +257,7 @@ impl Nemesis {
         let cloned = self.aim.choose().await;
         self.announce("BlackOutAndClone", format_args!("node {cloned}"));
         cluster.excuse(Excuse::Outage);
-        self.cut_all_power();
+        self.cluster.cut_all_power();
         cluster.numbers().filter(|&node| node != cloned).for_each(|node| cluster.start(node));
         let clone = clone::start_both(cluster, rng, cloned).await;
         clone::await_one_survivor(cluster, rng, cloned, clone).await
@@ -281,17 +289,10 @@ impl Nemesis {
         let copies = [*old_a, *old_b].map(|node| (node, self.cluster.disks[node].copy()));
         behind.iter().for_each(|&node| self.cluster.kill(node));
         sleep(self.rng.millis(0..4000)).await;
-        self.cut_all_power();
+        self.cluster.cut_all_power();
         copies.iter().for_each(|(node, copy)| self.cluster.disks[*node].roll_back(copy));
         self.cluster.numbers().for_each(|node| self.cluster.start(node));
         self.cut_for(self.draw_length(), |from, to| from == *hidden || to == *hidden).await;
-    }
-
-    fn cut_all_power(&self) {
-        for node in self.cluster.numbers() {
-            self.cluster.kill(node);
-            self.cluster.disks[node].cut_power();
-        }
     }
 
     /// Destroys the shards, but not the directory, on about half of the nodes.

@@ -1,5 +1,6 @@
 //! What a leader keeps for its term: commands, linearizable reads, leases and the voter set.
 
+mod announcer;
 mod pipeline;
 mod prober;
 mod proposals;
@@ -15,10 +16,12 @@ use saltpan_proto::directory::{Applied, Heartbeat, Maintenance};
 use saltpan_proto::{Error, NodeId};
 use saltpan_runtime::Caller;
 
+use self::announcer::Announcer;
 use self::pipeline::{Pipeline, Waiter};
 use self::prober::Prober;
 use self::slow_leader::SlowLeaderDetector;
 use self::voter_monitor::VoterMonitor;
+pub(super) use self::voter_monitor::log_branch;
 use self::watermark_flush::WatermarkFlush;
 use super::context::Context;
 use super::hand_over::HandOver;
@@ -46,6 +49,7 @@ pub(super) struct Leadership {
     /// The last commit index that was sent in messages of its own.
     announced: u64,
     prober: Prober,
+    announcer: Announcer,
     voters: VoterMonitor,
     slowness: SlowLeaderDetector,
 }
@@ -238,6 +242,7 @@ impl Leadership {
         }
         maintenance.into_iter().for_each(|maintenance| self.log_maintenance(state, maintenance));
         self.voters.tick(cx, raft, state, transport);
+        self.announcer.tick(cx, state);
     }
 
     fn log_maintenance(&mut self, state: &StateMachine, maintenance: Maintenance) {

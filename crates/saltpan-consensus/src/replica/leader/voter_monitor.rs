@@ -8,6 +8,7 @@ use raft::prelude::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, Conf
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::{NodeId, codec};
 
+use crate::lineage::{Branch, Cause};
 use crate::reconfiguration::{Observation, Step};
 use crate::replica::context::Context;
 use crate::replica::raft_node::RaftNode;
@@ -130,6 +131,28 @@ impl VoterMonitor {
         }
         caught_up
     }
+}
+
+/// Logs a branch, unless there is one since the recovery poll on which this replica started. The
+/// entry makes the leader a voter, which changes nothing but the lineage.
+pub(in crate::replica) fn log_branch(cx: &Context, raft: &mut RaftNode, voter_set: &VoterSet) {
+    if voter_set.lineage.last_after() > Some(raft.min_last.index)
+        || voter_set.is_joint()
+        || raft.raw.raft.has_pending_conf()
+    {
+        return;
+    }
+    let (mut next, cause) = (voter_set.clone(), Cause::Restart { voters: voter_set.voters.len() });
+    next.lineage.push(Branch {
+        after: raft.last().index,
+        id: cx.shared.host.random() as u32,
+        cause,
+    });
+    let (change_type, node_id) = (ConfChangeType::AddNode, raft_id(cx.node()));
+    let mut change = ConfChangeV2::default();
+    change.changes.push(ConfChangeSingle { change_type, node_id, ..Default::default() });
+    // If Raft has no room for it now, the next turn proposes it again.
+    let _ = raft.raw.propose_conf_change(codec::encode(&next).into(), change);
 }
 
 /// The same change, in Raft's terms. An empty one ends a joint change.
