@@ -322,6 +322,8 @@ def expect_lengths(
     present = {id: each for id, each in present.items() if id not in strangers}
     for id, array in (present | known).items():
         shared = [(axis, dim) for axis, dim in enumerate(array.dims or ()) if dim in sizes]
+        if not shared and id in present:
+            revision.expect(id)  # So that it does not count as new if its attributes change.
         for axis, dim in shared:
             wanted = array.shape[axis] if id in known else sizes[dim]
             if id not in present or present[id].shape[axis] != wanted:

@@ -12,6 +12,7 @@ import xarray as xr
 
 import saltpan
 from saltpan import housekeeping
+from saltpan._revision import Revision
 from saltpan.transfer import import_files
 from saltpan.xarray import write_dataset
 from standins import COMMAND
@@ -167,3 +168,17 @@ def test_purge_reaches_a_nameless_snapshot_of_an_array_that_was_replaced(
     pool.purge("d/v")
     other.tell()
     assert other.hear() == "gone"
+
+
+def test_an_append_is_not_refused_for_an_attribute_of_another_variable(pool, monkeypatch):
+    write_dataset(days([1], 1).assign(mask=0), "d", pool=pool)
+    commit = Revision.commit
+
+    def note_and_commit(revision):
+        monkeypatch.undo()
+        pool.open("d/mask").attrs["note"] = "x"
+        commit(revision)
+
+    monkeypatch.setattr(Revision, "commit", note_and_commit)
+    write_dataset(days([2], 2), "d", append_dim="time", pool=pool)
+    assert values(pool) == [1, 2]

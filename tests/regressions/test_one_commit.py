@@ -183,7 +183,7 @@ def state_of(pool, name):
         state[path.removeprefix(name)] = (
             values.tolist(),
             str(array.dtype),
-            array._describe().attrs,
+            array._describe().attrs.replace(f'"home": "{name}"', "its own home"),
         )
     return json.dumps(state)
 
@@ -273,6 +273,13 @@ def rehearse(operation, files, pool):
     return calls, places[new], new
 
 
+def clear_staging(pool):
+    """Removing what an attempt has left would shift the next one's calls."""
+    for leftover in pool.list(STAGING_PREFIX):
+        with contextlib.suppress(saltpan.NotFound):
+            pool.delete(leftover)
+
+
 @pytest.fixture(autouse=True)
 def in_one_thread():
     with dask.config.set(scheduler="sync"), warnings.catch_warnings():
@@ -289,9 +296,7 @@ def test_an_operation_is_one_commit_whichever_call_fails(stand_ins, pool, tmp_pa
         faults = [("refused", at % 2 == 0)]
         faults += [("answer lost", True), ("request lost", False)] * (call in CHANGES)
         for kind, lasts in faults:
-            for leftover in other.list(STAGING_PREFIX):  # Or their removal would shift the calls.
-                with contextlib.suppress(saltpan.NotFound):
-                    other.delete(leftover)
+            clear_staging(other)
             trial, fault = trial or Trial(operation, files, pool, other), Fault(at, kind, lasts)
             with beside(trial.meddle), intercepting(pool, fault):
                 is_done, error = trial.attempt(lambda id: id)
@@ -301,6 +306,7 @@ def test_an_operation_is_one_commit_whichever_call_fails(stand_ins, pool, tmp_pa
                 trial = None
             else:  # The next attempt is its retry.
                 assert state_of(other, trial.name) == trial.old, repr(error)
+    clear_staging(other)
 
 
 def test_operations_are_one_commit_when_their_node_is_killed(start_pool, tmp_path, monkeypatch):
