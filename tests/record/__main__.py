@@ -1,0 +1,104 @@
+"""Record what clients send and get back while nodes fail, and check it against promises.md.
+
+    python -m tests.record --seed 1 --seconds 120 --nodes 8 [--keep] [--roles ...] [--faults ...]
+    python -m tests.record --judge DIR [--mutate]      # a kept record; --mutate spoils it in turn
+
+Every node is its own process, in its own network namespace (root, iproute2 and nftables; without
+them there are no partitions and no second user). Only the public Python API and the `saltpan`
+command are used. The exit status is 1 if a promise was broken, and 2 if the run proved nothing.
+The last line is a JSON summary; "checked" says how many observations bore on each promise.
+
+Each 8-byte element names the call that wrote it, its array and its place. Each commit has a range
+of versions in which it took effect: one version if the end call said so, else what the clock and
+the reads allow. An element read at version v is right if its writer may have committed by v, and
+no commit that is surely later, and surely in v, covers it. The seed fixes the load and the order
+of the faults, but not their timing.
+"""
+
+import argparse
+import ctypes
+import faulthandler
+import os
+import shutil
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+import numpy as np
+
+from . import roles
+from .judge.report import report
+from .log import Record
+from .mutations import mutate
+from .operations import Operator
+from .run import record
+
+
+def main():
+    if sys.argv[1:2] == ["--client"]:
+        ctypes.CDLL(None).prctl(1, signal.SIGKILL)  # Dies with the thread that started it.
+        faulthandler.register(signal.SIGUSR1)
+        np.unique(np.arange(3))  # Its imports may be out of the next user's reach.
+        return roles.play(sys.argv[2], sys.argv[3], *map(int, sys.argv[4:]))
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
+    option = parser.add_argument
+    option("--seed", type=int, default=1)
+    option("--seconds", type=float, default=120, help="of faults; the ending takes a minute more")
+    option("--nodes", type=int, default=8)
+    option("--keep", action="store_true", help="keep the record and the logs")
+    option("--dir", default="/var/tmp", help="where the pool's own directory is made")
+    option(
+        "--roles", help=f"only these clients, such as tiler,reader=6; of {', '.join(roles.ROLES)}"
+    )
+    option(
+        "--faults",
+        help="none, or only these: "
+        + ", ".join(dict.fromkeys(Operator.EPISODES + Operator.SINGLE)),
+    )
+    option(
+        "--datasets",
+        default="days,casts",
+        help="appends to days grow it; those to casts rewrite it",
+    )
+    option("--memory", default="512MiB,1GiB,384MiB", help="of each node in turn")
+    option("--flash", default="1GiB")
+    option(
+        "--ballast", type=int, default=128, help="MiB of data that only repair and drain work on"
+    )
+    option("--layout", default="auto")
+    option("--command", help="the saltpan binary that the nodes run")
+    option("--judge", metavar="DIR", help="only check a kept record")
+    option("--mutate", action="store_true", help="with --judge: show that the check can fail")
+    option("--isolated", action="store_true", help=argparse.SUPPRESS)
+    args = parser.parse_args()
+    if args.judge:
+        return (
+            mutate(Record(args.judge))
+            if args.mutate
+            else report(Record(args.judge), {"record": args.judge})
+        )
+    if os.geteuid():
+        os.environ["RECORD_CHECK_ONE_USER"] = "1"
+    elif not args.isolated and all(map(shutil.which, ["unshare", "nsenter", "ip", "nft", "tc"])):
+        os.execvp("unshare", ["unshare", "--net", *sys.orig_argv, "--isolated"])
+    dir = Path(tempfile.mkdtemp(prefix=f"record-{args.seed}-", dir=args.dir))
+    dir.chmod(0o755)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    try:
+        try:
+            record(args, dir)
+        finally:
+            for flash in dir.glob("node-*"):
+                shutil.rmtree(flash, ignore_errors=True)
+        about = {"seed": args.seed, "nodes": args.nodes, "partitions": args.isolated}
+        return report(Record(dir), about | {"record": str(dir)} if args.keep else about)
+    finally:
+        if not args.keep:
+            shutil.rmtree(dir, ignore_errors=True)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

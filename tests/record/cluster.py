@@ -1,0 +1,135 @@
+"""The nodes, each a process in a network namespace of its own."""
+
+import contextlib
+import itertools
+import json
+import os
+import re
+import signal
+import struct
+import subprocess
+from pathlib import Path
+
+from .client import COMMAND
+from .log import now
+
+
+def shell(script, *prefix):
+    subprocess.run([*prefix, "sh", "-ec", script], check=True)
+
+
+class Cluster:
+    def __init__(self, args, dir):
+        self.dir, self.nodes, self.has_net = dir, list(range(args.nodes)), args.isolated
+        self.processes, self.spaces, self.tables = {}, [], itertools.count()
+        self.command, room = args.command or COMMAND, range(args.nodes + 2)
+        self.spares = list(room[args.nodes :])
+        if self.has_net:
+            assert len(Path("/proc/net/route").read_text().splitlines()) <= 1, "not our own network"
+            Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+            self.spaces = [self.add_space(node) for node in room]
+        port = 11000 + os.getpid() % 900 * 20
+        addresses = [f"10.0.{n}.2:7461" if self.has_net else f"127.0.0.1:{port + n}" for n in room]
+        memory = args.memory.split(",")
+        for n in room:
+            settings = {
+                "id": n,
+                "address": addresses[n],
+                "domain": f"node-{n}",
+                "seeds": addresses[:-2],
+                "log": "text",
+            }
+            settings |= {
+                "dir": f"{dir}/node-{n}",
+                "key": f"{dir}/key",
+                "socket": f"{dir}/run/node-{n}.sock",
+            }
+            settings |= {
+                "memory": memory[n % len(memory)],
+                "flash": args.flash,
+                "layout": args.layout,
+            }
+            settings |= {"flash_cache": "32MiB" if n % 2 else "0B"}
+            text = "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
+            Path(dir, "conf", f"node-{n}.toml").write_text(text)
+            self.delay_disk(n, 0)
+        spoiler = Path(__file__).parents[1] / "history" / "spoiler.c"
+        shell(f"cc -O2 -shared -fPIC {spoiler} -o {dir}/spoiler.so -ldl")
+        init = [self.command, "init", "--config", dir / "conf/node-0.toml"]
+        subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+
+    def add_space(self, n):
+        command = ["unshare", "--net", "sh", "-c", "echo; read _"]  # Lasts as long as the pipe.
+        space = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        space.stdout.readline()
+        peer = f"name eth0 mtu 16000 netns {space.pid}"
+        shell(f"""ip link add name to{n} mtu 16000 type veth peer {peer}
+            ip address add 10.0.{n}.1/24 dev to{n}; ip link set to{n} up""")
+        inside = f"""ip address add 10.0.{n}.2/24 dev eth0; ip link set eth0 up; ip link set lo up
+            ip route add default via 10.0.{n}.1"""
+        shell(inside, "nsenter", "--net", f"--target={space.pid}")
+        return space
+
+    def block(self, *directions, verdict="drop"):
+        """Each direction is (senders, receivers). Returns what mends it."""
+        table = f"ip cut{next(self.tables)}"
+        listed = lambda nodes: "{ " + ", ".join(f"10.0.{n}.2" for n in nodes) + " }"
+        rules = "".join(
+            f"ip saddr {listed(a)} ip daddr {listed(b)} {verdict}; " for a, b in directions
+        )
+        chain = f"chain c {{ type filter hook forward priority 0; {rules} }}"
+        subprocess.run(["nft", f"table {table} {{ {chain}; }}"], check=True)
+        return lambda: subprocess.run(["nft", f"delete table {table}"], check=True)
+
+    def start(self, *nodes):
+        for n in nodes:
+            enter = ["nsenter", "--net", f"--target={self.spaces[n].pid}"] if self.has_net else []
+            spoil = [f"LD_PRELOAD={self.dir}/spoiler.so", f"SPOILER={self.dir}/run/node-{n}.knobs"]
+            command = ["setpriv", "--pdeathsig=KILL", *enter, "env", *spoil]
+            command += [self.command, "node", "--config"]
+            with open(self.dir / "log" / f"node-{n}.log", "a") as log:
+                print(f"==== started at {now():.3f}", file=log, flush=True)
+                self.processes[n] = subprocess.Popen(
+                    [*command, self.dir / f"conf/node-{n}.toml"], stdout=log, stderr=log
+                )
+
+    def delay_disk(self, n, delay_ms):
+        """Each read, write and sync of the node's flash takes this long. See history/spoiler.c."""
+        knobs = os.open(self.dir / "run" / f"node-{n}.knobs", os.O_WRONLY | os.O_CREAT, 0o644)
+        os.write(knobs, struct.pack("6q", 0, 0, 0, 0, 0, delay_ms))
+        os.close(knobs)
+
+    def set_domain(self, n, domain):
+        path = self.dir / f"conf/node-{n}.toml"
+        path.write_text(re.sub("(?m)^domain = .*", f'domain = "{domain}"', path.read_text()))
+
+    def rebuild(self, n, *options):
+        """Returns what `rebuild-directory` says."""
+        command = [self.command, "rebuild-directory", "--config", self.dir / f"conf/node-{n}.toml"]
+        done = subprocess.run([*command, *options], capture_output=True, text=True)
+        return done.stdout + done.stderr
+
+    def signal(self, number, *nodes):
+        for n in nodes:
+            self.processes[n].send_signal(number)
+
+    def kill(self, *nodes):
+        self.signal(signal.SIGKILL, *nodes)
+        for n in nodes:
+            self.processes.pop(n).wait()
+
+    def run(self, via, *words, timeout=15):
+        env = {k: v for k, v in os.environ.items() if not k.startswith("SALTPAN_")}
+        env["SALTPAN_SOCKET"] = f"{self.dir}/run/node-{via}.sock"
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            command = [self.command, *map(str, words)]
+            return subprocess.run(command, env=env, capture_output=True, text=True, timeout=timeout)
+
+    def status(self, via):
+        done = self.run(via, "status", "--json")
+        status = json.loads(done.stdout) if done and done.stdout.startswith("{") else None
+        return status if status and status["under_protected_bytes"] is not None else None
+
+
+class Trouble(Exception):
+    pass

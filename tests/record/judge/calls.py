@@ -1,0 +1,271 @@
+"""Checks how calls ended, how long they took, and why programs died."""
+
+import collections
+import math
+import re
+import signal
+
+from ..stamps import TILED
+from .contents import Contents
+from .timeline import NOTHING_HAPPENED
+
+BOUND_S = 10.5
+
+
+class Judge(Contents):
+    def __init__(self, record):
+        super().__init__(record)
+        for step in (self.fates, self.versions, self.catalog, self.sightings, self.contents):
+            step()
+        for step in (self.appends, self.permissions, self.calls, self.deaths, self.waits):
+            step()
+
+    def permissions(self):
+        chmods = collections.defaultdict(list)
+        for op in sorted(self.ops.values(), key=lambda op: op["t0"]):
+            if op["kind"] == "chmod" and op["fate"] != "no":
+                chmods[op["name"]].append(op)
+            if op["kind"] == "trespass" and "result" in op:
+                self.expect(
+                    op["fate"] != "yes", [76], "another user changed an array's name or mode", op
+                )
+        for op in (op for op in self.ops.values() if "spies" in op and "tq" in op):
+            end, modes = op.get("tb") or op.get("t1", math.inf), {0o600}
+            for each in chmods[op["spies"]]:
+                if each["t0"] < end:
+                    modes = {each["mode"]} | (
+                        set() if each["fate"] == "yes" and each["settled"] < op["tq"] else modes
+                    )
+            bits = {"read": 4, "write": 2, "update": 6}[op["needs"]]
+            may = {mode & bits == bits for mode in modes}
+            if "tb" in op:
+                self.expect(
+                    True in may, [77 if "snapshot" in op else 75], "a closed array was opened", op
+                )
+            elif op.get("result") == "PermissionDenied" and "snapshot" not in op:
+                self.expect(False in may, [75], "an open array was closed", op)
+        for read in self.reads:
+            if "spies" in (op := self.ops[read["read"]]):
+                secrets = [n for n in read["writers"] if self.ops.get(n, {}).get("secret")]
+                self.expect(not secrets, [77, 78], "another user read a secret", op, str(secrets))
+
+    def calls(self):
+        frozen = {each["harmed"]: each["t"] for each in self.events["harmed"]}
+        by_id = {op["id"]: op for op in self.ops.values() if op.get("id")}
+        stopped = ("pause", "kill", "restart", "wipe", "old-disk", "died")
+        for op in (op for op in self.ops.values() if "result" in op):
+            node, t0, t1, result = op["node"], op["t0"], op["t1"], op["result"]
+            is_frozen, is_excused = (
+                t0 <= frozen.get(op["life"], -1) <= t1,
+                self.excused(node, t0, t1),
+            )
+            self.figures[f"{op['kind']} {result}"] += 1
+            # `a[i] = x` on rows that have just been cut off cannot broadcast.
+            is_known = result in NOTHING_HAPPENED - {"ValueError"} | {"ok", "OutcomeUnknown"}
+            self.expect(
+                is_known or (op["role"] == "lodger" and "broadcast" in op["error"]),
+                [24],
+                f"raised {result}",
+                op,
+            )
+            is_named = op["role"] in ("housekeeper", "auditor") and "snapshot" in op
+            if is_named or (
+                "since" in op and not self.excused(node, op["since"] - 1, t1) and "snapshot" in op
+            ):
+                self.expect(
+                    "has no version" not in op.get("error", ""),
+                    [44],
+                    "a snapshot's version is gone",
+                    op,
+                )
+            during = [e["episode"] for e in self.episodes if e["t0"] <= t1 and t0 <= e["t1"] + 2]
+            if (
+                during == ["one-restart"]
+                and not is_excused
+                and op["kind"] in ("txn", "assign")
+                and op["role"] != "scratcher"
+            ):
+                is_usual = re.search(
+                    "batch|locks|deleted|no version|their share", op.get("error", "")
+                )
+                is_fine = result not in ("Refused", "Unavailable", "OutcomeUnknown") or is_usual
+                self.expect(is_fine, [65], "another node's restart was noticed", op)
+            if "intact" in op:
+                self.expect(op["intact"], [5, 1], "the ballast has changed", op)
+            if "said" in op and (target := by_id.get(op["target"])):
+                fate = {"committed": "yes", "refused": "no"}[op["said"]]
+                is_fine = target.get("staged", target["fate"]) in (fate, "maybe") or not target.get(
+                    "effects"
+                )
+                self.expect(is_fine, [23, 70], "outcome contradicts the end call", target, str(op))
+            self.checked[6] += result == "RangeLost"
+            if t1 > self.destroyed and result == "RangeLost":
+                self.figures["RangeLost after the destruction"] += 1
+            if not is_excused:
+                is_scratch = op["role"] == "scratcher"
+                self.expect(
+                    result != "RangeLost" or is_scratch,
+                    [60, 1],
+                    "RangeLost with at most two losses",
+                    op,
+                )
+            is_hidden = result == "NotFound" and ".staging" in op["error"]
+            self.expect(not is_hidden, [24], "raised NotFound for a hidden name", op)
+            is_lasting = (
+                op["kind"] in ("open_dataset", "copy", "save")
+                or "audit" in op
+                or op.get("snapshot", True) is not True
+            )
+            if is_lasting or any(
+                key.split("#")[0] in (*TILED, "log") for key, _ in op.get("intents", ())
+            ):
+                is_fine = (
+                    result != "NotFound" or "part_of" in op or ".staging" in op["error"]
+                )  # Above.
+                self.expect(
+                    is_fine,
+                    [54 if op["kind"] == "open_dataset" else 44 if is_lasting else 24],
+                    "an array that exists was NotFound",
+                    op,
+                )
+            is_write = op["kind"] == "batch" or (op["kind"] == "txn" and op.get("effects"))
+            if (
+                is_write
+                and "te" in op
+                and not is_frozen
+                and not self.excused(node, op["te"], t1, stopped)
+            ):
+                took = t1 - op["te"] - self.starved(op["te"], t1)
+                self.figures["slowest end call, s"] = max(
+                    self.figures["slowest end call, s"], round(took, 2)
+                )
+                self.expect(took <= BOUND_S, [7], "an end call took over 10 s", op, f"{took:.1f} s")
+            if "probe" in op and not is_excused:
+                took, name = t1 - t0 - self.starved(t0, t1), f"slowest small {op['probe']}, s"
+                self.figures[name] = max(self.figures[name], round(took, 2))
+                promises = [7, 60] if op["probe"] == "update" else [18, 60]
+                self.expect(
+                    took <= BOUND_S,
+                    promises,
+                    f"a small {op['probe']} on an unharmed node stalled",
+                    op,
+                    f"{took:.1f} s",
+                )
+        audits = collections.defaultdict(list)
+        for op in self.ops.values():
+            audits[op.get("audit")].append(op)
+        for name, tries in audits.items() if audits.pop(None, 1) else ():
+            self.expect(
+                any(op.get("result") == "ok" for op in tries),
+                [1, 59],
+                "unreadable at the end",
+                tries[-1],
+                name,
+            )
+
+    def was_only_paused(self, op, until):
+        during = [e for e in self.episodes if e["t0"] <= until and op["t0"] <= e["t1"] + 2]
+        kinds = {harm["kind"] for e in during for harm in e["harms"] if harm["node"] == op["node"]}
+        return kinds - {"drain"} == {"pause"} and not any(each["beyond"] for each in during)
+
+    def deaths(self):
+        killed = {each["harmed"] for each in self.events["harmed"] if each["killed"]}
+        for death in (each for each in self.events["died"] if each["died"] not in killed):
+            views = [
+                op for op in self.ops.values()
+                if op["life"] == death["died"] and op.get("view") and op["t0"] < death["t"]
+                and op.get("dropped" if "lingers" in op else "t1", math.inf) > death["t"] - 1
+            ]  # fmt: skip
+            harmed = [op for op in views if self.excused(op["node"], op["t0"], death["t"])]
+            is_fair = death["code"] == -signal.SIGBUS and bool(harmed)
+            is_frail = death["role"] == "scratcher" or death["died"] in self.spilling
+            is_fair |= (
+                is_frail
+                and death["code"] == -signal.SIGBUS
+                and "saltpan: cannot reach" in death["text"]
+            )
+            self.figures["programs that died"] += 1
+            if is_fair and not is_frail:
+                is_paused = all(self.was_only_paused(op, death["t"]) for op in harmed)
+                self.expect(not is_paused, [36], "a pause killed a program", views[0], str(death))
+            self.expect(
+                is_fair,
+                [37, 60],
+                f"a program died with {death['code']}",
+                views[0] if views else None,
+                str(death),
+            )
+        for each in self.events["trouble"]:
+            self.expect(False, [each["trouble"]], "trouble", None, each["text"])
+        for each in self.episodes:
+            self.checked.update([66] + [61] * (each["episode"] != "destroy"))
+            self.checked.update(
+                59 for harm in each["harms"] if harm["kind"] in ("wipe", "old-disk")
+            )
+        self.checked[64] += len(self.events["drained"])
+        self.checked[72] += sum(
+            each["key"] == "retire" and each["code"] == 0 for each in self.events["key"]
+        )
+
+    def waits(self):
+        for op in (
+            op for op in self.ops.values() if op["kind"] == "wait" and "tq" in op and "result" in op
+        ):
+            meets = lambda box: all(set(range(*a)) & set(range(*b)) for b, a in zip(box, op["box"]))
+            near = [
+                (o, box)
+                for o, how, box in self.changes[op["array"]]
+                if how == "stamp"
+                and o["lo"] > op["since"]
+                and o["fate"] == "yes"
+                and self.unit(o)["settled"] < op["tq"]
+            ]
+            due = next(
+                (
+                    o
+                    for o, box in near
+                    if all(b[0] < a[1] and a[0] < b[1] for b, a in zip(box, op["box"]))
+                    and meets(box)
+                ),
+                None,
+            )
+            is_calm = not any(
+                e["t0"] <= op["t1"] and op["t0"] <= e["t1"] + 2 for e in self.episodes
+            )
+            if due and (
+                op["result"] == "ok"
+                or (is_calm and op["t0"] < self.destroyed and not self.starved(op["t0"], op["t1"]))
+            ):
+                self.expect(
+                    op.get("woke", 0) > op["since"],
+                    [27],
+                    "wait_for_change missed a commit",
+                    op,
+                    str(due["op"]),
+                )
+        sets = [op for op in self.ops.values() if op["kind"] == "attr"]
+        for op in (op for op in self.ops.values() if "values" in op):
+            for name in {each["name"] for each in sets}:
+                newest = max(
+                    (
+                        e["op"]
+                        for e in sets
+                        if e["name"] == name and e["fate"] == "yes" and e["settled"] < op["t0"]
+                    ),
+                    default=0,
+                )
+                value = op["values"].get(name, 0)
+                self.expect(
+                    value >= newest,
+                    [28],
+                    "an attribute went back",
+                    op,
+                    f"{name} should be {newest}",
+                )
+                if value:
+                    self.expect(
+                        self.ops[value]["fate"] != "no",
+                        [21, 28],
+                        "an attribute was set by a call that failed",
+                        self.ops[value],
+                    )

@@ -1,0 +1,32 @@
+"""Checks a record against promises.md."""
+
+import collections
+import json
+import math
+
+from .calls import Judge
+
+
+def report(record, about, shown=3):
+    judge = Judge(record)
+    kinds = collections.Counter((promise, kind) for promise, kind, _ in judge.found)
+    for promise, kind in sorted(kinds):
+        for text in [text for *each, text in judge.found if each == [promise, kind]][:shown]:
+            print(f"VIOLATION of promise {promise}: {kind}: {text[:1800]}")
+    faults = collections.Counter(harm["kind"] for each in judge.episodes for harm in each["harms"])
+    judge.figures["most map entries"] = max(
+        (e["status"]["map_entries"] for e in judge.events["status"]), default=0
+    )
+    summary = about | {
+        "violations": {
+            f"{promise}: {kind}": count for (promise, kind), count in sorted(kinds.items())
+        },
+        "checked": {
+            str(promise): count for promise, count in sorted(judge.checked.items()) if count
+        },
+        "faults": dict(faults),
+        "machine_starved_s": round(judge.starved(0, math.inf), 1),
+        "figures": dict(sorted(judge.figures.items())),
+    }
+    print(json.dumps(summary))
+    return 2 if (0, "trouble") in kinds or not judge.checked[5] else int(bool(kinds))

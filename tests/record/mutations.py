@@ -1,0 +1,115 @@
+"""Shows that the check can fail."""
+
+import collections
+import copy
+import json
+
+import numpy as np
+
+from .judge.calls import Judge
+from .judge.timeline import NEVER
+from .stamps import FILL, GARBAGE, ZERO, pack, unpack
+
+
+def mutate(original):
+    """Spoils a record in one way after another. Each must bring a new violation."""
+    count = lambda record: collections.Counter(each[:2] for each in Judge(record).found)
+    base, missed = count(copy.deepcopy(original)), 0
+
+    def pick(items, wanted):
+        items = [each for each in items if wanted(each)]
+        return items[len(items) // 3]
+
+    def read_of(record, family, **facts):
+        wanted = lambda r: (
+            r["array"].startswith(family)
+            and r.get("all")
+            and unpack(r["seen"])[0].max(initial=0) > GARBAGE
+        )
+        return pick(
+            record.events["read"],
+            lambda r: wanted(r) and facts.keys() <= record.ops[r["read"]].keys(),
+        )
+
+    def rewrite(read, change):
+        writers = np.repeat(*unpack(read["seen"]))
+        change(writers)
+        read["seen"] = pack(writers)
+
+    def seen_writer(record, family):
+        numbers = np.unique(unpack(read_of(record, family)["seen"])[0]).tolist()
+        return pick(filter(None, map(record.ops.get, numbers)), lambda op: op.get("cv"))
+
+    def stale(record):
+        reads = [
+            r
+            for r in record.events["read"]
+            if r["array"].startswith("field") and r.get("all") and r["how"] == "read"
+        ]
+        reads.sort(
+            key=lambda r: record.ops[r["read"]].get("copy_of") or record.ops[r["read"]]["version"]
+        )
+        reads[-1]["seen"] = reads[0]["seen"]
+
+    def twice(record):
+        read = read_of(record, "log")
+        read["found"].append([read["found"][0][0], read["box"][0][1] - 1])
+
+    def short(record):
+        read = read_of(record, "log")
+        read["box"][0][1] -= 1
+        read["seen"] = pack(np.repeat(*unpack(read["seen"]))[:-40])
+
+    def secret(record):
+        read = pick(record.events["read"], lambda r: "spies" in record.ops[r["read"]])
+        number = pick(record.ops.values(), lambda op: op.get("secret"))["op"]
+        rewrite(read, lambda writers: writers.put(0, number))
+
+    def slow(record):
+        op = min(
+            (op for op in record.ops.values() if op.get("cv") and op.get("effects")),
+            key=lambda op: op["t0"],
+        )
+        op["te"] -= 11
+
+    ok_chmod = lambda op: op["kind"] == "chmod" and op["mode"] != 0o600
+    spoilers = {
+        "one element of the fill value": lambda r: rewrite(
+            read_of(r, "mosaic"), lambda w: w.put(np.argmax(w), FILL)
+        ),
+        "one zero": lambda r: rewrite(read_of(r, "log"), lambda w: w.put(-40, ZERO)),
+        "a wrong element in a snapshot": lambda r: rewrite(
+            read_of(r, "", snapshot=1), lambda w: w.put(0, GARBAGE)
+        ),
+        "an old read": stale,
+        "a refused write is seen": lambda r: seen_writer(r, "field").update(result="Refused"),
+        "a write is seen early": lambda r: seen_writer(r, "comb").update(cv=NEVER - 1),
+        "a failed batch is seen": lambda r: [
+            op.update(result="Refused") for op in r.ops.values() if op["kind"] == "batch"
+        ],
+        "locks overlap": lambda r: [
+            op.update(version=1)
+            for op in r.ops.values()
+            if op.get("locks") and op["role"] == "cutter" and op["intents"][0][1] == "write"
+        ],
+        "an append twice": twice,
+        "a row is missing": short,
+        "a secret is read": secret,
+        "a closed array is read": lambda r: [
+            op.update(mode=0o600) for op in r.ops.values() if ok_chmod(op)
+        ],
+        "an end call of 11 s": slow,
+        "outcome changes its mind": lambda r: r.events["asked"].append(
+            {"asked": seen_writer(r, "field")["op"], "answer": "refused", "t": 0}
+        ),
+        "a truncation was not made": lambda r: [
+            op.update(result="Unavailable") for op in r.ops.values() if op["kind"] == "truncate"
+        ],
+    }
+    for name, spoil in spoilers.items():
+        spoil(record := copy.deepcopy(original))
+        new = sorted(count(record) - base)
+        missed += not new
+        print(f"{name}: {'caught as ' + str(new[:4]) if new else 'MISSED'}", flush=True)
+    print(json.dumps({"mutations": len(spoilers), "missed": missed}))
+    return int(bool(missed))

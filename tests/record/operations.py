@@ -1,0 +1,131 @@
+"""Episodes in which an operator acts: old disks, rebuilds, drains, racks, and a disk that hangs."""
+
+import shutil
+import signal
+import time
+
+from .cluster import Trouble
+from .log import now
+from .nemesis import RECOVERY_S, Nemesis
+
+
+class Operator(Nemesis):
+    EPISODES = (
+        *Nemesis.EPISODES,
+        *("early-disk", "stray-rebuild", "late-rebuild", "drain-pause", "rack", "hung-voter"),
+    )
+    BEYOND = (*Nemesis.BEYOND, "early-disk", "late-rebuild", "hung-voter")
+
+    def harm(self, kind, *nodes):
+        self.harms += [{"kind": kind, "node": n, "t": now()} for n in nodes]
+
+    def cut_power(self):
+        self.harm("kill", *self.cluster.nodes)
+        self.cluster.kill(*self.cluster.nodes)
+
+    def voters(self):
+        return [n["id"] for n in self.known["nodes"] if n["voter"]]
+
+    def early_disk(self):
+        """After a power cut, the founder's disk is as it was before any other node had joined."""
+        cluster = self.cluster
+        self.cut_power()
+        self.harm("old-disk", 0)
+        shutil.rmtree(cluster.dir / "node-0")
+        shutil.copytree(cluster.dir / "node-0.first", cluster.dir / "node-0")
+        cluster.start(0)
+        time.sleep(self.draw.choice([0, 1, 5]))
+        cluster.start(*cluster.nodes[1:])
+
+    def stray_rebuild(self):
+        """A voter is rebuilt by mistake, after the pool has gone on without it. It may refuse."""
+        n = self.aim("voter")
+        self.strike("kill", n)
+        time.sleep(8)
+        self.log(rebuilt=n, text=self.cluster.rebuild(n, "--yes"), t=now())
+        self.mend()
+        time.sleep(8)
+
+    def late_rebuild(self):
+        """The runbook's rebuild, but the pool resumes before the rebuilt node is started."""
+        cluster, voters = self.cluster, self.voters()
+        self.cut_power()
+        rows = [cluster.rebuild(n).splitlines()[1].split() for n in voters]
+        chosen = max((int(term), int(end), int(n)) for n, term, end, *_ in rows if term != "-")[2]
+        self.log(rebuilt=chosen, text=cluster.rebuild(chosen, "--yes"), t=now())
+        cluster.start(*(n for n in cluster.nodes if n != chosen))
+        time.sleep(12)
+        cluster.start(chosen)
+        time.sleep(8)
+
+    def drain_pause(self):
+        """Three drained nodes are silent for a while, and later lose their disks."""
+        cluster = self.cluster
+        drained = self.draw.sample(cluster.nodes, min(3, len(cluster.nodes) - 5))
+        if not drained:
+            return self.pair()
+        via = next(n for n in cluster.nodes if n not in drained)
+        self.harm("drain", *drained)
+        for n in drained:
+            self.menders.append(lambda n=n: self.undrain(n))
+            cluster.run(via, "drain", "--no-wait", n)
+        for n in drained:
+            done = cluster.run(via, "drain", n, timeout=RECOVERY_S)
+            if not done or done.returncode:
+                text = f"drain {n} did not finish: {done and done.stderr[-300:]}"
+                return self.log(trouble=64, text=text, t=now())
+            self.log(drained=n, t=now())
+        self.harm("pause", *drained)
+        cluster.signal(signal.SIGSTOP, *drained)
+        time.sleep(7)
+        cluster.signal(signal.SIGCONT, *drained)
+        time.sleep(8)
+        states = {n["id"]: n["state"] for n in (cluster.status(via) or {}).get("nodes", [])}
+        if back := [n for n in drained if states.get(n) == "up"]:
+            self.log(trouble=64, text=f"drained nodes {back} are in service again", t=now())
+        self.harm("wipe", *drained)
+        cluster.kill(*drained)
+        for n in drained:
+            shutil.rmtree(cluster.dir / f"node-{n}")
+        time.sleep(5)
+        cluster.start(*drained)
+
+    def rack(self):
+        """Three nodes are declared one rack. It fails once the pool calls itself protected."""
+        cluster = self.cluster
+        if len(cluster.nodes) < 7:
+            return self.pair()
+        rack = self.draw.sample(cluster.nodes, 3)
+        for n in rack:
+            cluster.set_domain(n, "rack")
+            self.strike("restart", n)
+            time.sleep(1)
+            self.await_protection()
+        deadline = now() + RECOVERY_S
+        while len({*rack} & {*self.voters()}) > 1:
+            if now() > deadline:
+                raise Trouble(61, f"rack {rack} keeps the votes of {self.voters()}")
+            self.await_protection()
+        self.harm("kill", *rack)
+        cluster.kill(*rack)
+        time.sleep(10)
+        for n in rack:
+            cluster.set_domain(n, f"node-{n}")
+        cluster.start(*rack)
+
+    def hung_voter(self):
+        """One voter is dead and another's disk hangs. A third restarts, and commits must resume."""
+        cluster = self.cluster
+        dead, hung, restarted, via, _ = self.draw.sample(self.voters(), 5)
+        self.harm("hung-disk", hung)
+        cluster.delay_disk(hung, 45_000)
+        self.menders.append(lambda: cluster.delay_disk(hung, 0))
+        self.strike("kill", dead)
+        time.sleep(0.5)
+        self.strike("restart", restarted)
+        deadline = now() + 30
+        while not (done := cluster.run(via, "chmod", "666", "totals")) or done.returncode:
+            if now() > deadline:
+                text = f"no commit for 30 s after {self.harms}: {done and done.stderr[-300:]}"
+                return self.log(trouble=60, text=text, t=now())
+            time.sleep(0.5)

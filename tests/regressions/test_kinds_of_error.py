@@ -1,0 +1,62 @@
+"""Failures that the record checker met, which were reported as the wrong kind."""
+
+import signal
+import time
+
+import pytest
+
+import saltpan
+from saltpan import housekeeping
+from standins import MIB, noise
+
+
+@pytest.mark.open_bug("CL17")
+def test_a_child_that_is_forked_after_its_node_died_gets_sigbus_from_a_view(start_pool):
+    """SIGSEGV says that the program is at fault, and names neither the array nor the bytes."""
+    stand_ins = start_pool(3)
+    stand_ins.connect(0).create("a", 64 * MIB, "u1")[:] = noise(0, 64 * MIB)
+    code = """
+        import os
+        with pool.open("a").read() as x:
+            input("open\\n")
+            if (child := os.fork()) == 0:
+                x.sum()
+                os._exit(0)
+            print(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]), flush=True)
+            os._exit(0)
+    """
+    program = stand_ins.start(2, code)
+    program.hear()
+    stand_ins.kill(2)
+    program.tell()
+    assert int(program.hear()) == -signal.SIGBUS
+
+
+@pytest.mark.open_bug("DS36")
+def test_a_restore_whose_node_lost_its_lease_is_unavailable(start_pool, monkeypatch):
+    """Another writer deletes its hidden arrays as abandoned. `NotFound` would say not to try again."""
+    stand_ins = start_pool(5)
+    node = (stand_ins.leader() + 1) % 5
+    pool, other = stand_ins.connect(node), stand_ins.connect((node + 1) % 5)
+    pool.create("a", 4)[:] = 1
+    pool.create_snapshot("kept", "a")
+    reflink = housekeeping._reflink
+
+    def after_a_pause(*args):
+        monkeypatch.undo()
+        hidden = set(other.list(saltpan.pool.STAGING_PREFIX))
+        assert hidden
+        stand_ins.signal(signal.SIGSTOP, node)
+        deadline = time.monotonic() + 60
+        while hidden & set(other.list(saltpan.pool.STAGING_PREFIX)):
+            assert time.monotonic() < deadline
+            time.sleep(1)
+            housekeeping.restore_snapshot(other, "kept", "a")
+        stand_ins.signal(signal.SIGCONT, node)
+        stand_ins.wait_for_health()
+        reflink(*args)
+
+    monkeypatch.setattr(housekeeping, "_reflink", after_a_pause)
+    with pytest.raises(saltpan.Unavailable):
+        housekeeping.restore_snapshot(pool, "kept", "a", to="b")
+    assert other.list() == ["a"]
