@@ -15,9 +15,22 @@ NOTHING_HAPPENED = {"Refused", "NoSpace", "Unavailable", "Abort", "NotFound", "P
 NOTHING_HAPPENED |= {"Deadlock", "RangeLost", "AlreadyExists", "ValueError"}
 
 
+def close_gaps(ops):
+    """A rebuild makes versions leap beyond `NEVER`. This shortens the leaps, in their order."""
+    names = "version", "cv", "sv", "since", "woke", "copy_of", "snapshot"
+    places = [(op, name) for op in ops for name in names if type(op.get(name)) is int]
+    places += [(op["source"], 0) for op in ops if op.get("source")]
+    shorter, last = {0: 0}, 0
+    for version in sorted({each[name] for each, name in places}):
+        shorter[version], last = shorter[last] + min(version - last, 1 << 24), version
+    for each, name in places:
+        each[name] = shorter[each[name]]
+
+
 class Timeline:
     def __init__(self, record):
         self.ops, self.events = record.ops, record.events
+        close_gaps(self.ops.values())
         self.checked, self.found, self.figures = collections.Counter(), [], collections.Counter()
         self.episodes, self.spilling = (
             self.events["episode"],
