@@ -27,6 +27,7 @@ from pathlib import Path
 
 import numpy as np
 
+from ..history.network import isolating_command
 from . import roles
 from .judge.report import report
 from .log import Record
@@ -82,7 +83,7 @@ def main():
         )
     if os.geteuid():
         os.environ["RECORD_CHECK_ONE_USER"] = "1"
-    elif not args.isolated and all(map(shutil.which, ["unshare", "nsenter", "ip", "nft", "tc"])):
+    elif not args.isolated and isolating_command():
         os.execvp("unshare", ["unshare", "--net", *sys.orig_argv, "--isolated"])
     dir = Path(tempfile.mkdtemp(prefix=f"record-{args.seed}-", dir=args.dir))
     dir.chmod(0o755)

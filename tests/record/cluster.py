@@ -28,8 +28,8 @@ class Cluster:
             assert len(Path("/proc/net/route").read_text().splitlines()) <= 1, "not our own network"
             Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
             self.spaces = [self.add_space(node) for node in room]
-        port = 11000 + os.getpid() % 900 * 20
-        addresses = [f"10.0.{n}.2:7461" if self.has_net else f"127.0.0.1:{port + n}" for n in room]
+        own = "127.{}.{}.{}".format(*(os.getpid() | 1 << 23).to_bytes(3))  # No other test's.
+        addresses = [f"10.0.{n}.2:7461" if self.has_net else f"{own}:{7461 + n}" for n in room]
         memory = args.memory.split(",")
         for n in room:
             settings = {

@@ -109,6 +109,9 @@ class Operator(Nemesis):
         self.harm("kill", *rack)
         cluster.kill(*rack)
         time.sleep(10)
+        status = cluster.status(next(n for n in cluster.nodes if n not in rack)) or {"lost": []}
+        if lost := {name for name, _ in status["lost"] if "scratch" not in name}:
+            self.log(trouble=71, text=f"a protected pool lost {lost} with rack {rack}", t=now())
         for n in rack:
             cluster.set_domain(n, f"node-{n}")
         cluster.start(*rack)

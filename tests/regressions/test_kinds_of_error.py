@@ -32,7 +32,6 @@ def test_a_child_that_is_forked_after_its_node_died_gets_sigbus_from_a_view(star
     assert int(program.hear()) == -signal.SIGBUS
 
 
-@pytest.mark.open_bug("DS36")
 def test_a_restore_whose_node_lost_its_lease_is_unavailable(start_pool, monkeypatch):
     """Another writer deletes its hidden arrays as abandoned. `NotFound` would say not to try again."""
     stand_ins = start_pool(5)
