@@ -81,11 +81,15 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
 }
 
 /// A call will not be started. If it carried bytes, its transaction must not commit without them.
+/// If it was to end one, the program takes that for ended, so its locks must go.
 pub(super) fn reject(session: &Session, call: &Call, error: &Error) {
     if let Call::Store { range, .. } | Call::Scatter { range, .. } | Call::Clear { range } = call
         && let Ok(txn) = session.transactions.get(range.txn)
     {
         txn.poison(error);
+    }
+    if let &Call::Commit { txn, .. } | &Call::Abort { txn } = call {
+        writing::abort_unasked(session, txn, error);
     }
 }
 

@@ -86,11 +86,11 @@ async fn serve(session: Arc<Session>, socket: &mut UnixStream) {
     let error = share.threads.run(dispatcher::run(&session, socket)).await;
     if error.kind() == io::ErrorKind::InvalidData {
         tracing::warn!(pid = session.pid, %error, "hanging up on a program that sent garbage");
-        // It may still have slots mapped, which must keep their bytes until it hangs up too.
-        let has_slots = !session.mapped.is_empty() || session.workspace.resident_bytes() > 0;
-        if has_slots && socket.shutdown().await.is_ok() {
-            let _ = tokio::io::copy(&mut wire::Reader(socket), &mut tokio::io::sink()).await;
-        }
+    }
+    // Whatever went wrong, it may still have slots mapped. They keep their bytes until it hangs up too.
+    let has_slots = !session.mapped.is_empty() || session.workspace.resident_bytes() > 0;
+    if has_slots && socket.shutdown().await.is_ok() {
+        let _ = tokio::io::copy(&mut wire::Reader(socket), &mut tokio::io::sink()).await;
     }
     session.mapped.release_all();
     share.endings.free(session.workspace.clone(), session).await;

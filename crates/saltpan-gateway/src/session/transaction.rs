@@ -27,7 +27,7 @@ pub(super) const FORGOTTEN: &str = "the transaction was forgotten";
 pub(super) struct OpenTxn {
     pub engine: Transaction,
     pub ranges: Vec<OpenRange>,
-    /// Once a commit is asked for, forgetting the handle no longer stops it.
+    /// Once a commit is asked for, or an end call is turned away, forgetting the handle no longer stops it.
     pub committing: AtomicBool,
     /// Set once a store has failed. The transaction can then only be refused.
     poisoned: OnceLock<Error>,

@@ -228,6 +228,17 @@ pub(super) fn abort(session: &Session, handle: Handle) -> Result<Work> {
     Ok(work.boxed())
 }
 
+/// Aborts with no call to answer or to charge for, so at most once for a transaction.
+pub(super) fn abort_unasked(session: &Session, handle: Handle, why: &Error) {
+    if let Ok(txn) = session.transactions.get(handle)
+        && !txn.committing.swap(true, Ordering::Relaxed)
+        && let Ok(work) = abort(session, handle)
+    {
+        txn.poison(why);
+        tokio::spawn(work);
+    }
+}
+
 /// Ready once the stores that were sent so far are over.
 fn after_stores(txn: &OpenTxn) -> impl Future<Output = ()> + use<> {
     let write_order: Vec<_> =

@@ -216,3 +216,20 @@ fn send_stuck_pipe(pool: &Pool, silent: &UnixStream) -> Program {
     });
     program
 }
+
+#[test]
+fn a_program_that_the_node_cannot_write_to_keeps_its_slots_until_it_hangs_up() {
+    let pool = start();
+    let mut program = pool.connect(0);
+    program.workspace.write_all_at(&[7; 4096], 0).unwrap();
+    program.socket.shutdown(Shutdown::Read).unwrap();
+    program.send(Call::Account);
+    std::thread::sleep(Duration::from_millis(500));
+    let mut kept = [0; 4096];
+    program.workspace.read_exact_at(&mut kept, 0).unwrap();
+    assert!(kept == [7; 4096], "a view that maps this slot would read zeros");
+
+    drop(program.socket);
+    let is_freed = || program.workspace.read_exact_at(&mut kept, 0).is_err() || kept[0] == 0;
+    wait_until("the workspace to be freed", is_freed);
+}
