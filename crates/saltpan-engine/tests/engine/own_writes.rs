@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use saltpan_engine::{Engine, Transaction};
-use saltpan_proto::{Error, Intent};
+use saltpan_engine::{BeginRequest, Config, Engine, Transaction};
+use saltpan_proto::directory::LockOwner;
+use saltpan_proto::{ArraySpec, Axis, CatalogChange, Declared, Error, Index, Intent};
 use saltpan_runtime::fake::World;
 use tokio::time::{Instant, sleep};
 
-use crate::pool::{Pool, begin, create, read};
+use crate::pool::{Pool, begin, create, operator, read};
 
 const NODES: usize = 5;
 /// One coded extent, of which the writer holds too little to read it alone.
@@ -77,5 +78,32 @@ fn a_shard_that_is_lost_while_its_transaction_is_open_is_replaced_before_the_com
         others.iter().for_each(|&node| nodes[node].host.kill());
         let reader = begin(&nodes[0].engine, Intent::Read, 0..BYTES).await.unwrap();
         assert_eq!(read(&reader).await.map(|bytes| bytes == contents()), Ok(true));
+    });
+}
+
+/// The tile is just over 3 MiB, so its last extent has only the end of the last row. The commit maps
+/// that to the edge's copy, and the extent must stay all the same.
+#[test]
+fn a_view_that_outlives_its_commit_keeps_an_extent_that_has_only_edge_bytes() {
+    const SHAPE: [u64; 2] = [4327, 727];
+    World::run(0, async |world| {
+        let configure = |config| Config { shard_bytes: 64 << 10, ..config };
+        let (_pool, nodes) = Pool::found(world, NODES, configure).await;
+        let (engine, user) = (&nodes[0].engine, operator());
+        let spec = ArraySpec::of_bytes("field", &[SHAPE[0], 2 * SHAPE[1]]);
+        engine.catalog(&user, CatalogChange::Create { spec, mode: 0o600 }).await.unwrap();
+        let array = engine.array("field").await.unwrap().id;
+        let intent = Intent::Write(Index(SHAPE.map(|len| Axis::range(0, len as i64)).into()));
+        let (ranges, owner) = (vec![Declared { array, intent }], LockOwner { pid: 1, thread: 1 });
+        let request =
+            BeginRequest { user, owner, ranges, at: None, batch: None, may_defer_lock: false };
+        let txn = engine.begin(request).await.unwrap();
+        let tile: Vec<_> = (0..SHAPE[0] * SHAPE[1]).map(|at| (at % 251) as u8 + 1).collect();
+        for (nth, block) in tile.chunks(1 << 20).enumerate() {
+            txn.write(0, &[((nth as u64) << 20, block)]).await.unwrap();
+        }
+        txn.commit(Duration::from_secs(9)).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(read(&txn).await.map(|bytes| bytes == tile), Ok(true));
     });
 }
