@@ -44,7 +44,7 @@ notebook that was not started by `saltpan exec` still needs them.
 
 ## Left
 
-- One-sided and persistent MPI calls, nonblocking collectives, `io_uring` and POSIX AIO are not covered. They work if they copy in
+- One-sided and persistent MPI calls, nonblocking collectives, and `io_uring` are not covered. They work if they copy in
   user space, and otherwise fail loudly.
 - A statically linked program has no preloaded library.
 - A library's constructor cannot spill. The first spill starts threads, which need the loader's lock, and a test showed that this hung.

@@ -35,8 +35,7 @@ to and punch holes in the program's own files.
   not, the link's thread sends for them within 200 ms, and new calls get a new connection.
 
 One thread stays in the program's table, to print errors to its current `stderr` and to close the library's descriptors there.
-Before Linux 5.9 the tables cannot be parted. Such a kernel uses the signal mechanism, so there are no zeros, but a program
-that closes the socket can still see a reused slot.
+Before Linux 5.9, `unshare` parts the tables: see [REC5](bug-REC5-descriptors-on-old-kernels.md).
 
 ## Fork
 

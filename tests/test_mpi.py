@@ -45,7 +45,9 @@ def flags(*options):
     ],
     ids=["views", "single copy", "spills", "views without exec", "spills without exec"],
 )
-def test_exchanges(library, stand_ins, public_dir, memory, order, preload, settings):
+@pytest.mark.parametrize("through", ["c", "ctypes"])
+def test_exchanges(library, stand_ins, public_dir, memory, order, preload, settings, through):
+    settings = settings | {"RECEIVE_THROUGH": through}
     command = [library.cc, "-shared", "-fPIC", HERE / "receive.c", "-o", public_dir / "receive.so"]
     subprocess.run(command, check=True)
     program = [sys.executable, HERE / "exchanges.py", memory, order]

@@ -2,7 +2,7 @@
 
 usage: mpiexec -n 3 python exchanges.py view|spill mpi-first|pool-first [EXCHANGE...]
 
-It needs receive.c, compiled to ./receive.so.
+It needs receive.c, compiled to ./receive.so, unless RECEIVE_THROUGH is `ctypes`.
 """
 
 import contextlib
@@ -44,6 +44,11 @@ def columns(width):
 
 def receive(row, source):
     """`MPI_Irecv` as C calls it. mpi4py would leave the buffer out if the source is a wall."""
+    if in_c is None:
+        request = ctypes.c_size_t()
+        words = [row.ctypes.data, len(row), MPI.LONG.handle, source, 0, world.handle]
+        ctypes.CDLL(None).MPI_Irecv(*map(ctypes.c_ssize_t, words), ctypes.byref(request))
+        return MPI.Request.fromhandle(request.value)
     return MPI.Request.f2py(in_c.receive(ctypes.c_void_p(row.ctypes.data), len(row), source))
 
 
@@ -243,7 +248,8 @@ def start_values():
 if sys.argv[1] == "spill":
     os.environ["SALTPAN_HEAP"] = "0"
 pool = saltpan.connect(os.environ["SALTPAN_POOL"], node=world.rank)
-in_c = ctypes.CDLL("./receive.so")  # As a module that is imported after the program has connected.
+# As a module that is imported after the program has connected.
+in_c = None if os.environ.get("RECEIVE_THROUGH") == "ctypes" else ctypes.CDLL("./receive.so")
 array = pool.create(f"rank/{os.getpid()}", SHAPE, "i8")
 wrong = []
 for name in chosen or EXCHANGES:

@@ -136,7 +136,6 @@ if (array[10] != (world.rank - 1) % world.size + 1).any():
 
 
 @pytest.mark.parametrize("preload", [False, True], ids=["without exec", "control"])
-@pytest.mark.open_bug("K5")
 def test_mpi_called_through_ctypes_is_right_or_stops(stand_ins, public_dir, preload):
     """MPI_Neighbor_alltoall returns success, no halo has arrived, and the commit goes through."""
     job = MPICH.run(

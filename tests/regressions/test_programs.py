@@ -95,7 +95,6 @@ def run_c(stand_ins, public_dir):
 
 
 @pytest.mark.parametrize("heap", ["0", "all"], ids=["spilled", "control"])
-@pytest.mark.open_bug("CL4")
 def test_a_forked_child_sees_what_another_thread_stored_before_the_fork(run_c, heap):
     """Spills are copied some time before the fork, and ordinary memory at it. So the child finds
     zeros in records that the counter beside them says were written."""
@@ -131,7 +130,6 @@ def test_a_forked_child_sees_what_another_thread_stored_before_the_fork(run_c, h
 
 
 @pytest.mark.parametrize("heap", ["0", "all"], ids=["spilled", "control"])
-@pytest.mark.open_bug("CL4")
 def test_a_forked_child_has_what_another_thread_allocated_before_the_fork(run_c, heap):
     """A spill that is made while a fork is being prepared is fenced off in the child, with no
     warning, and the child dies of SIGSEGV when it touches it."""
@@ -161,8 +159,151 @@ def test_a_forked_child_has_what_another_thread_allocated_before_the_fork(run_c,
     assert run_c(source, SALTPAN_HEAP=heap).split() == ["0"] * 20
 
 
+def test_a_forked_child_has_what_another_thread_is_allocating_and_filling(run_c):
+    """A new small spill is pinned for a moment, which must not let its stores past the fork."""
+    source = r"""
+        static long *volatile newest;
+        static void *allocate(void *unused) {
+            for (long turn = 1;; turn++) {
+                long *old = newest, *new = malloc(1 << 20);
+                new[9] = new[99999] = turn;
+                newest = new;
+                free(old);
+            }
+        }
+        int main(void) {
+            connect_without_privilege();
+            dup2(1, 2);
+            pthread_t thread;
+            pthread_create(&thread, NULL, allocate, NULL);
+            while (!newest) {}
+            for (int forks = 0, status; forks < 200; forks++) {
+                if (fork() == 0) _exit(newest[9] == 0 || newest[9] != newest[99999]);
+                wait(&status);
+                printf("%d\n", status);
+            }
+            _exit(0);
+        }
+    """
+    assert run_c(source, seconds=90, SALTPAN_HEAP="0").split() == ["0"] * 200
+
+
+RECORDS = r"""
+    static volatile long *records, written, stride;
+    static pthread_mutex_t guard = PTHREAD_MUTEX_INITIALIZER;
+    static void lock(void) { pthread_mutex_lock(&guard); }
+    static void unlock(void) { pthread_mutex_unlock(&guard); }
+    static void *keep_records(void *unused) {
+        for (long at = 0;; at++) {
+            lock();
+            records[at % 4096 * stride] = at + 1;
+            for (volatile int spin = 0; spin < 5000; spin++) {}
+            written = records[at % 4096 * stride];
+            unlock();
+            usleep(1);
+        }
+    }
+    static void fork_beside_records(int forks) {
+        pthread_t thread;
+        pthread_create(&thread, NULL, keep_records, NULL);
+        while (written == 0) {}
+        for (int status; forks--;) {
+            usleep(30000);
+            if (fork() == 0) {
+                /* The next record may be there too, but not the one after it. */
+                long last = records[(written - 1) % 4096 * stride];
+                _exit(last != written || records[(written + 1) % 4096 * stride] > written);
+            }
+            wait(&status);
+            puts(status == 0 ? "right" : WIFSIGNALED(status) ? "stopped" : "wrong");
+        }
+        _exit(0);
+    }
+"""
+
+
+@pytest.mark.parametrize("faults", ["userfaultfd", "user", "signal"])
+@pytest.mark.parametrize("stride", [1, 1 << 14], ids=["blocks", "pieces"])
+def test_a_fork_may_wait_for_a_lock_under_which_spilled_memory_is_written(run_c, faults, stride):
+    """The program's handlers are older than its connection, and a signal handler stores too."""
+    source = r"""
+        static void tick(int signal) { records[4096 * stride]++; }
+        int main(int count, char **arguments) {
+            pthread_atfork(lock, unlock, unlock);
+            if (strcmp(getenv("SALTPAN_FAULTS"), "userfaultfd")) connect_without_privilege();
+            else CHECK(saltpan_connect(&pool));
+            setvbuf(stdout, NULL, _IONBF, 0);
+            stride = atol(arguments[1]);
+            records = calloc(4096 * stride + (1 << 20), sizeof *records);
+            signal(SIGALRM, tick);
+            ualarm(5000, 5000);
+            fork_beside_records(10);
+        }
+    """
+    printed = run_c(RECORDS + source, stride, seconds=60, SALTPAN_HEAP="0", SALTPAN_FAULTS=faults)
+    assert printed.split() == ["right"] * 10
+
+
+@pytest.mark.parametrize("stride", [1, 1 << 14], ids=["blocks", "pieces"])
+@pytest.mark.parametrize("faults", ["user", "signal"])
+def test_a_forked_child_sees_a_view_that_another_thread_is_writing(run_c, pool, faults, stride):
+    pool.create("a", 1 << 26, "i8", mode=0o666)
+    source = r"""
+        int main(int count, char **arguments) {
+            connect_without_privilege();
+            saltpan_array *array;
+            saltpan_txn *txn;
+            CHECK(saltpan_open(pool, "a", &array));
+            saltpan_range range = saltpan_update(array, 0, SALTPAN_END);
+            CHECK(saltpan_begin(pool, &range, 1, NULL, &txn));
+            CHECK(saltpan_view(txn, 0, (void **)&records, NULL));
+            stride = atol(arguments[1]);
+            fork_beside_records(10);
+        }
+    """
+    printed = run_c(RECORDS + source, stride, seconds=60, SALTPAN_FAULTS=faults)
+    assert printed.split() == ["right"] * 10
+
+
+def test_a_fork_that_cannot_make_stores_wait_gives_no_wrong_values(run_c):
+    """This handler is older than the library's, so it runs while stores wait. It waits for one."""
+    source = r"""
+        static void await_records(void) { for (long old = written; written < old + 3;) usleep(99); }
+        static void add_handler(void) { pthread_atfork(await_records, NULL, NULL); }
+        __attribute__((section(".preinit_array"), used)) static void *early = add_handler;
+        int main(void) {
+            connect_without_privilege();
+            records = calloc(1 << 20, sizeof *records);
+            stride = 1;
+            fork_beside_records(1);
+        }
+    """
+    assert run_c(RECORDS + source, seconds=60, SALTPAN_HEAP="0") in ("right", "stopped")
+
+
+@pytest.mark.parametrize("is_written", [1, 0], ids=["written", "left_alone"])
+def test_a_fork_beside_pinned_bytes_gives_no_wrong_values(run_c, is_written):
+    """Stores to them cannot be made to wait. Here they are pinned for a thread that sleeps."""
+    source = r"""
+        #include <semaphore.h>
+        static void *sleep_on(void *semaphore) { for (;;) sem_wait(semaphore); }
+        int main(int count, char **arguments) {
+            connect_without_privilege();
+            long *all = calloc(1 << 20, sizeof *all);
+            pthread_t thread;
+            sem_init((sem_t *)all, 0, 0);
+            pthread_create(&thread, NULL, sleep_on, all);
+            records = all + (atoi(arguments[1]) ? 64 : 1 << 19);
+            stride = 1;
+            fork_beside_records(10);
+        }
+    """
+    printed = run_c(RECORDS + source, is_written, seconds=60, SALTPAN_HEAP="0").split()
+    assert len(printed) == 10
+    assert set(printed) <= ({"right", "stopped"} if is_written else {"right"})
+
+
 @pytest.mark.parametrize("tidy", ["pass", "del y, row"], ids=["view_kept", "control"])
-@pytest.mark.open_bug("CL5")
 def test_a_failed_write_does_not_cost_forked_workers_the_other_views(
     start_pool, unprivileged, tidy
 ):
@@ -373,7 +514,6 @@ def test_a_read_with_a_step_gets_nobody_killed(start_pool, unprivileged, written
 
 
 @pytest.mark.parametrize("kept", [1, 0], ids=["one_old_array_kept", "control"])
-@pytest.mark.open_bug("CL10")
 def test_arrays_made_after_the_nodes_restart_work(start_pool, unprivileged, all_spilled, kept):
     """New small spills are carved from a shared view of the dead node, for as long as one old array
     lies in it. Making a new array then kills the program, though it touches no old one."""
@@ -395,7 +535,6 @@ def test_arrays_made_after_the_nodes_restart_work(start_pool, unprivileged, all_
 
 
 @pytest.mark.parametrize("heap", ["0", "all"], ids=["spilled", "control"])
-@pytest.mark.open_bug("CL10")
 def test_a_program_may_drop_pages_of_what_it_has_allocated(run_c, heap):
     """After `MADV_DONTNEED` the pager believes that the page is still there, and wakes the thread
     without filling it. The thread faults again, for ever."""
@@ -409,6 +548,37 @@ def test_a_program_may_drop_pages_of_what_it_has_allocated(run_c, heap):
         }
     """
     assert run_c(source, SALTPAN_HEAP=heap) == "1"
+
+
+@pytest.mark.parametrize("faults", ["user", "signal"])
+def test_dropped_pages_of_a_spill_read_as_zeros_and_the_others_are_kept(run_c, faults):
+    source = r"""
+        int main(void) {
+            connect_without_privilege();
+            char *buffer = aligned_alloc(4096, 16 << 20);
+            memset(buffer, 1, 16 << 20);
+            if (madvise(buffer + 4096, (3 << 20) - 1, MADV_DONTNEED)) return 1;
+            long wrong = 0;
+            for (long at = 0; at < 16 << 20; at++)
+                wrong += ((volatile char *)buffer)[at] != (at < 4096 || at >= 4096 + (3 << 20));
+            printf("%ld\n", wrong);
+        }
+    """
+    assert run_c(source, SALTPAN_HEAP="0", SALTPAN_FAULTS=faults) == "0"
+
+
+def test_a_page_that_is_dropped_behind_the_librarys_back_is_no_hang(stand_ins, unprivileged):
+    code = """
+        import ctypes
+        array = np.zeros(400 << 20, "u1")
+        array[40 << 20] = 1
+        page = ctypes.c_void_p(array[40 << 20 :].ctypes.data)
+        assert ctypes.CDLL(None).madvise(page, ctypes.c_size_t(4096), 4) == 0
+        print(array[40 << 20])
+    """
+    program = stand_ins.start(0, code, uid=unprivileged, preload=False)
+    program.wait(30)
+    assert program.stdout.read() == "0\n" or "saltpan exec" in program.stderr.read()
 
 
 # Signals.
@@ -502,7 +672,6 @@ def test_two_connections_of_one_program_share_its_mappings(start_pool, unprivile
 
 
 @pytest.mark.parametrize("heap", ["0", "all"], ids=["spilled", "control"])
-@pytest.mark.open_bug("CL10")
 def test_aio_reads_a_whole_file_into_what_malloc_gave(run_c, public_dir, heap):
     """The C library's own threads hand the buffer to the kernel. The read stops at the first page
     that is not in memory, and reports success with a short count, as at the end of a file."""
@@ -524,8 +693,78 @@ def test_aio_reads_a_whole_file_into_what_malloc_gave(run_c, public_dir, heap):
     assert run_c(source, public_dir / "input", SALTPAN_HEAP=heap) == f"0 {32 * MIB}"
 
 
+@pytest.mark.parametrize("heap", ["0", "all"], ids=["spilled", "control"])
+def test_aio_writes_lists_and_pipes_work_on_what_malloc_gave(run_c, public_dir, heap):
+    source = r"""
+        #include <semaphore.h>
+        #define EXPECT(it) if (!(it)) { printf("not %s\n", #it); return 0; }
+        enum { HALF = 16 << 20 };
+        static sem_t ended;
+        static void post(union sigval unused) { sem_post(&ended); }
+        int main(int count, char **arguments) {
+            connect_without_privilege();
+            char *out = calloc(2, HALF), *in = calloc(2, HALF);
+            out[0] = 1, out[HALF + 77] = 2;
+            int file = open(arguments[1], O_RDWR | O_CREAT, 0600), ends[2];
+            struct sigevent event = {.sigev_notify = SIGEV_THREAD, .sigev_notify_function = post};
+            struct aiocb a = {file, LIO_WRITE, 0, out, HALF}, b = a, *both[] = {&a, NULL, &b};
+            b.aio_buf = out + HALF, b.aio_offset = HALF;
+            EXPECT(lio_listio(LIO_WAIT, both, 3, NULL) == 0);
+            EXPECT(aio_return(&a) == HALF && aio_return(&b) == HALF);
+
+            a.aio_lio_opcode = b.aio_lio_opcode = LIO_READ, a.aio_buf = in, b.aio_buf = in + HALF;
+            EXPECT(lio_listio(LIO_NOWAIT, both, 3, &event) == 0);
+            sem_wait(&ended);
+            EXPECT(memcmp(in, out, 2 * HALF) == 0 && aio_error(&a) == 0 && aio_error(&b) == 0);
+
+            pipe(ends);
+            a.aio_fildes = ends[0], a.aio_buf = in + 99, a.aio_sigevent = event;
+            struct timespec moment = {0, 1000000};
+            EXPECT(aio_read(&a) == 0 && aio_suspend(both, 1, &moment) && errno == EAGAIN);
+            b.aio_fildes = ends[1], b.aio_buf = out + HALF + 77, b.aio_nbytes = 1;
+            EXPECT(aio_write(&b) == 0);
+            sem_wait(&ended);
+            EXPECT(in[99] == 2 && aio_return(&a) == 1);
+            puts("done");
+        }
+    """
+    assert run_c(source, public_dir / "file", seconds=60, SALTPAN_HEAP=heap) == "done"
+
+
+def test_threads_may_sleep_on_any_lock_in_what_malloc_gave(run_c):
+    """Each lies in a block of its own, which would be evicted."""
+    source = r"""
+        #include <semaphore.h>
+        static char *all;
+        #define NTH(n) ((void *)(all + ((n) << 21)))
+        static void *sleep_on(void *nth) {
+            if (nth == 0) return (void *)(long)pthread_mutex_lock(NTH(0));
+            if (nth == (void *)1) return (void *)(long)pthread_rwlock_rdlock(NTH(1));
+            if (nth == (void *)2) return (void *)(long)sem_wait(NTH(2));
+            return (void *)(long)(pthread_barrier_wait(NTH(3)) > 0);
+        }
+        int main(void) {
+            connect_without_privilege();
+            all = calloc(1, 320 << 20);
+            pthread_mutex_lock(NTH(0)), pthread_rwlock_wrlock(NTH(1));
+            sem_init(NTH(2), 0, 0), pthread_barrier_init(NTH(3), NULL, 2);
+            pthread_t threads[4];
+            for (long nth = 0; nth < 4; nth++) pthread_create(threads + nth, NULL, sleep_on, nth);
+            usleep(200000);
+            memset(NTH(4), 1, 300 << 20);
+            char stop_and_go_on[99];
+            sprintf(stop_and_go_on, "kill -STOP %d; sleep 0.3; kill -CONT $PPID; sleep 0.3", getpid());
+            system(stop_and_go_on);
+            pthread_mutex_unlock(NTH(0)), pthread_rwlock_unlock(NTH(1));
+            sem_post(NTH(2)), pthread_barrier_wait(NTH(3));
+            for (long nth = 0, failure; nth < 4; nth++)
+                pthread_join(threads[nth], (void **)&failure), printf("%ld", failure);
+        }
+    """
+    assert run_c(source, seconds=60) == "0000"
+
+
 @pytest.mark.parametrize("heap", ["", "all"], ids=["spilled", "control"])
-@pytest.mark.open_bug("CL10")
 def test_a_thread_may_wait_on_a_condition_in_what_malloc_gave(run_c, heap):
     """The page of the condition is evicted under the waiter. After Ctrl-Z and `fg`, the kernel
     restarts its wait, which fails with EFAULT, and the C library aborts."""
@@ -563,7 +802,6 @@ def test_a_thread_may_wait_on_a_condition_in_what_malloc_gave(run_c, heap):
 
 
 @pytest.mark.parametrize("failed_before", [1, 0], ids=["second_failure", "control"])
-@pytest.mark.open_bug("CL12")
 def test_a_call_that_fails_at_exit_returns_its_status(run_c, failed_before):
     """The thread's last error has been destroyed before `atexit` handlers and C++ destructors run,
     so recording another panics, and the program aborts with its streams unflushed."""
@@ -634,3 +872,18 @@ def test_a_transaction_that_ctrl_c_met_in_its_end_call_says_if_it_committed(star
         program.send_signal(signal.SIGINT)
     stand_ins.signal(signal.SIGCONT, 0)
     assert finish(program) in ("True True", "False False")
+
+
+def test_a_large_view_may_be_appended_to_a_file_with_no_room_for_a_copy(
+    stand_ins, pool, unprivileged, public_dir
+):
+    """An append is copied whole, to a nameless file. Without one it was copied to memory."""
+    pool.create("a", 300 * MIB, "u1", mode=0o644)[:] = 7
+    code = """
+        os.environ["TMPDIR"] = "/nowhere"
+        with pool.open("a").read() as x, open(sys.argv[1], "ab") as file:
+            print(os.write(file.fileno(), x), peak_mib() < 256)
+    """
+    printed = finish(stand_ins.start(0, code, public_dir / "log", uid=unprivileged))
+    assert printed == f"{300 * MIB} True"
+    assert (np.memmap(public_dir / "log", "u1", "r") == 7).sum() == 300 * MIB

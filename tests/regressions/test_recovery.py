@@ -241,7 +241,7 @@ def test_restarting_a_copy_of_a_pool_does_not_take_the_original_over(left_out):
 # MADV_POPULATE. Those kernels let every user have a plain userfaultfd, unless that is switched off.
 _OLD_KERNEL = """
 import ctypes, errno, struct
-def imitate_old_kernel(has_close_range, has_userfaultfd):
+def imitate_old_kernel(has_close_range, has_userfaultfd, has_unshare=True):
     load = lambda at: (0x20, 0, 0, at)
     skip_unless = lambda value, count: (0x15, 0, count, value)
     fail, allow = lambda code: (0x06, 0, 0, 0x50000 | code), (0x06, 0, 0, 0x7FFF0000)
@@ -252,6 +252,7 @@ def imitate_old_kernel(has_close_range, has_userfaultfd):
     program = rule(323, errno.EINVAL, 0, os.O_CLOEXEC | 1) + rule(16, errno.ENOTTY, 1, 0xAA00)
     program += rule(28, errno.EINVAL, 2, 22) + rule(28, errno.EINVAL, 2, 23)
     program += [] if has_close_range else rule(436, errno.ENOSYS)
+    program += [] if has_unshare else rule(272, errno.EPERM)
     program += [] if has_userfaultfd else rule(323, errno.EPERM)
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *it) for it in [*program, allow]))
     libc, word = ctypes.CDLL(None), ctypes.c_ulong
@@ -270,7 +271,6 @@ def run_on_old_kernel(stand_ins, node: int, has_close_range: bool, mechanism: st
 
 
 @pytest.mark.parametrize("has_close_range", [False, True], ids=["before 5.9", "control"])
-@pytest.mark.open_bug("REC5")
 def test_a_view_reads_no_zeros_once_descriptors_are_closed_on_an_old_kernel(
     stand_ins, pool, has_close_range
 ):
@@ -294,7 +294,6 @@ def test_a_view_reads_no_zeros_once_descriptors_are_closed_on_an_old_kernel(
 
 @pytest.mark.parametrize("has_close_range", [False, True], ids=["before 5.9", "control"])
 @pytest.mark.parametrize("mechanism", ["userfaultfd", "signal"])
-@pytest.mark.open_bug("REC5")
 def test_views_survive_the_closing_of_every_descriptor_on_an_old_kernel(
     stand_ins, pool, mechanism, has_close_range
 ):
@@ -309,6 +308,19 @@ def test_views_survive_the_closing_of_every_descriptor_on_an_old_kernel(
             assert x.min() == x.max() == 1
     """
     run_on_old_kernel(stand_ins, 1, has_close_range, mechanism, code).finish()
+
+
+def test_an_old_kernel_whose_sandbox_forbids_unshare_uses_signals(stand_ins, pool):
+    """The library's threads cannot then keep a userfaultfd from being closed."""
+    pool.create("ones", 300 * MIB, "u1")[:] = 1
+    code = """
+        imitate_old_kernel(False, True, has_unshare=False)
+        with saltpan.connect().open("ones").read() as x:
+            assert x[200 << 20] == 1
+            links = [os.path.realpath(f"/proc/self/fd/{it}") for it in os.listdir("/proc/self/fd")]
+            assert not any("userfaultfd" in link for link in links)
+    """
+    run_on_old_kernel(stand_ins, 1, False, "userfaultfd", code).finish()
 
 
 # ---- A file that changes while it is imported

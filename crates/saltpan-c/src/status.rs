@@ -1,18 +1,24 @@
 //! Errors, as a code and a message for each thread.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ffi::{CString, c_char, c_int};
+use std::mem::ManuallyDrop;
 
 use saltpan_proto::{Error, Result};
 
 thread_local! {
     static LAST_ERROR: RefCell<CString> = RefCell::default();
+    /// Takes its place once it is destroyed, which is before the handlers of `atexit` run.
+    static LATE_ERROR: Cell<Option<ManuallyDrop<CString>>> = const { Cell::new(None) };
 }
 
 /// Runs the body of a call, and turns its result into a `saltpan_status`.
 pub fn status(body: impl FnOnce() -> Result<()>) -> c_int {
     let Err(error) = body() else { return 0 };
-    LAST_ERROR.set(c_string(&error.to_string()));
+    let message = || c_string(&error.to_string());
+    if LAST_ERROR.try_with(|last| last.replace(message())).is_err() {
+        drop(LATE_ERROR.replace(Some(ManuallyDrop::new(message()))).map(ManuallyDrop::into_inner));
+    }
     match error {
         Error::RangeLost { .. } => 1,
         Error::Unavailable(_) => 2,
@@ -35,5 +41,10 @@ pub fn c_string(text: &str) -> CString {
 
 #[unsafe(no_mangle)]
 extern "C" fn saltpan_last_error() -> *const c_char {
-    LAST_ERROR.with_borrow(|message| message.as_ptr())
+    LAST_ERROR.try_with(|message| message.borrow().as_ptr()).unwrap_or_else(|_| {
+        let message = LATE_ERROR.take();
+        let text = message.as_ref().map_or(c"".as_ptr(), |message| message.as_ptr());
+        LATE_ERROR.set(message);
+        text
+    })
 }

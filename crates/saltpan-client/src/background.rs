@@ -55,8 +55,20 @@ fn proxy() -> Result<Sender<Task>> {
     OF_PROCESS.get(|_| true, start).clone()
 }
 
-/// Gives this thread a table of its own. Before Linux 5.9 it goes on sharing the program's.
-fn keep_only(mut kept: Vec<RawFd>) {
+/// Whether library threads get tables of their own. A sandbox may forbid both ways to that.
+pub(crate) fn can_keep_descriptors() -> bool {
+    let (answer, wait) = mpsc::sync_channel(1);
+    let _ = start_thread("saltpan-probe", move || _ = answer.send(keep_only(Vec::new())));
+    wait.recv().unwrap_or(false)
+}
+
+/// Gives this thread a table of its own, and says whether it could.
+fn keep_only(kept: Vec<RawFd>) -> bool {
+    keep_by_ranges(kept.clone()) || keep_one_by_one(&kept)
+}
+
+/// This needs Linux 5.9.
+fn keep_by_ranges(mut kept: Vec<RawFd>) -> bool {
     let close = |first: RawFd, last: RawFd| {
         // SAFETY: the flag makes the kernel copy the table first, so the program loses nothing.
         unsafe { libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) }
@@ -64,11 +76,29 @@ fn keep_only(mut kept: Vec<RawFd>) {
     kept.sort_unstable();
     let mut last = RawFd::MAX;
     for number in kept.into_iter().rev().chain([-1]) {
-        if number < last {
-            close(number + 1, last);
+        if number < last && close(number + 1, last) != 0 {
+            return false;
         }
         last = number - 1;
     }
+    true
+}
+
+fn keep_one_by_one(kept: &[RawFd]) -> bool {
+    // SAFETY: this thread gets a copy of the table, so the program loses nothing.
+    if unsafe { libc::unshare(libc::CLONE_FILES) } != 0 {
+        return false;
+    }
+    let open: Vec<RawFd> = match std::fs::read_dir("/proc/thread-self/fd") {
+        Ok(names) => names.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok()).collect(),
+        // SAFETY: this only asks.
+        Err(_) => (0..unsafe { libc::sysconf(libc::_SC_OPEN_MAX) } as RawFd).collect(),
+    };
+    for number in open.into_iter().filter(|number| !kept.contains(number)) {
+        // SAFETY: the table is this thread's own, and it uses no other descriptor.
+        unsafe { libc::syscall(libc::SYS_close, number) };
+    }
+    true
 }
 
 /// The thread takes none of the program's signals, whose handlers might touch a view.

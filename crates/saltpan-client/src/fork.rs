@@ -41,6 +41,12 @@ pub(crate) trait Inheritance {
     /// The one descriptor that the child keeps for it.
     fn descriptor(&self) -> Entry;
 
+    /// Runs in the parent, when all have been prepared.
+    fn before_fork(&self);
+
+    /// Runs in the parent, after the fork or its failure.
+    fn after_fork(self: Box<Self>);
+
     /// Runs in the child, before the program does, once the views' addresses are fenced off.
     fn take_over(self: Box<Self>);
 }
@@ -49,7 +55,20 @@ pub(crate) trait Inheritance {
 pub(crate) static PREPARE: OnceLock<fn() -> Inheritances> = OnceLock::new();
 
 pub(crate) type Inheritances = Vec<Box<dyn Inheritance>>;
-type Forking = (MutexGuard<'static, ForkState>, Inheritances);
+
+/// What the forking thread has from its first handler to its last.
+struct Forking {
+    state: MutexGuard<'static, ForkState>,
+    inheritances: Inheritances,
+    turn: MutexGuard<'static, ()>,
+    signals: Option<DeferredSignals>,
+}
+
+/// The C library runs the oldest handlers nearest to the fork. So these are added when this library
+/// is loaded, and the program's own can use views, and wait for threads that do.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static ADD_HANDLERS_EARLY: extern "C" fn() = add_handlers;
 
 thread_local! {
     /// It has no destructor, which would run before the handlers of `atexit`, and those may fork.
@@ -63,27 +82,48 @@ pub(crate) fn generation() -> u64 {
 
 /// No fork happens while this is held.
 pub(crate) fn fork_state() -> MutexGuard<'static, ForkState> {
-    static HANDLERS: Once = Once::new();
-    HANDLERS.call_once(|| {
-        // SAFETY: the handlers are plain functions that last as long as the process.
-        unsafe { libc::pthread_atfork(Some(before), Some(in_parent), Some(in_child)) };
-    });
+    add_handlers();
     lock(&WITHHELD)
 }
 
+/// No fork is even being prepared while this is held.
+pub(crate) fn between_forks() -> MutexGuard<'static, ()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    lock(&TURN)
+}
+
+extern "C" fn add_handlers() {
+    static HANDLERS: Once = Once::new();
+    HANDLERS.call_once(|| {
+        // These handlers allocate, so an allocator's must be older. It adds them at its first use.
+        drop(std::hint::black_box(Box::new(0)));
+        // SAFETY: the handlers are plain functions that last as long as the process.
+        unsafe { libc::pthread_atfork(Some(before), Some(in_parent), Some(in_child)) };
+    });
+}
+
 extern "C" fn before() {
+    let turn = between_forks();
+    let signals = PREPARE.get().map(|_| DeferredSignals::new());
     let inheritances = PREPARE.get().map_or(Vec::new(), |prepare| prepare());
-    FORKING.set(Some(ManuallyDrop::new((lock(&WITHHELD), inheritances))));
+    inheritances.iter().for_each(|it| it.before_fork());
+    let state = lock(&WITHHELD);
+    FORKING.set(Some(ManuallyDrop::new(Forking { state, inheritances, turn, signals })));
 }
 
 extern "C" fn in_parent() {
-    drop(FORKING.take().map(ManuallyDrop::into_inner));
+    let Some(forking) = FORKING.take() else { return };
+    let Forking { state, inheritances, turn, signals } = ManuallyDrop::into_inner(forking);
+    drop(state);
+    inheritances.into_iter().for_each(Inheritance::after_fork);
+    drop((turn, signals));
 }
 
 extern "C" fn in_child() {
     GENERATION.fetch_add(1, Ordering::Relaxed);
     let Some(forking) = FORKING.take() else { return };
-    let (mut fork_state, inheritances) = ManuallyDrop::into_inner(forking);
+    let Forking { state: mut fork_state, inheritances, turn, signals } =
+        ManuallyDrop::into_inner(forking);
     let kept: Vec<_> = inheritances.iter().map(|it| it.descriptor()).collect();
     fork_state.descriptors.close_all(&kept);
     for (start, (end, in_child)) in std::mem::take(&mut fork_state.spans) {
@@ -96,8 +136,37 @@ extern "C" fn in_child() {
             }
         };
     }
-    drop(fork_state);
+    drop((fork_state, turn));
     inheritances.into_iter().for_each(Inheritance::take_over);
+    drop(signals);
+}
+
+/// Keeps this thread's signal handlers, which may touch views, from running until it is dropped.
+struct DeferredSignals(libc::sigset_t);
+
+impl DeferredSignals {
+    fn new() -> Self {
+        // SAFETY: zeroed sets and actions are valid, and the calls only change this thread's mask.
+        unsafe {
+            let (mut handled, mut before) = (std::mem::zeroed(), std::mem::zeroed());
+            for signal in (1..=libc::SIGRTMAX()).filter(|&signal| signal != libc::SIGSEGV) {
+                let mut action: libc::sigaction = std::mem::zeroed();
+                libc::sigaction(signal, std::ptr::null(), &mut action);
+                if ![libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction) {
+                    libc::sigaddset(&mut handled, signal);
+                }
+            }
+            libc::pthread_sigmask(libc::SIG_BLOCK, &handled, &mut before);
+            Self(before)
+        }
+    }
+}
+
+impl Drop for DeferredSignals {
+    fn drop(&mut self) {
+        // SAFETY: this puts back the mask that the thread had.
+        unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &self.0, std::ptr::null_mut()) };
+    }
 }
 
 /// Keeps a view's addresses from children, until [`release_span`].

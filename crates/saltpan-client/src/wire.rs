@@ -136,9 +136,13 @@ pub(crate) fn greet(path: &Path, wait_limit: WaitLimit) -> Result<Greeted> {
 }
 
 impl Greeted {
-    /// Makes a call, on a connection that has no thread of its own yet.
-    pub(crate) fn call(&mut self, call: Call, wait_limit: WaitLimit) -> Result<Reply> {
-        self.exchange(call, wait_limit).map_err(|error| system_error("reach the node", error))?
+    /// Makes a call, on a connection that has no thread of its own yet. The inner result is the
+    /// node's answer. After an outer error the connection is of no use.
+    pub(crate) fn call(&mut self, call: Call, mut wait_limit: WaitLimit) -> Result<Result<Reply>> {
+        match self.exchange(call, wait_limit) {
+            Ok(Err(error)) => wait_limit.next_sleep().map(|_| Err(error)),
+            answer => answer.map_err(|error| system_error("reach the node", error)),
+        }
     }
 
     fn exchange(&mut self, call: Call, mut wait_limit: WaitLimit) -> io::Result<Result<Reply>> {

@@ -12,6 +12,8 @@ use crate::staging::Staging;
 
 /// More than any datagram, and a multiple of what direct I/O needs.
 pub const PIECE_BYTES: usize = 1 << 20;
+/// The most that the kernel moves in one call.
+pub const MAX_TRANSFER_BYTES: usize = 0x7FFF_F000;
 
 /// Whether the kernel would be unable to reach some of these parts.
 pub fn is_needed(parts: &[iovec]) -> bool {
@@ -25,31 +27,37 @@ pub fn is_needed(parts: &[iovec]) -> bool {
 /// The parts must be readable.
 pub unsafe fn write(
     parts: &[iovec],
-    mut write: impl FnMut(*mut c_void, usize, usize) -> isize,
+    write: impl FnMut(*mut c_void, usize, usize) -> isize,
 ) -> isize {
-    let mut rest = Cursor { parts, offset: 0 };
-    in_pieces(parts, true, |piece, len, done| {
-        // SAFETY: the caller's promise, and `piece` has room for `len`.
-        rest.advance(len, |part, at, len| unsafe { piece.add(at).copy_from(part, len) });
-        write(piece.cast(), len, done)
-    })
+    // SAFETY: the caller's promise.
+    unsafe { write_through(Staging::new(PIECE_BYTES, PIECE_BYTES), parts, write) }
 }
 
-/// Like [`write`], but in one piece. `None` if there is no room for that.
+/// Like [`write`], but in one piece if the kernel takes that much and there is room for a copy.
 ///
 /// # Safety
 /// The parts must be readable.
 pub unsafe fn write_whole(
     parts: &[iovec],
-    write: impl FnOnce(*mut c_void, usize, usize) -> isize,
-) -> Option<isize> {
-    let len = total_bytes(parts);
-    let mut copy = Staging::new(len, len)?;
-    let to = copy.bytes().as_mut_ptr();
-    // SAFETY: the caller's promise, and the copy has room for all of them.
-    Cursor { parts, offset: 0 }
-        .advance(len, |part, at, len| unsafe { to.add(at).copy_from(part, len) });
-    Some(write(to.cast(), len, 0))
+    write: impl FnMut(*mut c_void, usize, usize) -> isize,
+) -> isize {
+    // SAFETY: the caller's promise.
+    unsafe {
+        write_through(Staging::at_most(total_bytes(parts).min(MAX_TRANSFER_BYTES)), parts, write)
+    }
+}
+
+unsafe fn write_through(
+    buffer: Option<Staging>,
+    parts: &[iovec],
+    mut write: impl FnMut(*mut c_void, usize, usize) -> isize,
+) -> isize {
+    let mut rest = Cursor { parts, offset: 0 };
+    in_pieces(buffer, parts, true, |piece, len, done| {
+        // SAFETY: the caller's promise, and `piece` has room for `len`.
+        rest.advance(len, |part, at, len| unsafe { piece.add(at).copy_from(part, len) });
+        write(piece.cast(), len, done)
+    })
 }
 
 pub fn total_bytes(parts: &[iovec]) -> usize {
@@ -67,7 +75,7 @@ pub unsafe fn read(
     mut read: impl FnMut(*mut c_void, usize, usize) -> isize,
 ) -> isize {
     let mut rest = Cursor { parts, offset: 0 };
-    in_pieces(parts, may_repeat, |piece, len, done| {
+    in_pieces(Staging::new(PIECE_BYTES, PIECE_BYTES), parts, may_repeat, |piece, len, done| {
         let result = read(piece.cast(), len, done);
         // A datagram's whole length may be reported, though it was cut short.
         let filled = usize::try_from(result).map_or(0, |filled| filled.min(len));
@@ -78,16 +86,17 @@ pub unsafe fn read(
 }
 
 fn in_pieces(
+    buffer: Option<Staging>,
     parts: &[iovec],
     may_repeat: bool,
     mut transfer: impl FnMut(*mut u8, usize, usize) -> isize,
 ) -> isize {
     let total = total_bytes(parts);
-    let Some(mut buffer) = Staging::new(PIECE_BYTES, PIECE_BYTES) else { return -1 };
-    let piece = buffer.bytes().as_mut_ptr();
+    let Some(mut buffer) = buffer else { return -1 };
+    let (piece, piece_bytes) = (buffer.bytes().as_mut_ptr(), buffer.bytes().len());
     let mut done = 0;
     loop {
-        let len = PIECE_BYTES.min(total - done);
+        let len = piece_bytes.min(total - done);
         match usize::try_from(transfer(piece, len, done)) {
             Ok(moved) if moved == len && done + len < total && may_repeat => done += moved,
             Ok(moved) => break (done + moved) as isize,

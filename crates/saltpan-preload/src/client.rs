@@ -23,6 +23,13 @@ pub fn staging_bytes() -> usize {
     CLIENT.get().map_or(0, |client| client.node_memory_bytes / 16).clamp(16 << 20, 1 << 30)
 }
 
+/// # Safety
+/// The program must have given up the bytes at these addresses, which lie in one span.
+pub unsafe fn discard(addresses: Range<usize>) {
+    // SAFETY: the caller's promise.
+    CLIENT.get().inspect(|client| unsafe { (client.discard)(addresses.start, addresses.end) });
+}
+
 /// Keeps part of a view in memory until it is dropped.
 pub struct Pin(*mut c_void, &'static Client);
 

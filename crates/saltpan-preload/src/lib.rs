@@ -1,12 +1,15 @@
 //! The `LD_PRELOAD` library by which system calls and MPI work on views, and large allocations spill.
 //!
 //! The kernel does not wait for a view's pages on behalf of an unprivileged user, and cannot pin
-//! them for a device or another process. So `syscalls`, `stdio` and `mpi` copy a view's bytes
-//! through `staging` buffers of ordinary memory. `heap` sends large allocations to the node.
+//! them for a device or another process. So `syscalls`, `stdio`, `aio` and `mpi` copy a view's bytes
+//! through `staging` buffers of ordinary memory. `heap` sends large allocations to the node, and
+//! `waits` and `advice` let those be used like any others.
 //!
 //! The library is in every process that a job starts, shells and compilers included. It does nothing
 //! until the client library, in the same process, tells it of `spans` or starts it spilling.
 
+mod advice;
+mod aio;
 mod bounce;
 mod callers;
 mod client;
@@ -19,11 +22,12 @@ mod staging;
 mod stdio;
 mod support;
 mod syscalls;
+mod waits;
 
 use saltpan_proto::preload::{Client, Interface};
 
 /// What the client library looks up.
-#[unsafe(export_name = "saltpan_preload_2")]
+#[unsafe(export_name = "saltpan_preload_3")]
 pub static INTERFACE: Interface = Interface {
     connect,
     add_span,

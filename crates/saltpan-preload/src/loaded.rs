@@ -1,8 +1,10 @@
 //! The libraries that this process has loaded: finding symbols in them, and changing where their
 //! references to other libraries' functions point.
 
+use std::collections::BTreeMap;
 use std::ffi::{CStr, CString, c_int, c_void};
 use std::ops::Range;
+use std::sync::Mutex;
 
 use libc::{Elf64_Phdr, Elf64_Sym};
 use saltpan_proto::PAGE_BYTES;
@@ -10,11 +12,14 @@ use saltpan_proto::PAGE_BYTES;
 const PAGE: usize = PAGE_BYTES as usize;
 // From elf.h.
 const DT_PLTRELSZ: usize = 2;
+const DT_HASH: usize = 4;
 const DT_STRTAB: usize = 5;
 const DT_SYMTAB: usize = 6;
 const DT_RELA: usize = 7;
 const DT_RELASZ: usize = 8;
 const DT_JMPREL: usize = 23;
+const DT_GNU_HASH: usize = 0x6FFF_FEF5;
+const STT_FUNC: u8 = 2;
 const STB_WEAK: u8 = 2;
 const SHN_UNDEF: u16 = 0;
 // From dlfcn.h.
@@ -32,7 +37,7 @@ struct Relocation {
 }
 
 /// A library or the program. It stays loaded for as long as this lives.
-struct Object {
+pub struct Object {
     handle: *mut c_void,
     is_program: bool,
     base: usize,
@@ -93,7 +98,7 @@ impl Object {
         })
     }
 
-    fn contains(&self, address: usize) -> bool {
+    pub fn contains(&self, address: usize) -> bool {
         self.addresses(|it| it.p_type == libc::PT_LOAD).any(|it| it.contains(&address))
     }
 
@@ -105,23 +110,35 @@ impl Object {
         self.addresses(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_W != 0)
     }
 
-    /// Stores a word in its data, even where the loader has since made that read-only.
+    /// Stores a word in its data.
     fn patch(&self, slot: usize, value: usize) {
-        if !self.data().any(|data| data.contains(&slot)) {
-            return;
+        if self.data().any(|data| data.contains(&slot)) {
+            self.store(slot, value);
         }
+    }
+
+    /// Stores a word, even where the loader has made that read-only.
+    fn store(&self, slot: usize, value: usize) {
+        static STORING: Mutex<()> = Mutex::new(());
+        let has = |flag| {
+            let mut all = self.addresses(|it| it.p_type == libc::PT_LOAD && it.p_flags & flag != 0);
+            all.any(|it| it.contains(&slot))
+        };
         let mut sealed = self.addresses(|it| it.p_type == libc::PT_GNU_RELRO);
-        let is_sealed = sealed.any(|it| (it.start / PAGE..it.end / PAGE).contains(&(slot / PAGE)));
-        // SAFETY: the slot is an aligned word of this object's data, so other threads see one value
-        // or the other.
+        let is_sealed = !has(libc::PF_W)
+            || sealed.any(|it| (it.start / PAGE..it.end / PAGE).contains(&(slot / PAGE)));
+        let rights = libc::PROT_READ | if has(libc::PF_X) { libc::PROT_EXEC } else { 0 };
+        let _one_at_a_time = crate::support::lock(&STORING);
+        // SAFETY: the slot is an aligned word of this object's, so other threads see one value or the
+        // other.
         unsafe {
             let protect =
                 |rights| libc::mprotect((slot / PAGE * PAGE) as *mut c_void, PAGE, rights);
             if !is_sealed {
                 (slot as *mut usize).write_volatile(value);
-            } else if protect(libc::PROT_READ | libc::PROT_WRITE) == 0 {
+            } else if protect(rights | libc::PROT_WRITE) == 0 {
                 (slot as *mut usize).write_volatile(value);
-                protect(libc::PROT_READ);
+                protect(rights);
             }
         }
     }
@@ -134,10 +151,43 @@ impl Object {
         entries.iter().take_while(|it| it[0] != 0).find(|it| it[0] == tag).map(|it| it[1])
     }
 
+    /// The loader has added the base to most such entries, but not to all.
+    fn table(&self, tag: usize) -> Option<usize> {
+        self.dynamic(tag).map(|it| if it < self.base { self.base + it } else { it })
+    }
+
+    /// Only its hash table says how many symbols it has.
+    fn symbol_count(&self) -> Option<usize> {
+        // SAFETY: the loader reads the same tables in the same way.
+        unsafe {
+            let Some(table) = self.table(DT_GNU_HASH).map(|it| it as *const u32) else {
+                return Some(*(self.table(DT_HASH)? as *const u32).add(1) as usize);
+            };
+            let [buckets, first, filter_words] = [0, 1, 2].map(|at| *table.add(at) as usize);
+            let starts = table.add(4 + 2 * filter_words);
+            let last_start = (0..buckets).map(|at| *starts.add(at) as usize).max()?;
+            let ends_chain = |symbol: &usize| *starts.add(buckets + symbol - first) & 1 == 1;
+            (last_start >= first.max(1)).then(|| (last_start..).find(ends_chain))?.map(|it| it + 1)
+        }
+    }
+
+    /// The functions that it exports: each one's name, and the word that says where it is.
+    fn functions(&self) -> Option<impl Iterator<Item = (&CStr, usize)>> {
+        let (symbols, names) = (self.table(DT_SYMTAB)?, self.table(DT_STRTAB)?);
+        Some((0..self.symbol_count()?).filter_map(move |nth| {
+            // SAFETY: the table has this many symbols, and each has a name.
+            unsafe {
+                let symbol = (symbols as *const Elf64_Sym).add(nth);
+                let name = || CStr::from_ptr((names + (*symbol).st_name as usize) as *const _);
+                let is_function = (*symbol).st_info & 0xF == STT_FUNC;
+                (is_function && (*symbol).st_shndx != SHN_UNDEF)
+                    .then(|| (name(), &raw const (*symbol).st_value as usize))
+            }
+        }))
+    }
+
     fn rebind(&self, target: &impl Fn(&CStr, bool) -> Option<usize>) -> Option<()> {
-        // The loader has added the base to most of these, but not to all.
-        let address =
-            |tag| self.dynamic(tag).map(|it| if it < self.base { self.base + it } else { it });
+        let address = |tag| self.table(tag);
         let (symbols, names) = (address(DT_SYMTAB)?, address(DT_STRTAB)?);
         for (table, bytes) in [(DT_RELA, DT_RELASZ), (DT_JMPREL, DT_PLTRELSZ)] {
             let Some((table, bytes)) = address(table).zip(self.dynamic(bytes)) else { continue };
@@ -212,11 +262,37 @@ pub fn own(name: &CStr) -> Option<usize> {
     Some(address as usize).filter(|&it| it != 0)
 }
 
-/// Points each reference that another object makes at `target(name, is_weak)`, if that is something.
-pub fn rebind(target: impl Fn(&CStr, bool) -> Option<usize>) {
-    static PATCHING: std::sync::Mutex<()> = std::sync::Mutex::new(());
-    let _one_at_a_time = crate::support::lock(&PATCHING);
-    objects().iter().filter(|it| !it.is_own()).for_each(|it| _ = it.rebind(&target));
+/// Points each reference that a `chosen` object makes at `target(name, is_weak)`, if that is something.
+pub fn rebind(chosen: impl Fn(&Object) -> bool, target: impl Fn(&CStr, bool) -> Option<usize>) {
+    objects().iter().filter(|it| !it.is_own() && chosen(it)).for_each(|it| _ = it.rebind(&target));
+}
+
+/// Has the loader give `wrapper_of(name)` from now on, in place of the function that the wrapper calls.
+/// Other functions of that name are left alone, since that one may look them up in its turn.
+/// `note(wrapper, function)` comes before each change. A library that is changed stays loaded.
+pub fn redirect(wrapper_of: impl Fn(&CStr) -> Option<usize>, note: impl Fn(usize, usize)) {
+    let mut wrapped = BTreeMap::new();
+    for library in objects().into_iter().filter(|it| !it.is_program && !it.is_own()) {
+        let mut is_changed = false;
+        for (name, slot) in library.functions().into_iter().flatten() {
+            let Some(wrapper) = wrapper_of(name) else { continue };
+            // SAFETY: it is an aligned word of the library's, and looking a name up has no other effect.
+            let (offset, next) = unsafe {
+                let next = libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) as usize;
+                ((slot as *const usize).read_volatile(), next)
+            };
+            let function = library.base.wrapping_add(offset);
+            let first = *wrapped.entry(wrapper).or_insert(if next == 0 { function } else { next });
+            if function == first && function != wrapper {
+                note(wrapper, function);
+                library.store(slot, wrapper.wrapping_sub(library.base));
+                is_changed = true;
+            }
+        }
+        if is_changed {
+            std::mem::forget(library);
+        }
+    }
 }
 
 /// Replaces the pointers that a library has to one of its own functions.

@@ -1,7 +1,39 @@
 //! Finds the functions that this library stands in front of.
 
 use std::ffi::{CStr, c_void};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
+
+use crate::support::lock;
+
+/// Wrappers that the loader now gives for another library's function, each with that function.
+static REDIRECTED: Mutex<Vec<(usize, usize)>> = Mutex::new(Vec::new());
+
+pub fn note_redirection(wrapper: usize, function: usize) {
+    lock(&REDIRECTED).push((wrapper, function));
+}
+
+fn behind_wrapper(found: *mut c_void) -> *mut c_void {
+    let redirected = lock(&REDIRECTED);
+    redirected.iter().find(|it| it.0 == found as usize).map_or(found, |it| it.1 as *mut c_void)
+}
+
+/// Before glibc 2.36, `dlsym` may give a function's oldest version. On x86-64, those of conditions and
+/// of `lio_listio` differ from the ones that programs are linked to.
+fn find_next(name: &CStr) -> *mut c_void {
+    let version = match name.to_bytes() {
+        b"pthread_cond_wait" | b"pthread_cond_timedwait" => Some(c"GLIBC_2.3.2"),
+        b"lio_listio" | b"lio_listio64" => Some(c"GLIBC_2.4"),
+        _ => None,
+    };
+    // SAFETY: looking a name up has no other effect.
+    unsafe {
+        let found = libc::dlsym(libc::RTLD_NEXT, name.as_ptr());
+        let of = |version: &CStr| libc::dlvsym(libc::RTLD_NEXT, name.as_ptr(), version.as_ptr());
+        let is_oldest = |_: &&CStr| cfg!(target_arch = "x86_64") && found == of(c"GLIBC_2.2.5");
+        version.filter(is_oldest).map_or(found, of)
+    }
+}
 
 /// The definition of a function that the program would have called without this library.
 pub struct Next {
@@ -19,11 +51,11 @@ impl Next {
     /// Null if there is none.
     #[inline]
     pub fn address(&self) -> *mut c_void {
-        // SAFETY: looking a name up has no other effect.
-        self.get_or(|| unsafe { libc::dlsym(libc::RTLD_NEXT, self.name.as_ptr()) })
+        self.get_or(|| find_next(self.name))
     }
 
     /// Looks also in libraries that were opened for one user's sake.
+    #[inline]
     pub fn address_anywhere(&self) -> Option<usize> {
         let found = self.get_or(|| match self.address() {
             found if found.is_null() => crate::loaded::find(self.name).unwrap_or(0) as *mut c_void,
@@ -40,7 +72,7 @@ impl Next {
     fn get_or(&self, find: impl FnOnce() -> *mut c_void) -> *mut c_void {
         let mut found = self.found.load(Relaxed);
         if found.is_null() {
-            found = find();
+            found = behind_wrapper(find());
             self.found.store(found, Relaxed);
         }
         found
@@ -68,8 +100,11 @@ macro_rules! interpose {
                 // SAFETY: the C library's function of this name has this type, and the caller has
                 // made the promises that it asks for.
                 unsafe {
+                    let Some(address) = NEXT.address_anywhere() else {
+                        $crate::support::die(concat!("the C library has no ", $name))
+                    };
                     let $next: unsafe extern "C-unwind" fn($($type),*) -> $result =
-                        std::mem::transmute(NEXT.address());
+                        std::mem::transmute(address);
                     $body
                 }
             }

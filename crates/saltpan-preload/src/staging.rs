@@ -45,6 +45,19 @@ impl Staging {
         Some(Self { start: mapping.address as *mut u8, len, mapping: Some(mapping) })
     }
 
+    /// `len` bytes that will all be used, or as many as the process's share if no file has room.
+    pub fn at_most(len: usize) -> Option<Self> {
+        if len <= client::staging_bytes() {
+            return Self::new(len, len);
+        }
+        let Some(start) = map_file(len, true) else {
+            // A round size, as direct I/O needs.
+            return Self::at_most(client::staging_bytes() / MIN_FILE_BYTES * MIN_FILE_BYTES);
+        };
+        let mapping = Mapping { address: start.expose_provenance(), len, anonymous_bytes: 0 };
+        Some(Self { start, len, mapping: Some(mapping) })
+    }
+
     pub fn address(&self) -> usize {
         self.start.expose_provenance()
     }

@@ -58,7 +58,7 @@ unsafe fn write_at_once(
             return bounce::write(parts, write);
         }
         if appends(file) || total <= client::staging_bytes() {
-            return bounce::write_whole(parts, write).unwrap_or(-1);
+            return bounce::write_whole(parts, write);
         }
         // Too much to copy at once, so its place in the file is taken first, in one step.
         let end = libc::lseek(file, total as off_t, libc::SEEK_CUR);
@@ -95,7 +95,7 @@ pub unsafe fn write_whole_if(
     // SAFETY: the caller's promise.
     unsafe {
         match bounce::total_bytes(parts) > bounce::PIECE_BYTES && is_needed() {
-            true => bounce::write_whole(parts, write).unwrap_or(-1),
+            true => bounce::write_whole(parts, write),
             false => bounce::write(parts, write),
         }
     }

@@ -5,7 +5,7 @@
 use std::ffi::{CStr, c_void};
 
 /// The name of the preloaded library's [`Interface`]. Change its number with the interface.
-pub const SYMBOL: &CStr = c"saltpan_preload_2";
+pub const SYMBOL: &CStr = c"saltpan_preload_3";
 
 /// Smaller allocations never spill, and are not counted one by one. A map of one degree is larger.
 pub const LARGE_BYTES: usize = 128 << 10;
@@ -31,6 +31,9 @@ pub struct Client {
     pub pin: extern "C" fn(start: usize, end: usize) -> *mut c_void,
     /// Undoes that, given its result.
     pub unpin: unsafe extern "C" fn(pin: *mut c_void),
+    /// Does to some pages of a span what `MADV_DONTNEED` would: a spill's become zeros, and a view's
+    /// keep their bytes, as a mapped file's do.
+    pub discard: unsafe extern "C" fn(start: usize, end: usize),
     /// The node's memory budget.
     pub node_memory_bytes: usize,
     /// False if the client has had to load the library itself.

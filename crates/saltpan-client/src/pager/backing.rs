@@ -39,6 +39,8 @@ pub(super) struct Backing {
     at_node: RangeSet<u64>,
     /// The offsets of the stores under way, in order, by their numbers.
     storing: BTreeMap<u64, Runs>,
+    /// How many there have ever been.
+    pub(super) stores_sent: u64,
     /// The offsets whose writes had to be thrown away, for `store_failure`.
     discarded: RangeSet<u64>,
     store_failure: Option<Error>,
@@ -61,6 +63,7 @@ impl Backing {
             events,
             at_node,
             storing,
+            stores_sent: 0,
             discarded,
             store_failure,
         }
@@ -148,6 +151,7 @@ impl Backing {
         let runs: Runs = packed.iter().map(|run| lead + run.start..lead + run.end).collect();
         self.at_node.extend(runs.iter().cloned());
         self.storing.insert(number, runs);
+        self.stores_sent += 1;
         self.call(call(packed), move |view, reply| {
             drop(slot);
             Event::Stored { view, number, reply }

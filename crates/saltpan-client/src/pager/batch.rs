@@ -58,6 +58,10 @@ impl Batch {
         if self.is_block { BLOCK_BYTES } else { self.runs.iter().map(len).sum::<usize>() as u64 }
     }
 
+    pub(super) fn overlaps(&self, offsets: &Range<u64>) -> bool {
+        self.runs.iter().any(|run| run.start < offsets.end && offsets.start < run.end)
+    }
+
     pub(super) fn has_arrived(&self) -> bool {
         !matches!(self.contents, Contents::Queued | Contents::Loading)
     }
@@ -164,7 +168,8 @@ impl Batch {
                     }
                     self.contents = Contents::Own(slot.into(), Some(Baseline::Zeros));
                 }
-                Contents::Own(slot, baseline) => {
+                // One that a fork has hidden keeps its baseline.
+                Contents::Own(slot, baseline @ None) => {
                     let slot = Arc::get_mut(slot).expect("it has never been stored");
                     *baseline = Some(slot.visit(|bytes| Baseline::of(&bytes[in_slot])));
                 }
@@ -222,8 +227,8 @@ impl Batch {
         let (Some(slot), Some(baseline)) = (Arc::get_mut(shared), known.as_mut()) else {
             return Ok(None);
         };
-        // SAFETY: the block's bytes are only read, and a fork that races with a store may see either
-        // value. No call names the copy yet.
+        // SAFETY: the block's bytes are only read, and a store that races with that is found by the
+        // next save. No call names the copy yet.
         unsafe {
             if !is_writing {
                 let changes = slot.visit(|bytes| baseline.changes(&bytes[in_slot], start));

@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 use std::sync::mpsc::SyncSender;
+use std::time::Duration;
 
 use saltpan_paging::{BatchId, Forecast};
 use saltpan_proto::local::Reply;
 
+use super::PinUser;
 use crate::Result;
 use crate::memory::Slot;
 use crate::trap::{Fault, Span};
@@ -39,6 +41,7 @@ pub(super) enum Event {
         view: u64,
         pin: u64,
         blocks: Range<u64>,
+        user: PinUser,
         done: SyncSender<Result<()>>,
     },
     Unpin {
@@ -53,9 +56,18 @@ pub(super) enum Event {
         view: u64,
         flushed: SyncSender<Result<()>>,
     },
-    Checkpoint {
+    Hold {
         view: u64,
+        limit: Duration,
         saved: SyncSender<Result<()>>,
+    },
+    LimitHold {
+        view: u64,
+        limit: Duration,
+    },
+    Release {
+        view: u64,
+        is_unchanged: SyncSender<bool>,
     },
     Close {
         view: u64,

@@ -8,6 +8,7 @@ mod allowance;
 mod backing;
 mod batch;
 mod event;
+mod hold;
 mod load_control;
 mod paged_view;
 mod parallel;
@@ -17,9 +18,10 @@ mod threads;
 mod waiter;
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use saltpan_paging::Forecast;
 
@@ -27,6 +29,7 @@ use self::event::Event;
 pub(crate) use self::stalls::Stalls;
 use crate::link::Link;
 use crate::mapping::Rights;
+use crate::remote::Remote;
 use crate::trap::{Span, Trap};
 use crate::view_spec::ViewSpec;
 use crate::{Result, TxnId};
@@ -74,8 +77,16 @@ impl Pager {
         })?;
         let address = span.addresses().start + lead;
         let origin = (spec.range.id, spec.range.position);
+        let txn = Arc::downgrade(&spec.range.txn);
         let _ = self.events.send(Event::Open { view, span, spec });
-        Ok(Paged { address, origin, view, events: self.events.clone(), pins: AtomicU64::new(0) })
+        Ok(Paged {
+            address,
+            origin,
+            txn,
+            view,
+            events: self.events.clone(),
+            pins: AtomicU64::new(0),
+        })
     }
 }
 
@@ -85,23 +96,37 @@ impl Drop for Pager {
     }
 }
 
+/// Who will touch bytes that are pinned.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PinUser {
+    /// It cannot wait for a page, so the bytes stay mapped even during a fork.
+    Kernel,
+    Thread,
+}
+
 /// A view that the pager serves until this is dropped.
 pub(crate) struct Paged {
     /// Of its first byte.
     pub(crate) address: usize,
     /// Its transaction, and its range there.
     pub(crate) origin: (TxnId, u32),
+    txn: Weak<Remote>,
     view: u64,
     events: Sender<Event>,
     pins: AtomicU64,
 }
 
 impl Paged {
+    /// Whether its node is there, and has taken all its stores.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.txn.upgrade().is_some_and(|txn| txn.check().is_ok())
+    }
+
     /// Asks for blocks to stay mapped until [`Self::unpin`], which must follow whatever the answer.
-    pub(crate) fn pin(&self, blocks: Range<u64>) -> (u64, Receiver<Result<()>>) {
+    pub(crate) fn pin(&self, blocks: Range<u64>, user: PinUser) -> (u64, Receiver<Result<()>>) {
         let (pin, (done, answer)) =
             (self.pins.fetch_add(1, Ordering::Relaxed), mpsc::sync_channel(1));
-        let _ = self.events.send(Event::Pin { view: self.view, pin, blocks, done });
+        let _ = self.events.send(Event::Pin { view: self.view, pin, blocks, user, done });
         (pin, answer)
     }
 
@@ -113,10 +138,23 @@ impl Paged {
         let _ = self.events.send(Event::Forecast { view: self.view, forecast });
     }
 
-    /// The answer comes when the node has all that was written so far. The view stays writable.
-    pub(crate) fn checkpoint(&self) -> Receiver<Result<()>> {
+    /// Makes stores wait until [`Self::release`], or for `limit`. The answer comes when the node has
+    /// all that was written so far.
+    pub(crate) fn hold(&self, limit: Duration) -> Receiver<Result<()>> {
         let (saved, answer) = mpsc::sync_channel(1);
-        let _ = self.events.send(Event::Checkpoint { view: self.view, saved });
+        let _ = self.events.send(Event::Hold { view: self.view, limit, saved });
+        answer
+    }
+
+    /// Gives the hold a new limit, counted from now.
+    pub(crate) fn limit_hold(&self, limit: Duration) {
+        let _ = self.events.send(Event::LimitHold { view: self.view, limit });
+    }
+
+    /// Ends the hold. The answer says whether the view has stayed as the hold saved it.
+    pub(crate) fn release(&self) -> Receiver<bool> {
+        let (is_unchanged, answer) = mpsc::sync_channel(1);
+        let _ = self.events.send(Event::Release { view: self.view, is_unchanged });
         answer
     }
 

@@ -3,13 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::mpsc::SyncSender;
+use std::time::Instant;
 
+use rangemap::RangeSet;
 use saltpan_paging::{BatchId, Policy, Runs};
 use saltpan_proto::local::{Call, Reply, ToNode};
 
 use super::backing::{Backing, must};
 use super::batch::{self, Batch, Contents};
-use super::parallel;
+use super::hold::Hold;
+use super::{PinUser, parallel};
 use crate::memory::Slot;
 use crate::{BLOCK_BYTES, Result, mapping};
 
@@ -46,11 +49,12 @@ pub(super) struct PagedView {
     /// Blocks that have lost pieces, and whose page tables may be empty.
     vacated: BTreeSet<u64>,
     /// The offsets that stay mapped, by the number of their pin.
-    pub(super) pins: BTreeMap<u64, Range<u64>>,
+    pub(super) pins: BTreeMap<u64, (Range<u64>, PinUser)>,
     /// The batches that a checkpoint or an end call has yet to look at, and who waits for that. They
     /// go by offset, since only bytes that are stored in order share an entry of the map.
     unsaved: BTreeSet<(u64, BatchId)>,
     savers: Vec<SyncSender<Result<()>>>,
+    pub(super) hold: Option<Hold>,
     /// Its transaction has ended.
     pub(super) has_ended: bool,
 }
@@ -68,15 +72,13 @@ impl PagedView {
             pins,
             unsaved,
             savers,
+            hold: None,
             has_ended: false,
         }
     }
 
     pub(super) fn is_pinned(&self, batch: &Batch) -> bool {
-        let overlaps = |pin: &Range<u64>| {
-            batch.runs.iter().any(|run| run.start < pin.end && pin.start < run.end)
-        };
-        self.pins.values().any(overlaps)
+        self.pins.values().any(|(pin, _)| batch.overlaps(pin))
     }
 
     pub(super) fn add(&mut self, id: BatchId, runs: Runs) {
@@ -147,6 +149,9 @@ impl PagedView {
 
     /// Shows the program those of some batches that are ready.
     pub(super) fn show(&mut self, mut ids: Vec<BatchId>) {
+        if self.is_held() {
+            return;
+        }
         ids.retain(|id| self.ready.remove(id));
         self.bare.extend(ids.iter().filter(|id| self.batches[id].is_block));
         self.with_batches(ids, |backing, batches| {
@@ -261,6 +266,10 @@ impl PagedView {
     /// Starts to send the node all that has changed so far.
     pub(super) fn save(&mut self, saved: SyncSender<Result<()>>) {
         self.savers.push(saved);
+        self.list_unsaved();
+    }
+
+    fn list_unsaved(&mut self) {
         let changed = self.batches.iter().filter(|(_, batch)| batch.may_differ());
         self.unsaved.extend(changed.map(|(&id, batch)| (batch.runs[0].start, id)));
     }
@@ -291,7 +300,96 @@ impl PagedView {
         if self.unsaved.is_empty() && self.backing.stores() == 0 {
             let outcome = self.backing.store_failure().cloned().map_or(Ok(()), Err);
             self.savers.drain(..).for_each(|saved| drop(saved.try_send(outcome.clone())));
+            if let Some(hold) = &mut self.hold {
+                hold.stores_at_snapshot.get_or_insert(self.backing.stores_sent);
+            }
         }
+        self.finish_release();
+    }
+
+    /// Whether threads and pins must wait for a fork.
+    pub(super) fn is_held(&self) -> bool {
+        self.hold.as_ref().is_some_and(|hold| hold.until.is_some())
+    }
+
+    /// Stops the program's stores, if it can make any. See [`Hold`].
+    pub(super) fn start_hold(&mut self, until: Instant) {
+        if !self.backing.is_writable() {
+            return;
+        }
+        let for_kernel = || self.pins.values().filter(|(_, user)| *user == PinUser::Kernel);
+        let is_partial = for_kernel().next().is_some();
+        let is_held = |it: &Batch| it.is_shown && !for_kernel().any(|(pin, _)| it.overlaps(pin));
+        let held = self.batches.iter().filter(|(_, batch)| is_held(batch));
+        let (blocks, pieces): (Vec<_>, Vec<_>) = held.partition(|(_, batch)| batch.is_block);
+        for addresses in self.addresses_of(pieces.iter().map(|it| it.1)) {
+            must(self.backing.span.stop_stores(addresses));
+        }
+        for addresses in self.addresses_of(blocks.iter().map(|it| it.1)) {
+            must(self.backing.span.hide(addresses));
+        }
+        for id in blocks.into_iter().map(|it| *it.0).collect::<Vec<_>>() {
+            self.batches.entry(id).and_modify(|block| block.is_shown = false);
+            self.want(id);
+        }
+        self.bare.clear();
+        self.hold = Some(Hold { is_partial, ..Hold::until(until) });
+    }
+
+    /// Lets the program store again, before the fork is over.
+    pub(super) fn break_hold(&mut self) {
+        self.allow_stores();
+        if let Some(hold) = &mut self.hold {
+            (hold.until, hold.is_partial) = (None, true);
+        }
+    }
+
+    /// The fork is over.
+    pub(super) fn release(&mut self, is_unchanged: SyncSender<bool>) {
+        match &mut self.hold {
+            Some(hold) if hold.is_partial => {
+                hold.is_unchanged = Some(is_unchanged);
+                self.list_unsaved();
+            }
+            _ => {
+                self.end_hold();
+                let _ = is_unchanged.try_send(true);
+            }
+        }
+    }
+
+    /// Ends a partial hold once a change has been found, or there is nothing left to look at.
+    fn finish_release(&mut self) {
+        let Some(Hold { is_unchanged: Some(answer), stores_at_snapshot, .. }) = &self.hold else {
+            return;
+        };
+        let is_unchanged = *stores_at_snapshot == Some(self.backing.stores_sent)
+            && self.backing.store_failure().is_none();
+        if !is_unchanged || self.unsaved.is_empty() {
+            let _ = answer.try_send(is_unchanged);
+            self.end_hold();
+        }
+    }
+
+    fn end_hold(&mut self) {
+        self.allow_stores();
+        self.hold = None;
+    }
+
+    /// The blocks are ready, so they are shown again like any others.
+    fn allow_stores(&self) {
+        let pieces = self.batches.values().filter(|batch| batch.is_shown && !batch.is_block);
+        if self.is_held() {
+            for addresses in self.addresses_of(pieces) {
+                must(self.backing.span.allow_stores(addresses));
+            }
+        }
+    }
+
+    /// The addresses of some batches, with neighbours joined.
+    fn addresses_of<'a>(&self, batches: impl Iterator<Item = &'a Batch>) -> Vec<Range<usize>> {
+        let runs: RangeSet<_> = batches.flat_map(|batch| batch.runs.iter().cloned()).collect();
+        runs.iter().map(|run| self.backing.addresses(run)).collect()
     }
 
     /// For a node that is gone: copies the cached blocks that must stay, and returns the others.

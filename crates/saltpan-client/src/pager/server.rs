@@ -11,6 +11,7 @@ use saltpan_paging::{Access, Action, BatchId, Policy, Runs, ViewId};
 use saltpan_proto::PAGE_BYTES;
 use saltpan_proto::local::{Reply, ToNode};
 
+use super::PinUser;
 use super::allowance::Allowance;
 use super::backing::Backing;
 use super::batch::Contents;
@@ -21,10 +22,11 @@ use super::parallel;
 use super::stalls::Stalls;
 use super::threads::{SpuriousFault, Threads};
 use super::waiter::{Waiter, Who};
+use crate::interrupt::running_time;
 use crate::link::Link;
 use crate::memory::Slot;
 use crate::trap::Fault;
-use crate::{BLOCK_BYTES, Error, Result, background};
+use crate::{BLOCK_BYTES, Error, Result, background, mapping};
 
 /// How soon to look again when only time can make room.
 const RECHECK: Duration = Duration::from_micros(500);
@@ -128,7 +130,9 @@ impl Server {
                     view.backing.handle_stored(number, reply);
                 }
             }
-            Event::Pin { view, pin, blocks, done } => self.handle_pin(view, pin, blocks, done),
+            Event::Pin { view, pin, blocks, user, done } => {
+                self.handle_pin(view, pin, blocks, user, done)
+            }
             Event::Unpin { view, pin } => {
                 self.view(view).pins.remove(&pin);
                 self.waiters.retain(|it| {
@@ -141,7 +145,18 @@ impl Server {
                 self.view(view).freeze();
                 self.view(view).save(flushed);
             }
-            Event::Checkpoint { view, saved } => self.view(view).save(saved),
+            Event::Hold { view, limit, saved } => {
+                self.threads.forget_spurious();
+                self.view(view).start_hold(running_time() + limit);
+                self.view(view).save(saved);
+            }
+            Event::LimitHold { view, limit } => {
+                if let Some(until) = self.view(view).hold.as_mut().and_then(|it| it.until.as_mut())
+                {
+                    *until = running_time() + limit;
+                }
+            }
+            Event::Release { view, is_unchanged } => self.view(view).release(is_unchanged),
             Event::Close { view } => self.handle_close(view),
             Event::CatchUp(caught_up) => drop(caught_up.try_send(())),
             Event::RoomChanged | Event::Stop => {}
@@ -172,9 +187,17 @@ impl Server {
         let Some(view) = self.views.get(&id) else { return fault.pass_on() };
         let offset = view.backing.offset_of(fault.address);
         let held = self.policy.batches_in(id, offset..offset + 1).next();
+        let shown = held.filter(|(_, batch)| view.batches[batch].is_shown && !view.is_held());
+        let is_piece = shown.as_ref().is_some_and(|(_, batch)| !view.batches[batch].is_block);
+        if is_piece && !fault.may_be_forbidden() && mapping::is_missing(fault.address) {
+            background::die(&format!(
+                "the program has dropped a page among {}; start it with `saltpan exec`, and call \
+                 `madvise` through the C library",
+                view.backing.describe(offset)
+            ));
+        }
         // Once is a race with the mapping. Twice is an access that the mapping forbids.
-        if let Some((_, batch)) =
-            held.filter(|(_, batch)| fault.may_be_forbidden() && view.batches[batch].is_shown)
+        if let Some((_, batch)) = shown.filter(|_| fault.may_be_forbidden())
             && self
                 .threads
                 .handle_spurious(fault.thread, SpuriousFault { address: fault.address, batch })
@@ -205,11 +228,12 @@ impl Server {
         id: ViewId,
         pin: u64,
         blocks: Range<u64>,
+        user: PinUser,
         done: SyncSender<Result<()>>,
     ) {
         let view = self.view(id);
         let bytes = view.backing.block(blocks.start).start..view.backing.block(blocks.end - 1).end;
-        view.pins.insert(pin, bytes.clone());
+        view.pins.insert(pin, (bytes.clone(), user));
         match self.allowance.check_pins(&self.views) {
             Ok(()) => self.waiters.push(Waiter::new(id, bytes, Who::Pin(pin, done))),
             Err(error) => {
@@ -287,6 +311,7 @@ impl Server {
         if self.link.check().is_err() {
             self.release_cache();
         }
+        self.break_overdue_holds();
         self.wake();
         self.allowance.update(&mut self.policy, &self.views);
         let is_held_back = self.ask();
@@ -303,7 +328,8 @@ impl Server {
             self.wake();
             self.allowance.update(&mut self.policy, &self.views);
         }
-        if has_more_to_show || self.views.values().any(|view| !view.ready.is_empty()) {
+        let can_show = |view: &PagedView| !view.ready.is_empty() && !view.is_held();
+        if has_more_to_show || self.views.values().any(can_show) {
             return Some(Duration::ZERO);
         }
         (is_held_back
@@ -311,6 +337,30 @@ impl Server {
             || !self.waiters.is_empty() && self.loads.is_empty()
             || self.policy.is_over_room())
         .then_some(RECHECK)
+    }
+
+    /// Another library's fork handler may wait for a thread that waits here: for a view that is held,
+    /// or else for the room that those take.
+    fn break_overdue_holds(&mut self) {
+        if self.waiters.is_empty() || !self.views.values().any(PagedView::is_held) {
+            return;
+        }
+        let now = running_time();
+        let waited_for: BTreeSet<_> = self.waiters.iter().map(|waiter| waiter.view).collect();
+        let lacks_room = !waited_for.iter().any(|id| self.views[id].is_held())
+            && self.waiters.iter().any(|waiter| self.is_queued(waiter));
+        for (id, view) in &mut self.views {
+            let is_overdue = view.hold.as_ref().and_then(|it| it.until).is_some_and(|it| it <= now);
+            if is_overdue && (lacks_room || waited_for.contains(id)) {
+                view.break_hold();
+            }
+        }
+    }
+
+    fn is_queued(&self, waiter: &Waiter) -> bool {
+        let batches = &self.views[&waiter.view].batches;
+        let (needed, is_all) = self.needs_of(waiter);
+        !is_all || needed.iter().any(|id| matches!(batches[id].contents, Contents::Queued))
     }
 
     /// Tells the policy what is waited for. Says whether some waiters must wait to be heard.
@@ -375,7 +425,9 @@ impl Server {
             let (needed, is_all) = self.needs_of(&waiter);
             let view = self.view(waiter.view);
             view.show(needed.clone());
-            if !(is_all && needed.iter().all(|batch| view.batches[batch].is_shown)) {
+            if view.is_held()
+                || !(is_all && needed.iter().all(|batch| view.batches[batch].is_shown))
+            {
                 self.waiters.push(waiter);
                 continue;
             }
@@ -395,7 +447,7 @@ impl Server {
     /// Shows what threads are about to need. Says whether there is more.
     fn show(&mut self) -> bool {
         let mut has_more = false;
-        for view in self.views.values_mut() {
+        for view in self.views.values_mut().filter(|view| !view.is_held()) {
             let (mut next, pieces): (Vec<_>, Vec<_>) =
                 view.ready.iter().partition(|it| view.batches[it].is_block);
             next.extend(pieces.iter().take(SHOWN_AT_ONCE));

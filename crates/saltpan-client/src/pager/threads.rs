@@ -74,6 +74,11 @@ impl Threads {
         self.0.entry(id).or_default().last_spurious.replace(fault) == Some(fault)
     }
 
+    /// What is mapped is about to fault for a good reason.
+    pub(super) fn forget_spurious(&mut self) {
+        self.0.values_mut().for_each(|thread| thread.last_spurious = None);
+    }
+
     /// To be called just before a thread is woken.
     pub(super) fn handle_waking(&mut self, id: u32) {
         if let Some(thread) = self.0.get_mut(&id) {

@@ -14,7 +14,7 @@ use std::ffi::c_void;
 use saltpan_proto::PAGE_BYTES;
 pub use saltpan_proto::preload::LARGE_BYTES;
 
-use crate::view::pins::{pin, unpin};
+use crate::view::pins::{discard, pin, unpin};
 use crate::{Pool, Result, interposer, mapping, preload};
 use saltpan_proto::preload::Client;
 
@@ -25,7 +25,7 @@ type Address = *mut c_void;
 pub fn start(pool: &Pool) -> Result<()> {
     let (node_memory_bytes, is_preloaded) =
         (pool.memory_bytes() as usize, interposer::is_preloaded());
-    interposer::connect(Client { pin, unpin, node_memory_bytes, is_preloaded })?;
+    interposer::connect(Client { pin, unpin, discard, node_memory_bytes, is_preloaded })?;
     claim::start(pool)?;
     malloc::install();
     Ok(())

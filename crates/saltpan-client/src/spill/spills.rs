@@ -87,7 +87,7 @@ pub(super) fn free(address: usize) -> bool {
 impl Spills {
     /// Takes the first room for `bytes` in a shared view. Returns the start of it that is not zeros.
     fn carve(&mut self, bytes: usize) -> Option<Range<usize>> {
-        self.shared.iter_mut().find_map(|shared| {
+        self.shared.iter_mut().filter(|shared| shared.view.is_sound()).find_map(|shared| {
             let start = shared.free.iter().find(|free| free.len() >= bytes)?.start;
             let (end, zeros_from) = (start + bytes, shared.zeros_from);
             shared.free.remove(start..end);

@@ -98,7 +98,11 @@ impl Trap {
     }
 
     fn start() -> Result<&'static Self> {
-        let userfault = |kernel_faults| Userfault::open(kernel_faults).map(Mechanism::Userfault);
+        // Were the program able to close the userfaultfd for good, its views would read as zeros.
+        let userfault = |kernel_faults| match background::can_keep_descriptors() {
+            true => Userfault::open(kernel_faults).map(Mechanism::Userfault),
+            false => Err(rustix::io::Errno::PERM),
+        };
         let signal = || Signals::install().map(Mechanism::Signal);
         let mechanism = match std::env::var(MECHANISM_VARIABLE).unwrap_or_default().as_str() {
             "" => userfault(true).or_else(|_| signal()),

@@ -149,9 +149,18 @@ impl Span {
     /// Makes stores to an installed part trap, so that it can be saved and then uninstalled.
     pub(crate) fn stop_stores(&self, part: Range<usize>) -> SystemResult<()> {
         match &self.trap.mechanism {
-            Mechanism::Userfault(userfault) => userfault.write_protect(self.own(part)),
+            Mechanism::Userfault(userfault) => userfault.write_protect(self.own(part), true),
             // SAFETY: the part is this span's.
             Mechanism::Signal(_) => unsafe { mapping::protect(self.own(part), Rights::Read) },
+        }
+    }
+
+    /// Undoes [`Self::stop_stores`]. Wakes nobody.
+    pub(crate) fn allow_stores(&self, part: Range<usize>) -> SystemResult<()> {
+        match &self.trap.mechanism {
+            Mechanism::Userfault(userfault) => userfault.write_protect(self.own(part), false),
+            // SAFETY: the part is this span's.
+            Mechanism::Signal(_) => unsafe { mapping::protect(self.own(part), self.rights) },
         }
     }
 

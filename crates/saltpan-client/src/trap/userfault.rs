@@ -22,6 +22,7 @@ const MODE_MISSING: u64 = 1;
 const MODE_WRITE_PROTECT: u64 = 1 << 1;
 const COPY_DONT_WAKE: u64 = 1;
 const WRITE_PROTECT_ON: u64 = 1;
+const WRITE_PROTECT_DONT_WAKE: u64 = 1 << 1;
 const EVENT_PAGEFAULT: u8 = 0x12;
 const MESSAGE_BYTES: usize = 32;
 const IOCTL_API: libc::Ioctl = libc::_IOWR::<[u64; 3]>(API as u32, 0x3F);
@@ -88,10 +89,11 @@ impl Userfault {
         })
     }
 
-    /// Makes stores to some pages fault. When this returns, none can still get through.
-    pub(super) fn write_protect(&self, addresses: Range<usize>) -> Result<()> {
+    /// Sets whether stores to some pages fault. When this returns, that holds for all threads.
+    pub(super) fn write_protect(&self, addresses: Range<usize>, is_on: bool) -> Result<()> {
+        let mode = if is_on { WRITE_PROTECT_ON } else { WRITE_PROTECT_DONT_WAKE };
         across_mappings(addresses, |part| {
-            let mut words = [part.start as u64, part.len() as u64, WRITE_PROTECT_ON];
+            let mut words = [part.start as u64, part.len() as u64, mode];
             match self.control(IOCTL_WRITE_PROTECT, &mut words) {
                 Err(Errno::AGAIN) => Ok(0),
                 protected => protected.map(|()| part.len()),

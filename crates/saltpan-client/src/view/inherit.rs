@@ -4,8 +4,12 @@
 //! dies of touching one. So just before a fork, the parent sends the node what it has changed, and
 //! opens a connection on which the node keeps a snapshot of each view. The child pages its views in
 //! from that connection. If any step fails, the addresses stay fenced off.
+//!
+//! The child's ordinary memory is of the instant of the fork. So from each snapshot until then,
+//! the parent's other threads wait if they store to that view, or open another.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
@@ -15,14 +19,19 @@ use super::{Backing, Shared};
 use crate::fd_table::Entry;
 use crate::fork::{self, Inheritance, Inheritances, PerProcess};
 use crate::interrupt::{WaitLimit, running_time};
+use crate::mapping::{self, Mapping};
+use crate::pager::Paged;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
 use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::wire::{self, Greeted};
-use crate::{Hints, Result, TxnId, background, lock};
+use crate::{Error, Hints, Opened, Result, TxnId, background, lock, system_error};
 
 /// How long a fork waits for the node.
 const FORK_LIMIT: Duration = Duration::from_secs(60);
+/// How long threads wait for a fork that is prepared, and may itself be waiting for them.
+const HOLD_LIMIT: Duration = Duration::from_secs(5);
+const VERDICT_POLL: Duration = Duration::from_micros(100);
 
 /// This process's paged views, by address.
 fn views() -> &'static Mutex<BTreeMap<usize, Weak<Shared>>> {
@@ -30,7 +39,9 @@ fn views() -> &'static Mutex<BTreeMap<usize, Weak<Shared>>> {
     VIEWS.get(|_| true, Mutex::default)
 }
 
+/// Waits for a fork that is under way, whose child has no snapshot of this view.
 pub(super) fn add(view: &Arc<Shared>) {
+    let _no_fork = fork::between_forks();
     fork::PREPARE.get_or_init(|| Snapshots::prepare_all);
     lock(views()).insert(view.address, Arc::downgrade(view));
 }
@@ -56,8 +67,9 @@ pub(crate) fn paged_bytes() -> u64 {
 struct Snapshots {
     parent: Arc<Session>,
     connection: Greeted,
-    /// Each with its snapshot's id.
-    views: Vec<(Arc<Shared>, TxnId)>,
+    /// They are all held. Each has its snapshot's id, or why it has none.
+    views: Vec<(Arc<Shared>, Result<TxnId>)>,
+    verdicts: Verdicts,
 }
 
 /// The handle of the `nth` snapshot, which the child's own numbering never reaches.
@@ -79,29 +91,45 @@ impl Snapshots {
         let wait_limit = WaitLimit::until(running_time() + FORK_LIMIT);
         let prepare = |(session, views)| {
             let prepared = Self::prepare(session, views, wait_limit);
-            prepared.inspect_err(|error| warn_of(&error.to_string())).ok()
+            prepared.inspect_err(|error| warn_of("views or spilled arrays", error)).ok()
         };
         by_session.into_values().filter_map(prepare).map(|it| Box::new(it) as _).collect()
     }
 
-    fn prepare(
-        parent: Arc<Session>,
-        all: Vec<Arc<Shared>>,
-        mut wait_limit: WaitLimit,
-    ) -> Result<Self> {
+    fn prepare(parent: Arc<Session>, all: Vec<Arc<Shared>>, wait_limit: WaitLimit) -> Result<Self> {
         parent.link.check()?;
+        let verdicts = Verdicts::new(all.len())?;
         let mut connection = wire::greet(&parent.socket, wait_limit)?;
-        let mut views = Vec::new();
-        for view in all {
-            let Ok((Backing::Paged(paged), _)) = view.backing() else { continue };
-            wait_limit.receive(&paged.checkpoint())??;
-            let (from, range) = paged.origin;
-            let call = Call::Inherit { txn: handle_of(views.len()), from, range };
-            let id = wire::begun(connection.call(call, wait_limit)?)?;
-            views.push((view, id));
-        }
-        Ok(Self { parent, connection, views })
+        let paged = || all.iter().filter_map(|view| view.paged());
+        let take = |(nth, paged)| take_snapshot(&mut connection, nth, paged, wait_limit);
+        let ids: Result<Vec<_>> = paged().enumerate().map(take).collect();
+        // A child that inherits nothing gets no connection.
+        let ids = ids.and_then(|ids| match ids.iter().any(Result::is_ok) {
+            true => Ok(ids),
+            false => ids[0].clone().map(|_| ids),
+        });
+        let ids = ids.inspect_err(|_| paged().for_each(|paged| drop(paged.release())))?;
+        Ok(Self { parent, connection, views: all.into_iter().zip(ids).collect(), verdicts })
     }
+
+    fn paged(&self) -> impl Iterator<Item = &Paged> {
+        self.views.iter().filter_map(|(view, _)| view.paged())
+    }
+}
+
+/// Holds a view, and has the node keep what it has. The inner error concerns this view alone.
+fn take_snapshot(
+    connection: &mut Greeted,
+    nth: usize,
+    paged: &Paged,
+    mut wait_limit: WaitLimit,
+) -> Result<Result<TxnId>> {
+    if let Err(error) = wait_limit.receive(&paged.hold(FORK_LIMIT + HOLD_LIMIT))? {
+        return Ok(Err(error));
+    }
+    let (from, range) = paged.origin;
+    let call = Call::Inherit { txn: handle_of(nth), from, range };
+    Ok(connection.call(call, wait_limit)?.and_then(wire::begun))
 }
 
 impl Inheritance for Snapshots {
@@ -109,22 +137,81 @@ impl Inheritance for Snapshots {
         self.connection.socket.0
     }
 
+    fn before_fork(&self) {
+        self.paged().for_each(|paged| paged.limit_hold(HOLD_LIMIT));
+    }
+
+    fn after_fork(self: Box<Self>) {
+        let mut wait_limit = WaitLimit::until(running_time() + FORK_LIMIT);
+        let answers: Vec<_> = self.paged().map(Paged::release).collect();
+        for (nth, is_unchanged) in answers.iter().enumerate() {
+            self.verdicts.give(nth, wait_limit.receive(is_unchanged) == Ok(true));
+        }
+    }
+
     fn take_over(self: Box<Self>) {
         let socket = Arc::clone(&self.parent.socket);
         // Its locks may be held by threads that the child does not have.
         std::mem::forget(self.parent);
         let session = Session::start(socket, self.connection);
+        let wait_limit = WaitLimit::until(running_time() + FORK_LIMIT);
         for (nth, (view, id)) in self.views.iter().enumerate() {
-            let opened = session.clone().and_then(|session| reopen(view, session, nth, *id));
+            let opened = session.clone().and_then(|session| {
+                // Dropping it has the node forget a snapshot that is not used.
+                let txn = Remote::with_handle(&session.link, handle_of(nth));
+                let id = id.clone()?;
+                self.verdicts.wait(nth, wait_limit)?;
+                reopen(view, session, txn, id)
+            });
             if let Err(error) = opened {
-                warn_of(&error.to_string());
+                let of_array = |it: &Opened| format!("view of {:?}", it.array.spec.name);
+                warn_of(&view.opened.as_ref().map_or("spilled array".into(), of_array), &error);
             }
         }
     }
 }
 
-fn reopen(view: &Arc<Shared>, session: Arc<Session>, nth: usize, id: TxnId) -> Result<()> {
-    let txn = Remote::with_handle(&session.link, handle_of(nth));
+/// For each snapshot, whether its view was still the same at the fork. The parent knows that only
+/// afterwards, so it tells its child through memory that they share.
+struct Verdicts(Mapping);
+
+impl Verdicts {
+    const UNKNOWN: u8 = 0;
+    const SAME: u8 = 1;
+    const CHANGED: u8 = 2;
+
+    fn new(count: usize) -> Result<Self> {
+        let shared = Mapping::shared_with_children(count);
+        shared.map(Self).map_err(|error| system_error("share memory with a child", error))
+    }
+
+    fn all(&self) -> &[AtomicU8] {
+        let addresses = self.0.addresses();
+        // SAFETY: the mapping is this long, and both processes use it only in this way.
+        unsafe {
+            std::slice::from_raw_parts(mapping::pointer(addresses.start).cast(), addresses.len())
+        }
+    }
+
+    fn give(&self, nth: usize, is_same: bool) {
+        self.all()[nth].store(if is_same { Self::SAME } else { Self::CHANGED }, Ordering::Release);
+    }
+
+    fn wait(&self, nth: usize, mut wait_limit: WaitLimit) -> Result<()> {
+        let remedy = "another thread changed it during the fork, and could not be made to wait, \
+            because that part was pinned or a library's fork handler waited for the thread; fork \
+            while no other thread stores to it";
+        loop {
+            match self.all()[nth].load(Ordering::Acquire) {
+                Self::UNKNOWN => std::thread::sleep(wait_limit.next_sleep()?.min(VERDICT_POLL)),
+                Self::SAME => return Ok(()),
+                _ => return Err(Error::Unavailable(remedy.into())),
+            }
+        }
+    }
+}
+
+fn reopen(view: &Arc<Shared>, session: Arc<Session>, txn: Arc<Remote>, id: TxnId) -> Result<()> {
     let spec = ViewSpec {
         range: RemoteRange { txn, id, position: 0, grid: view.grid },
         opened: view.opened.clone(),
@@ -140,8 +227,8 @@ fn reopen(view: &Arc<Shared>, session: Arc<Session>, nth: usize, id: TxnId) -> R
     Ok(())
 }
 
-fn warn_of(problem: &str) {
+fn warn_of(what: &str, problem: &Error) {
     background::warn(&format!(
-        "a forked child will die if it touches its parent's views or spilled arrays: {problem}"
+        "a forked child will die if it touches its parent's {what}: {problem}"
     ));
 }

@@ -18,7 +18,7 @@ pub(crate) use self::inherit::paged_bytes;
 use self::tiny::Tiny;
 use crate::fork::{self, ProcessOwned};
 use crate::interrupt::WaitLimit;
-use crate::pager::Paged;
+use crate::pager::{Paged, PinUser};
 use crate::remote::RemoteRange;
 use crate::session::Session;
 use crate::view_spec::{InitialBytes, ViewSpec};
@@ -58,6 +58,10 @@ impl Shared {
     fn backing(&self) -> Result<&(Backing, Arc<Session>)> {
         self.backing.get()
     }
+
+    fn paged(&self) -> Option<&Paged> {
+        if let Ok((Backing::Paged(paged), _)) = self.backing() { Some(paged) } else { None }
+    }
 }
 
 impl Drop for Shared {
@@ -83,7 +87,7 @@ impl View {
             inherit::add(&view.0);
         }
         if grid.blocks() <= RESIDENT_BLOCKS {
-            match view.pin(0..grid.len) {
+            match view.pin_for(PinUser::Thread, 0..grid.len) {
                 // With no room to pin it, it is served by faults like a large one.
                 Ok(_) | Err(Error::BadValue(_)) => {}
                 Err(error) => return Err(error),
@@ -129,6 +133,10 @@ impl View {
     /// Keeps some bytes in memory until the result is dropped, so that the kernel can reach them:
     /// for system calls and MPI. Fails if they cannot be fetched or do not fit in memory.
     pub fn pin(&self, bytes: Range<u64>) -> Result<PinnedSpan> {
+        self.pin_for(PinUser::Kernel, bytes)
+    }
+
+    fn pin_for(&self, user: PinUser, bytes: Range<u64>) -> Result<PinnedSpan> {
         if bytes.start > bytes.end || bytes.end > self.len() as u64 {
             let len = self.len();
             return Err(Error::BadIndex(format!("bytes {bytes:?} are not within a view of {len}")));
@@ -136,7 +144,7 @@ impl View {
         let mut span = PinnedSpan { view: self.clone(), bytes: bytes.clone(), pin: None };
         if let (Backing::Paged(paged), false) = (self.backing()?, bytes.is_empty()) {
             let block = |packed| self.0.grid.locate(packed).0;
-            let (pin, answer) = paged.pin(block(bytes.start)..block(bytes.end - 1) + 1);
+            let (pin, answer) = paged.pin(block(bytes.start)..block(bytes.end - 1) + 1, user);
             span.pin = Some((pin, fork::generation()));
             WaitLimit::interruptible(None).receive(&answer)??;
         }
@@ -150,6 +158,11 @@ impl View {
             let starts = starts.filter(|&start| start < len).map(|start| lead + start);
             paged.forecast(Forecast::new(starts, run_bytes.min(len)));
         }
+    }
+
+    /// Whether it is paged by a node that is there, and has taken all its stores.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.0.paged().is_some_and(Paged::is_sound)
     }
 
     /// Whether anyone but the transaction has it.
@@ -188,7 +201,7 @@ impl View {
             parts.reverse();
         }
         parts.into_iter().try_for_each(|part| {
-            let (_pinned, at) = (self.pin(part.packed)?, part.in_buffer.start);
+            let (_pinned, at) = (self.pin_for(PinUser::Thread, part.packed)?, part.in_buffer.start);
             // SAFETY: the part lies within `bytes`.
             unsafe { std::ptr::copy(from.add(at), to.add(at), part.in_buffer.len()) };
             Ok(())

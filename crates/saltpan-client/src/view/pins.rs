@@ -1,4 +1,4 @@
-//! Pins by address, for the preloaded library.
+//! What the preloaded library asks of views, by address.
 
 use std::ffi::c_void;
 
@@ -11,6 +11,13 @@ pub(crate) extern "C" fn pin(start: usize, end: usize) -> *mut c_void {
         view.pin(offset(start)..offset(end)).ok()
     });
     pinned.map_or(std::ptr::null_mut(), |pinned| Box::into_raw(Box::new(pinned)).cast())
+}
+
+pub(crate) unsafe extern "C" fn discard(start: usize, end: usize) {
+    if view_before(start).is_some_and(|view| view.0.opened.is_none()) {
+        // SAFETY: these pages are a spill's, and the program has given up their bytes.
+        unsafe { crate::mapping::pointer(start).write_bytes(0, end - start) };
+    }
 }
 
 pub(crate) unsafe extern "C" fn unpin(pin: *mut c_void) {

@@ -1,46 +1,24 @@
 //! What happens before and after each call that the program makes.
 
-use std::ffi::{CStr, c_int};
+use std::ffi::c_int;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use saltpan_proto::preload::MPI_SETTINGS;
 
 use super::abi::abi;
 use super::arguments::{Arguments, Part};
+use super::binding::rebind;
 use super::library::{self, Words, is_complete};
 use super::mirror::{Mirror, hull};
 use super::pending::{self, Key, Operation};
 use super::signature::{Action, Report, Requests, Shape, Signature};
 use super::windows::{self, Exposed};
 use crate::next::Next;
+use crate::spans;
 use crate::support::die;
-use crate::{client, loaded, spans};
 
 /// Stands for a buffer in a view that has nothing to move, so that any use of it would be loud.
 const UNMAPPED: usize = 4096;
-
-/// Points the references to MPI calls in all loaded libraries where they should be.
-pub fn rebind() {
-    static LOADED_BEFORE: AtomicU64 = AtomicU64::new(0);
-    let count = loaded::count();
-    if LOADED_BEFORE.load(SeqCst) != count && loaded::find(c"PMPI_Comm_rank").is_some() {
-        loaded::rebind(binding_of);
-    }
-    LOADED_BEFORE.store(count, SeqCst);
-}
-
-/// `None` leaves a reference as it is.
-fn binding_of(name: &CStr, is_weak: bool) -> Option<usize> {
-    let is_mpi = |name: &[u8]| name.starts_with(b"MPI") || name.starts_with(b"PMPI");
-    let wrapper = is_mpi(name.to_bytes()).then(|| loaded::own(name))??;
-    if is_weak && loaded::find(name).is_none() {
-        // This is how mpi4py asks whether the library has a call.
-        return Some(0);
-    }
-    // With no `LD_PRELOAD`, a library may have been bound to MPI itself.
-    (!client::is_preloaded()).then_some(wrapper)
-}
 
 /// A call that this library stands in front of.
 pub struct Call {

@@ -8,6 +8,7 @@
 
 mod abi;
 mod arguments;
+mod binding;
 mod calls;
 mod intercept;
 mod library;
@@ -16,4 +17,4 @@ mod pending;
 mod signature;
 mod windows;
 
-pub use self::intercept::rebind;
+pub use self::binding::rebind;

@@ -1,0 +1,89 @@
+"""MPI is wrapped however and whenever a program finds its calls."""
+
+import subprocess
+import sys
+
+import pytest
+
+from mpi_jobs import HERE, MPICH, OPEN_MPI, SINGLE_COPY
+
+_START = """
+import ctypes, os, sys
+import numpy as np
+import saltpan
+
+COUNT = 1 << 19
+rank = int(os.environ.get("PMI_RANK") or os.environ["OMPI_COMM_WORLD_RANK"])
+
+def connect():
+    pool = saltpan.connect(os.environ["SALTPAN_POOL"], node=rank)
+    array = pool.create(f"rank/{rank}", (16, COUNT), "i8")
+    array[:] = rank + 1
+    return array
+
+def call(function, *words):
+    assert function(*map(ctypes.c_ssize_t, words)) == 0
+
+def report(array):
+    os.write(1, b"right\\n" if (array[10] == (rank - 1) % 3 + 1).all() else b"wrong\\n")
+"""
+
+# MPICH's handles are constants.
+_RING = """
+WORLD, LONG = 0x44000000, 0x4C000807
+def start():
+    global ring, exchange, mpi
+    mpi = ctypes.CDLL(os.environ["MPI4PY_LIBMPI"])
+    call(mpi.MPI_Init, 0, 0)
+    size, is_periodic, ring = ctypes.c_int(3), ctypes.c_int(1), ctypes.c_int()
+    at = ctypes.addressof
+    call(mpi.MPI_Cart_create, WORLD, 1, at(size), at(is_periodic), 0, at(ring))
+    exchange = mpi.MPI_Neighbor_alltoall
+if sys.argv[1] == "first":
+    start()
+array = connect()
+with array.update() as x:
+    if sys.argv[1] == "last":
+        start()
+    call(exchange, x[2].ctypes.data, COUNT, LONG, x[10].ctypes.data, COUNT, LONG, ring.value)
+report(array)
+call(mpi.MPI_Finalize)
+"""
+
+
+def run(library, stand_ins, dir, code, *args, preload=False):
+    program = [sys.executable, "-c", _START + code, *args]
+    return library.run(stand_ins, dir, *program, preload=preload, settings=SINGLE_COPY, timeout=60)
+
+
+@pytest.mark.parametrize("preload", [False, True], ids=["without exec", "exec"])
+def test_mpi_may_be_loaded_through_ctypes_under_an_open_view(stand_ins, public_dir, preload):
+    job = run(MPICH, stand_ins, public_dir, _RING, "last", preload=preload)
+    assert (job.returncode, job.stdout) == (0, "right\n" * 3)
+
+
+def test_a_call_that_was_looked_up_before_connecting_is_right_or_stops(stand_ins, public_dir):
+    job = run(MPICH, stand_ins, public_dir, _RING, "first")
+    assert "wrong" not in job.stdout
+    assert job.stdout == "right\n" * 3 or "connect first" in job.stdout
+
+
+@pytest.mark.parametrize("library", [MPICH, OPEN_MPI], ids=str)
+def test_a_library_may_be_loaded_under_an_open_view(library, stand_ins, public_dir):
+    if not library.is_installed:
+        pytest.skip(f"{library} is not installed")
+    command = [library.cc, "-shared", "-fPIC", HERE / "receive.c", "-o", public_dir / "receive.so"]
+    subprocess.run(command, check=True)
+    code = """
+from mpi4py import MPI
+ctypes.CDLL(os.environ["MPI4PY_LIBMPI"], ctypes.RTLD_GLOBAL)
+array = connect()
+with array.update() as x:
+    receive = ctypes.CDLL("./receive.so").receive
+    request = receive(ctypes.c_void_p(x[10].ctypes.data), COUNT, (rank - 1) % 3)
+    MPI.COMM_WORLD.Send(x[2], (rank + 1) % 3, 0)
+    MPI.Request.f2py(request).Wait()
+report(array)
+"""
+    job = run(library, stand_ins, public_dir, code)
+    assert (job.returncode, job.stdout) == (0, "right\n" * 3)
