@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use saltpan_proto::directory::Task;
+use saltpan_proto::share::USERS_FLASH_PERCENT;
 use saltpan_proto::{Extent, ExtentId, HolderSet, NodeId, Version};
 
 use super::assignments::{Assignments, Target};
@@ -17,6 +18,8 @@ use crate::series::Record;
 
 /// A node has its share once it is this full, relative to the pool.
 const FAIR_SHARE: f64 = 0.85;
+/// Likewise while some node is so full that it refuses users' writes.
+const FAIR_SHARE_WHEN_FULL: f64 = 0.95;
 /// A node that is this full gives shards to any that is short of its share.
 const NEARLY_FULL: f64 = 0.8;
 /// Less than this is not worth moving anything for.
@@ -28,9 +31,9 @@ const REST_PER_MEMBER: Duration = Duration::from_millis(2);
 
 #[derive(Debug, Default)]
 pub(super) struct Rebalancing {
-    /// How full the nodes that are up are, together.
-    pool_fill: f64,
-    /// The fullest of them.
+    /// How full a node is once it has its share.
+    share: f64,
+    /// The fullest of the nodes that are up.
     sources: Vec<NodeId>,
     cursors: BTreeMap<NodeId, ExtentId>,
     resting_until: BTreeMap<NodeId, Duration>,
@@ -91,7 +94,9 @@ impl Rebalancing {
             directory.nodes.up().map(|(node, _)| (fill(directory, node, 0.0), node)).collect();
         let held: f64 = fills.iter().map(|&(fill, node)| fill * capacity(directory, node)).sum();
         let offered: f64 = fills.iter().map(|&(_, node)| capacity(directory, node)).sum();
-        self.pool_fill = held / offered.max(1.0);
+        let is_any_full = fills.iter().any(|it| it.0 * 100.0 >= USERS_FLASH_PERCENT as f64);
+        let fair = if is_any_full { FAIR_SHARE_WHEN_FULL } else { FAIR_SHARE };
+        self.share = fair * held / offered.max(1.0);
         fills.sort_by(|a, b| b.0.total_cmp(&a.0));
         self.sources = fills.iter().take(SOURCES_TRIED).map(|&(_, node)| node).collect();
     }
@@ -105,14 +110,14 @@ impl Rebalancing {
         node: NodeId,
         settled: Version,
     ) -> Option<(Target, Task)> {
-        if fill(directory, node, MIN_SHORTFALL_BYTES) > self.pool_fill * FAIR_SHARE
+        if fill(directory, node, MIN_SHORTFALL_BYTES) > self.share
             || self.resting_until.get(&node).is_some_and(|&until| now < until)
         {
             return None;
         }
         let arrived = directory.nodes.records.get(&node)?.empty_at;
         self.forget_finished(now, directory, assignments);
-        let (share, own_due) = (self.pool_fill * FAIR_SHARE, self.bytes_due(node));
+        let (share, own_due) = (self.share, self.bytes_due(node));
         if fill(directory, node, own_due + MIN_SHORTFALL_BYTES) > share {
             return None;
         }

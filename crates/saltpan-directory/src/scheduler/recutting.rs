@@ -3,7 +3,7 @@
 //! flash is short.
 //!
 //! Both leave each holder in a domain of its own, and only spreading narrows, so the moves come to
-//! an end. Neither takes the flash that users need to go on writing.
+//! an end. Spreading never takes the flash that users need to go on writing.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,10 +17,12 @@ use crate::Directory;
 use crate::nodes::FULL_COPIES;
 use crate::series::{Liveness, Record};
 
-/// No node is filled beyond this, which is short of where users' writes are refused.
+/// Spreading fills no node beyond this, which is short of where users' writes are refused.
 const FILL_PERCENT: u64 = 85;
 /// A holder whose shard is replaced by a smaller one may go this far, until the old one is freed.
 const PASSING_FILL_PERCENT: u64 = 98;
+/// Widening frees flash, so in a pool that is nearly full it may take a node this far beyond the mean.
+const ABOVE_MEAN_PERCENT: u64 = 5;
 /// An extent is widened if a holder is this full. From here on, a rewrite may need the flash.
 const WIDEN_FROM_PERCENT: u64 = 33;
 /// Up to here, writers leave a slow holder out of a wide stripe on purpose.
@@ -35,8 +37,8 @@ const MAX_LOOKED_AT_PER_SURVEY: usize = 2048;
 pub(super) struct Recutting {
     /// The nodes that are up, as of the last survey.
     flash: BTreeMap<NodeId, Flash>,
-    /// The domains with the most room, each with that of its roomiest node.
-    roomiest: Vec<(NodeId, u64)>,
+    to_spread: Room,
+    to_widen: Room,
     /// How many domains are up, and since when.
     domains: (usize, Duration),
     is_steady: bool,
@@ -47,6 +49,14 @@ pub(super) struct Recutting {
     cursor: SeriesId,
     /// The first extents of steps to widen.
     narrow: VecDeque<ExtentId>,
+}
+
+/// How full a node may get, and which domains have the most room then.
+#[derive(Debug, Default)]
+struct Room {
+    percent: u64,
+    /// Each with the room of its roomiest node.
+    domains: Vec<(NodeId, u64)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -75,14 +85,21 @@ impl Recutting {
         });
         (self.flash, self.coding) = (flash.collect(), coding);
         self.due_bytes.retain(|&id, _| assignments.is_out(Target::Move(id)));
-        let liveness = directory.series.liveness();
-        let rooms = self.flash.iter().map(|(&node, it)| (node, it.room_bytes(FILL_PERCENT)));
-        self.roomiest = by_domain(liveness, rooms);
-        if self.roomiest.len() != self.domains.0 {
-            self.domains = (self.roomiest.len(), now);
+        let sum = |of: fn(&Flash) -> u64| self.flash.values().map(of).fold(0, u64::saturating_add);
+        let mean_percent = sum(|it| it.held_bytes) / (sum(|it| it.capacity_bytes) / 100).max(1);
+        let widen_percent = mean_percent
+            .saturating_add(ABOVE_MEAN_PERCENT)
+            .clamp(FILL_PERCENT, PASSING_FILL_PERCENT);
+        [self.to_spread, self.to_widen] = [FILL_PERCENT, widen_percent].map(|percent| {
+            let rooms = self.flash.iter().map(|(&node, it)| (node, it.room_bytes(percent)));
+            let mut domains = by_domain(directory.series.liveness(), rooms);
+            domains.truncate(MAX_DOMAINS_KEPT);
+            Room { percent, domains }
+        });
+        if self.to_spread.domains.len() != self.domains.0 {
+            self.domains = (self.to_spread.domains.len(), now);
         }
         self.is_steady = now >= self.domains.1 + STEADY_FOR;
-        self.roomiest.truncate(MAX_DOMAINS_KEPT);
     }
 
     /// Looks through the next few series for extents to widen. None was written to after `settled`.
@@ -136,7 +153,7 @@ impl Recutting {
         most: u8,
     ) -> Option<Layout> {
         let (set, spare) = (extent.set, FULL_COPIES as u8 - 1);
-        let most = most.min(self.roomiest.len().saturating_sub(spare.into()) as u8);
+        let most = most.min(self.domains.0.saturating_sub(spare.into()) as u8);
         if least > most || set.spares(|node| self.flash.contains_key(&node)) < spare.into() {
             return None;
         }
@@ -151,13 +168,19 @@ impl Recutting {
         let holders = set.nodes().map(|node| {
             (node, if keeps_shards { u64::MAX } else { self.room_on(node, set, layout) })
         });
-        let rooms = by_domain(liveness, holders.chain(self.roomiest.iter().copied()));
+        let room = if layout.data > set.layout.data { &self.to_widen } else { &self.to_spread };
+        let rooms = by_domain(liveness, holders.chain(room.domains.iter().copied()));
         rooms.get(layout.width() - 1).map_or(0, |&(_, bytes)| bytes)
     }
 
     fn room_on(&self, node: NodeId, set: &HolderSet, layout: Layout) -> u64 {
-        let gains = layout.data > set.layout.data && set.nodes().any(|holder| holder == node);
-        let percent = if gains { PASSING_FILL_PERCENT } else { FILL_PERCENT };
+        let percent = if layout.data <= set.layout.data {
+            self.to_spread.percent
+        } else if set.nodes().any(|holder| holder == node) {
+            PASSING_FILL_PERCENT
+        } else {
+            self.to_widen.percent
+        };
         self.flash.get(&node).map_or(0, |it| it.room_bytes(percent))
     }
 

@@ -269,3 +269,17 @@ fn a_node_that_joins_a_rack_takes_only_shards_that_it_may_hold() {
     let held_mib = settle(&mut Leader::new(pool));
     assert!(held_mib[1..3] == [120, 120] && held_mib[3] > 0, "{held_mib:?}");
 }
+
+#[test]
+fn a_pool_that_narrowing_has_filled_to_the_brim_returns_to_its_layout() {
+    // As repair leaves five nodes that were 83% full, after two of them were away.
+    let (mut pool, coded, copied) = (Pool::new(6), 380, 43);
+    write_stripes(&mut pool, coded, 3);
+    let array = pool.create(spec("b", &[copied * 6 * MIB]));
+    for number in 0..copied {
+        pool.write(array, number * 6 * MIB..(number + 1) * 6 * MIB);
+    }
+    // The sixth only made the room that a user needs to write so much.
+    pool.drain(5).unwrap();
+    assert_eq!(settle(&mut Leader::new(pool))[..5], [846; 5]);
+}
