@@ -29,6 +29,7 @@ class Revision:
     def __init__(self, pool: Client) -> None:
         self._pool = pool
         self._fields: dict[str, Any] = {}
+        self._places: dict[tuple[str, str], list[tuple[str, int]]] = {}
         self._carrier: Transaction[Any] | Batch | None = None
         self._is_sent = False
 
@@ -80,8 +81,11 @@ class Revision:
         if version is not None:
             start = _common_length(before, attrs)
             kept = _common_length(before[start:][::-1], attrs[start:][::-1])
-        texts = {"old": before[start : len(before) - kept], "new": attrs[start : len(attrs) - kept]}
-        self._add("attrs", {"name": old.name, "at": len(before[:start].encode()), **texts})
+        texts = before[start : len(before) - kept], attrs[start : len(attrs) - kept]
+        if texts not in self._places:
+            places = self._places[texts] = []
+            self._add("attrs", {"places": places, "old": texts[0], "new": texts[1]})
+        self._places[texts].append((old.name, len(before[:start].encode())))
 
     def leave_receipt(self, name: str, **attrs: object) -> None:
         """Make an empty array, so that a repeat can tell, and cannot commit."""

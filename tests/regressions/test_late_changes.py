@@ -182,3 +182,13 @@ def test_an_append_is_not_refused_for_an_attribute_of_another_variable(pool, mon
     monkeypatch.setattr(Revision, "commit", note_and_commit)
     write_dataset(days([2], 2), "d", append_dim="time", pool=pool)
     assert values(pool) == [1, 2]
+
+
+def test_an_append_changes_more_attributes_than_a_message_holds(pool):
+    def step(history):
+        variables = {f"v{number}": ("time", [1]) for number in range(60)}
+        return xr.Dataset(variables, attrs={"history": history * 150_000})
+
+    write_dataset(step("a"), "d", pool=pool)
+    write_dataset(step("b"), "d", append_dim="time", pool=pool)
+    assert xr.open_dataset("d", engine="saltpan", pool=pool).attrs == step("b").attrs

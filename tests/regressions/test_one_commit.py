@@ -350,3 +350,35 @@ def test_operations_are_one_commit_when_their_node_is_killed(start_pool, tmp_pat
             is_killed.set()
         for each in runs:
             each.result()
+
+
+@pytest.mark.parametrize("old", [OLD, ACROSS], ids=["in place", "rewriting"])
+def test_operations_that_cross_need_no_locks_to_lose_nothing(stand_ins, pool, monkeypatch, old):
+    """The locks only make them take turns, and a node can lose its locks at any time."""
+
+    def append(pool, number):
+        more = steps(number, number + 1, **{f"by_{number}": 1})
+        write_dataset(more, "d", append_dim="time", pool=pool)
+
+    def add(pool, number):
+        new = xr.Dataset({f"m{number}": ("x", [1, 2])}, attrs={f"by_{number}": 1})
+        write_dataset(new, "d", mode="a", pool=pool)
+
+    def note(pool, number):
+        pool.open("d/v").attrs[f"by_{number}"] = 1
+
+    def persist(number):
+        pool = stand_ins.connect(number % 3)
+        while True:
+            with contextlib.suppress(saltpan.NotFound, saltpan.Refused, saltpan.Unavailable):
+                return (append, append, add, note)[number % 4](pool, number)
+
+    monkeypatch.setattr(_staging, "_dataset_lock", lambda *_: contextlib.nullcontext())
+    write_dataset(old, "d", pool=pool)
+    with ThreadPoolExecutor(4) as threads:
+        list(threads.map(persist, numbers := range(4, 28)))
+    found = xr.load_dataset("d", engine="saltpan", pool=pool)
+    assert sorted(found.u.values[3:] / 2) == [n for n in numbers if n % 4 < 2]
+    assert found.v.isel(x=0).values.tolist() == found.u.values.tolist()
+    assert {*found.attrs, *found.v.attrs} == {"history", *(f"by_{n}" for n in numbers)}
+    assert {*found} == {"u", "v", *(f"m{n}" for n in numbers if n % 4 == 2)}

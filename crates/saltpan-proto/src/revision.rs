@@ -59,13 +59,12 @@ impl Expected {
     }
 }
 
-/// Replaces the text `old`, at byte `at` of an array's attributes. `Refused` if it is not there.
-/// Every variable has a copy of its group's attributes, so whole texts would not fit in a message.
+/// Replaces the text `old` in attributes, at each `(name, byte)`. `Refused` if it is not there.
+/// Every variable has a copy of its group's attributes, so a text for each would not fit in a message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the struct explains its fields")]
 pub struct AttrsEdit {
-    pub name: String,
-    pub at: usize,
+    pub places: Vec<(String, usize)>,
     pub old: String,
     pub new: String,
 }
@@ -88,7 +87,7 @@ impl Revision {
             .chain(&self.absent)
             .chain(self.names.iter().flat_map(|(from, to)| [from, to]))
             .chain(&self.deleted)
-            .chain(self.attrs.iter().map(|it| &it.name))
+            .chain(self.attrs.iter().flat_map(|it| &it.places).map(|(name, _)| name))
             .chain(self.access.iter().map(|it| &it.name))
     }
 

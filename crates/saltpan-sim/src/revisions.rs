@@ -16,7 +16,7 @@ const RECEIPTS: &str = "receipts";
 pub fn of(place: usize, txn: &Txn) -> Option<Revision> {
     txn.writer_id().filter(|_| place % 2 == 1 && txn.batch.is_none() && !txn.is_pulse())?;
     let (old, new) = (String::new(), String::new());
-    let edit = AttrsEdit { name: Array::Log.name(), at: 0, old, new };
+    let edit = AttrsEdit { places: vec![(Array::Log.name(), 0)], old, new };
     Some(Revision {
         absent: Vec::from_iter((place % 7 == 1).then(|| Array::Pulse.name())),
         attrs: Vec::from_iter((place % 4 == 1).then_some(edit)),

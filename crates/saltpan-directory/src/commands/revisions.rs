@@ -96,10 +96,11 @@ impl Directory {
             budget.spend(user.gids.len() as u64 / 16)?;
             access.extend([self.edited_access(user, edit)?]);
         }
+        let places: usize = revision.attrs.iter().map(|it| it.places.len()).sum();
         let is_changed =
             |id| written.contains(id) || attrs.contains_key(id) || access.contains_key(id);
         if revision.deleted.iter().filter_map(|name| self.catalog.names.get(name)).any(is_changed)
-            || attrs.len() + access.len() < revision.attrs.len() + revision.access.len()
+            || attrs.len() + access.len() < places + revision.access.len()
         {
             return Err(Error::BadValue("an array is named twice; name each once".into()));
         }
@@ -178,7 +179,8 @@ impl Directory {
         budget: &StepBudget,
     ) -> Result<BTreeMap<ArrayId, String>> {
         let (mut edited, mut weights) = (BTreeMap::new(), BTreeMap::new());
-        for AttrsEdit { name, at, old, new } in edits {
+        let places = edits.iter().flat_map(|edit| edit.places.iter().map(move |it| (it, edit)));
+        for ((name, at), AttrsEdit { old, new, .. }) in places {
             let array = self.names().described_by(user, name)?;
             budget
                 .spend(array.steps_to_open(user) + (array.attrs.len() + new.len()) as u64 / 64)?;

@@ -140,7 +140,9 @@ fn revision(id: ArrayId, version: Version) -> Revision {
         absent: vec!["z".into()],
         names: vec![("a".into(), "b".into())],
         deleted: vec!["b".into()],
-        attrs: vec![AttrsEdit { name: "d".into(), at: 1, old: "}".into(), new: "é}".into() }],
+        attrs: vec![AttrsEdit {
+            places: vec![("d".into(), 1)], old: "}".into(), new: "é}".into()
+        }],
         access: vec![AccessEdit { name: "d".into(), owner: None, group: None, mode: Some(0o640) }],
         receipt: Some(spec("r", &[0])),
     }

@@ -13,7 +13,8 @@ fn revised(revision: Revision) -> Box<Revised> {
 
 /// Puts "new" in the place of "old", and changes the attributes of "a".
 fn replacement() -> Revision {
-    let edit = AttrsEdit { name: "a".into(), at: 1, old: String::new(), new: "\"k\":1".into() };
+    let edit =
+        AttrsEdit { places: vec![("a".into(), 1)], old: String::new(), new: "\"k\":1".into() };
     Revision {
         names: vec![("new".into(), "old".into())],
         deleted: vec!["old".into()],
