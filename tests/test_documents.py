@@ -128,3 +128,11 @@ def test_the_map_of_the_code_names_every_crate_and_only_files_that_exist():
         assert f"`{crate.name.removeprefix('saltpan-')}`" in text
     for crate, file in re.findall(r"(?<!\[)`(?!crates/)(\w+)/([\w/]+\.rs)`", text):
         assert (ROOT / f"crates/saltpan-{crate}/src/{file}").exists()
+
+
+def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
+    marked = set()
+    for file in [*ROOT.glob("tests/**/*.py"), *ROOT.glob("crates/**/*.rs")]:
+        marked |= set(re.findall(r'(?:open_bug\(\s*"|Known issue )([A-Z]+\d+)', file.read_text()))
+    known_issues = README.read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    assert set(re.findall(r"(?m)^\| ([A-Z]+\d+) \|", known_issues)) == marked

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 NODES = 5
-ARCHIVE = Path(__file__).with_name("formats") / "0.1.tar.xz"
+FORMATS = Path(__file__).with_name("formats")
 
 
 def flash_of(pool_dir: Path) -> dict[Path, bytes]:
@@ -17,14 +17,18 @@ def flash_of(pool_dir: Path) -> dict[Path, bytes]:
     return {path: path.read_bytes() for path in files}
 
 
-@pytest.fixture
-def old_pool(start_pool):
+def unpacked(start_pool, archive: str):
     stand_ins = start_pool(NODES)
     stand_ins.command("down")
     # Its key and its nodes' flash take the place of the new pool's.
-    unpack = ["tar", "xf", ARCHIVE, "--recursive-unlink", "--no-same-owner"]
+    unpack = ["tar", "xf", FORMATS / archive, "--recursive-unlink", "--no-same-owner"]
     subprocess.run(unpack, cwd=stand_ins.dir, check=True)
     return stand_ins
+
+
+@pytest.fixture
+def old_pool(start_pool):
+    return unpacked(start_pool, "0.1.tar.xz")
 
 
 def test_a_pool_from_release_0_1_is_refused_untouched(old_pool):
@@ -45,3 +49,19 @@ def test_its_files_are_refused_also_without_the_mark_that_names_their_format(old
     assert old_pool.command("up", check=False).returncode != 0
     after = flash_of(old_pool.dir)
     assert {path: after[path] for path in before} == before
+
+
+def test_a_pool_of_format_3_is_refused_untouched(start_pool):
+    stand_ins = unpacked(start_pool, "0.2-format-3.tar.xz")
+    before = flash_of(stand_ins.dir)
+    refusal = stand_ins.command("up", check=False)
+    assert refusal.returncode != 0
+    assert "saltpan backup" in refusal.stderr
+    assert flash_of(stand_ins.dir) == before
+
+
+@pytest.mark.open_bug("REC7", strict=True)
+def test_a_pool_of_format_3_opens_with_its_data(start_pool):
+    stand_ins = unpacked(start_pool, "0.2-format-3.tar.xz")
+    stand_ins.up()
+    assert stand_ins.connect().open("kept")[:].tolist() == list(range(1000))

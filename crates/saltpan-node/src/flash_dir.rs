@@ -158,8 +158,8 @@ impl FlashDir {
                 ensure!(
                     !found.contains(format),
                     "{writer} wrote it, in a format that this release does not read, and nothing in it \
-                     has been changed; start the pool with that version, `saltpan export` its data, \
-                     and `saltpan import` that into a new pool"
+                     has been changed; start the pool with that version, and move its data to a new \
+                     pool with `saltpan backup` and `restore`, or `saltpan export` and `import`"
                 );
             }
             ensure!(
