@@ -82,15 +82,16 @@ fn longest_call(program: &mut Program, during: Duration) -> Duration {
 fn descriptors_that_are_slow_to_close_hold_up_nobody() {
     let pool = start();
     let mut victim = pool.connect(0);
-    for flags in [SendFlags::empty(), SendFlags::OOB] {
-        let attack = |_| {
+    // All connect first: the attacks fill their user's share, and the node then rightly turns it away.
+    let connect_all = |flags| (flags, Vec::from_iter((0..ATTACKS).map(|_| pool.connect(0))));
+    for (flags, programs) in [SendFlags::empty(), SendFlags::OOB].map(connect_all) {
+        let attack = |mut program: Program| {
             // The node stops reading from a program that does not read, so its close is the last.
-            let mut program = pool.connect(0);
             let call = frame(&ToNode::Call { id: 1, call: Call::Account });
             program.socket.write_all(&call.repeat(4000)).unwrap();
             (send_lingering(&program.socket, flags), program)
         };
-        let (_peers, programs): (Vec<_>, Vec<_>) = (0..ATTACKS).map(attack).unzip();
+        let (_peers, programs): (Vec<_>, Vec<_>) = programs.into_iter().map(attack).unzip();
         std::thread::scope(|scope| {
             // Half of them have the descriptor read, and the others leave it in the socket.
             for mut program in programs.into_iter().step_by(2) {
