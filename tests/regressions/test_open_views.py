@@ -23,7 +23,6 @@ from standins import MIB, noise
     ids=["update", "spilled"],
 )
 @pytest.mark.parametrize("step", [512, 0], ids=["shrinking", "control"])
-@pytest.mark.open_bug("K2")
 def test_passes_over_a_shrinking_part_of_an_array_take_bounded_flash(
     start_pool, unprivileged, array, flash, step
 ):

@@ -467,7 +467,6 @@ def test_a_range_is_free_once_an_end_call_has_run_out_of_time(at_one_gigabit, se
 
 @pytest.mark.parametrize("step", [512, 0], ids=["shrinking", "control"])
 @pytest.mark.parametrize("what", ["temporary", "view"])
-@pytest.mark.open_bug("K2")
 def test_200_mib_that_are_rewritten_in_place_fit_in_2_gib_of_flash(
     start_pool, unprivileged, what, step
 ):
