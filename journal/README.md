@@ -134,3 +134,97 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [scale-model](scale-model.md) | How does a job of 1,000 ranks and a million stripes run on one machine? |
 
 Older entries keep the words of their day; the [glossary](glossary.md) has the present ones.
+
+## Bugs
+
+One file for each: how it showed, its cause, the fix, what that cost, and its tests.
+
+| Bug | What happened |
+|---|---|
+| [CL4](bug-CL4-fork-beside-threads.md) | A child that was forked beside a running thread read old bytes |
+| [CL5](bug-CL5-one-failed-view-at-a-fork.md) | After one failed write, forked workers lost every view |
+| [CL9](bug-CL9-wrong-values-or-places.md) | Python committed wrong values, or at the wrong place |
+| [CL10](bug-CL10-spills-as-ordinary-memory.md) | Spilled memory was not ordinary memory |
+| [CL12](bug-CL12-errors-at-exit.md) | A C call that failed in an `atexit` handler aborted the program |
+| [CL13](bug-CL13-fields-out-of-order.md) | Records with their fields out of order were refused |
+| [CL14](bug-CL14-slots-after-a-socket-error.md) | A socket error at the node took the memory from under open views |
+| [CL15](bug-CL15-end-call-not-admitted.md) | An end call that was not admitted kept its locks |
+| [CL16](bug-CL16-appending-a-large-view.md) | Appending a large view to a file could get the program killed |
+| [CON1](bug-CON1-disk-from-before-growth.md) | A disk from before the pool grew destroyed the directory |
+| [CON2](bug-CON2-forged-log-frames.md) | A refused request's bytes could pass for frames of the log |
+| [CON3](bug-CON3-unused-rebuild.md) | A rebuild that was never used replaced a later one |
+| [CON4](bug-CON4-polls-that-bind.md) | The answer to a recovery poll bound nobody |
+| [CON5](bug-CON5-flash-that-hangs.md) | A voter whose flash hung could stop the pool for good |
+| [CON7](bug-CON7-log-never-compacted.md) | The log of a pool that was often restarted was never compacted |
+| [CON10](bug-CON10-two-leaders-in-one-term.md) | Two recovery polls could lead to two leaders in one term |
+| [DIR7](bug-DIR7-cycles-through-batches.md) | Two kinds of lock cycle through a batch waited for ever |
+| [DIR8](bug-DIR8-update-and-append.md) | `update` was not serializable against an append |
+| [DIR9](bug-DIR9-look-during-publishing.md) | A look for a change missed a commit that had returned |
+| [DS1](bug-DS1-torn-listings.md) | A dataset was listed with variables missing |
+| [DS2](bug-DS2-replaced-array-confirms-writes.md) | A replaced array went on confirming writes |
+| [DS3](bug-DS3-outcome-of-a-hidden-step.md) | `outcome` said "committed" of a write that was never made |
+| [DS4](bug-DS4-unchanged-after-the-commit.md) | An append said that nothing had changed, after its rows were committed |
+| [DS5](bug-DS5-rewrite-deletes-another-dataset.md) | A rewriting append deleted another dataset |
+| [DS6](bug-DS6-attribute-lost-in-a-rewrite.md) | An attribute that was saved during a rewriting append was lost |
+| [DS8](bug-DS8-appends-made-twice.md) | Appends were made twice |
+| [DS9](bug-DS9-append-without-its-lock.md) | An append that had lost its lock committed |
+| [DS10](bug-DS10-export-destroys-files.md) | An export destroyed files |
+| [DS11](bug-DS11-export-never-synced.md) | An export never synced, and deleted the good copy first |
+| [DS12](bug-DS12-empty-names.md) | An empty name destroyed data |
+| [DS13](bug-DS13-positions-wrap-round.md) | Positions beyond the end wrapped round |
+| [DS14](bug-DS14-writes-relabel-data.md) | A write with other coordinates relabelled stored data |
+| [DS15](bug-DS15-import-on-threads.md) | Dask workers with threads crashed in an import |
+| [DS17](bug-DS17-helper-imports-nothing.md) | A task with files of its own imported nothing, and succeeded |
+| [DS18](bug-DS18-imports-silently-wrong.md) | Imports that were silently wrong or incomplete |
+| [DS19](bug-DS19-writes-not-atomic.md) | Dataset writes were not atomic, or crossed |
+| [DS20](bug-DS20-late-dask-task.md) | A Dask task that was given up overwrote later commits |
+| [DS21](bug-DS21-manifest-unchecked.md) | A flipped bit in a backup's manifest restored other values |
+| [DS23](bug-DS23-part-leaves-its-batch.md) | A part of a batch left it when joined with another range |
+| [DS24](bug-DS24-group-attributes-deleted.md) | Deleting a variable deleted other groups' attributes |
+| [DS25](bug-DS25-template-reads-as-zero.md) | A template of an imported variable read as values |
+| [DS26](bug-DS26-zarr-export-on-a-full-disk.md) | A Zarr export onto a full disk hid its error, and left its folder |
+| [DS27](bug-DS27-export-killed-between-renames.md) | An export that was killed between its renames hid the old store |
+| [DS28](bug-DS28-a-file-called-founding.md) | `up --nodes` deleted things beside a file called `founding` |
+| [DS29](bug-DS29-groups-taken-for-one.md) | `open_groups` took two variables for one |
+| [DS30](bug-DS30-restore-garbles-names.md) | A restore under another name garbled the names |
+| [DS31](bug-DS31-restore-relabels.md) | A restore gave a newer variable the old coordinates |
+| [DS32](bug-DS32-delayed-write-after-truncation.md) | A delayed write landed on other times |
+| [DS33](bug-DS33-delayed-write-computed-again.md) | A delayed write that was computed again reverted later commits |
+| [DS34](bug-DS34-checked-and-then-by-name.md) | Changes checked an array, and then acted on its name |
+| [DS35](bug-DS35-commands-half-done.md) | `rm`, `chmod` and `chown` stopped halfway, with an error that meant "unchanged" |
+| [DS36](bug-DS36-not-found-for-a-hidden-name.md) | A restore whose node lost its lease raised `NotFound` for a hidden name |
+| [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
+| [K5](bug-K5-mpi-through-dlsym.md) | MPI through `ctypes` committed halos that never arrived |
+| [K7](bug-K7-commit-on-three-nodes.md) | A commit that only three nodes had recorded was confirmed |
+| [P4](bug-P4-page-from-two-voters.md) | A page of the map from two voters read as the fill value |
+| [REC1](bug-REC1-rebuilt-node-starts-last.md) | A rebuilt node that started last undid what was saved meanwhile |
+| [REC2](bug-REC2-rebuild-beside-a-healthy-pool.md) | Rebuilding one stopped node took a healthy pool back |
+| [REC3](bug-REC3-source-changes-during-import.md) | A source that changed during its import came in as zeros, or as a mixture |
+| [REC4](bug-REC4-copy-takes-the-original-over.md) | Restarting a copy of a pool took the original over |
+| [REC5](bug-REC5-descriptors-on-old-kernels.md) | Before Linux 5.9, a view read zeros once the program had closed its descriptors |
+| [SEC1](bug-SEC1-forged-log-frames.md) | A user's bytes could pass for frames of the directory's log |
+| [SEC2](bug-SEC2-rights-from-a-stranger.md) | Private data took its mode and owner from a stranger's array |
+| [SEC3](bug-SEC3-purge-misses-a-replaced-array.md) | `purge` missed an array that had been replaced |
+| [SEC6](bug-SEC6-strangers-arrays.md) | A stranger's array changed a dataset's values, or locked its owner out |
+| [SEC8](bug-SEC8-work-outside-the-budget.md) | One commit or restore stalled every voter for 6 to 19 s |
+| [SEC9](bug-SEC9-shared-folders.md) | Commands trusted shared folders |
+| [SEC10](bug-SEC10-staging-is-anyones.md) | Anyone could stop others' writes through `.staging/` |
+| [SEC11](bug-SEC11-forged-keys-and-owners.md) | Forged cache keys and lock owners |
+| [SEC12](bug-SEC12-backup-of-all.md) | Any user could stop the nightly backup |
+| [SEC13](bug-SEC13-escapes-and-hidden-locks.md) | `ls` printed a user's terminal escapes, and locks behind the first 1,000 could not be broken |
+| [SEC18](bug-SEC18-no-timer-no-work.md) | With no timer, an ended connection's input stayed |
+| [ST1](bug-ST1-drained-node-returned.md) | A drained node went back into service after a silence |
+| [ST2](bug-ST2-domains-after-the-write.md) | Failure domains were never checked after the write |
+| [ST3](bug-ST3-narrow-stripes-after-a-reboot.md) | After a reboot, a small pool refused every write for good |
+| [ST6](bug-ST6-drain-and-open-transactions.md) | `drain` returned while other nodes' open transactions needed the node |
+| [ST7](bug-ST7-lost-bytes-of-old-versions.md) | `status` said `healthy` while a snapshot's bytes were lost |
+| [ST8](bug-ST8-rebalancing-and-domains.md) | Rebalancing never ended once racks were uneven |
+| [ST12](bug-ST12-only-node-of-a-third-domain.md) | The only node of a third domain was a single point of failure |
+| [ST14](bug-ST14-failed-sync-without-direct-io.md) | Without direct I/O, a failed sync could be reported to the wrong write |
+
+The designs and checks that several of them share:
+
+- [Two histories of one directory](histories.md)
+- [Tests that were loosened after they failed](loosened-tests.md)
+- [One change to a dataset is one commit](one-commit.md)
+- [A second reading of the change that followed `817c83f`](reading-the-speed-work.md)

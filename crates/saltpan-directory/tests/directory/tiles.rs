@@ -520,7 +520,7 @@ fn losses_that_are_too_many_to_look_through_are_not_blamed_on_the_ranges() {
 }
 
 #[test]
-#[should_panic(expected = "bug DIR11")]
+#[should_panic(expected = "bug DIR11")] // Known issue DIR11.
 fn bytes_among_very_many_lost_tiles_stay_readable() {
     let mut pool = Pool::new(3);
     let array = pool.create(spec("a", &[3, 120_000]));

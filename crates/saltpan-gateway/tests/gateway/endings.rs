@@ -167,7 +167,7 @@ mod users {
 
     /// This node's socket takes descriptors, as every one does before Linux 6.16.
     #[test]
-    #[should_panic(expected = "bug SEC17")]
+    #[should_panic(expected = "bug SEC17")] // Known issue SEC17.
     fn a_pipe_that_never_closes_keeps_nobody_from_connecting() {
         let pool = start();
         let connect = || UnixStream::connect(pool.socket(0)).unwrap();
