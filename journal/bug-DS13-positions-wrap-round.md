@@ -6,8 +6,9 @@
 negative position.
 
 **Fix.** `Bounded`, the outermost lazy layer, checks each selection against the shape that it is applied to. The backend checks
-too.
+too. `Bounded` also keeps xarray from taking `[-4::-1]`, on a length of 3, for the whole axis.
 
-**Tests.** `test_datasets.py`: `a_list_of_positions_*`. `test_files.py`: `positions_outside_either_end_raise`.
+**Tests.** `test_datasets.py`: `a_list_of_positions_*`. `test_files.py`: `positions_outside_either_end_raise`,
+`a_slice_backwards_*`.
 
 **Cost.** A minimum and a maximum of each list. It overrides a private method of xarray.

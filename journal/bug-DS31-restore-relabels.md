@@ -5,8 +5,8 @@ xarray then gave it the old depths. A warning said that it "may no longer fit", 
 
 **Cause.** A restore replaces arrays by name, and did not ask what the others need of them.
 
-**Fix.** Before it publishes, a restore looks at the arrays that stay in each of its groups. If one has a coordinate of the same shape whose type, units or values would change, it raises `ValueError` and changes nothing.
-A coordinate that is lost or cannot be read stops nothing, since a restore is the remedy for that. Coordinates that a group inherits are not looked at, nor a variable that is added during the restore's last moment.
+**Fix.** Before it publishes, a restore looks at the arrays that stay in and under each of its groups. If one has a coordinate of the same shape whose type, units or values would change, it raises `ValueError` and changes nothing.
+A coordinate that is lost or cannot be read stops nothing, since a restore is the remedy for that. A coordinate that a group inherits counts too. A variable that is added after the check has the restore refused.
 
 **Tests.** `tests/regressions/test_restored_coordinates.py`.
 

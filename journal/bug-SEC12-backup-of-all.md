@@ -7,6 +7,9 @@
 **Fix.** Another user's array that cannot be saved is left out. So are those beyond an owner's allowance of unwritten bytes: 16 for each written one, and 16 GiB. The
 sparsest come last. The folder appears with the rest, and then the call raises and names what it lacks. The runbook's snapshot has a random name, and its lines stop if it cannot be made.
 
-**Tests.** The two on backups in `regressions/test_security.py`, and `test_a_backup_says_what_it_left_out_*` in `regressions/test_strangers.py`.
+The manifest names what was left out, and a restore warns of it. A name whose arrays have one owner has no allowance, so a template is saved with its dataset.
 
-**Cost.** Another user's very sparse array has to be backed up by its own name, and until it goes the backup of all exits with 1.
+**Tests.** The two on backups in `regressions/test_security.py`, and `test_a_backup_says_what_it_left_out_*`, `test_a_restore_names_*` and `test_an_operator_backs_up_*` in `regressions/test_strangers.py`.
+
+**Cost.** Another user's very sparse array has to be backed up by its own name or its dataset's, and until it goes the backup of all exits with 1. The open bug SEC22 is another way to
+stop that backup: a snapshot copies every array's attributes, and one user may have more of those than there is room to copy.

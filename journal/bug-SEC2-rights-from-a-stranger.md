@@ -8,8 +8,9 @@ if the writer had no other there, an operator's `mode="a"` or `"w"` gave the dat
 **Fix.** Permissions come only from [trusted owners](bug-SEC6-strangers-arrays.md) who were there when the work began. Under a umask that keeps others from reading, values and
 ownership go to another user only if they share the array through one of the writer's groups. Otherwise the write raises, and names the array.
 
-A manifest was trusted in the same way. An operator's restore of a folder that belongs to a user now makes and replaces only that user's arrays, in that user's groups, from that user's files beside the manifest.
+A colleague's new variable is as open to the group that shares the dataset as their umask allows for a group. At first the bits for others were used, so under `umask 027`
+it was closed to the dataset's owner, who could then not open the dataset. [A manifest](bug-SEC20-a-restore-trusted-its-manifest.md) was trusted in the same way as an array.
 
-**Tests.** In `regressions/test_security.py`, those under "Permissions that come from another user's array"; `test_an_operator*` in `regressions/test_strangers.py`.
+**Tests.** In `regressions/test_security.py`, those under "Permissions that come from another user's array"; `test_an_operator*` and `test_a_colleagues_umask_*` in `regressions/test_strangers.py`.
 
-**Cost.** An operator with a private umask must widen it to add to a user's dataset. A backup of all that has been given to an ordinary user must be given back with `chown` before it is restored.
+**Cost.** An operator with a private umask must widen it to add to a user's dataset. A colleague whose umask closes a new variable to the group must `chmod` it, or the others cannot append to the dataset, or open it.

@@ -14,9 +14,13 @@
 **Fix.** `_owners.py` follows trust from the caller's arrays, and never asks a stranger's. [security.md](../docs/security.md#whose-arrays-are-a-dataset) has the rule. A colleague's
 new variable may be closed to the group by their umask, so it records whose dataset it `joins`. A reader with no array there cannot tell two owners apart, since either can copy all that the other shows, and gets an error.
 
-A variable also records the `home` that it was written for, so that one which is moved in does not bring another dataset's attributes. In a dataset that was itself moved, the majority decides, and a tie is not resolved.
+Four gaps were closed afterwards. An ordinary user's restore made a stranger's array their own, and so trusted, if it came from a backup or the user had no array there. A colleague
+who added a group joined every owner with whom they had some group in common, which let a stranger in. An operator's new variable joined nobody, and so split a dataset of
+colleagues. And `truncate` left strangers' arrays longer without a warning.
 
 **Tests.** `regressions/test_strangers.py`, and `test_another_users_array_does_not_*` in `regressions/test_security.py`.
 
 **Cost.** Two keys in a variable's layout, and a few more listings for each write. A stranger can still make *third* users pass `owners=`, until an operator moves the array. Users who cannot
 write each other's arrays no longer open them as one dataset without `owners=`. `mode="a"` refuses to add to a group that the caller may not write.
+The first of these costs is the open bug SEC21. DS39 is open too: a colleague's variable is left out, with a warning, once the owner has taken the group's right to write away, or if it
+was made with `create` in another group.

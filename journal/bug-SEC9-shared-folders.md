@@ -9,8 +9,11 @@ copied a stranger's mode 4777 to root's file.
 to it through what they have put where anyone can (`standin/ownership.rs`). An export copies only the lowest nine bits, and
 another user's file can only narrow them.
 
+`exec` may use another user's pool, and wrote a `0` over the start of any file that the pool's `cgroup` led to. It now writes only to a
+cgroup's file, through no link. A group is private if it has its user's name and no other member, whatever its number.
+
 **Tests.** `test_security.py`: `up_does_not_write_through_links_*`, `an_export_does_not_take_its_mode_*`. `test_files.py`:
-`up_refuses_a_folder_*`.
+`up_refuses_a_folder_*`, `up_does_not_take_a_group_*`, `exec_writes_through_no_link_*`.
 
 **Cost.** Root cannot start or stop a user's stand-ins, unless that user has called `sudo`. A pool's own folder cannot be open to a
 shared group.

@@ -23,9 +23,12 @@ class NoFileError(OSError):
 
 
 def save_all(
-    arrays: Sequence[Array], save: Callable[[Array, Path], Any], folder: Path
+    arrays: Sequence[Array], save: Callable[[Array, Path], Any], folder: Path, *, is_named: bool
 ) -> tuple[list[Any], dict[str, str]]:
-    """What `save` returns for each array, and by name why other users' arrays were left out."""
+    """What `save` returns for each array, and by name why other users' arrays were left out.
+
+    Arrays that were asked for by name, and have one owner, can hold up nobody else's.
+    """
     infos = [each._describe() for each in arrays]
     allowed_bytes = Counter(dict.fromkeys({each.owner for each in infos}, _UNWRITTEN_BYTES))
     for info in infos:
@@ -34,7 +37,7 @@ def save_all(
     entries, left_out = {}, {}
     for number in sorted(range(len(arrays)), key=unwritten_bytes.__getitem__):
         info, file = infos[number], folder / f"{number}.npy"
-        is_needed = info.owner == os.geteuid() or len(arrays) == 1
+        is_needed = info.owner == os.geteuid() or (is_named and len(allowed_bytes) == 1)
         allowed_bytes[info.owner] -= unwritten_bytes[number]
         if allowed_bytes[info.owner] < 0 and not is_needed:
             left_out[info.name] = "it is vast, and hardly written; back it up by its own name"

@@ -15,6 +15,7 @@ import json
 import os
 import warnings
 from collections.abc import Container, Sequence
+from itertools import accumulate
 from typing import Any
 
 from saltpan import _native
@@ -104,23 +105,43 @@ def of_dataset(arrays: Sequence[Array], whole: Infos = ()) -> set[int]:
         left_out = {it.owner for it in strangers(pool, [*infos, *whole])}
         warn_of([it for it in infos if it.owner in left_out])
         return owners - left_out
-    for owner in owners if len(owners) > 1 else ():
-        if doubted := owners - _trusted_by(pool, owner, infos):
-            one, other = (
-                next(it for it in infos if it.owner == uid) for uid in (owner, min(doubted))
-            )
-            raise PermissionDenied(
-                f"uid {other.owner}, who has {other.name!r}, may not write {one.name!r} of uid "
-                f"{owner}, so they are not one dataset; ask an operator to move what does not "
-                "belong, or say whose arrays to open with `owners=[UID]`"
-            )
+    if doubt := _doubt(pool, infos, owners):
+        raise PermissionDenied(
+            f"{doubt}; ask an operator to move what does not belong, or say whose arrays to open "
+            "with `owners=[UID]`"
+        )
     return owners
 
 
-def colleagues(pool: Client, dataset: Infos) -> list[int]:
-    """The other owners who share a dataset with the caller through a group."""
-    shared = filter(is_shared, without_strangers(pool, dataset))
-    return sorted({it.owner for it in shared} - {os.geteuid()})
+def to_restore(pool: Client, infos: Infos) -> list[_native.ArrayInfo]:
+    """An ordinary user owns the copies that they restore, and would then trust strangers' too."""
+    if is_operator(pool):
+        return [*infos]
+    if any(it.owner == os.geteuid() for it in infos):
+        warn_of(strangers(pool, infos))
+        return without_strangers(pool, infos)
+    groups: dict[str, list[_native.ArrayInfo]] = {it.name.rpartition("/")[0]: [] for it in infos}
+    for each in infos:
+        for above in groups.keys() & accumulate(each.name.split("/")[:-1], "{}/{}".format):
+            groups[above].append(each)
+    for arrays in groups.values():
+        if doubt := _doubt(pool, arrays, {it.owner for it in arrays}):
+            raise PermissionDenied(f"{doubt}; restore each array by its name, or ask an operator")
+    return [*infos]
+
+
+def colleagues(pool: Client, dataset: Infos, *, is_replaced: bool) -> list[int]:
+    """The other owners who share a dataset with the caller through a group.
+
+    An operator needs no group, and gives what they add to the owner if there is only one. A
+    newcomer cannot tell colleagues from strangers, and so joins only those who trust each other.
+    """
+    known = without_strangers(pool, dataset)
+    owners = {it.owner for it in known}
+    if not is_operator(pool) or is_replaced or len(owners) == 1:
+        owners = {it.owner for it in known if is_shared(it)}
+    is_newcomer = all(it.owner != os.geteuid() for it in known)
+    return [] if is_newcomer and _doubt(pool, known, owners) else sorted(owners - {os.geteuid()})
 
 
 def replaceable(pool: Any, name: str, root: str) -> list[_native.ArrayInfo]:
@@ -168,6 +189,20 @@ def check_heir(pool: Client, dataset: Infos) -> None:
     """The same for an operator's new arrays, which go to the dataset's owner if it has but one."""
     if len({it.owner for it in dataset}) == 1 and is_operator(pool):
         check_recipient(pool, dataset[0])
+
+
+def _doubt(pool: Client, infos: Infos, owners: set[int]) -> str | None:
+    """Why these owners' arrays are not one dataset, unless they all trust each other."""
+    for owner in owners if len(owners) > 1 else ():
+        if doubted := owners - _trusted_by(pool, owner, infos):
+            one, other = (
+                next(it for it in infos if it.owner == uid) for uid in (owner, min(doubted))
+            )
+            return (
+                f"uid {other.owner}, who has {other.name!r}, may not write {one.name!r} of uid "
+                f"{owner}, so they are not one dataset"
+            )
+    return None
 
 
 def _trusted_by(pool: Client, owner: int, infos: Infos) -> set[int]:

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 import numpy as np
 
 from saltpan import _memory, _owners
+from saltpan._dataset import resolve
 from saltpan._indexing import slabs
 from saltpan.array import Array
 from saltpan.errors import NotFound, PermissionDenied, RangeLost
@@ -16,13 +17,13 @@ _MEANING = ("units", "calendar", "scale_factor", "add_offset")
 def check(pool: Pool, restored: Mapping[str, Array]) -> None:
     """Raise if an array that stays has a coordinate that one of these would change."""
     for group in {name.rpartition("/")[0] for name in restored} - {""}:
-        for info in _owners.without_strangers(pool, pool._arrays(group)):
-            if info.name in restored or info.name.rpartition("/")[0] != group:
-                continue
-            newer = Array(pool, info)
+        listed = _owners.members(pool, group)
+        names = {info.name for info in listed}
+        for info in (info for info in listed if info.name not in restored):
+            newer, home = Array(pool, info), info.name.rpartition("/")[0]
             labels = {*(newer.dims or ()), *str(newer.attrs.get("coordinates", "")).split()}
-            for name in sorted({f"{group}/{label}" for label in labels} & restored.keys()):
-                if _differs(pool, name, restored[name]):
+            for name in sorted({resolve(each, home, names) for each in labels} & names):
+                if name in restored and _differs(pool, name, restored[name]):
                     raise ValueError(
                         f"{info.name!r} is newer, and restoring {name!r} would relabel it; "
                         "move it or delete it first, or restore under a new name with `--to`"

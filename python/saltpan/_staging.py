@@ -400,7 +400,7 @@ def _holding_lockfile(pool: Pool, name: str, mode: int, timeout: float | None) -
             return
 
 
-def copy_access(pool: Pool, name: str, models: Iterable[Any]) -> None:
+def copy_access(pool: Pool, name: str, models: Sequence[Any]) -> None:
     """Open an array to nobody to whom any of the models is closed.
 
     Anyone can make a model. So those of others never open an array further than the umask would,
@@ -410,8 +410,8 @@ def copy_access(pool: Pool, name: str, models: Iterable[Any]) -> None:
     mode = functools.reduce(operator.and_, modes) | 0o600 * (len(modes) > 1)
     if os.geteuid() not in owners and not _give_away(pool, name, set(owners)):
         usual = _native.default_mode()
-        is_usual_group = groups[0] == pool.open(name).group
-        mode &= 0o700 | (usual if is_usual_group else usual & (0o707 | usual << 3))
+        is_our_group = groups[0] == pool.open(name).group or any(map(_owners.is_shared, models))
+        mode &= 0o700 | (usual if is_our_group else usual & (0o707 | usual << 3))
     with contextlib.suppress(PermissionDenied):
         pool.chown(name, group=groups[0])
     if set(groups) != {pool.open(name).group}:

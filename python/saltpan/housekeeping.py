@@ -51,8 +51,9 @@ def truncate(pool: Pool, name: str, length: int, *, along: str | None = None) ->
         pool.open(name).truncate(length)
         return [name]
     with Revision(pool) as revision, _staging.append_lock(pool, name.rstrip("/")) as lock:
-        listed = _owners.members(pool, name)
-        arrays = {each.name: Array(pool, each) for each in listed}
+        listed = pool._arrays(name, with_attrs=False)
+        _owners.warn_of(_owners.strangers(pool, listed))
+        arrays = {each.name: Array(pool, each) for each in _owners.without_strangers(pool, listed)}
         dims = {each: array.dims or () for each, array in arrays.items()}
         names = [each for each in dims if along in dims[each]]
         if not names:
@@ -86,11 +87,9 @@ def restore_snapshot(
     Returns:
         The names of the restored arrays.
     """
-    olds = pool.open_snapshot(snapshot).under(prefix.rstrip("/"))
-    if not _owners.is_operator(pool):  # A copy would be the caller's own, and so be trusted.
-        _owners.warn_of(strangers := _owners.strangers(pool, [old._describe() for old in olds]))
-        olds = [old for old in olds if old.owner not in {each.owner for each in strangers}]
-    infos = [old._describe() for old in olds]
+    fixed = pool.open_snapshot(snapshot)
+    infos = _owners.to_restore(pool, [old._describe() for old in fixed.under(prefix.rstrip("/"))])
+    olds = [fixed[info.name] for info in infos]
     names = _new_names(pool, infos, prefix, to, overwrite=not to)
     with _restoring(pool, infos, names, overwrite=not to) as arrays:
         for old, new in zip(olds, arrays, strict=True):
@@ -122,8 +121,10 @@ def back_up(
         arrays = [each for each in fixed.under(name) if not each.scratch]
         (hidden := path.with_name(f".{path.name}.{os.getpid()}.partial")).mkdir(0o700)
         try:
-            entries, left_out = _backups.save_all(arrays, partial(_save, jobs=jobs), hidden)
+            save = partial(_save, jobs=jobs)
+            entries, left_out = _backups.save_all(arrays, save, hidden, is_named=bool(name))
             manifest = {"format": 2, "checksum": _checksum_entries(entries), "arrays": entries}
+            manifest |= {"left_out": [*left_out]} if left_out else {}
             (hidden / _MANIFEST).write_text(json.dumps(manifest, indent=1))
             for each in (*hidden.iterdir(), hidden):
                 _sync(each)
@@ -156,6 +157,9 @@ def restore_backup(
     if manifest["format"] not in (1, 2) or not entries:
         raise NotFound(f"{os.fspath(path)} is no backup of this release that has {prefix!r}")
     infos: Any = [SimpleNamespace(**each, scratch=False) for each in entries]
+    infos = _owners.to_restore(pool, infos)
+    if lacking := [name for name in manifest.get("left_out", ()) if f"{name}/".startswith(start)]:
+        warnings.warn(f"this backup lacks {lacking[0]!r} ({len(lacking)} in all)", stacklevel=2)
     names = _new_names(pool, infos, prefix, to, overwrite=overwrite)
     _backups.check_author(pool, author, infos, names)
     with _restoring(pool, infos, names, overwrite=overwrite) as arrays:

@@ -1,8 +1,10 @@
 """What commands do to the user's files, and whether what they read from files is right."""
 
 import errno
+import grp
 import json
 import os
+import pwd
 import shutil
 import stat
 import subprocess
@@ -15,7 +17,7 @@ import pytest
 import xarray as xr
 import zarr
 
-from saltpan import housekeeping
+from saltpan import housekeeping, transfer
 from saltpan.transfer import _joining, _replacing, export_dataset, import_dataset, import_files
 from saltpan.xarray import write_dataset
 from standins import COMMAND
@@ -235,6 +237,19 @@ def test_up_refuses_a_folder_that_another_user_can_have_prepared(public_dir, sec
     assert "choose a directory of your own" in up(dir, *flags).stderr
 
 
+def test_up_does_not_take_a_group_for_private_by_its_number(public_dir, second_user):
+    if grp.getgrgid(second_user).gr_name == pwd.getpwuid(second_user).pw_name:
+        pytest.skip("this user's number is that of a private group")
+    (dir := public_dir / "pool").mkdir()
+    os.chown(dir, second_user, second_user)
+    dir.chmod(0o775)
+    command = [shutil.copy(COMMAND, public_dir), "--pool", dir]
+    options = {"user": second_user, "cwd": "/", "capture_output": True, "text": True}
+    done = subprocess.run([*command, "up", "--nodes=1"], **options)
+    subprocess.run([*command, "down"], **options)
+    assert "other users can write" in done.stderr
+
+
 def test_down_stops_nothing_that_another_users_folder_leads_to(start_pool, public_dir, second_user):
     ours, dir = start_pool(1), public_dir / "theirs"
     shutil.copytree(ours.dir / "conf", dir / "conf")
@@ -244,6 +259,22 @@ def test_down_stops_nothing_that_another_users_folder_leads_to(start_pool, publi
     down = subprocess.run([COMMAND, "--pool", dir, "down"], capture_output=True, text=True)
     assert "belongs to user" in down.stderr
     assert ours.connect(0).list() == []
+
+
+@pytest.mark.parametrize("link", [os.symlink, os.link])
+def test_exec_writes_through_no_link_that_a_pools_folder_names(
+    stand_ins, public_dir, second_user, link
+):
+    """It writes to a file in the node's cgroup, and the folder's owner says where that is."""
+    (thesis := public_dir / "thesis").write_text("years of work")
+    (dir := public_dir / "theirs").mkdir()
+    config = shutil.copytree(stand_ins.dir / "conf", dir / "conf") / "node-0.toml"
+    lines = [line for line in config.read_text().splitlines() if not line.startswith("cgroup")]
+    config.write_text("\n".join([f'cgroup = "{dir}"', *lines]))
+    link(thesis, dir / "cgroup.procs")
+    os.chown(dir, second_user, -1)
+    subprocess.run([COMMAND, "--pool", dir, "exec", "--node=0", "--", "true"])
+    assert thesis.read_text() == "years of work"
 
 
 # Imports.
@@ -322,6 +353,62 @@ def test_a_helper_that_met_no_leader_succeeds_only_if_its_files_are_in(
         import_files(pool, [tmp_path / "theirs.nc"], "d", helper=True, **options)
 
 
+def test_a_helper_whose_files_only_end_like_the_dataset_fails(pool, tmp_path, monkeypatch):
+    """Members of an ensemble may have their last step in common, such as one that is all masked."""
+    for name, (day, value) in {"ours": (0, 1.0), "theirs": (0, 2.0), "last": (1, np.nan)}.items():
+        xr.Dataset({"v": ("time", [value])}, {"time": [day]}).to_netcdf(tmp_path / f"{name}.nc")
+    ours, theirs = ([tmp_path / f"{name}.nc", tmp_path / "last.nc"] for name in ("ours", "theirs"))
+    monkeypatch.setattr(_joining, "_LEADER_WAIT_S", 0)
+    import_files(pool, ours, "d", along="time")
+    assert import_files(pool, ours, "d", along="time", helper=True) == []
+    with pytest.raises(RuntimeError, match="--no-helper"):
+        import_files(pool, theirs, "d", along="time", helper=True)
+
+
+def test_a_store_whose_parent_is_away_for_a_while_is_read_whole(pool, tmp_path, monkeypatch):
+    """Nothing in the store shows that afterwards."""
+    xr.Dataset({"v": ("x", [1, 2])}).to_zarr(path := tmp_path / "run" / "in.zarr")
+    copy = transfer.copy_variables
+
+    def copy_while_away(*args, **options):
+        away = path.parent.rename(tmp_path / "away")
+        copy(*args, **options)
+        away.rename(path.parent)
+
+    monkeypatch.setattr(transfer, "copy_variables", copy_while_away)
+    import_dataset(pool, path, "d")
+    assert pool.open("d/v")[:].tolist() == [1, 2]
+
+
+@pytest.mark.parametrize("link", ["v/c/0", "v/c", "v"])
+def test_a_broken_link_in_a_store_is_no_unwritten_chunk(pool, tmp_path, link):
+    dataset, path = xr.Dataset({"u": ("x", [1, 2]), "v": ("x", [3, 4])}), tmp_path / "in.zarr"
+    dataset.to_zarr(path, consolidated=False)
+    (path / link).rename(tmp_path / "archived")
+    (path / link).symlink_to(tmp_path / "not mounted")
+    with pytest.raises(OSError, match="--drop v"):
+        import_dataset(pool, path, "d")
+    assert import_dataset(pool, path, "d", drop="v") == ["d/u"]
+
+
+def test_a_backup_that_release_0_1_wrote_is_restored(pool, tmp_path):
+    archive = Path(__file__).parents[1] / "formats" / "backup-0.1.tar.xz"
+    subprocess.run(["tar", "xf", archive, "--no-same-owner"], cwd=tmp_path, check=True)
+    housekeeping.restore_backup(pool, tmp_path / "backup")
+    ocean, sparse = opened(pool, "ocean"), pool.open("raw/sparse")
+    np.testing.assert_array_equal(ocean.temp, [[20.5, 15], [np.nan, 14.25]])
+    assert (ocean.title, ocean.temp.units, ocean.time.dt.day[1]) == ("Océan", "°C", 2)
+    assert (ocean["name"].values.tolist(), ocean.h) == (["top", "deep"], 2)
+    forecast = opened(pool, "ocean", group="forecast")
+    assert (forecast.run, forecast.salt.values.tolist()) == (2, [35, 36])
+    assert (sparse.dtype, sparse.mode, sparse.fill_value) == (">f4", 0o600, 7)
+    assert np.argwhere(sparse[:] != 7).tolist() == [[1, 5]]
+    assert pool.open("raw/records")[:].tolist() == [(1, 2.5)]
+    assert pool.open("raw/empty").shape == (0, 2)
+    write_dataset(xr.Dataset({"new": ("depth", [1, 2])}), "ocean", mode="a", pool=pool)
+    assert opened(pool, "ocean").title == "Océan"
+
+
 def test_a_backup_from_before_manifests_had_checksums_is_restored(pool, tmp_path):
     pool.create("d/v", 2)[:] = 7
     housekeeping.back_up(pool, "d", tmp_path / "backup")
@@ -376,6 +463,11 @@ def test_positions_outside_either_end_raise(pool, positions, attrs):
     assert opened(pool).v.isel(points).values.tolist() == [2, 1]
 
 
+def test_a_slice_backwards_from_before_the_start_is_empty(pool):
+    pool.create("d/v", 3, dims=["x"])
+    assert opened(pool).v[-4::-1].values.size == opened(pool).v[1:][-4::-1].values.size == 0
+
+
 @pytest.mark.parametrize("labels", [[0], [10, 0, -10], [0, -10], [180, 270, 0, 90]], ids=str)
 def test_a_lone_zero_among_labels_is_one_of_them(pool, labels):
     stored = xr.Dataset({"v": ("x", np.ones(len(labels)))}, {"x": labels})
@@ -390,6 +482,29 @@ def test_regions_fill_in_a_coordinate_of_zeros(pool):
     write_dataset(whole.assign_coords(x=[0, 0, 0]), "d", pool=pool)
     for at in (slice(n, n + 1) for n in range(3)):
         write_dataset(whole.isel(x=at), "d", region={"x": at}, pool=pool)
+    assert opened(pool).identical(whole)
+
+
+@pytest.mark.parametrize("labels", [[10.0, 20.0], [0, 20], ["a", "b"]], ids=str)
+def test_a_region_of_one_variable_does_not_relabel_the_others(pool, labels):
+    stored = xr.Dataset({"u": ("x", [1, 2]), "v": ("x", [3, 4])}, {"lon": ("x", labels)})
+    write_dataset(stored, "d", pool=pool)
+    options = {"region": {"x": slice(0, 1)}, "pool": pool}
+    with pytest.raises(ValueError, match="'lon'"):
+        write_dataset(stored[["u"]].isel(x=[1]), "d", **options)
+    write_dataset(stored[["u"]].isel(x=[0]), "d", **options)
+    assert opened(pool).identical(stored)
+    write_dataset(stored.isel(x=[1]), "d", **options)  # With all that it labels, it may change.
+    assert opened(pool).identical(stored.isel(x=[1, 1]))
+
+
+@pytest.mark.parametrize("labels", [[10.0, 20.0, 30.0], [10, 20, 30], [10, 0, 30]], ids=str)
+def test_regions_of_single_variables_fill_in_a_templates_coordinate(pool, labels):
+    whole = xr.Dataset({"u": ("x", np.ones(3)), "v": ("x", np.ones(3))}, {"lon": ("x", labels)})
+    write_dataset(whole.chunk(), "d", template=True, pool=pool)
+    for name, *span in [("u", 0, 1), ("v", 0, 2), ("u", 1, 3), ("v", 2, 3)]:
+        region = {"x": slice(*span)}
+        write_dataset(whole[[name]].isel(region), "d", region=region, pool=pool)
     assert opened(pool).identical(whole)
 
 

@@ -40,3 +40,16 @@ def test_a_newer_variable_with_the_same_labels_stays(pool, kind):
     with pytest.warns(match="d/new"):
         housekeeping.restore_snapshot(pool, "s")
     assert sorted(xr.load_dataset("d", engine="saltpan", pool=pool)) == ["new", "old"]
+
+
+@pytest.mark.parametrize("has_own", [False, True], ids=["inherited", "its own"])
+def test_a_restore_does_not_relabel_a_newer_group(pool, has_own):
+    write(pool, "old", {"depth": [5.0, 50.0]}, "w")
+    pool.create_snapshot("s", "d")
+    write(pool, "old", {"depth": [7.0, 50.0]}, "w")
+    group = xr.Dataset({"new": ("depth", [1, 2])}, {"depth": [7.0, 50.0]} if has_own else {})
+    write_dataset(group, "d", group="g/h", pool=pool)
+    refused = pytest.raises(ValueError, match="d/g/h/new")
+    with pytest.warns(match="d/g/h/new") if has_own else refused:
+        housekeeping.restore_snapshot(pool, "s")
+    assert pool.open("d/depth")[0] == (5 if has_own else 7)

@@ -11,7 +11,7 @@ import pytest
 import xarray as xr
 
 import saltpan
-from saltpan import _staging, housekeeping
+from saltpan import _backups, _staging, housekeeping
 from saltpan.transfer import export_dataset, import_files
 from saltpan.xarray import write_dataset
 
@@ -34,9 +34,10 @@ def be(stand_ins, pool, second_user, public_dir):
         pool.delete(name)
 
     @contextlib.contextmanager
-    def user(uid, umask=0o022):
+    def user(uid, umask=0o022, also_in=()):
         gid, groups, umask = os.getegid(), os.getgroups(), os.umask(umask)
-        os.setgroups([PROJECT] * (uid in (OWNER, COLLEAGUE))), os.setegid(uid), os.seteuid(uid)
+        os.setgroups([PROJECT] * (uid in (OWNER, COLLEAGUE)) + [*also_in])
+        os.setegid(uid), os.seteuid(uid)
         try:
             yield stand_ins.connect(1)
         finally:
@@ -254,3 +255,132 @@ def test_a_variable_that_is_moved_into_a_dataset_brings_no_global_attributes(poo
     write_dataset(xr.Dataset({"x": 1, "y": 2, "z": 3}, attrs={"title": "theirs"}), "e", pool=pool)
     pool.move("e/z", "d/z")
     assert opened(pool).attrs == {"title": "ours"}
+
+
+def test_a_backup_does_not_make_a_strangers_array_the_owners(be, public_dir):
+    """An ordinary user owns all that they restore, and trusts what they own."""
+    with be(OWNER) as pool:
+        write_dataset(OCEAN, "d", pool=pool)
+    with be(STRANGER) as pool:
+        pool.create("d/z", 0, attrs=DATES)
+    with be(OWNER) as pool:
+        housekeeping.back_up(pool, "d", public_dir / "backup")
+        with pytest.warns(match="d/z"):
+            housekeeping.restore_backup(pool, public_dir / "backup", "d", to="e")
+        assert opened(pool, "e").temp.values.tolist() == [20, 15]
+
+
+def test_a_colleagues_new_group_does_not_let_a_stranger_in(be):
+    """The stranger has another group in common with the colleague, such as `users`."""
+    share(be)
+    with be(STRANGER) as pool:
+        pool.create("d/z", 0, attrs=DATES, mode=0o664)
+    with be(COLLEAGUE, also_in=[STRANGER]) as pool:
+        write_dataset(OCEAN, "d", group="forecast", pool=pool)
+        pool.chown("d/forecast/temp", group=PROJECT)
+    with be(OWNER) as pool:
+        assert opened(pool).temp.values.tolist() == [20, 15]
+
+
+def test_an_operator_adds_a_variable_to_a_dataset_of_colleagues(be, public_dir):
+    share(be)
+    with be(COLLEAGUE) as pool:
+        write_dataset(OCEAN.rename(temp="salt"), "d", mode="a", pool=pool)
+    with be(0) as pool:
+        write_dataset(OCEAN.rename(temp="mask"), "d", mode="a", pool=pool)
+        assert len(export_dataset(pool, "d", public_dir / "d.nc")) == 3
+    for uid in (OWNER, COLLEAGUE, READER, 0):
+        with be(uid) as pool:
+            assert sorted(opened(pool)) == ["mask", "salt", "temp"]
+
+
+def test_a_truncation_names_the_arrays_that_it_leaves_longer(be):
+    share(be)
+    with be(COLLEAGUE) as pool:
+        pool.create("d/salt", 2, dims=["depth"])
+        with pytest.warns(match="d/temp"):
+            housekeeping.truncate(pool, "d", 1, along="depth")
+
+
+@pytest.mark.open_bug("DS39", strict=True)
+def test_a_shared_dataset_that_is_made_read_only_keeps_its_colleagues_variables(be):
+    share(be)
+    with be(COLLEAGUE) as pool:
+        write_dataset(OCEAN.rename(temp="salt"), "d", mode="a", pool=pool)
+    with be(OWNER) as pool:
+        pool.chmod("d/temp", 0o444)
+    for uid in (OWNER, READER):
+        with be(uid) as pool:
+            assert sorted(opened(pool)) == ["salt", "temp"]
+
+
+@pytest.mark.open_bug("SEC21", strict=True)
+def test_a_stranger_locks_no_reader_out(be):
+    with be(OWNER) as pool:
+        write_dataset(OCEAN, "d", pool=pool)
+    with be(STRANGER) as pool:
+        pool.create("d/z", 0)
+    with be(READER) as pool:
+        assert opened(pool).temp.values.tolist() == [20, 15]
+
+
+def test_an_operator_backs_up_a_users_template_by_its_datasets_name(be, tmp_path, monkeypatch):
+    monkeypatch.setattr(_backups, "_UNWRITTEN_BYTES", 1000)
+    with be(OWNER) as pool:
+        pool.create("d/time", 4)[:] = 1
+        pool.create("d/temp", 10_000)[0] = 1
+    with be(0) as pool:
+        assert housekeeping.back_up(pool, "d", tmp_path / "backup") == ["d/temp", "d/time"]
+
+
+def test_a_restore_names_what_its_backup_left_out(pool, be, tmp_path):
+    pool.create("ours", 4)
+    with be(OWNER) as theirs:
+        theirs.create("d/time", 4)[:] = 1
+        theirs.create("d/temp", 1 << 40)[0] = 1
+    with pytest.raises(OSError, match="all but"):
+        housekeeping.back_up(pool, "", tmp_path / "backup")
+    with pytest.warns(match="lacks 'd/temp'"):
+        housekeeping.restore_backup(pool, tmp_path / "backup", "d", to="e")
+    with warnings.catch_warnings(action="error"):
+        housekeeping.restore_backup(pool, tmp_path / "backup", "ours", to="back")
+
+
+@pytest.mark.parametrize(("umask", "mode"), [(0o002, 0o660), (0o027, 0o640), (0o077, 0o600)])
+def test_a_colleagues_umask_speaks_for_the_group_that_shares_the_dataset(be, umask, mode):
+    share(be)
+    with be(OWNER) as pool:
+        pool.chmod("d/temp", 0o660)
+    with be(COLLEAGUE, umask) as pool:
+        write_dataset(OCEAN.rename(temp="salt"), "d", mode="a", pool=pool)
+        assert (pool.open("d/salt").group, pool.open("d/salt").mode) == (PROJECT, mode)
+
+
+def test_a_reader_restores_no_copy_of_a_dataset_that_has_a_strangers_array(be):
+    with be(OWNER) as pool:
+        write_dataset(OCEAN, "all/d", pool=pool)
+    with be(STRANGER) as pool:
+        write_dataset(OCEAN, "all/e", pool=pool)
+    with be(READER) as pool:
+        pool.create_snapshot("apart", "all")
+        assert len(housekeeping.restore_snapshot(pool, "apart", "all", to="copy")) == 2
+    with be(STRANGER) as pool:
+        pool.create("all/d/z", 0, attrs=DATES)
+    with be(READER) as pool:
+        pool.create_snapshot("mixed", "all")
+        with pytest.raises(saltpan.PermissionDenied, match="all/d/z"):
+            housekeeping.restore_snapshot(pool, "mixed", "all/d", to="second")
+
+
+@pytest.mark.open_bug("SEC22", strict=True)
+def test_one_users_attributes_leave_room_for_the_snapshot_of_a_backup(start_pool, second_user):
+    """A snapshot has a copy of them, and the user's share is more than half of the room."""
+    stand_ins = start_pool(1)
+    code = """
+        import contextlib, itertools
+        with contextlib.suppress(saltpan.NoSpace):
+            for n in itertools.count():
+                pool.create(f"theirs/{n}", 1, attrs={"a": "x" * 900_000})
+    """
+    stand_ins.run(0, code, uid=second_user)
+    stand_ins.command("snapshot", "create", "nightly", "/")

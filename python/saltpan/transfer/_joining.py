@@ -142,27 +142,31 @@ class Join:
                 raise  # Otherwise the leader has ended, and reports how.
 
     def _is_imported(self) -> bool:
-        """Whether the dataset ends with the last file's values: the leader may have been quick."""
+        """Whether the dataset ends with the files' values: the leader may have been quick."""
         with contextlib.suppress(NotFound, SourceError), self.pool.snapshot(self.name) as snapshot:
             stored = _dataset.from_arrays(self.name, snapshot.values())
+            later = 0
             for path in reversed(self.paths):
                 with self.reader.open(path) as file:
                     joined = [
                         v for v in file.variables if v.axis(self.dim) is not None and v.nbytes
                     ]
-                    if joined:
-                        last = replace(self, paths=[path])
-                        return all(last._ends(stored, file, each) for each in joined)
+                    one = replace(self, paths=[path])
+                    if not all(one._is_stored(stored, file, each, later) for each in joined):
+                        return False
+                    later += max((v.shape[v.axis(self.dim) or 0] for v in joined), default=0)
             return True
         return False
 
-    def _ends(self, stored: Dataset, file: Dataset, given: _dataset.Variable) -> bool:
-        """Whether a file's variable is the end of the stored one."""
+    def _is_stored(
+        self, stored: Dataset, file: Dataset, given: _dataset.Variable, later: int
+    ) -> bool:
+        """Whether a file's variable is the end of the stored one, but for `later` steps."""
         axis = given.axis(self.dim) or 0
         kept = next((each for each in stored.variables if each.path == given.path), None)
         if kept is None or kept.dims != given.dims:
             return False
-        start = kept.shape[axis] - given.shape[axis]
+        start = kept.shape[axis] - later - given.shape[axis]
         if start < 0 or kept.with_length(axis, given.shape[axis]).shape != given.shape:
             return False
         values = _Concatenation(self, [file], given.path, axis, Coding.of(kept, stored))

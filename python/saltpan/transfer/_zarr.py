@@ -32,26 +32,55 @@ _FRUGAL = {"async.concurrency": 1}
 @contextlib.contextmanager
 def reading(path: Path, drop: Collection[str]) -> Iterator[Dataset]:
     """The dataset in a store. A store that is one array gives one variable, named after it."""
+    # By its path, a chunk would read as unwritten while a folder above the store is moved away.
+    descriptor = os.open(path, os.O_PATH)
+    try:
+        with zarr.config.set(_FRUGAL):
+            yield _describe(path, Path(f"/proc/self/fd/{descriptor}"), drop)
+    finally:
+        os.close(descriptor)
+
+
+def _describe(path: Path, held: Path, drop: Collection[str]) -> Dataset:
     try:
         with warnings.catch_warnings():
             # Stray files, such as a README, are no part of the dataset.
             warnings.filterwarnings("ignore", message="Object at")
-            root: Any = zarr.open(path, mode="r", use_consolidated=False)
+            root: Any = zarr.open(held, mode="r", use_consolidated=False)
             is_group = isinstance(root, zarr.Group)
             members = sorted(root.members(max_depth=None)) if is_group else []
     except Exception as error:  # Broken metadata raises all sorts.
-        raise OSError(f"cannot open {str(path)!r} as a Zarr store: {error}") from None
+        why = str(error).replace(str(held), str(path))
+        raise OSError(f"cannot open {str(path)!r} as a Zarr store: {why}") from None
+    _check_links(path, [at for at, node in members if isinstance(node, zarr.Array)], drop)
     if is_group:
         _check_whole(path, dict(members) | {"": root}, drop)
     members.append(("" if is_group else path.stem, root))
     members = [(at, node) for at, node in members if at not in drop]
     types = root.attrs.get(_TYPES_KEY, {})
     attrs = {at: _typed(dict(node.attrs), types.get(at, {})) for at, node in members}
-    with zarr.config.set(_FRUGAL):
-        yield Dataset(
-            [_variable(at, it, attrs[at]) for at, it in members if isinstance(it, zarr.Array)],
-            {at: Group(attrs[at]) for at, it in members if isinstance(it, zarr.Group)},
-        )
+    return Dataset(
+        [_variable(at, it, attrs[at]) for at, it in members if isinstance(it, zarr.Array)],
+        {at: Group(attrs[at]) for at, it in members if isinstance(it, zarr.Group)},
+    )
+
+
+def _check_links(path: Path, arrays: Collection[str], drop: Collection[str]) -> None:
+    """Zarr takes a broken link for an unwritten chunk, or for no variable."""
+    for link in _broken_links(path):
+        name = link.relative_to(path).as_posix()
+        name = next((at for at in arrays if name.startswith(f"{at}/")), name)
+        if not any(f"{name}/".startswith(f"{each}/") for each in drop):
+            raise OSError(f"{str(link)!r} is a broken link; mend it, or pass `--drop {name}`")
+
+
+def _broken_links(folder: Path) -> Iterator[Path]:
+    with contextlib.suppress(PermissionError):  # If Zarr needs what is in it, Zarr raises.
+        for entry in list(os.scandir(folder)):
+            if entry.is_dir():
+                yield from _broken_links(Path(entry))
+            elif entry.is_symlink() and not os.path.exists(entry):
+                yield Path(entry)
 
 
 def _check_whole(path: Path, members: dict[str, Any], drop: Collection[str]) -> None:

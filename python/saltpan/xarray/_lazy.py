@@ -28,7 +28,13 @@ class Bounded(indexing.LazilyIndexedArray):
 
     def _updated_key(self, new_key: indexing.ExplicitIndexer) -> Any:
         _check_bounds(new_key, self.shape)
-        return super()._updated_key(new_key)
+        parts = map(_plain_if_empty, new_key.tuple, self.shape)
+        return super()._updated_key(type(new_key)(tuple(parts)))
+
+
+def _plain_if_empty(part: Any, length: int) -> Any:
+    """One that runs backwards from before the start would be taken for the whole axis."""
+    return slice(0) if isinstance(part, slice) and not range(length)[part] else part
 
 
 def _check_bounds(key: indexing.ExplicitIndexer, shape: Sequence[int]) -> None:

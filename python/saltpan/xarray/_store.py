@@ -209,14 +209,27 @@ class SaltpanStore(WritableCFDataStore):
     def _must_keep(self, dataset: xr.Dataset, name: Hashable) -> bool:
         """Whether changing a coordinate would put old or new values in the wrong places."""
         is_index, dims = name in dataset.indexes, set(dataset[name].dims)
-        if self._region:
-            return is_index and not self._is_unwritten(name, dataset[name].variable)
+        if self._region and is_index:
+            return not self._is_unwritten(name, dataset[name].variable)
         if self._append_dim is not None:
             return self._append_dim not in dims and (is_index or self.mode != "a-")
         given = {key for key, each in dataset.variables.items() if dims <= set(each.dims)}
         stored = {key for key, each in self._stored.items() if dims <= set(each.dims)}
         is_alone = given == {name} if is_index else dataset.data_vars.keys() <= {name}
-        return not is_alone and not stored <= given
+        if is_alone or stored <= given:
+            return False
+        return not self._region or self._relabels(name, dataset[name].variable)
+
+    def _relabels(self, name: Any, given: xr.Variable) -> bool:
+        """Whether a region would change labels that are written. It may fill in the others."""
+        source, index = self._fit(name, given)
+        labels, array = self._stored[name][index].values, self.pool.open(f"{self.name}/{name}")
+        is_written = (labels != array.fill_value) & (labels == labels)
+        if labels.dtype.kind in "iuf" and array.fill_value == 0:
+            is_written |= array._describe().written_bytes >= array.nbytes
+        if source.codec.characters is not None:
+            is_written = is_written.any(-1)
+        return not source.codec.matches(source.variable.values[is_written], labels[is_written])
 
     def _is_unwritten(self, dim: Hashable, given: xr.Variable) -> bool:
         """Whether the region's writers are to fill in this coordinate too."""
@@ -337,7 +350,8 @@ class SaltpanStore(WritableCFDataStore):
             _owners.check_may_add(
                 self.pool, [each.data._describe() for each in self._layout.variables]
             )
-        return _owners.colleagues(self.pool, whole)
+        is_replaced = self.mode == "w" and self.name == self._root
+        return _owners.colleagues(self.pool, whole, is_replaced=is_replaced)
 
     def _change(self, name: str, variable: xr.Variable, plan: Writer) -> None:
         source, index = self._fit(name, variable)

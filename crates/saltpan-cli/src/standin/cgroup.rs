@@ -2,7 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -41,8 +41,16 @@ pub fn cap(
 }
 
 /// Writing `0` to this file moves the writer into the cgroup.
+///
+/// The owner of a pool's directory chooses the path, which must not lead to the caller's files.
 pub fn door(cgroup: &Path) -> io::Result<fs::File> {
-    fs::OpenOptions::new().write(true).open(cgroup.join(PROCESSES))
+    let mut options = fs::OpenOptions::new();
+    options.write(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK);
+    let file = options.open(cgroup.join(PROCESSES))?;
+    match rustix::fs::fstatfs(&file)?.f_type {
+        libc::CGROUP_SUPER_MAGIC | libc::CGROUP2_SUPER_MAGIC => Ok(file),
+        _ => Err(io::Error::other(format!("{} is no cgroup", cgroup.display()))),
+    }
 }
 
 pub fn enter(cgroup: &Path) -> io::Result<()> {
