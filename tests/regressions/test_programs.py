@@ -495,7 +495,6 @@ def test_200_mib_that_are_rewritten_in_place_fit_in_2_gib_of_flash(
 
 
 @pytest.mark.parametrize("written", [np.s_[:, 1:], np.s_[:]], ids=["tile", "control"])
-@pytest.mark.open_bug("SEC5")
 def test_a_read_with_a_step_gets_nobody_killed(start_pool, unprivileged, written):
     """For bytes that were written as a tile, the node lists every selected element of each block in
     32 bytes. One thread's `array[:, ::2]` gets the program or the node killed for memory."""

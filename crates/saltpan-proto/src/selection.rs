@@ -147,4 +147,65 @@ impl Selection {
     pub fn touches(&self, bytes: Range<u64>) -> bool {
         !self.packed_within(bytes).is_empty()
     }
+
+    /// The bytes of a range that lie in a box of its array's grid, in all rows. They are one set,
+    /// and up to two more where the box cuts through elements.
+    pub(crate) fn within_box(&self, lengths: &[u64], bounds: &[Range<u64>]) -> Vec<Self> {
+        if self.is_empty() {
+            return Vec::new();
+        }
+        let (mut sets, mut stride) = (vec![(0, Vec::new())], 1);
+        let inner = lengths.iter().copied().zip(bounds.iter().cloned());
+        for (length, stretch) in inner.chain([(u64::MAX, 0..u64::MAX)]) {
+            let parts = self.along(stride, length).within(stretch);
+            let extended = |(offset, steps): &(u64, Vec<_>), part: &Stripes| {
+                let more = [(part.width, stride), (part.count, part.step * stride)];
+                (offset + part.start * stride, [&steps[..], &more].concat())
+            };
+            let all =
+                sets.iter().flat_map(|set| parts.iter().flatten().map(|it| extended(set, it)));
+            sets = all.collect();
+            stride = stride.saturating_mul(length);
+        }
+        sets.iter().map(|(offset, steps)| Self::strided(*offset, 1, steps)).collect()
+    }
+
+    /// The positions that a range has on an axis of this `length`, which are `stride` bytes apart.
+    fn along(&self, stride: u64, length: u64) -> Stripes {
+        let position = |offset: u64| offset / stride % length;
+        let (start, last) = (position(self.offset), position(self.offset + self.run_bytes - 1));
+        let repeat = self.repeats.iter().find(|(_, apart)| (1..length).contains(&(apart / stride)));
+        let (count, step) = repeat.map_or((1, 1), |&(count, apart)| (count, apart / stride));
+        Stripes { start, width: last + 1 - start, count, step }
+    }
+}
+
+/// Positions on one axis: `count` stretches of `width`, which start `step` apart.
+#[derive(Clone, Copy)]
+struct Stripes {
+    start: u64,
+    width: u64,
+    count: u64,
+    step: u64,
+}
+
+impl Stripes {
+    /// The stripe that `stretch` cuts at its start, those that it has whole, and the one that it
+    /// cuts at its end.
+    fn within(self, stretch: Range<u64>) -> [Option<Self>; 3] {
+        let Self { start, width, count, step } = self;
+        let starting_before = |at: u64| at.saturating_sub(start).div_ceil(step).min(count);
+        let first = starting_before(stretch.start);
+        let end = starting_before(stretch.end.saturating_sub(width - 1)).max(first);
+        let cut = |number: u64| {
+            let own = start + number * step;
+            let (start, end) = (own.max(stretch.start), (own + width).min(stretch.end));
+            (start < end).then(|| Self { start, width: end - start, count: 1, step: 1 })
+        };
+        [
+            first.checked_sub(1).and_then(cut),
+            (first < end).then(|| Self { start: start + first * step, count: end - first, ..self }),
+            Some(end).filter(|&end| end < count).and_then(cut),
+        ]
+    }
 }

@@ -192,6 +192,16 @@ impl Grid {
         (mask, packed)
     }
 
+    /// The bytes that are both a tile's and a range's, in the form of [`Self::selection`]: at most three
+    /// sets, none empty. The work does not depend on how many runs they have.
+    pub fn selected(&self, tile: &Tile, range: &Selection) -> Vec<(Selection, Range<u64>)> {
+        let with_packed = |set: Selection| {
+            let packed = set.packed_within(tile.span.clone());
+            (!packed.is_empty()).then_some((set, packed))
+        };
+        range.within_box(&self.0, &self.bounds(tile)).into_iter().filter_map(with_packed).collect()
+    }
+
     /// How many bytes a tile has.
     pub fn len(&self, tile: &Tile) -> u64 {
         let bounds = self.bounds(tile);

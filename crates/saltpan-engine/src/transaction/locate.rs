@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use saltpan_proto::{BLOCK_BYTES, Grid, NodeId, Result};
 
 use super::Transaction;
+use super::pacer::Pacer;
 use super::plan::Origin;
+use crate::shards::Location;
 
 const STEP_BYTES: u64 = 4 * BLOCK_BYTES;
 /// One answer covers this many steps at most, or fewer if the map has this many parts there.
@@ -22,21 +24,26 @@ pub(super) async fn locate(
     let opened = &txn.range(range, &(from..from))?.opened;
     let (grid, len) = (Grid::of(&opened.array.spec), opened.selection.len());
     let (mut held_bytes, mut next, mut parts) = (BTreeMap::new(), from, 0);
+    let mut pacer = Pacer::default();
     for _ in 0..MAX_STEPS {
         if next == len || parts >= MAX_PARTS {
             break;
         }
         let plan = txn.plan(range, next..len.min(next + STEP_BYTES)).await?;
-        let of_runs = plan.parts.iter().filter_map(|part| match &part.origin {
-            Origin::Committed(location) => Some((location, part.packed.end - part.packed.start)),
-            Origin::Own(_) => None,
-        });
-        let of_tiles = plan.tiles.iter().filter_map(|part| {
-            Some((part.location.as_ref()?, part.selected_bytes(&grid, &opened.selection)))
-        });
-        for (location, bytes) in of_runs.chain(of_tiles) {
+        let mut add = |location: &Location, bytes| {
             for (node, bytes) in location.extent().shares(bytes) {
                 *held_bytes.entry(node).or_default() += bytes;
+            }
+        };
+        for part in &plan.parts {
+            if let Origin::Committed(location) = &part.origin {
+                add(location, part.packed.end - part.packed.start);
+            }
+        }
+        for part in &plan.tiles {
+            if let Some(location) = &part.location {
+                add(location, part.selected_bytes(&grid, &opened.selection));
+                pacer.count_tile().await;
             }
         }
         (next, parts) = (plan.packed.end, parts + plan.parts.len() + plan.tiles.len());

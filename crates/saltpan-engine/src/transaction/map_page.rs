@@ -76,7 +76,7 @@ impl Page {
         &self,
         bytes: Range<u64>,
         bounds: Option<&[Range<u64>]>,
-    ) -> impl Iterator<Item = (Tile, bool)> {
+    ) -> impl Iterator<Item = (Tile, bool)> + Send {
         let Listing { tiles, tiles_reach, grid, .. } = &*self.listing;
         let Range { start, end } = self.clip(bytes);
         let near = &tiles[tiles_reach.partition_point(|&reach| reach <= start)..];

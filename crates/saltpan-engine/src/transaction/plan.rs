@@ -10,10 +10,11 @@ use std::sync::Arc;
 
 use rangemap::RangeSet;
 use ring::digest::{Context, SHA256};
-use saltpan_proto::{ExtentId, FRAME_BYTES, Grid, Opened, Result, Source, Version};
+use saltpan_proto::{ExtentId, FRAME_BYTES, Grid, Opened, Result, Source, Tile, Version};
 
-use super::map_page::Entry;
+use super::map_page::{Entry, Page};
 use super::open_extent::OpenExtent;
+use super::pacer::Pacer;
 use super::write_set::Written;
 use super::{ArrayMap, Locator, TilePart};
 use crate::node::Node;
@@ -188,6 +189,10 @@ impl Plan {
             && matches!(&self.parts[..], [part] if !part.strided && part.packed == self.packed)
     }
 
+    pub(super) fn has_steps(&self) -> bool {
+        Grid::of(&self.range.array.spec).tile_of(&self.range.selection, Source::Hole).is_none()
+    }
+
     pub(super) fn has_unwritten(&self) -> bool {
         !self.unwritten.is_empty()
     }
@@ -234,7 +239,7 @@ impl Plan {
         let Range { start, end } = selection.span();
         let ahead_bytes = if end - start <= SHORT_RANGE_BYTES { MAP_AHEAD_BYTES } else { 0 };
         let limit = end.saturating_add(ahead_bytes).min(range.array.spec.bytes().max(end));
-        let mut next = packed.start;
+        let (mut next, mut pacer) = (packed.start, Pacer::default());
         while next < packed.end {
             let span = selection.span_of(next..packed.end);
             let page = map.page(version, span.clone(), limit).await?;
@@ -245,9 +250,7 @@ impl Plan {
             for zeros in page.zeros_in(span.clone()) {
                 self.mark_written(planned(zeros));
             }
-            let bounds = page.has_tiles().then(|| page.grid().bounds_around(selection));
-            let tiles: Vec<_> =
-                bounds.iter().flat_map(|it| page.tiles_in(span.clone(), Some(it))).collect();
+            let tiles = self.selected_tiles(&page, &span, &mut pacer).await;
             let entries = page.entries_in(span.clone()).map(|it| (planned(it.bytes.clone()), it));
             let entries: Vec<_> = entries.filter(|(packed, _)| !packed.is_empty()).collect();
             let needed = tiles.iter().filter_map(|(tile, _)| tile.source.series());
@@ -258,6 +261,7 @@ impl Plan {
             let mut locator = map.locator(version, needed, ahead).await?;
             for tile in tiles {
                 locator.split_tile(page.grid(), tile, &mut self.tiles)?;
+                pacer.count_tile().await;
             }
             for (packed, entry) in entries {
                 self.push_entry(&mut locator, &entry, packed)?;
@@ -267,6 +271,26 @@ impl Plan {
         self.simplify_lone_tile();
         node.lookups.add(1);
         Ok(())
+    }
+
+    /// The parts of a page's tiles within `span`, without those that the range's steps miss.
+    async fn selected_tiles(
+        &self,
+        page: &Page,
+        span: &Range<u64>,
+        pacer: &mut Pacer,
+    ) -> Vec<(Tile, bool)> {
+        let (grid, selection, mut tiles) = (page.grid(), &self.range.selection, Vec::new());
+        if page.has_tiles() {
+            let (bounds, has_steps) = (grid.bounds_around(selection), self.has_steps());
+            for (tile, is_on_top) in page.tiles_in(span.clone(), Some(&bounds)) {
+                if !has_steps || !grid.selected(&tile, selection).is_empty() {
+                    tiles.push((tile, is_on_top));
+                }
+                pacer.count_tile().await;
+            }
+        }
+        tiles
     }
 
     /// Adds a part for each extent that has some of these `packed` offsets of an entry.

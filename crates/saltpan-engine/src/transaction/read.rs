@@ -7,13 +7,14 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use saltpan_proto::planted::Bug;
-use saltpan_proto::{BLOCK_BYTES, Error, FRAME_BYTES, Grid, Result};
+use saltpan_proto::{BLOCK_BYTES, Error, FRAME_BYTES, Grid, Result, Selection};
 use saltpan_runtime::Buffer;
 
+use super::pacer::Pacer;
 use super::plan::{Origin, Part, Plan};
-use super::tile_parts::{BRIDGED_GAP_BYTES, Runs, TilePart, TileWindow};
+use super::tile_parts::{BRIDGED_GAP_BYTES, Crossing, Runs, TilePart, TileWindow};
 use crate::node::Node;
-use crate::shards::{Encoded, FetchError, Route, fetch};
+use crate::shards::{Encoded, FetchError, Location, Route, fetch};
 
 /// A plan of more parts is decoded as they come, since each may bring a frame for a few bytes.
 const MOST_UNDECODED_PARTS: usize = 8;
@@ -41,10 +42,11 @@ pub(super) fn working_bytes(plan: &Plan) -> Option<u64> {
     };
     let at_once = plan.parts.iter().take(MOST_FETCHES).map(fetched_bytes);
     let of_tiles = plan.tiles.iter().take(MOST_FETCHES).map(|part| &part.tile.span);
-    let at_once = at_once.chain(
-        of_tiles
-            .map(|span| (span.end - span.start).clamp(FRAME_BYTES, plan.len().max(FRAME_BYTES))),
-    );
+    // With steps, the gaps between the runs are fetched too.
+    let has_gaps = !plan.tiles.is_empty() && plan.has_steps();
+    let most_bytes = if has_gaps { MOST_FETCHED_BYTES } else { plan.len().max(FRAME_BYTES) };
+    let at_once =
+        at_once.chain(of_tiles.map(|span| (span.end - span.start).clamp(FRAME_BYTES, most_bytes)));
     is_scattered(plan).then(|| at_once.sum::<u64>().min(MOST_FETCHED_BYTES))
 }
 
@@ -59,10 +61,9 @@ pub(super) async fn read(node: &Arc<Node>, plan: &Plan, route: &Route<'_>) -> Re
         }
         return Ok(Encoded::verbatim(plain.freeze()));
     }
-    let mut windows = Vec::new();
-    plan.parts.iter().for_each(|part| push_windows(plan, part, &mut windows));
+    let windows: Vec<_> = part_windows(plan).collect();
     let fetches = windows.iter().map(async |window| {
-        let (_, fetched) = fetch_window(node, window, route).await;
+        let fetched = fetch_window(node, window, route).await;
         fetched.map_err(|error| explain(plan, window, error))
     });
     let mut encoded = Encoded::default();
@@ -76,32 +77,30 @@ pub(super) async fn read(node: &Arc<Node>, plan: &Plan, route: &Route<'_>) -> Re
 
 /// Decodes each part into its place in `out`, with a bounded number under way.
 async fn assemble(node: &Arc<Node>, plan: &Plan, out: &mut [u8], route: &Route<'_>) -> Result<()> {
-    let mut windows = Vec::new();
     let mut filled = 0;
     for part in &plan.parts {
         out[filled..(part.packed.start - plan.packed.start) as usize].fill(0);
         filled = (part.packed.end - plan.packed.start) as usize;
-        push_windows(plan, part, &mut windows);
     }
     out[filled..].fill(0);
     plan.paint_unwritten(out);
 
-    let (mut untried, mut fetches, mut fetching_bytes) =
-        (windows.iter(), FuturesUnordered::new(), 0);
+    let mut untried = part_windows(plan);
+    let (mut fetches, mut fetching_bytes) = (FuturesUnordered::new(), 0);
     loop {
         while fetches.len() < MOST_FETCHES
             && fetching_bytes < MOST_FETCHED_BYTES
             && let Some(window) = untried.next()
         {
             fetching_bytes += window.bytes.end - window.bytes.start;
-            fetches.push(fetch_window(node, window, route));
+            fetches.push(async move { (fetch_window(node, &window, route).await, window) });
         }
-        let Some((window, fetched)) = fetches.next().await else { return Ok(()) };
+        let Some((fetched, window)) = fetches.next().await else { return Ok(()) };
         fetching_bytes -= window.bytes.end - window.bytes.start;
         let place = (window.packed.start - plan.packed.start) as usize
             ..(window.packed.end - plan.packed.start) as usize;
-        let copied = fetched.and_then(|fetched| scatter(plan, window, fetched, &mut out[place]));
-        copied.map_err(|error| explain(plan, window, error))?;
+        let copied = fetched.and_then(|fetched| scatter(plan, &window, fetched, &mut out[place]));
+        copied.map_err(|error| explain(plan, &window, error))?;
     }
 }
 
@@ -117,14 +116,17 @@ async fn add_tiles(
     let place = |packed: Range<u64>| {
         (packed.start - plan.packed.start) as usize..(packed.end - plan.packed.start) as usize
     };
+    let mut pacer = Pacer::default();
     for zeros in tiles.iter().filter(|part| part.location.is_none()) {
-        let runs = zeros.runs(&grid, selection).into_iter().flat_map(Runs::each);
-        runs.for_each(|(_, packed)| out[place(packed)].fill(0));
+        pacer.count_tile().await;
+        for crossing in zeros.crossings(&grid, selection) {
+            for runs in crossing.runs() {
+                runs.each().for_each(|(_, packed)| out[place(packed)].fill(0));
+                pacer.count_group(runs.count()).await;
+            }
+        }
     }
-    let stored = tiles.iter().filter_map(|part| Some((part, part.location.as_ref()?)));
-    let mut untried = stored.flat_map(|(part, location)| {
-        part.windows(&grid, selection).into_iter().map(move |window| (location, window))
-    });
+    let mut untried = tile_windows(&tiles, &grid, selection);
     let (mut fetches, mut fetching_bytes) = (FuturesUnordered::new(), 0);
     loop {
         while fetches.len() < MOST_FETCHES
@@ -140,53 +142,72 @@ async fn add_tiles(
         fetching_bytes -= window.bytes.end - window.bytes.start;
         let fetched = fetched.and_then(|it| it.into_bytes().ok_or_else(FetchError::undecodable));
         let fetched = fetched.map_err(|error| explain_tile(plan, &window, error))?;
-        window.each_run().for_each(|(offset, packed)| {
-            let out = &mut out[place(packed)];
-            out.copy_from_slice(&fetched[(offset - window.bytes.start) as usize..][..out.len()]);
-        });
-    }
-}
-
-fn push_windows<'a>(plan: &Plan, part: &'a Part, windows: &mut Vec<PartRead<'a>>) {
-    let in_extent = |bytes: Range<u64>| {
-        bytes.start.wrapping_add_signed(part.shift)..bytes.end.wrapping_add_signed(part.shift)
-    };
-    if !part.strided {
-        return windows.push(PartRead {
-            part,
-            packed: part.packed.clone(),
-            bytes: in_extent(part.packed.clone()),
-        });
-    }
-    let (first, mut next) = (windows.len(), part.packed.start);
-    for run in plan.range.selection.runs_of(part.packed.clone()).map(in_extent) {
-        let packed = next..next + (run.end - run.start);
-        next = packed.end;
-        match windows[first..].last_mut() {
-            Some(last)
-                if run.start - last.bytes.end <= BRIDGED_GAP_BYTES
-                    && run.end - last.bytes.start <= BLOCK_BYTES =>
-            {
-                (last.packed.end, last.bytes.end) = (packed.end, run.end);
-            }
-            _ => windows.push(PartRead { part, packed, bytes: run }),
+        pacer.count_tile().await;
+        for runs in window.wanted.runs() {
+            runs.each().for_each(|(offset, packed)| {
+                let out = &mut out[place(packed)];
+                out.copy_from_slice(
+                    &fetched[(offset - window.bytes.start) as usize..][..out.len()],
+                );
+            });
+            pacer.count_group(runs.count()).await;
         }
     }
 }
 
-async fn fetch_window<'a>(
+/// The fetches for those of the `tiles` that are not zeros.
+fn tile_windows<'a>(
+    tiles: &'a [&'a TilePart],
+    grid: &'a Grid,
+    range: &'a Selection,
+) -> impl Iterator<Item = (&'a Arc<Location>, TileWindow<'a>)> + Send {
+    let stored = tiles.iter().filter_map(|part| Some((part, part.location.as_ref()?)));
+    stored.flat_map(|(part, location)| {
+        let windows = part.crossings(grid, range).into_iter().flat_map(Crossing::windows);
+        windows.map(move |window| (location, window))
+    })
+}
+
+fn part_windows(plan: &Plan) -> impl Iterator<Item = PartRead<'_>> + Send {
+    plan.parts.iter().flat_map(|part| windows_of(plan, part))
+}
+
+/// A strided part may need a fetch for each of its runs, so they are found as they are needed.
+fn windows_of<'a>(plan: &'a Plan, part: &'a Part) -> impl Iterator<Item = PartRead<'a>> {
+    let in_extent = |bytes: Range<u64>| {
+        bytes.start.wrapping_add_signed(part.shift)..bytes.end.wrapping_add_signed(part.shift)
+    };
+    let mut rest = part.packed.clone();
+    std::iter::from_fn(move || {
+        let mut runs = plan.range.selection.runs_of(rest.clone()).map(in_extent);
+        let first = runs.next()?;
+        let mut bytes = if part.strided { first } else { in_extent(rest.clone()) };
+        let mut packed = rest.start..rest.start + (bytes.end - bytes.start);
+        while packed.end < rest.end
+            && let Some(run) = runs.next()
+            && run.start - bytes.end <= BRIDGED_GAP_BYTES
+            && run.end - bytes.start <= BLOCK_BYTES
+        {
+            (packed.end, bytes.end) = (packed.end + (run.end - run.start), run.end);
+        }
+        rest.start = packed.end;
+        Some(PartRead { part, packed, bytes })
+    })
+}
+
+async fn fetch_window(
     node: &Arc<Node>,
-    window: &'a PartRead<'a>,
+    window: &PartRead<'_>,
     route: &Route<'_>,
-) -> (&'a PartRead<'a>, Result<Encoded, FetchError>) {
+) -> Result<Encoded, FetchError> {
     let fetched = match &window.part.origin {
         Origin::Committed(location) => fetch(node, location, window.bytes.clone(), route).await,
         Origin::Own(extent) => extent.read(window.bytes.clone(), route).await,
     };
     if Bug::ZerosForLost.is_planted() && matches!(fetched, Err(FetchError::Lost(_))) {
-        return (window, Ok(Encoded::verbatim(vec![0; window.bytes.clone().count()].into())));
+        return Ok(Encoded::verbatim(vec![0; window.bytes.clone().count()].into()));
     }
-    (window, fetched)
+    fetched
 }
 
 /// Copies a window's selected bytes out of all that was `fetched` for it.
@@ -230,7 +251,7 @@ fn explain(plan: &Plan, window: &PartRead, error: FetchError) -> Error {
 fn explain_tile(plan: &Plan, window: &TileWindow, error: FetchError) -> Error {
     let array = plan.range.array.spec.name.clone();
     let first_within = |offsets: &Range<u64>| {
-        window.each_run().find_map(|(offset, packed)| {
+        window.wanted.runs().flat_map(Runs::each).find_map(|(offset, packed)| {
             let at = |edge: u64| packed.end.min(packed.start + edge.saturating_sub(offset));
             let part = Some(at(offsets.start)..at(offsets.end)).filter(|part| !part.is_empty());
             part.map(|part| plan.range.selection.span_of(part))

@@ -6,12 +6,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use saltpan_proto::{BLOCK_BYTES, Grid, Selection, Source, Tile};
+use saltpan_proto::{BLOCK_BYTES, Grid, Selection, Tile};
 
 use crate::shards::location::Location;
 
 /// Runs that lie closer than this are cheaper to fetch together, gap and all.
 pub(super) const BRIDGED_GAP_BYTES: u64 = 32 << 10;
+/// Bounds the work of finding one window.
+const MOST_GROUPS_IN_WINDOW: usize = 16 << 10;
 
 /// A tile of the map, cut down to the span and the box that are wanted, and to one extent.
 #[derive(Clone)]
@@ -52,6 +54,14 @@ impl Runs {
         })
     }
 
+    pub fn count(self) -> u64 {
+        self.count.into()
+    }
+
+    fn bytes(self) -> u64 {
+        u64::from(self.len) * self.count()
+    }
+
     fn in_extent(self) -> Range<u64> {
         let last = self.offset + u64::from(self.count - 1) * u64::from(self.offset_stride);
         self.offset..last + u64::from(self.len)
@@ -70,76 +80,163 @@ impl Runs {
     }
 }
 
-/// One fetch, and the runs in it, ascending.
-pub(super) struct TileWindow {
+/// Bytes that are both a tile's and a range's. They may have a million runs, so those are never listed.
+#[derive(Clone)]
+pub(super) struct Crossing<'a> {
+    part: &'a TilePart,
+    grid: &'a Grid,
+    range: &'a Selection,
+    /// They are these `packed` offsets of this `set`.
+    set: Selection,
+    packed: Range<u64>,
+}
+
+/// One fetch, and what is wanted of it.
+pub(super) struct TileWindow<'a> {
     pub bytes: Range<u64>,
-    pub runs: Vec<Runs>,
+    pub wanted: Crossing<'a>,
 }
 
 impl TilePart {
-    /// The runs that are both the tile's and the selection's, ascending.
-    pub(super) fn runs(&self, grid: &Grid, selection: &Selection) -> Vec<Runs> {
-        let ((mask, own), distance) =
-            (grid.selection(&self.tile), grid.distance_in_source(&self.tile));
-        let first = self.offset;
-        if grid.tile_of(selection, Source::Hole).is_some() {
-            // A range without steps has all the bytes of its box.
-            let packed = |offset| selection.packed_within(0..offset).end;
-            let group = |(run, count, stride): (Range<u64>, u64, u64)| {
-                let one =
-                    Runs::one(first + distance(run.start), packed(run.start), run.end - run.start);
-                let second = if count > 1 { run.start + stride } else { run.start };
-                let offset_stride = (first + distance(second) - one.offset) as u32;
-                let packed_stride = (packed(second) - one.packed) as u32;
-                Runs { count: count as u32, offset_stride, packed_stride, ..one }
-            };
-            return mask.run_groups(own).map(group).collect();
-        }
-        let (mut runs, mut rest) = (Vec::new(), self.tile.span.clone());
-        while let Some((_, own)) = mask.first_run_within(rest.clone())
-            && let Some((packed, wanted)) = selection.first_run_within(own.start..rest.end)
-        {
-            rest.start = wanted.start;
-            if wanted.start < own.end {
-                rest.start = own.end.min(wanted.end);
-                runs.push(Runs::one(
-                    first + distance(wanted.start),
-                    packed,
-                    rest.start - wanted.start,
-                ));
-            }
-        }
-        runs
+    /// All the bytes that are both the tile's and the range's.
+    pub(super) fn crossings<'a>(
+        &'a self,
+        grid: &'a Grid,
+        range: &'a Selection,
+    ) -> Vec<Crossing<'a>> {
+        let crossing = |(set, packed)| Crossing { part: self, grid, range, set, packed };
+        grid.selected(&self.tile, range).into_iter().map(crossing).collect()
     }
 
-    /// How many bytes are both the tile's and the selection's.
-    pub(super) fn selected_bytes(&self, grid: &Grid, selection: &Selection) -> u64 {
-        let runs = self.runs(grid, selection).into_iter();
-        runs.map(|runs| u64::from(runs.len) * u64::from(runs.count)).sum()
-    }
-
-    pub(super) fn windows(&self, grid: &Grid, selection: &Selection) -> Vec<TileWindow> {
-        let mut windows = Vec::<TileWindow>::new();
-        for runs in self.runs(grid, selection).into_iter().flat_map(Runs::fetchable) {
-            let bytes = runs.in_extent();
-            match windows.last_mut() {
-                Some(last)
-                    if bytes.start - last.bytes.end <= BRIDGED_GAP_BYTES
-                        && bytes.end - last.bytes.start <= BLOCK_BYTES =>
-                {
-                    last.bytes.end = bytes.end;
-                    last.runs.push(runs);
-                }
-                _ => windows.push(TileWindow { bytes, runs: vec![runs] }),
-            }
-        }
-        windows
+    /// How many bytes are both the tile's and the range's.
+    pub(super) fn selected_bytes(&self, grid: &Grid, range: &Selection) -> u64 {
+        grid.selected(&self.tile, range).iter().map(|(_, packed)| packed.end - packed.start).sum()
     }
 }
 
-impl TileWindow {
-    /// See [`Runs::each`].
-    pub fn each_run(&self) -> impl Iterator<Item = (u64, Range<u64>)> {
-        self.runs.iter().copied().flat_map(Runs::each)
+impl<'a> Crossing<'a> {
+    /// Its runs, ascending.
+    pub fn runs(&self) -> impl Iterator<Item = Runs> + Send + use<'a> {
+        let (first, range) = (self.part.offset, self.range);
+        let distance = self.grid.distance_in_source(&self.part.tile);
+        let packed = |offset| range.packed_within(0..offset).end;
+        self.set.run_groups(self.packed.clone()).map(move |(run, count, stride)| {
+            let one =
+                Runs::one(first + distance(run.start), packed(run.start), run.end - run.start);
+            let second = if count > 1 { run.start + stride } else { run.start };
+            let offset_stride = (first + distance(second) - one.offset) as u32;
+            let packed_stride = (packed(second) - one.packed) as u32;
+            Runs { count: count as u32, offset_stride, packed_stride, ..one }
+        })
+    }
+
+    pub fn windows(self) -> impl Iterator<Item = TileWindow<'a>> {
+        let (mut groups, mut next) =
+            (self.runs().flat_map(Runs::fetchable).peekable(), self.packed.start);
+        std::iter::from_fn(move || {
+            let first = groups.next()?;
+            let (mut bytes, mut packed) = (first.in_extent(), next..next + first.bytes());
+            for _ in 1..MOST_GROUPS_IN_WINDOW {
+                let is_near = |runs: &Runs| {
+                    runs.offset - bytes.end <= BRIDGED_GAP_BYTES
+                        && runs.in_extent().end - bytes.start <= BLOCK_BYTES
+                };
+                let Some(runs) = groups.next_if(is_near) else { break };
+                (bytes.end, packed.end) = (runs.in_extent().end, packed.end + runs.bytes());
+            }
+            next = packed.end;
+            Some(TileWindow { bytes, wanted: Self { packed, ..self.clone() } })
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+    use saltpan_proto::{ArraySpec, Axis, Index, Piece, SeriesId, Source};
+
+    use super::*;
+
+    fn index(most_step: u64) -> impl Strategy<Value = Index> {
+        let slice = (0..3i64, 1..12i64, 1..=most_step).prop_map(|(start, len, step)| Axis::Slice {
+            start: Some(start),
+            stop: Some(start + len),
+            step,
+        });
+        prop::collection::vec(prop_oneof![3 => slice, 1 => Just(Axis::ALL)], 4).prop_map(Index)
+    }
+
+    /// Each wanted byte's packed offset and its place in the source, found one by one.
+    fn listed(grid: &Grid, tile: &Tile, range: &Selection) -> Vec<(u64, u64)> {
+        let places = |piece: Piece| match piece.source {
+            Source::Series { offset, .. } => piece.bytes.zip(offset..),
+            Source::Hole => unreachable!("these tiles are not holes"),
+        };
+        let places: BTreeMap<_, _> = grid.runs(tile).flat_map(places).collect();
+        let wanted = (0..).zip(range.runs().flatten());
+        wanted.filter_map(|(packed, at)| Some((packed, *places.get(&at)?))).collect()
+    }
+
+    fn check(grid: &Grid, tile: Tile, range: &Selection) {
+        let Source::Series { offset, .. } = tile.source else { unreachable!("it is not a hole") };
+        let expected = listed(grid, &tile, range);
+        let (part, mut found) =
+            (TilePart { tile, location: None, offset, is_on_top: false }, vec![]);
+        for window in part.crossings(grid, range).into_iter().flat_map(Crossing::windows) {
+            assert!(window.wanted.runs().count() <= MOST_GROUPS_IN_WINDOW);
+            for (offset, packed) in window.wanted.runs().flat_map(Runs::each) {
+                let end = offset + (packed.end - packed.start);
+                assert!(window.bytes.start <= offset && end <= window.bytes.end);
+                found.extend(packed.zip(offset..));
+            }
+        }
+        found.sort_unstable();
+        assert_eq!(part.selected_bytes(grid, range), expected.len() as u64);
+        assert!(found == expected);
+    }
+
+    const SOURCE: Source = Source::Series { id: SeriesId::ZEROS, offset: 7 };
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        #[test]
+        fn a_range_takes_the_same_bytes_from_a_tile_as_one_by_one(
+            shape in prop::collection::vec(prop_oneof![1 => 1..3u64, 4 => 3..10u64], 1..5),
+            item_bytes in 1..5u64,
+            mut indexes in (index(1), index(4)),
+            (start, len) in (0..3000u64, 1..20_000u64),
+            (left, right) in (0..6u64, 0..6u64),
+        ) {
+            let spec = ArraySpec { item_bytes, ..ArraySpec::of_bytes("a", &shape) };
+            let grid = Grid::of(&spec);
+            let [written, range] = [&mut indexes.0, &mut indexes.1].map(|index| {
+                index.0.truncate(shape.len());
+                index.resolve(&shape, item_bytes).unwrap().0
+            });
+            let Some(tile) = grid.tile_of(&written, SOURCE) else { return Ok(()) };
+            check(&grid, tile.clone(), &range);
+            // Both its span and its box may cut through elements.
+            let mut bounds = grid.bounds(&tile);
+            bounds[0] = bounds[0].start + left..bounds[0].end.saturating_sub(right);
+            let start = start % spec.bytes();
+            if let Some(tile) = grid.restrict(&tile, &bounds, &(start..start + len)) {
+                check(&grid, tile, &range);
+            }
+        }
+    }
+
+    #[test]
+    fn so_it_does_where_that_takes_many_windows() {
+        let cases = [([40_000, 6], 1, 2), ([3, 700_000], 1, 9), ([9, 300_000], 2, 40_000)];
+        for (shape, row_step, step) in cases {
+            let grid = Grid::of(&ArraySpec::of_bytes("a", &shape));
+            let from = |start, step| Axis::Slice { start: Some(start), stop: None, step };
+            let range = |axes: [Axis; 2]| Index(axes.into()).resolve(&shape, 1).unwrap().0;
+            let tile = grid.tile_of(&range([Axis::ALL, from(1, 1)]), SOURCE).unwrap();
+            check(&grid, tile, &range([from(0, row_step), from(0, step)]));
+        }
     }
 }
