@@ -12,7 +12,7 @@ use super::live::LiveMap;
 use super::retired::Retired;
 use super::segment::Segment;
 use super::tiles::{self, TileSegment};
-use crate::budget::{PIECE_STEPS, RETIRE_STEPS, StepBudget};
+use crate::budget::{PIECE_STEPS, RETIRE_STEPS, StepBudget, TILE_STEPS};
 use crate::footprint::{ENTRY_BYTES, HOLE_BYTES};
 use crate::index::spans::length;
 use crate::series::{Reference, SeriesTable};
@@ -350,6 +350,20 @@ impl VersionedMap {
         near.take_while(|_| budget.try_spend(4))
             .filter(move |it| it.is_seen_by(version))
             .map(|it| &it.tile)
+    }
+
+    /// The parts of a version's tiles that `cutter` has too. Too few if the budget runs out.
+    pub fn tiles_under(&self, version: Version, cutter: &Tile, budget: &StepBudget) -> Vec<Tile> {
+        let (grid, span) = (self.live.grid(), &cutter.span);
+        let bounds = grid.bounds(cutter);
+        let retired = (version < self.last_death).then(|| self.retired.tiles(version));
+        let retired =
+            retired.into_iter().flatten().flat_map(|it| tiles::near(it, span, 0).flatten());
+        let retired = (retired.take_while(|_| budget.try_spend(4)))
+            .filter(|it| grid.may_meet(it.tile.corners(), &bounds) && budget.try_spend(TILE_STEPS))
+            .filter_map(|it| Some((it, grid.restrict(&it.tile, &bounds, span)?)));
+        let all = self.live.tiles_under(cutter, budget).into_iter().chain(retired);
+        all.filter(|(it, _)| it.is_seen_by(version)).map(|(_, part)| part).collect()
     }
 
     /// The start of `bytes`, which is not empty, at a version that is kept: how far the answer

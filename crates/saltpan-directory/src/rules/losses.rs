@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use rangemap::RangeSet;
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::{
@@ -14,6 +14,9 @@ use crate::budget::{StepBudget, TILE_STEPS};
 use crate::index::spans::{intersection, length};
 use crate::nodes::Nodes;
 use crate::series::SeriesTable;
+
+/// With more damaged series than this in a range's span, it may be quicker to start from the map.
+const MANY_DAMAGED: usize = 4096;
 
 /// Some runs that ascend, with those of some tiles among them. Ends early if the budget runs out.
 pub(crate) fn with_runs_of<'a>(
@@ -47,7 +50,14 @@ impl<'a> Losses<'a> {
         let first_lost = |counts: fn(NodeState) -> bool| {
             let reachable = move |node| self.nodes.state(node).is_some_and(counts);
             let (runs, tiles) =
-                self.unreadable(layer, version, selection.span(), reachable, budget);
+                match self.unreadable_in_box(layer, version, selection, reachable, budget) {
+                    Some((runs, tiles)) => (Either::Left(runs.into_iter()), tiles),
+                    None => {
+                        let (runs, tiles) =
+                            self.unreadable(layer, version, selection.span(), reachable, budget);
+                        (Either::Right(runs), tiles)
+                    }
+                };
             let grid = array.map.live.grid();
             let near =
                 |tile| grid.restrict(tile, &grid.bounds_around(selection), &selection.span());
@@ -76,6 +86,33 @@ impl<'a> Losses<'a> {
                 "the nodes that hold part of array {name:?} are still joining; try again"
             )),
         })
+    }
+
+    /// As [`Self::unreadable`], for a narrow range among very many losses: looks at what the map has in
+    /// the range's box. `None` if the losses are few, or that takes over a quarter of the budget.
+    fn unreadable_in_box(
+        self,
+        (array, map): (ArrayId, &VersionedMap),
+        version: Version,
+        selection: &Selection,
+        reachable: impl Fn(NodeId) -> bool,
+        budget: &StepBudget,
+    ) -> Option<(Vec<Range<u64>>, Vec<Tile>)> {
+        let damaged = self.series.health().unreadable.get(&array)?.visit(selection.span());
+        damaged.take_while(|_| budget.try_spend(1)).nth(MANY_DAMAGED)?;
+        let (grid, trial) = (map.live.grid(), StepBudget::of_steps(budget.left() / 4));
+        let all = grid.tile_of_run(&Piece { bytes: selection.span(), source: Source::Hole });
+        let around = grid.restrict(&all, &grid.bounds_around(selection), &all.span)?;
+        let tiles = map.tiles_under(version, &around, &trial);
+        let is_damaged = |id| self.series.health().damaged.contains(&id);
+        let tiles = tiles.iter().filter(|tile| tile.source.series().is_some_and(is_damaged));
+        let tiles = tiles.take_while(|_| trial.try_spend(TILE_STEPS));
+        let tiles = tiles.flat_map(|tile| self.unreadable_in_tile(grid, tile, &reachable));
+        let tiles = tiles.take_while(|_| trial.try_spend(8)).collect();
+        let pieces = map.pieces(version, selection.span(), &trial);
+        let runs = pieces.flat_map(|piece| self.unreadable_in(&piece, &reachable));
+        let runs = runs.take_while(|_| trial.try_spend(8)).collect();
+        (budget.try_spend(trial.used()) && !trial.is_spent()).then_some((runs, tiles))
     }
 
     /// The runs and the tiles within `bytes` that the `reachable` nodes cannot give. The runs ascend.

@@ -520,7 +520,6 @@ fn losses_that_are_too_many_to_look_through_are_not_blamed_on_the_ranges() {
 }
 
 #[test]
-#[should_panic(expected = "bug DIR11")] // Known issue DIR11.
 fn bytes_among_very_many_lost_tiles_stay_readable() {
     let mut pool = Pool::new(3);
     let array = pool.create(spec("a", &[3, 120_000]));
@@ -530,4 +529,8 @@ fn bytes_among_very_many_lost_tiles_stay_readable() {
     (0..3).for_each(|node| pool.expire(node));
     let begun = pool.begin(array, Index(vec![Axis::ALL, Axis::At(30_001)]), None);
     assert!(begun.is_ok(), "bug DIR11: {:?}", begun.err());
+    let lost = pool.begin(array, Index(vec![Axis::range(1, 3), Axis::range(29_999, 30_002)]), None);
+    let is_named =
+        matches!(&lost, Err(Error::RangeLost { bytes, .. }) if *bytes == (150_000..150_001));
+    assert!(is_named, "{:?}", lost.err());
 }
