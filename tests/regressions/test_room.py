@@ -92,7 +92,6 @@ def test_a_sweep_commits_in_either_direction(start_pool, order):
 # ---- Old versions that another user keeps
 
 
-@pytest.mark.open_bug("K10")
 def test_a_reader_with_a_small_quota_cannot_stop_an_owner_from_rewriting(start_pool, second_user):
     """With a quota of 1 MiB it keeps four versions of 150 MiB, by two views and two batches, which
     `purge` cannot reach. The owner stores 20% of the pool, and is told that it has reached its own

@@ -337,9 +337,9 @@ impl Array {
         &self.pinners
     }
 
-    /// The starts of the old epochs that a user's readers keep.
-    pub fn epochs_pinned_by(&self, uid: u32) -> impl Iterator<Item = Version> + Clone {
-        self.pinners.iter().filter(move |it| it.1 == (uid, Account::Pins)).map(|it| it.0)
+    /// The starts of the old epochs that a payer keeps.
+    pub fn epochs_kept_by(&self, payer: Payer) -> impl Iterator<Item = Version> {
+        self.pinners.iter().filter(move |it| it.1 == payer).map(|it| it.0)
     }
 
     /// The memory that it takes besides its map entries and series.

@@ -27,11 +27,14 @@ const PINNED_FACTOR: u64 = 7;
 /// However full the pool is, a user's readers may keep this much of old versions.
 const LEAST_PINNED_BYTES: u64 = 64 << 20;
 const LEAST_PINNED_MEMORY_BYTES: u64 = 1 << 20;
+/// However small their quota, this much of a user's dead bytes may wait for compaction unpaid.
+const LEAST_UNPAID_DEAD_BYTES: u64 = 64 << 20;
 /// A rewrite of this many pieces adds next to nothing, and may be what frees flash or repairs a range.
 const FEW_PIECES: usize = 64;
-/// A user who keeps too much of old versions may still keep this many of another user's array.
+/// A user who keeps too much of old versions may still keep this many of another user's array, if
+/// the flash has room for them.
 const ASSURED_VERSIONS: usize = 2;
-/// A user may open this many batches, however much other users overwrite meanwhile.
+/// Likewise they may open this many batches. What a batch that has ended still keeps stops none.
 const ASSURED_BATCHES: usize = 2;
 
 /// How far something may fill the directory, in sixteenths of its room. Compaction may fill it all.
@@ -230,9 +233,13 @@ impl Shares<'_> {
     /// A batch keeps old versions as a reader does, but of arrays that it may never read.
     pub fn check_may_hold_versions(self, user: &User) -> Result<()> {
         let (uid, usage) = (user.uid, &self.arrays.usage);
+        let is_assured = || {
+            self.arrays.holds.open_count_of(uid) < ASSURED_BATCHES
+                && self.has_room_to_keep_more(uid)
+        };
         if user.operator
             || self.may_keep(uid, usage.of(uid, Account::Pins) + usage.of(uid, Account::Batches))
-            || self.arrays.holds.open_count_of(uid) < ASSURED_BATCHES
+            || is_assured()
         {
             return Ok(());
         }
@@ -255,12 +262,15 @@ impl Shares<'_> {
     /// An owner cannot be stopped for what other users keep. So those, once they keep too much, may
     /// not pile up further versions of that same array.
     pub fn check_may_pin(self, user: &User, array: &Array, epoch: Epoch) -> Result<()> {
-        let mut kept = array.epochs_pinned_by(user.uid);
+        let uid = user.uid;
+        let pinned = || array.epochs_kept_by((uid, Account::Pins));
+        let kept = || pinned().chain(array.epochs_kept_by((uid, Account::Batches)));
+        let is_within_limit = || self.may_pin_more(uid) || pinned().count() < ASSURED_VERSIONS;
         if user.operator
-            || user.uid == array.access.owner
-            || self.may_pin_more(user.uid)
-            || kept.clone().count() < ASSURED_VERSIONS
-            || kept.any(|from| from == epoch.from)
+            || uid == array.access.owner
+            || kept().next().is_none()
+            || kept().any(|from| from == epoch.from)
+            || (is_within_limit() && self.has_room_to_keep_more(uid))
         {
             return Ok(());
         }
@@ -278,7 +288,7 @@ impl Shares<'_> {
                 stored_bytes,
                 old_version_bytes: total.data_bytes - stored_bytes
                     + usage.of(uid, Account::Batches).data_bytes
-                    + self.stranded_bytes(uid),
+                    + self.paid_dead_bytes(uid),
                 quota_bytes: self.quota(uid),
                 directory_bytes: total.memory_bytes,
                 at_limit: self.limits_reached(uid),
@@ -335,8 +345,8 @@ impl Shares<'_> {
     /// and compression are taken to be the same for all users.
     fn has_flash(self, uid: u32, per_mille: u64) -> bool {
         let (usage, total_bytes) = (&self.arrays.usage, self.series.all_held_bytes());
-        let own_bytes = usage.total_of(uid).data_bytes + self.stranded_bytes(uid);
-        let all_bytes = usage.data_bytes() + self.series.stranded().values().sum::<u64>();
+        let own_bytes = usage.total_of(uid).data_bytes + self.series.dead_bytes_of(uid).total();
+        let all_bytes = usage.data_bytes() + self.series.all_dead_bytes();
         let held = u128::from(total_bytes) * u128::from(own_bytes) / u128::from(all_bytes.max(1));
         let added_bytes = held as u64 / 1000 * per_mille;
         let (held_bytes, total_bytes) = (held as u64 + added_bytes, total_bytes + added_bytes);
@@ -352,9 +362,23 @@ impl Shares<'_> {
         self.may_keep(uid, self.arrays.usage.of(uid, Account::Pins))
     }
 
+    /// A user whose readers and open batches keep too much may come to keep as much again by one
+    /// more. The owners must then still have the room to rewrite it, within their shares.
+    fn has_room_to_keep_more(self, uid: u32) -> bool {
+        let Arrays { usage, holds, .. } = self.arrays;
+        let of_batches =
+            Some(usage.of(uid, Account::Batches)).filter(|_| holds.open_count_of(uid) > 0);
+        let kept = usage.of(uid, Account::Pins) + of_batches.unwrap_or_default();
+        self.may_keep(uid, kept) || kept.flash_bytes / 4 * 9 <= self.free_flash_bytes()
+    }
+
+    fn free_flash_bytes(self) -> u64 {
+        self.flash_bytes().saturating_sub(self.series.all_held_bytes())
+    }
+
     fn may_keep(self, uid: u32, pinned: Cost) -> bool {
         let free_memory = self.room_bytes(Level::Ordinary).saturating_sub(self.footprint_bytes());
-        let free_flash = self.flash_bytes().saturating_sub(self.series.all_held_bytes());
+        let free_flash = self.free_flash_bytes();
         // Twice, because a job's ranks still hold views of one sweep while they commit the next.
         let quota_bytes = self.quota(uid).map_or(u64::MAX, |quota| quota.saturating_mul(2));
         pinned.memory_bytes <= free_memory.max(LEAST_PINNED_MEMORY_BYTES)
@@ -372,11 +396,15 @@ impl Shares<'_> {
         let usage = &self.arrays.usage;
         usage.of(uid, Account::Arrays).data_bytes
             + usage.of(uid, Account::Snapshots).data_bytes
-            + self.stranded_bytes(uid)
+            + self.paid_dead_bytes(uid)
     }
 
-    fn stranded_bytes(self, uid: u32) -> u64 {
-        self.series.stranded().get(&uid).copied().unwrap_or(0)
+    /// Compaction soon frees those that no old version keeps, so a sweep or two of them are not paid
+    /// for. The rest are, since a user can keep compaction waiting.
+    fn paid_dead_bytes(self, uid: u32) -> u64 {
+        let dead = self.series.dead_bytes_of(uid);
+        let unpaid_bytes = self.quota(uid).map_or(u64::MAX, |quota| quota.saturating_mul(2));
+        dead.stranded + dead.movable.saturating_sub(unpaid_bytes.max(LEAST_UNPAID_DEAD_BYTES))
     }
 
     /// How many entries lie wholly under some writes.

@@ -19,7 +19,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use self::health::Health;
 pub(crate) use self::health::Liveness;
 use self::holdings::Holdings;
-pub(crate) use self::record::{Record, check_shape, malformed};
+pub(crate) use self::record::{DeadBytes, Record, check_shape, malformed};
 pub(crate) use self::refcounts::Reference;
 use crate::budget::{SERIES_STEPS, steps_to_scan};
 use crate::footprint::{charge_for_series, weight_of_series};
@@ -60,8 +60,8 @@ struct Indexes {
     holdings: Holdings,
     health: Health,
     wasteful: BTreeSet<SeriesId>,
-    /// By owner. See [`Record::stranded_bytes`].
-    stranded: BTreeMap<u32, u64>,
+    /// By owner, and only those that are not zero.
+    dead: BTreeMap<u32, DeadBytes>,
     extents: u64,
     memory_bytes: u64,
 }
@@ -75,14 +75,19 @@ impl Indexes {
         self.extents = self.extents.wrapping_add_signed(sign * series.extents().count() as i64);
         self.memory_bytes =
             self.memory_bytes.wrapping_add_signed(sign * weight_of_series(series) as i64);
-        self.count_stranded(record, add);
+        self.count_dead(record, add);
     }
 
-    fn count_stranded(&mut self, record: &Record, add: bool) {
-        if let bytes @ 1.. = record.stranded_bytes() {
-            let sum = self.stranded.entry(record.owner).or_default();
-            *sum = if add { *sum + bytes } else { *sum - bytes };
-            self.stranded.retain(|_, sum| *sum > 0);
+    fn count_dead(&mut self, record: &Record, add: bool) {
+        let dead = record.dead_bytes();
+        if dead.total() > 0 {
+            let sum = self.dead.entry(record.owner).or_default();
+            let count = |sum: u64, bytes| if add { sum + bytes } else { sum - bytes };
+            sum.stranded = count(sum.stranded, dead.stranded);
+            sum.movable = count(sum.movable, dead.movable);
+            if sum.total() == 0 {
+                self.dead.remove(&record.owner);
+            }
         }
     }
 }
@@ -137,9 +142,12 @@ impl SeriesTable {
         &self.indexes.wasteful
     }
 
-    /// The dead bytes that each owner pays for.
-    pub fn stranded(&self) -> &BTreeMap<u32, u64> {
-        &self.indexes.stranded
+    pub fn dead_bytes_of(&self, owner: u32) -> DeadBytes {
+        self.indexes.dead.get(&owner).copied().unwrap_or_default()
+    }
+
+    pub fn all_dead_bytes(&self) -> u64 {
+        self.indexes.dead.values().map(|it| it.total()).sum()
     }
 
     pub fn held_bytes(&self, node: NodeId) -> u64 {
@@ -239,10 +247,10 @@ impl SeriesTable {
         if is_damaged {
             health.count_uses(id, &record.uses, true);
         }
-        self.indexes.count_stranded(record, false);
+        self.indexes.count_dead(record, false);
         record.live_bytes += reference.len;
         record.kept.add(&record.series, reference, 1);
-        self.indexes.count_stranded(record, true);
+        self.indexes.count_dead(record, true);
         record.review_waste(&reference.offsets, now);
         set_member(&mut self.indexes.wasteful, id, !record.wasteful.is_empty());
         charge
@@ -263,9 +271,9 @@ impl SeriesTable {
     pub fn retire(&mut self, id: SeriesId, len: u64, now: Version) -> u64 {
         let Some((_, record)) = self.records.get_mut(id) else { return 0 };
         let record = Arc::make_mut(record);
-        self.indexes.count_stranded(record, false);
+        self.indexes.count_dead(record, false);
         (record.live_bytes, record.touched) = (record.live_bytes - len, now);
-        self.indexes.count_stranded(record, true);
+        self.indexes.count_dead(record, true);
         if record.live_bytes == 0 { charge_for_series(&record.series) } else { 0 }
     }
 
@@ -275,9 +283,9 @@ impl SeriesTable {
         let id = reference.series;
         let Some((_, record)) = self.records.get_mut(id) else { return 0 };
         let record = Arc::make_mut(record);
-        self.indexes.count_stranded(record, false);
+        self.indexes.count_dead(record, false);
         let steps = steps_to_scan(record.kept.add(&record.series, reference, -1));
-        self.indexes.count_stranded(record, true);
+        self.indexes.count_dead(record, true);
         let steps_to_free = steps + SERIES_STEPS + steps_to_scan(record.series.count().into());
         if record.kept.total() == 0 {
             self.remove_if_unused(id);

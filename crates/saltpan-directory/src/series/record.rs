@@ -15,6 +15,21 @@ const MIN_WASTE_BYTES: u64 = 64 << 10;
 /// One repair takes extents from one aligned window of this many, so that many nodes can share a series.
 const STEP_EXTENTS: u32 = 64;
 
+/// Bytes that no version maps, in extents that are still kept.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct DeadBytes {
+    /// Compaction cannot move an old version, of which one byte may keep a whole extent.
+    pub stranded: u64,
+    /// In series of which no old version is kept.
+    pub movable: u64,
+}
+
+impl DeadBytes {
+    pub fn total(self) -> u64 {
+        self.stranded + self.movable
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub series: Arc<Series>,
@@ -95,14 +110,14 @@ impl Record {
             && self.wasteful.get(&number).is_some_and(|&it| it <= quiet)
     }
 
-    /// The dead bytes that its owner pays for. Compaction keeps a series about half full, but cannot
-    /// move an old version, of which one byte may keep a whole extent.
-    pub(super) fn stranded_bytes(&self) -> u64 {
+    /// Compaction keeps a series about half full, so only the dead bytes beyond that count.
+    pub(super) fn dead_bytes(&self) -> DeadBytes {
         let kept_bytes = self.kept.total();
-        if self.live_bytes == kept_bytes {
-            0
-        } else {
-            self.plain_bytes.saturating_sub(2 * kept_bytes)
+        let bytes = self.plain_bytes.saturating_sub(2 * kept_bytes);
+        match kept_bytes {
+            0 => DeadBytes::default(),
+            _ if kept_bytes == self.live_bytes => DeadBytes { stranded: 0, movable: bytes },
+            _ => DeadBytes { stranded: bytes, movable: 0 },
         }
     }
 

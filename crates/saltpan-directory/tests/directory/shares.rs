@@ -162,6 +162,49 @@ fn what_others_overwrite_during_a_batch_limits_only_further_batches() {
 }
 
 #[test]
+fn a_reader_that_keeps_too_much_gets_no_more_where_the_owner_could_then_not_rewrite() {
+    for starts_with_batch in [false, true] {
+        let mut pool = Pool::new(3);
+        let array = public(&mut pool, 250 * MIB);
+        pool.catalog(0, CatalogChange::SetQuota { uid: 7, bytes: Some(MIB) }).unwrap();
+        let open_batch = |pool: &mut Pool| {
+            let txn = pool.txn(0);
+            let owner = LockOwner { pid: 8, thread: txn.sequence };
+            pool.apply(Command::OpenBatch { txn, user: user(7), owner }).map(|_| txn)
+        };
+        let batch = starts_with_batch.then(|| open_batch(&mut pool).unwrap());
+        let pin = Pin { array, version: pool.version(), uid: 7 };
+        pool.write(array, 0..250 * MIB);
+        pool.collect(if starts_with_batch { &[] } else { std::slice::from_ref(&pin) });
+        assert!(matches!(begin_as(&pool, 7, array, None), Err(Error::NoSpace(_))));
+        assert!(matches!(open_batch(&mut pool), Err(Error::NoSpace(_))));
+        begin_as(&pool, 7, array, Some(pin.version)).unwrap();
+        begin_as(&pool, 8, array, None).unwrap();
+        match batch {
+            Some(txn) => _ = pool.must(Command::Publish { txn }),
+            None => pool.collect(&[]),
+        }
+        begin_as(&pool, 7, array, None).unwrap();
+        open_batch(&mut pool).unwrap();
+    }
+}
+
+#[test]
+fn dead_bytes_that_compaction_has_not_freed_count_beyond_a_sweep_or_two() {
+    let mut pool = Pool::new(3);
+    pool.catalog(0, CatalogChange::SetQuota { uid: 1, bytes: Some(50 * MIB) }).unwrap();
+    let array = pool.create(spec("a", &[48 * MIB]));
+    for sweep in 0..6 {
+        // Each leaves one byte of the last.
+        pool.write(array, sweep..48 * MIB);
+        pool.collect(&[]);
+        let paid_bytes = pool.status().users[&1].old_version_bytes;
+        assert_eq!(paid_bytes.div_ceil(MIB), (sweep * 48).saturating_sub(100));
+    }
+    assert_eq!(pool.status().users[&1].at_limit, [Limit::Quota]);
+}
+
+#[test]
 fn a_user_who_holds_little_goes_on_when_another_has_overfilled_the_directory() {
     let mut pool = Pool::new(3);
     let mine = pool.create(spec("mine", &[1000]));
