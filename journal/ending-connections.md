@@ -22,7 +22,7 @@ while 256 sockets count against nobody, so closing must not wait long: a timer's
 
 | Option | Why not, or why |
 |---|---|
-| `SO_PASSRIGHTS` off | Needs Linux 6.16. |
+| `SO_PASSRIGHTS` off | Needs Linux 6.16. The node sets it where it can. |
 | Receive them, and close them elsewhere | 253 for each connection fill the node's table, and then the kernel closes the rest in the reading thread. |
 | **Peek first, and never read bytes that carry any** | One more system call for each read. They stay in the socket, and go when it is closed. |
 

@@ -1,6 +1,8 @@
 """One user of a pool cannot read, change or stop what belongs to another (docs/security.md)."""
 
 import contextlib
+import ctypes
+import errno
 import functools
 import os
 import re
@@ -183,7 +185,6 @@ SEND_LINGERING_SOCKETS = """
 
 
 @pytest.mark.parametrize("lingers", [False, True], ids=["control", "lingering"])
-@pytest.mark.open_bug("SEC4")
 def test_a_descriptor_that_a_program_sends_does_not_stop_its_node(start_pool, as_user, lingers):
     """The kernel closes a descriptor that came with a message in the thread that reads the message.
     Closing a TCP socket with SO_LINGER waits as long as its sender likes, so a few stop the
@@ -198,8 +199,39 @@ def test_a_descriptor_that_a_program_sends_does_not_stop_its_node(start_pool, as
     assert (state, within(12, lambda: array.__setitem__(0, 1))) == ("up", None)
 
 
+def forget_so_passrights():
+    """Makes that socket option unknown to this process and its children, as before Linux 6.16."""
+    setsockopt = {"x86_64": 54, "aarch64": 208}[os.uname().machine]
+    load, skip_unless, give = 0x20, 0x15, 0x06
+    rules = [
+        (load, 0, 0, 0),
+        (skip_unless, 0, 3, setsockopt),
+        (load, 0, 0, 32),
+        (skip_unless, 0, 1, 83),
+        (give, 0, 0, 0x50000 | errno.ENOPROTOOPT),
+        (give, 0, 0, 0x7FFF0000),
+    ]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in rules))
+    program = struct.pack("HP", len(rules), ctypes.addressof(code))
+    assert ctypes.CDLL(None).prctl(22, ctypes.c_ulong(2), program) == 0  # A seccomp filter.
+
+
+def test_nor_does_it_where_the_kernel_cannot_refuse_descriptors(start_pool, as_user):
+    stand_ins = start_pool(3)
+    stand_ins.command("down")
+    subprocess.run([COMMAND, "up"], env=stand_ins.env, preexec_fn=forget_so_passrights, check=True)
+    stand_ins.up()
+    array = stand_ins.connect(0).create("a", 4, "u1", mode=0o600)
+    hostile = as_user(stand_ins)
+    assert hostile("socket.send_fds(Raw().socket, [b'x'], [2])") == "1"
+    hostile(f"LINGERS, PATHS = 1, ['{stand_ins.dir}/run/node-0.sock']")
+    assert hostile(SEND_LINGERING_SOCKETS) == "None"
+    time.sleep(6)  # Longer than a lease.
+    state = stand_ins.status()["nodes"][0]["state"]
+    assert (state, within(12, lambda: array.__setitem__(0, 1))) == ("up", None)
+
+
 @pytest.mark.parametrize("keeps", [False, True], ids=["control", "kept"])
-@pytest.mark.open_bug("SEC4")
 def test_workspaces_that_outlive_their_connections_do_not_kill_the_node(start_pool, as_user, keeps):
     """Pages that the node has written in a workspace are charged to the node for as long as the
     program keeps the descriptor, but stop counting against its user when it hangs up."""
@@ -218,7 +250,6 @@ def test_workspaces_that_outlive_their_connections_do_not_kill_the_node(start_po
 
 
 @pytest.mark.parametrize("touched_mib", [0, 256], ids=["control", "touched"])
-@pytest.mark.open_bug("SEC4")
 def test_touching_the_holes_of_the_cache_does_not_kill_others(start_pool, as_user, touched_mib):
     """Reading a hole of the read-only cache gives it a page. The governor takes those for the
     cache's part of its cgroup, so it no longer sees the node's or the programs' memory, and
@@ -242,7 +273,6 @@ def test_touching_the_holes_of_the_cache_does_not_kill_others(start_pool, as_use
 
 
 @pytest.mark.parametrize("hoarded", [0, 600], ids=["control", "hoarded"])
-@pytest.mark.open_bug("SEC4")
 def test_unread_welcomes_do_not_keep_others_from_connecting(public_dir, as_user, hoarded):
     """Descriptors that the node has sent count against its RLIMIT_NOFILE until they are read, even
     after it has hung up. Beyond that limit it can welcome nobody, unless it runs as root."""
@@ -294,7 +324,6 @@ KEEP_PAGES = """
 
 
 @pytest.mark.parametrize("keeps", [False, True], ids=["control", "spliced"])
-@pytest.mark.open_bug("SEC14")
 def test_answers_that_are_spliced_and_kept_do_not_kill_the_node(start_pool, as_user, keeps):
     """The pages of an answer are charged to the node until they are freed, but count against the
     user only until they have left the socket."""
@@ -374,7 +403,6 @@ def test_many_mappings_of_one_users_cache_do_not_stall_others(start_pool, as_use
 
 @pytest.mark.parametrize("call", ["read", "locate"])
 @pytest.mark.parametrize("written", ["slab", "tile"])
-@pytest.mark.open_bug("SEC5")
 def test_steps_through_a_tile_do_not_kill_the_node(start_pool, as_user, written, call):
     """For a range with steps, the node lists every run that it takes from a tile, at 32 bytes each
     and outside any budget: 32 MiB for a block of bytes, and 128 MiB to locate. "slab" is the
@@ -394,7 +422,6 @@ def test_steps_through_a_tile_do_not_kill_the_node(start_pool, as_user, written,
 
 
 @pytest.mark.parametrize("tiles", [0, 4], ids=["control", "tiles"])
-@pytest.mark.open_bug("SEC5")
 def test_a_write_with_steps_on_a_vast_array_does_not_stop_the_node(start_pool, as_user, tiles):
     """Before such a write over tiles, `flatten` looks at every 4 MiB of the range in a loop that
     never yields. A few begins take all the node's threads for hours, even once their program has
@@ -419,7 +446,6 @@ def test_a_write_with_steps_on_a_vast_array_does_not_stop_the_node(start_pool, a
 
 
 @pytest.mark.parametrize("columns", [4, 4000], ids=["control", "columns"])
-@pytest.mark.open_bug("SEC5")
 def test_a_read_with_steps_across_many_tiles_does_not_stop_the_node(start_pool, as_user, columns):
     """For each block, every tile in the range's box is walked run by run, with no yield, even if
     the steps miss it. Tiles of zeros cost nothing, so a few reads take all the threads for
@@ -476,7 +502,6 @@ def test_one_commit_does_not_stall_the_directory_beyond_its_budget(start_pool, a
 
 
 @pytest.mark.parametrize("keeps_a_byte", [False, True], ids=["control", "snapshot"])
-@pytest.mark.open_bug("SEC7")
 def test_a_user_within_a_quota_cannot_fill_the_pool(start_pool, as_user, keeps_a_byte):
     """A user pays for the bytes that are mapped, but one byte keeps its whole extent, and an extent
     is not rewritten while a snapshot has a byte of its series. The pool fills, and blames another
@@ -502,6 +527,29 @@ def test_a_user_within_a_quota_cannot_fill_the_pool(start_pool, as_user, keeps_a
     deadline = time.monotonic() + 30  # For compaction.
     while max(stand_ins.status()["held_bytes"].values()) > 48 * MIB and time.monotonic() < deadline:
         time.sleep(1)
+    assert victim(write.format("second")) == "None", stand_ins.command("quota").stdout
+
+
+def test_a_user_who_keeps_compaction_waiting_cannot_fill_the_pool(start_pool, as_user):
+    """An extent is not rewritten while it goes on losing bytes, nor on a full pool while its owner
+    has a batch open. So its dead bytes must count although no old version keeps them."""
+    stand_ins = start_pool(3, "--flash", "160MiB")
+    victim, hostile = as_user(stand_ins, VICTIM, node=1), as_user(stand_ins)
+    stand_ins.command("quota", hostile("os.getuid()"), "16MiB")
+    write = "pool.create('{}', 8 << 20, 'u1').__setitem__(..., np.frombuffer(os.urandom(8 << 20), 'u1'))"
+    assert victim(write.format("first")) == "None"
+    hostile(f"""
+        (batch := pool.batch()).__enter__()
+        arrays, starts = [], range(0, 8 << 20, 1 << 19)
+        for n in range(30):
+            {write.replace("'{}'", "str(n)")}
+            arrays.append(pool.open(str(n)))
+            kept = [(array, at + 30 - n) for array in arrays for at in starts]
+            gaps = [array.write(np.s_[at : (at | (1 << 19) - 1) + 1]) for array, at in kept]
+            with pool.transaction(*gaps):
+                pass
+            time.sleep(0.7)
+    """)
     assert victim(write.format("second")) == "None", stand_ins.command("quota").stdout
 
 

@@ -12,10 +12,12 @@ use rustix::net::{
 };
 use saltpan_proto::local::{MAX_FRAME_BYTES, ToProgram};
 use saltpan_proto::{Error, codec};
-use tokio::io::{AsyncRead, AsyncWriteExt, Interest, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf};
 use tokio::net::UnixStream;
 
 const MOST_READ_BYTES: usize = 64 << 10;
+/// The kernel keeps a write of up to this length beside its header, and a longer one in pages.
+const MOST_WRITE_BYTES: usize = 3 << 10;
 
 /// Reads a program's bytes, and stops with `InvalidData` before any that carry descriptors.
 ///
@@ -70,6 +72,18 @@ pub(super) fn frame(message: &ToProgram) -> Vec<u8> {
     [&(encoded.len() as u32).to_le_bytes()[..], &encoded].concat()
 }
 
+/// Writes so that a `splice` from the socket has to copy, at its caller's cost. A program could
+/// otherwise keep the node's pages, which would no longer count against its user.
+pub(super) async fn write_all(
+    socket: &mut (impl AsyncWrite + Unpin),
+    bytes: &[u8],
+) -> io::Result<()> {
+    for piece in bytes.chunks(MOST_WRITE_BYTES) {
+        socket.write_all(piece).await?;
+    }
+    Ok(())
+}
+
 /// Sends one message, with up to two descriptors on its first byte.
 pub(super) async fn send(
     socket: &mut UnixStream,
@@ -81,9 +95,9 @@ pub(super) async fn send(
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(descriptors));
-        let parts = [IoSlice::new(&frame)];
+        let parts = [IoSlice::new(&frame[..frame.len().min(MOST_WRITE_BYTES)])];
         Ok(rustix::net::sendmsg(&*socket, &parts, &mut control, SendFlags::NOSIGNAL)?)
     };
     let sent = socket.async_io(Interest::WRITABLE, send_start).await?;
-    socket.write_all(&frame[sent..]).await
+    write_all(socket, &frame[sent..]).await
 }

@@ -173,7 +173,10 @@ mod users {
         let connect = || UnixStream::connect(pool.socket(0)).unwrap();
         // Dropping the first of these lets the pipes close.
         let (_release, silent) = UnixStream::pair().unwrap();
-        drop(Vec::from_iter((0..ATTACKS).map(|_| send_stuck_pipe(&pool, &silent))));
+        // The calls that stall the node fill the share, so all connect first.
+        let programs = Vec::from_iter((0..MOST_OF_USER / 2).map(|_| pool.connect(0)));
+        let stuck = programs.into_iter().filter_map(|program| send_stuck_pipe(program, &silent));
+        assert_eq!(Vec::from_iter(stuck.take(ATTACKS)).len(), ATTACKS);
         for _ in 0..20 {
             drop(Vec::from_iter((0..700).map(|_| connect())));
             let mut victim = None;
@@ -187,16 +190,17 @@ mod users {
 }
 
 /// Sends the last reader of a pipe. Closing that waits for the pipe's lock, which is held by a splice
-/// until a byte comes from `silent`.
-fn send_stuck_pipe(pool: &Pool, silent: &UnixStream) -> Program {
+/// until a byte comes from `silent`. `None` if the node closed it before the splice began, as it does
+/// if it is still reading: its peek sees a descriptor however many bytes lie before that.
+fn send_stuck_pipe(mut program: Program, silent: &UnixStream) -> Option<Program> {
     let ((reader, writer), silent) = (
         std::io::pipe().expect("the kernel allows it"),
         silent.try_clone().expect("the kernel allows it"),
     );
     // The node stops reading from a program that does not read, so its close is the last.
-    let mut program = pool.connect(0);
     let call = frame(&ToNode::Call { id: 1, call: Call::Account });
     program.socket.write_all(&call.repeat(12_000)).expect("the kernel allows it");
+    std::thread::sleep(Duration::from_millis(100));
     let (descriptors, mut space) = ([reader.as_fd()], [MaybeUninit::uninit(); 64]);
     let mut control = SendAncillaryBuffer::new(&mut space);
     control.push(SendAncillaryMessage::ScmRights(&descriptors));
@@ -209,13 +213,15 @@ fn send_stuck_pipe(pool: &Pool, silent: &UnixStream) -> Program {
         // SAFETY: both descriptors are open, and there are no offsets.
         unsafe { libc::splice(silent.as_raw_fd(), none, writer.as_raw_fd(), none, 1, 0) }
     });
-    let call = format!("/proc/self/task/{}/syscall", thread.recv().expect("it has started"));
-    let splice = format!("{} ", libc::SYS_splice);
-    wait_until("the splice", || {
-        splicer.is_finished()
-            || std::fs::read_to_string(&call).is_ok_and(|it| it.starts_with(&splice))
-    });
-    program
+    let task = format!("/proc/self/task/{}", thread.recv().expect("it has started"));
+    let read = |file| std::fs::read_to_string(format!("{task}/{file}")).unwrap_or_default();
+    // Of its waits, only that for `silent` can be interrupted.
+    let has_lock = || {
+        read("syscall").starts_with(&format!("{} ", libc::SYS_splice))
+            && read("stat").contains(") S ")
+    };
+    wait_until("the splice", || splicer.is_finished() || has_lock());
+    (!splicer.is_finished()).then_some(program)
 }
 
 #[test]
