@@ -143,6 +143,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 |---|---|
 | [CL4](bug-CL4-fork-beside-threads.md) | A child that was forked beside a running thread read old bytes |
 | [CL5](bug-CL5-one-failed-view-at-a-fork.md) | After one failed write, forked workers lost every view |
+| [CL7](bug-CL7-read-with-a-step.md) | One thread's `a[:, ::2]` got the program or the node killed |
 | [CL9](bug-CL9-wrong-values-or-places.md) | Python committed wrong values, or at the wrong place |
 | [CL10](bug-CL10-spills-as-ordinary-memory.md) | Spilled memory was not ordinary memory |
 | [CL12](bug-CL12-errors-at-exit.md) | A C call that failed in an `atexit` handler aborted the program |
@@ -160,6 +161,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DIR7](bug-DIR7-cycles-through-batches.md) | Two kinds of lock cycle through a batch waited for ever |
 | [DIR8](bug-DIR8-update-and-append.md) | `update` was not serializable against an append |
 | [DIR9](bug-DIR9-look-during-publishing.md) | A look for a change missed a commit that had returned |
+| [DIR11](bug-DIR11-among-lost-tiles.md) | Bytes among very many lost tiles could not be read |
 | [DS1](bug-DS1-torn-listings.md) | A dataset was listed with variables missing |
 | [DS2](bug-DS2-replaced-array-confirms-writes.md) | A replaced array went on confirming writes |
 | [DS3](bug-DS3-outcome-of-a-hidden-step.md) | `outcome` said "committed" of a write that was never made |
@@ -198,6 +200,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [K2](bug-K2-rewriting-in-place.md) | Rewriting in place took flash without bound |
 | [K5](bug-K5-mpi-through-dlsym.md) | MPI through `ctypes` committed halos that never arrived |
 | [K7](bug-K7-commit-on-three-nodes.md) | A commit that only three nodes had recorded was confirmed |
+| [K10](bug-K10-assured-versions.md) | A reader with a small quota stopped an owner from rewriting |
 | [P4](bug-P4-page-from-two-voters.md) | A page of the map from two voters read as the fill value |
 | [REC1](bug-REC1-rebuilt-node-starts-last.md) | A rebuilt node that started last undid what was saved meanwhile |
 | [REC2](bug-REC2-rebuild-beside-a-healthy-pool.md) | Rebuilding one stopped node took a healthy pool back |
@@ -207,14 +210,19 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [SEC1](bug-SEC1-forged-log-frames.md) | A user's bytes could pass for frames of the directory's log |
 | [SEC2](bug-SEC2-rights-from-a-stranger.md) | Private data took its mode and owner from a stranger's array |
 | [SEC3](bug-SEC3-purge-misses-a-replaced-array.md) | `purge` missed an array that had been replaced |
+| [SEC4](bug-SEC4-through-the-kernel.md) | A program stopped its node through the kernel |
+| [SEC5](bug-SEC5-steps-through-tiles.md) | Ordinary calls with steps stopped the node |
 | [SEC6](bug-SEC6-strangers-arrays.md) | A stranger's array changed a dataset's values, or locked its owner out |
+| [SEC7](bug-SEC7-dead-bytes.md) | A user within a quota filled the pool |
 | [SEC8](bug-SEC8-work-outside-the-budget.md) | One commit or restore stalled every voter for 6 to 19 s |
 | [SEC9](bug-SEC9-shared-folders.md) | Commands trusted shared folders |
 | [SEC10](bug-SEC10-staging-is-anyones.md) | Anyone could stop others' writes through `.staging/` |
 | [SEC11](bug-SEC11-forged-keys-and-owners.md) | Forged cache keys and lock owners |
 | [SEC12](bug-SEC12-backup-of-all.md) | Any user could stop the nightly backup |
 | [SEC13](bug-SEC13-escapes-and-hidden-locks.md) | `ls` printed a user's terminal escapes, and locks behind the first 1,000 could not be broken |
+| [SEC14](bug-SEC14-spliced-answers.md) | Answers that a program spliced and kept got the node killed |
 | [SEC18](bug-SEC18-no-timer-no-work.md) | With no timer, an ended connection's input stayed |
+| [SEC19](bug-SEC19-compaction-kept-waiting.md) | A user who kept compaction waiting filled the pool |
 | [SEC20](bug-SEC20-a-restore-trusted-its-manifest.md) | An operator's restore trusted a user's manifest |
 | [ST1](bug-ST1-drained-node-returned.md) | A drained node went back into service after a silence |
 | [ST2](bug-ST2-domains-after-the-write.md) | Failure domains were never checked after the write |
