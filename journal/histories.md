@@ -37,6 +37,7 @@ A halted node keeps all its files, answers every call with the reason, and stays
   leader committed that the operator was not shown.
 - A rebuild keeps the end of the log that is not known to be committed, unless a later leader is known to have committed: that may
   have refused those entries. If no survivor knows of that leader, nothing tells them from acknowledged ones, and they are kept.
+  `outcome` of a commit that was given up says "refused": the rebuilt directory has no trace of it, and that is what its data shows.
 
 ## If it goes wrong all the same
 
@@ -55,8 +56,8 @@ If that is forgotten, the smaller pool halts when they meet, and neither loses i
 The same holds for old disks that are a majority of their old voter set, name no seed outside it, and are out of every other node's
 reach; and for a node that is rebuilt and started out of reach. Four seeds or more rule the first out.
 
-A node that stopped before a copy was made belongs to both histories, and joins the first that polls it. Rotating the copy's key
-keeps them apart.
+A node that stopped before a copy was made belongs to both histories. It refuses polls from another address that bring a new branch. But if it
+runs without the rest of its pool at the copy's very first start, it sees a pool that has moved, and joins. Rotating the copy's key keeps them apart.
 
 ## Costs
 
@@ -70,4 +71,4 @@ keeps them apart.
 ## The simulation
 
 Seeds from 30,000,000 restore disks from before the pool grew, and rebuild: beside a running pool, needlessly, and after three losses,
-once or twice.
+once or twice. The code before this change broke a promise on 40 of the first 90, and on nine of those (30,000,030 is one) by old disks alone.

@@ -235,6 +235,26 @@ def test_restarting_a_copy_of_a_pool_does_not_take_the_original_over(left_out):
         assert not differences(contents(original, 0, saved), saved)
 
 
+def test_a_copy_that_restarts_does_not_capture_an_original_that_has_not_run_since():
+    """The original's disks are only behind the copy's, so no fork shows. Its node that the copy
+    lacks starts first, and is polled."""
+    with machines(7) as original:
+        saved = {"a": noise(0, 100)}
+        store(original, 0, "a", saved["a"])
+        missing = min(set(original.nodes) - set(voters_of(original)))
+        copied = [node for node in original.nodes if node != missing]
+        original.stop()
+        with copy_of(original) as trial:
+            trial.start(*copied)
+            once_available(lambda: store(trial, 0, "a", noise(1, 100)))
+            trial.stop()
+            original.start(missing)
+            trial.start(*copied)
+            once_available(lambda: store(trial, 0, "a", noise(2, 100)))
+        original.start(*copied)
+        assert not differences(contents(original, missing, saved), saved)
+
+
 # ---- Kernels before 5.9
 
 # As Linux 4.18 to 5.8: no close_range, no UFFD_USER_MODE_ONLY, no /dev/userfaultfd and no

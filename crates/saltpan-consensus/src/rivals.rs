@@ -53,17 +53,14 @@ pub(crate) enum Ruling {
 /// `view` is this node's, from which `own` was made.
 pub(crate) fn judge(view: &PoolView, own: &Standing, other: &Standing) -> Ruling {
     let (ours, theirs) = (own.history(), other.history());
-    // As every node of a copy of the pool is.
-    let is_elsewhere =
-        || view.membership.members.get(&other.node).is_some_and(|it| it.address != other.address);
     if !ours.is_forked_from(theirs) {
-        let is_takeover = other.committed.epoch() > own.committed.epoch()
-            || (theirs.branch_from(ours).is_some() && is_elsewhere());
+        let is_takeover =
+            other.committed.epoch() > own.committed.epoch() || may_be_copy(view, other);
         // A new history's first commit comes just before its branch.
         let is_other = own.committed.contradicts(other.committed) || (own.is_live && is_takeover);
         return if is_other { Ruling::Ignore } else { Ruling::Accept };
     }
-    if is_elsewhere() {
+    if is_elsewhere(view, other) {
         return Ruling::Ignore;
     }
     let successor =
@@ -76,6 +73,16 @@ pub(crate) fn judge(view: &PoolView, own: &Standing, other: &Standing) -> Ruling
         _ if is_outnumbered(own, other) => Ruling::Halt,
         _ => Ruling::Ignore,
     }
+}
+
+/// Whether it has restarted the directory at another address than the one on record. A pool that has
+/// moved looks the same, so this node learns of that only from those that it asks itself.
+pub(crate) fn may_be_copy(view: &PoolView, other: &Standing) -> bool {
+    other.history().branch_from(view.history()).is_some() && is_elsewhere(view, other)
+}
+
+fn is_elsewhere(view: &PoolView, other: &Standing) -> bool {
+    view.membership.members.get(&other.node).is_some_and(|it| it.address != other.address)
 }
 
 /// Whether a branch had the right to leave out commits that this node knows of.
