@@ -201,7 +201,7 @@ fn machines_that_were_given_up_and_have_no_directory_can_only_join() {
     });
 }
 
-/// REC6. `journal/histories.md` shows why they cannot know.
+/// `journal/histories.md` shows why they cannot know.
 #[test]
 #[should_panic(expected = "failed on seeds")] // Known issue REC6.
 fn machines_that_were_given_up_run_no_directory_out_of_reach_of_the_rebuilt_one() {
