@@ -4,7 +4,7 @@
 
 **Cause.** News from another history won if its number was higher.
 
-**Fix.** The two have different lineages from their first starts on, and neither takes news or calls from the other. A node that has not run since refuses the copy's polls. [The design](histories.md) has the rest.
+**Fix.** The two have different lineages from their first starts on, and neither takes news or calls from the other. A node that has not run since refuses the copy's calls. [The design](histories.md) has the rest.
 
 **Tests.** `test_recovery.py`: `restarting_a_copy_of_a_pool_does_not_take_the_original_over`, `a_copy_that_restarts_does_not_capture_an_original_that_has_not_run_since`.
 

@@ -56,7 +56,7 @@ If that is forgotten, the smaller pool halts when they meet, and neither loses i
 The same holds for old disks that are a majority of their old voter set, name no seed outside it, and are out of every other node's
 reach; and for a node that is rebuilt and started out of reach. Four seeds or more rule the first out.
 
-A node that stopped before a copy was made belongs to both histories. It refuses polls from another address that bring a new branch. But if it
+A node that stopped before a copy was made belongs to both histories. It refuses calls from another address that bring a new branch. But if it
 runs without the rest of its pool at the copy's very first start, it sees a pool that has moved, and joins. Rotating the copy's key keeps them apart.
 
 ## Costs
@@ -71,4 +71,5 @@ runs without the rest of its pool at the copy's very first start, it sees a pool
 ## The simulation
 
 Seeds from 30,000,000 restore disks from before the pool grew, and rebuild: beside a running pool, needlessly, and after three losses,
-once or twice. The code before this change broke a promise on 40 of the first 90, and on nine of those (30,000,030 is one) by old disks alone.
+once or twice. The code before this change broke a promise on 40 of the first 90, and on nine of those (30,000,030 is one) by old disks alone. With it the first 1,500 pass:
+`cargo run --release -p saltpan-sim -- 30000000 1500`.

@@ -246,7 +246,8 @@ def test_a_copy_that_restarts_does_not_capture_an_original_that_has_not_run_sinc
         original.stop()
         with copy_of(original) as trial:
             trial.start(*copied)
-            once_available(lambda: store(trial, 0, "a", noise(1, 100)))
+            for node in copied:  # Each has then joined the copy.
+                once_available(lambda: store(trial, node, "a", noise(1, 100)))  # noqa: B023
             trial.stop()
             original.start(missing)
             trial.start(*copied)
