@@ -1,6 +1,7 @@
 """Opening an array to others shows them its present bytes, and none that were private."""
 
 import contextlib
+import gc
 import os
 
 import pytest
@@ -140,6 +141,7 @@ def test_an_owner_purges_an_array_from_the_snapshots_of_others(stand_ins, pool, 
 
 
 def test_the_command_purges_and_the_flash_is_freed(stand_ins, pool, as_user):
+    gc.collect()  # Datasets that earlier tests have dropped keep extents of the same pool.
     array = pool.create("a", 4 * MIB, "u1", mode=0o644)
     array[:] = noise(1, 4 * MIB)
     as_user()("pool.create_snapshot('theirs', 'a')")
