@@ -10,6 +10,7 @@ before on flash. With two faults, one of that majority is heard by any later pol
 The [promises](bug-CON4-polls-that-bind.md) of a poll also go to the non-voters, who report them while they run.
 
 **What is left.** If all three that hold a term are at fault at once, one with an old disk and two silent, no voter that answers knows of it. That is a third fault, and it looks exactly like a restart with two nodes dead.
+The same three faults can hide a commit in a pool of five, which is CON11, and open.
 
 **Cost.** A pre-vote may wait for one sync, if the voter's term was behind.
 

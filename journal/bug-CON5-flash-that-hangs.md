@@ -4,14 +4,16 @@
 
 **Cause.** The hung voter answered heartbeats, so the leader kept its quorum, but could commit no admission. Or it reported entries that it had only in memory. They became the others' floor, and it never stood.
 
-**Fix.** Once a write has not ended for 10 s (`Writer::is_hung`), the replica stops, and recovery polls count its node as silent until the log has been written anew. The same holds if flash hangs while
-a replica stops for another reason, or while its log is opened again (`Shared::await_flash`). A large snapshot counts as getting on with each part that is written.
+**Fix.** Once a write has not ended for 10 s (`Writer::is_hung`), the replica gives up any lead and sends nothing, and recovery polls count its node as silent, until that write ends. They do so too if flash hangs while
+a replica stops, or while its log is opened again (`Shared::await_flash`). A large snapshot counts as getting on with each part that is written.
 
 Reporting an empty log instead was tried, and is wrong. The hung disk may have the one copy of a commit, and with two old disks beside it the pool resumed without that.
 
-**Cost.** In that case the pool stands still for about 15 s. A voter whose flash stalls for over 10 s must be admitted again afterwards; if most voters' flash does, they hold a recovery poll.
+Stopping the replica was tried too. If all flash stalled at once, every voter then needed a recovery poll, and a pool of five with a dead node waited for it for good.
+
+**Cost.** In that case the pool stands still for about 15 s.
 A pool of five whose other voters have all restarted waits for the hung one, as it does for a dead one.
 
 **Tests.** `a_voter_returns_although_one_is_dead_and_anothers_flash_hangs`; `a_voter_whose_flash_hangs_sets_no_floor_that_nobody_can_reach`;
-`a_voter_whose_flash_hangs_does_not_pass_for_one_with_an_empty_disk`. From seed 19,000,000 on, one simulated pool in four has flash that hangs, also
+`a_voter_whose_flash_hangs_does_not_pass_for_one_with_an_empty_disk`; `a_pool_with_two_nodes_dead_goes_on_after_the_flash_of_all_others_has_stalled`. From seed 19,000,000 on, one simulated pool in four has flash that hangs, also
 beside a dead node and restarts (`every_promise_holds_when_flash_hangs`).

@@ -9,10 +9,13 @@ news was itself on three disks alone, and the poll, which had not heard it, took
 A node that is down leaves the panel only once four voters have had that news, so a pool that has lost nodes one after another still commits with two more down. While voters are being replaced and there is no panel, any four of them are needed.
 A leader that cannot reach the panel itself asks through the voters that keep up.
 
-Reads are not held. A begin may see a commit whose end call said `OutcomeUnknown`, as it always could.
+A voter has had the news only once its watermark has, since that is where a poll reads the membership. At first its log was enough, and two voters that died
+just after logging the news still hid a commit. So each Raft message says which membership its sender has saved, and the leader credits it with no more.
+
+Reads are not held. A begin may see a commit whose end call said `OutcomeUnknown`, and three more faults can then undo what it read. That is CON12, which is open.
 
 **Cost.** Availability with three or more nodes out at once: if two are voters, and half of the panel is out too, commits wait until a node returns or a non-voter has taken a vote, which takes some seconds. If no non-voter is left,
-they wait for a node to return, or for the operator to drain the dead ones. Two nodes down stop nothing, in a pool of any size that survived it before.
+they wait for a node to return, or for the operator to drain the dead ones. Lost racks count by their nodes: in simulated pools of 6 to 10, that was a wait of 5 to 7 s in two cases of five, and for good where three nodes were left. Two nodes down stop nothing, in a pool of any size that survived it before.
 
 **Tests.** `test_a_commit_that_no_fourth_node_has_recorded_is_kept_or_not_acknowledged`; `with_any_two_nodes_down_the_others_commit_also_after_earlier_losses`;
-`a_commit_is_not_confirmed_until_a_fourth_node_has_recorded_it`, which replaces a test that demanded the confirmation after 1 s.
+`a_node_that_is_down_is_waited_for_until_four_watermarks_say_so`; `a_commit_is_not_confirmed_until_a_fourth_node_has_recorded_it`, which replaces a test that demanded the confirmation after 1 s.

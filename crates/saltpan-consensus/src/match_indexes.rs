@@ -4,7 +4,8 @@
 use saltpan_proto::{NodeId, VOTERS};
 use serde::{Deserialize, Serialize};
 
-/// Each index is one that the node has had for good: only a lost disk ever has less.
+/// Each index is one that the node has had for good: only a lost disk ever has less. The node's
+/// commit watermark has every change of membership up to it, too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct MatchIndexes([(NodeId, u64); VOTERS]);
 

@@ -18,6 +18,9 @@ pub struct Position {
 }
 
 impl Position {
+    /// Beyond every log.
+    pub(crate) const MAX: Self = Self { term: u64::MAX, index: u64::MAX };
+
     /// Zero until an operator rebuilds the directory. Replicas of different epochs never mix.
     pub(crate) fn epoch(self) -> u64 {
         self.term >> EPOCH_SHIFT

@@ -42,6 +42,8 @@ pub(crate) struct ReplicaStatus {
     pub is_uninterrupted: bool,
     /// See [`Report::is_hung`].
     pub is_hung: bool,
+    /// See [`Report::failed_log`].
+    pub failed_log: Position,
     /// See [`crate::wire::Report::is_rebuilding`].
     pub is_rebuilding: bool,
     pub role: Role,
@@ -87,6 +89,8 @@ pub(crate) struct Shared {
     /// The newest commit that the watermark writer has synced, and the signal that this has moved.
     pub saved: Mutex<Position>,
     pub saved_changed: Notify,
+    /// The membership that it has synced.
+    pub saved_membership: Mutex<Version>,
     /// Wakes leader discovery: the leader does not answer.
     pub leader_suspected: Notify,
     /// What leader discovery made of its last search.
@@ -118,6 +122,7 @@ impl Shared {
             news: Notify::new(),
             saved: Mutex::default(),
             saved_changed: Notify::new(),
+            saved_membership: Mutex::default(),
             leader_suspected: Notify::new(),
             diagnosis: Mutex::new("the directory did not answer in time; try again".into()),
         }

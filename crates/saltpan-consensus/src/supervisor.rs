@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::client::admission;
 use crate::promise::Promise;
 use crate::rebuild::{self, Order};
-use crate::recovery_poll::{Conditions, RecoveryPoll, Verdict};
+use crate::recovery_poll::{Conditions, RecoveryPoll, Verdict, drop_failed_logs};
 use crate::replica::{self, Exit};
 use crate::rivals::HALTED;
 use crate::shared::{ReplicaStatus, Shared};
@@ -40,18 +40,28 @@ pub(crate) struct Opened {
 
 /// Reads this node's log, if it has one, and makes it known.
 pub(crate) async fn open(shared: &Shared, disk: &dyn Disk) -> Result<Option<Opened>, StoreError> {
-    let mut recovered = recover(disk, shared.config.pool).await?;
-    let Some(contents) = recovered.contents.take() else { return Ok(None) };
+    let recovered = recover(disk, shared.config.pool).await;
+    let mut recovered = recovered.inspect_err(|_| note_failed_log(shared, Position::MAX))?;
+    let Some(contents) = recovered.contents.take() else {
+        note_failed_log(shared, Position::default());
+        return Ok(None);
+    };
     let is_own = !contents.is_forked_from(shared.view.lock().history());
     if is_own {
         shared.learn_voter_set(&contents.committed_voter_set());
         shared.view.lock().learn_commit(contents.committed());
     }
     // Others wait for the newest log to stand for election, so report none that cannot be written.
-    let store = Store::create(disk, shared.config.pool, &recovered, &contents).await?;
-    shared.replica.lock().log_state =
-        if is_own { contents.log_state() } else { LogState::default() };
+    let log_state = if is_own { contents.log_state() } else { LogState::default() };
+    let store = Store::create(disk, shared.config.pool, &recovered, &contents).await;
+    let store = store.inspect_err(|_| note_failed_log(shared, log_state.last))?;
+    let mut status = shared.replica.lock();
+    (status.log_state, status.failed_log) = (log_state, Position::default());
     Ok(Some(Opened { store, contents }))
+}
+
+fn note_failed_log(shared: &Shared, last: Position) {
+    shared.replica.lock().failed_log = last;
 }
 
 /// Reads what an earlier run, or the operator, has left beside the log.
@@ -158,10 +168,14 @@ async fn halt(shared: &Shared, disk: &dyn Disk) -> Result<(), StoreError> {
     std::future::pending().await
 }
 
-/// Stops reporting the log, and gives the problem time to pass.
+/// Reports no more of the log than how far it goes, and gives the problem time to pass.
 async fn give_up(shared: &Shared, error: StoreError) {
     tracing::error!(node = %shared.config.node, "{error}");
-    *shared.replica.lock() = ReplicaStatus::default();
+    {
+        let mut status = shared.replica.lock();
+        let failed_log = status.failed_log.max(status.log_state.last);
+        *status = ReplicaStatus { failed_log, ..ReplicaStatus::default() };
+    }
     sleep(RETRY_FLASH_AFTER).await;
 }
 
@@ -260,6 +274,7 @@ async fn take_round(
     silent.retain(|address| shared.config.seeds.contains(address));
     let (sender, view) = (shared.sender(), &*shared.view.lock());
     let may_vote = view.voter_set.votes(sender.node) && !sender.is_fenced(&view.membership);
+    drop_failed_logs(view, reports);
     let poll = RecoveryPoll { view, reports };
     may_vote.then(|| match poll.verdict_for(&sender) {
         wait @ Verdict::Wait(_) => wait,

@@ -59,6 +59,7 @@ pub(crate) async fn keep(shared: Arc<Shared>, disk: Arc<dyn Disk>, mut generatio
             tracing::warn!("the record of the newest commit was {tampering}; writing it anew");
             (saved, newest_file) = (summary(&PoolView::default()), None);
             *shared.saved.lock() = saved.0;
+            *shared.saved_membership.lock() = saved.2;
             continue;
         }
         let (latest, payload) = {
@@ -72,6 +73,7 @@ pub(crate) async fn keep(shared: Arc<Shared>, disk: Arc<dyn Disk>, mut generatio
             Ok(file) => {
                 (saved, generation, newest_file) = (latest, generation + 1, Some(file));
                 *shared.saved.lock() = latest.0;
+                *shared.saved_membership.lock() = latest.2;
                 shared.saved_changed.notify_waiters();
             }
             Err(error) => tracing::debug!(%error, "cannot save the newest commit seen"),

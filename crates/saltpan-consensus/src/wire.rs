@@ -154,6 +154,8 @@ pub(crate) struct Envelope {
     pub from_run: u64,
     /// The receiver's run, as far as the sender knows.
     pub to_run: u64,
+    /// The membership that the sender's commit watermark has on flash.
+    pub saved_membership: Version,
     /// Present if the sender leads.
     pub match_indexes: Option<MatchIndexes>,
     pub messages: Vec<Bytes>,
@@ -186,6 +188,8 @@ pub(crate) struct Report {
     /// Its flash hangs, so a recovery poll counts it as silent. Its log would set a floor that
     /// nobody could reach, and yet may have the one copy of a commit.
     pub is_hung: bool,
+    /// Its flash has failed, and this is as far as the log on it may go. Zeros if it is sound.
+    pub failed_log: Position,
     /// It is about to rebuild the directory, unless it finds the old one alive.
     pub is_rebuilding: bool,
     /// Why it cannot take part, for the operator.

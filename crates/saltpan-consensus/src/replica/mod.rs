@@ -243,12 +243,7 @@ impl Replica {
             return Err(Exit::StartOver);
         }
         self.writer.tick();
-        // It would go on answering heartbeats, and keep a leader in place that can commit nothing.
-        if self.writer.is_hung() {
-            tracing::error!(node = %self.cx.node(), "a write to the directory's log hangs; check this node's flash");
-            self.cx.shared.replica.lock().is_hung = true;
-            return Err(Exit::StartOver);
-        }
+        self.review_flash();
         self.status.tick(&self.cx, &self.raft);
         let successors = self.raft.successors(&self.state.voter_set);
         let may_stand = self.writer.is_idle() && !self.hand_over.stands_back(&self.cx);
@@ -269,6 +264,19 @@ impl Replica {
         Ok(())
     }
 
+    /// While its flash hangs, a replica only listens. It does not stop: it has forgotten nothing,
+    /// and a pool of five in which all have stopped would wait for its dead nodes.
+    fn review_flash(&mut self) {
+        let is_hung = self.writer.is_hung();
+        let was_hung = std::mem::replace(&mut self.cx.shared.replica.lock().is_hung, is_hung);
+        if is_hung && !was_hung {
+            tracing::error!(node = %self.cx.node(), "a write to the directory's log hangs; check this node's flash");
+        }
+        if is_hung && self.raft.leads() {
+            self.raft.step_down();
+        }
+    }
+
     /// Brings `leadership` in line with Raft, after anything that may have changed its role.
     fn review_leadership(&mut self) {
         let (node, term) = (self.cx.node(), self.raft.term());
@@ -287,7 +295,7 @@ impl Replica {
     /// Ends a turn: does all that the turn's calls and events have made possible.
     fn advance(&mut self) -> io::Result<()> {
         self.review_leadership();
-        self.raft.note_match_indexes(&self.state.voter_set);
+        self.note_match_indexes();
         self.drive_raft();
         self.apply_some()?;
         if let Some(leader) = &mut self.leadership {
@@ -309,6 +317,16 @@ impl Replica {
         self.snapshots.poll(cx, raft, state, writer);
         self.status.publish(cx, raft, state, writer.durable.commit);
         Ok(())
+    }
+
+    /// A recovery poll reads the membership from the watermarks, and not from the logs. So a voter
+    /// has had the news of a node that is down only once its watermark has.
+    fn note_match_indexes(&mut self) {
+        let Self { cx, raft, state, transport, .. } = self;
+        raft.note_match_indexes(&state.voter_set, |node| {
+            let saved = transport.saved_membership(cx, node);
+            if saved < state.directory.membership().changed { saved.0 } else { state.applied.index }
+        });
     }
 
     /// Proposes what may be proposed, and carries out all that Raft then decides.
@@ -365,7 +383,10 @@ impl Replica {
         for message in now.extract_if(.., is_snapshot).chain(later.extract_if(.., is_snapshot)) {
             self.snapshots.send(cx, raft, transport, message);
         }
-        transport::send(cx, transport.pack(cx, raft, now));
+        // Over flash that hangs, those answers would keep a leader in place that can commit nothing.
+        if !writer.is_hung() {
+            transport::send(cx, transport.pack(cx, raft, now));
+        }
         writer.waiting.outgoing.extend(transport.pack(cx, raft, later));
         self.handle_committed(entries);
         if let Some(leader) = &mut self.leadership {

@@ -139,10 +139,11 @@ impl RaftNode {
         HardState { term, intact, match_indexes, commit: self.committed() }
     }
 
-    pub fn note_match_indexes(&mut self, voter_set: &VoterSet) {
+    /// No voter is credited with more than its `limit`, which must be committed: anything else may
+    /// yet be replaced by something shorter.
+    pub fn note_match_indexes(&mut self, voter_set: &VoterSet, limit: impl Fn(NodeId) -> u64) {
         if self.leads() {
-            // What is not committed may yet be replaced by something shorter.
-            let synced = |&node| (node, self.match_index(node).min(self.committed()));
+            let synced = |&node| (node, self.match_index(node).min(limit(node)));
             let mut match_indexes = self.match_indexes;
             match_indexes.learn(voter_set.voters.iter().map(synced));
             self.match_indexes = match_indexes;

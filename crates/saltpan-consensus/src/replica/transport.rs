@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use protobuf::Message as _;
 use raft::prelude::{Message, MessageType};
-use saltpan_proto::NodeId;
+use saltpan_proto::{NodeId, Version};
 use saltpan_runtime::{Lane, Service};
 
 use super::context::Context;
@@ -36,6 +36,7 @@ struct Peer {
     heard_at_tick: u64,
     /// When it was last heard again after a silence.
     resumed_at_tick: Option<u64>,
+    saved_membership: Version,
 }
 
 impl Transport {
@@ -45,6 +46,14 @@ impl Transport {
 
     pub fn heard_at_tick(&self, node: NodeId) -> u64 {
         self.peers.get(&node).map_or(0, |peer| peer.heard_at_tick)
+    }
+
+    /// See [`Envelope::saved_membership`].
+    pub fn saved_membership(&self, cx: &Context, node: NodeId) -> Version {
+        if node == cx.node() {
+            return *cx.shared.saved_membership.lock();
+        }
+        self.peers.get(&node).map(|peer| peer.saved_membership).unwrap_or_default()
     }
 
     /// How many replicas have been heard again since this tick, after a silence.
@@ -71,7 +80,8 @@ impl Transport {
             let was_silent = cx.ticks - known.heard_at_tick > SILENCE_TICKS;
             if was_silent { Some(cx.ticks) } else { known.resumed_at_tick }
         });
-        let peer = Peer { run: envelope.from_run, heard_at_tick: cx.ticks, resumed_at_tick };
+        let (run, saved_membership) = (envelope.from_run, envelope.saved_membership);
+        let peer = Peer { run, heard_at_tick: cx.ticks, resumed_at_tick, saved_membership };
         if self.peers.insert(envelope.from.node, peer).is_none_or(|known| known.run != peer.run) {
             forget_progress(raft, from);
         }
@@ -144,6 +154,7 @@ impl Transport {
             from: cx.shared.sender(),
             from_run: self.run,
             to_run: self.peers.get(&to).map_or(0, |peer| peer.run),
+            saved_membership: *cx.shared.saved_membership.lock(),
             match_indexes: raft.leads().then_some(raft.match_indexes),
             messages,
         };

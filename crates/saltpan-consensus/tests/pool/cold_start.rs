@@ -281,6 +281,31 @@ fn a_commit_is_not_confirmed_until_a_fourth_node_has_recorded_it() {
     });
 }
 
+/// The two voters that die have that news in their logs, but a recovery poll does not read it there.
+#[test]
+fn a_node_that_is_down_is_waited_for_until_four_watermarks_say_so() {
+    for_seeds(0..8, async |world| {
+        let pool = Pool::up(world, 6).await;
+        pool.ledger.lock().is_closed = true;
+        sleep(seconds(2)).await;
+        let (leader, spare) = (pool.leader().unwrap(), pool.all_but(&pool.voters())[0]);
+        let dying = &pool.choose(2, pool.all_but(&[leader, spare]));
+        let log = pool.nodes[dying[0]].host.host().metrics().counter("directory_log_used_bytes");
+        let log_bytes = log.get();
+        // Slow flash on the others, so that those two die before the news is committed.
+        pool.all_but(dying).iter().for_each(|&node| pool.nodes[node].disk.set_latency_ms(100..101));
+        pool.nodes[spare].host.pause();
+        pool.await_that(seconds(10), "the news is logged", || log.get() > log_bytes).await;
+        sleep(seconds(1) / 50).await;
+        pool.cut_power(dying);
+        pool.nodes.iter().for_each(|node| node.disk.set_latency_ms(0..3));
+        sleep(seconds(1) / 2).await;
+        pool.write(leader, seconds(5)).await.unwrap_err();
+        pool.nodes[spare].host.resume();
+        pool.write(leader, seconds(2)).await.unwrap();
+    });
+}
+
 #[test]
 fn with_any_two_nodes_down_the_others_commit_also_after_earlier_losses() {
     for_seeds(0..24, async |world| {
