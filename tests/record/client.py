@@ -275,7 +275,7 @@ class Client:
             with self.pool(node).snapshot(name) as fixed:
                 note(tb=now(), version=fixed.version)
                 data = xr.open_dataset(name, engine="saltpan", snapshot=fixed).load()
-                note(dims=sorted(data.dims))
+                note(dims=sorted(data.dims), names=sorted(data.variables))
                 for v in "uv":
                     h = Handle(fixed[f"{name}/{v}"], f"{name}/{v}")
                     values = h.turn(data[v].values)

@@ -13,6 +13,7 @@ class Operator(Nemesis):
     EPISODES = (
         *Nemesis.EPISODES,
         *("early-disk", "stray-rebuild", "late-rebuild", "drain-pause", "rack", "hung-voter"),
+        "reboot",
     )
     BEYOND = (*Nemesis.BEYOND, "early-disk", "late-rebuild", "hung-voter")
 
@@ -115,6 +116,18 @@ class Operator(Nemesis):
         for n in rack:
             cluster.set_domain(n, f"node-{n}")
         cluster.start(*rack)
+
+    def reboot(self):
+        """Nodes are away for so long that repair begins. Afterwards the pool takes writes again.
+
+        On flash that is nearly full: `--nodes 5 --flash 128MiB --ballast 168 --roles weigher`.
+        """
+        for _ in range(2):
+            self.strike("kill", self.aim("any"))
+        time.sleep(18)
+        self.mend()
+        self.await_protection()
+        self.crew.alone("newcomer")
 
     def hung_voter(self):
         """One voter is dead and another's disk hangs. A third restarts, and commits must resume."""

@@ -33,6 +33,7 @@ class Crew:
             self.roles = {role: int(count or ROLES[role]) for role, _, count in asked}
         if os.environ.get("RECORD_CHECK_ONE_USER"):
             self.roles.pop("spy", None)
+            self.roles.pop("squatter", None)
         threading.Thread(target=self.watch, daemon=True).start()
 
     def spawn(self, role, number):

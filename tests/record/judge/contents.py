@@ -287,6 +287,9 @@ class Contents(Timeline):
             if "previous" in op:
                 is_serial = op["previous"] == op["follows"]
                 self.expect(is_serial, [15], "an append came between an update and its commit", op)
+            if "names" in op:
+                is_own = op["names"] == ["time", "u", "v"]
+                self.expect(is_own, [54], "a dataset opened with other variables than its own", op)
             if "dims" in op:
                 self.expect(
                     op["dims"] == ["time", "x", "y"],

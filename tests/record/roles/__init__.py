@@ -28,7 +28,7 @@ ROLES |= {
     "archivist": 1,
 }
 ROLES |= {"scratcher": 1, "sluggard": 2, "meddler": 1, "weigher": 1, "nibbler": 1, "raker": 1}
-ROLES |= {"exporter": 1, "totaller": 2}
+ROLES |= {"exporter": 1, "totaller": 2, "squatter": 1}
 KILLABLE = ["tiler", "cutter", "sweeper", "appender", "forecaster", "lodger"]
 
 

@@ -1,6 +1,7 @@
 """Roles whose result depends on one version of several things: saved copies, and running totals."""
 
 import json
+import os
 import shutil
 import time
 import warnings
@@ -79,6 +80,7 @@ def steps(values):
 
 def load_backup(path, name):
     entries = json.loads((path / "manifest.json").read_text())["arrays"]
+    entries = [each for each in entries if each["owner"] == os.geteuid()]  # It has others' too.
     return {each["name"].removeprefix(f"{name}/"): np.load(path / each["file"]) for each in entries}
 
 

@@ -117,6 +117,7 @@ class Datasets(Client):
             with pool.transaction(ballast.write(np.s_[first : first + 64])).copying() as txn:
                 for row in range(txn.shapes[0][0]):
                     txn.write_from(ballast_row(first + row), start=row << 17)
+        pool.create("room", 2 << 20, "u1", mode=0o666)
         pool.create("totals", (1, 2), "u8", fill_value=1, mode=0o666)
         for node in range(self.nodes):
             create(pool, f"probe/{node}", "probe")

@@ -1,9 +1,12 @@
 """Roles that time small calls, wait for changes, and read everything at the end."""
 
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from ..client import Client, Handle
+import numpy as np
+
+from ..client import USERS, Client, Handle
 from ..log import Record, now
 from ..stamps import FAMILIES, TILED, index, random_box, span, whole
 
@@ -74,3 +77,15 @@ class Observers(Client):
             name = self.draw.choice([*TILED, "vault0"])
             box = random_box(self.draw, FAMILIES[name].shape)
             self.one(self.any_node(), name, "read", box, view=self.draw.random() < 0.1)
+
+    def newcomer(self):
+        """An ordinary user's write of 2 MiB, for which the pool has always had room."""
+        self.become(USERS[0])
+        deadline = now() + 60
+        while now() < deadline:
+            with self.call("room", node := self.any_node()) as (op, _):
+                self.pool(node).open("room")[:] = np.frombuffer(os.urandom(2 << 20), "u1")
+            if op["result"] == "ok":
+                return
+            time.sleep(1)
+        self.log(trouble=60, text=f"a whole pool took no write for a minute: {op}", t=now())
