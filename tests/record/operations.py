@@ -132,12 +132,13 @@ class Operator(Nemesis):
     def hung_voter(self):
         """One voter is dead and another's disk hangs. A third restarts, and commits must resume."""
         cluster = self.cluster
-        dead, hung, restarted, via, _ = self.draw.sample(self.voters(), 5)
+        via = self.aim("leader")
+        dead, hung, restarted = self.draw.sample([n for n in self.voters() if n != via], 3)
         self.harm("hung-disk", hung)
         cluster.delay_disk(hung, 45_000)
         self.menders.append(lambda: cluster.delay_disk(hung, 0))
         self.strike("kill", dead)
-        time.sleep(0.5)
+        time.sleep(self.draw.choice([0.5, 2, 5]))
         self.strike("restart", restarted)
         deadline = now() + 30
         while not (done := cluster.run(via, "chmod", "666", "totals")) or done.returncode:

@@ -114,4 +114,4 @@ def random_box(draw, shape, steps=True):
 
 
 def ballast_row(row):
-    return np.arange(row << 17, row + 1 << 17, dtype="u8") * MARK  # 1 MiB
+    return np.random.PCG64(row).random_raw(1 << 17)  # 1 MiB that does not compress.

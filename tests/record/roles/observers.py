@@ -58,6 +58,8 @@ class Observers(Client):
                     )
                 elif name.endswith("/u"):
                     op = self.read_dataset(node, family, audit=name)
+                else:
+                    break
                 if op["result"] == "ok":
                     break
         for label in self.pool(0).list_snapshots():
