@@ -85,7 +85,9 @@ def mutate(original):
         "a refused write is seen": lambda r: seen_writer(r, "field").update(result="Refused"),
         "a write is seen early": lambda r: seen_writer(r, "comb").update(cv=NEVER - 1),
         "a failed batch is seen": lambda r: [
-            op.update(result="Refused") for op in r.ops.values() if op["kind"] == "batch"
+            op.update(result="Refused")
+            for op in r.ops.values()
+            if op["kind"] == "batch" and "t1" in op
         ],
         "locks overlap": lambda r: [
             op.update(version=1)
@@ -103,7 +105,9 @@ def mutate(original):
             {"asked": seen_writer(r, "field")["op"], "answer": "refused", "t": 0}
         ),
         "a truncation was not made": lambda r: [
-            op.update(result="Unavailable") for op in r.ops.values() if op["kind"] == "truncate"
+            op.update(result="Unavailable")
+            for op in r.ops.values()
+            if op["kind"] == "truncate" and "t1" in op
         ],
     }
     for name, spoil in spoilers.items():

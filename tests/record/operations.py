@@ -124,7 +124,7 @@ class Operator(Nemesis):
         """
         for _ in range(2):
             self.strike("kill", self.aim("any"))
-        time.sleep(18)
+        time.sleep(25)
         self.mend()
         self.await_protection()
         self.crew.alone("newcomer")

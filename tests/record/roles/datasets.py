@@ -113,8 +113,8 @@ class Datasets(Client):
         ]:
             create(pool, name, name.split("/")[0])
         ballast = pool.create("ballast", (int(os.environ["RECORD_CHECK_BALLAST"]), 1 << 17), "u8")
-        for first in range(0, len(ballast), 64):
-            with pool.transaction(ballast.write(np.s_[first : first + 64])).copying() as txn:
+        for first in range(0, len(ballast), 12):
+            with pool.transaction(ballast.write(np.s_[first : first + 12])).copying() as txn:
                 for row in range(txn.shapes[0][0]):
                     txn.write_from(ballast_row(first + row), start=row << 17)
         pool.create("room", 2 << 20, "u1", mode=0o666)
